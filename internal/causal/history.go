@@ -30,14 +30,22 @@ func (c Clock) Readiness(b Batch) Readiness {
 	case b.First.Counter > next:
 		return Early
 	}
+	if _, lacks := c.Dependency(b); lacks {
+		return Dependent
+	}
+	return Ready
+}
+
+// Dependency returns a dot that b must wait for, if c lacks any (R3).
+func (c Clock) Dependency(b Batch) (d Dot, lacks bool) {
 	for _, e := range b.Edits {
 		for _, p := range e.Replaces {
 			if !p.Unseen && !c.Covers(p.Dot) {
-				return Dependent
+				return p.Dot, true
 			}
 		}
 	}
-	return Ready
+	return Dot{}, false
 }
 
 // An Effect is what delivering one edit does to a replica's stored state.

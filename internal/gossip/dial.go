@@ -72,6 +72,7 @@ func (g *Gossip) keepLinks() {
 	for look := 0; ; look++ {
 		g.mu.Lock()
 		g.judgeLinks()
+		g.borrow()
 		if look%looksPerRound == 0 && !g.Standing.Get().Removed {
 			g.dialMissing()
 		}

@@ -31,6 +31,8 @@ type orders struct {
 	// nil for each that it no longer does.
 	members map[causal.MemberID]causal.Clock
 	paused  bool
+	// ownMax is the most of this member's own edits that may be pushed late.
+	ownMax uint64
 }
 
 func (o *orders) set(m causal.MemberID, has causal.Clock) {
@@ -76,19 +78,26 @@ func (f *feed) obey(o orders) (tooFar bool) {
 			f.has.Join(has)
 		}
 	}
-	return !f.paused && f.rewind(func(m causal.MemberID) bool { return f.members[m] && (resumed || ordered(m)) })
+	return !f.paused && f.rewind(func(m causal.MemberID) bool { return f.members[m] && (resumed || ordered(m)) }, o.ownMax)
 }
 
 // rewind goes back to the first edit of the chosen members that the peer lacks.
-func (f *feed) rewind(chosen func(causal.MemberID) bool) (tooFar bool) {
-	var wanted []causal.Dot
-	f.replica.Inspect(func(clock causal.Clock) { wanted = nextDots(f.has, clock.Of(chosen)) })
+// A backlog is left for the peer to pull.
+func (f *feed) rewind(chosen func(causal.MemberID) bool, ownMax uint64) (tooFar bool) {
+	var until causal.Clock
+	f.replica.Inspect(func(clock causal.Clock) { until = clock.Of(chosen) })
+	self := f.replica.Origin().Member()
+	if tooFar = f.has.Lacks(until.Of(func(m causal.MemberID) bool { return m == self })) > ownMax; tooFar {
+		delete(f.members, self) // or a rewind for another member would push it
+		until = until.Of(func(m causal.MemberID) bool { return m != self })
+	}
+	wanted := nextDots(f.has, until)
 	cursor, missing := f.replica.Log().Seek(wanted, rewindEntriesMax)
 	if cursor.Position() < f.cursor.Position() {
 		position := min(cursor.Position(), f.cursor.Position()-uint64(len(f.unread)))
 		f.cursor, f.unread = f.replica.Log().From(position), nil
 	}
-	return len(missing) > 0
+	return tooFar || len(missing) > 0
 }
 
 // nextDots returns, for each origin, the first dot that until covers and has does not.

@@ -69,8 +69,7 @@ type Gossip struct {
 	replaying chan struct{} // a place for each replay being served
 	pace      pacer
 	ticks     ticks
-	lag       atomic.Int64  // the worst in this round, in milliseconds
-	pushed    atomic.Uint64 // edits that came by push
+	lag       atomic.Int64 // the worst in this round, in milliseconds
 	ready     atomic.Bool
 
 	mu      sync.Mutex
@@ -82,6 +81,7 @@ type Gossip struct {
 	dialer  dialer
 	state   state
 	rounds  roundState
+	waits   []replica.Wait // as of the last look at the links
 }
 
 // Start begins replicating, and takes peers' calls on ln until Close.

@@ -40,6 +40,7 @@ type link struct {
 	quiet            bool
 	queue            queueDelay
 	lag              lag
+	pull             pull
 
 	// What the peer wants: each member it subscribes to, with the report it has.
 	subscribers map[causal.MemberID]stability.Stamp
@@ -48,6 +49,8 @@ type link struct {
 	// What the peer has been told, and what it is owed.
 	told       map[causal.MemberID]int // distances
 	subscribed map[causal.MemberID]bool
+	// borrowed are members that it pushes for a while beside their upstream.
+	borrowed map[causal.MemberID]time.Time
 	// unsettled are members whose distance or upstream may have changed. True
 	// means: subscribe again, from the clock as it is then.
 	unsettled    map[causal.MemberID]bool
@@ -64,6 +67,7 @@ func newLink(conn *mesh.Conn, dialer causal.MemberID) *link {
 		subscribers: map[causal.MemberID]stability.Stamp{},
 		told:        map[causal.MemberID]int{},
 		subscribed:  map[causal.MemberID]bool{},
+		borrowed:    map[causal.MemberID]time.Time{},
 		unsettled:   map[causal.MemberID]bool{},
 		reports:     map[causal.MemberID]bool{},
 	}
@@ -97,8 +101,12 @@ func joined(backlog, entries []causal.Dot) []causal.Dot {
 
 func (g *Gossip) routeChanged(member causal.MemberID) {
 	for _, l := range g.links {
-		l.reconsider(func(yield func(causal.MemberID) bool) { yield(member) }, false)
+		l.reconsider(only(member), false)
 	}
+}
+
+func only(m causal.MemberID) iter.Seq[causal.MemberID] {
+	return func(yield func(causal.MemberID) bool) { yield(m) }
 }
 
 // runLink carries a link until it fails.
@@ -152,7 +160,6 @@ func (g *Gossip) hearEdits(l *link, payload []byte) error {
 		g.change(func(s *state) { s.stopped = true })
 	}
 	if tally.Delivered > 0 {
-		g.pushed.Add(uint64(tally.Delivered))
 		if lag := time.Now().UnixMilli() - tally.Oldest; lag > g.lag.Load() {
 			g.lag.Store(lag)
 		}

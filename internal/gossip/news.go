@@ -24,6 +24,7 @@ func (g *Gossip) takeNews(l *link) (n news, o orders, owed bool) {
 	n, l.owed = l.owed, news{}
 	o, l.orders = l.orders, orders{}
 	o.paused = l.mood&moodPaused != 0 || g.refusesLocked(l.peer)
+	o.ownMax = max(backlogMin, backlogRounds*g.rounds.ownEdits)
 	n.mood, n.sentAt = g.state.mood, time.Since(l.opened)
 	g.settleRoutes(l, &n)
 	if l.reportsReady {
@@ -53,11 +54,13 @@ func (g *Gossip) settleRoutes(l *link, n *news) {
 			l.told[m] = hops
 			n.distances = append(n.distances, distance{m, hops})
 		}
-		switch route, _ := g.routes.To(m); {
-		case route.Via == l.peer && (again || !l.subscribed[m]):
+		route, _ := g.routes.To(m)
+		_, borrowed := l.borrowed[m]
+		switch wanted := route.Via == l.peer || borrowed; {
+		case wanted && (again || !l.subscribed[m]):
 			l.subscribed[m], subscribing[m] = true, true
 			n.subscribe = append(n.subscribe, subscription{m, g.tracker.Report(m).Stamp})
-		case route.Via != l.peer && l.subscribed[m]:
+		case !wanted && l.subscribed[m]:
 			delete(l.subscribed, m)
 			n.unsubscribe = append(n.unsubscribe, m)
 		}

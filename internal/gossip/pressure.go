@@ -66,7 +66,8 @@ func (g *Gossip) judgeLinks() {
 		}
 	}
 	s.swamped = late > 1 && late > len(g.links)/2
-	g.Replica.SetPressed(lagging > len(g.links)/2)
+	s.pressed = lagging > len(g.links)/2
+	g.Replica.SetPressed(s.pressed)
 	crowded := swampedPeers > len(g.links)/4
 	for _, l := range g.links {
 		excuse := g.ticks.held()
@@ -92,6 +93,13 @@ func (g *Gossip) judgeLinks() {
 		}
 	}
 	g.review()
+}
+
+// overworked reports whether live edits are waiting for this member.
+func (g *Gossip) overworked() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.state.pressed
 }
 
 // chooseLinger trades latency for CPU, given the edits of the last round: see

@@ -78,6 +78,9 @@ func (g *Gossip) repair() error {
 		g.change(func(s *state) { s.joining, s.farBehind = true, true })
 	}
 	if missed <= max(records, largeGap) {
+		if g.startPull(peers[0], gap) {
+			return nil
+		}
 		if closed, err := g.replayGap(peers, gap, records); closed || err != nil {
 			return err
 		}
@@ -111,7 +114,7 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, gap causal.Clock, resync 
 	for peer, l := range g.links {
 		var points uint64
 		switch {
-		case l.quiet || l.firstClock == nil || g.state.stopped:
+		case l.quiet || l.firstClock == nil || l.pull == pulling || g.state.stopped:
 			continue
 		case resync && !clock.CoversAll(l.watermark):
 			points = 2 // only its like can end the refusal
@@ -139,9 +142,9 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, gap causal.Clock, resync 
 func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records uint64) (closed bool, err error) {
 	// Pushes have been skipping these members, and can go on once the gap is closed.
 	defer g.resubscribe(gap)
-	delivered, err := g.replay(peers[0], gap)
+	delivered, err := g.catchUp(peers[0], gap)
 	for err == nil && delivered > longReplay {
-		delivered, err = g.replay(peers[0], nil)
+		delivered, err = g.catchUp(peers[0], nil)
 	}
 	if err != nil {
 		return false, err
@@ -179,7 +182,7 @@ func (g *Gossip) replayFromAll(members []causal.MemberID, gap causal.Clock) (del
 	var some atomic.Bool
 	for _, m := range members {
 		calls.Go(func() error {
-			n, err := g.replay(m, gap)
+			n, err := g.catchUp(m, gap)
 			if n > 0 {
 				some.Store(true)
 			}

@@ -10,43 +10,44 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/mesh"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/signal"
 )
 
 const (
 	// replaysMax bounds the replays that a member serves at once.
 	replaysMax = 16
-	// backlogRate bounds the edits a second that a busy, current member takes of
-	// one depot's backlog. It relays them, and every link downstream would
-	// otherwise queue live edits behind them.
-	backlogRate = 15_000
+	// replayShare is how many edits a member sends before it may tell the asker to
+	// go elsewhere. It is enough that an asker whom everyone tells so still gains.
+	replayShare = 100_000
 )
 
 // replay asks a peer for what this member lacks of until, or of all that the
-// peer has, and returns how many edits that brought.
-func (g *Gossip) replay(from causal.MemberID, until causal.Clock) (delivered int, err error) {
+// peer has, and returns how many edits that brought. It calls each after every frame.
+func (g *Gossip) replay(from causal.MemberID, until causal.Clock, each func(replica.Tally)) (delivered int, err error) {
 	g.Counters.Replays.Add(1)
-	total := g.Replica.Clock().Lacks(until)
-	g.mu.Lock()
-	gentle := !g.state.joining && len(membersOf(until)) <= 1+len(g.roster.Members())/10 && until != nil
-	g.mu.Unlock()
-	pushed, pace := g.pushed.Load(), newPacer(backlogRate)
 	request := func() replayRequest { return replayRequest{has: g.Replica.Clock(), until: until} }
-	err = g.pull(g.ctx, from, request, func(batches [][]byte) error {
+	err = g.fetch(g.ctx, from, request, func(batches [][]byte) error {
 		tally, err := g.deliver(batches)
 		delivered += tally.Delivered
 		g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
-		g.showProgress("replay", from, uint64(delivered), total)
-		if gentle && g.pushed.Load() > pushed+uint64(delivered)/10 {
-			pace.wait(g.ctx, tally.Delivered)
-		}
+		each(tally)
 		return err
 	})
 	return delivered, err
 }
 
-// pull makes a replay request, and passes on the batches that answer it.
-func (g *Gossip) pull(ctx context.Context, from causal.MemberID, request func() replayRequest, take func([][]byte) error) error {
+// catchUp is a replay whose progress is shown in the status.
+func (g *Gossip) catchUp(from causal.MemberID, until causal.Clock) (delivered int, err error) {
+	done, total := uint64(0), g.Replica.Clock().Lacks(until)
+	return g.replay(from, until, func(t replica.Tally) {
+		done += uint64(t.Delivered)
+		g.showProgress("replay", from, done, total)
+	})
+}
+
+// fetch makes a replay request, and passes on the batches that answer it.
+func (g *Gossip) fetch(ctx context.Context, from causal.MemberID, request func() replayRequest, take func([][]byte) error) error {
 	conn, hangUp, err := g.call(ctx, from, kindReplay, func() []byte { return request().append(nil) })
 	if err != nil {
 		return err
@@ -124,6 +125,7 @@ type replayer struct {
 	has causal.Clock // what the asker has, or has been sent
 	// until holds the origins with edits still to send. If it is nil, all have.
 	until causal.Clock
+	edits int // sent so far
 }
 
 func (r *replayer) done() bool { return r.until != nil && len(r.until) == 0 }
@@ -138,6 +140,7 @@ func (r *replayer) wants(e *editlog.Entry) bool {
 	ready := err == nil && r.has.Readiness(b) == causal.Ready
 	if ready {
 		r.has.Raise(e.Last())
+		r.edits += e.Edits
 	}
 	if !ready || r.until[origin] <= r.has[origin] {
 		delete(r.until, origin)
@@ -180,6 +183,9 @@ func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Curs
 		}
 		if ended {
 			return conn.Send(kindDone, nil)
+		}
+		if !follow && r.edits > replayShare && g.overworked() {
+			return refusedBusy.send(conn)
 		}
 		if len(entries) == 0 && !signal.Sleep(g.ctx, g.Round/10) {
 			return g.ctx.Err()

@@ -15,6 +15,8 @@ const slowRounds, swampedRounds = 5, 30
 // roundState is what one round leaves for the next. Gossip.mu guards it.
 type roundState struct {
 	clock, watermark causal.Clock // as last told to the links
+	newEdits         causal.Clock // the entries that the last round raised
+	ownEdits         uint64       // how many of those edits were made here
 	watermarkMoved   time.Time
 	lag              time.Duration
 }
@@ -99,6 +101,7 @@ func (g *Gossip) tell(clock causal.Clock) {
 			g.toRepair.Send()
 		}
 	}
+	r.newEdits, r.ownEdits = newEdits, clock[g.Replica.Origin()]-r.clock[g.Replica.Origin()]
 	r.clock, r.watermark, r.lag = clock, watermark, time.Duration(g.lag.Swap(0))*time.Millisecond
 	g.state.busy = len(newEdits) > 0
 	g.chooseLinger(edits)

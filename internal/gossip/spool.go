@@ -71,7 +71,7 @@ func (s *spool) follow(ctx context.Context, has causal.Clock, limit int64) {
 		return nil
 	}
 	for {
-		if err := s.g.pull(ctx, s.sender, request, take); err == nil || err == errFull || !signal.Sleep(ctx, s.g.Round) {
+		if err := s.g.fetch(ctx, s.sender, request, take); err == nil || err == errFull || !signal.Sleep(ctx, s.g.Round) {
 			return
 		}
 	}

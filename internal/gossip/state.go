@@ -17,6 +17,7 @@ type state struct {
 	repairing    bool
 	stopped      bool // the disk is full or has failed
 	busy         bool
+	pressed      bool      // edits are starting to queue for it
 	swamped      bool      // edits are arriving faster than it can deliver them
 	starved      bool      // of CPU, though it has few edits to deliver
 	shedding     bool      // and so it asks its neighbours to relay by others

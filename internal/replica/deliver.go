@@ -24,8 +24,8 @@ type arrival struct {
 type Tally struct {
 	Delivered  int // including those parked earlier
 	Duplicates int
-	// Oldest is the earliest origin's time among those delivered.
-	Oldest int64
+	// Oldest and Newest span the origins' times of those delivered.
+	Oldest, Newest int64
 }
 
 // Deliver applies encoded batches from a peer, in order, and keeps their bytes.
@@ -61,7 +61,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 			d.Duplicates += len(a.Edits)
 		case readiness == causal.Ready:
 			d.deliver(a)
-		case r.parked.holds(a):
+		case r.parked.holds(a.First):
 			d.Duplicates += len(a.Edits)
 		default:
 			r.parked.park(a, readiness)
@@ -69,7 +69,17 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 	}
 	r.parked.release(r.history.Clock, d.deliver)
 	d.commit()
+	r.parked.noteWaits(r.history.Clock)
 	return d.Tally, d.err
+}
+
+// Waits returns what the parked edits were waiting for after the last delivery,
+// apart from each other. It must not be changed.
+func (r *Replica) Waits() []Wait {
+	if waits := r.parked.waits.Load(); waits != nil {
+		return *waits
+	}
+	return nil
 }
 
 // A delivery cuts one call's batches into groups. After an error it does nothing.
@@ -99,6 +109,7 @@ func (d *delivery) deliver(a arrival) bool {
 	if d.Delivered == 0 || a.Time < d.Oldest {
 		d.Oldest = a.Time
 	}
+	d.Newest = max(d.Newest, a.Time)
 	d.Delivered += len(a.Edits)
 	return true
 }

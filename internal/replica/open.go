@@ -20,7 +20,7 @@ import (
 const (
 	storeMemoryPercent   = 60
 	logMemoryPercent     = 4
-	parkingMemoryPercent = 2
+	parkingMemoryPercent = 4
 )
 
 // Open recovers the replica in opts.Dir, or makes an empty one, and starts a
@@ -32,7 +32,7 @@ func Open(opts Options) (*Replica, error) {
 		turn:   make(chan struct{}, 1),
 		opened: make(chan struct{}),
 		seed:   maphash.MakeSeed(),
-		parked: newParking(opts.Memory * parkingMemoryPercent / 100),
+		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.trimmer.init()
 	r.ctx, r.stop = context.WithCancelCause(context.Background())

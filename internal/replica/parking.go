@@ -1,24 +1,41 @@
 package replica
 
-import "depotledger.example/depot/internal/causal"
+import (
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/causal"
+)
 
 // parking holds, for each origin, a batch that waits for a dependency and the
 // batches that follow it without a gap.
 type parking struct {
 	queues      map[causal.Origin][]arrival
 	bytes, room int64
+	waits       atomic.Pointer[[]Wait]
 }
 
-func newParking(room int64) parking {
-	return parking{queues: map[causal.Origin][]arrival{}, room: room}
+// A Wait says that an origin's edits are parked until a dot arrives (R3).
+type Wait struct {
+	Origin causal.Origin
+	For    causal.Dot
 }
 
 // size allows for the decoded form as well.
 func (a arrival) size() int64 { return int64(len(a.encoded) + 160*len(a.Edits)) }
 
-func (p *parking) holds(a arrival) bool {
-	q := p.queues[a.First.Origin]
-	return len(q) > 0 && q[0].First.Counter <= a.First.Counter && a.First.Counter <= q[len(q)-1].Last().Counter
+func (p *parking) holds(d causal.Dot) bool {
+	q := p.queues[d.Origin]
+	return len(q) > 0 && q[0].First.Counter <= d.Counter && d.Counter <= q[len(q)-1].Last().Counter
+}
+
+func (p *parking) noteWaits(clock causal.Clock) {
+	var waits []Wait
+	for origin, q := range p.queues {
+		if d, lacks := clock.Dependency(q[0].Batch); lacks && !p.holds(d) {
+			waits = append(waits, Wait{origin, d})
+		}
+	}
+	p.waits.Store(&waits)
 }
 
 // park keeps a batch that is not Ready, if it has a place and there is room.

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,5 +35,90 @@ func TestAnOutagesBacklogIsSentOnce(t *testing.T) {
 		if twice := away.Status().EditsDuplicate; twice > batches*editsEach/50 {
 			t.Errorf("%d of %d edits came twice", twice, batches*editsEach)
 		}
+	})
+}
+
+// returningDepot has d make a backlog over five minutes away, while a, b and c stay together.
+func returningDepot(c *sim.Cluster) (away *sim.Member) {
+	away = c.Member("d")
+	c.Converge()
+	c.Partition(away)
+	for i := range backlogEdits / 20 {
+		fill(away, 20*i, 20)
+		c.Sleep(5 * time.Minute / (backlogEdits / 20))
+	}
+	return away
+}
+
+const backlogEdits = 8000
+
+// Whoever has the backlog first overwrites records in it, and everything that
+// they write from then on waits for it (R3).
+func TestLiveEditsDoNotWaitForABacklogOnASlowLink(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, Memory: 64 << 20}, func(c *sim.Cluster) {
+		_, fast, slow := abc(c)
+		away := returningDepot(c)
+		c.Net.Shape(slow, away, sim.Delay, 40<<10)
+		c.Heal()
+		for i := 0; i < backlogEdits; i += 500 {
+			c.Await("the backlog to reach b", 10, func() bool { return len(fast.Values(key(i))) == 1 })
+			fast.Put(key(i), "seen", fast.Get(key(i)).Context)
+			c.Await("b's edit to reach c", 1, func() bool { return slices.Equal(slow.Values(key(i)), []string{"seen"}) })
+		}
+		c.Converge()
+	})
+}
+
+// Every member takes and relays a backlog, on top of the live edits.
+func TestABacklogIsSpreadOutOnlyWhileOthersWrite(t *testing.T) {
+	for _, busy := range []bool{true, false} {
+		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4, Memory: 64 << 20}, func(c *sim.Cluster) {
+				writer, reader, _ := abc(c)
+				returningDepot(c)
+				c.Heal()
+				live := backlogEdits
+				arrives := func(i int) float64 {
+					return c.Await("the backlog", 10, func() bool {
+						if busy {
+							fill(writer, live, 100)
+							live += 100
+						}
+						return len(reader.Values(key(i))) == 1
+					})
+				}
+				arrives(0)
+				rounds := arrives(backlogEdits - 1)
+				check(c, busy == (rounds > 2), "the backlog took %.1f rounds", rounds)
+			})
+		})
+	}
+}
+
+func TestAGapIsRepairedWhileABacklogIsStillComing(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, Memory: 64 << 20}, func(c *sim.Cluster) {
+		a, b, neighbour := abc(c)
+		away := returningDepot(c)
+		c.Net.Shape(neighbour, away, sim.Delay, 40<<10)
+		c.Net.Mend(neighbour, away)
+		for _, m := range []*sim.Member{a, b} {
+			c.Net.Shape(m, away, sim.Delay, 1)
+		}
+		c.Await("the backlog to start", 20, func() bool { return len(neighbour.Values(key(0))) == 1 })
+		c.Rounds(8)
+
+		// With its author gone, no push will bring this edit.
+		c.Net.Cut(a, neighbour)
+		c.Net.Cut(b, neighbour)
+		a.Put(wagon, "missed", nil)
+		c.Rounds(1)
+		a.PowerCut()
+		c.Rounds(8)
+		c.Net.Mend(b, neighbour)
+		c.Await("the gap to be repaired", 8, func() bool { return len(neighbour.Values(wagon)) == 1 })
+		check(c, len(neighbour.Values(key(backlogEdits-1))) == 0, "the backlog ended too soon to tell")
 	})
 }
