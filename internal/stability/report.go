@@ -16,8 +16,7 @@ import (
 
 // A Stamp names one report of a member.
 type Stamp struct {
-	// Beat rises with every report, across restarts too: it follows the wall
-	// clock in milliseconds, which reports are too rare to outrun.
+	// Beat rises with every report, across restarts too (beats.go).
 	Beat uint64
 	// Since is the beat at which the claims last changed. A peer that has those
 	// claims is sent only the stamp, so a stalled, idle cluster says little.

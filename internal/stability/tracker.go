@@ -23,6 +23,7 @@ type Tracker struct {
 	own     Report
 	ownAt   time.Time // of the last report that was due
 	urgent  bool      // the next report must not wait for the interval
+	beats   beats
 	// resynced is this member's claim; it is expired while condemned is higher.
 	resynced, condemned uint64
 
@@ -51,13 +52,16 @@ type Standing struct {
 
 // Memory is what a Tracker keeps across restarts.
 type Memory struct {
-	Resynced uint64                       `json:"resynced,omitempty"`
-	Members  map[causal.MemberID]Standing `json:"members,omitempty"`
+	// BeatLimit is above every beat that this member has used.
+	BeatLimit uint64                       `json:"beat_limit,omitempty"`
+	Resynced  uint64                       `json:"resynced,omitempty"`
+	Members   map[causal.MemberID]Standing `json:"members,omitempty"`
 }
 
 // NewTracker returns the tracker of member self.
 func NewTracker(self causal.MemberID, round, retention time.Duration, memory Memory) *Tracker {
 	t := &Tracker{self: self, round: round, retention: retention, resynced: memory.Resynced, members: map[causal.MemberID]*member{}}
+	t.beats = beats{next: memory.BeatLimit, limit: memory.BeatLimit}
 	for id, standing := range memory.Members {
 		t.members[id] = &member{Standing: standing}
 	}
@@ -67,7 +71,7 @@ func NewTracker(self causal.MemberID, round, retention time.Duration, memory Mem
 // Memory returns what to keep. Held times are rounded down, so that it changes
 // rarely and never hastens an expiry.
 func (t *Tracker) Memory() Memory {
-	memory := Memory{Resynced: t.resynced, Members: map[causal.MemberID]Standing{}}
+	memory := Memory{BeatLimit: t.beats.limit, Resynced: t.resynced, Members: map[causal.MemberID]Standing{}}
 	for id, m := range t.members {
 		standing := m.Standing
 		if standing.Held = standing.Held.Truncate(max(t.retention/100, t.patience())); standing != (Standing{}) {
@@ -79,7 +83,7 @@ func (t *Tracker) Memory() Memory {
 
 // Equal reports whether nothing has changed between two memories.
 func (m Memory) Equal(other Memory) bool {
-	return m.Resynced == other.Resynced && maps.Equal(m.Members, other.Members)
+	return m.BeatLimit == other.BeatLimit && m.Resynced == other.Resynced && maps.Equal(m.Members, other.Members)
 }
 
 // SetMembers declares who must be waited for.
@@ -162,7 +166,7 @@ func (t *Tracker) hearVerdicts(verdicts []verdict) {
 }
 
 // HearOwn takes in the stamp that a peer holds for this member. After a lost
-// disk or a jump of the clock it may be ahead, and must then be overtaken.
+// disk it may be ahead, and must then be overtaken.
 func (t *Tracker) HearOwn(s Stamp) {
 	if s.Beat >= t.own.Beat && s != t.own.Stamp {
 		t.own, t.urgent = Report{Member: t.self, Stamp: s}, true
@@ -231,7 +235,7 @@ func (t *Tracker) report(r Round, unstable causal.Clock) {
 	for _, id := range t.Expired() {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})
 	}
-	t.own.Member, t.own.Beat = t.self, max(t.own.Beat+1, uint64(max(0, r.Wall.UnixMilli())))
+	t.own.Member, t.own.Beat = t.self, t.beats.after(t.own.Beat, r.Wall)
 	if encoded := c.append(nil); !bytes.Equal(encoded, t.own.Claims) {
 		t.own.Claims, t.own.Since = encoded, t.own.Beat
 	}

@@ -285,3 +285,24 @@ func TestAfterARestartAMembersFirstReportIsNews(t *testing.T) {
 		}
 	}
 }
+
+func TestBeatsRiseAcrossRestartsThatSetTheWallClockBack(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	listener := NewTracker(2, time.Second, retention, Memory{})
+	listener.SetMembers([]causal.MemberID{1, 2})
+	var saved Memory
+	for run, reports := range []int{1, beatsReserved, beatsReserved + 1, 3 * beatsReserved, 1} {
+		author := NewTracker(1, time.Second, retention, saved)
+		author.HearOwn(Stamp{Beat: 1, Since: 1}) // from a neighbour that knows less than the listener
+		for range reports {
+			now = now.Add(time.Second)
+			author.Step(Round{Now: now, Wall: now.Add(-time.Duration(run) * time.Hour)})
+			if memory := author.Memory(); !memory.Equal(saved) {
+				saved = memory
+			}
+			if !listener.Hear(author.Report(1), now) {
+				t.Fatalf("a report of run %d was taken for an old one", run)
+			}
+		}
+	}
+}
