@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/node"
 )
 
 // Exit codes. Scripts depend on them, and docs/cli.md lists them.
@@ -56,6 +57,7 @@ var advice = []failure{
 	{client.ErrOverloaded, exitUnavailable, "again with a longer --retry-for"},
 	{client.ErrDiskFull, exitUnavailable, "freeing space on the member's disk; it then recovers by itself"},
 	{client.ErrDiskFailed, exitUnavailable, "depot status, and another member's --url meanwhile"},
+	{node.ErrForeignBackup, exitFailed, "another backup; to move records between clusters, depot export and depot import"},
 	{http.ErrSchemeMismatch, exitUnavailable, "http:// in --url: this address is served without TLS"},
 }
 

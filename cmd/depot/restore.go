@@ -14,8 +14,8 @@ type restoreCmd struct {
 }
 
 func (*restoreCmd) Help() string {
-	return help("Unpacks a backup as the member's data. The member then knows that its disk is old, and answers "+
-		"nothing about keys until it has caught up from a peer.",
+	return help("Unpacks a backup, from any member of the same cluster, as this member's data. The member then knows "+
+		"that its disk is old, and answers nothing about keys until it has caught up from a peer.",
 		"depot restore d001.tar --dir /var/lib/depot")
 }
 
@@ -31,7 +31,7 @@ func (c *restoreCmd) Run(ctx context.Context, t *terminal) error {
 	defer in.Close()
 	defer context.AfterFunc(ctx, func() { in.Close() })()
 	bar := t.progress("restoring", total, inBytes)
-	err = node.Restore(c.Dir.data(), io.TeeReader(in, bar))
+	err = node.Restore(c.Dir.data(), id, io.TeeReader(in, bar))
 	bar.Finish()
 	if err != nil {
 		return err

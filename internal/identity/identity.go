@@ -104,6 +104,9 @@ func unchanged(old, now os.FileInfo) bool {
 // Self returns the member that this identity was issued to.
 func (id *Identity) Self() roster.Member { return id.self }
 
+// Cluster returns the name of the cluster's authority, which has a random part.
+func (id *Identity) Cluster() string { return id.certificate().Leaf.Issuer.CommonName }
+
 // Founders returns the member list that the identity was issued with, itself
 // included. Later changes to the membership are replicated records.
 func (id *Identity) Founders() []roster.Member { return slices.Clone(id.founders) }

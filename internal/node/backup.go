@@ -9,18 +9,31 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"depotledger.example/depot/internal/disk"
+	"depotledger.example/depot/internal/identity"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/standing"
 	"depotledger.example/depot/internal/store"
 )
 
-// backupEnd is the last entry of a backup. It names the format, and shows that
-// the archive was not cut short between two files.
-const backupEnd = "depot-backup-v1"
+// A backup is the store's files between two empty entries.
+const (
+	// backupOf is the folder of the first entry, whose name is the cluster's.
+	backupOf = "cluster/"
+	// backupEnd names the format, and shows that the archive was not cut short
+	// between two files.
+	backupEnd = "depot-backup-v2"
+)
+
+// ErrForeignBackup refuses records that would spread to every member, under dots
+// that none of them made.
+var ErrForeignBackup = errors.New("the backup is of another cluster")
+
+var errNoBackup = errors.New("it is cut short, or is not a backup")
 
 // Backup writes a tar archive of the records as they are at one moment.
 func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
@@ -39,6 +52,9 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 		return err
 	}
 	archive := tar.NewWriter(w)
+	if err := archive.WriteHeader(&tar.Header{Name: backupOf + n.opts.Identity.Cluster(), Mode: 0o600}); err != nil {
+		return err
+	}
 	for _, file := range files {
 		if err := archiveFile(archive, n.opts.FS, dir, file); err != nil {
 			return err
@@ -68,12 +84,18 @@ func archiveFile(archive *tar.Writer, files vfs.FS, dir, name string) error {
 	return err
 }
 
-// Restore fills an empty data folder from a backup. The node will be syncing
-// until it has caught up with a peer.
-func Restore(dataDir string, backup io.Reader) error { return RestoreOn(vfs.Default, dataDir, backup) }
+// Restore fills a member's empty data folder from a backup of any member of its
+// cluster. The node will be syncing until it has caught up with a peer.
+func Restore(dataDir string, id *identity.Identity, backup io.Reader) error {
+	return RestoreOn(vfs.Default, dataDir, id, backup)
+}
 
 // RestoreOn is Restore on any file system.
-func RestoreOn(files vfs.FS, dataDir string, backup io.Reader) error {
+func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Reader) error {
+	archive := tar.NewReader(backup)
+	if err := checkCluster(archive, id.Cluster()); err != nil {
+		return err
+	}
 	lock, err := lockFolder(files, dataDir)
 	if err != nil {
 		return err
@@ -91,7 +113,7 @@ func RestoreOn(files vfs.FS, dataDir string, backup io.Reader) error {
 	if err := file.Save(); err != nil {
 		return err
 	}
-	if err = unpack(files, storeDir, tar.NewReader(backup)); err == nil {
+	if err = unpack(files, storeDir, archive); err == nil {
 		err = readThrough(files, storeDir)
 	}
 	if err != nil {
@@ -101,6 +123,23 @@ func RestoreOn(files vfs.FS, dataDir string, backup io.Reader) error {
 	return file.Save()
 }
 
+func checkCluster(archive *tar.Reader, ours string) error {
+	header, err := archive.Next()
+	if errors.Is(err, io.EOF) {
+		err = errNoBackup
+	}
+	if err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
+	switch theirs, named := strings.CutPrefix(header.Name, backupOf); {
+	case !named:
+		return fmt.Errorf("read the backup: it names no cluster, so it is not in the format %s", backupEnd)
+	case theirs != ours:
+		return fmt.Errorf("%w: it names %q, and this member is of %q", ErrForeignBackup, theirs, ours)
+	}
+	return nil
+}
+
 func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 	if err := disk.MakeDir(files, dir); err != nil {
 		return err
@@ -108,7 +147,7 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 	for {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
-			return errors.New("it is cut short, or is not a backup")
+			return errNoBackup
 		} else if err != nil || header.Name == backupEnd {
 			return err
 		}

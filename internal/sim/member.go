@@ -146,7 +146,7 @@ func (m *Member) Backup() []byte {
 func (m *Member) Restore(backup []byte) {
 	m.cluster.T.Helper()
 	m.Wipe()
-	m.cluster.Must(node.RestoreOn(m.Disk.FS(), DataDir, bytes.NewReader(backup)))
+	m.cluster.Must(node.RestoreOn(m.Disk.FS(), DataDir, m.Options.Identity, bytes.NewReader(backup)))
 }
 
 // SetWallClock makes the member's wall clock wrong by skew, from now on.

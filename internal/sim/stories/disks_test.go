@@ -140,10 +140,10 @@ func TestABackupOfALiveNodeBringsBackAClusterThatLostEveryDisk(t *testing.T) {
 			m.Wipe()
 		}
 		for _, cut := range []int{len(backup) / 2, len(backup) - 1600} {
-			check(c, node.RestoreOn(a.Disk.FS(), sim.DataDir, bytes.NewReader(backup[:cut])) != nil, "a backup cut at %d of %d bytes was restored", cut, len(backup))
+			check(c, node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup[:cut])) != nil, "a backup cut at %d of %d bytes was restored", cut, len(backup))
 		}
 		a.Restore(backup)
-		check(c, node.RestoreOn(a.Disk.FS(), sim.DataDir, bytes.NewReader(backup)) != nil, "a restore overwrote a replica")
+		check(c, node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup)) != nil, "a restore overwrote a replica")
 		for _, m := range c.Members {
 			m.Start()
 		}
