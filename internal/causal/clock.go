@@ -92,12 +92,18 @@ func (c Clock) Clone() Clock {
 	return maps.Clone(c)
 }
 
-// Dots returns each origin's last covered dot, in order.
-func (c Clock) Dots() []Dot {
+// Entries returns each origin's last covered dot, in any order.
+func (c Clock) Entries() []Dot {
 	dots := make([]Dot, 0, len(c))
 	for o, n := range c {
 		dots = append(dots, Dot{o, n})
 	}
+	return dots
+}
+
+// Dots returns the entries in order.
+func (c Clock) Dots() []Dot {
+	dots := c.Entries()
 	slices.SortFunc(dots, Dot.Compare)
 	return dots
 }

@@ -29,7 +29,8 @@ const (
 	// callsAtOnce keeps a search of other logs to a few round trips.
 	callsAtOnce = 12
 	// For waveRounds after a state delta has landed, the logs around are known to
-	// be short. Others are then tried only for a gap under a smallGapShare-th of the store.
+	// be short. Others are then tried only for a gap under a smallGapShare-th of the
+	// store, and only if the author of most of it still holds that part.
 	waveRounds, smallGapShare = 8, 100
 )
 
@@ -150,11 +151,8 @@ func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records ui
 		return false, err
 	}
 
-	g.mu.Lock()
-	inWave := time.Since(g.state.landedAt) < waveRounds*g.Round
-	g.mu.Unlock()
 	calls := callsMin + int(records/recordsPerCall)
-	if inWave && g.Replica.Clock().Lacks(gap) > records/smallGapShare {
+	if !g.worthSearching(gap, records) {
 		calls = 0
 	}
 	for progress := true; progress && calls > 0; {
@@ -173,6 +171,25 @@ func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records ui
 		}
 	}
 	return g.Replica.Clock().CoversAll(gap), g.ctx.Err()
+}
+
+// worthSearching reports whether other logs are likely to hold the rest of a gap.
+// If they lack any of it, the state delta that follows brings it all anyway.
+func (g *Gossip) worthSearching(gap causal.Clock, records uint64) bool {
+	g.mu.Lock()
+	inWave := time.Since(g.state.landedAt) < waveRounds*g.Round
+	g.mu.Unlock()
+	clock := g.Replica.Clock()
+	if missed := clock.Lacks(gap); !inWave || missed == 0 || missed > records/smallGapShare {
+		return !inWave
+	}
+	most := slices.MaxFunc(gap.Beyond(clock).Entries(), func(a, b causal.Dot) int {
+		return cmp.Compare(a.Counter-clock[a.Origin], b.Counter-clock[b.Origin])
+	})
+	if authors, _ := g.otherLogs(causal.Clock{most.Origin: most.Counter}, 1); len(authors) > 0 {
+		_, _ = g.catchUp(authors[0], gap) // the clock tells how it went
+	}
+	return g.Replica.Clock().Covers(most)
 }
 
 // replayFromAll asks several members at once, since most will have nothing. The

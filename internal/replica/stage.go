@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -14,7 +15,8 @@ import (
 )
 
 const (
-	stageFile = "stage.json"
+	// The terms hold three clocks, so they are not written again with each chunk.
+	termsFile, progressFile = "stage.json", "progress.json"
 	// A chunk is what a restart can lose: a 32nd of the transfer, within these bounds.
 	chunkBytesMin, chunkBytesMax = 32 << 10, 64 << 20
 )
@@ -39,9 +41,19 @@ type Stage struct {
 
 // StageState is what a Stage keeps on the disk, so that it can be resumed.
 type StageState struct {
-	Sender   causal.MemberID
-	Ask      Ask
-	Offer    Offer
+	StageTerms
+	StageProgress
+}
+
+// StageTerms are what the asker and the sender agreed.
+type StageTerms struct {
+	Sender causal.MemberID
+	Ask    Ask
+	Offer  Offer
+}
+
+// StageProgress is how much has been staged.
+type StageProgress struct {
 	Through  string // the last key staged
 	Read     uint64 // of Offer.Records
 	Complete bool
@@ -63,7 +75,8 @@ func (r *Replica) BeginStage(ctx context.Context, sender causal.MemberID, full b
 	if len(ask.Listed) > listedMax {
 		ask.Listed, ask.Full = nil, true
 	}
-	s := &Stage{r: r, StageState: StageState{Sender: sender, Ask: ask}}
+	s := &Stage{r: r}
+	s.Sender, s.Ask = sender, ask
 	if !r.stage.CompareAndSwap(nil, s) {
 		return nil, ErrStaging
 	}
@@ -83,11 +96,7 @@ func (s *Stage) Accept(ctx context.Context, offer Offer) error {
 	if err := disk.MakeDir(s.r.volume, s.r.path(StageDir)); err != nil {
 		return err
 	}
-	return s.save()
-}
-
-func (s *Stage) save() error {
-	return disk.Save(s.r.volume, s.r.path(StageDir, stageFile), s.StageState)
+	return disk.Save(s.r.volume, s.r.path(StageDir, termsFile), s.StageTerms)
 }
 
 func (s *Stage) chunkPath(chunk int, suffix string) string {
@@ -198,7 +207,7 @@ func (s *Stage) closeChunk() error {
 		return err
 	}
 	s.Chunks++
-	return s.save()
+	return disk.Save(s.r.volume, s.r.path(StageDir, progressFile), s.StageProgress)
 }
 
 // Pause keeps what has been staged so far, for when the sender is back.
@@ -233,7 +242,7 @@ func (s *Stage) Discard() error {
 	defer r.leave()
 	s.release()
 	// Delivery must not resume while a restart could still find the stage.
-	if err := errors.Join(disk.RemoveAll(r.volume, r.path(StageDir, stageFile)), disk.RemoveAll(r.volume, r.path(StageDir))); err != nil {
+	if err := errors.Join(disk.RemoveAll(r.volume, r.path(StageDir, termsFile)), disk.RemoveAll(r.volume, r.path(StageDir))); err != nil {
 		r.fail(err)
 		return err
 	}
@@ -244,11 +253,16 @@ func (s *Stage) Discard() error {
 
 func (r *Replica) recoverStage() error {
 	s := &Stage{r: r}
-	path := r.path(StageDir, stageFile)
+	path := r.path(StageDir, termsFile)
 	if !disk.Exists(r.volume, path) {
 		return disk.RemoveAll(r.volume, r.path(StageDir))
 	}
-	if err := disk.Load(r.volume, path, &s.StageState); err != nil && !errors.Is(err, disk.ErrDamaged) {
+	if err := disk.Load(r.volume, path, &s.StageTerms); err != nil && !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	// Without its progress, a stage starts again from the first key.
+	err := disk.Load(r.volume, r.path(StageDir, progressFile), &s.StageProgress)
+	if err != nil && !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	r.stage.Store(s)

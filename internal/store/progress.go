@@ -24,7 +24,7 @@ func appendProgress(b []byte, position uint64, clock, watermark []causal.Dot) []
 }
 
 func (p *Progress) append(b []byte) []byte {
-	return appendProgress(b, p.Position, p.Clock.Dots(), p.Watermark.Dots())
+	return appendProgress(b, p.Position, p.Clock.Entries(), p.Watermark.Entries())
 }
 
 func (p *Progress) join(encoded []byte) error {
@@ -39,29 +39,31 @@ func (p *Progress) join(encoded []byte) error {
 }
 
 // Progress returns how far the store has come.
-func (s *Store) Progress() (Progress, error) { return s.progress(false) }
-
-func (s *Store) progress(durableOnly bool) (p Progress, err error) {
-	p = newProgress()
-	bounds := wholeTable(tableProgress)
-	bounds.OnlyReadGuaranteedDurable = durableOnly
-	if err := s.each(bounds, func(_, value []byte) bool { err = p.join(value); return false }); err != nil {
+func (s *Store) Progress() (Progress, error) {
+	p := newProgress()
+	value, err := s.get([]byte{tableProgress})
+	if value == nil {
 		return p, err
 	}
-	return p, s.checked(err)
+	return p, s.checked(p.join(value))
 }
 
 // Stored returns the log position up to which the store would survive a crash.
-func (s *Store) Stored() (uint64, error) {
+func (s *Store) Stored() (position uint64, err error) {
 	flushes := s.flushes.Load()
 	if known := s.stored.Load(); known != nil && known.flushes == flushes {
 		return known.position, nil
 	}
-	p, err := s.progress(true)
+	durable := wholeTable(tableProgress)
+	durable.OnlyReadGuaranteedDurable = true
+	err = s.each(durable, func(_, value []byte) bool {
+		position = codec.NewReader(value).Uint()
+		return false
+	})
 	if err == nil {
-		s.stored.Store(&storedAt{flushes, p.Position})
+		s.stored.Store(&storedAt{flushes, position})
 	}
-	return p.Position, err
+	return position, err
 }
 
 // Pending returns the key of each pending removal.

@@ -112,9 +112,21 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 		return nil, s.checked(err)
 	}
 	var queued []Queued
+	var next causal.Origin // those before it have nothing more in the queue
 	for _, last := range upTo.Beyond(after).Dots() {
 		first, end := last, last
 		first.Counter, end.Counter = after[last.Origin]+1, last.Counter+1
+		// After a start or a transfer this is every origin that there has ever been.
+		// Few have entries, and one seek passes all the others.
+		if first.Counter == 1 && last.Origin >= next {
+			if it.SetBounds(dotKey(tableQueue, first), []byte{tableQueue + 1}); !it.First() {
+				break
+			}
+			next = parseDotKey(it.Key()).Origin
+		}
+		if last.Origin < next {
+			continue
+		}
 		it.SetBounds(dotKey(tableQueue, first), dotKey(tableQueue, end))
 		for ok := it.First(); ok && len(queued) < limit; ok = it.Next() {
 			queued = append(queued, Queued{parseDotKey(it.Key()), string(it.Value())})
