@@ -180,6 +180,22 @@ func TestTheQueueGivesOnlyWhatHasBecomeStable(t *testing.T) {
 	}
 }
 
+func TestTheQueueIsFoundAmongOriginsThatHaveNoneInIt(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	upTo, b := causal.Clock{}, s.NewBatch()
+	for i := range causal.Origin(100) {
+		upTo[origin+i] = 5
+	}
+	want := []Queued{{causal.Dot{Origin: origin + 7, Counter: 5}, "k"}, {causal.Dot{Origin: origin + 60, Counter: 1}, "k"}}
+	for _, q := range append(want, Queued{causal.Dot{Origin: origin + 30, Counter: 6}, "unstable"}) {
+		b.Enqueue(q.Dot, q.Key)
+	}
+	must(t, b.Commit(0))
+	if got, err := s.Queue(nil, upTo, 10); err != nil || !slices.Equal(got, want) {
+		t.Errorf("%v, %v", got, err)
+	}
+}
+
 func TestADamagedTableIsReportedAndNeverRead(t *testing.T) {
 	files := vfs.NewMem()
 	s, err := Open(Options{FS: files, Dir: storeDir})
