@@ -48,8 +48,8 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // layers lists the server's packages from the kernel out. Each may import only
 // those of earlier layers.
 var layers = [][]string{
-	{"codec", "signal", "health", "token", "admission"},
-	{"causal", "disk"},
+	{"codec", "signal", "health", "token"},
+	{"causal", "disk", "admission"},
 	{"roster", "stability", "editlog", "store", "seal"},
 	{"replica", "standing", "identity"},
 	{"mesh"},

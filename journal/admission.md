@@ -13,7 +13,7 @@ Only this design was built. The alternatives were turned down on reasoning, and 
   promise a batch and send nothing would use up the default budget.
 - **Calls under 16 KiB are not charged.** The bound on connections covers them, so an import cannot shut out a crew.
 - **Reads and writes have separate gates.** With one, a stuck disk would fill it with writes and stop reads.
-- **Large headers take turns,** counted beneath `net/http`, which has only a limit for each request.
+- **Large headers take turns,** counted beneath TLS, since a limit for each request bounds too little.
 - **A full listener closes the longest idle connection,** or else lets the newcomer in to be told `overloaded`.
   Merely not accepting gives a client silence, and lets a stranger hold every place by saying nothing.
 - **HTTP/1.1 only,** so that one bound covers connections and requests.

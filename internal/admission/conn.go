@@ -1,100 +1,158 @@
 package admission
 
 import (
+	"bufio"
 	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
-	"os"
-	"sync"
-	"sync/atomic"
+	"runtime/debug"
+	"strings"
 	"time"
 )
 
-// usualHeaderBytes is what any connection may send before its request is
-// understood: a TLS handshake, a token, and a context of a few hundred siblings.
-const usualHeaderBytes = 24 << 10
+// linger is how long a client gets to read its answer, before the reset that
+// follows closing a socket with unread bytes in it.
+const linger = 500 * time.Millisecond
 
-// A conn is a client's connection. It fails a write that stalls. It also makes
-// large headers take turns: they are read before any token is checked, so a
-// stranger could otherwise hold HeaderBytesMax on every connection.
+// A conn serves one client's requests in turn, all on one goroutine.
 type conn struct {
-	net.Conn
+	server   *Server
 	listener *listener
-	crowded  bool
-	closed   chan struct{}
-	close    sync.Once
+	socket   *socket
+	stream   net.Conn // the socket, or TLS over it
+	ctx      context.Context
+	remote   string
+	in       *bufio.Reader
+	body     body
+	response response
 
-	serving atomic.Bool // the headers have been read, and the answer is not finished
-
-	// Only the goroutine that reads headers uses these.
-	headerBytes int
-	hasTurn     bool
-
-	// The listener's lock guards these.
-	quietEntry *list.Element
-	quietSince time.Time
-	gone       bool
+	// The listener's lock guards these, and crowded is fixed before serve.
+	crowded    bool
+	place      *list.Element // nil once it is closed
+	quietSince time.Time     // zero from a request's headers until its answer is sent
 }
 
-// enter follows the server's view of the connection. A connection becomes
-// active only once a request's headers are all in.
-func (c *conn) enter(state http.ConnState) {
-	active := state == http.StateActive
-	c.serving.Store(active)
-	c.listener.setQuiet(c, state == http.StateNew || state == http.StateIdle)
-	if active {
+func (s *Server) newConn(l *listener, raw net.Conn) *conn {
+	c := &conn{server: s, listener: l, socket: &socket{Conn: raw, turns: l.largeHeaders}, remote: raw.RemoteAddr().String()}
+	c.socket.open, c.socket.closed = context.WithCancel(context.Background())
+	c.ctx = context.WithValue(c.socket.open, connKey{}, c)
+	if c.stream = c.socket; s.TLS != nil {
+		c.stream = tls.Server(c.socket, s.TLS)
+	}
+	c.in = bufio.NewReader(c.stream)
+	c.response = response{conn: c, out: bufio.NewWriter(c.stream), header: http.Header{}}
+	return c
+}
+
+func (c *conn) serve() {
+	defer func() {
+		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {
+			c.server.Logger.Error("a request panicked", "client", c.remote, "cause", cause, "stack", string(debug.Stack()))
+		}
+		c.socket.endTurn()
+		c.listener.remove(c)
+	}()
+	c.socket.expectHeaders()
+	c.socket.allow(Stall)
+	if !c.handshake() {
 		return
 	}
-	c.headerBytes = 0
-	if c.hasTurn {
-		c.hasTurn = false
-		<-c.listener.largeHeaders
+	for c.awaitRequest() && c.exchange() && c.listener.setQuiet(c, true) {
+		c.socket.expectHeaders()
+		c.socket.allow(idleLimit)
 	}
+	c.stream.Close()
 }
 
-func (c *conn) Read(p []byte) (int, error) {
-	if c.serving.Load() {
-		return c.Conn.Read(p)
+func (c *conn) handshake() bool {
+	secure, ok := c.stream.(*tls.Conn)
+	if !ok {
+		return true
 	}
-	if c.headerBytes >= usualHeaderBytes && !c.hasTurn {
-		select {
-		case c.listener.largeHeaders <- struct{}{}:
-			c.hasTurn = true
-		case <-c.closed:
-			return 0, &net.OpError{Op: "read", Err: net.ErrClosed}
-		case <-time.After(Stall):
-			c.Close() // or the server's next read would wait again
-			return 0, &net.OpError{Op: "read", Err: os.ErrDeadlineExceeded}
+	err := secure.Handshake()
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port speaks HTTPS.\n")
+	}
+	if err != nil { // the client's trouble, and any stranger can cause it
+		c.server.Logger.Debug("a TLS handshake failed", "client", c.remote, "error", err)
+	}
+	return err == nil
+}
+
+// awaitRequest reports whether one has begun. Old clients send a spare line end after a body.
+func (c *conn) awaitRequest() bool {
+	for range len("\r\n\r\n") + 1 {
+		first, err := c.in.Peek(1)
+		if err != nil {
+			return false
+		}
+		if first[0] != '\r' && first[0] != '\n' {
+			break
+		}
+		c.in.Discard(1)
+	}
+	return true
+}
+
+// exchange answers one request, and reports whether another may follow.
+func (c *conn) exchange() bool {
+	c.socket.allow(Stall)
+	r, err := http.ReadRequest(c.in)
+	c.socket.inHeaders = false
+	if _, broken := errors.AsType[*net.OpError](err); broken && !c.socket.overflowed() || !c.listener.setQuiet(c, false) {
+		return false
+	}
+	if status := c.objection(r, err); status != 0 {
+		text := fmt.Sprint(status, " ", http.StatusText(status))
+		fmt.Fprintf(c.stream, "HTTP/1.1 %s\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n%s", text, text)
+		c.hangUp()
+		return false
+	}
+	*r = *r.WithContext(c.ctx)
+	r.RemoteAddr, r.Body = c.remote, c.body.open(c, r)
+	c.response.open(r)
+	c.server.Handler.ServeHTTP(&c.response, r)
+	reusable := c.response.finish()
+	if !c.body.ended {
+		c.hangUp()
+	}
+	c.body = body{} // an idle connection must not keep a request's headers alive
+	return reusable
+}
+
+// objection returns the status for a request that is not valid HTTP/1, or 0.
+// It adds the checks that [http.ReadRequest] leaves to a server.
+func (c *conn) objection(r *http.Request, err error) (status int) {
+	switch {
+	case c.socket.overflowed():
+		return http.StatusRequestHeaderFieldsTooLarge
+	case err != nil:
+		return http.StatusBadRequest
+	case r.ProtoMajor != 1:
+		return http.StatusHTTPVersionNotSupported
+	case r.Host == "" && r.ProtoAtLeast(1, 1):
+		return http.StatusBadRequest
+	case r.Header["Expect"] != nil && !expectsContinue(r):
+		return http.StatusExpectationFailed
+	}
+	for name := range r.Header {
+		if strings.Contains(name, " ") { // a proxy might have obeyed "Content-Length : 5"
+			return http.StatusBadRequest
 		}
 	}
-	n, err := c.Conn.Read(p)
-	c.headerBytes += n
-	return n, err
+	return 0
 }
 
-func (c *conn) Write(p []byte) (written int, err error) {
-	for written < len(p) && err == nil {
-		c.Conn.SetWriteDeadline(time.Now().Add(Stall))
-		var n int
-		n, err = c.Conn.Write(p[written:min(written+Piece, len(p))])
-		written += n
+// hangUp ends the answer to a request that was not read to its end.
+func (c *conn) hangUp() {
+	c.stream.(interface{ CloseWrite() error }).CloseWrite()
+	select {
+	case <-time.After(linger):
+	case <-c.ctx.Done():
 	}
-	return written, err
-}
-
-// CloseWrite lets the server end its answer before it drops an unread request,
-// whose reset would otherwise overtake the answer.
-func (c *conn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		return tcp.CloseWrite()
-	}
-	return nil
-}
-
-func (c *conn) Close() error {
-	c.close.Do(func() {
-		close(c.closed)
-		c.listener.remove(c)
-	})
-	return c.Conn.Close()
 }

@@ -3,9 +3,10 @@ package admission
 import (
 	"container/list"
 	"context"
-	"net"
 	"sync"
 	"time"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 // quietEnough is how long a connection must have gone without a request before
@@ -17,52 +18,28 @@ const quietEnough = time.Second
 // out by connecting and saying nothing. If all are busy, the newcomer is let in
 // to hear a refusal. If there is no room even for that, it waits in the kernel.
 type listener struct {
-	net.Listener
 	running      context.Context
 	limit        int
 	largeHeaders chan struct{}
-	freed        chan struct{}
+	freed        signal.Nudge
 
 	mu      sync.Mutex
-	seated  int
-	crowded int
-	quiet   list.List // of *conn between requests, longest first
+	conns   list.List // of *conn, by when they last fell quiet
+	crowded int       // of those
 }
 
-func newListener(running context.Context, ln net.Listener, limit, largeHeaders int) *listener {
+func newListener(running context.Context, limit, largeHeaders int) *listener {
 	return &listener{
-		Listener:     ln,
 		running:      running,
 		limit:        limit,
 		largeHeaders: make(chan struct{}, largeHeaders),
-		freed:        make(chan struct{}, 1),
-	}
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	for {
-		raw, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if c := (&conn{Conn: raw, listener: l, closed: make(chan struct{})}); l.admit(c) {
-			return c, nil
-		}
-		raw.Close()
+		freed:        signal.NewNudge(),
 	}
 }
 
 // admit waits until c has a place. It gives up only when the server stops.
 func (l *listener) admit(c *conn) bool {
-	for {
-		placed, evict := l.place(c)
-		if placed {
-			return true
-		}
-		if evict != nil {
-			evict.Close()
-			continue
-		}
+	for !l.place(c) {
 		select {
 		case <-l.freed:
 		case <-time.After(quietEnough):
@@ -70,53 +47,91 @@ func (l *listener) admit(c *conn) bool {
 			return false
 		}
 	}
+	return true
 }
 
-// place counts c in, or else names a connection to close first, if there is one.
-func (l *listener) place(c *conn) (placed bool, evict *conn) {
+func (l *listener) place(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.seated < l.limit {
-		l.seated++
-		return true, nil
-	}
-	if longest := l.quiet.Front(); longest != nil {
-		if old := longest.Value.(*conn); time.Since(old.quietSince) >= quietEnough {
-			return false, old
+	for l.conns.Len()-l.crowded >= l.limit {
+		if old := l.quietest(); old != nil {
+			l.evict(old)
+		} else if l.crowded < l.limit/4 {
+			l.crowded++
+			c.crowded = true
+			break
+		} else {
+			return false
 		}
 	}
-	if l.crowded < l.limit/4 {
-		l.crowded++
-		c.crowded = true
-		return true, nil
-	}
-	return false, nil
+	c.place, c.quietSince = l.conns.PushBack(c), time.Now()
+	return true
 }
 
-func (l *listener) setQuiet(c *conn, quiet bool) {
+// quietest returns the connection that has been quiet longest, if for long enough.
+func (l *listener) quietest() *conn {
+	for e := l.conns.Front(); e != nil; e = e.Next() {
+		if c := e.Value.(*conn); !c.quietSince.IsZero() && time.Since(c.quietSince) >= quietEnough {
+			return c
+		}
+	}
+	return nil
+}
+
+// setQuiet notes whether c is between requests, and reports whether it is to go on.
+func (l *listener) setQuiet(c *conn, quiet bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.quietEntry != nil {
-		l.quiet.Remove(c.quietEntry)
-		c.quietEntry = nil
+	if c.place == nil || l.running.Err() != nil {
+		return false
 	}
-	if quiet && !c.gone {
-		c.quietEntry, c.quietSince = l.quiet.PushBack(c), time.Now()
+	if c.quietSince = (time.Time{}); quiet {
+		c.quietSince = time.Now()
+		l.conns.MoveToBack(c.place)
 	}
+	return true
 }
 
 func (l *listener) remove(c *conn) {
 	l.mu.Lock()
-	c.gone = true
+	defer l.mu.Unlock()
+	l.evict(c)
+}
+
+// evict closes c and frees its place. It needs the lock.
+func (l *listener) evict(c *conn) {
+	if c.place == nil {
+		return
+	}
 	if c.crowded {
 		l.crowded--
-	} else {
-		l.seated--
 	}
-	l.mu.Unlock()
-	l.setQuiet(c, false)
-	select {
-	case l.freed <- struct{}{}:
-	default:
+	l.conns.Remove(c.place)
+	c.place = nil
+	c.socket.Close()
+	l.freed.Send()
+}
+
+// drain closes the quiet connections at once, and the others once they have
+// answered or their time is up.
+func (l *listener) drain(patience time.Duration) {
+	for timeUp := time.After(patience); l.evictAll(false) > 0; {
+		select {
+		case <-l.freed:
+		case <-timeUp:
+			l.evictAll(true)
+		}
 	}
+}
+
+func (l *listener) evictAll(busyToo bool) (left int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for e := l.conns.Front(); e != nil; {
+		c := e.Value.(*conn)
+		if e = e.Next(); busyToo || !c.quietSince.IsZero() {
+			l.evict(c)
+		}
+	}
+	return l.conns.Len()
 }

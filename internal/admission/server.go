@@ -3,10 +3,13 @@ package admission
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 const (
@@ -24,10 +27,15 @@ const (
 	idleLimit = 2 * time.Minute
 	// grace is how long a stop waits for answers in progress.
 	grace = 5 * time.Second
+	// acceptPause follows a failure to accept.
+	acceptPause = 50 * time.Millisecond
 )
 
 // A Server serves HTTP/1.1 over a bounded number of connections. It does not
 // speak HTTP/2, so that bounding connections also bounds requests.
+//
+// Requests are parsed by net/http, but the loop around that is ours, because
+// [http.Server] starts a goroutine and a context for each. See journal/http-loop.md.
 type Server struct {
 	Handler      http.Handler
 	TLS          *tls.Config // nil for plain HTTP
@@ -36,66 +44,30 @@ type Server struct {
 	Logger       *slog.Logger
 }
 
-type connKey struct{}
-
 // Serve serves ln until ctx ends, and closes it. It returns nil after a clean stop.
 func (s Server) Serve(ctx context.Context, ln net.Listener) error {
-	ln = newListener(ctx, ln, s.Connections, s.LargeHeaders)
-	if s.TLS != nil {
-		ln = tls.NewListener(ln, s.TLS)
+	running, stop := context.WithCancel(ctx)
+	l := newListener(running, s.Connections, s.LargeHeaders)
+	context.AfterFunc(running, func() { ln.Close() })
+	defer l.drain(grace)
+	defer ln.Close()
+	defer stop()
+	for {
+		raw, err := ln.Accept()
+		switch {
+		case err == nil:
+			if c := s.newConn(l, raw); l.admit(c) {
+				go c.serve()
+			} else {
+				c.socket.Close()
+			}
+		case running.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of descriptors, most likely
+			s.Logger.Debug("a connection could not be accepted", "error", err)
+			signal.Sleep(running, acceptPause)
+		}
 	}
-	server := &http.Server{
-		Handler:        s.Handler,
-		Protocols:      new(http.Protocols),
-		ReadTimeout:    Stall,
-		IdleTimeout:    idleLimit,
-		MaxHeaderBytes: HeaderBytesMax,
-		ConnState:      func(c net.Conn, state http.ConnState) { unwrap(c).enter(state) },
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, unwrap(c))
-		},
-		// Failed handshakes are the client's trouble, and any stranger can cause them.
-		ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
-	}
-	server.Protocols.SetHTTP1(true)
-	defer server.Close()
-
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(ln) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-	}
-	deadline, cancel := context.WithTimeout(context.Background(), grace)
-	defer cancel()
-	server.Shutdown(deadline) // whatever is left, Close cuts off
-	<-failed
-	return nil
-}
-
-func unwrap(c net.Conn) *conn {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
-	}
-	return c.(*conn)
-}
-
-// Crowded reports whether the request came on a connection beyond the limit.
-// The handler should refuse it and close the connection.
-func Crowded(r *http.Request) bool {
-	c, ok := r.Context().Value(connKey{}).(*conn)
-	return ok && c.crowded
-}
-
-// UntilStop returns the request's context, ended also when the server begins
-// to stop. It is for streams. Other requests get time to finish.
-func UntilStop(r *http.Request) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(r.Context())
-	c, ok := ctx.Value(connKey{}).(*conn)
-	if !ok {
-		return ctx, cancel
-	}
-	detach := context.AfterFunc(c.listener.running, cancel)
-	return ctx, func() { detach(); cancel() }
 }

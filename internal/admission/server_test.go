@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,6 +42,8 @@ type site struct {
 	proceed chan struct{} // lets /busy answer
 	stop    context.CancelFunc
 	stopped chan struct{}
+
+	abandoned atomic.Int32 // calls of /patient
 }
 
 const largeAnswer = 16 * Piece
@@ -61,13 +64,26 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := UntilStop(r)
 		defer cancel()
 		<-ctx.Done()
+	case r.URL.Path == "/patient":
+		ctx, cancel := WhileConnected(r)
+		defer cancel()
+		select {
+		case <-s.proceed:
+		case <-ctx.Done():
+			s.abandoned.Add(1)
+		}
+	case r.URL.Path == "/upload":
+		if _, err := io.Copy(io.Discard, r.Body); err != nil {
+			w.WriteHeader(http.StatusBadRequest)
+		}
 	}
 }
 
 func withSite(t *testing.T, story func(*testing.T, *site)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		s := &site{t, &pipes{conns: make(chan net.Conn, 64), closed: make(chan struct{})}, make(chan struct{}), stop, make(chan struct{})}
+		s := &site{t: t, proceed: make(chan struct{}), stop: stop, stopped: make(chan struct{})}
+		s.pipes = &pipes{conns: make(chan net.Conn, 64), closed: make(chan struct{})}
 		go func() {
 			defer close(s.stopped)
 			server := Server{Handler: s, Connections: 4, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
@@ -78,7 +94,7 @@ func withSite(t *testing.T, story func(*testing.T, *site)) {
 		story(t, s)
 		stop()
 		<-s.stopped
-		time.Sleep(time.Second) // net/http lingers on some closes
+		time.Sleep(time.Second) // some closes linger
 	})
 }
 
@@ -162,6 +178,66 @@ func TestASlowClientThatKeepsMovingIsServed(t *testing.T) {
 			if _, err := io.CopyN(io.Discard, v, Piece); err != nil {
 				t.Fatalf("cut off after %d bytes: %v", got, err)
 			}
+		}
+	})
+}
+
+func TestAnUploadMustKeepMoving(t *testing.T) {
+	for pieceTakes, want := range map[time.Duration]int{Stall * 2 / 3: 200, Stall * 4 / 3: 400} {
+		withSite(t, func(t *testing.T, s *site) {
+			v := s.send(fmt.Sprintf("PUT /upload HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", 4*Piece))
+			go func() {
+				for err := error(nil); err == nil; _, err = v.Write(make([]byte, Piece/8)) {
+					time.Sleep(pieceTakes / 8)
+				}
+			}()
+			if got := v.status(); got != want {
+				t.Errorf("at %s a piece, the upload got %d, want %d", pieceTakes, got, want)
+			}
+			v.Close()
+			time.Sleep(Stall)
+		})
+	}
+}
+
+func TestAnIdleConnectionIsKeptForAWhile(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		v := s.send(request("/", 0))
+		v.status()
+		if time.Sleep(idleLimit - time.Second); v.isClosed() {
+			t.Error("it was closed early")
+		}
+		if time.Sleep(2*time.Second + slack); !v.isClosed() {
+			t.Error("it is still open")
+		}
+	})
+}
+
+func TestALongCallEndsOnlyIfItsClientLeaves(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		stays, leaves := s.send(request("/patient", 0)), s.send(request("/patient", 0))
+		time.Sleep(2 * idleLimit)
+		leaves.Close()
+		if synctest.Wait(); s.abandoned.Load() != 1 {
+			t.Errorf("%d calls ended, want 1", s.abandoned.Load())
+		}
+		close(s.proceed)
+		first := stays.status()
+		go io.WriteString(stays, request("/", 0))
+		if second := stays.status(); first != 200 || second != 200 {
+			t.Errorf("the client that stayed got %d and then %d", first, second)
+		}
+	})
+}
+
+func TestAStopCutsOffWhatOutlastsItsGrace(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		idle, stuck := s.send(""), s.send(request("/busy", 0))
+		if s.stop(); !idle.isClosed() || stuck.isClosed() {
+			t.Errorf("closed at once: idle %v, stuck %v; want only the idle", idle.isClosed(), stuck.isClosed())
+		}
+		if time.Sleep(grace); !stuck.isClosed() {
+			t.Error("the stuck call is still connected")
 		}
 	})
 }

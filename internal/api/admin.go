@@ -19,9 +19,7 @@ func (c *call) addMember() error {
 	if err := identity.CheckMember(m); err != nil {
 		return badRequest.with("%v", err)
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	if err := c.node.AddMember(ctx, m); err != nil {
+	if err := c.node.AddMember(c.deadlines.next(), m); err != nil {
 		return err
 	}
 	c.audit("added a member", "member", m.Name, "address", m.Address)
@@ -35,9 +33,7 @@ func (c *call) removeMember() error {
 	if q.err != nil {
 		return q.err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	removed, err := c.node.RemoveMember(ctx, c.subject, force)
+	removed, err := c.node.RemoveMember(c.deadlines.next(), c.subject, force)
 	switch {
 	case err != nil:
 		return err
@@ -60,9 +56,7 @@ func (c *call) revoke() error {
 	if revocation.ID == "" || len(revocation.ID) > token.MaxIDBytes {
 		return badRequest.with("id must be a token's id, of 1 to %d bytes, and not the token itself", token.MaxIDBytes)
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	if err := c.node.Revoke(ctx, revocation.ID); err != nil {
+	if err := c.node.Revoke(c.deadlines.next(), revocation.ID); err != nil {
 		return err
 	}
 	c.audit("revoked a token", "revoked", revocation.ID)

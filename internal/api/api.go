@@ -64,6 +64,8 @@ type server struct {
 	metrics *metrics.Metrics
 	routes  map[string][]route // by path
 
+	deadlines deadlines
+
 	bytes    *admission.Budget // of large requests and answers
 	reads    *admission.Gate
 	writes   *admission.Gate

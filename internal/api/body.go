@@ -4,11 +4,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/go-json-experiment/json"
-
-	"depotledger.example/depot/internal/admission"
 )
 
 // discardBytesMax is how much of a refused body is read and thrown away.
@@ -25,17 +22,13 @@ func (c *call) readBody(most int) ([]byte, error) {
 		room = int(c.r.ContentLength) + 1
 	}
 	body := make([]byte, 0, min(room, freeBytes))
-	for allowed := admission.Piece; ; {
+	for {
 		if len(body) == cap(body) {
 			size := min(4*cap(body), room)
 			if err := c.hold(copies * size); err != nil {
 				return nil, err
 			}
 			body = append(make([]byte, 0, size), body...)
-		}
-		if len(body) >= allowed {
-			allowed = len(body) + admission.Piece
-			c.allowStall()
 		}
 		n, err := c.r.Body.Read(body[len(body):cap(body)])
 		body = body[:len(body)+n]
@@ -52,10 +45,6 @@ func (c *call) readBody(most int) ([]byte, error) {
 }
 
 func bodyTooLarge(most int) error { return tooLarge.with("the body is over %d bytes", most) }
-
-func (c *call) allowStall() {
-	http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(admission.Stall))
-}
 
 // discardBody follows a refusal. Many clients send all of a body before they
 // read, and would otherwise see a broken connection and never learn why.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -46,12 +45,6 @@ func (c *call) authenticate() error {
 	}
 	c.grant = grant
 	return nil
-}
-
-// deadline bounds one call to the node, so that a hung disk gives errors and
-// does not hold every place for ever.
-func (c *call) deadline() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.r.Context(), nodePatience)
 }
 
 // hold makes sure that the call has n bytes of the budget. A call that needs

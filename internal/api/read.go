@@ -38,9 +38,7 @@ func (c *call) readItem(after replica.Session) (replica.Item, replica.Session, e
 		return replica.Item{}, replica.Session{}, errTooManyReads
 	}
 	defer c.reads.Leave(1)
-	ctx, cancel := c.deadline()
-	defer cancel()
-	return c.node.Get(ctx, after, c.subject)
+	return c.node.Get(c.deadlines.next(), after, c.subject)
 }
 
 func (c *call) scan() error {
@@ -82,7 +80,5 @@ func (c *call) readPage(after replica.Session, q replica.Query) (replica.Page, r
 		return replica.Page{}, replica.Session{}, errTooManyReads
 	}
 	defer c.reads.Leave(pageWeight)
-	ctx, cancel := c.deadline()
-	defer cancel()
-	return c.node.Scan(ctx, after, q)
+	return c.node.Scan(c.deadlines.next(), after, q)
 }

@@ -1,9 +1,7 @@
 package api
 
 import (
-	"errors"
 	"net/http"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -62,7 +60,7 @@ func routeTable(m *metrics.Metrics) map[string][]route {
 // a//b and a/../b to other keys.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{server: s, w: w, r: r}
-	defer c.finish()
+	defer c.release()
 	if err := c.dispatch(); err != nil {
 		c.refuse(err)
 	}
@@ -118,18 +116,4 @@ func (c *call) match(path string) (*route, error) {
 		c.w.Header().Add("Allow", rt.method)
 	}
 	return nil, methodNotAllowed.with("the Allow header lists the methods of this path")
-}
-
-// finish gives back the call's bytes. It also logs a panic, which the HTTP
-// server would report only among its debug messages.
-func (c *call) finish() {
-	if c.held > 0 {
-		c.bytes.Give(c.held)
-	}
-	if cause := recover(); cause != nil {
-		if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
-			c.log.Error("a request panicked", "method", c.r.Method, "cause", cause, "stack", string(debug.Stack()))
-		}
-		panic(http.ErrAbortHandler)
-	}
 }

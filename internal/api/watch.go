@@ -32,9 +32,7 @@ func (c *call) watch() error {
 		return overloaded.with("too many watches are open")
 	}
 	defer c.watchers.Give(1)
-	ctx, cancel := c.deadline()
-	defer cancel()
-	watcher, at, err := c.node.Watch(ctx, after, prefix, from)
+	watcher, at, err := c.node.Watch(c.deadlines.next(), after, prefix, from)
 	if err != nil {
 		return err
 	}

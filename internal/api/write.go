@@ -76,9 +76,7 @@ func (c *call) write(ops []replica.Op) ([]replica.Result, error) {
 		return nil, overloaded.with("too many writes are in progress")
 	}
 	defer c.writes.Leave(1)
-	ctx, cancel := c.deadline()
-	defer cancel()
-	results, at, err := c.node.Write(ctx, after, request)
+	results, at, err := c.node.Write(c.deadlines.next(), after, request)
 	c.setSession(at)
 	return results, err
 }

@@ -1,0 +1,162 @@
+package admission
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"strconv"
+	"time"
+)
+
+// heldBytesMax is the longest answer that waits to be sent whole, with its length.
+const heldBytesMax = 2 << 10
+
+// A response is the [http.ResponseWriter] of each of a connection's requests in
+// turn. It does not guess a Content-Type, and sends no trailers and no 1xx.
+type response struct {
+	conn   *conn
+	out    *bufio.Writer
+	header http.Header
+	held   []byte
+	date   dateLine
+	progress
+}
+
+// progress is how far one answer has got.
+type progress struct {
+	request *http.Request
+	status  int
+	begun   bool           // the headers have been written
+	chunks  io.WriteCloser // nil unless the body is chunked
+	owed    int64          // bytes of the stated length still to come, or -1
+	last    bool           // the connection ends with this answer
+}
+
+func (w *response) open(r *http.Request) { w.progress = progress{request: r} }
+
+func (w *response) Header() http.Header { return w.header }
+
+func (w *response) WriteHeader(status int) {
+	if w.status == 0 {
+		w.status = status
+	}
+}
+
+func (w *response) Write(p []byte) (int, error) {
+	w.WriteHeader(http.StatusOK)
+	if !w.begun && len(w.held)+len(p) <= heldBytesMax {
+		w.held = append(w.held, p...)
+		return len(p), nil
+	}
+	w.begin(-1)
+	return w.send(p)
+}
+
+// FlushError is for [http.ResponseController].
+func (w *response) FlushError() error {
+	w.begin(-1)
+	return w.out.Flush()
+}
+
+// finish sends the rest, and reports whether the connection can be used again.
+func (w *response) finish() bool {
+	w.begin(int64(len(w.held)))
+	if w.chunks != nil {
+		w.chunks.Close()
+		w.out.WriteString("\r\n")
+	}
+	reusable := w.out.Flush() == nil && !w.last && w.owed <= 0
+	w.progress = progress{}
+	clear(w.header)
+	return reusable
+}
+
+// begin writes the headers and what is held, unless it has. The length is the
+// body's, or -1 if that is not yet known. Errors stay in out until it is flushed.
+func (w *response) begin(length int64) {
+	if w.begun {
+		return
+	}
+	w.WriteHeader(http.StatusOK)
+	r, body := w.request, &w.conn.body
+	if w.last = r.Close || w.field("Connection") == "close" || w.conn.listener.running.Err() != nil; !w.last {
+		body.skip()
+		w.last = !body.ended
+	}
+	if stated := w.field("Content-Length"); stated != "" {
+		length, _ = strconv.ParseInt(stated, 10, 64)
+	}
+	w.begun, w.owed = true, length
+
+	head := strconv.AppendInt(append(w.out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
+	head = append(append(append(head, ' '), http.StatusText(w.status)...), w.date.now()...)
+	switch {
+	case w.status == http.StatusNoContent || w.status == http.StatusNotModified:
+	case length >= 0:
+		head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), length, 10)
+	case w.bodiless():
+	case r.ProtoAtLeast(1, 1):
+		head, w.chunks = append(head, "\r\nTransfer-Encoding: chunked"...), httputil.NewChunkedWriter(w.out)
+	default:
+		w.last = true // HTTP/1.0 has no other way to end a body
+	}
+	if w.last {
+		head = append(head, "\r\nConnection: close"...)
+	} else if !r.ProtoAtLeast(1, 1) {
+		head = append(head, "\r\nConnection: keep-alive"...)
+	}
+	w.out.Write(append(head, "\r\n"...))
+	w.header.WriteSubset(w.out, framing)
+	w.out.WriteString("\r\n")
+
+	if w.bodiless() {
+		w.owed = 0
+	}
+	if _, err := w.send(w.held); err != nil {
+		w.last = true
+	}
+	w.held = w.held[:0]
+}
+
+// framing names the headers that begin writes itself.
+var framing = map[string]bool{"Connection": true, "Content-Length": true, "Transfer-Encoding": true, "Date": true}
+
+// field is Header.Get for a name that is canonical already.
+func (w *response) field(name string) string {
+	if values := w.header[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+func (w *response) bodiless() bool {
+	return w.request.Method == http.MethodHead || w.status == http.StatusNoContent || w.status == http.StatusNotModified
+}
+
+func (w *response) send(p []byte) (int, error) {
+	switch {
+	case w.bodiless():
+		return len(p), nil
+	case w.chunks != nil:
+		return w.chunks.Write(p)
+	case w.owed >= int64(len(p)):
+		w.owed -= int64(len(p))
+	case w.owed >= 0:
+		return 0, http.ErrContentLength
+	}
+	return w.out.Write(p)
+}
+
+// A dateLine is the Date header, formatted once a second.
+type dateLine struct {
+	second int64
+	text   []byte
+}
+
+func (d *dateLine) now() []byte {
+	if now := time.Now(); now.Unix() != d.second {
+		d.second, d.text = now.Unix(), now.UTC().AppendFormat(append(d.text[:0], "\r\nDate: "...), http.TimeFormat)
+	}
+	return d.text
+}
