@@ -28,6 +28,7 @@ type conn struct {
 	ctx      context.Context
 	remote   string
 	in       *bufio.Reader
+	parser   quickParser
 	body     body
 	response response
 
@@ -102,7 +103,7 @@ func (c *conn) awaitRequest() bool {
 // exchange answers one request, and reports whether another may follow.
 func (c *conn) exchange() bool {
 	c.socket.allow(Stall)
-	r, err := http.ReadRequest(c.in)
+	r, err := c.parser.read(c.in)
 	c.socket.inHeaders = false
 	if _, broken := errors.AsType[*net.OpError](err); broken && !c.socket.overflowed() || !c.listener.setQuiet(c, false) {
 		return false
