@@ -28,7 +28,6 @@ type conn struct {
 	ctx      context.Context
 	remote   string
 	in       *bufio.Reader
-	parser   quickParser
 	body     body
 	response response
 
@@ -103,7 +102,7 @@ func (c *conn) awaitRequest() bool {
 // exchange answers one request, and reports whether another may follow.
 func (c *conn) exchange() bool {
 	c.socket.allow(Stall)
-	r, err := c.parser.read(c.in)
+	r, err := http.ReadRequest(c.in)
 	c.socket.inHeaders = false
 	if _, broken := errors.AsType[*net.OpError](err); broken && !c.socket.overflowed() || !c.listener.setQuiet(c, false) {
 		return false
