@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -44,6 +45,7 @@ type depot struct {
 	opts        Options
 	wrap        func(Node) Node
 	acceptStale bool
+	nodeMemory  int64 // if not the API's
 }
 
 func found(t testing.TB) *depot {
@@ -69,7 +71,7 @@ func (d *depot) start() *depot {
 	var err error
 	d.node, err = node.Start(node.Options{
 		Dir: d.data(), Identity: d.id, PeerListen: "127.0.0.1:0", Logger: quiet, Version: "test", AcceptStaleData: d.acceptStale,
-		GossipInterval: 50 * time.Millisecond, Retention: time.Hour, LogLimit: 64 << 20, Memory: 32 << 20, MaxSiblings: 1024,
+		GossipInterval: 50 * time.Millisecond, Retention: time.Hour, LogLimit: 64 << 20, Memory: cmp.Or(d.nodeMemory, 32<<20), MaxSiblings: 1024,
 	})
 	d.must(err)
 	var served Node = d.node

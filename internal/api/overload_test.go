@@ -139,7 +139,9 @@ func TestAFloodOfLargeWritesStaysWithinTheBudget(t *testing.T) {
 }
 
 func TestClientsThatDoNotReadCannotShutOutSmallCalls(t *testing.T) {
-	d := running(t)
+	d := found(t)
+	d.nodeMemory = 2 << 30 // so that it takes such a record; the API's budget stays small
+	d.start()
 	for range 20 { // more than the kernel will buffer
 		d.put("large", strings.Repeat("v", valueBytesMax))
 	}

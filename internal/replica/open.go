@@ -32,6 +32,7 @@ func Open(opts Options) (*Replica, error) {
 		turn:   make(chan struct{}, 1),
 		opened: make(chan struct{}),
 		seed:   maphash.MakeSeed(),
+		bulky:  newBulkyReads(),
 		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.trimmer.init()

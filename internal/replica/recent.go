@@ -24,12 +24,16 @@ type recentRead struct {
 	applied, landings uint64 // before it was read
 }
 
+// blank stands in for values, of which a write needs only the lengths. It is
+// never touched, so it takes no memory.
+var blank [1 << 20]byte
+
 // shape returns all that a write needs of a record. With the values, a small
 // batch could hold a thousand large records in memory.
 func shape(record causal.Record) causal.Record {
 	versions := slices.Clone(record.Versions)
 	for i := range versions {
-		versions[i].Value = nil
+		versions[i].Value = blank[:min(len(versions[i].Value), len(blank))]
 	}
 	return causal.Record{Versions: versions}
 }
@@ -41,7 +45,7 @@ func (r *Replica) recentSlot(key string) *atomic.Pointer[recentRead] {
 // readAndRemember reads a record for a client.
 func (r *Replica) readAndRemember(key string) (causal.Record, error) {
 	applied, landings := r.applied.Load(), r.landings.Load()
-	record, err := r.store.Get(key)
+	record, err := r.bulky.read(key, r.store.Get)
 	if err == nil && len(record.Versions) <= recentVersionsMax {
 		r.recentSlot(key).Store(&recentRead{key, shape(record), applied, landings})
 	}
@@ -54,7 +58,7 @@ func (r *Replica) readShape(key string) (causal.Record, error) {
 	if read := r.recentSlot(key).Load(); read != nil && read.key == key && r.unchangedSince(key, read.applied, read.landings) {
 		return read.shape, nil
 	}
-	record, err := r.store.Get(key)
+	record, err := r.bulky.read(key, r.store.Get)
 	return shape(record), err
 }
 

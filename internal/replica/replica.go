@@ -28,7 +28,7 @@ import (
 
 // What a client can be told.
 var (
-	ErrTooManySiblings     = errors.New("the key has too many siblings to add another")
+	ErrTooManySiblings     = errors.New("the key has too many siblings, or too many bytes of them, to add more")
 	ErrIdempotencyMismatch = errors.New("the idempotency key was used for a different request")
 	ErrOutcomeUnknown      = errors.New("the write may or may not be on the disk")
 	ErrDiskFull            = errors.New("the disk is full")
@@ -93,6 +93,7 @@ type Replica struct {
 	landings    atomic.Uint64 // odd while a transfer lands
 	touched     [touchedSlots]atomic.Uint64
 	recent      recentReads
+	bulky       *bulkyReads
 	seed        maphash.Seed
 	watermark   atomic.Pointer[causal.Clock] // never changed in place
 	stage       atomic.Pointer[Stage]

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -122,7 +121,7 @@ func (r *Replica) draft(ops []Op, held []causal.Record, receipt *receipt) (causa
 		e := causal.Edit{Key: op.Key, Tombstone: op.Delete, Replaces: causal.Replacing(op.Context, held[i], r.history.Clock)}
 		if !op.Delete {
 			e.Value = op.Value
-			if r.onlyAddsSibling(e, held[i]) {
+			if r.overfills(e, held[i]) {
 				return b, fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 			}
 		}
@@ -130,18 +129,6 @@ func (r *Replica) draft(ops []Op, held []causal.Record, receipt *receipt) (causa
 		receipt.written = append(receipt.written, causal.Seen{Dot: b.Dot(i), Tombstone: op.Delete, Ancestors: op.Context.Lineage()})
 	}
 	return b, nil
-}
-
-// onlyAddsSibling reports whether e would go past the limit and resolve nothing.
-func (r *Replica) onlyAddsSibling(e causal.Edit, held causal.Record) bool {
-	if len(held.Versions) < r.opts.MaxSiblings {
-		return false
-	}
-	siblings := held.Siblings()
-	return len(siblings) >= r.opts.MaxSiblings && !slices.ContainsFunc(siblings, func(v causal.Version) bool {
-		_, replaced := slices.BinarySearchFunc(e.Replaces, v.Dot, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
-		return replaced
-	})
 }
 
 func sizeHint(ops []Op) int {

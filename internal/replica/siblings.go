@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A record is read, compacted and sent whole, and each of those holds a few
+// copies of it. So its siblings may take only this share of the memory budget.
+const (
+	siblingMemoryShare = 64
+	siblingBytesMin    = 8 << 20
+)
+
+// overfills reports whether the put e would take a record past the limit on
+// siblings and resolve nothing, or make it grow past the limit on their bytes.
+// Only local writes are asked: another member's edit is never refused.
+func (r *Replica) overfills(e causal.Edit, held causal.Record) bool {
+	var kept, keptBytes, replaced, replacedBytes int
+	for _, v := range held.Versions {
+		_, replaces := slices.BinarySearchFunc(e.Replaces, v.Dot, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
+		switch {
+		case v.Tombstone:
+		case replaces:
+			replaced, replacedBytes = replaced+1, replacedBytes+len(v.Value)
+		default:
+			kept, keptBytes = kept+1, keptBytes+len(v.Value)
+		}
+	}
+	bytesMax := max(r.opts.Memory/siblingMemoryShare, siblingBytesMin)
+	return replaced == 0 && kept >= r.opts.MaxSiblings ||
+		kept > 0 && len(e.Value) > replacedBytes && int64(keptBytes+len(e.Value)) > bytesMax
+}
