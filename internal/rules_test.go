@@ -50,6 +50,8 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 var layers = [][]string{
 	{"codec", "signal", "health", "token"},
 	{"causal", "disk", "admission"},
+	{"table"},
+	{"tree"},
 	{"roster", "stability", "editlog", "store", "seal"},
 	{"replica", "standing", "identity"},
 	{"mesh"},

@@ -237,10 +237,8 @@ func (g *Gossip) openLeased(ctx context.Context, conn *mesh.Conn, l *lease, fres
 
 // makeOffer returns once the asker has accepted.
 func makeOffer(conn *mesh.Conn, snapshot *replica.Snapshot, ask replica.Ask) (replica.Offer, error) {
-	offer, err := snapshot.Offer(ask)
-	if err == nil {
-		err = conn.Send(kindOffer, appendOffer(nil, offer))
-	}
+	offer := snapshot.Offer(ask)
+	err := conn.Send(kindOffer, appendOffer(nil, offer))
 	if err == nil {
 		_, err = expect(conn, kindProceed, frameBytesMax)
 	}

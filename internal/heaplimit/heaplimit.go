@@ -1,6 +1,6 @@
 // Package heaplimit fits Go's garbage collector to a member's memory budget.
 //
-// The collector runs rarely while the heap is well under its share,
+// The collector runs rarely while the heap is well under the budget,
 // and more often as it gets close. The limit always stays clear of what is
 // live: under a budget that is too small, the process grows past it instead of
 // spending its one core on collections that can free nothing.
@@ -22,7 +22,7 @@ const (
 	reviewEvery  = time.Second
 )
 
-// Keep holds the heap to its share of budget until ctx ends. It does nothing if
+// Keep holds the heap to budget until ctx ends. It does nothing if
 // the operator has set GOGC or GOMEMLIMIT.
 func Keep(ctx context.Context, budget int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
@@ -34,7 +34,7 @@ func Keep(ctx context.Context, budget int64) {
 	for current := int64(0); ; {
 		metrics.Read(samples)
 		live := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-		if next := limit(budget, live, cachesOnHeap); next != current {
+		if next := limit(budget, live); next != current {
 			debug.SetMemoryLimit(next)
 			current = next
 		}
@@ -46,12 +46,4 @@ func Keep(ctx context.Context, budget int64) {
 	}
 }
 
-// limit allows half the budget for buffers and garbage, besides the store's
-// caches where those are on the heap.
-func limit(budget, live int64, cachesOnHeap bool) int64 {
-	share := budget / 2
-	if cachesOnHeap {
-		share += budget
-	}
-	return runtimeBytes + max(share, live+live/2)
-}
+func limit(budget, live int64) int64 { return runtimeBytes + max(budget, live+live/2) }

@@ -171,12 +171,9 @@ func readThrough(files vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	records, err := s.Records("")
-	if err == nil {
-		for records.Valid() {
-			records.Next()
-		}
-		err = records.Close()
+	records := s.Records("")
+	for records.Valid() {
+		records.Next()
 	}
-	return errors.Join(err, s.Close())
+	return errors.Join(records.Close(), s.Close())
 }

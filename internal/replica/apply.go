@@ -62,7 +62,7 @@ func (g *group) record(dot causal.Dot, e causal.Edit, effect causal.Effect) {
 	if effect.Preempted {
 		g.writes.Unpend(dot)
 	}
-	if e.Tombstone || effect.Preempted { // the latter may leave the record empty
+	if e.Tombstone && !effect.Preempted {
 		g.writes.Enqueue(dot, e.Key)
 		g.r.tombstones.stale.Store(true)
 	}

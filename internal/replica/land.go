@@ -112,13 +112,11 @@ func (r *Replica) settlePending() error {
 	for d, key := range r.history.Pending {
 		if r.history.Clock.Covers(d) {
 			b.Change(key, causal.Change{Removes: []causal.Dot{d}})
-			b.Enqueue(d, key) // the record may be left empty
 			b.Unpend(d)
 			delete(r.history.Pending, d)
 		}
 	}
 	r.pending.Store(int64(len(r.history.Pending)))
-	r.tombstones.stale.Store(true)
 	return b.Commit(0)
 }
 

@@ -37,7 +37,6 @@ func Open(opts Options) (*Replica, error) {
 	}
 	r.trimmer.init()
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
-	r.storeOpen, r.storeClosing = context.WithCancel(context.Background())
 	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
 	if err := r.recover(); err != nil {
 		if failure := r.Failure(); failure != nil {
@@ -97,22 +96,20 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 		return progress, err
 	}
 	r.store, err = store.Open(store.Options{
-		FS:          r.volume,
-		Dir:         r.path(StoreDir),
-		Memory:      r.opts.Memory * storeMemoryPercent / 100,
-		Phase:       r.opts.Member.Phase(),
-		MustExist:   r.opts.Used,
-		BeforeTable: r.syncLogFirst,
-		Pressed:     r.pressed.Load,
-		OnUntidy:    r.trimmer.tidySoon,
-		OnFailure:   func(err error) { r.fail(blameStore(err)) },
+		FS:            r.volume,
+		Dir:           r.path(StoreDir),
+		Memory:        r.opts.Memory * storeMemoryPercent / 100,
+		Phase:         r.opts.Member.Phase(),
+		MustExist:     r.opts.Used,
+		BeforeFlushed: r.syncLogFirst,
+		Pressed:       r.pressed.Load,
+		OnUntidy:      r.trimmer.tidySoon,
+		OnFailure:     func(err error) { r.fail(blameStore(err)) },
 	})
 	if err != nil {
 		return progress, err
 	}
-	if progress, err = r.store.Progress(); err != nil {
-		return progress, err
-	}
+	progress = r.store.Progress()
 	r.history.Clock, r.clock = progress.Clock, progress.Clock.Clone()
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
@@ -127,7 +124,6 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 // would need a state delta to get it.
 func (r *Replica) syncLogFirst() error {
 	if r.ctx.Err() != nil {
-		signal.Sleep(r.storeOpen, r.opts.Round/10) // Pebble retries at once, for ever
 		return context.Cause(r.ctx)
 	}
 	select {
@@ -168,7 +164,7 @@ func (r *Replica) stored(flush bool) (uint64, error) {
 			return 0, err
 		}
 	}
-	return r.store.Stored()
+	return r.store.Stored(), nil
 }
 
 // replayLog applies the entries that the store had not flushed.

@@ -131,10 +131,7 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 
 func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
 	const firstClientKey = "\x01"
-	records, err := r.store.Records(max(q.Prefix, q.After+"\x00", firstClientKey))
-	if err != nil {
-		return page, 0, err
-	}
+	records := r.store.Records(max(q.Prefix, q.After+"\x00", firstClientKey))
 	position = r.log.Head()
 	siblingsMin := 1
 	if q.ConflictsOnly {

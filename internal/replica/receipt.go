@@ -99,13 +99,11 @@ type receiptIndex struct {
 	filters [2][]byte
 }
 
-func (r *Replica) loadReceipts() (err error) {
+func (r *Replica) loadReceipts() error {
 	for i := range r.receipts.filters {
 		r.receipts.filters[i] = make([]byte, r.opts.Memory/256)
 	}
-	if r.receipts.era, err = r.store.ReceiptEra(); err != nil {
-		return err
-	}
+	r.receipts.era = r.store.ReceiptEra()
 	return r.store.EachReceipt(r.receipts.add)
 }
 

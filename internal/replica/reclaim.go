@@ -25,12 +25,10 @@ func (r *Replica) reclaim(rest *restState) {
 	logBytes := r.log.Size()
 	r.log.Trim(stable, resting && allStable && logBytes > 0 && logBytes >= r.store.Size()/256)
 
-	if churn := changes - rest.compacted; resting && allStable && churn >= changesMin {
-		if entries, err := r.store.Entries(); err == nil && churn >= entries/4 {
-			rest.compacted = changes
-			if err := r.store.Compact(r.ctx); err != nil {
-				r.fail(err)
-			}
+	if churn := changes - rest.compacted; resting && allStable && churn >= max(changesMin, r.store.Entries()/4) {
+		rest.compacted = changes
+		if err := r.store.Compact(r.ctx); err != nil {
+			r.fail(err)
 		}
 	}
 }

@@ -114,9 +114,6 @@ type Replica struct {
 	ctx   context.Context // ends when the replica closes or fails
 	stop  context.CancelCauseFunc
 	users sync.WaitGroup
-
-	storeOpen    context.Context // ends later, when only the store is left to close
-	storeClosing context.CancelFunc
 }
 
 // enter must succeed before the store is used, and be followed by leave.
@@ -229,7 +226,7 @@ func (r *Replica) Close() error {
 	if stage := r.stage.Load(); stage != nil {
 		stage.release()
 	}
-	if r.storeClosing(); r.store != nil {
+	if r.store != nil {
 		errs = append(errs, r.store.Close())
 	}
 	return errors.Join(errs...)
@@ -292,8 +289,7 @@ func (r *Replica) Records() uint64 {
 		return 0
 	}
 	defer r.leave()
-	records, _ := r.store.Entries() // a part of the count is still an estimate
-	return records
+	return r.store.Entries()
 }
 
 func (r *Replica) path(names ...string) string {

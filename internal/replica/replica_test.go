@@ -155,8 +155,8 @@ func (d *depot) borrow(stage *Stage, sender *depot) (parts []Part) {
 	must(d.t, err)
 	snapshot, err := sender.OpenSnapshot("lent")
 	must(d.t, err)
-	offer, err := snapshot.Offer(stage.Ask)
-	must(d.t, errors.Join(err, stage.Accept(d.ctx, offer)))
+	offer := snapshot.Offer(stage.Ask)
+	must(d.t, stage.Accept(d.ctx, offer))
 	err = snapshot.Send(stage.Ask, offer.Full, "", func(p Part) error {
 		p.Deltas = slices.Clone(p.Deltas)
 		parts = append(parts, p)

@@ -43,10 +43,7 @@ func (r *Replica) rosterValues(ctx context.Context) (values [][]byte, err error)
 	}
 	r.endTurn()
 	_, err = r.view(ctx, func() (uint64, error) {
-		records, err := r.store.Records(roster.Prefix)
-		if err != nil {
-			return 0, err
-		}
+		records := r.store.Records(roster.Prefix)
 		for values = nil; records.Valid() && roster.Reserved(records.Key()); records.Next() {
 			for _, v := range records.Record().Siblings() {
 				values = append(values, v.Value)

@@ -100,12 +100,9 @@ func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{name: name, store: db}
+	s := &Snapshot{Progress: db.Progress(), name: name, store: db}
 	history := causal.NewHistory()
-	if s.Progress, err = db.Progress(); err == nil {
-		history.Pending, err = db.Pending()
-	}
-	if err != nil {
+	if history.Pending, err = db.Pending(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	s.pending = history.PendingByKey()
@@ -121,12 +118,11 @@ func (r *Replica) recheckStore(err error) {
 	go func() {
 		defer r.leave()
 		defer r.rechecking.Store(false)
-		if records, err := r.store.Records(""); err == nil {
-			for records.Valid() && r.ctx.Err() == nil {
-				records.Next()
-			}
-			_ = records.Close() // damage is reported through the store's OnFailure
+		records := r.store.Records("")
+		for records.Valid() && r.ctx.Err() == nil {
+			records.Next()
 		}
+		_ = records.Close() // damage is reported through the store's OnFailure
 	}()
 }
 
@@ -135,8 +131,8 @@ func (s *Snapshot) Close() error { return s.store.Close() }
 
 // Offer answers an Ask. An asker that lacks part of the snapshot's watermark
 // may hold what a trimmed tombstone deleted, so it gets every key (R11).
-func (s *Snapshot) Offer(ask Ask) (Offer, error) {
-	records, err := s.store.Entries()
+func (s *Snapshot) Offer(ask Ask) Offer {
+	records := s.store.Entries()
 	changed := min(1, float64(ask.Clock.Lacks(s.Clock))/float64(max(records, 1)))
 	return Offer{
 		Snapshot:  s.name,
@@ -145,16 +141,13 @@ func (s *Snapshot) Offer(ask Ask) (Offer, error) {
 		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark),
 		Records:   records,
 		Bytes:     int64(changed * float64(s.store.Size())),
-	}, err
+	}
 }
 
 // Send passes once over the keys after the given one, and calls send with each
 // part of the state delta (R6). A part's bytes last until send returns.
 func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
-	records, err := s.store.Records(keyAfter(after))
-	if err != nil {
-		return err
-	}
+	records := s.store.Records(keyAfter(after))
 	// These keys are sent whatever their records hold, even if they have none.
 	named := slices.AppendSeq(slices.Clone(ask.Listed), maps.Keys(s.pending))
 	named = slices.DeleteFunc(named, func(key string) bool { return key <= after })
@@ -162,6 +155,7 @@ func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error)
 	named = slices.Compact(named)
 
 	var part Part
+	var err error
 	for err == nil && (records.Valid() || len(named) > 0) {
 		var record causal.Record
 		stored := records.Valid()

@@ -175,11 +175,8 @@ func (s *Stage) join(d causal.Delta, clock causal.Clock) error {
 			s.enqueue(v.Dot, d.Key)
 		}
 	}
-	if len(change.Adds) == 0 {
-		if len(change.Removes) == 0 {
-			return nil
-		}
-		s.enqueue(change.Removes[0], d.Key) // the record may be left empty
+	if len(change.Adds) == 0 && len(change.Removes) == 0 {
+		return nil
 	}
 	return s.table.Change(d.Key, change)
 }
@@ -193,10 +190,8 @@ func (s *Stage) openChunk() (err error) {
 	if s.table != nil {
 		return nil
 	}
-	if s.held, err = s.r.store.Records(keyAfter(s.Through)); err != nil {
-		return err
-	}
-	s.table, err = s.r.store.NewTable(s.chunkPath(s.Chunks, "sst"))
+	s.held = s.r.store.Records(keyAfter(s.Through))
+	s.table, err = s.r.store.NewTable(s.chunkPath(s.Chunks, "sst"), s.Offer.Bytes)
 	return err
 }
 

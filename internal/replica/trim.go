@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,11 +11,9 @@ import (
 )
 
 const (
-	// trimBatch is how many entries of the queue are read at once.
+	// trimBatch is how many tombstones go in one turn: about a millisecond's
+	// work, which is all that a live edit should wait.
 	trimBatch = 1024
-	// trimTurn is how many records are rewritten in one turn: about a
-	// millisecond of reads, which is all that a live edit should wait.
-	trimTurn = 16
 	// trimRest is how long trimming rests for each unit of time that it works.
 	trimRest = 2
 	// pressedRest multiplies that while live edits are queueing.
@@ -26,7 +23,7 @@ const (
 	untidyMax = 256
 )
 
-// A trimmer is the state of the one goroutine that rewrites records whole.
+// A trimmer is the state of the one goroutine that drops tombstones and rewrites records whole.
 type trimmer struct {
 	stabler signal.Nudge
 	untidy  chan string
@@ -88,7 +85,7 @@ func (r *Replica) trim() {
 		case <-r.ctx.Done():
 			return
 		case key := <-t.untidy:
-			_, err = r.rewrite([]string{key}, nil)
+			err = r.tidy(key)
 		case <-t.stabler:
 			err = r.trimSome()
 		}
@@ -103,26 +100,13 @@ func (r *Replica) trimSome() error {
 	if landings := r.landings.Load(); landings != t.landings {
 		t.done, t.landings = causal.Clock{}, landings
 	}
-	stable := r.Watermark()
+	began, stable := time.Now(), r.Watermark()
 	queued, err := r.store.Queue(t.done, stable, trimBatch)
 	if err != nil {
 		return err
 	}
-	for turn := range slices.Chunk(queued, trimTurn) {
-		began, keys := time.Now(), make([]string, len(turn))
-		for i, q := range turn {
-			keys[i] = q.Key
-		}
-		if done, err := r.rewrite(keys, turn); !done {
-			return err
-		}
-		t.removed.Add(uint64(len(turn)))
-		r.tombstones.stale.Store(true)
-		rest := trimRest * time.Since(began)
-		if r.pressed.Load() {
-			rest *= pressedRest
-		}
-		signal.Sleep(r.ctx, min(rest, r.opts.Round))
+	if done, err := r.dropTombstones(queued); !done {
+		return err
 	}
 	if len(queued) < trimBatch {
 		t.done = stable.Clone()
@@ -135,34 +119,52 @@ func (r *Replica) trimSome() error {
 		}
 	}
 	t.done.Raise(last)
+	rest := trimRest * time.Since(began)
+	if r.pressed.Load() {
+		rest *= pressedRest
+	}
+	signal.Sleep(r.ctx, min(rest, r.opts.Round))
 	t.stabler.Send()
 	return nil
 }
 
-// rewrite stores records whole, without what is stable and useless, and takes
-// entries off the queue. Those wait out a transfer, whose entries are queued
-// before its records land.
-func (r *Replica) rewrite(keys []string, queued []store.Queued) (done bool, err error) {
-	held, err := r.lookAhead(keys, r.store.Get)
-	if err != nil {
-		return false, err
+// dropTombstones removes each from its record without reading that, and from the
+// queue. It waits out a transfer, whose entries are queued before its records land.
+func (r *Replica) dropTombstones(queued []store.Queued) (done bool, err error) {
+	if len(queued) == 0 {
+		return true, nil
 	}
 	if err := r.takeTurn(r.ctx); err != nil {
 		return false, nil // the replica has stopped
 	}
 	defer r.endTurn()
-	if len(queued) > 0 && r.stage.Load() != nil {
+	if r.stage.Load() != nil {
 		return false, nil
 	}
-	if err := r.refresh(held); err != nil {
-		return false, err
-	}
 	b := r.store.NewBatch()
-	for i, key := range keys {
-		b.Put(key, held.records[i].Trim(r.Watermark()))
-	}
 	for _, q := range queued {
+		b.Change(q.Key, causal.Change{Removes: []causal.Dot{q.Dot}})
 		b.Dequeue(q.Dot)
 	}
+	r.trimmer.removed.Add(uint64(len(queued)))
+	r.tombstones.stale.Store(true)
 	return true, b.Commit(0)
+}
+
+// tidy stores a record whole, without what is stable and useless.
+func (r *Replica) tidy(key string) error {
+	held, err := r.lookAhead([]string{key}, r.store.Get)
+	if err != nil {
+		return err
+	}
+	if err := r.takeTurn(r.ctx); err != nil {
+		return nil // the replica has stopped
+	}
+	defer r.endTurn()
+	if err := r.refresh(held); err != nil {
+		return err
+	}
+	b := r.store.NewBatch()
+	b.Put(key, held.records[0].Trim(r.Watermark()))
+	return b.Commit(0)
 }

@@ -9,12 +9,12 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// records counts the records, empty ones too, once background work has rested.
+// records counts the records, once background work has rested.
 func (d *depot) records() (n int) {
 	d.t.Helper()
 	time.Sleep(time.Second)
-	records, err := d.store.Records("")
-	for must(d.t, err); records.Valid(); records.Next() {
+	records := d.store.Records("")
+	for ; records.Valid(); records.Next() {
 		n++
 	}
 	must(d.t, records.Close())

@@ -4,15 +4,12 @@ import (
 	"crypto/rand"
 	"io"
 	mathrand "math/rand/v2"
-	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"depotledger.example/depot/internal/replica"
 )
 
 const (
@@ -75,12 +72,11 @@ func (d *Disk) FS() vfs.FS {
 	return d.files
 }
 
-// FailAt makes the next chosen op fail with an I/O error. It passes over the ops
-// whose failure Pebble answers by ending the process: see CutPowerAt for those.
+// FailAt makes the next chosen op fail with an I/O error.
 func (d *Disk) FailAt(chosen func(Op) bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.traps = append(d.traps, &trap{func(op Op) bool { return !op.fatal() && chosen(op) }, -1})
+	d.traps = append(d.traps, &trap{chosen, -1})
 }
 
 // CutPowerAt cuts the member's power just before the next chosen op. Each
@@ -89,13 +85,6 @@ func (d *Disk) CutPowerAt(chosen func(Op) bool, keepPercent int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.traps = append(d.traps, &trap{chosen, keepPercent})
-}
-
-// fatal reports whether op is part of Pebble's commit of a manifest.
-func (op Op) fatal() bool {
-	name := filepath.Base(op.Path)
-	storeFolder := name == replica.StoreDir || filepath.Base(filepath.Dir(op.Path)) == replica.SnapshotsDir
-	return strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, "marker.") || op.Kind == "sync" && storeFolder
 }
 
 // Slow sets how long the edit log takes to sync.
@@ -203,7 +192,7 @@ func (m *mount) do(op Op, bytes int, change func() error) error {
 		m.cutPower(t.keep)
 		break
 	}
-	if bytes > 0 && !op.fatal() && m.free() < int64(bytes) {
+	if bytes > 0 && m.free() < int64(bytes) {
 		return syscall.ENOSPC
 	}
 	return change()

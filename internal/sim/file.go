@@ -66,8 +66,7 @@ func (f file) Write(p []byte) (n int, err error) {
 	return n, err
 }
 
-// Only the edit log's syncs take time. Pebble makes some of its own under a
-// mutex, and fake time stands still while anyone waits for a mutex.
+// Only the edit log's syncs take time.
 func (f file) Sync() error {
 	if d := f.mount.disk; strings.HasPrefix(f.path, DataDir+"/"+replica.LogDir+"/") && strings.HasSuffix(f.path, ".log") {
 		d.mu.Lock()

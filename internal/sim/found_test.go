@@ -66,7 +66,11 @@ func TestAPowerCutWhileTheStoreChangesManifestDamagesNothing(t *testing.T) {
 		a.Put("wagon/7", "pad replaced", nil)
 		for range 50 {
 			a.PowerCut()
-			a.Disk.CutPowerAt(sim.On("remove", "marker.manifest"), 50)
+			renamed := false // the cut comes before the folder is synced
+			a.Disk.CutPowerAt(func(op sim.Op) bool {
+				renamed = renamed || sim.On("rename", "MANIFEST")(op)
+				return renamed && op.Kind == "sync"
+			}, 50)
 			if a.Start(); a.Up() {
 				c.T.Fatal("the store did not change its manifest at this start")
 			}
@@ -133,15 +137,15 @@ func TestAnAuthorThatCannotFinishItsResyncHoldsUpNobodyElse(t *testing.T) {
 func TestAStartThatFailsLeavesNoCompactionRunning(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Member("a")
-		for a.Up() { // each start flushes one table, until they are due to be compacted
+		for a.Up() { // each start flushes two tables, until they are due to be compacted
 			c.Must(a.Stop())
 			a.Disk.Mend()
-			a.Disk.CutPowerAt(sim.Nth(2, sim.On("create", ".sst")), 0)
+			a.Disk.CutPowerAt(sim.Nth(3, sim.On("create", ".sst")), 0)
 			a.Start()
 			c.Sleep(time.Millisecond)
 		}
 		for range 20 {
-			a.Disk.FailAt(sim.On("rename", "OPTIONS"))
+			a.Disk.FailAt(sim.On("rename", "MANIFEST"))
 			if a.TryStart() == nil {
 				c.T.Fatal("the start did not fail")
 			}

@@ -1,45 +1,58 @@
 package store
 
 import (
-	"github.com/cockroachdb/pebble/v2"
+	"sync"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/table"
 )
 
 // A Batch is a set of writes that readers see all at once.
 type Batch struct {
-	// Adding to a Pebble batch fails only if it has an index, and this has none.
-	batch            *pebble.Batch
-	key, value       []byte
+	entries          []table.Entry
+	bytes            []byte // of the records' keys and values
 	clock, watermark []causal.Dot
 	store            *Store
 }
 
+var batches = sync.Pool{New: func() any { return new(Batch) }}
+
+// reusedBytesMax keeps one large batch from being held for ever.
+const reusedBytesMax = 1 << 20
+
 // NewBatch returns an empty batch.
-func (s *Store) NewBatch() *Batch { return &Batch{batch: s.db.NewBatch(), store: s} }
-
-func (b *Batch) set(key, value []byte) { _ = b.batch.Set(key, value, nil) }
-func (b *Batch) delete(key []byte)     { _ = b.batch.Delete(key, nil) }
-
-// Change applies c to a record without reading it.
-func (b *Batch) Change(key string, c causal.Change) {
-	b.key, b.value = appendRecordKey(b.key[:0], key), c.Append(b.value[:0])
-	_ = b.batch.Merge(b.key, b.value, nil)
+func (s *Store) NewBatch() *Batch {
+	b := batches.Get().(*Batch)
+	b.store = s
+	return b
 }
 
-// Put replaces a record whole, or deletes it if it is empty. No change may come
-// between the read that r is from and the commit.
-func (b *Batch) Put(key string, r causal.Record) {
-	b.key = appendRecordKey(b.key[:0], key)
-	if len(r.Versions) == 0 {
-		b.delete(b.key)
-		return
+func (b *Batch) set(key, value []byte) {
+	b.entries = append(b.entries, table.Entry{Key: key, Value: value, Whole: true})
+}
+
+func (b *Batch) delete(key []byte) { b.set(key, nil) }
+
+func (b *Batch) record(key string, c causal.Change, whole bool) {
+	start := len(b.bytes)
+	b.bytes = appendRecordKey(b.bytes, key)
+	middle := len(b.bytes)
+	if len(c.Adds) > 0 || !whole {
+		b.bytes = c.Append(b.bytes)
 	}
-	b.value = causal.Change{Adds: r.Versions}.Append(b.value[:0])
-	b.set(b.key, b.value)
+	b.entries = append(b.entries, table.Entry{Key: b.bytes[start:middle], Value: b.bytes[middle:], Whole: whole})
 }
 
-// Enqueue notes that key's record should be trimmed once d is stable.
+// Change applies c to a record without reading it. A record that is left empty is gone.
+func (b *Batch) Change(key string, c causal.Change) { b.record(key, c, false) }
+
+// Put replaces a record whole. No change may come between the read that r is
+// from and the commit.
+func (b *Batch) Put(key string, r causal.Record) {
+	b.record(key, causal.Change{Adds: r.Versions}, true)
+}
+
+// Enqueue notes that d is a tombstone of key's, to be trimmed once it is stable.
 func (b *Batch) Enqueue(d causal.Dot, key string) { b.set(dotKey(tableQueue, d), []byte(key)) }
 
 // Dequeue undoes Enqueue.
@@ -68,15 +81,18 @@ func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermar
 // Commit applies the batch, which brings the store up to the given position in
 // the edit log, or zero if it has no entry there. The batch is then spent.
 func (b *Batch) Commit(position uint64) error {
-	if position > 0 || len(b.watermark) > 0 {
-		_ = b.batch.Merge([]byte{tableProgress}, appendProgress(b.value[:0], position, b.clock, b.watermark), nil)
+	s := b.store
+	s.mu.Lock()
+	s.progress.raise(position, b.clock, b.watermark)
+	if s.tree.Apply(b.entries) >= s.flushAt {
+		s.tree.Freeze(s.progress.append(nil))
+		s.flushAt = s.memtableBytes
 	}
-	defer b.batch.Close()
-	bytes := int64(b.batch.Len())
-	b.store.crowding.unchecked.Add(uint64(bytes))
-	err := b.batch.Commit(pebble.NoSync)
-	if left := b.store.untilShift.Add(-bytes); err == nil && left < 0 && left+bytes >= 0 {
-		_, err = b.store.db.AsyncFlush()
+	s.mu.Unlock()
+	if cap(b.bytes) <= reusedBytesMax {
+		clear(b.entries)
+		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], clock: b.clock[:0]}
+		batches.Put(b)
 	}
-	return err
+	return nil
 }

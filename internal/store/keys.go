@@ -1,11 +1,7 @@
 package store
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -14,19 +10,21 @@ import (
 
 // The first byte of a key says which table it is in.
 const (
-	tableFormat   = 'f' // -> the version of this layout
 	tableEra      = 'g' // -> the current era of receipts
 	tableReceipts = 'i' // era, idempotency key -> receipt
-	tableProgress = 'm' // -> Progress, merged
 	tableOrigin   = 'o' // -> the origin of the latest run
 	tablePending  = 'p' // dot -> key of a pending removal
-	tableRecords  = 'r' // key -> causal.Change, merged
+	tableRecords  = 'r' // key -> causal.Change, folded
 	tableRuns     = 's' // origin -> the position at which that run ended
-	tableQueue    = 't' // dot -> key of a record to trim once the dot is stable
+	tableQueue    = 't' // dot -> key of a tombstone, to trim once it is stable
 )
 
-// format is the version of the layout above.
-const format = 1
+// format is the version of the layout above. The first was kept in Pebble.
+const format = 2
+
+func wrongFormat(found uint64) error {
+	return fmt.Errorf("it has format %d, and this version reads only %d", found, format)
+}
 
 func appendRecordKey(b []byte, key string) []byte { return append(append(b, tableRecords), key...) }
 
@@ -41,20 +39,10 @@ func parseDotKey(key []byte) causal.Dot {
 	return causal.Dot{Origin: causal.Origin(r.Fixed()), Counter: r.Fixed()}
 }
 
-func wholeTable(table byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}}
-}
-
 // get returns a copy of a key's value, or nil.
 func (s *Store) get(key []byte) ([]byte, error) {
-	value, closer, err := s.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, s.checked(err)
-	}
-	defer closer.Close()
-	return bytes.Clone(value), nil
+	value, _, err := s.tree.Get(key)
+	return value, s.checked(err)
 }
 
 // getNumber returns a key's number, or zero.
@@ -63,28 +51,13 @@ func (s *Store) getNumber(key []byte) (uint64, error) {
 	return codec.NewReader(value).Uint(), err
 }
 
-// each visits the keys within bounds until visit returns false.
-func (s *Store) each(bounds *pebble.IterOptions, visit func(key, value []byte) bool) error {
-	it, err := s.db.NewIter(bounds)
-	if err != nil {
-		return s.checked(err)
+// each visits the keys of one table, starting at from.
+func (s *Store) each(from []byte, visit func(key, value []byte)) error {
+	w := s.tree.Walk()
+	for w.Seek(from, []byte{from[0] + 1}); w.Valid(); w.Next() {
+		visit(w.Key(), w.Value())
 	}
-	for ok := it.First(); ok && visit(it.Key(), it.Value()); {
-		ok = it.Next()
-	}
-	return s.checked(it.Close())
-}
-
-func (s *Store) checkFormat() error {
-	key := []byte{tableFormat}
-	found, err := s.getNumber(key)
-	switch {
-	case err != nil || found == format || found == 0 && s.opts.ReadOnly:
-		return err
-	case found == 0:
-		return s.db.Set(key, codec.AppendUint(nil, format), pebble.NoSync)
-	}
-	return fmt.Errorf("the store has format %d, and this version reads only %d", found, format)
+	return s.checked(w.Close())
 }
 
 func damaged(what string, err error) error {

@@ -3,8 +3,6 @@ package store
 import (
 	"context"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 )
@@ -16,63 +14,51 @@ type Progress struct {
 	Watermark causal.Clock
 }
 
-func newProgress() Progress { return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}} }
-
-func appendProgress(b []byte, position uint64, clock, watermark []causal.Dot) []byte {
-	b = codec.AppendList(codec.AppendUint(b, position), clock, causal.Dot.Append)
-	return codec.AppendList(b, watermark, causal.Dot.Append)
+func (p *Progress) raise(position uint64, clock, watermark []causal.Dot) {
+	p.Position = max(p.Position, position)
+	for _, d := range clock {
+		p.Clock.Raise(d)
+	}
+	for _, d := range watermark {
+		p.Watermark.Raise(d)
+	}
 }
 
+// append appends the note that the tree keeps with a flush.
 func (p *Progress) append(b []byte) []byte {
-	return appendProgress(b, p.Position, p.Clock.Entries(), p.Watermark.Entries())
+	return p.Watermark.Append(p.Clock.Append(codec.AppendUint(codec.AppendUint(b, format), p.Position)))
 }
 
-func (p *Progress) join(encoded []byte) error {
-	r := codec.NewReader(encoded)
-	p.Position = max(p.Position, r.Uint())
-	for _, clock := range []causal.Clock{p.Clock, p.Watermark} {
-		for range r.Count(1) {
-			clock.Raise(causal.ReadDot(r))
-		}
+func parseProgress(note []byte) (Progress, error) {
+	if len(note) == 0 {
+		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}}, nil
 	}
-	return damaged("clock", r.Done())
+	r := codec.NewReader(note)
+	if found := r.Uint(); found != format {
+		return Progress{}, wrongFormat(found)
+	}
+	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
+	return p, damaged("clock", r.Done())
 }
 
-// Progress returns how far the store has come.
-func (s *Store) Progress() (Progress, error) {
-	p := newProgress()
-	value, err := s.get([]byte{tableProgress})
-	if value == nil {
-		return p, err
-	}
-	return p, s.checked(p.join(value))
+// Progress returns a copy of how far the store has come.
+func (s *Store) Progress() Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Progress{s.progress.Position, s.progress.Clock.Clone(), s.progress.Watermark.Clone()}
 }
 
 // Stored returns the log position up to which the store would survive a crash.
-func (s *Store) Stored() (position uint64, err error) {
-	flushes := s.flushes.Load()
-	if known := s.stored.Load(); known != nil && known.flushes == flushes {
-		return known.position, nil
-	}
-	durable := wholeTable(tableProgress)
-	durable.OnlyReadGuaranteedDurable = true
-	err = s.each(durable, func(_, value []byte) bool {
-		position = codec.NewReader(value).Uint()
-		return false
-	})
-	if err == nil {
-		s.stored.Store(&storedAt{flushes, position})
-	}
-	return position, err
+func (s *Store) Stored() uint64 {
+	r := codec.NewReader(s.tree.Note())
+	r.Uint() // the format
+	return r.Uint()
 }
 
 // Pending returns the key of each pending removal.
 func (s *Store) Pending() (map[causal.Dot]string, error) {
 	pending := map[causal.Dot]string{}
-	return pending, s.each(wholeTable(tablePending), func(key, value []byte) bool {
-		pending[parseDotKey(key)] = string(value)
-		return true
-	})
+	return pending, s.each([]byte{tablePending}, func(key, value []byte) { pending[parseDotKey(key)] = string(value) })
 }
 
 // BeginRun durably notes that the previous run ended at position, and that
@@ -101,21 +87,19 @@ func (s *Store) RunEnd(origin causal.Origin) (position uint64, found bool, err e
 }
 
 // ReceiptEra returns the era into which receipts are being written.
-func (s *Store) ReceiptEra() (uint64, error) { return s.getNumber([]byte{tableEra}) }
+func (s *Store) ReceiptEra() uint64 { return s.era.Load() }
 
 // BeginReceiptEra starts an era, and forgets those before the previous one.
 func (s *Store) BeginReceiptEra(era uint64) error {
-	expired := &pebble.IterOptions{LowerBound: []byte{tableReceipts}, UpperBound: numberKey(tableReceipts, era-1)}
 	b := s.NewBatch()
 	b.set([]byte{tableEra}, codec.AppendUint(nil, era))
-	err := s.each(expired, func(_, _ []byte) bool {
-		_ = b.batch.DeleteRange(expired.LowerBound, expired.UpperBound, nil)
-		return false
-	})
-	if err != nil {
-		return err
-	}
+	s.era.Store(era)
 	return b.Commit(0)
+}
+
+// expired lets compactions drop the receipts that have been forgotten.
+func (s *Store) expired(key []byte) bool {
+	return key[0] == tableReceipts && codec.NewReader(key[1:]).Fixed()+1 < s.era.Load()
 }
 
 func receiptKey(era uint64, id []byte) []byte { return append(numberKey(tableReceipts, era), id...) }
@@ -131,8 +115,7 @@ func (s *Store) Receipt(era uint64, id []byte) ([]byte, error) {
 
 // EachReceipt calls visit with the era and the ID of every receipt.
 func (s *Store) EachReceipt(visit func(era uint64, id []byte)) error {
-	return s.each(wholeTable(tableReceipts), func(key, _ []byte) bool {
+	return s.each(numberKey(tableReceipts, max(s.era.Load(), 1)-1), func(key, _ []byte) {
 		visit(codec.NewReader(key[1:]).Fixed(), key[1+8:])
-		return true
 	})
 }

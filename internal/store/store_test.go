@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
@@ -64,7 +63,7 @@ func held(t rapid.TB, s *Store, key string) (counters []uint64) {
 	return counters
 }
 
-func TestBlindChangesReadTheSameHoweverPebbleFoldsThem(t *testing.T) {
+func TestBlindChangesReadTheSameHoweverTheyAreFolded(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s, err := Open(Options{FS: vfs.NewMem(), Dir: storeDir, Memory: 1 << 20})
 		must(t, err)
@@ -114,8 +113,8 @@ func TestWhatSurvivesACrashDescribesItself(t *testing.T) {
 			if apply(t, s, "k", position); position%3 == 0 {
 				must(t, s.Flush(t.Context()))
 			}
-			stored, err := s.Stored()
-			if must(t, err); stored != position/3*3 {
+			stored := s.Stored()
+			if stored != position/3*3 {
 				t.Fatalf("at position %d the store says that %d is durable", position, stored)
 			}
 			flushed.Store(stored)
@@ -123,21 +122,20 @@ func TestWhatSurvivesACrashDescribesItself(t *testing.T) {
 	})
 	for _, cut := range cuts {
 		s := open(t, cut.Disk)
-		p, err := s.Progress()
-		if got := held(t, s, "k"); err != nil || p.Position < cut.Promised || p.Clock[origin] != p.Position || len(got) != int(p.Position) {
-			t.Fatalf("cut before %v with %d stored: progress %v, record %v, %v", cut.Before, cut.Promised, p, got, err)
+		p := s.Progress()
+		if got := held(t, s, "k"); p.Position < cut.Promised || p.Clock[origin] != p.Position || len(got) != int(p.Position) {
+			t.Fatalf("cut before %v with %d stored: progress %v, record %v", cut.Before, cut.Promised, p, got)
 		}
 	}
 }
 
-// The table overlaps an unflushed write, and lies clear of another: with its own
-// log off, Pebble mishandles each unless the store flushes first.
+// The table overlaps an unflushed write, and lies clear of another.
 func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 	for _, unflushed := range []string{"k", "z"} {
 		files := disktest.New()
 		s := open(t, files)
 		must(t, s.Flush(t.Context()))
-		table, err := s.NewTable("/staged.sst")
+		table, err := s.NewTable("/staged.sst", 0)
 		must(t, err)
 		must(t, errors.Join(table.Change("k", change(2)), table.Close()))
 		b := s.NewBatch()
@@ -151,7 +149,7 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 			landed.Store(1)
 		}) {
 			s := open(t, cut.Disk)
-			p, _ := s.Progress()
+			p := s.Progress()
 			pending, _ := s.Pending()
 			parts := []bool{slices.Contains(held(t, s, "k"), 2), p.Clock[origin] == 2, p.Watermark[origin] == 1, len(pending) == 1}
 			some, all := slices.Contains(parts, true), !slices.Contains(parts, false)
@@ -218,40 +216,50 @@ func TestADamagedTableIsReportedAndNeverRead(t *testing.T) {
 	}
 }
 
-func TestAMissingStoreIsDamageAndALaterFormatIsNot(t *testing.T) {
+func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
 	files := vfs.NewMem()
 	if _, err := Open(Options{FS: files, Dir: storeDir, MustExist: true}); !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("opening a missing store: %v", err)
 	}
 	s, err := Open(Options{FS: files, Dir: storeDir})
 	must(t, err)
-	must(t, errors.Join(s.db.Set([]byte{tableFormat}, []byte{format + 1}, pebble.NoSync), s.Flush(t.Context()), s.Close()))
+	must(t, errors.Join(s.tree.Await(t.Context(), s.tree.Freeze([]byte{format + 1})), s.Close()))
 	if _, err := Open(Options{FS: files, Dir: storeDir}); err == nil || errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("opening a later version's store, which must not be refilled: %v", err)
 	}
+	must(t, errors.Join(disk.MakeDir(files, "/first"), disk.WriteFile(files, "/first/MANIFEST-000001", nil)))
+	if _, err := Open(Options{FS: files, Dir: "/first", MustExist: true}); err == nil || errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("opening a store of the first format, which must not be refilled: %v", err)
+	}
 }
 
-func FuzzStoredOperands(f *testing.F) {
-	f.Add(true, change(1).Append(nil), change(2, 1).Append(nil))
-	f.Add(false, appendProgress(nil, 1, []causal.Dot{dot(1)}, nil), appendProgress(nil, 2, nil, []causal.Dot{dot(1)}))
-	f.Fuzz(func(t *testing.T, isRecord bool, older, newer []byte) {
-		key := []byte{tableProgress}
-		if isRecord {
-			key = appendRecordKey(nil, "k")
-		}
-		var folded []byte
-		m, err := newMerger(nil).Merge(key, older)
-		if err == nil {
-			err = m.MergeNewer(newer)
-		}
-		if err == nil {
-			folded, _, err = m.Finish(false)
-		}
+func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	apply(t, s, "k", 1)
+	must(t, s.Flush(t.Context()))
+	b := s.NewBatch()
+	b.Change("k", causal.Change{Removes: []causal.Dot{dot(1)}})
+	b.Change("never there", causal.Change{Removes: []causal.Dot{dot(2)}})
+	for era := range uint64(3) {
+		b.SaveReceipt(era, []byte{byte(era)}, []byte("receipt"))
+	}
+	must(t, errors.Join(b.Commit(0), s.BeginReceiptEra(2), s.Compact(t.Context())))
+	if kept, _ := s.Receipt(2, []byte{1}); kept == nil || s.Entries() != 3 {
+		t.Errorf("%d entries are left, want the era and two receipts", s.Entries())
+	}
+}
+
+func FuzzStoredChanges(f *testing.F) {
+	f.Add(change(1).Append(nil), change(2, 1).Append(nil))
+	f.Add((&Progress{Position: 1, Clock: causal.Clock{origin: 1}}).append(nil), []byte{})
+	f.Fuzz(func(t *testing.T, older, newer []byte) {
+		_, _ = parseProgress(older)
+		folded, err := foldChanges(nil, [][]byte{older, newer}, false)
 		if err != nil && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatal(err)
 		}
-		if _, parseErr := parseRecord(folded); err == nil && isRecord && parseErr != nil {
-			t.Fatalf("two good operands folded into a bad one: %v", parseErr)
+		if _, err := parseRecord(folded); len(folded) > 0 && err != nil {
+			t.Fatalf("two good changes folded into a bad one: %v", err)
 		}
 	})
 }

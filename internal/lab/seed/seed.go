@@ -25,6 +25,7 @@ import (
 
 const (
 	tableRecords = 200_000 // about the size of the store's own tables
+	recordBytes  = 130     // about what one takes on the disk
 	storeMemory  = 8 << 20
 	writtenAt    = 1_798_761_600_000 // the start of 2027, in Unix milliseconds
 )
@@ -41,9 +42,7 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog) (err er
 		return err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
-	if progress, err := s.Progress(); err != nil {
-		return err
-	} else if len(progress.Clock) > 0 {
+	if len(s.Progress().Clock) > 0 {
 		return fmt.Errorf("%s already holds records", dataDir)
 	}
 
@@ -64,7 +63,7 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog) (err er
 }
 
 func writeTable(s *store.Store, path string, catalog records.Catalog, origin causal.Origin, first int) error {
-	table, err := s.NewTable(path)
+	table, err := s.NewTable(path, int64(catalog.Records)*recordBytes)
 	if err != nil {
 		return err
 	}

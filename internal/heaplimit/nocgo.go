@@ -1,6 +1,0 @@
-//go:build !cgo
-
-package heaplimit
-
-// Without cgo, Pebble's block cache and memtables are Go allocations.
-const cachesOnHeap = true

@@ -1,0 +1,227 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/table"
+)
+
+const (
+	// freshPercent bounds the fresh bytes of all partitions, as a share of their
+	// base. The one with the highest share is compacted, so they soon take turns,
+	// and each is rewritten only when it has gathered about twice this.
+	freshPercent = 45
+	// A partition that has churnPieces fresh pieces, and churnPercent of its base
+	// in them, does not wait for that. Queues are like this.
+	churnPieces, churnPercent = 4, 200
+	// depthMax bounds the pieces in a partition: a read asks the filter of each,
+	// and a walk reads a block of each.
+	depthMax = 96
+	// partitionsMin is how finely a large tree is cut. A compaction needs that
+	// part of the tree's size as spare room, and a flush makes a file for each.
+	partitionsMin = 16
+	// tablesPerPartition, at the largest, gives a partition places to be split.
+	tablesPerPartition = 8
+	// denseFrom is the size past which the page cache is worth more than the
+	// time that dense blocks take.
+	denseFrom = 1 << 30
+)
+
+// BaseStyle returns how to write tables that will be the bulk of a tree, which
+// they will make larger by about that many bytes.
+func (t *Tree) BaseStyle(added int64) table.Style {
+	if t.Size()+added >= denseFrom {
+		return table.Style{Packing: table.Dense}
+	}
+	return table.Style{Packing: table.Quick}
+}
+
+func (t *Tree) partitionBytesMax(v *version) int64 {
+	return max(t.opts.MemtableBytes/2, max(v.baseBytes, v.freshBytes)/partitionsMin)
+}
+
+// excess returns the fresh bytes that v has beyond a share of its base.
+func (t *Tree) excess(v *version, percent int64) int64 {
+	// After a split, a table takes its whole size until both halves have been compacted.
+	return min(v.fileBytes-v.baseBytes, 2*v.freshBytes) - v.baseBytes*percent/100 - t.opts.MemtableBytes/8
+}
+
+// pick returns a partition that is due, and the first of the pieces to merge.
+func (t *Tree) pick(v *version) (due *partition, first int) {
+	share := func(p *partition) float64 { return float64(p.freshBytes) / float64(p.baseBytes+1) }
+	freshest := &v.partitions[0]
+	for i := range v.partitions {
+		switch p := &v.partitions[i]; {
+		case len(p.pieces) > depthMax && len(p.pieces) == v.depth:
+			return p, p.newestTier()
+		case v.depth <= depthMax && p.freshPieces >= churnPieces && p.freshBytes > p.baseBytes*churnPercent/100:
+			return p, 0
+		case share(p) > share(freshest):
+			freshest = p
+		}
+	}
+	if t.excess(v, freshPercent) > 0 {
+		return freshest, 0
+	}
+	return nil, 0
+}
+
+// newestTier returns the first piece to merge in a partition that is too deep.
+// Small flushes over a large base are merged with each other, and not with it.
+func (p *partition) newestTier() (first int) {
+	if p.freshBytes >= p.baseBytes/8 {
+		return 0
+	}
+	var merged int64
+	for first = len(p.pieces); first > 0; first-- {
+		next := p.pieces[first-1].bytes
+		if len(p.pieces)-first >= depthMax/4 && next > merged {
+			break
+		}
+		merged += next
+	}
+	return first
+}
+
+// compactOnce does the one thing that is most due, if any is.
+func (t *Tree) compactOnce() (worked bool, err error) {
+	t.compacting <- struct{}{}
+	defer func() { <-t.compacting }()
+	v := t.useCurrent()
+	bytesMax := t.partitionBytesMax(v)
+	reshaped := !slices.EqualFunc(v.partitions, t.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
+	due, first := t.pick(v)
+	v.release() // only a compaction takes pieces away
+	switch {
+	case reshaped:
+		return true, t.install(change{partitions: func(current []partition) []partition { return t.reshape(current, bytesMax) }})
+	case due != nil:
+		return true, t.compact(t.ctx, due, first, bytesMax)
+	}
+	return false, nil
+}
+
+// Compact rewrites every partition, giving back the space of all that is dead.
+func (t *Tree) Compact(ctx context.Context) error {
+	for from := []byte{}; from != nil; {
+		select {
+		case t.compacting <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		v := t.useCurrent()
+		p, bytesMax := v.partitionOf(from), t.partitionBytesMax(v)
+		v.release()
+		var err error
+		if len(p.pieces) > 0 {
+			err = t.compact(ctx, p, 0, bytesMax)
+		}
+		if <-t.compacting; err != nil {
+			return err
+		}
+		from = p.to
+	}
+	return nil
+}
+
+// compact merges p's pieces from first on. It needs t.compacting.
+func (t *Tree) compact(ctx context.Context, p *partition, first int, partitionBytes int64) error {
+	out := &output{tree: t, ctx: ctx, style: table.Style{Packing: table.Quick, Filtered: true}, rest: t.compactionRest}
+	if first == 0 {
+		out.style, out.bytesMax = t.BaseStyle(0), partitionBytes/tablesPerPartition
+	}
+	if err := t.writeMerged(p.pieces[first:], first == 0, out); err != nil {
+		out.discard()
+		return err
+	}
+	return t.install(change{partitions: func(current []partition) []partition {
+		now := &current[slices.IndexFunc(current, func(q partition) bool { return bytes.Equal(q.from, p.from) })]
+		*now = partition{span: p.span}.with(slices.Concat(p.pieces[:first], out.pieces, now.pieces[len(p.pieces):])...)
+		return current
+	}})
+}
+
+func (t *Tree) writeMerged(pieces []piece, alone bool, out *output) (err error) {
+	var m merge
+	for m.start(nil, nil, pieces); m.next(nil); {
+		if alone && t.opts.Expired != nil && t.opts.Expired(m.key) {
+			err = out.pace(nil)
+		} else {
+			err = t.writeFolded(&m, false, alone, out)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if m.err != nil {
+		return m.err
+	}
+	return out.cut()
+}
+
+// compactionRest is none if compactions are falling behind, which is well
+// before the tree is Crowded.
+func (t *Tree) compactionRest() time.Duration {
+	t.mu.RLock()
+	behind := t.current.depth > depthMax*5/4 || t.excess(t.current, 2*freshPercent) > 0
+	t.mu.RUnlock()
+	switch {
+	case behind:
+		return 0
+	case t.opts.Pressed != nil && t.opts.Pressed():
+		return pressedRestSlice
+	}
+	return restSlice
+}
+
+// reshape splits large partitions and joins small ones. It rewrites no table.
+func (t *Tree) reshape(partitions []partition, bytesMax int64) (reshaped []partition) {
+	for _, p := range partitions {
+		last := len(reshaped) - 1
+		if last >= 0 && t.joinable(&reshaped[last], &p, bytesMax) {
+			reshaped[last] = partition{span: span{reshaped[last].from, p.to}}.with(slices.Concat(reshaped[last].pieces, p.pieces)...)
+		} else {
+			reshaped = p.appendSplit(reshaped, bytesMax)
+		}
+	}
+	return reshaped
+}
+
+func (t *Tree) joinable(low, high *partition, bytesMax int64) bool {
+	return low.bytes()+high.bytes() < bytesMax/4 &&
+		!slices.ContainsFunc(t.opts.Fences, func(fence []byte) bool { return bytes.Equal(fence, high.from) })
+}
+
+// appendSplit splits only where a piece begins, so that little of a base table is
+// kept for one half after the other has been compacted.
+func (p partition) appendSplit(partitions []partition, bytesMax int64) []partition {
+	if max(p.baseBytes, p.freshBytes) <= bytesMax { // their sum swings with each compaction
+		return append(partitions, p)
+	}
+	var at []byte
+	smaller := p.bytes() / 4 // the least that a half may have
+	for _, candidate := range p.pieces {
+		if below := p.bytesBelow(candidate.from); min(below, p.bytes()-below) > smaller {
+			at, smaller = candidate.from, min(below, p.bytes()-below)
+		}
+	}
+	if at == nil {
+		return append(partitions, p)
+	}
+	partitions = partition{span: span{p.from, at}}.with(p.pieces...).appendSplit(partitions, bytesMax)
+	return partition{span: span{at, p.to}}.with(p.pieces...).appendSplit(partitions, bytesMax)
+}
+
+func (p *partition) bytesBelow(key []byte) (n int64) {
+	for _, piece := range p.pieces {
+		if !isBelow(key, piece.to) {
+			n += piece.bytes
+		} else if isBelow(piece.from, key) {
+			n += newPiece(piece.file, span{piece.from, key}).bytes
+		}
+	}
+	return n
+}

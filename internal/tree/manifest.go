@@ -1,0 +1,246 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/disk"
+	"depotledger.example/depot/internal/table"
+)
+
+const manifestName = "MANIFEST"
+
+// A manifest is a version on the disk. Replacing it is the only way in which
+// the durable tree changes, so a crash leaves some version, whole.
+type manifest struct {
+	Note       []byte
+	Partitions []savedPartition
+}
+
+type savedPartition struct {
+	From   []byte
+	Pieces []savedPiece
+}
+
+// The bounds of a savedPiece are left out where they are its table's.
+type savedPiece struct {
+	Table    uint64
+	From, To []byte `json:",omitempty"`
+}
+
+func tableName(id uint64) string { return fmt.Sprintf("%06d%s", id, disk.TableSuffix) }
+
+func (t *Tree) path(name string) string { return t.opts.FS.PathJoin(t.opts.Dir, name) }
+
+// save makes v what dir holds. Its tables must be there, and synced.
+func (v *version) save(files vfs.FS, dir string) error {
+	m := manifest{Note: v.note}
+	for _, p := range v.partitions {
+		saved := savedPartition{From: p.from}
+		for _, piece := range p.pieces {
+			s, whole := savedPiece{Table: piece.file.id}, piece.file.span()
+			if !bytes.Equal(piece.from, whole.from) || !bytes.Equal(piece.to, whole.to) {
+				s.From, s.To = piece.from, piece.to
+			}
+			saved.Pieces = append(saved.Pieces, s)
+		}
+		m.Partitions = append(m.Partitions, saved)
+	}
+	// The manifest must not outlive, in a power cut, the names of its tables.
+	if err := disk.SyncDir(files, dir); err != nil {
+		return err
+	}
+	return disk.Save(files, files.PathJoin(dir, manifestName), m)
+}
+
+// load returns the version on the disk, or makes the first.
+func (t *Tree) load() (*version, error) {
+	var m manifest
+	err := disk.Load(t.opts.FS, t.path(manifestName), &m)
+	if errors.Is(err, fs.ErrNotExist) {
+		return t.create(err)
+	} else if err != nil {
+		return nil, err
+	}
+	if len(m.Partitions) == 0 {
+		return nil, fmt.Errorf("%s lists nothing: %w", t.path(manifestName), disk.ErrDamaged)
+	}
+	files := map[uint64]*file{}
+	partitions := make([]partition, len(m.Partitions))
+	for i, saved := range m.Partitions {
+		p := &partitions[i]
+		if p.from = saved.From; i+1 < len(partitions) {
+			p.to = m.Partitions[i+1].From
+		}
+		var pieces []piece
+		for _, s := range saved.Pieces {
+			if files[s.Table] == nil {
+				f, err := t.openFile(s.Table)
+				if err != nil {
+					for _, f := range files {
+						_ = f.Close()
+					}
+					return nil, err
+				}
+				files[s.Table] = f
+			}
+			pieces = append(pieces, newPiece(files[s.Table], files[s.Table].span().within(span{s.From, s.To})))
+		}
+		*p = p.with(pieces...)
+	}
+	return newVersion(partitions, m.Note), nil
+}
+
+func (t *Tree) create(missing error) (*version, error) {
+	names, _ := t.opts.FS.List(t.opts.Dir) // there may be no such folder yet
+	if t.opts.MustExist || t.opts.ReadOnly || slices.ContainsFunc(names, isTable) {
+		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, missing)
+	}
+	if err := disk.MakeDir(t.opts.FS, t.opts.Dir); err != nil {
+		return nil, err
+	}
+	partitions := make([]partition, len(t.opts.Fences)+1)
+	for i, fence := range t.opts.Fences {
+		partitions[i].to, partitions[i+1].from = fence, fence
+	}
+	v := newVersion(partitions, nil)
+	return v, v.save(t.opts.FS, t.opts.Dir)
+}
+
+func isTable(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }
+
+func (t *Tree) openFile(id uint64) (*file, error) {
+	opened, err := table.Open(t.opts.FS, t.path(tableName(id)))
+	return &file{Table: opened, id: id}, err
+}
+
+// sweep removes the tables that a crash left behind.
+func (t *Tree) sweep() error {
+	// The manifest that was read may not yet be the one that a power cut would leave.
+	if err := disk.SyncDir(t.opts.FS, t.opts.Dir); err != nil {
+		return err
+	}
+	used := map[string]bool{}
+	for id := range t.current.files {
+		used[tableName(id)] = true
+		t.lastID.Store(max(t.lastID.Load(), id))
+	}
+	names, err := t.opts.FS.List(t.opts.Dir)
+	for _, name := range names {
+		if isTable(name) && !used[name] {
+			err = errors.Join(err, t.opts.FS.Remove(t.path(name)))
+		}
+	}
+	return err
+}
+
+// A change is a step from one version to the next.
+type change struct {
+	partitions func(current []partition) []partition // is given a copy
+	note       []byte                                // nil keeps the current one
+	flushed    bool                                  // the oldest frozen memtable is in the new version
+}
+
+// install makes a change durable, and then shows it to readers. After an error
+// nobody knows which version the disk holds, so the tree stops.
+func (t *Tree) install(c change) error {
+	t.installing <- struct{}{}
+	defer func() { <-t.installing }()
+	old := t.current
+	if c.note == nil {
+		c.note = old.note
+	}
+	next := newVersion(c.partitions(slices.Clone(old.partitions)), c.note)
+	err := context.Cause(t.ctx)
+	if err == nil {
+		err = next.save(t.opts.FS, t.opts.Dir)
+	}
+	if err != nil {
+		next.release()
+		return t.fail(err)
+	}
+	t.mu.Lock()
+	if t.current = next; c.flushed {
+		t.frozen, t.flushed = slices.Delete(t.frozen, 0, 1), t.flushed+1
+	}
+	t.mu.Unlock()
+	err = t.removeUnused(old, next)
+	old.release()
+	t.installed.Send()
+	t.toCompact.Send()
+	if err != nil {
+		return t.fail(err)
+	}
+	return nil
+}
+
+// removeUnused durably removes old's tables that next lacks. Readers keep them open.
+func (t *Tree) removeUnused(old, next *version) (err error) {
+	removed := false
+	for id := range old.files {
+		if next.files[id] == nil {
+			removed, err = true, errors.Join(err, t.opts.FS.Remove(t.path(tableName(id))))
+		}
+	}
+	if err != nil || !removed {
+		return err
+	}
+	return disk.SyncDir(t.opts.FS, t.opts.Dir)
+}
+
+// over returns a change's way of laying pieces over all that is there.
+func over(pieces []piece) func([]partition) []partition {
+	return func(partitions []partition) []partition {
+		for i, p := range partitions {
+			partitions[i] = p.with(pieces...)
+		}
+		return partitions
+	}
+}
+
+// Ingest lays tables over what has been flushed, and replaces the note, in one
+// durable step. The tables are linked, and so must be on the tree's file system.
+// The memtables must be empty, and stay so meanwhile.
+func (t *Tree) Ingest(paths []string, note []byte) error {
+	out := output{tree: t}
+	for _, path := range paths {
+		id := out.newID()
+		err := vfs.LinkOrCopy(t.opts.FS, path, t.path(tableName(id)))
+		if err == nil {
+			err = out.open(id)
+		}
+		if err != nil {
+			out.discard()
+			return err
+		}
+	}
+	return t.install(change{partitions: over(out.pieces), note: note})
+}
+
+// Checkpoint makes dir a tree that holds what has been flushed. Its tables are
+// links, so it is quick, and it outlives a restart.
+func (t *Tree) Checkpoint(ctx context.Context, dir string) error {
+	select {
+	case t.installing <- struct{}{}: // no table is removed meanwhile
+		defer func() { <-t.installing }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	files := t.opts.FS
+	if err := disk.MakeDir(files, dir); err != nil {
+		return err
+	}
+	for id := range t.current.files {
+		if err := vfs.LinkOrCopy(files, t.path(tableName(id)), files.PathJoin(dir, tableName(id))); err != nil {
+			return err
+		}
+	}
+	return t.current.save(files, dir)
+}

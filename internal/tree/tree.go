@@ -1,0 +1,199 @@
+// Package tree is a sorted map on a disk, for values that are changed far more
+// often than they are read. A change is stored as it comes, and is folded into
+// what is older only by a read or a compaction.
+//
+// Entries go into a memtable. The keys are cut into a few dozen partitions, and
+// a flush lays one table over each. A partition is rewritten only when those
+// tables are nearly as large as its base, so an entry is written about two and a
+// half times. Reads stay cheap, as every filter and index is in memory.
+// journal/storage-layout.md says why this is not a library's.
+//
+// The tree has no log. What survives a crash is some flush, and its note says which.
+package tree
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/table"
+)
+
+// A Fold appends to b the one change that does all the given ones, which are
+// oldest first and not empty. It must be associative. If whole is set nothing
+// is older, and the result is the key's value; it may then be empty, for none.
+type Fold func(b []byte, changes [][]byte, whole bool) ([]byte, error)
+
+// Options says where a tree is and how it behaves. Of the functions, only Fold is needed.
+type Options struct {
+	FS            vfs.FS
+	Dir           string
+	MemtableBytes int64
+	// MustExist makes a missing tree an error that wraps disk.ErrDamaged.
+	MustExist bool
+	ReadOnly  bool
+	// Fences, in order, part keys that are used so differently that they should
+	// never share a table.
+	Fences [][]byte
+	Fold   Fold
+	// Expired says that a compaction may drop a key.
+	Expired func(key []byte) bool
+	// BeforeFlushed is called before a flush becomes durable.
+	BeforeFlushed func() error
+	// Pressed says that live edits are waiting, so a compaction should give way.
+	Pressed func() bool
+	// OnFailure is told of the error after which nothing more is flushed.
+	OnFailure func(error)
+}
+
+var errClosed = errors.New("the tree is closed")
+
+// A Tree is safe for concurrent use.
+type Tree struct {
+	opts Options
+
+	// These are held across I/O, and are channels so that a wait can be given up.
+	compacting chan struct{} // to take pieces away or change partitions' bounds
+	installing chan struct{} // to change current
+
+	mu      sync.RWMutex
+	active  *memtable
+	frozen  []*memtable // oldest first
+	flushed Flush
+	current *version
+
+	lastID             atomic.Uint64
+	awaited            atomic.Int32
+	toFlush, toCompact signal.Nudge
+	installed          signal.Broadcast
+	ctx                context.Context // ends when the tree closes or fails
+	stop               context.CancelCauseFunc
+	workers            sync.WaitGroup
+	closing            sync.Once
+}
+
+// Open opens or makes the tree in opts.Dir.
+func Open(opts Options) (_ *Tree, err error) {
+	t := &Tree{
+		opts: opts, compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
+		active: newMemtable(opts.Fences, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
+	}
+	if t.current, err = t.load(); err != nil {
+		return nil, err
+	}
+	t.ctx, t.stop = context.WithCancelCause(context.Background())
+	if opts.ReadOnly {
+		return t, nil
+	}
+	if err := t.sweep(); err != nil {
+		t.Close()
+		return nil, err
+	}
+	t.toCompact.Send()
+	t.workers.Go(func() { t.work(t.toFlush, t.flushOldest) })
+	t.workers.Go(func() { t.work(t.toCompact, t.compactOnce) })
+	return t, nil
+}
+
+// work repeats step after each nudge, for as long as it finds something to do.
+func (t *Tree) work(nudge signal.Nudge, step func() (bool, error)) {
+	for t.ctx.Err() == nil {
+		select {
+		case <-t.ctx.Done():
+		case <-nudge:
+			if worked, err := step(); err != nil {
+				_ = t.fail(err)
+			} else if worked {
+				nudge.Send()
+			}
+		}
+	}
+}
+
+// fail stops the tree for good: a failed sync is never tried again. It returns err.
+func (t *Tree) fail(err error) error {
+	if t.ctx.Err() == nil && t.opts.OnFailure != nil {
+		t.opts.OnFailure(err)
+	}
+	t.stop(err)
+	t.installed.Send()
+	return err
+}
+
+// Close drops what has not been flushed. Every other call must have returned.
+func (t *Tree) Close() {
+	t.closing.Do(func() {
+		t.stop(errClosed)
+		t.workers.Wait()
+		t.current.release()
+	})
+}
+
+// use returns the current version, which must be released. It needs mu.
+func (t *Tree) use() *version {
+	t.current.users.Add(1)
+	return t.current
+}
+
+func (t *Tree) useCurrent() *version {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.use()
+}
+
+// Apply adds entries, which readers see all at once, and returns the size of the
+// memtable. A whole entry with no value deletes its key. Apply never waits:
+// callers must Freeze a memtable that is full, and heed Crowded.
+func (t *Tree) Apply(entries []table.Entry) (memtableBytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, e := range entries {
+		t.active.add(e)
+	}
+	return t.active.bytes
+}
+
+// Crowded reports whether flushes or compactions must catch up before more is
+// applied. If so, eased is closed when it is worth asking again.
+func (t *Tree) Crowded() (eased <-chan struct{}, crowded bool) {
+	eased = t.installed.Next()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	held := t.active.bytes
+	for _, m := range t.frozen {
+		held += m.bytes
+	}
+	return eased, len(t.frozen) > 0 && held > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
+}
+
+// Note returns the note of the last flush or ingest that is durable.
+func (t *Tree) Note() []byte {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.current.note
+}
+
+// Size returns the bytes in the tree's tables.
+func (t *Tree) Size() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.current.fileBytes
+}
+
+// Entries estimates how many entries a walk through the tree would read.
+func (t *Tree) Entries() uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n := uint64(len(t.active.newest))
+	for _, m := range t.frozen {
+		n += uint64(len(m.newest))
+	}
+	for _, f := range t.current.files {
+		n += f.Count()
+	}
+	return n
+}
