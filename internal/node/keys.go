@@ -71,24 +71,19 @@ func (n *Node) Watch(ctx context.Context, after replica.Session, prefix string, 
 
 // Write makes a request's edits, whose keys and sizes the caller has checked.
 func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Request) ([]replica.Result, replica.Session, error) {
-	r, err := n.admitWrite(after)
-	if errors.Is(err, ErrRemoved) && req.IdempotencyKey != "" && n.Ready() {
+	departing := n.departing()
+	if departing && (req.IdempotencyKey == "" || !n.Ready()) {
+		return nil, replica.Session{}, ErrRemoved
+	}
+	r, err := n.admit(after)
+	if err == nil && departing {
 		// It may be a retry of a write that was made. A retired replica answers
 		// those, and refuses the rest.
-		if r, err = n.admit(after); err == nil {
-			_, err = r.Retire(ctx)
-		}
+		_, err = r.Retire(ctx)
 	}
 	if err != nil {
 		return nil, replica.Session{}, err
 	}
 	results, session, err := r.Write(ctx, req)
 	return results, session, syncingIfDamaged(err)
-}
-
-func (n *Node) admitWrite(after replica.Session) (*replica.Replica, error) {
-	if n.departing() {
-		return nil, ErrRemoved
-	}
-	return n.admit(after)
 }

@@ -31,7 +31,7 @@ func (n *Node) Revoked(tokenID string) bool { return n.roster().Revoked(tokenID)
 
 // Revoke makes every member refuse a token, as soon as it hears.
 func (n *Node) Revoke(ctx context.Context, tokenID string) error {
-	r, err := n.admitWrite(replica.Session{})
+	r, err := n.admitFact()
 	if err != nil || n.Revoked(tokenID) {
 		return err
 	}
@@ -40,7 +40,7 @@ func (n *Node) Revoke(ctx context.Context, tokenID string) error {
 
 // AddMember admits a member. From then on, trimming waits for it.
 func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
-	r, err := n.admitWrite(replica.Session{})
+	r, err := n.admitFact()
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	case m.ID == n.Self().ID:
 		return false, ErrRemoveSelf
 	}
-	r, err := n.admitWrite(replica.Session{})
+	r, err := n.admitFact()
 	if err != nil {
 		return false, err
 	}
@@ -85,6 +85,14 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 		err = r.Declare(ctx, roster.Fact{Leaving: m.ID})
 	}
 	return false, err
+}
+
+// admitFact returns the replica, if this member may change the roster.
+func (n *Node) admitFact() (*replica.Replica, error) {
+	if n.departing() {
+		return nil, ErrRemoved
+	}
+	return n.admit(replica.Session{})
 }
 
 // departing reports whether this member knows that it is leaving or removed.

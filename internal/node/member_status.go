@@ -1,0 +1,52 @@
+package node
+
+import (
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/gossip"
+)
+
+// MemberStatus is one member as this node sees it.
+type MemberStatus struct {
+	Name               string          `json:"name"`
+	ID                 causal.MemberID `json:"id"`
+	Address            string          `json:"address"`
+	State              string          `json:"state"`
+	Self               bool            `json:"self"`
+	Neighbour          bool            `json:"neighbour"`
+	Hops               int             `json:"hops"`
+	BehindEdits        uint64          `json:"behind_edits"`
+	HoldingBackSeconds float64         `json:"holding_back_seconds"`
+}
+
+// Members returns every member, past ones too, in the order of their IDs.
+func (n *Node) Members() []MemberStatus {
+	members, view := n.roster(), n.run.Load().gossip.View()
+	peers := map[causal.MemberID]gossip.Peer{}
+	for _, p := range view.Peers {
+		peers[p.ID] = p
+	}
+	var all []MemberStatus
+	for _, m := range members.All() {
+		p, isPeer := peers[m.ID]
+		s := MemberStatus{Name: m.Name, ID: m.ID, Address: m.Address, Self: m.ID == n.Self().ID, Neighbour: p.Linked, Hops: p.Hops, BehindEdits: p.Behind}
+		if isPeer && holdsBack(p) {
+			s.HoldingBackSeconds = p.Held.Seconds()
+		}
+		switch {
+		case members.Removed(m.ID):
+			s.State = "removed"
+		case members.Leaving(m.ID):
+			s.State = "leaving"
+		case p.Expired:
+			s.State = "expired"
+		case !s.Self && p.Hops == 0:
+			s.State, s.BehindEdits = "away", view.Clock.Total()-min(view.Clock.Total(), p.Delivered)
+		case isPeer && holdsBack(p) || s.Self && (!n.Ready() || view.CatchUp != nil):
+			s.State = "behind"
+		default:
+			s.State = "current"
+		}
+		all = append(all, s)
+	}
+	return all
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/editlog"
+	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/mesh"
+)
+
+// DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
+const DefaultRepairRate = 6500 << 10
+
+// Options says which member to run, and how.
+type Options struct {
+	Dir        string // the data folder
+	Identity   *identity.Identity
+	PeerListen string // by default, the member's declared address
+
+	GossipInterval, Retention time.Duration
+	Linger                    time.Duration // zero chooses by cluster size
+	LogLimit, Memory          int64
+	RepairRate                int64 // bytes a second; zero means DefaultRepairRate
+	MaxSiblings               int
+	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
+	AcceptStaleData bool
+
+	Version string
+	Logger  *slog.Logger
+
+	// FS, Network and WallClock are the real ones unless set.
+	WallClock func() time.Time
+	FS        vfs.FS
+	Network   mesh.Network
+}
+
+func (o *Options) check() error {
+	switch {
+	case o.GossipInterval < time.Millisecond:
+		return errors.New("the gossip interval must be at least 1ms")
+	case o.Retention < 3*o.GossipInterval:
+		return errors.New("the retention must be at least three gossip intervals")
+	case o.LogLimit < editlog.LimitMin:
+		return fmt.Errorf("the log limit must be at least %d KiB", editlog.LimitMin>>10)
+	case o.Memory < 1<<20:
+		return errors.New("the memory budget must be at least 1 MiB")
+	case o.MaxSiblings < 1:
+		return errors.New("the limit on siblings must be at least 1")
+	case o.Linger < 0 || o.RepairRate < 0:
+		return errors.New("neither the linger nor the repair rate can be negative")
+	}
+	return nil
+}
+
+// withDefaults fills in what was left unset.
+func (o Options) withDefaults() Options {
+	o.RepairRate = cmp.Or(o.RepairRate, DefaultRepairRate)
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Network == nil {
+		o.Network = &mesh.TCP{Address: cmp.Or(o.PeerListen, o.Identity.Self().Address), Source: o.PeerListen}
+	}
+	if o.WallClock == nil {
+		o.WallClock = time.Now
+	}
+	return o
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/disk"
+	"depotledger.example/depot/internal/gossip"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/standing"
+)
+
+// A run is a replica and its gossip, from opening to closing.
+type run struct {
+	replica *replica.Replica
+	gossip  *gossip.Gossip
+	// salvaging is set while own edits from a damaged log are yet to be put back.
+	salvaging atomic.Bool
+	closed    atomic.Bool
+}
+
+// open starts a run, setting aside whatever it finds damaged.
+func (n *Node) open() error {
+	const attempts = 3 // the log may be found damaged, and then the store
+	var r *replica.Replica
+	for attempt := 1; r == nil; attempt++ {
+		err := n.clearFolder()
+		if err == nil {
+			r, err = n.openReplica()
+		}
+		if errors.Is(err, disk.ErrDamaged) && attempt < attempts {
+			err = n.condemn(err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !n.standing.Get().Used {
+		n.standing.Change(func(s *standing.Standing) { s.Used = true })
+	}
+	if err := n.standing.Save(); err != nil {
+		return errors.Join(err, r.Close())
+	}
+	ln, err := n.opts.Network.Listen()
+	if err != nil {
+		return errors.Join(fmt.Errorf("listen for peers: %w", err), r.Close())
+	}
+	current := &run{replica: r}
+	current.salvaging.Store(len(n.salvagedLogs()) > 0)
+	current.gossip = gossip.Start(gossip.Options{
+		Replica: r, Endpoint: n.endpoint, Standing: n.standing, Counters: &n.counters, Logger: n.opts.Logger,
+		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger,
+		RepairRate: n.opts.RepairRate, WallClock: n.opts.WallClock,
+	}, ln)
+	n.run.Store(current)
+	return nil
+}
+
+func (n *Node) openReplica() (*replica.Replica, error) {
+	return replica.Open(replica.Options{
+		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.standing.Get().Used,
+		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, Round: n.opts.GossipInterval,
+		OnFailure: func(error) { n.failure.Send() },
+		OnWrite:   func(edits int) { n.written.Add(uint64(edits)) },
+	})
+}
+
+func (r *run) close() error {
+	if r.closed.Swap(true) {
+		return nil
+	}
+	// Gossip may be waiting for a disk that will never have room.
+	r.replica.Interrupt()
+	r.gossip.Close()
+	return r.replica.Close()
+}
+
+func (r *run) ready() bool {
+	return r.gossip.Ready() && !r.salvaging.Load() && !errors.Is(r.replica.Failure(), disk.ErrDamaged)
+}
+
+func (n *Node) reopen(damaged *run, why error) error {
+	_ = damaged.close() // its files are about to go
+	if err := n.condemn(why); err != nil {
+		return err
+	}
+	return n.open()
+}
