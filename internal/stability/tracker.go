@@ -2,8 +2,6 @@ package stability
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -42,22 +40,6 @@ type member struct {
 	Standing
 }
 
-// Standing is what is remembered of another member across restarts.
-type Standing struct {
-	// Held is how long it has been silent, or behind without advancing.
-	Held     time.Duration `json:"held,omitempty"`
-	Expired  bool          `json:"expired,omitempty"`
-	Resynced uint64        `json:"resynced,omitempty"`
-}
-
-// Memory is what a Tracker keeps across restarts.
-type Memory struct {
-	// BeatLimit is above every beat that this member has used.
-	BeatLimit uint64                       `json:"beat_limit,omitempty"`
-	Resynced  uint64                       `json:"resynced,omitempty"`
-	Members   map[causal.MemberID]Standing `json:"members,omitempty"`
-}
-
 // NewTracker returns the tracker of member self.
 func NewTracker(self causal.MemberID, round, retention time.Duration, memory Memory) *Tracker {
 	t := &Tracker{self: self, round: round, retention: retention, resynced: memory.Resynced, members: map[causal.MemberID]*member{}}
@@ -66,24 +48,6 @@ func NewTracker(self causal.MemberID, round, retention time.Duration, memory Mem
 		t.members[id] = &member{Standing: standing}
 	}
 	return t
-}
-
-// Memory returns what to keep. Held times are rounded down, so that it changes
-// rarely and never hastens an expiry.
-func (t *Tracker) Memory() Memory {
-	memory := Memory{BeatLimit: t.beats.limit, Resynced: t.resynced, Members: map[causal.MemberID]Standing{}}
-	for id, m := range t.members {
-		standing := m.Standing
-		if standing.Held = standing.Held.Truncate(max(t.retention/100, t.patience())); standing != (Standing{}) {
-			memory.Members[id] = standing
-		}
-	}
-	return memory
-}
-
-// Equal reports whether nothing has changed between two memories.
-func (m Memory) Equal(other Memory) bool {
-	return m.BeatLimit == other.BeatLimit && m.Resynced == other.Resynced && maps.Equal(m.Members, other.Members)
 }
 
 // SetMembers declares who must be waited for.
@@ -240,51 +204,4 @@ func (t *Tracker) report(r Round, unstable causal.Clock) {
 		t.own.Claims, t.own.Since = encoded, t.own.Beat
 	}
 	t.urgent = false
-}
-
-// minimum returns what every member that is not expired has, beyond the
-// watermark (R10).
-func (t *Tracker) minimum(own causal.Clock, r Round) causal.Clock {
-	lowest := own.Dots()
-	for id, m := range t.members {
-		if m.waiting && authorDelivered(id, m.claims.clock, r.Clock) {
-			m.counted, m.waiting = m.claims.clock, false
-		}
-		if !m.Expired && len(lowest) > 0 {
-			lowest = meet(lowest, m.counted)
-		}
-	}
-	raised := causal.Clock{}
-	for _, d := range lowest {
-		if !r.Watermark.Covers(d) {
-			raised.Raise(d)
-		}
-	}
-	return raised
-}
-
-// authorDelivered reports whether a report can be counted: clock has its
-// author's own edits up to it, and so knows whom the author has admitted.
-func authorDelivered(author causal.MemberID, claimed []byte, clock causal.Clock) bool {
-	for d := range dots(claimed) {
-		if d.Origin.Member() == author && !clock.Covers(d) {
-			return false
-		}
-	}
-	return true
-}
-
-// meet lowers sorted dots, in place, to what an encoded clock covers too.
-func meet(sorted []causal.Dot, clock []byte) []causal.Dot {
-	met := sorted[:0]
-	for d := range dots(clock) {
-		for len(sorted) > 0 && sorted[0].Origin < d.Origin {
-			sorted = sorted[1:]
-		}
-		if len(sorted) > 0 && sorted[0].Origin == d.Origin {
-			d.Counter = min(d.Counter, sorted[0].Counter)
-			met, sorted = append(met, d), sorted[1:]
-		}
-	}
-	return slices.Clip(met)
 }

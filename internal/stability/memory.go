@@ -1,0 +1,42 @@
+package stability
+
+import (
+	"maps"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// Standing is what is remembered of another member across restarts.
+type Standing struct {
+	// Held is how long it has been silent, or behind without advancing.
+	Held     time.Duration `json:"held,omitempty"`
+	Expired  bool          `json:"expired,omitempty"`
+	Resynced uint64        `json:"resynced,omitempty"`
+}
+
+// Memory is what a Tracker keeps across restarts.
+type Memory struct {
+	// BeatLimit is above every beat that this member has used.
+	BeatLimit uint64                       `json:"beat_limit,omitempty"`
+	Resynced  uint64                       `json:"resynced,omitempty"`
+	Members   map[causal.MemberID]Standing `json:"members,omitempty"`
+}
+
+// Memory returns what to keep. Held times are rounded down, so that it changes
+// rarely and never hastens an expiry.
+func (t *Tracker) Memory() Memory {
+	memory := Memory{BeatLimit: t.beats.limit, Resynced: t.resynced, Members: map[causal.MemberID]Standing{}}
+	for id, m := range t.members {
+		standing := m.Standing
+		if standing.Held = standing.Held.Truncate(max(t.retention/100, t.patience())); standing != (Standing{}) {
+			memory.Members[id] = standing
+		}
+	}
+	return memory
+}
+
+// Equal reports whether nothing has changed between two memories.
+func (m Memory) Equal(other Memory) bool {
+	return m.BeatLimit == other.BeatLimit && m.Resynced == other.Resynced && maps.Equal(m.Members, other.Members)
+}

@@ -1,0 +1,54 @@
+package stability
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// minimum returns what every member that is not expired has, beyond the
+// watermark (R10).
+func (t *Tracker) minimum(own causal.Clock, r Round) causal.Clock {
+	lowest := own.Dots()
+	for id, m := range t.members {
+		if m.waiting && authorDelivered(id, m.claims.clock, r.Clock) {
+			m.counted, m.waiting = m.claims.clock, false
+		}
+		if !m.Expired && len(lowest) > 0 {
+			lowest = meet(lowest, m.counted)
+		}
+	}
+	raised := causal.Clock{}
+	for _, d := range lowest {
+		if !r.Watermark.Covers(d) {
+			raised.Raise(d)
+		}
+	}
+	return raised
+}
+
+// authorDelivered reports whether a report can be counted: clock has its
+// author's own edits up to it, and so knows whom the author has admitted.
+func authorDelivered(author causal.MemberID, claimed []byte, clock causal.Clock) bool {
+	for d := range dots(claimed) {
+		if d.Origin.Member() == author && !clock.Covers(d) {
+			return false
+		}
+	}
+	return true
+}
+
+// meet lowers sorted dots, in place, to what an encoded clock covers too.
+func meet(sorted []causal.Dot, clock []byte) []causal.Dot {
+	met := sorted[:0]
+	for d := range dots(clock) {
+		for len(sorted) > 0 && sorted[0].Origin < d.Origin {
+			sorted = sorted[1:]
+		}
+		if len(sorted) > 0 && sorted[0].Origin == d.Origin {
+			d.Counter = min(d.Counter, sorted[0].Counter)
+			met, sorted = append(met, d), sorted[1:]
+		}
+	}
+	return slices.Clip(met)
+}
