@@ -111,9 +111,6 @@ func LoadAuthority(dir string) (*Authority, error) {
 	return &a, nil
 }
 
-// Founders returns the members that the cluster was founded with.
-func (a *Authority) Founders() []roster.Member { return slices.Clone(a.cluster.Members) }
-
 // Token returns a bearer token for the grant, valid at every member.
 func (a *Authority) Token(g token.Grant) (string, error) { return token.Sign(a.tokenKey, g) }
 
