@@ -130,6 +130,15 @@ func (v *Volume) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts
 	return v.open(func() (vfs.File, error) { return v.FS.OpenReadWrite(name, category, opts...) })
 }
 
+// Open implements vfs.FS.
+func (v *Volume) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := v.FS.Open(name, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return yielding(v.FS, f), nil
+}
+
 // OpenDir implements vfs.FS.
 func (v *Volume) OpenDir(name string) (vfs.File, error) {
 	dir, err := v.FS.OpenDir(name)

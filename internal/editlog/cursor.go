@@ -93,14 +93,16 @@ func (l *Log) Seek(wanted []causal.Dot, reach uint64) (c *Cursor, missing []caus
 // seekRecent finds wanted dots in memory, and returns those that are not there.
 func (l *Log) seekRecent(wanted []causal.Dot) (position uint64, rest []causal.Dot) {
 	l.mu.Lock()
-	tail, position := l.tail, l.head+1
+	chunks, position := slices.Clone(l.tail.chunks), l.head+1
 	l.mu.Unlock()
 	sought := make(map[causal.Origin]uint64, len(wanted))
 	for _, d := range wanted {
 		sought[d.Origin] = d.Counter
 	}
-	for i := len(tail) - 1; i >= 0 && len(sought) > 0; i-- {
-		e := &tail[i]
+	for e := range newestFirst(chunks) {
+		if len(sought) == 0 {
+			break
+		}
 		if counter, ok := sought[e.First.Origin]; ok && e.First.Counter <= counter {
 			delete(sought, e.First.Origin)
 			if counter <= e.Last().Counter {

@@ -86,8 +86,8 @@ type Log struct {
 	workers              sync.WaitGroup
 
 	mu                    sync.Mutex
-	tail                  []Entry // ends at head, and has every unwritten entry
-	tailBytes, unwritten  int64
+	tail                  tail // ends at head, and has every unwritten entry
+	unwritten             int64
 	head, written, synced uint64
 	syncWanted            uint64
 	syncCallers           int // since the last sync began
@@ -179,8 +179,7 @@ func (l *Log) Append(entries ...Entry) uint64 {
 	for _, e := range entries {
 		l.head++
 		e.Position = l.head
-		l.tail = append(l.tail, e)
-		l.tailBytes += e.size()
+		l.tail.add(e)
 		l.unwritten += e.size()
 	}
 	head, blockFull := l.head, l.unwritten >= 2*blockBytes
@@ -234,7 +233,7 @@ func (l *Log) write() error {
 
 	l.mu.Lock()
 	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
-	entries := l.tail[len(l.tail)-int(head-l.written):]
+	entries := l.tail.allFrom(l.written + 1)
 	l.mu.Unlock()
 	if err != nil {
 		return err
@@ -253,10 +252,7 @@ func (l *Log) write() error {
 	if sync {
 		l.synced = head
 	}
-	for len(l.tail) > 0 && l.tailBytes > l.opts.Memory && l.tail[0].Position <= head {
-		l.tailBytes -= l.tail[0].size()
-		l.tail = l.tail[1:]
-	}
+	l.tail.shrink(l.opts.Memory, head)
 	crowded := l.crowded(l.roomWanted)
 	l.mu.Unlock()
 	if crowded {
@@ -273,12 +269,8 @@ func (l *Log) recent(position uint64) (entries []Entry, inMemory bool) {
 	if position > l.head {
 		return nil, true
 	}
-	behind := l.head + 1 - position
-	if behind > uint64(len(l.tail)) {
-		return nil, false
-	}
-	entries = l.tail[len(l.tail)-int(behind):]
-	return entries[:min(len(entries), readEntriesMax)], true
+	entries = l.tail.from(position)
+	return entries[:min(len(entries), readEntriesMax)], len(entries) > 0
 }
 
 // Appended returns a channel that is closed by the next Append.

@@ -23,7 +23,13 @@ type group struct {
 	roster  bool
 }
 
-func (r *Replica) newGroup() *group { return &group{r: r, writes: r.store.NewBatch()} }
+// newGroup needs the turn, and lasts until the next.
+func (r *Replica) newGroup() *group {
+	g := &r.group
+	clear(g.entries)
+	*g = group{r: r, writes: r.store.NewBatch(), entries: g.entries[:0], slots: g.slots[:0]}
+	return g
+}
 
 // slot holds the log position of the last edit to key, or to another key that
 // hashes alike.

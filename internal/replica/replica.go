@@ -82,6 +82,7 @@ type Replica struct {
 	turn     chan struct{}
 	history  causal.History
 	parked   parking
+	group    group
 	receipts receiptIndex
 	retired  bool
 	// uncheckedBytes have come since the disk was last found to have room.

@@ -13,11 +13,14 @@ import (
 const (
 	// trimBatch is how many tombstones go in one turn: about a millisecond's
 	// work, which is all that a live edit should wait.
-	trimBatch = 1024
+	trimBatch = 512
 	// trimRest is how long trimming rests for each unit of time that it works.
 	trimRest = 2
 	// pressedRest multiplies that while live edits are queueing.
 	pressedRest = 16
+	// passRest is the same between passes over the queue. A pass costs nearly as
+	// much for a second's tombstones as for ten, since each origin has its own place.
+	passRest, passRestMax = 500, 5 * time.Second
 	// untidyMax bounds the records waiting to be rewritten. One that finds no
 	// place is noticed again at its next read.
 	untidyMax = 256
@@ -32,6 +35,7 @@ type trimmer struct {
 	// The queue holds nothing that done covers, unless a transfer has landed since.
 	done     causal.Clock
 	landings uint64
+	worked   time.Duration // in this pass
 }
 
 func (t *trimmer) init() {
@@ -79,15 +83,20 @@ func (r *Replica) publishWatermark(raised causal.Clock) {
 // trim drops stable tombstones and tidies records, until the replica stops.
 func (r *Replica) trim() {
 	t := &r.trimmer
-	for {
+	var rested <-chan time.Time
+	for stabler := t.stabler; ; {
 		var err error
 		select {
 		case <-r.ctx.Done():
 			return
 		case key := <-t.untidy:
 			err = r.tidy(key)
-		case <-t.stabler:
-			err = r.trimSome()
+		case <-rested:
+			stabler, rested = t.stabler, nil
+		case <-stabler:
+			var rest time.Duration
+			rest, err = r.trimSome()
+			stabler, rested = nil, time.After(rest)
 		}
 		if err != nil {
 			r.fail(err)
@@ -95,7 +104,8 @@ func (r *Replica) trim() {
 	}
 }
 
-func (r *Replica) trimSome() error {
+// trimSome drops a batch of tombstones, and says how long to rest before the next.
+func (r *Replica) trimSome() (rest time.Duration, err error) {
 	t := &r.trimmer
 	if landings := r.landings.Load(); landings != t.landings {
 		t.done, t.landings = causal.Clock{}, landings
@@ -103,14 +113,15 @@ func (r *Replica) trimSome() error {
 	began, stable := time.Now(), r.Watermark()
 	queued, err := r.store.Queue(t.done, stable, trimBatch)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	took := time.Since(began)
 	if done, err := r.dropTombstones(queued); !done {
-		return err
+		return 0, err
 	}
-	if len(queued) < trimBatch {
-		t.done = stable.Clone()
-		return nil
+	if t.worked += took; len(queued) < trimBatch {
+		rest, t.done, t.worked = passRest*t.worked, stable.Clone(), 0
+		return min(rest, passRestMax), nil
 	}
 	last := queued[len(queued)-1].Dot
 	for o, n := range stable {
@@ -119,13 +130,11 @@ func (r *Replica) trimSome() error {
 		}
 	}
 	t.done.Raise(last)
-	rest := trimRest * time.Since(began)
-	if r.pressed.Load() {
+	t.stabler.Send()
+	if rest = trimRest * took; r.pressed.Load() {
 		rest *= pressedRest
 	}
-	signal.Sleep(r.ctx, min(rest, r.opts.Round))
-	t.stabler.Send()
-	return nil
+	return min(rest, r.opts.Round), nil
 }
 
 // dropTombstones removes each from its record without reading that, and from the

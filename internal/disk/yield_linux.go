@@ -5,14 +5,14 @@ package disk
 import (
 	"os"
 	"syscall"
-	_ "unsafe" // for go:linkname
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
 // Go lets a system call keep its processor until a monitor notices, which takes
-// up to 20 ms. On one core, a sync would stop every request and link for as long
+// up to 20 ms. On one core, a sync or a read would stop every request and link for as long
 // as the disk took. These two calls, which Go keeps stable for gVisor and others
 // (go.dev/issue/67401), hand the processor on first. See journal/local-write-path.md.
 
@@ -34,7 +34,19 @@ func blockingCall(trap, fd, a, b, c uintptr) syscall.Errno {
 	return errno
 }
 
-// A yieldingFile is a real file that lets other goroutines run while it syncs.
+// blockingRead is blockingCall for pread.
+//
+//go:nosplit
+//go:noinline
+//go:norace
+func blockingRead(fd uintptr, p []byte, offset int64) (int, syscall.Errno) {
+	entersyscallblock()
+	n, _, errno := syscall.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), uintptr(offset), 0, 0)
+	exitsyscall()
+	return int(n), errno
+}
+
+// A yieldingFile is a real file that lets other goroutines run while it waits for the disk.
 type yieldingFile struct{ vfs.File }
 
 // yielding wraps a file that was opened in files, if that is the real disk.
@@ -43,6 +55,23 @@ func yielding(files vfs.FS, f vfs.File) vfs.File {
 		return f
 	}
 	return yieldingFile{f}
+}
+
+// ReadAt hands the processor on only for what is not in the page cache, since
+// that costs more than a read which is.
+func (f yieldingFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := unix.Preadv2(int(f.Fd()), [][]byte{p}, offset, unix.RWF_NOWAIT)
+	if n = max(n, 0); n < len(p) && (err == nil || err == unix.EAGAIN) {
+		if more, errno := blockingRead(f.Fd(), p[n:], offset+int64(n)); errno == 0 {
+			n += more
+		}
+	}
+	if n == len(p) {
+		return n, nil
+	}
+	// The end of the file, an error, or a file system that cannot say what is cached.
+	more, err := f.File.ReadAt(p[n:], offset+int64(n))
+	return n + more, err
 }
 
 func (f yieldingFile) Sync() error     { return f.sync("fsync", unix.SYS_FSYNC) }
