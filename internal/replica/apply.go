@@ -101,7 +101,7 @@ func (g *group) replay(e editlog.Entry) error {
 
 // commit appends the group to the log and applies it to the store. It returns
 // the position that must be synced before any of it is shown.
-func (g *group) commit() (position uint64, err error) {
+func (g *group) commit() (position uint64) {
 	if g.roster {
 		g.r.rosterEdits.Add(1) // before the clock says so
 	}
@@ -109,13 +109,14 @@ func (g *group) commit() (position uint64, err error) {
 	position = g.r.log.Append(g.entries...)
 	g.publish()
 	g.r.mu.Unlock()
-	return position, g.apply(position)
+	g.apply(position)
+	return position
 }
 
 // commitAt applies a replayed group, whose last entry is at position.
-func (g *group) commitAt(position uint64) error {
+func (g *group) commitAt(position uint64) {
 	g.publish()
-	return g.apply(position)
+	g.apply(position)
 }
 
 func (g *group) publish() {
@@ -124,19 +125,15 @@ func (g *group) publish() {
 	}
 }
 
-func (g *group) apply(position uint64) error {
+func (g *group) apply(position uint64) {
 	r := g.r
 	for _, slot := range g.slots {
 		slot.Store(position) // before a reader can see the change
 	}
-	if err := g.writes.Commit(position); err != nil {
-		r.fail(err)
-		return err
-	}
+	g.writes.Commit(position)
 	r.applied.Store(position)
 	r.pending.Store(int64(len(r.history.Pending)))
 	r.progressed.Send()
-	return nil
 }
 
 // A lookahead holds records that were read before taking the turn, so that a

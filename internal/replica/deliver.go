@@ -116,7 +116,7 @@ func (d *delivery) deliver(a arrival) bool {
 
 func (d *delivery) commit() {
 	if d.group != nil {
-		_, d.err = d.group.commit()
+		d.group.commit()
 		d.group = nil
 	}
 }

@@ -58,11 +58,9 @@ func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
 		for n := 0; n < trimBatch && r.More(); n++ {
 			b.Enqueue(causal.ReadDot(r), string(r.Bytes()))
 		}
-		err := b.Commit(0)
+		b.Commit(0)
 		s.r.tombstones.stale.Store(true)
-		if s.r.endTurn(); err != nil {
-			return err
-		}
+		s.r.endTurn()
 	}
 	return nil
 }
@@ -94,9 +92,7 @@ func (r *Replica) takeLanded(offer Offer, pending map[causal.Dot]string) error {
 	for d, key := range pending {
 		r.history.Pending[d] = key
 	}
-	if err := r.settlePending(); err != nil {
-		return err
-	}
+	r.settlePending()
 	r.rosterEdits.Add(1)
 	r.mu.Lock()
 	r.clock.Join(offer.Clock)
@@ -107,7 +103,7 @@ func (r *Replica) takeLanded(offer Offer, pending map[causal.Dot]string) error {
 
 // settlePending carries out the pending removals whose dots came by a transfer.
 // If a crash undoes it, the next start does it again before anything is read.
-func (r *Replica) settlePending() error {
+func (r *Replica) settlePending() {
 	b := r.store.NewBatch()
 	for d, key := range r.history.Pending {
 		if r.history.Clock.Covers(d) {
@@ -117,15 +113,13 @@ func (r *Replica) settlePending() error {
 		}
 	}
 	r.pending.Store(int64(len(r.history.Pending)))
-	return b.Commit(0)
+	b.Commit(0)
 }
 
 // markHole gives a landing a position of its own, for sessions and watches.
 func (r *Replica) markHole() error {
 	position := r.log.Append(editlog.Entry{})
-	if err := r.newGroup().apply(position); err != nil {
-		return err
-	}
+	r.newGroup().apply(position)
 	return r.log.Sync(r.ctx, position)
 }
 

@@ -72,9 +72,7 @@ func (r *Replica) recover() error {
 	if err := r.recoverStage(); err != nil {
 		return err
 	}
-	if err := r.settlePending(); err != nil {
-		return err
-	}
+	r.settlePending()
 	if err := r.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)
 	}
@@ -185,9 +183,7 @@ func (r *Replica) replayLog() error {
 				return err
 			}
 		}
-		if err := g.commitAt(cursor.Position() - 1); err != nil {
-			return err
-		}
+		g.commitAt(cursor.Position() - 1)
 	}
 }
 

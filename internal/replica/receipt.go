@@ -87,9 +87,7 @@ func (r *Replica) beginEra() {
 	defer r.endTurn()
 	r.receipts.era++
 	clear(r.receipts.filters[r.receipts.era%2])
-	if err := r.store.BeginReceiptEra(r.receipts.era); err != nil {
-		r.fail(err)
-	}
+	r.store.BeginReceiptEra(r.receipts.era)
 }
 
 // A receiptIndex is a Bloom filter for each live era, so that a write that is

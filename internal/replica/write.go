@@ -89,10 +89,7 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	}
 	g := r.newGroup()
 	g.add(batch, encoded, receipt)
-	position, err := g.commit()
-	if err != nil {
-		return nil, 0, fmt.Errorf("%w: %v", ErrOutcomeUnknown, err)
-	}
+	position := g.commit()
 	if r.opts.OnWrite != nil && !roster.Reserved(keys[0]) {
 		r.opts.OnWrite(len(keys))
 	}

@@ -80,7 +80,7 @@ func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermar
 
 // Commit applies the batch, which brings the store up to the given position in
 // the edit log, or zero if it has no entry there. The batch is then spent.
-func (b *Batch) Commit(position uint64) error {
+func (b *Batch) Commit(position uint64) {
 	s := b.store
 	s.mu.Lock()
 	s.progress.raise(position, b.clock, b.watermark)
@@ -94,5 +94,4 @@ func (b *Batch) Commit(position uint64) error {
 		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], clock: b.clock[:0]}
 		batches.Put(b)
 	}
-	return nil
 }

@@ -73,9 +73,7 @@ func (s *Store) BeginRun(ctx context.Context, origin causal.Origin, position uin
 		b.set(numberKey(tableRuns, previous), codec.AppendUint(nil, position))
 	}
 	b.set([]byte{tableOrigin}, codec.AppendUint(nil, origin))
-	if err := b.Commit(position); err != nil {
-		return err
-	}
+	b.Commit(position)
 	return s.Flush(ctx)
 }
 
@@ -90,11 +88,11 @@ func (s *Store) RunEnd(origin causal.Origin) (position uint64, found bool, err e
 func (s *Store) ReceiptEra() uint64 { return s.era.Load() }
 
 // BeginReceiptEra starts an era, and forgets those before the previous one.
-func (s *Store) BeginReceiptEra(era uint64) error {
+func (s *Store) BeginReceiptEra(era uint64) {
 	b := s.NewBatch()
 	b.set([]byte{tableEra}, codec.AppendUint(nil, era))
 	s.era.Store(era)
-	return b.Commit(0)
+	b.Commit(0)
 }
 
 // expired lets compactions drop the receipts that have been forgotten.

@@ -46,11 +46,11 @@ func change(added uint64, removed ...uint64) causal.Change {
 }
 
 // apply commits the edit at a position, whose counter is the same number.
-func apply(t rapid.TB, s *Store, key string, position uint64, removed ...uint64) {
+func apply(s *Store, key string, position uint64, removed ...uint64) {
 	b := s.NewBatch()
 	b.Change(key, change(position, removed...))
 	b.RaiseClock(dot(position))
-	must(t, b.Commit(position))
+	b.Commit(position)
 }
 
 func held(t rapid.TB, s *Store, key string) (counters []uint64) {
@@ -75,7 +75,7 @@ func TestBlindChangesReadTheSameHoweverTheyAreFolded(t *testing.T) {
 				removed := rapid.SliceOfDistinct(rapid.Uint64Range(0, position-1), rapid.ID).Draw(t, "removed")
 				removed = slices.DeleteFunc(slices.Sorted(slices.Values(removed)), func(n uint64) bool { delete(want, n); return n == 0 })
 				want[position] = true
-				apply(t, s, "k", position, removed...)
+				apply(s, "k", position, removed...)
 			},
 			"empty": func(t *rapid.T) { // as a preempted edit or a transfer can
 				var c causal.Change
@@ -84,14 +84,15 @@ func TestBlindChangesReadTheSameHoweverTheyAreFolded(t *testing.T) {
 				}
 				b := s.NewBatch()
 				b.Change("k", c)
-				must(t, b.Commit(0))
+				b.Commit(0)
 				clear(want)
 			},
 			"rewrite": func(t *rapid.T) {
 				r, err := s.Get("k")
 				b := s.NewBatch()
 				b.Put("k", r)
-				must(t, errors.Join(err, b.Commit(0)))
+				must(t, err)
+				b.Commit(0)
 			},
 			"flush":   func(t *rapid.T) { must(t, s.Flush(t.Context())) },
 			"compact": func(t *rapid.T) { must(t, s.Compact(t.Context())) },
@@ -110,7 +111,7 @@ func TestWhatSurvivesACrashDescribesItself(t *testing.T) {
 	var flushed atomic.Uint64
 	cuts := files.CutEverywhere(&flushed, func() {
 		for position := uint64(1); position <= 9; position++ {
-			if apply(t, s, "k", position); position%3 == 0 {
+			if apply(s, "k", position); position%3 == 0 {
 				must(t, s.Flush(t.Context()))
 			}
 			stored := s.Stored()
@@ -140,7 +141,7 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		must(t, errors.Join(table.Change("k", change(2)), table.Close()))
 		b := s.NewBatch()
 		b.Change(unflushed, change(1))
-		must(t, b.Commit(0))
+		b.Commit(0)
 
 		var landed atomic.Uint64
 		for _, cut := range files.CutEverywhere(&landed, func() {
@@ -168,7 +169,7 @@ func TestTheQueueGivesOnlyWhatHasBecomeStable(t *testing.T) {
 		b.Enqueue(causal.Dot{Origin: origin + 1, Counter: counter + 1}, "unstable")
 	}
 	b.Dequeue(dot(256))
-	must(t, b.Commit(0))
+	b.Commit(0)
 
 	want := []Queued{{dot(255), "255"}, {dot(257), "257"}}
 	for limit, upTo := range map[int]uint64{100: 257, 2: 300} {
@@ -188,7 +189,7 @@ func TestTheQueueIsFoundAmongOriginsThatHaveNoneInIt(t *testing.T) {
 	for _, q := range append(want, Queued{causal.Dot{Origin: origin + 30, Counter: 6}, "unstable"}) {
 		b.Enqueue(q.Dot, q.Key)
 	}
-	must(t, b.Commit(0))
+	b.Commit(0)
 	if got, err := s.Queue(nil, upTo, 10); err != nil || !slices.Equal(got, want) {
 		t.Errorf("%v, %v", got, err)
 	}
@@ -198,7 +199,7 @@ func TestADamagedTableIsReportedAndNeverRead(t *testing.T) {
 	files := vfs.NewMem()
 	s, err := Open(Options{FS: files, Dir: storeDir})
 	must(t, err)
-	apply(t, s, "k", 1)
+	apply(s, "k", 1)
 	must(t, errors.Join(s.Flush(t.Context()), s.Close()))
 	names, _ := files.List(storeDir)
 	table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) })]
@@ -235,7 +236,7 @@ func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
 
 func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 	s := open(t, vfs.NewMem())
-	apply(t, s, "k", 1)
+	apply(s, "k", 1)
 	must(t, s.Flush(t.Context()))
 	b := s.NewBatch()
 	b.Change("k", causal.Change{Removes: []causal.Dot{dot(1)}})
@@ -243,7 +244,9 @@ func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 	for era := range uint64(3) {
 		b.SaveReceipt(era, []byte{byte(era)}, []byte("receipt"))
 	}
-	must(t, errors.Join(b.Commit(0), s.BeginReceiptEra(2), s.Compact(t.Context())))
+	b.Commit(0)
+	s.BeginReceiptEra(2)
+	must(t, s.Compact(t.Context()))
 	if kept, _ := s.Receipt(2, []byte{1}); kept == nil || s.Entries() != 3 {
 		t.Errorf("%d entries are left, want the era and two receipts", s.Entries())
 	}
