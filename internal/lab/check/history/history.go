@@ -108,6 +108,8 @@ type Survey struct {
 	Absent map[string]string `json:"absent,omitempty"`
 	// Streams are the watches that were connected, and had fallen quiet, by End.
 	Streams []Stream `json:"streams,omitempty"`
+	// Unheard gives the reason for each member that was scanned, and whose watch is not among Streams.
+	Unheard map[string]string `json:"unheard,omitempty"`
 }
 
 // View is everything that some members hold.

@@ -276,6 +276,9 @@ var stories = map[string]map[string]func(*story){
 			s.change("b", s.shows(nil, []id{1})...)
 			s.settle().Streams = []history.Stream{{ID: 1, Member: "b", Prefix: shelf}}
 		},
+		"a watch never comes back": func(s *story) {
+			s.settle().Unheard = either(s, nil, map[string]string{"b": "400 Bad Request"})
+		},
 		"a key is never reported": func(s *story) {
 			s.put("a", 1)
 			since := either(s, s.now, 0)

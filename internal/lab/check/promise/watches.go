@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 
 // checkWatches wants a stream's events never to go backwards, and its last word on each key to be what the
 // member holds once it has settled. A value written since the stream began must have been reported.
+// A watch that cannot be resumed at a settled member reports nothing, so that fails too.
 func checkWatches(m *model, v *Verdict) {
 	v.blame(m.lapses, func(l lapse) bool { return l.scope == oneStream && !l.known.batched })
 
@@ -19,6 +21,11 @@ func checkWatches(m *model, v *Verdict) {
 		}
 	}
 	for _, survey := range m.Surveys {
+		for _, member := range slices.Sorted(maps.Keys(survey.Unheard)) {
+			if survey.Agreed {
+				v.broken("survey at %s: the watch at %s could not be compared: %s", history.Stamp(survey.Start), member, survey.Unheard[member])
+			}
+		}
 		for _, stream := range survey.Streams {
 			for _, view := range survey.Views {
 				if survey.Agreed && slices.Contains(view.Members, stream.Member) {

@@ -56,7 +56,7 @@ func (t *Traffic) Survey(ctx context.Context, settling Settling) *history.Survey
 			return agreed && now.noneExpired() && t.attended(now, settling.Optional)
 		})
 		t.scanAll(ctx, survey)
-		survey.Streams = t.quietStreams(ctx)
+		t.hearWatches(ctx, waiting, survey)
 		survey.End = t.api.record.Now()
 		was, agreedBefore := before.digest()
 		is, agreedAfter := t.takeCensus(ctx).digest()
@@ -139,19 +139,21 @@ func addView(survey *history.Survey, member string, items []history.Item) {
 	survey.Views = append(survey.Views, &history.View{Members: []string{member}, Items: items})
 }
 
-// quietStreams gives the watches a little time to fall quiet, and returns those that do.
-func (t *Traffic) quietStreams(ctx context.Context) []history.Stream {
-	ctx, cancel := context.WithTimeout(ctx, 2*quietTime)
-	defer cancel()
-	for {
-		var streams []history.Stream
+// hearWatches gives the watches a little time to fall quiet. One whose member was scanned has for as long as
+// the survey is waiting, and is then noted as unheard.
+func (t *Traffic) hearWatches(ctx, waiting context.Context, survey *history.Survey) {
+	for briefly := time.Now().Add(2 * quietTime); ; {
+		survey.Streams, survey.Unheard = nil, map[string]string{}
 		for _, w := range t.watchers {
-			if stream, ok := w.quiet(); ok {
-				streams = append(streams, stream)
+			if stream, err := w.quiet(); err == nil {
+				survey.Streams = append(survey.Streams, stream)
+			} else if _, absent := survey.Absent[w.member.Name]; !absent {
+				survey.Unheard[w.member.Name] = err.Error()
 			}
 		}
-		if len(streams) == len(t.watchers) || !sleep(ctx, censusInterval) {
-			return streams
+		timeUp := time.Now().After(briefly) && (len(survey.Unheard) == 0 || waiting.Err() != nil)
+		if len(survey.Streams) == len(t.watchers) || timeUp || !sleep(ctx, censusInterval) {
+			return
 		}
 	}
 }

@@ -2,8 +2,12 @@ package traffic
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -30,31 +34,32 @@ type watcher struct {
 	mu        sync.Mutex
 	stream    history.Stream
 	connected bool
+	ended     error // why the last connection did, or could not be made
 	lastEvent history.Time
 }
 
 func (w *watcher) run(ctx context.Context) {
 	for sleep(ctx, retryPause) {
-		w.follow(ctx)
+		err := w.follow(ctx)
 		w.mu.Lock()
-		w.connected = false
+		w.connected, w.ended = false, err
 		w.mu.Unlock()
 	}
 }
 
 func (w *watcher) prefix() string { return w.traffic.keys.run + "/" + shelves[0] + "/" }
 
-func (w *watcher) follow(ctx context.Context) {
+func (w *watcher) follow(ctx context.Context) error {
 	api := w.traffic.api
 	asked, resumed := api.record.Now(), w.lastID != ""
 	path := "/v1/watch?" + url.Values{"prefix": {w.prefix()}}.Encode()
 	response, err := api.open(ctx, http.MethodGet, w.member.URL+path, map[string]string{"last-event-id": w.lastID}, nil)
 	if err != nil {
-		return
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return
+		return errors.New(response.Status)
 	}
 	lines := bufio.NewScanner(response.Body)
 	lines.Buffer(nil, eventBytesMax)
@@ -73,6 +78,7 @@ func (w *watcher) follow(ctx context.Context) {
 		}
 		clear(fields)
 	}
+	return cmp.Or(lines.Err(), io.EOF)
 }
 
 func (w *watcher) handle(event, data string, asked history.Time, begins bool) {
@@ -100,8 +106,14 @@ func (w *watcher) handle(event, data string, asked history.Time, begins bool) {
 }
 
 // quiet returns the stream, if it is connected and has had nothing to say for a while.
-func (w *watcher) quiet() (history.Stream, bool) {
+func (w *watcher) quiet() (history.Stream, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.stream, w.connected && w.traffic.api.record.Now()-w.lastEvent > quietTime
+	switch {
+	case !w.connected:
+		return w.stream, fmt.Errorf("it is not ready, and its last attempt ended with: %v", w.ended)
+	case w.traffic.api.record.Now()-w.lastEvent <= quietTime:
+		return w.stream, errors.New("its events do not stop")
+	}
+	return w.stream, nil
 }
