@@ -19,6 +19,9 @@ const (
 	// backlogSpeed times the rate at which it was made if that is more. So it
 	// always gains on its author.
 	backlogRate, backlogSpeed = 2000, 8
+	// A pushed edit that is older than liveRounds may be part of another backlog, and
+	// is no sign that anyone still writes. Waiting for younger ones costs three rounds.
+	liveRounds = 3 * backlogSpeed
 )
 
 // A pull is the state of a link's backlog. Gossip.mu guards it.
@@ -72,13 +75,20 @@ func (g *Gossip) paceBacklog(gap causal.Clock) func(replica.Tally) {
 	}
 }
 
-// othersWrite reports whether the last round brought edits that are no part of gap.
+// noteLive is told of each push. A wrong wall clock can only cost the pacing.
+func (g *Gossip) noteLive(t replica.Tally) {
+	if time.Since(time.UnixMilli(t.Newest)).Abs() < liveRounds*g.Round {
+		g.pushedLive.Store(true)
+	}
+}
+
+// othersWrite reports whether the last round brought live edits, and some that are no part of gap.
 func (g *Gossip) othersWrite(gap causal.Clock) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for origin := range g.rounds.newEdits {
 		if gap[origin] == 0 {
-			return true
+			return g.rounds.live
 		}
 	}
 	return false

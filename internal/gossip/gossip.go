@@ -63,14 +63,15 @@ type Gossip struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	toRepair  signal.Nudge
-	toTell    signal.Nudge // starts a round early
-	lender    lender
-	replaying chan struct{} // a place for each replay being served
-	pace      pacer
-	ticks     ticks
-	lag       atomic.Int64 // the worst in this round, in milliseconds
-	ready     atomic.Bool
+	toRepair   signal.Nudge
+	toTell     signal.Nudge // starts a round early
+	lender     lender
+	replaying  chan struct{} // a place for each replay being served
+	pace       pacer
+	ticks      ticks
+	lag        atomic.Int64 // the worst in this round, in milliseconds
+	ready      atomic.Bool
+	pushedLive atomic.Bool // in this round
 
 	mu      sync.Mutex
 	roster  *roster.Roster

@@ -160,6 +160,7 @@ func (g *Gossip) hearEdits(l *link, payload []byte) error {
 		g.change(func(s *state) { s.stopped = true })
 	}
 	if tally.Delivered > 0 {
+		g.noteLive(tally)
 		if lag := time.Now().UnixMilli() - tally.Oldest; lag > g.lag.Load() {
 			g.lag.Store(lag)
 		}

@@ -17,6 +17,7 @@ type roundState struct {
 	clock, watermark causal.Clock // as last told to the links
 	newEdits         causal.Clock // the entries that the last round raised
 	ownEdits         uint64       // how many of those edits were made here
+	live             bool         // whether any were made lately
 	watermarkMoved   time.Time
 	lag              time.Duration
 }
@@ -102,6 +103,7 @@ func (g *Gossip) tell(clock causal.Clock) {
 		}
 	}
 	r.newEdits, r.ownEdits = newEdits, clock[g.Replica.Origin()]-r.clock[g.Replica.Origin()]
+	r.live = g.pushedLive.Swap(false) || r.ownEdits > 0
 	r.clock, r.watermark, r.lag = clock, watermark, time.Duration(g.lag.Swap(0))*time.Millisecond
 	g.state.busy = len(newEdits) > 0
 	g.chooseLinger(edits)

@@ -122,3 +122,23 @@ func TestAGapIsRepairedWhileABacklogIsStillComing(t *testing.T) {
 		check(c, len(neighbour.Values(key(backlogEdits-1))) == 0, "the backlog ended too soon to tell")
 	})
 }
+
+// The members form a line, so each backlog is relayed to the puller of the other.
+func TestTwoBacklogsDoNotSlowEachOtherOnceWritesHaveStopped(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, Memory: 64 << 20, Round: 250 * time.Millisecond}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		ends := c.Members[2:]
+		c.Converge()
+		c.Partition(ends[0])
+		c.Partition(ends[1])
+		for i := range 200 {
+			fill(ends[0], 200*i, 100)
+			fill(ends[1], 200*i+100, 100)
+			c.Sleep(time.Second)
+		}
+		c.Net.Mend(ends[0], a)
+		c.Net.Mend(ends[1], b)
+		c.Converge()
+	})
+}
