@@ -72,6 +72,10 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case <-ctx.Done():
 			s.abandoned.Add(1)
 		}
+	case r.URL.Path == "/late":
+		_, cancel := WhileConnected(r)
+		cancel()
+		fallthrough
 	case r.URL.Path == "/upload":
 		if _, err := io.Copy(io.Discard, r.Body); err != nil {
 			w.WriteHeader(http.StatusBadRequest)
@@ -198,6 +202,16 @@ func TestAnUploadMustKeepMoving(t *testing.T) {
 			time.Sleep(Stall)
 		})
 	}
+}
+
+func TestABodyThatIsReadAfterALongCallMustStillCome(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		v := s.send("PUT /late HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
+		v.SetReadDeadline(time.Now().Add(2 * Stall))
+		if said, err := io.ReadAll(v); err != nil {
+			t.Errorf("after %q, the connection is still held: %v", said, err)
+		}
+	})
 }
 
 func TestAnIdleConnectionIsKeptForAWhile(t *testing.T) {

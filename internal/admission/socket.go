@@ -123,6 +123,7 @@ func (s *socket) readAside(read func()) (stop func()) {
 		s.SetReadDeadline(time.Unix(1, 0))
 		<-done
 		s.reading = deadline{}
+		s.allow(Stall)
 	}
 }
 
