@@ -103,8 +103,13 @@ func (c Clock) Entries() []Dot {
 
 // Dots returns the entries in order.
 func (c Clock) Dots() []Dot {
-	dots := c.Entries()
-	slices.SortFunc(dots, Dot.Compare)
+	// Plain numbers sort about twice as fast as dots.
+	origins := slices.AppendSeq(make([]Origin, 0, len(c)), maps.Keys(c))
+	slices.Sort(origins)
+	dots := make([]Dot, len(origins))
+	for i, o := range origins {
+		dots[i] = Dot{o, c[o]}
+	}
 	return dots
 }
 
@@ -116,6 +121,22 @@ func (c Clock) Digest() string {
 
 // Append appends c's encoding to b. Equal clocks have equal encodings.
 func (c Clock) Append(b []byte) []byte { return appendDots(b, c.Dots()) }
+
+// MarshalText is for files of JSON, in which a map of thousands of origins is slow.
+func (c Clock) MarshalText() ([]byte, error) {
+	return hex.AppendEncode(nil, appendDots(nil, c.Entries())), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (c *Clock) UnmarshalText(text []byte) error {
+	encoded, err := hex.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	r := codec.NewReader(encoded)
+	*c = ReadClock(r)
+	return r.Done()
+}
 
 // ReadClock reads what Clock.Append wrote.
 func ReadClock(r *codec.Reader) Clock {
