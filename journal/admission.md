@@ -47,6 +47,7 @@ over 600 records of 1 MiB took a member to 829 MB. It now drops the values as it
 **Still missed.** A flood of large writes stays inside 1 GiB, but takes a 128 MiB member to over twice its budget.
 The store takes 70% of `--memory` and the API 25%, which leaves nothing for garbage. Also, a record is read whole before
 its size is known, so a key with hundreds of 1 MiB siblings costs that much for each read in progress.
+Both were [taken up later](large-records.md).
 
 ## The cost of a call
 
