@@ -83,7 +83,9 @@ func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermar
 func (b *Batch) Commit(position uint64) {
 	s := b.store
 	s.mu.Lock()
-	s.progress.raise(position, b.clock, b.watermark)
+	if s.progress.raise(position, b.clock, b.watermark); len(b.watermark) > 0 {
+		s.publishWatermark()
+	}
 	if s.tree.Apply(b.entries) >= s.flushAt {
 		s.tree.Freeze(s.progress.append(nil))
 		s.flushAt = s.memtableBytes

@@ -65,6 +65,7 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.progress = raised
+		s.publishWatermark()
 		return nil
 	})
 	return err

@@ -7,7 +7,7 @@ import "depotledger.example/depot/internal/causal"
 const chainMax = 32
 
 // foldChanges is the tree's Fold. Only records have changes: all else is set whole.
-func foldChanges(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+func (s *Store) foldChanges(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 	var folded causal.Change
 	for i, encoded := range changes {
 		change, err := causal.ParseChange(encoded)
@@ -23,6 +23,13 @@ func foldChanges(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 	if whole {
 		// Two concurrent edits remove the same dot, and only one of them finds it.
 		folded.Removes = nil
+		// Nobody needs a stable version's ancestors (R10), and they are a tenth of the disk.
+		stable := *s.stable.Load()
+		for i := range folded.Adds {
+			if v := &folded.Adds[i]; len(v.Ancestors) > 0 && stable.Covers(v.Dot) {
+				v.Ancestors = nil
+			}
+		}
 	}
 	if len(folded.Adds) == 0 && len(folded.Removes) == 0 {
 		return b, nil

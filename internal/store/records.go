@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/tree"
@@ -114,8 +115,14 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 	return queued, s.checked(it.Close())
 }
 
-// QueueLength counts the queue by reading it.
+// QueueLength counts the queue by reading it. It rests every few milliseconds,
+// since a long outage can queue millions.
 func (s *Store) QueueLength() (n int, err error) {
-	err = s.each([]byte{tableQueue}, func(_, _ []byte) { n++ })
+	const restEvery = 8192
+	err = s.each([]byte{tableQueue}, func(_, _ []byte) {
+		if n++; n%restEvery == 0 {
+			time.Sleep(time.Millisecond)
+		}
+	})
 	return n, err
 }

@@ -252,12 +252,28 @@ func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 	}
 }
 
+func TestAVersionKeepsItsAncestorsUntilItIsStable(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	b := s.NewBatch()
+	for counter := uint64(2); counter <= 3; counter++ {
+		c := change(counter)
+		c.Adds[0].Ancestors = []causal.Dot{dot(1)}
+		b.Change("k", c)
+	}
+	b.RaiseWatermark(causal.Clock{origin: 2})
+	b.Commit(0)
+	must(t, s.Compact(t.Context()))
+	if r, err := s.Get("k"); err != nil || len(r.Versions[0].Ancestors) != 0 || len(r.Versions[1].Ancestors) != 1 {
+		t.Errorf("%v, %v", r, err)
+	}
+}
+
 func FuzzStoredChanges(f *testing.F) {
 	f.Add(change(1).Append(nil), change(2, 1).Append(nil))
 	f.Add((&Progress{Position: 1, Clock: causal.Clock{origin: 1}}).append(nil), []byte{})
 	f.Fuzz(func(t *testing.T, older, newer []byte) {
 		_, _ = parseProgress(older)
-		folded, err := foldChanges(nil, [][]byte{older, newer}, false)
+		folded, err := new(Store).foldChanges(nil, [][]byte{older, newer}, false)
 		if err != nil && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatal(err)
 		}

@@ -162,17 +162,18 @@ func (t *Tree) writeMerged(pieces []piece, alone bool, out *output) (err error) 
 	return out.cut()
 }
 
-// compactionRest is none if compactions are falling behind, which is well
-// before the tree is Crowded.
+// compactionRest shortens as compactions fall behind, and is none well before
+// the tree is Crowded.
 func (t *Tree) compactionRest() time.Duration {
 	t.mu.RLock()
-	behind := t.current.depth > depthMax*5/4 || t.excess(t.current, 2*freshPercent) > 0
-	t.mu.RUnlock()
-	switch {
-	case behind:
+	defer t.mu.RUnlock()
+	switch v := t.current; {
+	case v.depth > depthMax*5/4 || t.excess(v, 2*freshPercent) > 0:
 		return 0
 	case t.opts.Pressed != nil && t.opts.Pressed():
 		return pressedRestSlice
+	case t.excess(v, freshPercent*11/10) > 0:
+		return restSlice / 4
 	}
 	return restSlice
 }

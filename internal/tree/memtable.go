@@ -16,7 +16,9 @@ const (
 	// keyBytes is about what a key takes in a memtable beside its own bytes.
 	keyBytes                     = 40
 	chunkBytesMin, chunkBytesMax = 4 << 10, 256 << 10
-	slotsMin                     = 64
+	// warmAhead is about how many cache misses a processor can wait for at once.
+	warmAhead = 16
+	slotsMin  = 64
 )
 
 // A memtable holds recent entries. It is a hash table, so adding one costs a
@@ -32,6 +34,7 @@ type memtable struct {
 	fences [][]byte
 	orders []order // of the keys between each two fences
 	bytes  int64
+	warmed byte // keeps the compiler from dropping reads whose point is the cache
 
 	note []byte // set when it is frozen
 }
@@ -50,22 +53,39 @@ func newMemtable(fences [][]byte, keys int) *memtable {
 	}
 }
 
+func (m *memtable) hash(key []byte) uint64 { return maphash.Bytes(m.seed, key) >> 32 }
+
 // slot returns the slot that holds key, or the empty one that would.
-func (m *memtable) slot(key []byte) (slot *uint64, hash uint64) {
-	hash = maphash.Bytes(m.seed, key) >> 32
+func (m *memtable) slot(key []byte, hash uint64) *uint64 {
 	for i := hash; ; i++ {
-		slot = &m.slots[i&uint64(len(m.slots)-1)]
+		slot := &m.slots[i&uint64(len(m.slots)-1)]
 		if *slot == 0 || *slot>>32 == hash && bytes.Equal(m.keys.at(keyID(*slot)-1), key) {
-			return slot, hash
+			return slot
 		}
 	}
 }
 
-func (m *memtable) add(e table.Entry) {
+// addAll first reads the slots of several entries, so that their cache misses overlap.
+func (m *memtable) addAll(entries []table.Entry) {
+	var hashes [warmAhead]uint64
+	for some := range slices.Chunk(entries, warmAhead) {
+		for i := range some {
+			hashes[i] = m.hash(some[i].Key)
+		}
+		for _, hash := range hashes[:len(some)] {
+			m.warmed += byte(m.slots[hash&uint64(len(m.slots)-1)])
+		}
+		for i, e := range some {
+			m.add(e, hashes[i])
+		}
+	}
+}
+
+func (m *memtable) add(e table.Entry, hash uint64) {
 	if len(m.newest) >= len(m.slots)*3/4 {
 		m.grow()
 	}
-	slot, hash := m.slot(e.Key)
+	slot := m.slot(e.Key, hash)
 	if *slot == 0 {
 		*slot = hash<<32 | uint64(m.addKey(e.Key)+1)
 	}
@@ -109,7 +129,7 @@ func (m *memtable) grow() {
 
 // find adds key's entries to s.
 func (m *memtable) find(key []byte, s *stack) {
-	if slot, _ := m.slot(key); *slot != 0 {
+	if slot := m.slot(key, m.hash(key)); *slot != 0 {
 		m.gather(keyID(*slot)-1, m.values.last, s)
 	}
 }

@@ -151,9 +151,7 @@ func (t *Tree) useCurrent() *version {
 func (t *Tree) Apply(entries []table.Entry) (memtableBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, e := range entries {
-		t.active.add(e)
-	}
+	t.active.addAll(entries)
 	return t.active.bytes
 }
 
