@@ -100,6 +100,9 @@ func (t *Table) Count() uint64 { return t.count }
 // Bounds returns the first key, and the least that is above the last.
 func (t *Table) Bounds() (from, to []byte) { return t.first, t.index.end }
 
+// Filtered reports whether the table has a filter.
+func (t *Table) Filtered() bool { return len(t.filter) > 0 }
+
 // MayHold is false only if the table has no key with that hash.
 func (t *Table) MayHold(h Hash) bool { return t.filter.mayHold(h) }
 

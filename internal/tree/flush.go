@@ -51,7 +51,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	t.mu.Unlock()
 	out := &output{tree: t, ctx: t.ctx, style: table.Style{Packing: table.Quick, Filtered: true}, rest: t.flushRest}
 	err = t.writeMemtable(view, v, out)
-	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
+	if v.releaseGently(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
 	}
 	if err != nil {

@@ -172,9 +172,9 @@ func (t *Tree) install(c change) error {
 	}
 	t.mu.Unlock()
 	err = t.removeUnused(old, next)
-	old.release()
 	t.installed.Send()
 	t.toCompact.Send()
+	old.releaseGently()
 	if err != nil {
 		return t.fail(err)
 	}

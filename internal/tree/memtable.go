@@ -199,6 +199,7 @@ type arena struct {
 	chunks [][]byte
 	used   int // of the last chunk
 	last   place
+	spare  []byte // what a large string left unused of an earlier chunk
 }
 
 // A place is a chunk's number, from 1, and an offset. Later places are greater.
@@ -212,17 +213,29 @@ const (
 // reserve returns n bytes of zeros for the caller to fill.
 func (a *arena) reserve(n int) (place, []byte) {
 	if len(a.chunks) == 0 || a.used+lengthBytes+n > len(a.chunks[len(a.chunks)-1]) {
-		size := min(chunkBytesMin*(1+len(a.chunks)), chunkBytesMax)
-		if n > size/8 { // sharing would leave too much of a chunk unused
-			size = lengthBytes + n
-		}
-		a.chunks, a.used = append(a.chunks, make([]byte, size)), 0
+		a.chunks, a.used = append(a.chunks, a.newChunk(lengthBytes+n)), 0
 	}
 	a.last = place(len(a.chunks))<<32 | place(a.used)
 	b := a.chunks[len(a.chunks)-1][a.used:]
 	binary.LittleEndian.PutUint32(b, uint32(n))
 	a.used += lengthBytes + n
 	return a.last, b[lengthBytes:][:n]
+}
+
+// newChunk returns at least n bytes. A large string gets a chunk of its own.
+func (a *arena) newChunk(n int) (chunk []byte) {
+	size := min(chunkBytesMin*(1+len(a.chunks)), chunkBytesMax)
+	switch last := len(a.chunks) - 1; {
+	case n > size/8:
+		if last >= 0 && len(a.chunks[last])-a.used > len(a.spare) {
+			a.spare = a.chunks[last][a.used:]
+		}
+		return make([]byte, n)
+	case n <= len(a.spare):
+		chunk, a.spare = a.spare, nil
+		return chunk
+	}
+	return make([]byte, size)
 }
 
 func (a *arena) at(p place) []byte {

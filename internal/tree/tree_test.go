@@ -458,3 +458,47 @@ func TestAReadVisitsOneBlockUnlessItsKeyHasChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestKeysThatComeInOrderDoNotKeepTheirFilters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSubject(t, options(vfs.NewMem()), 1)
+		for n := range churnKeys {
+			if s.Apply([]table.Entry{{Key: key(n), Value: fmt.Append(nil, s.random.Uint64())}}); n%500 == 0 {
+				s.flush()
+				synctest.Wait()
+			}
+		}
+		var filtered uint64
+		for _, f := range s.current.files {
+			if f.Filtered() {
+				filtered += f.Count()
+			}
+		}
+		if filtered > churnKeys/2 {
+			t.Errorf("%d of %d keys are in filters", filtered, churnKeys)
+		}
+	})
+}
+
+func TestLargeValuesAmongSmallWasteNoMemory(t *testing.T) {
+	var a arena
+	fresh := 0
+	for i := range 1000 {
+		_, b := a.reserve(10 + i%2*chunkBytesMax/7)
+		if slices.Max(b) != 0 {
+			t.Fatal("two strings share bytes")
+		}
+		for j := range b {
+			b[j] = 1
+		}
+	}
+	ends := map[*byte]bool{} // chunks that end alike are one allocation
+	for _, chunk := range a.chunks {
+		if end := &chunk[len(chunk)-1]; !ends[end] {
+			ends[end], fresh = true, fresh+len(chunk)
+		}
+	}
+	if large := 500 * chunkBytesMax / 7; fresh > large*21/20 {
+		t.Errorf("%d bytes of strings took %d", large, fresh)
+	}
+}

@@ -2,9 +2,11 @@ package tree
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"depotledger.example/depot/internal/table"
 )
@@ -58,7 +60,8 @@ func newPiece(f *file, s span) piece {
 type partition struct {
 	span
 	pieces []piece // oldest first
-	// A piece that lies over an older one is fresh, and the others are the base.
+	// A piece is fresh if it lies over an older one, or has a filter, which takes
+	// memory. The others are the base.
 	baseBytes, freshBytes int64
 	freshPieces           int
 }
@@ -73,7 +76,7 @@ func (p partition) with(pieces ...piece) partition {
 		if s := added.within(p.span); !bytes.Equal(s.from, added.from) || !bytes.Equal(s.to, added.to) {
 			added = newPiece(added.file, s)
 		}
-		if slices.ContainsFunc(p.pieces, func(older piece) bool { return older.overlaps(added.span) }) {
+		if added.file.Filtered() || slices.ContainsFunc(p.pieces, func(older piece) bool { return older.overlaps(added.span) }) {
 			p.freshBytes, p.freshPieces = p.freshBytes+added.bytes, p.freshPieces+1
 		} else {
 			p.baseBytes += added.bytes
@@ -112,13 +115,29 @@ func newVersion(partitions []partition, note []byte) *version {
 	return v
 }
 
-func (v *version) release() {
+func (v *version) release() { v.releaseWith(func(time.Duration) {}) }
+
+// releaseGently is for background work. Closing a table that has been removed
+// frees its pages and blocks, which takes milliseconds, and there may be a hundred.
+func (v *version) releaseGently() {
+	var worked time.Duration
+	v.releaseWith(func(took time.Duration) {
+		if worked += took; worked >= workSlice && runtime.NumCPU() < roomyCores {
+			time.Sleep(restSlice)
+			worked = 0
+		}
+	})
+}
+
+func (v *version) releaseWith(closed func(took time.Duration)) {
 	if v.users.Add(-1) > 0 {
 		return
 	}
 	for _, f := range v.files {
 		if f.versions.Add(-1) == 0 {
+			began := time.Now()
 			_ = f.Close() // it was only read
+			closed(time.Since(began))
 		}
 	}
 }
