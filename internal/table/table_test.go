@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/disk"
 	"depotledger.example/depot/internal/disk/disktest"
 )
@@ -144,6 +146,24 @@ func FuzzBlocks(f *testing.F) {
 		must(t, errors.Join(err, w.Add(Entry{Key: []byte("k")})))
 		w.plain, w.index = slices.Clone(block), slices.Clone(moreIndex)
 		must(t, w.Close())
+		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {
+			t.Fatal(err)
+		}
+	})
+}
+
+func FuzzSummary(f *testing.F) {
+	var p packer
+	block := p.append(nil, Dense, appendEntry(nil, nil, Entry{Key: []byte("k")}), 0)
+	index := appendEntry(nil, nil, Entry{Key: []byte("l"), Value: extent{0, int64(len(block))}.append(nil)})
+	summary := codec.AppendBytes(codec.AppendUint(codec.AppendBytes(nil, "k"), 1), index)
+	f.Add(block[:len(block)-checksumBytes], codec.AppendBytes(summary, newFilter([]Hash{1})))
+	f.Fuzz(func(t *testing.T, packed, summary []byte) {
+		b := binary.BigEndian.AppendUint32(slices.Clone(packed), checksum(packed, 0))
+		dataBytes := len(b)
+		b = p.append(b, unpacked, summary, int64(dataBytes))
+		files := vfs.NewMem()
+		must(t, disk.WriteFile(files, path, append(binary.BigEndian.AppendUint32(b, uint32(len(b)-dataBytes)), magic...)))
 		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatal(err)
 		}

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,8 +70,8 @@ func (t *Tree) load() (*version, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if len(m.Partitions) == 0 {
-		return nil, fmt.Errorf("%s lists nothing: %w", t.path(manifestName), disk.ErrDamaged)
+	if len(m.Partitions) == 0 || !slices.IsSortedFunc(m.Partitions, func(p, q savedPartition) int { return cmp.Or(bytes.Compare(p.From, q.From), -1) }) {
+		return nil, fmt.Errorf("%s lists no partitions in rising order: %w", t.path(manifestName), disk.ErrDamaged)
 	}
 	files := map[uint64]*file{}
 	partitions := make([]partition, len(m.Partitions))

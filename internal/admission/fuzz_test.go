@@ -1,0 +1,75 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A recital is a client that sends its text, and listens to nothing.
+type recital struct {
+	net.Conn
+	text   io.Reader
+	closed context.CancelFunc
+}
+
+func (r recital) Read(p []byte) (int, error)  { return r.text.Read(p) }
+func (r recital) Write(p []byte) (int, error) { return len(p), nil }
+func (r recital) Close() error                { r.closed(); return nil }
+
+// heard returns the requests that a server finds in text.
+func heard(text string, serve func(net.Conn, http.Handler)) (requests []string) {
+	open, closed := context.WithCancel(context.Background())
+	unused, _ := net.Pipe()
+	defer unused.Close()
+	serve(recital{unused, strings.NewReader(text), closed}, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		request := fmt.Sprintf("%s %q", r.Method, r.URL.Path)
+		if r.URL.Path == "/echo" {
+			body, err := io.ReadAll(r.Body)
+			request += fmt.Sprintf(" %q whole=%v", body, err == nil)
+		}
+		requests = append(requests, request)
+	}))
+	<-open.Done()
+	return requests
+}
+
+// Either server may give up first, but they must never part the bytes differently.
+func FuzzWhereRequestsEnd(f *testing.F) {
+	const head, chunked = " HTTP/1.1\r\nHost: a\r\n", "Transfer-Encoding: chunked\r\n"
+	for _, text := range []string{
+		"PUT /" + head + "Content-Length: 3\r\n\r\nabc",
+		"PUT /" + head + chunked + "Content-Length: 2\r\n\r\n1\r\nx\r\n0\r\n\r\n",
+		"PUT /echo" + head + chunked + "Trailer: A\r\n\r\n1;x=y\r\nx\r\n0\r\nA: 1\r\n\r\n",
+		"PUT /echo" + head + "Expect: 100-continue\r\nContent-Length: 1\r\n\r\nx",
+		"POST /echo HTTP/1.0\r\nConnection: keep-alive\r\n" + chunked + "\r\n",
+		"HEAD /" + head + "A: b\r\n c\r\n\r\n",
+	} {
+		f.Add(text + "GET /next" + head + "\r\n")
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var logged strings.Builder
+		got := heard(text, func(raw net.Conn, h http.Handler) {
+			l := newListener(t.Context(), 1, 1)
+			c := (&Server{Handler: h, Logger: slog.New(slog.NewTextHandler(&logged, nil))}).newConn(l, raw)
+			l.admit(c)
+			c.socket.closed() // so that it does not linger
+			c.serve()
+		})
+		ln := &pipes{conns: make(chan net.Conn, 1), closed: make(chan struct{})}
+		defer ln.Close()
+		want := heard(text, func(raw net.Conn, h http.Handler) {
+			ln.conns <- raw
+			go (&http.Server{Handler: h, DisableGeneralOptionsHandler: true}).Serve(ln)
+		})
+		if both := min(len(got), len(want)); !slices.Equal(got[:both], want[:both]) || logged.Len() > 0 {
+			t.Errorf("got  %q\nwant %q\n%s", got, want, &logged)
+		}
+	})
+}
