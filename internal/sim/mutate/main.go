@@ -22,7 +22,7 @@ import (
 // of any rule's mechanism, and judge only what clients could see.
 var suites = [][]string{
 	{"./internal/sim/schedule", "-run", "Schedules", "-schedules", "300"},
-	{"./internal/causal", "./internal/editlog", "./internal/store", "./internal/replica", "./internal/stability",
+	{"./internal/causal", "./internal/editlog", "./internal/tree", "./internal/store", "./internal/replica", "./internal/stability",
 		"./internal/gossip", "./internal/sim", "./internal/sim/stories"},
 }
 
