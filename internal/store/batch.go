@@ -83,9 +83,7 @@ func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermar
 func (b *Batch) Commit(position uint64) {
 	s := b.store
 	s.mu.Lock()
-	if s.progress.raise(position, b.clock, b.watermark); len(b.watermark) > 0 {
-		s.publishWatermark()
-	}
+	s.progress.raise(position, b.clock, b.watermark)
 	if s.tree.Apply(b.entries) >= s.flushAt {
 		s.tree.Freeze(s.progress.append(nil))
 		s.flushAt = s.memtableBytes

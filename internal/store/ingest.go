@@ -65,7 +65,6 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.progress = raised
-		s.publishWatermark()
 		return nil
 	})
 	return err

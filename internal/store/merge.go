@@ -1,13 +1,25 @@
 package store
 
-import "depotledger.example/depot/internal/causal"
+import (
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/tree"
+)
 
 // chainMax is how many changes a read may fold before the record is worth
 // rewriting whole.
 const chainMax = 32
 
-// foldChanges is the tree's Fold. Only records have changes: all else is set whole.
-func (s *Store) foldChanges(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+// A folder folds changes, and drops the ancestors of what is stable.
+type folder struct{ stable causal.Clock }
+
+// foldUnder goes by a note's watermark, since a crash may lose any later one (R10).
+func foldUnder(note []byte) tree.Fold {
+	p, _ := parseProgress(note) // Open reports a bad one
+	return folder{p.Watermark}.fold
+}
+
+// fold is a tree.Fold. Only records have changes: all else is set whole.
+func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 	var folded causal.Change
 	for i, encoded := range changes {
 		change, err := causal.ParseChange(encoded)
@@ -24,9 +36,8 @@ func (s *Store) foldChanges(b []byte, changes [][]byte, whole bool) ([]byte, err
 		// Two concurrent edits remove the same dot, and only one of them finds it.
 		folded.Removes = nil
 		// Nobody needs a stable version's ancestors (R10), and they are a tenth of the disk.
-		stable := *s.stable.Load()
 		for i := range folded.Adds {
-			if v := &folded.Adds[i]; len(v.Ancestors) > 0 && stable.Covers(v.Dot) {
+			if v := &folded.Adds[i]; len(v.Ancestors) > 0 && f.stable.Covers(v.Dot) {
 				v.Ancestors = nil
 			}
 		}

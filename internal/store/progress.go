@@ -48,12 +48,6 @@ func (s *Store) Progress() Progress {
 	return Progress{s.progress.Position, s.progress.Clock.Clone(), s.progress.Watermark.Clone()}
 }
 
-// publishWatermark needs mu.
-func (s *Store) publishWatermark() {
-	stable := s.progress.Watermark.Clone()
-	s.stable.Store(&stable)
-}
-
 // Stored returns the log position up to which the store would survive a crash.
 func (s *Store) Stored() uint64 {
 	r := codec.NewReader(s.tree.Note())

@@ -17,7 +17,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/disk"
 	"depotledger.example/depot/internal/tree"
 )
@@ -50,9 +49,8 @@ type Store struct {
 	tree          *tree.Tree
 	opts          Options
 	memtableBytes int64
-	lastFlush     chan tree.Flush              // holds one, unless a flush is being begun or tables ingested
-	era           atomic.Uint64                // of receipts
-	stable        atomic.Pointer[causal.Clock] // progress.Watermark, never changed in place
+	lastFlush     chan tree.Flush // holds one, unless a flush is being begun or tables ingested
+	era           atomic.Uint64   // of receipts
 
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
@@ -65,7 +63,6 @@ const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, lastFlush: make(chan tree.Flush, 1)}
 	s.lastFlush <- 0
-	s.stable.Store(&causal.Clock{})
 	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
 	if err := s.open(); err != nil {
@@ -82,7 +79,7 @@ func (s *Store) open() (err error) {
 	}
 	s.tree, err = tree.Open(tree.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
-		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: s.foldChanges, Expired: s.expired,
+		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, Pressed: o.Pressed, OnFailure: o.OnFailure,
 	})
 	if err != nil {
@@ -90,7 +87,6 @@ func (s *Store) open() (err error) {
 	}
 	var era uint64
 	if s.progress, err = parseProgress(s.tree.Note()); err == nil {
-		s.publishWatermark()
 		era, err = s.getNumber([]byte{tableEra})
 	}
 	if s.era.Store(era); err != nil {

@@ -130,6 +130,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 // compact merges p's pieces from first on. It needs t.compacting.
 func (t *Tree) compact(ctx context.Context, p *partition, first int, partitionBytes int64) error {
 	out := &output{tree: t, ctx: ctx, style: table.Style{Packing: table.Quick, Filtered: true}, rest: t.compactionRest}
+	out.fold = t.foldUnder(t.Note())
 	if first == 0 {
 		out.style, out.bytesMax = t.BaseStyle(0), partitionBytes/tablesPerPartition
 	}

@@ -50,6 +50,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	view, v := t.frozen[0].view(&t.mu), t.use()
 	t.mu.Unlock()
 	out := &output{tree: t, ctx: t.ctx, style: table.Style{Packing: table.Quick, Filtered: true}, rest: t.flushRest}
+	out.fold = t.foldUnder(view.memtable.note)
 	err = t.writeMemtable(view, v, out)
 	if v.releaseGently(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
@@ -87,7 +88,7 @@ func (t *Tree) writeMemtable(view *memView, older *version, out *output) error {
 // writeFolded writes the merge's current key. It is complete if the stack has
 // all of the key's entries, and alone if no older table will be left under it.
 func (t *Tree) writeFolded(m *merge, complete, alone bool, out *output) error {
-	value, err := m.stack.fold(t.opts.Fold, complete || alone)
+	value, err := m.stack.fold(out.fold, complete || alone)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ type output struct {
 	tree     *Tree
 	ctx      context.Context
 	style    table.Style
+	fold     Fold
 	bytesMax int64                // of a table, if not zero
 	rest     func() time.Duration // after a slice of work
 

@@ -40,6 +40,9 @@ type Options struct {
 	// never share a table.
 	Fences [][]byte
 	Fold   Fold
+	// FoldUnder gives the Fold for a flush or a compaction, whose tables will never
+	// be durable with an earlier note than this one.
+	FoldUnder func(note []byte) Fold
 	// Expired says that a compaction may drop a key.
 	Expired func(key []byte) bool
 	// BeforeFlushed is called before a flush becomes durable.
@@ -131,6 +134,13 @@ func (t *Tree) Close() {
 		t.workers.Wait()
 		t.current.release()
 	})
+}
+
+func (t *Tree) foldUnder(note []byte) Fold {
+	if t.opts.FoldUnder == nil {
+		return t.opts.Fold
+	}
+	return t.opts.FoldUnder(note)
 }
 
 // use returns the current version, which must be released. It needs mu.
