@@ -281,6 +281,29 @@ func TestAFailedWriteStopsTheTreeAndLosesNoFlush(t *testing.T) {
 	}
 }
 
+// The log drops what the note covers, so a start must not show one that a power cut would take back.
+func TestAStartMakesTheManifestThatItFindsDurable(t *testing.T) {
+	files := disktest.New()
+	s := newSubject(t, options(files), 1)
+	var renamed atomic.Bool
+	files.Before(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename {
+			renamed.Store(true)
+		} else if renamed.Load() && disktest.IsSync(op) {
+			return syscall.EIO // as if the process had been killed here
+		}
+		return nil
+	})
+	_ = s.Await(t.Context(), s.Freeze(s.note()))
+	s.Close()
+	files.Before(nil)
+	s.open(options(files))
+	shown := noted(s.Tree)
+	if s.open(options(files.Crash(0, 0))); shown != 1 || noted(s.Tree) != shown {
+		t.Errorf("a start showed flush %d, and a power cut left %d", shown, noted(s.Tree))
+	}
+}
+
 func TestACheckpointOutlivesTheTablesThatItWasMadeOf(t *testing.T) {
 	files := disktest.New()
 	s := newSubject(t, options(files), 1)
