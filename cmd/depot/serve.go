@@ -67,6 +67,7 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	if err := c.servePprof(ctx, &background); err != nil {
 		return err
 	}
+	heaplimit.UseHugePages(int64(c.Memory))
 	background.Go(func() error {
 		heaplimit.Keep(ctx, int64(c.Memory))
 		return nil

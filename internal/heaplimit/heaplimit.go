@@ -25,7 +25,7 @@ const (
 // Keep holds the heap to budget until ctx ends. It does nothing if
 // the operator has set GOGC or GOMEMLIMIT.
 func Keep(ctx context.Context, budget int64) {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+	if operatorDecides() {
 		return
 	}
 	debug.SetGCPercent(roomyPercent)
@@ -45,5 +45,7 @@ func Keep(ctx context.Context, budget int64) {
 		}
 	}
 }
+
+func operatorDecides() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
 
 func limit(budget, live int64) int64 { return runtimeBytes + max(budget, live+live/2) }
