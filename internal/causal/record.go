@@ -132,3 +132,12 @@ func ParseChange(data []byte) (Change, error) {
 	c := Change{Removes: readDots(r), Adds: codec.ReadList(r, versionBytes, readVersion)}
 	return c, r.Done()
 }
+
+// OnlyAdds reports whether an encoded change adds one version that has no
+// ancestors, and removes none. It is much cheaper than ParseChange.
+func OnlyAdds(data []byte) bool {
+	r := codec.NewReader(data)
+	removes, adds := r.Uint(), r.Uint()
+	_, _, _, ancestors, _ := ReadDot(r), r.Uint(), r.Bool(), r.Uint(), r.Bytes()
+	return removes == 0 && adds == 1 && ancestors == 0 && r.Done() == nil
+}

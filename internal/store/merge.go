@@ -20,6 +20,9 @@ func foldUnder(note []byte) tree.Fold {
 
 // fold is a tree.Fold. Only records have changes: all else is set whole.
 func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+	if len(changes) == 1 && causal.OnlyAdds(changes[0]) { // as most of a transfer does
+		return append(b, changes[0]...), nil
+	}
 	var folded causal.Change
 	for i, encoded := range changes {
 		change, err := causal.ParseChange(encoded)

@@ -291,6 +291,7 @@ func TestNoAncestorIsDroppedByAWatermarkThatACrashWouldLose(t *testing.T) {
 
 func FuzzStoredChanges(f *testing.F) {
 	f.Add(change(1).Append(nil), change(2, 1).Append(nil))
+	f.Add(change(1).Append(nil), change(2).Append(nil))
 	f.Add((&Progress{Position: 1, Clock: causal.Clock{origin: 1}}).append(nil), []byte{})
 	f.Fuzz(func(t *testing.T, older, newer []byte) {
 		_, _ = parseProgress(older)
@@ -300,6 +301,10 @@ func FuzzStoredChanges(f *testing.F) {
 		}
 		if _, err := parseRecord(folded); len(folded) > 0 && err != nil {
 			t.Fatalf("two good changes folded into a bad one: %v", err)
+		}
+		c, err := causal.ParseChange(newer)
+		if plain := err == nil && len(c.Removes) == 0 && len(c.Adds) == 1 && len(c.Adds[0].Ancestors) == 0; plain != causal.OnlyAdds(newer) {
+			t.Fatalf("OnlyAdds is wrong about %v, %v", c, err)
 		}
 	})
 }

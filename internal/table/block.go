@@ -22,6 +22,8 @@ const (
 	footerBytes = 8
 	// blockBytes is about what a read must unpack. Half as much takes a tenth more disk.
 	blockBytes = 8 << 10
+	// denseBlockBytes is larger, since zstd builds its code tables afresh for each block.
+	denseBlockBytes = 16 << 10
 	// blockBytesMax is above any real block, and bounds what a bad one costs.
 	blockBytesMax = 1 << 30
 )
@@ -35,6 +37,13 @@ const (
 	Quick    Packing = 's' // S2
 	Dense    Packing = 'z' // zstd: a quarter smaller, for three times the work
 )
+
+func (p Packing) blockBytes() int {
+	if p == Dense {
+		return denseBlockBytes
+	}
+	return blockBytes
+}
 
 const checksumBytes = 4
 
@@ -59,7 +68,7 @@ func (p *packer) append(b []byte, packing Packing, plain []byte, offset int64) [
 	case Dense:
 		if p.dense == nil {
 			p.dense, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-				zstd.WithWindowSize(8*blockBytes), zstd.WithEncoderCRC(false))
+				zstd.WithWindowSize(4*denseBlockBytes), zstd.WithEncoderCRC(false))
 		}
 		b = p.dense.EncodeAll(plain, b)
 	default:

@@ -61,7 +61,7 @@ func (w *Writer) Add(e Entry) error {
 	previous := w.last
 	if w.count++; w.count == 1 {
 		w.first = bytes.Clone(e.Key)
-	} else if len(w.plain)+len(e.Value)/2 >= blockBytes {
+	} else if len(w.plain)+len(e.Value)/2 >= w.style.Packing.blockBytes() {
 		w.endBlock(e.Key[:sharedBytes(w.last, e.Key)+1])
 		previous = nil
 	}

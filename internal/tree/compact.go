@@ -13,7 +13,7 @@ const (
 	// freshPercent bounds the fresh bytes of all partitions, as a share of their
 	// base. The one with the highest share is compacted, so they soon take turns,
 	// and each is rewritten only when it has gathered about twice this.
-	freshPercent = 45
+	freshPercent = 55
 	// A partition that has churnPieces fresh pieces, and churnPercent of its base
 	// in them, does not wait for that. Queues are like this.
 	churnPieces, churnPercent = 4, 200

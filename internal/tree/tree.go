@@ -4,8 +4,8 @@
 //
 // Entries go into a memtable. The keys are cut into a few dozen partitions, and
 // a flush lays one table over each. A partition is rewritten only when those
-// tables are nearly as large as its base, so an entry is written about two and a
-// half times. Reads stay cheap, as every filter and index is in memory.
+// tables are about as large as its base, so an entry is written about
+// twice. Reads stay cheap, as every filter and index is in memory.
 // journal/storage-layout.md says why this is not a library's.
 //
 // The tree has no log. What survives a crash is some flush, and its note says which.

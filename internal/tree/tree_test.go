@@ -438,7 +438,7 @@ func TestSteadyEditsCostBoundedSpaceAndWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var peak int64
 		_, amplification := churn(t, 100, 1500, func(s *subject) { peak = max(peak, s.Size()) })
-		if space := float64(peak) / (churnKeys * churnValueBytes); space > 1.7 || amplification > 2.8 {
+		if space := float64(peak) / (churnKeys * churnValueBytes); space > 1.85 || amplification > 2.4 {
 			t.Errorf("the tree took %.2f times the values' size, and wrote each %.2f times", space, amplification)
 		}
 	})
