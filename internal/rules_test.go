@@ -89,7 +89,7 @@ func forTests(name string) bool {
 }
 
 func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
-	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "strings"}
+	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "strconv", "strings"}
 	all := packages(t)
 	for name, also := range map[string]string{"internal/codec": "", "internal/causal": "", "internal/stability": "time"} {
 		for _, imported := range all[name].Imports {

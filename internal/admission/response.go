@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -106,9 +107,7 @@ func (w *response) begin(length int64) {
 	} else if !r.ProtoAtLeast(1, 1) {
 		head = append(head, "\r\nConnection: keep-alive"...)
 	}
-	w.out.Write(append(head, "\r\n"...))
-	w.header.WriteSubset(w.out, framing)
-	w.out.WriteString("\r\n")
+	w.out.Write(append(appendFields(head, w.header), "\r\n\r\n"...))
 
 	if w.bodiless() {
 		w.owed = 0
@@ -119,8 +118,21 @@ func (w *response) begin(length int64) {
 	w.held = w.held[:0]
 }
 
-// framing names the headers that begin writes itself.
-var framing = map[string]bool{"Connection": true, "Content-Length": true, "Transfer-Encoding": true, "Date": true}
+// appendFields appends the handler's headers. [http.Header.Write] would sort them first.
+func appendFields(head []byte, header http.Header) []byte {
+	for name, values := range header {
+		switch name {
+		case "Connection", "Content-Length", "Transfer-Encoding", "Date": // begin's own
+			continue
+		}
+		for _, value := range values {
+			head = append(append(append(append(head, "\r\n"...), name...), ": "...), oneLine.Replace(value)...)
+		}
+	}
+	return head
+}
+
+var oneLine = strings.NewReplacer("\r", " ", "\n", " ")
 
 // field is Header.Get for a name that is canonical already.
 func (w *response) field(name string) string {

@@ -119,12 +119,17 @@ func (a *answer) list(n int, element func(i int)) {
 	a.raw("]")
 }
 
+func (a *answer) dot(d causal.Dot) *answer {
+	a.buf = append(d.AppendString(a.raw(`"dot":"`).buf), '"')
+	return a
+}
+
 func (a *answer) context(key string, seen causal.Context) {
 	a.buf = append(a.sealer.AppendContext(a.raw(`"context":"`).buf, key, seen), '"')
 }
 
 func (a *answer) result(key string, r replica.Result) {
-	a.raw(`{"dot":`).quote(r.Dot.String()).raw(",").context(key, r.Context)
+	a.raw("{").dot(r.Dot).raw(",").context(key, r.Context)
 	a.raw("}")
 }
 
@@ -135,7 +140,7 @@ func (a *answer) item(it replica.Item) {
 }
 
 func (a *answer) sibling(v *causal.Version) {
-	a.raw(`{"dot":`).quote(v.Dot.String())
+	a.raw("{").dot(v.Dot)
 	if utf8.Valid(v.Value) {
 		a.raw(`,"value":"`).text(v.Value)
 	} else {

@@ -14,8 +14,8 @@ package causal
 
 import (
 	"cmp"
-	"fmt"
 	"math"
+	"strconv"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -44,7 +44,7 @@ func NewOrigin(m MemberID, random uint64) Origin {
 // Member returns the member whose run this is.
 func (o Origin) Member() MemberID { return MemberID(o >> runBits) }
 
-func (o Origin) String() string { return fmt.Sprintf("%x", uint64(o)) }
+func (o Origin) String() string { return strconv.FormatUint(uint64(o), 16) }
 
 // A Dot names one edit: the Counter-th that its origin made, from 1.
 type Dot struct {
@@ -58,7 +58,12 @@ const dotBytes = 9
 // counterMax leaves room to add a batch's length to any decoded counter.
 const counterMax = 1 << 62
 
-func (d Dot) String() string { return fmt.Sprintf("%s-%d", d.Origin, d.Counter) }
+func (d Dot) String() string { return string(d.AppendString(nil)) }
+
+// AppendString appends what String returns.
+func (d Dot) AppendString(b []byte) []byte {
+	return strconv.AppendUint(append(strconv.AppendUint(b, uint64(d.Origin), 16), '-'), d.Counter, 10)
+}
 
 // Compare orders dots the same way at every replica. The order says nothing
 // about causality.

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	recentSlots = 1024
+	// recentSlots is far more than the edits that a busy member has in progress.
+	recentSlots = 4096
 	// recentVersionsMax keeps the table small whatever the records are.
 	recentVersionsMax = 4
 )

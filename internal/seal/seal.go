@@ -16,6 +16,7 @@ import (
 	"hash"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -44,6 +45,14 @@ var encoding = base64.RawURLEncoding.Strict()
 // A Sealer seals and opens under one secret. It is safe for concurrent use.
 type Sealer struct {
 	macs sync.Pool // of *mac: keying an HMAC costs more than using it
+	// latest is the last session sealed: every answer between two syncs has the same.
+	latest atomic.Pointer[session]
+}
+
+type session struct {
+	origin   causal.Origin
+	position uint64
+	text     string
 }
 
 // New returns a sealer for the cluster that has this secret.
@@ -76,13 +85,18 @@ func (s *Sealer) OpenContext(key, text string) (causal.Context, error) {
 
 // Session seals a moment in one replica's history. The origin names the member.
 func (s *Sealer) Session(origin causal.Origin, position uint64) string {
+	if known := s.latest.Load(); known != nil && known.origin == origin && known.position == position {
+		return known.text
+	}
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	m.message = append(m.message[:0], formatSession)
 	m.message = binary.BigEndian.AppendUint64(m.message, uint64(origin))
 	m.message = binary.BigEndian.AppendUint64(m.message, position)
-	var text [64]byte
-	return string(m.appendSealed(text[:0], ""))
+	var buf [64]byte
+	text := string(m.appendSealed(buf[:0], ""))
+	s.latest.Store(&session{origin, position, text})
+	return text
 }
 
 // OpenSession returns the moment in text.
