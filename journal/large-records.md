@@ -32,7 +32,8 @@ One member on one core, and the clients on another, for 10 s, one run each, on a
 | the same, just after a restart | | 157 | 148 | 574 |
 | 200, scans over that key | | 154 | 216 | 1,725 |
 
-On `fd89715` every answer was 200, 409 or 503, and a 1 MiB write just after each flood succeeded.
+On `fd89715` every answer was 200, 409 or 503, and a 1 MiB write just after each flood succeeded. On `6b06264`, with
+huge pages, the same floods gave 155 to 234 at 128 MiB (batches to new keys were the worst), and 947 to 1,659 at 1 GiB.
 
 The gain in the first two rows is the new store's, which came between the two commits. With Pebble, much of the excess was
 glibc's malloc keeping what had been freed: `MALLOC_ARENA_MAX=1` and `MALLOC_MMAP_THRESHOLD_=262144` took the first row to
