@@ -89,6 +89,10 @@ func (l *lineage) shown(sightings []load.Sighting) []time.Duration {
 	return at
 }
 
+// clocksApart is how far two machines' clocks may differ, so that one seems to
+// show an edit before it was due at the other.
+const clocksApart = 100 * time.Millisecond
+
 // deleteShown returns when a delete took effect, given its key's sightings.
 // Tombstones are not shown, so that is when the last of its ancestors went.
 func deleteShown(sightings []load.Sighting, ancestors map[records.ID]bool, due time.Duration) time.Duration {
@@ -97,7 +101,7 @@ func deleteShown(sightings []load.Sighting, ancestors map[records.ID]bool, due t
 		if slices.ContainsFunc(s.Values, func(id records.ID) bool { return ancestors[id] }) {
 			break
 		}
-		if s.At < due && at != Never {
+		if s.At < due-clocksApart && at != Never {
 			break // an earlier change is not this delete's doing
 		}
 		at = s.At
