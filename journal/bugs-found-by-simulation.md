@@ -122,3 +122,9 @@ was wrong: a leaving member wrote its own last roster record while it answered a
 second version. It now reads the edit from the log, and excuses it only if it is a roster record. A second reader found an order of dots
 that this let through, and an older excuse for any refusal at a leaving member; both are closed. The seed failed 300 times of 300 before, and none after.
 Six slices of 84 seeds had run an older build by accident, and were played again at `59916f1` with the slice that failed.
+
+## The long run on our own store
+
+Two of 20,000 schedules, seeds 3262 and 12014, never ended at `378540c`. The disk filled just as a backup took its snapshot, and the snapshot
+waited for space, whatever its deadline, like every write to the store. It also kept flushes from finishing meanwhile. Waiting is right for
+an edit that has been accepted, and a snapshot now fails instead (`TestASnapshotDoesNotWaitForSpace`).

@@ -92,20 +92,21 @@ func (v *Volume) KeepBallast() {
 // patiently repeats op for as long as it fails for lack of space.
 func (v *Volume) patiently(op func() error) error {
 	err := op()
-	if !noSpace(err) {
+	if !NoSpace(err) {
 		return err
 	}
 	v.waiting.Add(1)
 	defer v.waiting.Add(-1)
 	v.ballasted.Store(false)
 	_ = v.Remove(v.PathJoin(v.dir, ballastName)) // it may be spent already
-	for err = op(); noSpace(err) && signal.Sleep(v.ctx, roomRetry); {
+	for err = op(); NoSpace(err) && signal.Sleep(v.ctx, roomRetry); {
 		err = op()
 	}
 	return err
 }
 
-func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// NoSpace reports whether err says that the disk, or a quota, is full.
+func NoSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func (v *Volume) open(open func() (vfs.File, error)) (f vfs.File, err error) {
 	if err := v.patiently(func() error { f, err = open(); return err }); err != nil {

@@ -70,13 +70,18 @@ func (r *Replica) TakeSnapshot(ctx context.Context, name string) (dir string, er
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 	dir = r.path(SnapshotsDir, name)
-	if err := disk.MakeDir(r.volume, r.path(SnapshotsDir)); err != nil {
-		return "", err
+	// Unlike an edit that was accepted, a snapshot must not wait for space.
+	files := r.volume.Unwrap()
+	if err = disk.MakeDir(files, r.path(SnapshotsDir)); err == nil {
+		err = r.store.Checkpoint(ctx, files, dir)
 	}
-	if err := r.store.Checkpoint(ctx, dir); err != nil {
+	if disk.NoSpace(err) {
+		err = ErrDiskFull
+	}
+	if err != nil {
 		return "", errors.Join(err, r.DropSnapshot(name))
 	}
-	return dir, disk.SyncDir(r.volume, r.path(SnapshotsDir))
+	return dir, disk.SyncDir(files, r.path(SnapshotsDir))
 }
 
 // Snapshots returns the names of the snapshots on the disk. One that was being

@@ -142,11 +142,11 @@ func (s *Store) beginFlush(ctx context.Context, meanwhile func(tree.Flush) error
 
 // Checkpoint makes dir a store that holds at least every batch committed so
 // far. Its tables are links, so it is quick, and it outlives a restart.
-func (s *Store) Checkpoint(ctx context.Context, dir string) error {
+func (s *Store) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 	if err := s.Flush(ctx); err != nil {
 		return err
 	}
-	return s.tree.Checkpoint(ctx, dir)
+	return s.tree.Checkpoint(ctx, files, dir)
 }
 
 // Compact rewrites the whole store, giving back the space of removed records.

@@ -226,15 +226,15 @@ func (t *Tree) Ingest(paths []string, note []byte) error {
 }
 
 // Checkpoint makes dir a tree that holds what has been flushed. Its tables are
-// links, so it is quick, and it outlives a restart.
-func (t *Tree) Checkpoint(ctx context.Context, dir string) error {
+// links, so it is quick, and it outlives a restart. It is written through files,
+// which must be a view of the tree's own file system.
+func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 	select {
 	case t.installing <- struct{}{}: // no table is removed meanwhile
 		defer func() { <-t.installing }()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	files := t.opts.FS
 	if err := disk.MakeDir(files, dir); err != nil {
 		return err
 	}

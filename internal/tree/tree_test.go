@@ -309,7 +309,7 @@ func TestACheckpointOutlivesTheTablesThatItWasMadeOf(t *testing.T) {
 	s := newSubject(t, options(files), 1)
 	s.edit(500, 2000)
 	s.flush()
-	must(t, s.Checkpoint(t.Context(), "/checkpoint"))
+	must(t, s.Checkpoint(t.Context(), files, "/checkpoint"))
 	s.edit(500, 2000)
 	s.flush()
 	must(t, s.Compact(t.Context()))

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fullForSnapshots is a disk that fills just as a snapshot is being taken.
+type fullForSnapshots struct{ vfs.FS }
+
+func (f fullForSnapshots) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.Contains(name, SnapshotsDir) {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(name, category)
+}
+
+// Waiting would hang this test, as it did the backup that a schedule asked for.
+func TestASnapshotDoesNotWaitForSpace(t *testing.T) {
+	opts := newDepot(t, 1).opts
+	opts.FS = fullForSnapshots{vfs.NewMem()}
+	r, err := Open(opts)
+	must(t, err)
+	defer r.Close()
+	_, err = r.TakeSnapshot(t.Context(), "backup")
+	wantError(t, "a snapshot", err, ErrDiskFull)
+	if left := r.Snapshots(); len(left) > 0 {
+		t.Errorf("it left %v", left)
+	}
+}
