@@ -17,16 +17,29 @@ import (
 // A Disk is a vfs.FS that loses unsynced writes in a Crash.
 type Disk struct {
 	vfs.FS
-	mem  *vfs.MemFS
+	mem  *memory
 	hook atomic.Pointer[func(errorfs.Op) error]
+}
+
+// A memory keeps links and crashes apart. A MemFS takes its read lock twice to
+// make a link, and deadlocks if it is cloned in between.
+type memory struct {
+	*vfs.MemFS
+	linking sync.Mutex
+}
+
+func (m *memory) Link(oldname, newname string) error {
+	m.linking.Lock()
+	defer m.linking.Unlock()
+	return m.MemFS.Link(oldname, newname)
 }
 
 // New returns an empty disk.
 func New() *Disk { return wrap(vfs.NewCrashableMem()) }
 
 func wrap(mem *vfs.MemFS) *Disk {
-	d := &Disk{mem: mem}
-	d.FS = errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d := &Disk{mem: &memory{MemFS: mem}}
+	d.FS = errorfs.Wrap(d.mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if hook := d.hook.Load(); hook != nil && *hook != nil {
 			return (*hook)(op)
 		}
@@ -46,6 +59,8 @@ func IsSync(op errorfs.Op) bool {
 // Crash returns the disk as a power cut would leave it now, with about the
 // given percentage of what was not synced.
 func (d *Disk) Crash(unsyncedPercent int, seed uint64) *Disk {
+	d.mem.linking.Lock()
+	defer d.mem.linking.Unlock()
 	return wrap(d.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))}))
 }
 
