@@ -69,7 +69,7 @@ first run: 40 s each on 8 members, and 131,733 operations in all.
 
 # A second reader
 
-A second reader, who had also written none of it, read all that changed from `eff62ef` to `745701b`: the tree that replaced
+A second reader, who had also written none of it, read all that changed from `eff62ef` to `579a63c`: the tree that replaced
 Pebble, the HTTP loop, backlogs and second sources. They read the API, the console and the peer port again.
 **No lost write, wrong value or way past a token was found.** Each defect has a test that failed before its fix.
 
@@ -116,14 +116,17 @@ an old store's format, beats under a clock that is set back, second sources. Its
 | `trim_test.go` no longer counts empty records | Yes, with `TestACompactionDropsEmptyRecordsAndForgottenReceipts`, since a walk cannot see them now |
 | `TestClientsThatDoNotReadCannotShutOutSmallCalls` gives the node more memory | Yes. The record and the API's budget are the same |
 | the store's tests, `TestLimit`, and the callers of `Restore` and `Offer` | Yes. They follow the code's shape; the test of formats gained a case |
+| the kernel may import `strconv`; the test disk locks around a link; the patch "R9 own pending removals" builds again | Yes. The first does no I/O, the second hides no fault, and the third is caught |
+| the benchmarks' timing of a delete allows 100 ms between clocks (45fc11f) | Slightly looser: a change in the 100 ms before a delete can be taken for it, if its ancestors had gone already. The check does not use this |
 | `TestSteadyEditsCostBoundedSpaceAndWrites` (745701b) | **No, a trade:** space may be 1.85 times the values, from 1.7, and writes 2.4, from 2.8. It records a tuning, and is no fault test |
 
 ## What was run
 
 Nothing here failed, and nothing was run again to make it pass.
 
-- The outside check, a minute each: seed 9101 on `d5138e8`; on `a067ace`, 9102 with 12 members, 9103 on 10 Mbit/s, and 9104 with the race detector.
-- 1,500 schedules from seed 910000, on `6b74335`.
+- The outside check, a minute each: seed 9101 on `d5138e8`; on `a067ace`, 9102 with 12 members, 9103 on 10 Mbit/s, and 9104 with the race detector;
+  on `8dbccbf`, 9105 and 9106 with 10 and 12 members; on `579a63c`, 9107 with 10. That is 430,798 operations, and at most 3 rounds to agree.
+- 1,500 schedules from seed 910000 on `6b74335`, 1,000 from 920000 on `8dbccbf`, and 500 from 930000 on `579a63c`.
 - 1,500 lives of a tree with readers and compactions beside it, each ended by a power cut or an I/O error at a random call, under the
   race detector. None lost a flush, read wrongly or left a file open. This was just before `5677361`.
 - Three real members at `--memory 32MiB` on `6b74335`, twice: 3.7 million edits and 113 SIGKILLs in all. Every member ended with exactly
