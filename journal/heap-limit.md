@@ -22,3 +22,12 @@ on a 32-core machine whose load average was about 200 from other work.
 default budget is **not borne out** by this load: it only used more of the budget. It has not been measured on the
 path that matters most, applying peers' edits. And at 32 MiB a bulk import takes the process to about three times its
 budget, either way.
+
+## Huge pages
+
+A busy member's profile was flat, and everything in it slower than in a benchmark, which suggested misses in address translation.
+Where the kernel gives huge pages only on request, Go's heap has none. So a member with 256 MiB or more now asks for them at its
+start, for up to 2 GiB of addresses (`6939c60`). In four alternated runs of `rate`, the mean member used 58.1 to 59.2% of its core at
+`5677361`, and 54.2 to 56.3% with a first form of the change. That form made one allocation of the whole budget, which a small machine
+could refuse; the form that stayed gave 54.8 to 56.3%. An idle member grows by 2 MiB, and a busy one's peak did not change.
+The trick leans on how Go reuses addresses, so a test checks that it still works.

@@ -6,6 +6,9 @@ PUT, while it applies 17,000 more. It made far fewer, and at about 75% of its co
 **The outcome.** The idleness is fixed. The row is still missed: that member now uses its whole core, and makes
 3,800 to 4,000 of its 8,000. With the standard skew, the cluster keeps p99 under 400 ms up to 8,000 edits a second.
 
+This page is as of `9119179`. A [loop of our own around HTTP](http-loop.md) and a new store have since taken that member to
+about 7,000, and the cluster to 16,000.
+
 All machines here were 32-core virtual ones (AMD EPYC), with the load on the same machine.
 
 ## The idle quarter
