@@ -56,6 +56,9 @@ func (n *Node) inspectFolder() (err error) {
 	case err != nil:
 		return err
 	}
+	if err := n.checkCluster(); err != nil {
+		return err
+	}
 	if err := n.checkMarker(); err != nil {
 		return err
 	}
@@ -64,6 +67,18 @@ func (n *Node) inspectFolder() (err error) {
 		n.standing.Change(func(s *standing.Standing) { s.Stale, s.Refill = "", false })
 	}
 	return n.standing.Save()
+}
+
+// checkCluster refuses another cluster's folder, whose records would spread to every member.
+func (n *Node) checkCluster() error {
+	switch was, is := n.standing.Get().Cluster, n.opts.Identity.Cluster(); was {
+	case is:
+	case "":
+		n.standing.Change(func(s *standing.Standing) { s.Cluster = is })
+	default:
+		return fmt.Errorf("%s holds the data of cluster %q, and this member belongs to %q", n.opts.Dir, was, is)
+	}
+	return nil
 }
 
 // checkMarker compares the marker file with the one made at the first start. A

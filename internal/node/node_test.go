@@ -15,6 +15,7 @@ import (
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/standing"
 )
 
 // Most of the node's tests are the stories in internal/sim. These are the
@@ -160,6 +161,23 @@ func TestALinkWithALongLingerEndsWhenItsConnectionDoes(t *testing.T) {
 		c.Sleep(c.Config.Round / 4)
 		if links := a.Status().Neighbours; links != 0 {
 			c.T.Errorf("it still has %d links", links)
+		}
+	})
+}
+
+func TestAnotherClustersFolderIsRefused(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Member("a")
+		c.Must(a.Stop())
+		file, err := standing.Load(a.Disk.FS(), sim.DataDir)
+		c.Must(err)
+		if got, want := file.Get().Cluster, a.Options.Identity.Cluster(); got != want {
+			c.T.Fatalf("the folder names cluster %q, want %q", got, want)
+		}
+		file.Change(func(s *standing.Standing) { s.Cluster = "another" })
+		c.Must(file.Save())
+		if a.TryStart() == nil {
+			c.T.Error("it started")
 		}
 	})
 }

@@ -40,6 +40,8 @@ type Standing struct {
 	Used bool `json:"used,omitempty"`
 	// Clear names folders that must be removed before the replica is opened.
 	Clear []string `json:"clear,omitempty"`
+	// Cluster is the one that the folder was first served in.
+	Cluster string `json:"cluster,omitempty"`
 	// Marker identifies the file made at the first start, which no copy shares.
 	Marker  string `json:"marker,omitempty"`
 	Removed bool   `json:"removed,omitempty"`
