@@ -19,20 +19,15 @@ Single runs of 20 to 30 s at 600 members, on a machine that others were using. T
 | and S2, and own edits at once | | did not converge | | others took 12%; about a fifth of the machine went on changing routes |
 | and still routes | 3.7% | 9.0 s | 88 MiB | others took 4%, and the host up to 5% more; no route changes in the profile |
 
-## Where it stands: the targets are missed
+## Where it stands: the latency targets are missed
 
-One run each at 52806cf, with 600 members, on a 32-core virtual machine that ran nothing else. Its host kept two or three of its cores waiting, on average.
+Three runs each at 33bb403, with 600 members, on a 32-core virtual machine that ran nothing else. Nothing was lost in any.
 
-| `depot-lab bench` | result |
-| --- | --- |
-| `wide` | p50 of 4 to 16 s, with edits that failed. Nothing was lost. The run was stopped before its summary. |
-| `split-kill --duration 40s` | p99 4.0 s before the kill, and 6.4 s in the worst round. 4.0% of a core, 67 MiB, 25.8 cores busy. Nothing was lost. |
-| `storm --duration 40s --patience 25s` | overloaded throughout: p50 22 s, 7,918 edits failed, 164 MiB, 30 cores busy. Nothing was lost. |
-| `split --duration 40s --patience 50s` | not identical 50 s after the heal, with state deltas still under way |
-
-The first seconds of `split-kill` had a p50 of 0.7 to 0.8 s and a worst edit of 1.1 s, so the load fits at best with no margin. What
-makes the later seconds worse was not found. A thousand members were not measured. At 100 members, `storm`, `split` and `split-kill` met their
-targets, the first and last at 500 edits/s. One other `split` of 100 landed no state delta in 50 s, while another run starved the machine.
+| `depot-lab bench` | result | cores busy |
+| --- | --- | --- |
+| `wide` | p99 3.1, 2.7 and 2.7 s; 69 to 72 MiB; 0.59 kB/s idle | 25 to 26 |
+| `split-kill` | worst round 3.4, 3.2 and 3.5 s, where normal was 2.3, 1.8 and 2.2 | 24 to 25 |
+| `storm` | overloaded once the storm began: 8,494, 4,427 and 4,413 edits failed | 27 to 28 |
 
 ## What was kept
 
