@@ -55,6 +55,9 @@ func (t *ticks) lateness() time.Duration { return time.Duration(t.late.Load()) }
 
 func (t *ticks) stretched() bool { return t.held() > 0 }
 
+// hurried reports whether the process has more need of CPU than of bandwidth.
+func (t *ticks) hurried() bool { return t.stretched() || t.lateness() > lateNormal }
+
 // starved reports whether ticks come late although the linger has stretched.
 func (t *ticks) starved() bool { return t.stretched() && t.lateness() > lateNormal }
 

@@ -43,7 +43,7 @@ func (g *Gossip) writeLink(ctx context.Context, l *link) error {
 // there was any work, and whether more can be sent at once.
 func (w *writer) send() (busy, more bool, err error) {
 	conn := w.link.conn
-	conn.Hurried = w.g.ticks.stretched()
+	conn.Hurried = w.g.ticks.hurried()
 	n, orders, owesNews := w.g.takeNews(w.link)
 	w.mood, n.tooFar = n.mood, w.feed.obey(orders) || n.tooFar
 	position := w.feed.cursor.Position()

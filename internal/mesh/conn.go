@@ -35,16 +35,19 @@ func newConn(peer causal.MemberID, w *wire, secured io.ReadWriter, p *packer) *C
 }
 
 // Queue adds a frame to what the next Flush sends.
-func (c *Conn) Queue(kind byte, payload []byte) { c.queue(kind, payload, c.packer.encoder.EncodeAll) }
+func (c *Conn) Queue(kind byte, payload []byte) {
+	if c.Hurried && len(payload) <= hurriedBytesMax {
+		c.queue(kind, payload, packLightly)
+	} else {
+		c.queue(kind, payload, c.packer.encoder.EncodeAll)
+	}
+}
 
 // QueueShared is Queue for a payload that other connections are about to send too.
 func (c *Conn) QueueShared(kind byte, payload []byte) { c.queue(kind, payload, c.packer.packShared) }
 
 func (c *Conn) queue(kind byte, payload []byte, pack func(payload, buf []byte) []byte) {
 	c.queued = binary.AppendUvarint(append(c.queued, kind), uint64(len(payload)))
-	if c.Hurried && len(payload) <= hurriedBytesMax {
-		pack = packLightly
-	}
 	if c.packed = c.packed[:0]; len(payload) >= packBytesMin {
 		c.packed = pack(payload, c.packed)
 	}
