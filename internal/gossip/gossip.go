@@ -66,7 +66,8 @@ type Gossip struct {
 	toRepair   signal.Nudge
 	toTell     signal.Nudge // starts a round early
 	lender     lender
-	replaying  chan struct{} // a place for each replay being served
+	replaying  chan struct{}            // a place for each replay being served
+	longReplay atomic.Pointer[replayer] // the one of them that may go past its share
 	pace       pacer
 	ticks      ticks
 	lag        atomic.Int64 // the worst in this round, in milliseconds

@@ -151,6 +151,7 @@ func (r *replayer) wants(e *editlog.Entry) bool {
 func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Cursor) error {
 	log, follow := g.Replica.Log(), r.until == nil
 	var frame []byte
+	defer g.longReplay.CompareAndSwap(r, nil)
 	for sentAt := time.Now(); ; {
 		entries, err := cursor.Next()
 		var own uint64 // the last own edit, which may not leave before it is synced (R5)
@@ -184,13 +185,20 @@ func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Curs
 		if ended {
 			return conn.Send(kindDone, nil)
 		}
-		if !follow && r.edits > replayShare && g.overworked() {
+		if !follow && r.edits > replayShare && !g.mayGoOn(r) {
 			return refusedBusy.send(conn)
 		}
 		if len(entries) == 0 && !signal.Sleep(g.ctx, g.Round/10) {
 			return g.ctx.Err()
 		}
 	}
+}
+
+// mayGoOn reports whether a replay that has had its share can have more. Only one
+// can at a time: three that split the repair rate would never gain on a full load.
+func (g *Gossip) mayGoOn(r *replayer) bool {
+	g.longReplay.CompareAndSwap(nil, r)
+	return g.longReplay.Load() == r && !g.overworked()
 }
 
 func (g *Gossip) sendReplayed(conn *mesh.Conn, frame []byte, own uint64, unpaced bool) error {

@@ -1,0 +1,13 @@
+package gossip
+
+import "testing"
+
+func TestOneReplayAtATimeGoesPastItsShareAndNoneWhileLinksQueue(t *testing.T) {
+	g, first, second := new(Gossip), new(replayer), new(replayer)
+	if !g.mayGoOn(first) || g.mayGoOn(second) || !g.mayGoOn(first) {
+		t.Error("the first should go on, and the second be sent elsewhere")
+	}
+	if g.state.pressed = true; g.mayGoOn(first) {
+		t.Error("a replay went on while live edits waited")
+	}
+}
