@@ -1,4 +1,4 @@
-# Three bugs that needed fifty members and no log
+# Four faults that needed fifty members and no log
 
 The long [outside check](../docs/check.md) is 50 members, rounds of 250 ms, a retention of 5 s, and a log of 16 KiB,
 which holds less than a second of edits. Every gap then needs a state delta. No shorter run and no simulated schedule,
@@ -10,11 +10,31 @@ which has 11 members at most, had met all that at once. The command was the same
 | --- | --- | --- | --- |
 | 1 | `d8bc88c` | 6 | the first three healings took 52, 94 and 87 rounds, against a bound of 20; stopped, to fix it |
 | 2 | `0494020` | 6, saturated | 29, 15 and 26 rounds, and then the members never agreed; 261 findings, some of the same read, of an overwritten value being shown |
-| 3 | `97e2101` | 14 | 1,781,437 operations and no wrong answer; **still failing**: 2 of 30 healings took 32 and 30 rounds, against bounds of 28 and 27 |
+| 3 | `97e2101` | 14 | 1,781,437 operations and no wrong answer; failed: 2 of 30 healings took 32 and 30 rounds, against bounds of 28 and 27 |
+| 4 | `eff62ef` | 14 | run only to be profiled, and stopped after ten minutes |
+| 5 | `cabc9b0` | 14 | **passed**: 1,860,016 operations; the slowest healing took 10 rounds |
+| 6 | `33bb403` | 14 | **passed** on the new store: 1,888,266 operations; 10 rounds |
+| 7 | `9c6c4f3` | 14 | stopped after five minutes, with nothing wrong, because the code had changed |
 
-The third run had more cores as well as the fixes. Its healings grew from 4 rounds to about 30 as the store grew, and by the end its
-cores were saturated by 104,371 state deltas and over a million replays, most of which a 16 KiB log cannot answer. Rounds tick whether or not a
-member gets any CPU. This is not fixed; fewer futile replays are the first thing to try. No acknowledged write was lost in the record of any run that was judged.
+The third run had more cores than the second, as well as the fixes. The fourth and later were on another machine, an Intel one; on it the
+unfixed code took 3 to 5 rounds in its first ten healings and the fixed code 2 to 4, and we did not let the unfixed code run to the
+end there. No acknowledged write was lost in the record of any run that was judged.
+
+## A state delta cost more with each past restart
+
+In the third run healings grew from 4 rounds to about 30, and we blamed the growing store. That was wrong: it ends with only 12,000 keys. A profile showed
+that what grows is the *clock*, by an origin for each of thousands of restarts, and that each delta paid for it many times over.
+
+| share of 14 cores, after ten minutes | | what changed |
+| --- | --- | --- |
+| TLS handshakes, mostly to ask logs that had nothing | 12.7% | just after a delta, ask the main author first, and give up on logs if it lacks its own edits |
+| sorting clocks | 5.0% | sort plain numbers, and not at all where order does not matter |
+| the stage's file, with three clocks in JSON, saved for every chunk | 3.3% | its terms are saved once, in binary |
+| reading the stored clock to learn one position | 2.8% | read the position alone |
+| a seek in the trimming queue for every origin, after each landing | 2.2% | one seek passes all that have no entry |
+
+Replays fell from 11 for each state delta to under 3. The members spend what they save on twice as many deltas, so the cores are still
+busy under load, and healings still grow, from 3 rounds to 10. Origins are never closed, and that is what it costs.
 
 ## Deltas spread in slow waves
 
