@@ -30,7 +30,8 @@ only once. That lets the store fold them at any time, and an edit be applied wit
 **A removed dot that a fold does not find must be kept,** since an older operand may hold it. Two concurrent edits remove
 the same dot, so one removal is always left over, and Pebble never tells a merger that it has reached the bottom of a
 key that has no base value. That would leak 11 bytes for each conflict for ever. The merger therefore names records
-with many leftovers, or a long chain, and the replica rewrites them whole.
+with many leftovers, or a long chain, and the replica rewrites them whole. [Our own tree](own-tree.md) does say when a fold
+has reached the bottom, so now only long chains are named.
 
 **Ancestors stop at the accepting replica.** Other replicas keep only the dots that the edit itself replaced. The
 first description of the protocol implied more, and the outside check held us to it: in four of its first six runs a

@@ -31,3 +31,5 @@ start, for up to 2 GiB of addresses (`6939c60`). In four alternated runs of `rat
 `5677361`, and 54.2 to 56.3% with a first form of the change. That form made one allocation of the whole budget, which a small machine
 could refuse; the form that stayed gave 54.8 to 56.3%. An idle member grows by 2 MiB, and a busy one's peak did not change.
 The trick leans on how Go reuses addresses, so a test checks that it still works.
+
+**Since [our own tree](own-tree.md),** the memtables are in Go's heap in every build, and the limit is 10 MiB plus the whole budget.

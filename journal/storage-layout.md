@@ -3,6 +3,9 @@
 **Problem.** A replica applies 25,000 remote edits a second to 40 million records, on one core. 40 µs an edit is the
 whole core, and the links need their share.
 
+This is the first choice, which was made on Pebble. Blind merges and the log have stayed; Pebble has since given way to
+[a tree of our own](own-tree.md).
+
 ## Options
 
 Throwaway experiments before the first commit, one run each on shared machines: read them as ratios. One core, Pebble
@@ -28,9 +31,10 @@ no key order, siblings or recovery, and it would be a storage engine of our own 
 **The store is never durable ahead of the log.** Pebble's own log is off and ours is synced lazily, so a flush could
 outrun it. The plan was to allow that and start above both. But a crash could then leave an own edit in the records
 and in no log, and all 599 peers would need a state delta to get it. So the file system given to Pebble syncs our log
-before it creates any table.
+before it creates any table. The tree now calls for that sync before it
+lists a flush in its manifest.
 
-**The clock is a merge operand too.** Each batch adds one operand with its log position and the clock entries that it
+**The clock was a merge operand too,** and is now in the manifest. Each batch added one operand with its log position and the clock entries that it
 raised. A key for each origin would nearly double the memtable inserts; a periodic checkpoint would leave a snapshot
 not knowing its own clock.
 
@@ -43,9 +47,8 @@ still more than the store has records. The zstd window is at `first-working`.
 **The tombstone count is counted on demand.** An edit that replaces a tombstone takes it off the queue blindly, and
 two may do so at once, so a running count would drift.
 
-## What is still dear
+## What stayed dear
 
-Trimming a tombstone reads its record, because only a read can tell that nothing else is in it. At 5% deletes that was
+Trimming a tombstone read its record, because only a read could tell that nothing else was in it. At 5% deletes that was
 11 to 13% of a member's CPU, and about 600 disk reads a second on a 4 GiB machine. Inserting into the memtable's skip
-list is 2 to 4 µs an edit, nearly all cache misses, and is now the largest single cost. The layout with no tree
-would remove both.
+list was 2 to 4 µs an edit, nearly all cache misses. Those two, and compaction, are why Pebble was replaced.
