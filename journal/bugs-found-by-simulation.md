@@ -128,3 +128,7 @@ Six slices of 84 seeds had run an older build by accident, and were played again
 Two of 20,000 schedules, seeds 3262 and 12014, never ended at `378540c`. The disk filled just as a backup took its snapshot, and the snapshot
 waited for space, whatever its deadline, like every write to the store. It also kept flushes from finishing meanwhile. Waiting is right for
 an edit that has been accepted, and a snapshot now fails instead (`TestASnapshotDoesNotWaitForSpace`).
+
+Seeds 1 to 20,000 then passed at `579a63c` and at `316ed61`. Of 20,090 new ones at `9c6c4f3`, seed 29062 failed: in a cluster of two, the member that was
+sending a state delta was removed. A stage is kept for as long as no other peer answers, so this one was kept for ever, and trimming waited for it.
+It is now thrown away (`TestARemovedMemberLosesItsTransferToo`). Playing only the same 20,000 seeds would never have found it.

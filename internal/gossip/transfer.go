@@ -160,6 +160,9 @@ func (g *Gossip) fillStage(stage *replica.Stage, in *inbound) (err error) {
 		if !errors.As(err, new(connError)) || errors.Is(err, refusedGone) {
 			return err
 		}
+		if g.Replica.Roster().Removed(stage.Sender) {
+			return errors.New("its sender has been removed")
+		}
 		if err := stage.Pause(); err != nil {
 			return err
 		}
