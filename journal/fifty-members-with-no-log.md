@@ -14,11 +14,15 @@ which has 11 members at most, had met all that at once. The command was the same
 | 4 | `eff62ef` | 14 | run only to be profiled, and stopped after ten minutes |
 | 5 | `cabc9b0` | 14 | **passed**: 1,860,016 operations; the slowest healing took 10 rounds |
 | 6 | `33bb403` | 14 | **passed** on the new store: 1,888,266 operations; 10 rounds |
-| 7 | `9c6c4f3` | 14 | stopped after five minutes, with nothing wrong, because the code had changed |
+| 7 | `9c6c4f3` | 14 | interrupted at 331 s, because the code had changed; it then reported `syncing` broken: see below |
 
 The third run had more cores than the second, as well as the fixes. The fourth and later were on another machine, an Intel one; on it the
 unfixed code took 3 to 5 rounds in its first ten healings and the fixed code 2 to 4, and we did not let the unfixed code run to the
 end there. No acknowledged write was lost in the record of any run that was judged.
+
+The check excuses a member for `syncing` only once it has seen the resync finish, and the seventh run was interrupted within a second of the
+answers that it blamed. We had deleted its record by then, which was a mistake, so that this is the reason is not proven. The eighth run's record fails in the same way if
+it is cut at 332 s, and passes if it is cut at 335 s.
 
 ## A state delta cost more with each past restart
 

@@ -70,7 +70,7 @@ other changes. A budget of 512 MiB, and so a smaller memtable, made no differenc
 A request for 600 machines could not be met, and there was time for one run on 240 ([the figures](../docs/performance.md)). With a realistic
 share of clients the members had slack, and p99 stayed between 0.5 and 1.9 s through a cut, a catch-up of 100 s and the death of a tenth.
 Then two depots came back after five minutes, each with tens of thousands of edits of its own, and two members stalled for about 30 s.
-That made the p99 of the whole run 31.5 s. It is not fixed.
+That made the p99 of the whole run 31.5 s. [The fix](returning-depots.md) came later, and has run on 60 machines only.
 
 What we know: the worst, d131, was a neighbour of a returning depot, and the next was a neighbour of d131. Over the run d131 took 1.4 million
 edits by replay, and no state delta. Its lag appeared at once, and then fell steadily over 45 s. What we suspect: it was pulling the
@@ -80,6 +80,32 @@ a replay that has become slow, and choose a peer again. The simulation has no CP
 
 The members' CPU also rose from 36% to 58% soon after the first depots were back, and later to 67%. Trimming and compaction both ran during
 the run; we did not separate them. The table under *What one depot needs* says "with trimming and compaction" on that evidence alone.
+
+## Sixty again, on our own store
+
+Requests for 120, 600 and 240 machines all went unmet, so [these runs](../docs/performance.md) are on 60, in two sets. The second set was the slower.
+
+**The tail is the saves of a saturated machine.** On the slowest, the member had 52% of the core and the host took 8%; the load generator and the tunnel
+had the rest. Each makes 417 edits a second, ten times a real depot's average. In one run 27 of the 46 edits that took over 1.2 s were made at one such machine,
+whose saves had a p99 of 9.6 s.
+
+**S2 when ticks come late.** zstd for the links was 24% of a slow member's profile. A member whose timer is more than 2 ms late now uses S2 at
+any load, as starved members already did at light ones. The zstd-only version is `e93486c`.
+
+| | p50 | p99 | save p99 | wire bytes an edit |
+| --- | --- | --- | --- | --- |
+| zstd only, one run, with 59 machines | 348 ms | 2,799 ms | 774 ms | 108 |
+| S2 when late, two runs | 297, 292 | 1,566, 1,156 | 438, 274 | 121, 120 |
+
+That is too few runs to be sure of, and the next paragraph flatters the second row. We kept it for the profile, and because the links have room.
+
+**Three askers at one sender never catch up.** In both S2 runs the returning members were still catching up when the load ended, and so were left
+out of the figure for longer. They took 33,000 edits a second, or 22,000, where they had taken 65,000: exactly a half and a third. They had
+chosen the same neighbour, and split its repair rate. Senders that were pressed had been sending askers elsewhere, which had hidden this. A member now serves
+one long replay at a time (`316ed61`). We saw it only because we asked why a *better* p99 came with longer absences.
+
+**A false alarm.** One delete seemed to take 107 s to reach one member. That machine's clock was behind, so it showed the delete 5 ms before it was due,
+and the report took a later change for it. The report now allows 100 ms.
 
 ## The outside check
 
@@ -94,3 +120,11 @@ Ten machines with 1% loss, and real power cuts that drop unsynced writes.
 In the second, the last power cut came 5 s before the end. It closed no connection, so the check took a watch of the dead process for one
 that was connected and had nothing to say. The check now probes its connections, and no rule changed. A second reader agreed that it had been wrong
 and is as strict, and noted that a watch which never reconnects is still left out silently.
+
+On our own store, with `--memory 2MiB` so that it flushes and compacts throughout. A file that was never synced came back empty from 109 of 111 power cuts.
+
+| commit | seed | operations | faults | result |
+| --- | --- | --- | --- | --- |
+| `9c6c4f3` | 914127 | 275,120 | the plan of the next row | every promise kept |
+| `316ed61` | 914127 | 276,534 | 6 power cuts of all ten and 7 of one; a pause; a slow, a full and a destroyed disk; 3 partitions | every promise kept |
+| `316ed61` | 914128 | 111,603 | a 16 KiB log, for 348 state deltas; 4 power cuts of all and 4 of one; a slow disk; 3 partitions | every promise kept |
