@@ -21,13 +21,25 @@ Single runs of 20 to 30 s at 600 members, on a machine that others were using. T
 
 ## Where it stands: the latency targets are missed
 
-Three runs each at 33bb403, with 600 members, on a 32-core virtual machine that ran nothing else. Nothing was lost in any.
+Three runs each, on a 32-core virtual machine that ran nothing else. Nothing was lost in any. [The performance page](../docs/performance.md) has each run.
 
-| `depot-lab bench` | result | cores busy |
-| --- | --- | --- |
-| `wide` | p99 3.1, 2.7 and 2.7 s; 69 to 72 MiB; 0.59 kB/s idle | 25 to 26 |
-| `split-kill` | worst round 3.4, 3.2 and 3.5 s, where normal was 2.3, 1.8 and 2.2 | 24 to 25 |
-| `storm` | overloaded once the storm began: 8,494, 4,427 and 4,413 edits failed | 27 to 28 |
+| `depot-lab bench` | commit | result | cores busy |
+| --- | --- | --- | --- |
+| `wide` | b8af2a4 | p99 3.2, 4.3 and 2.9 s; 68 to 73 MiB; no edit failed | 25 |
+| `wide` | 33bb403 | p99 3.1, 2.7 and 2.7 s; 0.59 kB/s idle | 25 to 26 |
+| `wide --dir /dev/shm`, one run | b8af2a4 | p99 664 ms; 73 MiB | 26.5 |
+| `wide --members 1000 --rate 500` | 39ea713 | p99 9.4, 4.2 and 5.7 s; 67 to 82 MiB | 26 |
+| `split-kill` | 33bb403 | worst round 3.4, 3.2 and 3.5 s, where normal was 2.3, 1.8 and 2.2 | 24 to 25 |
+| `split` | 39ea713 | identical 31.6, 31.8 and 33.4 rounds beyond transfer | 22 |
+| `storm` | 33bb403 | overloaded once the storm began: 8,494, 4,427 and 4,413 edits failed | 27 to 28 |
+
+**The shared disk now looks like the limit of `wide`.** On it a save takes 200 to 280 ms at the median, while a fifth of the cores are idle. With the folders
+in memory it took 4 ms, for the same CPU, and p99 was under a second. That is one run, and it does not say whether the device or the
+file system's locks are at fault; the first wrong guess below suggests the locks.
+
+`storm` ends with every member at about 5% of a core, which is all there is. Its siblings flatten near 250, but edits are being given up
+by then, so that shows nothing. In `split` and with 1,000 members the lab ran out of descriptors and refused calls, which may have added to both.
+Ten thousand restarts among 600 members had not finished after four minutes, when the run was stopped.
 
 ## What was kept
 
