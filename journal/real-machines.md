@@ -85,8 +85,8 @@ the run; we did not separate them. The table under *What one depot needs* says "
 
 Requests for 120, 600 and 240 machines all went unmet, so [these runs](../docs/performance.md) are on 60, in two sets. The second set was the slower.
 
-**The tail is the saves of a saturated machine.** On the slowest, the member had 52% of the core and the host took 8%; the load generator and the tunnel
-had the rest. Each makes 417 edits a second, ten times a real depot's average. In one run 27 of the 46 edits that took over 1.2 s were made at one such machine,
+**The tail is the saves of a saturated machine.** On the slowest, the member had 52% of the core and the host took 8%; the load generator, the tunnel
+and the kernel had the rest. Each makes 417 edits a second, ten times a real depot's average. In one run 27 of the 46 edits that took over 1.2 s were made at one such machine,
 whose saves had a p99 of 9.6 s.
 
 **S2 when ticks come late.** zstd for the links was 24% of a slow member's profile. A member whose timer is more than 2 ms late now uses S2 at
@@ -102,7 +102,7 @@ That is too few runs to be sure of, and the next paragraph flatters the second r
 **Three askers at one sender never catch up.** In both S2 runs the returning members were still catching up when the load ended, and so were left
 out of the figure for longer. They took 33,000 edits a second, or 22,000, where they had taken 65,000: exactly a half and a third. They had
 chosen the same neighbour, and split its repair rate. Senders that were pressed had been sending askers elsewhere, which had hidden this. A member now serves
-one long replay at a time (`316ed61`). We saw it only because we asked why a *better* p99 came with longer absences.
+one long replay at a time (`316ed61`); in the next run both were back at 65,000, and p99 was 1,263 ms. We saw it only because we asked why a *better* p99 came with longer absences.
 
 **A false alarm.** One delete seemed to take 107 s to reach one member. That machine's clock was behind, so it showed the delete 5 ms before it was due,
 and the report took a later change for it. The report now allows 100 ms.
