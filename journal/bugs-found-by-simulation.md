@@ -132,3 +132,4 @@ an edit that has been accepted, and a snapshot now fails instead (`TestASnapshot
 Seeds 1 to 20,000 then passed at `579a63c` and at `316ed61`. Of 20,090 new ones at `9c6c4f3`, seed 29062 failed: in a cluster of two, the member that was
 sending a state delta was removed. A stage is kept for as long as no other peer answers, so this one was kept for ever, and trimming waited for it.
 It is now thrown away (`TestARemovedMemberLosesItsTransferToo`). Playing only the same 20,000 seeds would never have found it.
+At `a8c272a`, seeds 1 to 40,180 passed, with 8,036 schedules of slow transfers. The slowest took 14 rounds to converge.

@@ -128,3 +128,4 @@ On our own store, with `--memory 2MiB` so that it flushes and compacts throughou
 | `9c6c4f3` | 914127 | 275,120 | the plan of the next row | every promise kept |
 | `316ed61` | 914127 | 276,534 | 6 power cuts of all ten and 7 of one; a pause; a slow, a full and a destroyed disk; 3 partitions | every promise kept |
 | `316ed61` | 914128 | 111,603 | a 16 KiB log, for 348 state deltas; 4 power cuts of all and 4 of one; a slow disk; 3 partitions | every promise kept |
+| `a8c272a` | 914128 | 115,416 | the same log, and no added loss; 4 power cuts of all and 2 of one; a pause; 2 partitions | every promise kept |
