@@ -14,7 +14,7 @@ which has 11 members at most, had met all that at once. The command was the same
 | 4 | `eff62ef` | 14 | run only to be profiled, and stopped after ten minutes |
 | 5 | `cabc9b0` | 14 | **passed**: 1,860,016 operations; the slowest healing took 10 rounds |
 | 6 | `33bb403` | 14 | **passed** on the new store: 1,888,266 operations; 10 rounds |
-| 7 | `9c6c4f3` | 14 | interrupted at 331 s, because the code had changed; it then reported `syncing` broken: see below |
+| 7 | `9c6c4f3` | 14 | interrupted after about five and a half minutes, because the code had changed; it then reported `syncing` broken: see below |
 | 8 | `316ed61` | 14 | **passed**: 1,906,222 operations; 9 rounds |
 | 9 | `a8c272a`, which differs only once a member is removed | 14 | passed, but with `--duration 15m`: 955,097 operations; 7 rounds |
 
@@ -22,8 +22,8 @@ The third run had more cores than the second, as well as the fixes. The fourth a
 unfixed code took 3 to 5 rounds in its first ten healings and the fixed code 2 to 4, and we did not let the unfixed code run to the
 end there. No acknowledged write was lost in the record of any run that was judged.
 
-The check excuses a member for `syncing` only once it has seen the resync finish, and the seventh run was interrupted within a second of the
-answers that it blamed. We had deleted its record by then, which was a mistake, so that this is the reason is not proven. The eighth run's record fails in the same way if
+The check excuses a member for `syncing` only once it has seen the resync finish, and the seventh run was interrupted at about the time of the
+answers that it blamed, 331 s. We had deleted its record by then, which was a mistake, so that this is the reason is not proven. The eighth run's record fails in the same way if
 it is cut at 332 s, and passes if it is cut at 335 s.
 
 ## A state delta cost more with each past restart
@@ -38,6 +38,8 @@ that what grows is the *clock*, by an origin for each of thousands of restarts, 
 | the stage's file, with three clocks in JSON, saved for every chunk | 3.3% | its terms are saved once, in binary |
 | reading the stored clock to learn one position | 2.8% | read the position alone |
 | a seek in the trimming queue for every origin, after each landing | 2.2% | one seek passes all that have no entry |
+
+The last two changes were to code for Pebble, and went when [the store was replaced](own-tree.md).
 
 Replays fell from 11 for each state delta to under 3. The members spend what they save on twice as many deltas, so the cores are still
 busy under load, and healings still grow, from 3 rounds to 10. Origins are never closed, and that is what it costs.

@@ -75,18 +75,17 @@ That made the p99 of the whole run 31.5 s. [The fix](returning-depots.md) came l
 What we know: the worst, d131, was a neighbour of a returning depot, and the next was a neighbour of d131. Over the run d131 took 1.4 million
 edits by replay, and no state delta. Its lag appeared at once, and then fell steadily over 45 s. What we suspect: it was pulling the
 backlog from the returning depot, which was saturated by its own catch-up, while others had that backlog sooner and had overwritten hot records in
-it. Every such edit waits (R3), the parking overflows, and the one repair goroutine is still busy with the slow peer. The first thing to try is to end
-a replay that has become slow, and choose a peer again. The simulation has no CPU limit, so it will need one to show this.
+it. Every such edit waits (R3), the parking overflows, and the one repair goroutine is still busy with the slow peer.
 
 The members' CPU also rose from 36% to 58% soon after the first depots were back, and later to 67%. Trimming and compaction both ran during
-the run; we did not separate them. The table under *What one depot needs* says "with trimming and compaction" on that evidence alone.
+the run; we did not separate them.
 
 ## Sixty again, on our own store
 
 Requests for 120, 600 and 240 machines all went unmet, so [these runs](../docs/performance.md) are on 60, in two sets. The second set was the slower.
 
 **The tail is the saves of a saturated machine.** On the slowest, the member had 52% of the core and the host took 8%; the load generator, the tunnel
-and the kernel had the rest. Each makes 417 edits a second, ten times a real depot's average. In one run 27 of the 46 edits that took over 1.2 s were made at one such machine,
+and the kernel had the rest. Each makes 417 edits a second, ten times a real depot's average. In one run 27 of the 49 edits that took over 1.2 s were made at one such machine,
 whose saves had a p99 of 9.6 s.
 
 **S2 when ticks come late.** zstd for the links was 24% of a slow member's profile. A member whose timer is more than 2 ms late now uses S2 at
@@ -100,8 +99,8 @@ any load, as starved members already did at light ones. The zstd-only version is
 That is too few runs to be sure of, and the next paragraph flatters the second row. We kept it for the profile, and because the links have room.
 
 **Three askers at one sender never catch up.** In both S2 runs the returning members were still catching up when the load ended, and so were left
-out of the figure for longer. They took 33,000 edits a second, or 22,000, where they had taken 65,000: exactly a half and a third. They had
-chosen the same neighbour, and split its repair rate. Senders that were pressed had been sending askers elsewhere, which had hidden this. A member now serves
+out of the figure for longer. They took 33,000 edits a second, or 22,000, where they had taken 65,000: a half and a third. We infer
+from those rates that they had chosen the same neighbour and split its repair rate; we did not record whom each had asked. A member now serves
 one long replay at a time (`316ed61`); in the next run both were back at 65,000, and p99 was 1,263 ms. We saw it only because we asked why a *better* p99 came with longer absences.
 
 **A false alarm.** One delete seemed to take 107 s to reach one member. That machine's clock was behind, so it showed the delete 5 ms before it was due,

@@ -21,8 +21,8 @@ inference, from the replay counts and from who the two members were.
 | End a slow replay and choose again, our first idea | It frees the repair goroutine only after the stall has begun, and two returning neighbours would interrupt each other. Not built. |
 | The author releases its backlog at one pace for all links, and reports only what it has released | Everyone stays in step. But it must order the origins of earlier runs, and a feed that waits on the backlog relays nothing else. Not built. |
 | **A second source:** subscribe to the late member at the neighbour that pushed the waiting edit | That neighbour certainly has what is awaited. It bounds the wait whatever the cause, for 50 lines and no new message. |
-| **Pull a backlog at a pace, beside other repairs** | A neighbour of the author relays it seven times. At the old pace of 15,000 a second that was 89 Mbit/s, and a push had no pace at all. |
-| **A pressed member ends a long replay** | Serving a catch-up costs about a quarter of a core, which the slowest machines do not have. Not measured alone. |
+| **Pull a backlog at a pace, beside other repairs** | A neighbour of the author relays it seven times. At the old pace of 15,000 a second that would be 89 Mbit/s, and a push had no pace at all. |
+| **A pressed member ends a long replay** | By our estimate serving a catch-up costs a quarter of a core, which the slowest machines do not have. Not measured alone. |
 
 The pace is 2,000 edits a second, or eight times the rate at which they were made, read from their timestamps. A fixed pace would never
 catch a depot that makes more than that.
@@ -37,10 +37,13 @@ One run each on the same machines, both on Pebble. The new commit also has the n
 | `eff62ef` | 1,074 ms | 2,643 ms | 1,818 ms | 0.18% |
 | `a7eadb9` | 764 ms | 1,029 ms | 633 ms | 1.85% |
 
-The old code did not stall for 30 s here, so this shows the mechanism and not the worst of it. The price is duplicates, and a backlog
-that takes 15 s where it took a few. Larger runs are in [real-machines.md](real-machines.md).
+The old code did not stall for 30 s here, so this shows the mechanism and not the worst of it. The price is duplicates, and a slower
+backlog: about 15 s for these, by arithmetic. Larger runs are in [real-machines.md](real-machines.md).
 
 ## What went wrong
 
 The first version paced a backlog while any other origin advanced. Two backlogs then paced each other after all writes had stopped,
 which broke the bound on convergence. A second reader found it, and only recent edits now count as others writing.
+
+A story for the ending of long replays was written and dropped. It took 5 s, and counted three replays whether or not the sender's links queued, so it
+could not tell. Only the decision is tested (`TestOneReplayAtATimeGoesPastItsShareAndNoneWhileLinksQueue`), and not the hand-over to another peer.
