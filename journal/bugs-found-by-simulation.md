@@ -133,3 +133,10 @@ Seeds 1 to 20,000 then passed at `579a63c` and at `316ed61`. Of 20,090 new ones 
 sending a state delta was removed. A stage is kept for as long as no other peer answers, so this one was kept for ever, and trimming waited for it.
 It is now thrown away (`TestARemovedMemberLosesItsTransferToo`). Playing only the same 20,000 seeds would never have found it.
 At `a8c272a`, seeds 1 to 40,180 passed, with 8,036 schedules of slow transfers. The slowest took 14 rounds to converge.
+
+## A crash in the race detector
+
+`scripts/test` once died with a segmentation fault inside Go's runtime, as the trimmer selected on a timer. Work takes no fake time, so the trimmer's rest
+was always zero. A timer that is already due is run by whoever selects on it, and by our reading of Go 1.26 all the timers of a bubble share one context in the
+race detector, which two threads then use at once. The trimmer and `signal.Sleep` now make no timer for no wait. We saw it once and did not reproduce
+it, so the fix is by reasoning; a link's writer can still select on a timer that is due.

@@ -93,8 +93,9 @@ func (r *Replica) trim() {
 			stabler, rested = t.stabler, nil
 		case <-stabler:
 			var rest time.Duration
-			rest, err = r.trimSome()
-			stabler, rested = nil, time.After(rest)
+			if rest, err = r.trimSome(); rest > 0 { // see signal.Sleep
+				stabler, rested = nil, time.After(rest)
+			}
 		}
 		if err != nil {
 			r.fail(err)

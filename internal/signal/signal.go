@@ -68,6 +68,11 @@ func (b *Broadcast) Until(ctx context.Context, done func() (bool, error)) error 
 
 // Sleep waits for d, and reports false if ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) bool {
+	// On fake time, timers that are due at once can crash Go's race detector:
+	// see journal/bugs-found-by-simulation.md.
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 		return true
