@@ -73,6 +73,11 @@ func (c Clock) Of(chosen func(MemberID) bool) Clock {
 	return of
 }
 
+// OfMember returns the entries of c that belong to m.
+func (c Clock) OfMember(m MemberID) Clock {
+	return c.Of(func(other MemberID) bool { return other == m })
+}
+
 // Lacks counts the edits that other covers and c does not.
 func (c Clock) Lacks(other Clock) (edits uint64) {
 	for o, n := range other {

@@ -36,7 +36,7 @@ const (
 // startPull begins to pull a gap if it is peer's backlog. That can take minutes,
 // so it does not hold up other repairs.
 func (g *Gossip) startPull(peer causal.MemberID, gap causal.Clock) bool {
-	own := g.Replica.Clock().Lacks(gap.Of(func(m causal.MemberID) bool { return m == peer }))
+	own := g.Replica.Clock().Lacks(gap.OfMember(peer))
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l := g.links[peer]

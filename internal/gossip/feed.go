@@ -87,7 +87,7 @@ func (f *feed) rewind(chosen func(causal.MemberID) bool, ownMax uint64) (tooFar 
 	var until causal.Clock
 	f.replica.Inspect(func(clock causal.Clock) { until = clock.Of(chosen) })
 	self := f.replica.Origin().Member()
-	if tooFar = f.has.Lacks(until.Of(func(m causal.MemberID) bool { return m == self })) > ownMax; tooFar {
+	if tooFar = f.has.Lacks(until.OfMember(self)) > ownMax; tooFar {
 		delete(f.members, self) // or a rewind for another member would push it
 		until = until.Of(func(m causal.MemberID) bool { return m != self })
 	}

@@ -179,7 +179,7 @@ func (g *Gossip) hearClocks(l *link, n news) {
 				l.ahead.Raise(d)
 			}
 		}
-		if len(l.ahead.Of(g.isSelf)) > 0 {
+		if len(l.ahead.OfMember(g.self)) > 0 {
 			// Own edits leave only once they are on this disk, so it has lost some.
 			g.markStale(standing.PeerAhead)
 		}

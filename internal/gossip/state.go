@@ -116,7 +116,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	alone := len(g.roster.Members()) == 1
 	level := false
 	for _, l := range g.links {
-		if !clock.CoversAll(l.ahead.Of(g.isSelf)) {
+		if !clock.CoversAll(l.ahead.OfMember(g.self)) {
 			return
 		}
 		level = level || l.readyClock != nil && clock.CoversAll(l.readyClock)
@@ -127,7 +127,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 			disk.Stale = ""
 			// Whatever was lost of earlier runs has now been made good, so their
 			// sessions must not stop this member again after a restart.
-			for run := range clock.Of(g.isSelf) {
+			for run := range clock.OfMember(g.self) {
 				if run != g.Replica.Origin() {
 					disk.Lose(run)
 				}
@@ -146,8 +146,6 @@ func (g *Gossip) judgeJoining(clock causal.Clock) {
 		}
 	}
 }
-
-func (g *Gossip) isSelf(m causal.MemberID) bool { return m == g.self }
 
 func (g *Gossip) saveStanding() {
 	if err := g.Standing.Save(); err != nil {

@@ -66,7 +66,7 @@ func (w *world) Trim(t *rapid.T) { w.depots[w.draw(t)].stabilise() }
 
 func (w *world) Crash(t *rapid.T) {
 	i := w.draw(t)
-	shown := w.depots[i].Clock().Of(func(m causal.MemberID) bool { return m == w.depots[i].opts.Member })
+	shown := w.depots[i].Clock().OfMember(w.depots[i].opts.Member)
 	if w.depots[i] = w.depots[i].crash(); !w.depots[i].Clock().CoversAll(shown) {
 		t.Fatalf("depot %d lost an acknowledged write", i)
 	}

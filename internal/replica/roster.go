@@ -75,5 +75,5 @@ func (r *Replica) Retire(ctx context.Context) (causal.Clock, error) {
 	}
 	defer r.endTurn()
 	r.retired = true
-	return r.history.Clock.Of(func(m causal.MemberID) bool { return m == r.opts.Member }), nil
+	return r.history.Clock.OfMember(r.opts.Member), nil
 }
