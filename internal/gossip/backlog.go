@@ -86,9 +86,9 @@ func (g *Gossip) noteLive(t replica.Tally) {
 func (g *Gossip) othersWrite(gap causal.Clock) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for origin := range g.rounds.newEdits {
+	for origin := range g.rounds.writers {
 		if gap[origin] == 0 {
-			return g.rounds.live
+			return true
 		}
 	}
 	return false

@@ -66,24 +66,24 @@ type Gossip struct {
 	toRepair   signal.Nudge
 	toTell     signal.Nudge // starts a round early
 	lender     lender
-	replaying  chan struct{}            // a place for each replay being served
-	longReplay atomic.Pointer[replayer] // the one of them that may go past its share
+	replaying  chan struct{} // a place for each replay being served
 	pace       pacer
 	ticks      ticks
 	lag        atomic.Int64 // the worst in this round, in milliseconds
 	ready      atomic.Bool
 	pushedLive atomic.Bool // in this round
 
-	mu      sync.Mutex
-	roster  *roster.Roster
-	conns   map[*mesh.Conn]bool // links, replays and transfers
-	links   map[causal.MemberID]*link
-	routes  *mesh.Routes
-	tracker *stability.Tracker
-	dialer  dialer
-	state   state
-	rounds  roundState
-	waits   []replica.Wait // as of the last look at the links
+	mu       sync.Mutex
+	roster   *roster.Roster
+	conns    map[*mesh.Conn]bool // links, replays and transfers
+	links    map[causal.MemberID]*link
+	routes   *mesh.Routes
+	tracker  *stability.Tracker
+	dialer   dialer
+	state    state
+	rounds   roundState
+	waits    []replica.Wait // as of the last look at the links
+	favoured *replayer      // the one replay being served that may go past its share
 }
 
 // Start begins replicating, and takes peers' calls on ln until Close.

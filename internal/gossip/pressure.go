@@ -95,13 +95,6 @@ func (g *Gossip) judgeLinks() {
 	g.review()
 }
 
-// overworked reports whether live edits are waiting for this member.
-func (g *Gossip) overworked() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.state.pressed
-}
-
 // chooseLinger trades latency for CPU, given the edits of the last round: see
 // journal/linger-and-neighbours.md.
 func (g *Gossip) chooseLinger(edits uint64) {

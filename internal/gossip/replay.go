@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -151,7 +152,7 @@ func (r *replayer) wants(e *editlog.Entry) bool {
 func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Cursor) error {
 	log, follow := g.Replica.Log(), r.until == nil
 	var frame []byte
-	defer g.longReplay.CompareAndSwap(r, nil)
+	defer g.endFavour(r)
 	for sentAt := time.Now(); ; {
 		entries, err := cursor.Next()
 		var own uint64 // the last own edit, which may not leave before it is synced (R5)
@@ -197,8 +198,18 @@ func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Curs
 // mayGoOn reports whether a replay that has had its share can have more. Only one
 // can at a time: three that split the repair rate would never gain on a full load.
 func (g *Gossip) mayGoOn(r *replayer) bool {
-	g.longReplay.CompareAndSwap(nil, r)
-	return g.longReplay.Load() == r && !g.overworked()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.favoured = cmp.Or(g.favoured, r)
+	return g.favoured == r && !g.state.pressed
+}
+
+func (g *Gossip) endFavour(r *replayer) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.favoured == r {
+		g.favoured = nil
+	}
 }
 
 func (g *Gossip) sendReplayed(conn *mesh.Conn, frame []byte, own uint64, unpaced bool) error {

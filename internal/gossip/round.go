@@ -15,9 +15,8 @@ const slowRounds, swampedRounds = 5, 30
 // roundState is what one round leaves for the next. Gossip.mu guards it.
 type roundState struct {
 	clock, watermark causal.Clock // as last told to the links
-	newEdits         causal.Clock // the entries that the last round raised
-	ownEdits         uint64       // how many of those edits were made here
-	live             bool         // whether any were made lately
+	writers          causal.Clock // the entries that the last round raised, unless all its edits were old
+	ownEdits         uint64       // made here in the last round
 	watermarkMoved   time.Time
 	lag              time.Duration
 }
@@ -102,8 +101,10 @@ func (g *Gossip) tell(clock causal.Clock) {
 			g.toRepair.Send()
 		}
 	}
-	r.newEdits, r.ownEdits = newEdits, clock[g.Replica.Origin()]-r.clock[g.Replica.Origin()]
-	r.live = g.pushedLive.Swap(false) || r.ownEdits > 0
+	r.writers, r.ownEdits = nil, clock[g.Replica.Origin()]-r.clock[g.Replica.Origin()]
+	if g.pushedLive.Swap(false) || r.ownEdits > 0 {
+		r.writers = newEdits
+	}
 	r.clock, r.watermark, r.lag = clock, watermark, time.Duration(g.lag.Swap(0))*time.Millisecond
 	g.state.busy = len(newEdits) > 0
 	g.chooseLinger(edits)
