@@ -19,7 +19,7 @@ const borrowRounds = 1
 // has what it waits for. So if a wait has lasted since the last look, that
 // neighbour is asked to push the late member's edits too.
 func (g *Gossip) borrow() {
-	now, lasting := time.Now(), slices.Clone(g.waits)
+	now, lasting := time.Now(), g.waits
 	g.Replica.Inspect(func(clock causal.Clock) {
 		lasting = slices.DeleteFunc(lasting, func(w replica.Wait) bool { return clock.Covers(w.For) || w.For.Origin.Member() == g.self })
 	})

@@ -69,17 +69,13 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 	}
 	r.parked.release(r.history.Clock, d.deliver)
 	d.commit()
-	r.parked.noteWaits(r.history.Clock)
 	return d.Tally, d.err
 }
 
-// Waits returns what the parked edits were waiting for after the last delivery,
-// apart from each other. It must not be changed.
-func (r *Replica) Waits() []Wait {
-	if waits := r.parked.waits.Load(); waits != nil {
-		return *waits
-	}
-	return nil
+// Waits returns what the parked edits are waiting for, apart from each other.
+func (r *Replica) Waits() (waits []Wait) {
+	r.Inspect(func(clock causal.Clock) { waits = r.parked.waits(clock) })
+	return waits
 }
 
 // A delivery cuts one call's batches into groups. After an error it does nothing.

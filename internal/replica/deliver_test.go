@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 )
 
@@ -18,8 +19,11 @@ func TestAnEditIsParkedUntilItsDependencyArrives(t *testing.T) {
 		t.Fatalf("%d edits went ahead of their dependency", tally.Delivered)
 	}
 	c.want("later")
-	if tally := c.replay(a); tally.Delivered != 3 {
-		t.Fatalf("the dependency brought %d edits with it, want 3", tally.Delivered)
+	if waits, want := c.Waits(), (Wait{b.Origin(), causal.Dot{Origin: a.Origin(), Counter: 1}}); len(waits) != 1 || waits[0] != want {
+		t.Fatalf("the waits are %v, want %v", waits, want)
+	}
+	if tally := c.replay(a); tally.Delivered != 3 || len(c.Waits()) > 0 {
+		t.Fatalf("the dependency brought %d edits with it, want 3, and left the waits %v", tally.Delivered, c.Waits())
 	}
 	c.want(wagon, "y")
 	if tally := c.replay(b); tally.Delivered != 0 || tally.Duplicates != 3 {

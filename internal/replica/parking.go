@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"sync/atomic"
+	"sync"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -9,9 +9,10 @@ import (
 // parking holds, for each origin, a batch that waits for a dependency and the
 // batches that follow it without a gap.
 type parking struct {
+	// To change queues takes the turn and mu. Either is enough to read it.
+	mu          sync.Mutex
 	queues      map[causal.Origin][]arrival
 	bytes, room int64
-	waits       atomic.Pointer[[]Wait]
 }
 
 // A Wait says that an origin's edits are parked until a dot arrives (R3).
@@ -28,14 +29,15 @@ func (p *parking) holds(d causal.Dot) bool {
 	return len(q) > 0 && q[0].First.Counter <= d.Counter && d.Counter <= q[len(q)-1].Last().Counter
 }
 
-func (p *parking) noteWaits(clock causal.Clock) {
-	var waits []Wait
+func (p *parking) waits(clock causal.Clock) (waits []Wait) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for origin, q := range p.queues {
 		if d, lacks := clock.Dependency(q[0].Batch); lacks && !p.holds(d) {
 			waits = append(waits, Wait{origin, d})
 		}
 	}
-	p.waits.Store(&waits)
+	return waits
 }
 
 // park keeps a batch that is not Ready, if it has a place and there is room.
@@ -47,6 +49,8 @@ func (p *parking) park(a arrival, readiness causal.Readiness) {
 		q, follows = nil, true
 	}
 	if follows && p.bytes+a.size() <= p.room {
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		p.queues[a.First.Origin] = append(q, a)
 		p.bytes += a.size()
 	}
@@ -72,6 +76,11 @@ func (p *parking) release(clock causal.Clock, deliver func(arrival) bool) {
 
 // drop forgets the first n batches of an origin.
 func (p *parking) drop(origin causal.Origin, n int) {
+	if n == 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	q := p.queues[origin]
 	for _, a := range q[:n] {
 		p.bytes -= a.size()
