@@ -135,34 +135,3 @@ func (g *group) apply(position uint64) {
 	r.pending.Store(int64(len(r.history.Pending)))
 	r.progressed.Send()
 }
-
-// A lookahead holds records that were read before taking the turn, so that a
-// slow disk read holds up nobody else.
-type lookahead struct {
-	applied, landings uint64
-	read              func(key string) (causal.Record, error)
-	keys              []string
-	records           []causal.Record
-}
-
-func (r *Replica) lookAhead(keys []string, read func(string) (causal.Record, error)) (l lookahead, err error) {
-	l = lookahead{applied: r.applied.Load(), landings: r.landings.Load(), read: read, keys: keys, records: make([]causal.Record, len(keys))}
-	for i, key := range keys {
-		if l.records[i], err = l.read(key); err != nil {
-			break
-		}
-	}
-	return l, err
-}
-
-// refresh reads again the records that may have changed. It needs the turn.
-func (r *Replica) refresh(l lookahead) (err error) {
-	for i, key := range l.keys {
-		if !r.unchangedSince(key, l.applied, l.landings) {
-			if l.records[i], err = l.read(key); err != nil {
-				break
-			}
-		}
-	}
-	return err
-}

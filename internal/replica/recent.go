@@ -2,7 +2,6 @@ package replica
 
 import (
 	"hash/maphash"
-	"slices"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -20,23 +19,32 @@ const (
 type recentReads [recentSlots]atomic.Pointer[recentRead]
 
 type recentRead struct {
-	key               string
-	shape             causal.Record
-	applied, landings uint64 // before it was read
+	key   string
+	shape shape
+	at    moment // before it was read
 }
 
-// blank stands in for values, of which a write needs only the lengths. It is
-// never touched, so it takes no memory.
-var blank [1 << 20]byte
+// A shape is all that a write needs of a record. With the values, a small batch
+// could hold a thousand large records in memory.
+type shape struct {
+	siblings   []siblingSize
+	tombstones causal.Record
+}
 
-// shape returns all that a write needs of a record. With the values, a small
-// batch could hold a thousand large records in memory.
-func shape(record causal.Record) causal.Record {
-	versions := slices.Clone(record.Versions)
-	for i := range versions {
-		versions[i].Value = blank[:min(len(versions[i].Value), len(blank))]
+type siblingSize struct {
+	dot   causal.Dot
+	bytes int
+}
+
+func shapeOf(record causal.Record) (s shape) {
+	for _, v := range record.Versions {
+		if v.Tombstone {
+			s.tombstones.Versions = append(s.tombstones.Versions, causal.Version{Dot: v.Dot, Tombstone: true})
+		} else {
+			s.siblings = append(s.siblings, siblingSize{v.Dot, len(v.Value)})
+		}
 	}
-	return causal.Record{Versions: versions}
+	return s
 }
 
 func (r *Replica) recentSlot(key string) *atomic.Pointer[recentRead] {
@@ -45,26 +53,20 @@ func (r *Replica) recentSlot(key string) *atomic.Pointer[recentRead] {
 
 // readAndRemember reads a record for a client.
 func (r *Replica) readAndRemember(key string) (causal.Record, error) {
-	applied, landings := r.applied.Load(), r.landings.Load()
+	at := r.moment()
 	record, err := r.bulky.read(key, r.store.Get)
 	if err == nil && len(record.Versions) <= recentVersionsMax {
-		r.recentSlot(key).Store(&recentRead{key, shape(record), applied, landings})
+		r.recentSlot(key).Store(&recentRead{key, shapeOf(record), at})
 	}
 	return record, err
 }
 
 // readShape reads a record for a write. It may include a tombstone that has just
 // been trimmed, which the write then replaces to no effect.
-func (r *Replica) readShape(key string) (causal.Record, error) {
-	if read := r.recentSlot(key).Load(); read != nil && read.key == key && r.unchangedSince(key, read.applied, read.landings) {
+func (r *Replica) readShape(key string) (shape, error) {
+	if read := r.recentSlot(key).Load(); read != nil && read.key == key && r.unchangedSince(key, read.at) {
 		return read.shape, nil
 	}
 	record, err := r.bulky.read(key, r.store.Get)
-	return shape(record), err
-}
-
-// unchangedSince reports whether no edit can have touched key since the store
-// was at that position and had seen that many landings.
-func (r *Replica) unchangedSince(key string, applied, landings uint64) bool {
-	return r.slot(key).Load() <= applied && r.landings.Load() == landings && landings%2 == 0
+	return shapeOf(record), err
 }

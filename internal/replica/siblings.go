@@ -16,16 +16,14 @@ const (
 // overfills reports whether the put e would take a record past the limit on
 // siblings and resolve nothing, or make it grow past the limit on their bytes.
 // Only local writes are asked: another member's edit is never refused.
-func (r *Replica) overfills(e causal.Edit, held causal.Record) bool {
+func (r *Replica) overfills(e causal.Edit, held shape) bool {
 	var kept, keptBytes, replaced, replacedBytes int
-	for _, v := range held.Versions {
-		_, replaces := slices.BinarySearchFunc(e.Replaces, v.Dot, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
-		switch {
-		case v.Tombstone:
-		case replaces:
-			replaced, replacedBytes = replaced+1, replacedBytes+len(v.Value)
-		default:
-			kept, keptBytes = kept+1, keptBytes+len(v.Value)
+	for _, v := range held.siblings {
+		_, replaces := slices.BinarySearchFunc(e.Replaces, v.dot, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
+		if replaces {
+			replaced, replacedBytes = replaced+1, replacedBytes+v.bytes
+		} else {
+			kept, keptBytes = kept+1, keptBytes+v.bytes
 		}
 	}
 	bytesMax := max(r.opts.Memory/siblingMemoryShare, siblingBytesMin)

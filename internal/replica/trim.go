@@ -162,7 +162,7 @@ func (r *Replica) dropTombstones(queued []store.Queued) (done bool) {
 
 // tidy stores a record whole, without what is stable and useless.
 func (r *Replica) tidy(key string) error {
-	held, err := r.lookAhead([]string{key}, r.store.Get)
+	held, err := lookAhead(r, []string{key}, r.store.Get)
 	if err != nil {
 		return err
 	}
@@ -170,7 +170,7 @@ func (r *Replica) tidy(key string) error {
 		return nil // the replica has stopped
 	}
 	defer r.endTurn()
-	if err := r.refresh(held); err != nil {
+	if err := held.refresh(r); err != nil {
 		return err
 	}
 	b := r.store.NewBatch()

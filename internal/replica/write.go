@@ -55,7 +55,7 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	for i, op := range req.Ops {
 		keys[i] = op.Key
 	}
-	held, err := r.lookAhead(keys, r.readShape)
+	held, err := lookAhead(r, keys, r.readShape)
 	if err != nil {
 		return nil, 0, r.explain(err)
 	}
@@ -75,7 +75,7 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if r.fullForWrite() && (!roster.Reserved(keys[0]) || r.volume.Spent()) {
 		return nil, 0, ErrDiskFull
 	}
-	if err := r.refresh(held); err != nil {
+	if err := held.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
 	}
 	batch, err := r.draft(req.Ops, held.records, receipt)
@@ -108,14 +108,14 @@ func (r *Replica) fullForWrite() bool {
 }
 
 // draft turns ops into this origin's next edits, and fills in their receipt.
-func (r *Replica) draft(ops []Op, held []causal.Record, receipt *receipt) (causal.Batch, error) {
+func (r *Replica) draft(ops []Op, held []shape, receipt *receipt) (causal.Batch, error) {
 	b := causal.Batch{
 		First: causal.Dot{Origin: r.origin, Counter: r.history.Clock[r.origin] + 1},
 		Time:  max(0, time.Now().UnixMilli()),
 		Edits: make([]causal.Edit, len(ops)),
 	}
 	for i, op := range ops {
-		e := causal.Edit{Key: op.Key, Tombstone: op.Delete, Replaces: causal.Replacing(op.Context, held[i], r.history.Clock)}
+		e := causal.Edit{Key: op.Key, Tombstone: op.Delete, Replaces: causal.Replacing(op.Context, held[i].tombstones, r.history.Clock)}
 		if !op.Delete {
 			e.Value = op.Value
 			if r.overfills(e, held[i]) {
