@@ -22,19 +22,17 @@ type roundState struct {
 }
 
 func (g *Gossip) keepRounds() {
-	ticker := time.NewTicker(g.Round)
-	defer ticker.Stop()
-	for {
+	for due := time.Now().Add(g.Round); ; {
 		if err := g.round(); err != nil {
 			g.change(func(s *state) { s.stopped = true })
 		}
 		g.saveStanding()
-		select {
-		case <-ticker.C:
-			g.Counters.Rounds.Add(1)
-		case <-g.toTell:
-		case <-g.ctx.Done():
+		if !g.toTell.Await(g.ctx, time.Until(due)) {
 			return
+		}
+		if late := time.Since(due); late >= 0 {
+			g.Counters.Rounds.Add(1)
+			due = due.Add(late.Truncate(g.Round) + g.Round) // missed rounds are not made up
 		}
 	}
 }

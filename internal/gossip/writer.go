@@ -22,7 +22,7 @@ func (g *Gossip) writeLink(ctx context.Context, l *link) error {
 	if err := g.introduce(ctx, l); err != nil {
 		return err
 	}
-	w := &writer{g: g, link: l, feed: newFeed(g.Replica), timer: time.NewTimer(0), sentAt: time.Now()}
+	w := &writer{g: g, link: l, feed: newFeed(g.Replica), timer: time.NewTimer(g.Round), sentAt: time.Now()}
 	defer w.timer.Stop()
 	for log := g.Replica.Log(); ; {
 		appended, synced := log.Appended(), log.Progressed()
@@ -76,7 +76,11 @@ func (w *writer) wait(ctx context.Context, busy bool, appended, synced <-chan st
 	if busy {
 		ticks.await(ctx, w.timer)
 	}
-	w.timer.Reset(time.Until(w.pingAt()))
+	untilPing := time.Until(w.pingAt())
+	if untilPing <= 0 { // see package signal
+		return ctx.Err() == nil
+	}
+	w.timer.Reset(untilPing)
 	select {
 	case <-appended:
 	case <-synced:

@@ -88,11 +88,9 @@ func (n *Node) Close() error {
 
 // keep looks after the node until it closes.
 func (n *Node) keep(ctx context.Context) {
-	ticker := time.NewTicker(n.opts.GossipInterval)
-	defer ticker.Stop()
 	var log conditionLog
 	for {
-		current := n.run.Load()
+		began, current := time.Now(), n.run.Load()
 		if failure := current.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
 			if err := n.reopen(current, failure); err != nil {
 				n.opts.Logger.Error("cannot start afresh after damage", "error", err)
@@ -102,10 +100,7 @@ func (n *Node) keep(ctx context.Context) {
 			n.drain(ctx, current)
 		}
 		log.update(n)
-		select {
-		case <-ticker.C:
-		case <-n.failure:
-		case <-ctx.Done():
+		if !n.failure.Await(ctx, n.opts.GossipInterval-time.Since(began)) {
 			return
 		}
 	}

@@ -81,21 +81,22 @@ func (r *Replica) publishWatermark(raised causal.Clock) {
 // trim drops stable tombstones and tidies records, until the replica stops.
 func (r *Replica) trim() {
 	t := &r.trimmer
-	var rested <-chan time.Time
-	for stabler := t.stabler; ; {
+	for restUntil := time.Now(); ; {
 		var err error
+		var rested <-chan time.Time
+		stabler, rest := t.stabler, time.Until(restUntil)
+		if rest > 0 {
+			stabler, rested = nil, time.After(rest)
+		}
 		select {
 		case <-r.ctx.Done():
 			return
 		case key := <-t.untidy:
 			err = r.tidy(key)
 		case <-rested:
-			stabler, rested = t.stabler, nil
 		case <-stabler:
-			var rest time.Duration
-			if rest, err = r.trimSome(); rest > 0 { // see signal.Sleep
-				stabler, rested = nil, time.After(rest)
-			}
+			rest, err = r.trimSome()
+			restUntil = time.Now().Add(rest)
 		}
 		if err != nil {
 			r.fail(err)

@@ -1,5 +1,9 @@
 // Package signal holds the two ways in which goroutines here wake each other.
 // Both are channels, so a wait can always be given up.
+//
+// Its timed waits never select on a timer that is already due, as a ticker can
+// be. On fake time that crashes Go's race detector: see
+// journal/bugs-found-by-simulation.md.
 package signal
 
 import (
@@ -68,15 +72,19 @@ func (b *Broadcast) Until(ctx context.Context, done func() (bool, error)) error 
 
 // Sleep waits for d, and reports false if ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) bool {
-	// On fake time, timers that are due at once can crash Go's race detector:
-	// see journal/bugs-found-by-simulation.md.
+	return Nudge(nil).Await(ctx, d)
+}
+
+// Await is Sleep, which the nudge cuts short.
+func (n Nudge) Await(ctx context.Context, d time.Duration) bool {
 	if d <= 0 {
 		return ctx.Err() == nil
 	}
 	select {
 	case <-time.After(d):
-		return true
+	case <-n:
 	case <-ctx.Done():
 		return false
 	}
+	return true
 }
