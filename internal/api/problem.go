@@ -54,7 +54,7 @@ var problems = []struct {
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember}},
 	{methodNotAllowed, 405, nil},
-	{conflict, 409, []error{node.ErrMemberExists}},
+	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
 	{tooLarge, 413, nil},

@@ -53,7 +53,7 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 	case used || named && !members.Removed(namesake.ID):
 		return fmt.Errorf("%s: %w", m.Name, ErrMemberExists)
 	case len(members.Members()) >= roster.MembersMax:
-		return fmt.Errorf("the cluster has all the %d members that it can: %w", roster.MembersMax, ErrMemberExists)
+		return ErrClusterFull
 	}
 	return r.Declare(ctx, roster.Fact{Admitted: &m})
 }

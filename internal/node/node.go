@@ -8,6 +8,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,7 @@ var (
 	ErrRemoved      = replica.ErrRetired
 	ErrNoSuchMember = errors.New("there is no such member")
 	ErrMemberExists = errors.New("that member's name or ID is taken")
+	ErrClusterFull  = fmt.Errorf("the cluster has all the %d members that it can", roster.MembersMax)
 	ErrRemoveSelf   = errors.New("a member cannot vouch for its own removal: ask another member")
 )
 
