@@ -49,6 +49,12 @@ The store takes 70% of `--memory` and the API 25%, which leaves nothing for garb
 its size is known, so a key with hundreds of 1 MiB siblings costs that much for each read in progress.
 Both were [taken up later](large-records.md).
 
+## A stranger could still hold every place
+
+Only a connection between requests could be displaced. So with no token, 4,096 connections shut real clients out in any of three ways: promise
+`/healthz` a body and withhold it, take no answer, or ask again within each second. A test of each gave a newcomer `overloaded`. Shorter
+deadlines would have cured only the first two. Now a connection counts as quiet from when it was made, until a request on it shows a valid token.
+
 ## The cost of a call
 
 `BenchmarkHandler` times the API's own work, with a node that answers at once and no socket. Values are 250 bytes.

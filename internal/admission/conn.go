@@ -34,7 +34,9 @@ type conn struct {
 	// The listener's lock guards these, and crowded is fixed before serve.
 	crowded    bool
 	place      *list.Element // nil once it is closed
-	quietSince time.Time     // zero from a request's headers until its answer is sent
+	busy       bool          // from a request's headers until its answer is sent
+	vouched    bool          // set only by the connection's goroutine
+	quietSince time.Time     // for a stranger, when it connected
 }
 
 func (s *Server) newConn(l *listener, raw net.Conn) *conn {

@@ -15,6 +15,16 @@ func Crowded(r *http.Request) bool {
 	return ok && c.crowded
 }
 
+// Vouch says that the request's sender is known. Until then its connection is a
+// stranger's, which a newcomer may displace even while it is busy.
+func Vouch(r *http.Request) {
+	if c, ok := r.Context().Value(connKey{}).(*conn); ok && !c.vouched {
+		c.listener.mu.Lock()
+		defer c.listener.mu.Unlock()
+		c.vouched = true
+	}
+}
+
 // WhileConnected returns a context that ends if the client goes away, which the
 // request's own does not: to listen for that costs more than a short call does.
 // The handler must have done with the body, and must cancel before it returns.

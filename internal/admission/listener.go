@@ -15,8 +15,9 @@ const quietEnough = time.Second
 
 // A listener bounds the open connections. When it is full, a newcomer takes the
 // place of the one that has been quiet longest, so that nobody can shut others
-// out by connecting and saying nothing. If all are busy, the newcomer is let in
-// to hear a refusal. If there is no room even for that, it waits in the kernel.
+// out by connecting and saying nothing. A stranger counts as quiet whatever it
+// does. If all are busy, the newcomer is let in to hear a refusal. If there is no
+// room even for that, it waits in the kernel.
 type listener struct {
 	running      context.Context
 	limit        int
@@ -71,7 +72,7 @@ func (l *listener) place(c *conn) bool {
 // quietest returns the connection that has been quiet longest, if for long enough.
 func (l *listener) quietest() *conn {
 	for e := l.conns.Front(); e != nil; e = e.Next() {
-		if c := e.Value.(*conn); !c.quietSince.IsZero() && time.Since(c.quietSince) >= quietEnough {
+		if c := e.Value.(*conn); !(c.busy && c.vouched) && time.Since(c.quietSince) >= quietEnough {
 			return c
 		}
 	}
@@ -85,7 +86,7 @@ func (l *listener) setQuiet(c *conn, quiet bool) bool {
 	if c.place == nil || l.running.Err() != nil {
 		return false
 	}
-	if c.quietSince = (time.Time{}); quiet {
+	if c.busy = !quiet; quiet && c.vouched {
 		c.quietSince = time.Now()
 		l.conns.MoveToBack(c.place)
 	}
@@ -129,7 +130,7 @@ func (l *listener) evictAll(busyToo bool) (left int) {
 	defer l.mu.Unlock()
 	for e := l.conns.Front(); e != nil; {
 		c := e.Value.(*conn)
-		if e = e.Next(); busyToo || !c.quietSince.IsZero() {
+		if e = e.Next(); busyToo || !c.busy {
 			l.evict(c)
 		}
 	}

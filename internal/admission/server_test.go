@@ -49,6 +49,9 @@ type site struct {
 const largeAnswer = 16 * Piece
 
 func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.RawQuery != "stranger" {
+		Vouch(r)
+	}
 	switch {
 	case Crowded(r):
 		w.Header().Set("Connection", "close")
@@ -269,6 +272,34 @@ func TestSilentConnectionsGiveWayToANewcomer(t *testing.T) {
 			t.Errorf("closed: oldest %v, younger %v, busy %v; want only the oldest", oldest.isClosed(), younger.isClosed(), busy.isClosed())
 		}
 	})
+}
+
+func TestStrangersGiveWayToANewcomerWhateverTheyDo(t *testing.T) {
+	for name, occupy := range map[string]func(*site){
+		"withhold a body": func(s *site) { s.send("GET /?stranger HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n") },
+		"take no answer":  func(s *site) { s.send(request("/large?stranger", 0)) },
+		"keep asking": func(s *site) {
+			go func(v *visitor) {
+				for v.status() == 200 {
+					time.Sleep(quietEnough / 3)
+					io.WriteString(v, request("/?stranger", 0))
+				}
+			}(s.send(request("/?stranger", 0)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(t *testing.T, s *site) {
+				client := s.send(request("/busy", 0))
+				for range 3 {
+					occupy(s)
+				}
+				time.Sleep(quietEnough)
+				if got := s.send(request("/", 0)).status(); got != 200 || client.isClosed() {
+					t.Errorf("a newcomer got %d; a busy client was closed: %v", got, client.isClosed())
+				}
+			})
+		})
+	}
 }
 
 func TestWhenAllAreBusyANewcomerIsRefusedAndTheNextWaits(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"depotledger.example/depot/internal/admission"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/token"
 )
@@ -44,6 +45,7 @@ func (c *call) authenticate() error {
 		return unauthenticated.with("the token has been revoked")
 	}
 	c.grant = grant
+	admission.Vouch(c.r)
 	return nil
 }
 
