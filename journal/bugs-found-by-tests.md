@@ -61,6 +61,12 @@ and every gossip round. The ballast was meant for exactly this, but went to whic
 is nearly always a table. Tables now stop 2 MiB short of the end of the disk: `TestATableLeavesTheLastOfTheDiskToTheLog`.
 The story itself meets this rarely: once in 1,600 runs without the fix.
 
+## Later: a restore took a damaged backup
+
+`FuzzRestore` changes a good backup, and demands a refusal or the same store. Four of its first seeds failed. A restore checked only the records, so damage to
+receipts, pending removals or the trimming queue passed, to be found by the running member, which then needs a peer to refill it. A restore
+now reads every table. 627,277 inputs then passed, in a minute.
+
 ## Where the tests were wrong
 
 **A replay reads more than the gap.** The first cost test allowed 100 log edits read for a gap of 100, and a restarted peer

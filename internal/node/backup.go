@@ -165,15 +165,10 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 	}
 }
 
-// readThrough checks every record's checksum.
 func readThrough(files vfs.FS, dir string) error {
 	s, err := store.Open(store.Options{FS: files, Dir: dir, Memory: 8 << 20, MustExist: true, ReadOnly: true})
 	if err != nil {
 		return err
 	}
-	records := s.Records("")
-	for records.Valid() {
-		records.Next()
-	}
-	return errors.Join(records.Close(), s.Close())
+	return errors.Join(s.Check(), s.Close())
 }

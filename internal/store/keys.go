@@ -60,6 +60,14 @@ func (s *Store) each(from []byte, visit func(key, value []byte)) error {
 	return s.checked(w.Close())
 }
 
+// Check reads every table, and so checks every checksum.
+func (s *Store) Check() error {
+	w := s.tree.Walk()
+	for w.Seek([]byte{0}, []byte{0xff}); w.Valid(); w.Next() {
+	}
+	return s.checked(w.Close())
+}
+
 func damaged(what string, err error) error {
 	if err == nil {
 		return nil
