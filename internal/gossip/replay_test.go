@@ -7,7 +7,13 @@ func TestOneReplayAtATimeGoesPastItsShareAndNoneWhileLinksQueue(t *testing.T) {
 	if !g.mayGoOn(first) || g.mayGoOn(second) || !g.mayGoOn(first) {
 		t.Error("the first should go on, and the second be sent elsewhere")
 	}
-	if g.state.pressed = true; g.mayGoOn(first) {
+	if g.endFavour(second); g.mayGoOn(second) {
+		t.Error("the second took the first one's place by ending")
+	}
+	if g.endFavour(first); !g.mayGoOn(second) {
+		t.Error("the place was not passed on")
+	}
+	if g.state.pressed = true; g.mayGoOn(second) {
 		t.Error("a replay went on while live edits waited")
 	}
 }

@@ -142,3 +142,52 @@ func TestTwoBacklogsDoNotSlowEachOtherOnceWritesHaveStopped(t *testing.T) {
 		c.Converge()
 	})
 }
+
+// Two long replays from one peer would each get half of its repair rate.
+func TestTheSecondOfTwoLongReplaysMovesToAnotherPeer(t *testing.T) {
+	t.Parallel()
+	// The rate is so low that neither replay is far ahead for having begun a round or two sooner.
+	sim.Run(t, sim.Config{Members: 4, Memory: 256 << 20, RepairRate: 4 << 10}, func(c *sim.Cluster) {
+		const missed, extra = 140_000, 5000 // the first is well past a replay's share
+		first, second, askers := c.Member("a"), c.Member("b"), c.Members[2:]
+		writeEmpty(first, "old/", missed+2*extra) // a smaller store would take a state delta
+		c.Await("the old records to spread", 200, func() bool { return c.Level() })
+		c.Partition(askers[0])
+		c.Partition(askers[1])
+		c.Rounds(10)
+		writeEmpty(first, "new/", missed)
+		c.Await("b to be level", 200, func() bool { return c.Level(first, second) })
+		c.Partition(second)
+		writeEmpty(second, "extra/", extra) // so that it is the better choice, once it can be had
+		c.Rounds(10)
+
+		askerOf := func(peer *sim.Member) func(*sim.Member) bool {
+			return func(m *sim.Member) bool { p := m.Status().CatchUp; return p != nil && p.Peer == peer.Name }
+		}
+		c.Net.Mend(first, askers[0])
+		c.Net.Mend(first, askers[1])
+		c.Await("both replays to start", 20, every(askers, askerOf(first)))
+		c.Net.Mend(second, askers[0])
+		c.Net.Mend(second, askers[1])
+		c.Await("one to move while the other stays", 40, func() bool {
+			moved := slices.IndexFunc(askers, askerOf(second))
+			return moved >= 0 && askerOf(first)(askers[1-moved]) && len(askers[moved].Values("new/"+key(missed-1))) == 0
+		})
+		c.Await("both to catch up", 60, func() bool { return c.Level(askers...) && askers[0].Clock().CoversAll(first.Clock()) })
+		for _, m := range askers {
+			s := m.Status()
+			check(c, s.Repair.StateDeltas == 0 && s.EditsDuplicate < missed/10, "%s took %d state deltas, and %d edits twice", m, s.Repair.StateDeltas, s.EditsDuplicate)
+		}
+	})
+}
+
+// writeEmpty makes n edits that cost little to simulate.
+func writeEmpty(m *sim.Member, prefix string, n int) {
+	ops := make([]replica.Op, n)
+	for i := range ops {
+		ops[i].Key = prefix + key(i)
+	}
+	for batch := range slices.Chunk(ops, 1000) {
+		m.Write(batch...)
+	}
+}
