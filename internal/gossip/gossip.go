@@ -3,10 +3,10 @@
 //
 //   - Push (link.go, feed.go). Each member's edits come from one upstream
 //     neighbour, as soon as that neighbour has them.
-//   - Replay (replay.go). Neighbours tell each other their clocks every round.
-//     A node that stays behind asks one of them for the gap, from its log.
-//   - State delta (transfer.go, lend.go). When no log holds the gap, a peer
-//     sends the records that changed.
+//   - Replay (replay.go, replayer.go). Neighbours tell each other their clocks
+//     every round. A node that stays behind asks one of them for the gap, from its log.
+//   - State delta (transfer.go, lend.go, lease.go). When no log holds the gap,
+//     a peer sends the records that changed.
 //
 // Push is only for speed: the other two converge without it. repair.go chooses
 // between them. Links also carry the reports that move the watermark.

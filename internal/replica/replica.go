@@ -10,7 +10,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -24,19 +23,6 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/store"
-)
-
-// What a client can be told.
-var (
-	ErrTooManySiblings     = errors.New("the key has too many siblings, or too many bytes of them, to add more")
-	ErrIdempotencyMismatch = errors.New("the idempotency key was used for a different request")
-	ErrOutcomeUnknown      = errors.New("the write may or may not be on the disk")
-	ErrDiskFull            = errors.New("the disk is full")
-	ErrDiskFailed          = errors.New("the disk has failed")
-	ErrOverloaded          = errors.New("the replica is too busy")
-	ErrSessionLost         = errors.New("this replica's history no longer holds the session")
-	ErrRetired             = errors.New("this member is leaving the cluster, and takes no more writes")
-	ErrClosed              = errors.New("the replica is closed")
 )
 
 // The folders of a replica, inside its own.
@@ -115,95 +101,6 @@ type Replica struct {
 	ctx   context.Context // ends when the replica closes or fails
 	stop  context.CancelCauseFunc
 	users sync.WaitGroup
-}
-
-// enter must succeed before the store is used, and be followed by leave.
-func (r *Replica) enter() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.closed {
-		return ErrClosed
-	}
-	r.users.Add(1)
-	return nil
-}
-
-func (r *Replica) leave() { r.users.Done() }
-
-// takeTurn waits for the right to change the records, which endTurn gives back.
-func (r *Replica) takeTurn(ctx context.Context) error {
-	if err := r.enter(); err != nil {
-		return err
-	}
-	select {
-	case r.turn <- struct{}{}:
-		if r.awaitRoom(ctx) {
-			return nil
-		}
-		<-r.turn
-	case <-ctx.Done():
-	case <-r.ctx.Done():
-	}
-	r.leave()
-	return r.explain(ctx.Err())
-}
-
-// awaitRoom waits while the store is crowded, and reports whether it can go on.
-func (r *Replica) awaitRoom(ctx context.Context) bool {
-	for r.ctx.Err() == nil {
-		eased, crowded := r.store.Crowded()
-		if !crowded {
-			return true
-		}
-		select {
-		case <-eased:
-		case <-r.ctx.Done():
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return false
-}
-
-func (r *Replica) endTurn() {
-	<-r.turn
-	r.leave()
-}
-
-// explain turns an error of the log, the store or a wait into one for a client.
-func (r *Replica) explain(err error) error {
-	switch {
-	case r.ctx.Err() != nil:
-		return context.Cause(r.ctx)
-	case errors.Is(err, context.DeadlineExceeded) && r.volume.Full():
-		return ErrDiskFull
-	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
-		return fmt.Errorf("%w: %w", ErrOverloaded, err)
-	}
-	return fmt.Errorf("%w: %w", ErrDiskFailed, err)
-}
-
-// fail stops all further edits. What is already durable can still be read.
-func (r *Replica) fail(err error) {
-	if errors.Is(context.Cause(r.ctx), ErrClosed) {
-		return
-	}
-	err = fmt.Errorf("%w: %w", ErrDiskFailed, err)
-	first := r.failure.CompareAndSwap(nil, &err)
-	r.stop(err)
-	r.progressed.Send()
-	if first {
-		r.opts.OnFailure(err)
-	}
-}
-
-// Failure returns why the replica has stopped taking edits, or nil. It wraps
-// disk.ErrDamaged if stored data was found to be wrong.
-func (r *Replica) Failure() error {
-	if err := r.failure.Load(); err != nil {
-		return *err
-	}
-	return nil
 }
 
 // Interrupt makes every call that is waiting for the disk give up. Only Close

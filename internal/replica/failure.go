@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// What a client can be told.
+var (
+	ErrTooManySiblings     = errors.New("the key has too many siblings, or too many bytes of them, to add more")
+	ErrIdempotencyMismatch = errors.New("the idempotency key was used for a different request")
+	ErrOutcomeUnknown      = errors.New("the write may or may not be on the disk")
+	ErrDiskFull            = errors.New("the disk is full")
+	ErrDiskFailed          = errors.New("the disk has failed")
+	ErrOverloaded          = errors.New("the replica is too busy")
+	ErrSessionLost         = errors.New("this replica's history no longer holds the session")
+	ErrRetired             = errors.New("this member is leaving the cluster, and takes no more writes")
+	ErrClosed              = errors.New("the replica is closed")
+)
+
+// explain turns an error of the log, the store or a wait into one for a client.
+func (r *Replica) explain(err error) error {
+	switch {
+	case r.ctx.Err() != nil:
+		return context.Cause(r.ctx)
+	case errors.Is(err, context.DeadlineExceeded) && r.volume.Full():
+		return ErrDiskFull
+	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
+		return fmt.Errorf("%w: %w", ErrOverloaded, err)
+	}
+	return fmt.Errorf("%w: %w", ErrDiskFailed, err)
+}
+
+// fail stops all further edits. What is already durable can still be read.
+func (r *Replica) fail(err error) {
+	if errors.Is(context.Cause(r.ctx), ErrClosed) {
+		return
+	}
+	err = fmt.Errorf("%w: %w", ErrDiskFailed, err)
+	first := r.failure.CompareAndSwap(nil, &err)
+	r.stop(err)
+	r.progressed.Send()
+	if first {
+		r.opts.OnFailure(err)
+	}
+}
+
+// Failure returns why the replica has stopped taking edits, or nil. It wraps
+// disk.ErrDamaged if stored data was found to be wrong.
+func (r *Replica) Failure() error {
+	if err := r.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"context"
+)
+
+// enter must succeed before the store is used, and be followed by leave.
+func (r *Replica) enter() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return ErrClosed
+	}
+	r.users.Add(1)
+	return nil
+}
+
+func (r *Replica) leave() { r.users.Done() }
+
+// takeTurn waits for the right to change the records, which endTurn gives back.
+func (r *Replica) takeTurn(ctx context.Context) error {
+	if err := r.enter(); err != nil {
+		return err
+	}
+	select {
+	case r.turn <- struct{}{}:
+		if r.awaitRoom(ctx) {
+			return nil
+		}
+		<-r.turn
+	case <-ctx.Done():
+	case <-r.ctx.Done():
+	}
+	r.leave()
+	return r.explain(ctx.Err())
+}
+
+// awaitRoom waits while the store is crowded, and reports whether it can go on.
+func (r *Replica) awaitRoom(ctx context.Context) bool {
+	for r.ctx.Err() == nil {
+		eased, crowded := r.store.Crowded()
+		if !crowded {
+			return true
+		}
+		select {
+		case <-eased:
+		case <-r.ctx.Done():
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return false
+}
+
+func (r *Replica) endTurn() {
+	<-r.turn
+	r.leave()
+}
