@@ -44,14 +44,23 @@ func (*serveCmd) Help() string {
 		"depot serve --dir /var/lib/depot --listen :7400 --memory 1GiB")
 }
 
-func (c *serveCmd) Validate() error {
-	switch {
-	case c.GossipInterval <= 0 || c.Retention <= 0 || c.MaxSiblings <= 0:
-		return errors.New("--gossip-interval, --retention and --max-siblings must be above zero")
-	case c.Linger < 0:
-		return errors.New("--linger cannot be negative")
+// Validate makes a bad setting a usage error, on which a service is not restarted.
+func (c *serveCmd) Validate() error { return c.nodeOptions().Check() }
+
+func (c *serveCmd) nodeOptions() node.Options {
+	return node.Options{
+		Dir:             c.Dir.data(),
+		PeerListen:      c.PeerListen,
+		GossipInterval:  c.GossipInterval,
+		Retention:       c.Retention,
+		Linger:          c.Linger,
+		LogLimit:        int64(c.LogLimit),
+		Memory:          int64(c.Memory),
+		RepairRate:      int64(c.RepairRate),
+		MaxSiblings:     c.MaxSiblings,
+		AcceptStaleData: c.AcceptStaleData,
+		Version:         version(),
 	}
-	return nil
 }
 
 func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
@@ -72,21 +81,9 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 		heaplimit.Keep(ctx, int64(c.Memory))
 		return nil
 	})
-	n, err := node.Start(node.Options{
-		Dir:             c.Dir.data(),
-		Identity:        id,
-		PeerListen:      c.PeerListen,
-		GossipInterval:  c.GossipInterval,
-		Retention:       c.Retention,
-		Linger:          c.Linger,
-		LogLimit:        int64(c.LogLimit),
-		Memory:          int64(c.Memory),
-		RepairRate:      int64(c.RepairRate),
-		MaxSiblings:     c.MaxSiblings,
-		AcceptStaleData: c.AcceptStaleData,
-		Version:         version(),
-		Logger:          log,
-	})
+	opts := c.nodeOptions()
+	opts.Identity, opts.Logger = id, log
+	n, err := node.Start(opts)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}

@@ -125,7 +125,7 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 
 func checkCluster(archive *tar.Reader, ours string) error {
 	header, err := archive.Next()
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, tar.ErrHeader) {
 		err = errNoBackup
 	}
 	if err != nil {

@@ -53,7 +53,7 @@ type Node struct {
 
 // Start opens the data folder and joins the cluster.
 func Start(opts Options) (*Node, error) {
-	if err := opts.check(); err != nil {
+	if err := opts.Check(); err != nil {
 		return nil, err
 	}
 	opts = opts.withDefaults()

@@ -40,7 +40,8 @@ type Options struct {
 	Network   mesh.Network
 }
 
-func (o *Options) check() error {
+// Check returns an error if a setting is out of range.
+func (o Options) Check() error {
 	switch {
 	case o.GossipInterval < time.Millisecond:
 		return errors.New("the gossip interval must be at least 1ms")
