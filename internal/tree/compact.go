@@ -13,7 +13,13 @@ const (
 	// freshPercent bounds the fresh bytes of all partitions, as a share of their
 	// base. The one with the highest share is compacted, so they soon take turns,
 	// and each is rewritten only when it has gathered about twice this.
-	freshPercent = 55
+	freshPercent = 62
+	// A large tree does not wait for that, since all its partitions would fall due
+	// together. From earlyPercent on, it rewrites one whenever flushes have brought
+	// gatherPercent of its size, which is the rate at which they settle just under the bound.
+	earlyPercent, gatherPercent = 28, 105
+	// largeMemtables is the least base of a large tree. A smaller one settles within a few flushes.
+	largeMemtables = 8
 	// A partition that has churnPieces fresh pieces, and churnPercent of its base
 	// in them, does not wait for that. Queues are like this.
 	churnPieces, churnPercent = 4, 200
@@ -39,6 +45,8 @@ func (t *Tree) BaseStyle(added int64) table.Style {
 	return table.Style{Packing: table.Quick}
 }
 
+func (t *Tree) freshStyle() table.Style { return table.Style{Packing: table.Quick, Filtered: true} }
+
 func (t *Tree) partitionBytesMax(v *version) int64 {
 	return max(t.opts.MemtableBytes/2, max(v.baseBytes, v.freshBytes)/partitionsMin)
 }
@@ -49,24 +57,40 @@ func (t *Tree) excess(v *version, percent int64) int64 {
 	return min(v.fileBytes-v.baseBytes, 2*v.freshBytes) - v.baseBytes*percent/100 - t.opts.MemtableBytes/8
 }
 
-// pick returns a partition that is due, and the first of the pieces to merge.
-func (t *Tree) pick(v *version) (due *partition, first int) {
+// A job is a compaction that is due.
+type job struct {
+	*partition
+	first int           // of the pieces to merge
+	lasts time.Duration // if there is no hurry
+}
+
+// pick returns the job that is most due, if any is, and charges it to the intake's credit.
+func (t *Tree) pick(v *version) job {
 	share := func(p *partition) float64 { return float64(p.freshBytes) / float64(p.baseBytes+1) }
 	freshest := &v.partitions[0]
 	for i := range v.partitions {
 		switch p := &v.partitions[i]; {
 		case len(p.pieces) > depthMax && len(p.pieces) == v.depth:
-			return p, p.newestTier()
+			return job{partition: p, first: p.newestTier()}
 		case v.depth <= depthMax && p.freshPieces >= churnPieces && p.freshBytes > p.baseBytes*churnPercent/100:
-			return p, 0
+			return job{partition: p}
 		case share(p) > share(freshest):
 			freshest = p
 		}
 	}
-	if t.excess(v, freshPercent) > 0 {
-		return freshest, 0
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	in, gathers := &t.intake, freshest.baseBytes*gatherPercent/100
+	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
+	switch {
+	case t.excess(v, freshPercent) > 0:
+		in.credit = min(in.credit, 0)
+		return job{partition: freshest, lasts: in.timeFor(freshest.freshBytes * 2 / 3)}
+	case in.credit > 0 && t.excess(v, earlyPercent) > 0 && v.baseBytes >= largeMemtables*t.opts.MemtableBytes:
+		in.credit -= gathers
+		return job{partition: freshest, lasts: in.timeFor(gathers * 9 / 10)}
 	}
-	return nil, 0
+	return job{}
 }
 
 // newestTier returns the first piece to merge in a partition that is too deep.
@@ -93,19 +117,24 @@ func (t *Tree) compactOnce() (worked bool, err error) {
 	v := t.useCurrent()
 	bytesMax := t.partitionBytesMax(v)
 	reshaped := !slices.EqualFunc(v.partitions, t.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
-	due, first := t.pick(v)
+	var due job
+	if !reshaped {
+		due = t.pick(v)
+	}
 	v.release() // only a compaction takes pieces away
 	switch {
 	case reshaped:
 		return true, t.install(change{partitions: func(current []partition) []partition { return t.reshape(current, bytesMax) }})
-	case due != nil:
-		return true, t.compact(t.ctx, due, first, bytesMax)
+	case due.partition != nil:
+		return true, t.compact(t.ctx, due, bytesMax)
 	}
 	return false, nil
 }
 
 // Compact rewrites every partition, giving back the space of all that is dead.
 func (t *Tree) Compact(ctx context.Context) error {
+	t.queued.Add(1)
+	defer t.queued.Add(-1)
 	for from := []byte{}; from != nil; {
 		select {
 		case t.compacting <- struct{}{}:
@@ -117,7 +146,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 		v.release()
 		var err error
 		if len(p.pieces) > 0 {
-			err = t.compact(ctx, p, 0, bytesMax)
+			err = t.compact(ctx, job{partition: p}, bytesMax)
 		}
 		if <-t.compacting; err != nil {
 			return err
@@ -127,9 +156,10 @@ func (t *Tree) Compact(ctx context.Context) error {
 	return nil
 }
 
-// compact merges p's pieces from first on. It needs t.compacting.
-func (t *Tree) compact(ctx context.Context, p *partition, first int, partitionBytes int64) error {
-	out := &output{tree: t, ctx: ctx, style: table.Style{Packing: table.Quick, Filtered: true}, rest: t.compactionRest}
+// compact needs t.compacting.
+func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
+	p, first := j.partition, j.first
+	out := &output{tree: t, ctx: ctx, style: t.freshStyle(), rest: t.compactionRest(p.pieces[first:], j.lasts)}
 	out.fold = t.foldUnder(t.Note())
 	if first == 0 {
 		out.style, out.bytesMax = t.BaseStyle(0), partitionBytes/tablesPerPartition
@@ -149,7 +179,7 @@ func (t *Tree) writeMerged(pieces []piece, alone bool, out *output) (err error) 
 	var m merge
 	for m.start(nil, nil, pieces); m.next(nil); {
 		if alone && t.opts.Expired != nil && t.opts.Expired(m.key) {
-			err = out.pace(nil)
+			err = out.pace(&m, nil)
 		} else {
 			err = t.writeFolded(&m, false, alone, out)
 		}
@@ -161,22 +191,6 @@ func (t *Tree) writeMerged(pieces []piece, alone bool, out *output) (err error) 
 		return m.err
 	}
 	return out.cut()
-}
-
-// compactionRest shortens as compactions fall behind, and is none well before
-// the tree is Crowded.
-func (t *Tree) compactionRest() time.Duration {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	switch v := t.current; {
-	case v.depth > depthMax*5/4 || t.excess(v, 2*freshPercent) > 0:
-		return 0
-	case t.opts.Pressed != nil && t.opts.Pressed():
-		return pressedRestSlice
-	case t.excess(v, freshPercent*11/10) > 0:
-		return restSlice / 4
-	}
-	return restSlice
 }
 
 // reshape splits large partitions and joins small ones. It rewrites no table.

@@ -20,6 +20,7 @@ func (t *Tree) Freeze(note []byte) Flush {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	keys := len(t.active.newest)
+	t.active.filledIn = time.Since(t.active.began)
 	t.active.note, t.frozen = note, append(t.frozen, t.active)
 	t.active = newMemtable(t.opts.Fences, keys+keys/16)
 	t.toFlush.Send()
@@ -49,16 +50,17 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	}
 	view, v := t.frozen[0].view(&t.mu), t.use()
 	t.mu.Unlock()
-	out := &output{tree: t, ctx: t.ctx, style: table.Style{Packing: table.Quick, Filtered: true}, rest: t.flushRest}
+	out := &output{tree: t, ctx: t.ctx, style: t.freshStyle(), rest: t.flushRest(view.memtable)}
 	out.fold = t.foldUnder(view.memtable.note)
 	err = t.writeMemtable(view, v, out)
-	if v.releaseGently(); err == nil && t.opts.BeforeFlushed != nil {
+	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
 	}
 	if err != nil {
 		out.discard()
 		return false, err
 	}
+	t.tookIn(out.pieces, view.memtable.filledIn)
 	return true, t.install(change{partitions: over(out.pieces), note: view.memtable.note, flushed: true})
 }
 
@@ -98,14 +100,5 @@ func (t *Tree) writeFolded(m *merge, complete, alone bool, out *output) error {
 			return err
 		}
 	}
-	return out.pace(value)
-}
-
-func (t *Tree) flushRest() time.Duration {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if t.awaited.Load() > 0 || len(t.frozen) > 1 || t.active.bytes > t.opts.MemtableBytes*3/4 {
-		return 0
-	}
-	return restSlice
+	return out.pace(m, value)
 }

@@ -96,7 +96,7 @@ func (t *Tree) load() (*version, error) {
 		}
 		*p = p.with(pieces...)
 	}
-	return newVersion(partitions, m.Note), nil
+	return t.newVersion(partitions, m.Note), nil
 }
 
 func (t *Tree) create(missing error) (*version, error) {
@@ -111,7 +111,7 @@ func (t *Tree) create(missing error) (*version, error) {
 	for i, fence := range t.opts.Fences {
 		partitions[i].to, partitions[i+1].from = fence, fence
 	}
-	v := newVersion(partitions, nil)
+	v := t.newVersion(partitions, nil)
 	return v, v.save(t.opts.FS, t.opts.Dir)
 }
 
@@ -158,7 +158,7 @@ func (t *Tree) install(c change) error {
 	if c.note == nil {
 		c.note = old.note
 	}
-	next := newVersion(c.partitions(slices.Clone(old.partitions)), c.note)
+	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), c.note)
 	err := context.Cause(t.ctx)
 	if err == nil {
 		err = next.save(t.opts.FS, t.opts.Dir)
@@ -175,7 +175,7 @@ func (t *Tree) install(c change) error {
 	err = t.removeUnused(old, next)
 	t.installed.Send()
 	t.toCompact.Send()
-	old.releaseGently()
+	old.release()
 	if err != nil {
 		return t.fail(err)
 	}

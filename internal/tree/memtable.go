@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/table"
 )
@@ -36,7 +37,11 @@ type memtable struct {
 	bytes  int64
 	warmed byte // keeps the compiler from dropping reads whose point is the cache
 
-	note []byte // set when it is frozen
+	began time.Time
+
+	// These are set when it is frozen.
+	note     []byte
+	filledIn time.Duration
 }
 
 type keyID = uint32
@@ -50,6 +55,7 @@ func newMemtable(fences [][]byte, keys int) *memtable {
 	return &memtable{
 		seed: maphash.MakeSeed(), slots: make([]uint64, slots), newest: make([]place, 0, keys),
 		keys: keyList{places: make([]place, 0, keys)}, fences: fences, orders: make([]order, len(fences)+1),
+		began: time.Now(),
 	}
 }
 

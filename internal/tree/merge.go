@@ -130,6 +130,7 @@ type merge struct {
 	heads []head // a heap: the least key first, and of equal keys the newest
 	key   []byte
 	stack stack
+	taken int // keys so far, counted once for each source
 	err   error
 }
 
@@ -196,6 +197,7 @@ func (m *merge) next(to []byte) bool {
 	for same := true; same; same = len(m.heads) > 0 && bytes.Equal(m.heads[0].key, m.key) {
 		m.moved(m.heads[0].source.take(&m.stack))
 		m.place()
+		m.taken++
 	}
 	return m.err == nil
 }

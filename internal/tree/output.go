@@ -2,20 +2,13 @@ package tree
 
 import (
 	"context"
-	"runtime"
 	"time"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/table"
 )
 
 const (
-	// A flush or a compaction works for a slice and then rests, so that on one
-	// core a live edit never waits long for it.
-	workSlice, restSlice = time.Millisecond, 2 * time.Millisecond
-	// pressedRestSlice is a compaction's rest while live edits are queueing.
-	pressedRestSlice = 12 * time.Millisecond
-	// roomyCores is enough that it can have one to itself.
-	roomyCores = 3
 	// lookBytes is how much work is done between looks at the time.
 	lookBytes = 16 << 10
 	// entryWork is what handling an entry costs, in bytes.
@@ -28,14 +21,14 @@ type output struct {
 	ctx      context.Context
 	style    table.Style
 	fold     Fold
-	bytesMax int64                // of a table, if not zero
-	rest     func() time.Duration // after a slice of work
+	bytesMax int64                         // of a table, if not zero
+	rest     func(taken int) time.Duration // after a slice of work
 
 	writer *table.Writer
 	ids    []uint64
 	pieces []piece
 	work   int
-	rested time.Time
+	chore  signal.Chore
 }
 
 func (o *output) newID() uint64 {
@@ -59,17 +52,12 @@ func (o *output) add(e table.Entry) (err error) {
 }
 
 // pace is told of each value that has been handled, whether or not it was added.
-func (o *output) pace(value []byte) error {
+func (o *output) pace(m *merge, value []byte) error {
 	if o.work += entryWork + len(value); o.work < lookBytes {
 		return nil
 	}
-	if o.work = 0; runtime.NumCPU() < roomyCores && time.Since(o.rested) >= workSlice {
-		if rest := o.rest(); rest > 0 && !o.rested.IsZero() {
-			time.Sleep(rest)
-		} else {
-			runtime.Gosched()
-		}
-		o.rested = time.Now()
+	if o.work = 0; o.chore.Tired() {
+		o.chore.Rest(o.ctx, o.rest(m.taken))
 	}
 	if err := context.Cause(o.tree.ctx); err != nil {
 		return err

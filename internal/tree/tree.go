@@ -68,14 +68,15 @@ type Tree struct {
 	frozen  []*memtable // oldest first
 	flushed Flush
 	current *version
+	intake  intake
 
 	lastID             atomic.Uint64
-	awaited            atomic.Int32
+	awaited, queued    atomic.Int32 // calls to Await and to Compact
 	toFlush, toCompact signal.Nudge
 	installed          signal.Broadcast
 	ctx                context.Context // ends when the tree closes or fails
 	stop               context.CancelCauseFunc
-	workers            sync.WaitGroup
+	workers, closers   sync.WaitGroup
 	closing            sync.Once
 }
 
@@ -133,6 +134,7 @@ func (t *Tree) Close() {
 		t.stop(errClosed)
 		t.workers.Wait()
 		t.current.release()
+		t.closers.Wait()
 	})
 }
 

@@ -2,12 +2,11 @@ package tree
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sort"
 	"sync/atomic"
-	"time"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/table"
 )
 
@@ -90,6 +89,7 @@ func (p *partition) bytes() int64 { return p.baseBytes + p.freshBytes }
 
 // A version is the tables at one moment, and the note that describes them.
 type version struct {
+	tree       *Tree
 	partitions []partition // in order, and spanning every key
 	note       []byte
 	files      map[uint64]*file
@@ -100,8 +100,8 @@ type version struct {
 }
 
 // newVersion returns a version with one user.
-func newVersion(partitions []partition, note []byte) *version {
-	v := &version{partitions: partitions, note: note, files: map[uint64]*file{}}
+func (t *Tree) newVersion(partitions []partition, note []byte) *version {
+	v := &version{tree: t, partitions: partitions, note: note, files: map[uint64]*file{}}
 	v.users.Store(1)
 	for _, p := range partitions {
 		v.baseBytes, v.freshBytes, v.depth = v.baseBytes+p.baseBytes, v.freshBytes+p.freshBytes, max(v.depth, len(p.pieces))
@@ -115,30 +115,30 @@ func newVersion(partitions []partition, note []byte) *version {
 	return v
 }
 
-func (v *version) release() { v.releaseWith(func(time.Duration) {}) }
-
-// releaseGently is for background work. Closing a table that has been removed
-// frees its pages and blocks, which takes milliseconds, and there may be a hundred.
-func (v *version) releaseGently() {
-	var worked time.Duration
-	v.releaseWith(func(took time.Duration) {
-		if worked += took; worked >= workSlice && runtime.NumCPU() < roomyCores {
-			time.Sleep(restSlice)
-			worked = 0
-		}
-	})
-}
-
-func (v *version) releaseWith(closed func(took time.Duration)) {
+// release leaves the closing of tables to the background. Closing one that has been
+// removed frees its pages and blocks, which takes milliseconds, and there may be a hundred.
+func (v *version) release() {
 	if v.users.Add(-1) > 0 {
 		return
 	}
+	var unused []*file
 	for _, f := range v.files {
 		if f.versions.Add(-1) == 0 {
-			began := time.Now()
-			_ = f.Close() // it was only read
-			closed(time.Since(began))
+			unused = append(unused, f)
 		}
+	}
+	if len(unused) > 0 {
+		v.tree.closers.Go(func() { v.tree.closeAll(unused) })
+	}
+}
+
+func (t *Tree) closeAll(files []*file) {
+	var chore signal.Chore
+	for _, f := range files {
+		if chore.Tired() {
+			chore.Rest(t.ctx, restMax) // the log's syncs wait for the file system too
+		}
+		_ = f.Close() // it was only read
 	}
 }
 

@@ -1,0 +1,47 @@
+package signal
+
+import (
+	"context"
+	"runtime"
+	"time"
+)
+
+const (
+	// Slice is how long a chore works at a stretch, and so how long a live edit waits for it.
+	Slice = time.Millisecond
+	// roomyCores is enough that a chore can have one to itself.
+	roomyCores = 3
+)
+
+// A Chore is long work that is done in slices. Yielding between them would not
+// do: while any goroutine can run, Go looks at its sockets only every 10 ms.
+// The zero value is ready to use.
+type Chore struct{ resumed time.Time }
+
+// Tired reports whether the chore has worked for a slice since it last rested.
+func (c *Chore) Tired() bool {
+	if c.resumed.IsZero() {
+		c.resumed = time.Now()
+	}
+	return time.Since(c.resumed) >= Slice
+}
+
+// Rest waits for d, or until ctx ends, and then begins the next slice.
+func (c *Chore) Rest(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		runtime.Gosched()
+	}
+	Sleep(ctx, d)
+	c.resumed = time.Now()
+}
+
+// Step is called between a chore's steps. On a small machine it leaves at least
+// half of the core to others, if the steps are short.
+func (c *Chore) Step(ctx context.Context) {
+	if Cramped() && c.Tired() {
+		c.Rest(ctx, min(time.Since(c.resumed), 4*Slice))
+	}
+}
+
+// Cramped reports whether chores must share a core with live work.
+func Cramped() bool { return runtime.NumCPU() < roomyCores }

@@ -1,0 +1,98 @@
+package tree
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/signal"
+)
+
+// Flushes and compactions are spread over the time in which their work builds up
+// again, so that a steady load costs the same in every second. See journal/even-compaction.md.
+const (
+	// On a small machine they rest for at least restMin after a slice, unless they are behind.
+	restMin = 2 * signal.Slice
+	// restMax sees that they end soon although edits come slowly, or have stopped.
+	restMax = 16 * signal.Slice
+	// pressedRest is a compaction's rest while live edits are queueing.
+	pressedRest = 12 * signal.Slice
+)
+
+// An intake is how fast flushes bring bytes. Tree.mu guards it.
+type intake struct {
+	bytes int64         // in the last flush
+	took  time.Duration // for its memtable to fill
+	// credit is the flushed bytes that no compaction has yet been set against.
+	credit int64
+}
+
+func (t *Tree) tookIn(flushed []piece, took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.intake.bytes, t.intake.took = 0, took
+	for _, p := range flushed {
+		t.intake.bytes += p.bytes
+	}
+	t.intake.credit += t.intake.bytes
+}
+
+// timeFor returns how long that many more bytes will take to come.
+func (i intake) timeFor(bytes int64) time.Duration {
+	return time.Duration(min(float64(i.took)*float64(bytes)/float64(i.bytes+1), float64(time.Hour)))
+}
+
+// A timetable spreads a merge of about so many entries over some time.
+type timetable struct {
+	began   time.Time
+	lasts   time.Duration
+	entries float64
+}
+
+// rest returns how long a merge that has taken some of its entries can wait.
+func (tt timetable) rest(taken int) time.Duration {
+	due := tt.began.Add(time.Duration(float64(tt.lasts) * min(1, float64(taken)/(tt.entries+1))))
+	return min(max(time.Until(due), ifCramped(restMin)), restMax)
+}
+
+func ifCramped(rest time.Duration) time.Duration {
+	if signal.Cramped() {
+		return rest
+	}
+	return 0
+}
+
+// flushRest gives a flush half of the time that the next memtable should take to fill.
+func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
+	tt := timetable{time.Now(), m.filledIn / 2, float64(len(m.newest))}
+	return func(taken int) time.Duration {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		if t.awaited.Load() > 0 || len(t.frozen) > 1 || t.active.bytes > t.opts.MemtableBytes*3/4 {
+			return 0
+		}
+		return tt.rest(taken)
+	}
+}
+
+// compactionRest shortens as compactions fall behind, and is none well before
+// the tree is Crowded.
+func (t *Tree) compactionRest(pieces []piece, lasts time.Duration) func(taken int) time.Duration {
+	tt := timetable{began: time.Now(), lasts: lasts}
+	for _, p := range pieces {
+		tt.entries += float64(p.file.Count()) * float64(p.bytes) / float64(p.file.Size())
+	}
+	return func(taken int) time.Duration {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		switch v := t.current; {
+		case v.depth > depthMax*5/4 || t.excess(v, 3*freshPercent) > 0:
+			return 0
+		case t.opts.Pressed != nil && t.opts.Pressed():
+			return ifCramped(pressedRest)
+		case t.excess(v, freshPercent*3/2) > t.intake.bytes:
+			return ifCramped(restMin / 4)
+		case t.excess(v, freshPercent) > t.intake.bytes || t.queued.Load() > 0:
+			return ifCramped(restMin)
+		}
+		return tt.rest(taken)
+	}
+}
