@@ -60,7 +60,9 @@ func FuzzContext(f *testing.F) {
 }
 
 func FuzzChange(f *testing.F) {
-	fuzzFormat(f, causal.Change{Adds: []causal.Version{someVersion}, Removes: someDots}, causal.ParseChange)
+	fuzzFormat(f, causal.Change{Adds: []causal.Version{someVersion}, Removes: someDots}, func(data []byte) (causal.Change, error) {
+		return new(causal.Parser).Change(data)
+	})
 }
 
 func FuzzDelta(f *testing.F) {

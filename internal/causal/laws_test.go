@@ -61,15 +61,15 @@ func TestChangesFoldTheSameInAnyGrouping(t *testing.T) {
 		}
 		for len(changes) > 1 {
 			i := rapid.IntRange(0, len(changes)-2).Draw(t, "fold")
-			older, _ := causal.ParseChange(changes[i])
-			newer, _ := causal.ParseChange(changes[i+1])
+			older, _ := new(causal.Parser).Change(changes[i])
+			newer, _ := new(causal.Parser).Change(changes[i+1])
 			changes = slices.Replace(changes, i, i+2, older.Then(newer).Append(nil))
 		}
 		var want []causal.Version
 		for _, d := range slices.SortedFunc(maps.Keys(held), causal.Dot.Compare) {
 			want = append(want, causal.Version{Dot: d})
 		}
-		if got, _ := causal.ParseChange(changes[0]); !slices.Equal(causaltest.Describe(got.Adds), causaltest.Describe(want)) {
+		if got, _ := new(causal.Parser).Change(changes[0]); !slices.Equal(causaltest.Describe(got.Adds), causaltest.Describe(want)) {
 			t.Fatalf("folded to %v, want %v", got.Adds, want)
 		}
 	})

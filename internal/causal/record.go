@@ -126,15 +126,46 @@ func (c Change) Append(b []byte) []byte {
 	return codec.AppendList(appendDots(b, c.Removes), c.Adds, Version.append)
 }
 
-// ParseChange reads what Change.Append wrote. The values alias data.
-func ParseChange(data []byte) (Change, error) {
+// A Parser reads changes into memory that it uses again. The zero value is ready.
+type Parser struct {
+	dots     []Dot
+	versions []Version
+}
+
+// Reset takes back the memory of all that has been parsed.
+func (p *Parser) Reset() {
+	clear(p.versions)
+	p.dots, p.versions = p.dots[:0], p.versions[:0]
+}
+
+// Change reads what Change.Append wrote. It lasts until Reset, and its values alias data.
+func (p *Parser) Change(data []byte) (Change, error) {
 	r := codec.NewReader(data)
-	c := Change{Removes: readDots(r), Adds: codec.ReadList(r, versionBytes, readVersion)}
-	return c, r.Done()
+	removes, first := p.readDots(r), len(p.versions)
+	for range r.Count(versionBytes) {
+		p.versions = append(p.versions, Version{Dot: ReadDot(r), Time: int64(r.Uint()), Tombstone: r.Bool(), Ancestors: p.readDots(r), Value: r.Bytes()})
+	}
+	return Change{Removes: removes, Adds: tail(p.versions, first)}, r.Done()
+}
+
+func (p *Parser) readDots(r *codec.Reader) []Dot {
+	first := len(p.dots)
+	for range r.Count(dotBytes) {
+		p.dots = append(p.dots, ReadDot(r))
+	}
+	return tail(p.dots, first)
+}
+
+// tail returns the items from first on, with no room to grow over later ones.
+func tail[T any](items []T, first int) []T {
+	if first == len(items) {
+		return nil
+	}
+	return slices.Clip(items[first:])
 }
 
 // OnlyAdds reports whether an encoded change adds one version that has no
-// ancestors, and removes none. It is much cheaper than ParseChange.
+// ancestors, and removes none. It is much cheaper than parsing.
 func OnlyAdds(data []byte) bool {
 	r := codec.NewReader(data)
 	removes, adds := r.Uint(), r.Uint()

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/tree"
 )
@@ -8,6 +10,8 @@ import (
 // chainMax is how many changes a read may fold before the record is worth
 // rewriting whole.
 const chainMax = 32
+
+var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}
 
 // A folder folds changes, and drops the ancestors of what is stable.
 type folder struct{ stable causal.Clock }
@@ -23,9 +27,12 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 	if len(changes) == 1 && causal.OnlyAdds(changes[0]) { // as most of a transfer does
 		return append(b, changes[0]...), nil
 	}
+	parser := parsers.Get().(*causal.Parser)
+	defer parsers.Put(parser)
+	defer parser.Reset()
 	var folded causal.Change
 	for i, encoded := range changes {
-		change, err := causal.ParseChange(encoded)
+		change, err := parser.Change(encoded)
 		if err != nil {
 			return nil, damaged("record", err)
 		}

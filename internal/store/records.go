@@ -8,8 +8,8 @@ import (
 	"depotledger.example/depot/internal/tree"
 )
 
-func parseRecord(value []byte) (causal.Record, error) {
-	change, err := causal.ParseChange(value)
+func parseRecord(parser *causal.Parser, value []byte) (causal.Record, error) {
+	change, err := parser.Change(value)
 	return causal.Record{Versions: change.Adds}, damaged("record", err)
 }
 
@@ -22,16 +22,17 @@ func (s *Store) Get(key string) (causal.Record, error) {
 	if changes > chainMax && s.opts.OnUntidy != nil {
 		s.opts.OnUntidy(key)
 	}
-	r, err := parseRecord(value)
+	r, err := parseRecord(new(causal.Parser), value)
 	return r, s.checked(err)
 }
 
 // Records walks the records in key order, as they were when it was made.
 type Records struct {
-	store *Store
-	it    *tree.Walk
-	key   []byte
-	err   error
+	store  *Store
+	it     *tree.Walk
+	key    []byte
+	parser causal.Parser
+	err    error
 }
 
 // Records returns a walk that stands at the first key at or after from. It
@@ -68,14 +69,17 @@ func (w *Records) SkipTo(key string) {
 // Key returns the current key.
 func (w *Records) Key() string { return string(w.it.Key()[1:]) }
 
-// Peek returns the current record, whose values last only until the walk moves.
-func (w *Records) Peek() causal.Record { return w.parse(w.it.Value()) }
+// Peek returns the current record, which lasts only until the walk moves.
+func (w *Records) Peek() causal.Record { return w.parse(&w.parser, w.it.Value()) }
 
 // Record returns a copy of the current record.
-func (w *Records) Record() causal.Record { return w.parse(bytes.Clone(w.it.Value())) }
+func (w *Records) Record() causal.Record {
+	return w.parse(new(causal.Parser), bytes.Clone(w.it.Value()))
+}
 
-func (w *Records) parse(value []byte) causal.Record {
-	r, err := parseRecord(value)
+func (w *Records) parse(parser *causal.Parser, value []byte) causal.Record {
+	parser.Reset()
+	r, err := parseRecord(parser, value)
 	if err != nil {
 		w.err = err
 		return causal.Record{}

@@ -299,10 +299,10 @@ func FuzzStoredChanges(f *testing.F) {
 		if err != nil && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatal(err)
 		}
-		if _, err := parseRecord(folded); len(folded) > 0 && err != nil {
+		if _, err := parseRecord(new(causal.Parser), folded); len(folded) > 0 && err != nil {
 			t.Fatalf("two good changes folded into a bad one: %v", err)
 		}
-		c, err := causal.ParseChange(newer)
+		c, err := new(causal.Parser).Change(newer)
 		if plain := err == nil && len(c.Removes) == 0 && len(c.Adds) == 1 && len(c.Adds[0].Ancestors) == 0; plain != causal.OnlyAdds(newer) {
 			t.Fatalf("OnlyAdds is wrong about %v, %v", c, err)
 		}
