@@ -20,10 +20,8 @@ import (
 const (
 	magic       = "DST\x01" // the last byte is the format's version
 	footerBytes = 8
-	// blockBytes is about what a read must unpack. Half as much takes a tenth more disk.
-	blockBytes = 8 << 10
-	// denseBlockBytes is larger, since zstd builds its code tables afresh for each block.
-	denseBlockBytes = 16 << 10
+	// denseWindowBytes is more than a usual block.
+	denseWindowBytes = 64 << 10
 	// blockBytesMax is above any real block, and bounds what a bad one costs.
 	blockBytesMax = 1 << 30
 )
@@ -37,13 +35,6 @@ const (
 	Quick    Packing = 's' // S2
 	Dense    Packing = 'z' // zstd: a quarter smaller, for three times the work
 )
-
-func (p Packing) blockBytes() int {
-	if p == Dense {
-		return denseBlockBytes
-	}
-	return blockBytes
-}
 
 const checksumBytes = 4
 
@@ -68,7 +59,7 @@ func (p *packer) append(b []byte, packing Packing, plain []byte, offset int64) [
 	case Dense:
 		if p.dense == nil {
 			p.dense, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-				zstd.WithWindowSize(4*denseBlockBytes), zstd.WithEncoderCRC(false))
+				zstd.WithWindowSize(denseWindowBytes), zstd.WithEncoderCRC(false))
 		}
 		b = p.dense.EncodeAll(plain, b)
 	default:

@@ -16,7 +16,7 @@ import (
 	"depotledger.example/depot/internal/disk/disktest"
 )
 
-const path = "/1.sst"
+const path, blockBytes = "/1.sst", 8 << 10
 
 func must(t rapid.TB, err error) {
 	t.Helper()
@@ -58,7 +58,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 		}
 		slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Key, b.Key) })
 		entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) })
-		style := Style{rapid.SampledFrom([]Packing{Quick, Dense}).Draw(t, "packing"), rapid.Bool().Draw(t, "filtered")}
+		style := Style{rapid.SampledFrom([]Packing{Quick, Dense}).Draw(t, "packing"), blockBytes, rapid.Bool().Draw(t, "filtered")}
 		table, err := Open(write(t, style, entries), path)
 		must(t, err)
 		defer table.Close()
@@ -87,7 +87,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 
 func TestAFilterPassesFewKeysThatItLacks(t *testing.T) {
 	const n = 100_000
-	table, err := Open(write(t, Style{Quick, true}, numbered(n, 0)), path)
+	table, err := Open(write(t, Style{Quick, blockBytes, true}, numbered(n, 0)), path)
 	must(t, err)
 	passed := 0
 	for i := range n {
@@ -101,7 +101,7 @@ func TestAFilterPassesFewKeysThatItLacks(t *testing.T) {
 }
 
 func TestKeysOutOfOrderAreRefused(t *testing.T) {
-	w, err := Create(vfs.NewMem(), path, Style{Packing: Quick})
+	w, err := Create(vfs.NewMem(), path, Style{Packing: Quick, BlockBytes: blockBytes})
 	must(t, errors.Join(err, w.Add(Entry{Key: []byte("b")})))
 	if w.Add(Entry{Key: []byte("b")}) == nil || w.Close() == nil {
 		t.Error("a key was taken twice")
@@ -123,7 +123,7 @@ func readThrough(files vfs.FS) error {
 }
 
 func TestDamageToAnyByteIsNoticed(t *testing.T) {
-	files := write(t, Style{Quick, true}, numbered(20, 1000))
+	files := write(t, Style{Quick, blockBytes, true}, numbered(20, 1000))
 	sound, err := disk.ReadFile(files, path)
 	must(t, errors.Join(err, readThrough(files)))
 	for i := range sound {
@@ -142,7 +142,7 @@ func FuzzBlocks(f *testing.F) {
 	f.Add(appendEntry(nil, nil, Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
 	f.Fuzz(func(t *testing.T, block, moreIndex []byte) {
 		files := vfs.NewMem()
-		w, err := Create(files, path, Style{Packing: Quick})
+		w, err := Create(files, path, Style{Packing: Quick, BlockBytes: blockBytes})
 		must(t, errors.Join(err, w.Add(Entry{Key: []byte("k")})))
 		w.plain, w.index = slices.Clone(block), slices.Clone(moreIndex)
 		must(t, w.Close())

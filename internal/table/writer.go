@@ -21,6 +21,8 @@ const (
 // A Style is how a table is written.
 type Style struct {
 	Packing Packing
+	// BlockBytes is about what a read must unpack. Half as much takes a tenth more disk.
+	BlockBytes int
 	// Filtered is for a table that will be asked for many keys that it lacks.
 	Filtered bool
 }
@@ -61,7 +63,7 @@ func (w *Writer) Add(e Entry) error {
 	previous := w.last
 	if w.count++; w.count == 1 {
 		w.first = bytes.Clone(e.Key)
-	} else if len(w.plain)+len(e.Value)/2 >= w.style.Packing.blockBytes() {
+	} else if len(w.plain)+len(e.Value)/2 >= w.style.BlockBytes {
 		w.endBlock(e.Key[:sharedBytes(w.last, e.Key)+1])
 		previous = nil
 	}

@@ -13,11 +13,11 @@ const (
 	// freshPercent bounds the fresh bytes of all partitions, as a share of their
 	// base. The one with the highest share is compacted, so they soon take turns,
 	// and each is rewritten only when it has gathered about twice this.
-	freshPercent = 62
+	freshPercent = 66
 	// A large tree does not wait for that, since all its partitions would fall due
 	// together. From earlyPercent on, it rewrites one whenever flushes have brought
 	// gatherPercent of its size, which is the rate at which they settle just under the bound.
-	earlyPercent, gatherPercent = 28, 105
+	earlyPercent, gatherPercent = 25, 115
 	// largeMemtables is the least base of a large tree. A smaller one settles within a few flushes.
 	largeMemtables = 8
 	// A partition that has churnPieces fresh pieces, and churnPercent of its base
@@ -25,7 +25,7 @@ const (
 	churnPieces, churnPercent = 4, 200
 	// depthMax bounds the pieces in a partition: a read asks the filter of each,
 	// and a walk reads a block of each.
-	depthMax = 96
+	depthMax = 112
 	// partitionsMin is how finely a large tree is cut. A compaction needs that
 	// part of the tree's size as spare room, and a flush makes a file for each.
 	partitionsMin = 16
@@ -34,18 +34,23 @@ const (
 	// denseFrom is the size past which the page cache is worth more than the
 	// time that dense blocks take.
 	denseFrom = 1 << 30
+	// A small tree's blocks are quick to read. A large one's take less disk, and so
+	// more edits can gather before each compaction.
+	smallBlockBytes, largeBlockBytes = 4 << 10, 16 << 10
 )
 
 // BaseStyle returns how to write tables that will be the bulk of a tree, which
 // they will make larger by about that many bytes.
 func (t *Tree) BaseStyle(added int64) table.Style {
 	if t.Size()+added >= denseFrom {
-		return table.Style{Packing: table.Dense}
+		return table.Style{Packing: table.Dense, BlockBytes: largeBlockBytes}
 	}
-	return table.Style{Packing: table.Quick}
+	return table.Style{Packing: table.Quick, BlockBytes: smallBlockBytes}
 }
 
-func (t *Tree) freshStyle() table.Style { return table.Style{Packing: table.Quick, Filtered: true} }
+func (t *Tree) freshStyle() table.Style {
+	return table.Style{Packing: table.Quick, BlockBytes: t.BaseStyle(0).BlockBytes, Filtered: true}
+}
 
 func (t *Tree) partitionBytesMax(v *version) int64 {
 	return max(t.opts.MemtableBytes/2, max(v.baseBytes, v.freshBytes)/partitionsMin)

@@ -107,7 +107,7 @@ func (s *subject) ingest(keys int) {
 	var paths []string
 	for n := s.random.IntN(keys); len(paths) < 3; {
 		paths = append(paths, fmt.Sprint("/staged", len(paths)))
-		w, err := table.Create(s.opts.FS, paths[len(paths)-1], table.Style{Packing: table.Dense})
+		w, err := table.Create(s.opts.FS, paths[len(paths)-1], table.Style{Packing: table.Dense, BlockBytes: largeBlockBytes})
 		must(s.t, err)
 		for range s.random.IntN(200) {
 			n += 1 + s.random.IntN(4)

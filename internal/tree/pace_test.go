@@ -1,0 +1,60 @@
+package tree
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/table"
+)
+
+// Every partition starts with nothing fresh, as after an import, and so all would fall due together.
+func TestALargeTreeCompactsAtOneRateFromEarlyOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perWindow, perFlush = 12, churnKeys / 60 // as at the standard size
+		var written []int64                            // in each window of flushes
+		flushes, before := 0, int64(0)
+		churn(t, 8*perWindow, perFlush, func(s *subject) {
+			if flushes++; flushes%perWindow == 0 {
+				now := s.opts.FS.(*meter).written.Load()
+				written, before = append(written, now-before), now
+			}
+		})
+		settled := (written[5] + written[6] + written[7]) / 3
+		if slices.Max(written) > settled*6/5 || slices.Min(written[2:]) < settled*4/5 {
+			t.Errorf("the windows wrote %d bytes", written)
+		}
+	})
+}
+
+func TestAFlushIsSpreadOverTimeUnlessItIsAwaited(t *testing.T) {
+	const keys, fillTime, foldTime = 20_000, 4 * time.Second, 10 * time.Microsecond
+	for _, awaited := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			opts := options(vfs.NewMem())
+			opts.MemtableBytes = 64 << 20
+			opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+				time.Sleep(foldTime)
+				return concatenate(b, changes, whole)
+			}
+			s := newSubject(t, opts, 1)
+			for _, n := range rand.Perm(keys) {
+				s.Apply([]table.Entry{{Key: key(n), Value: make([]byte, 100)}})
+			}
+			time.Sleep(fillTime)
+			began, flush, want := time.Now(), s.Freeze(s.note()), fillTime/2
+			if awaited {
+				must(t, s.Await(t.Context(), flush))
+				want = keys * foldTime
+			}
+			must(t, s.installed.Until(t.Context(), func() (bool, error) { return noted(s.Tree) == 1, nil }))
+			if took := time.Since(began); took < want*9/10 || took > want*11/10 {
+				t.Errorf("awaited %t: it took %s of fake time, want about %s", awaited, took, want)
+			}
+		})
+	}
+}
