@@ -13,6 +13,9 @@ import (
 	"depotledger.example/depot/internal/disk"
 )
 
+// aheadBytes bounds the disk that a stream holds beyond its size.
+const aheadBytes = 1 << 20
+
 // A stream is a folder of segments with consecutive positions. One goroutine
 // at a time writes to it, and any number read.
 type stream struct {
@@ -22,7 +25,7 @@ type stream struct {
 	segmentBytes int64
 
 	file                  vfs.File // the last segment
-	synced                int64    // of file
+	synced, allocated     int64    // of file
 	plain, packed, blocks []byte   // reused between appends
 
 	mu       sync.Mutex
@@ -86,7 +89,7 @@ func (s *stream) start(first uint64) error {
 	if err != nil {
 		return err
 	}
-	s.file, s.synced = file, 0
+	s.file, s.synced, s.allocated = file, 0, 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.segments = append(s.segments, &segment{first: first, next: first})
@@ -126,10 +129,11 @@ func (s *stream) append(entries []Entry) error {
 }
 
 func (s *stream) write(block []byte, entries []Entry) error {
+	last := s.last()
+	s.allocate(last.bytes + int64(len(block)))
 	if _, err := s.file.Write(block); err != nil {
 		return err
 	}
-	last := s.last()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last.bytes += int64(len(block))
@@ -138,6 +142,15 @@ func (s *stream) write(block []byte, entries []Entry) error {
 		last.add(e)
 	}
 	return nil
+}
+
+// allocate has the file system set blocks aside ahead of the writes, so that a
+// sync need not write its maps of free space too. The file's size does not change.
+func (s *stream) allocate(upTo int64) {
+	if end := min(upTo+aheadBytes, s.segmentBytes); upTo > s.allocated && end > upTo {
+		_ = s.file.Preallocate(s.allocated, end-s.allocated) // the write does without, or says why not
+		s.allocated = end
+	}
 }
 
 func (s *stream) sync() error {

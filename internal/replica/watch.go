@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"strings"
 	"time"
 
@@ -85,6 +86,7 @@ func (w *Watcher) advance(ctx context.Context) error {
 	if err := w.awaitApplied(ctx, w.done+1); err != nil {
 		return err
 	}
+	runtime.Gosched() // links are read together, and one sync can serve for all that they brought
 	entries, err := w.cursor.Next()
 	if w.reset = errors.Is(err, editlog.ErrDropped); err != nil && !w.reset {
 		return w.r.explain(err)
