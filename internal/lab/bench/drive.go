@@ -138,8 +138,8 @@ func (r *rig) judge(results []*load.Result, founder load.Ledger) (outcome, error
 	o.Sheet = run.Sheet(o.spreads)
 	o.Note("links", "%s round trip, %g Mbit/s, %g%% loss", r.RoundTrip, r.Mbit, r.Loss)
 	o.Note("folders", "%s", filepath.Dir(r.Dir))
-	if refused := r.Network.Refused(); refused > 0 {
-		o.Add("calls_refused_by_the_lab", float64(refused), "for want of descriptors")
+	if delayed := r.Network.Delayed(); delayed > 0 {
+		o.Add("calls_delayed_by_the_lab", float64(delayed), "for want of descriptors")
 	}
 	o.Add("machine_load", r.busyCores, "cores busy")
 	return o, nil

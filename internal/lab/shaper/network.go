@@ -49,7 +49,7 @@ type Network struct {
 	owned  sync.WaitGroup
 
 	descriptors    int64 // that this process may have open
-	calls, refused atomic.Int64
+	held, delayed atomic.Int64
 
 	mu    sync.RWMutex
 	ports []*port
@@ -142,9 +142,9 @@ func (n *Network) Bytes(member int) (sent, received int64) {
 	return p.up.bytes.Load(), p.down.bytes.Load()
 }
 
-// Refused returns how many calls were turned away because this process could not
+// Delayed returns how often a call had to wait because this process could not
 // hold more. Unless it is zero, the network was worse than it was told to be.
-func (n *Network) Refused() int64 { return n.refused.Load() }
+func (n *Network) Delayed() int64 { return n.delayed.Load() }
 
 // Close breaks every connection and frees every address.
 func (n *Network) Close() {

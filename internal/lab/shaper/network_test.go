@@ -156,18 +156,44 @@ func TestAResetBreaksConnectionsAndRefusesCalls(t *testing.T) {
 	wantBroken(t, b.call(t, 1, 0))
 }
 
-func TestCallsBeyondTheDescriptorsAreRefusedUntilOneEnds(t *testing.T) {
-	b := newBench(t, 2, Links{})
+func (b *bench) spare(descriptors int64) {
 	b.mu.Lock()
-	b.descriptors = descriptorsEach*(2+spareMembers) + 2
-	b.mu.Unlock()
-	caller, callee := b.call(t, 0, 1), b.answer(t, 1)
-	if wantBroken(t, b.call(t, 0, 1)); b.calls.Load() != 1 || b.Refused() != 1 {
-		t.Errorf("%d calls are open and %d were refused, want 1 of each", b.calls.Load(), b.Refused())
+	defer b.mu.Unlock()
+	b.descriptors = descriptorsEach*int64(len(b.ports)+spareMembers) + descriptors
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatalf("gave up waiting until %s", what)
+		}
 	}
+}
+
+func TestACallBeyondTheDescriptorsWaitsUntilOneEnds(t *testing.T) {
+	b := newBench(t, 2, Links{})
+	b.spare(callDescriptors)
+	caller, callee := b.call(t, 0, 1), b.answer(t, 1)
+	second := b.call(t, 0, 1)
+	eventually(t, "the second call is counted as delayed", func() bool { return b.Delayed() == 1 })
+	wantSilence(t, second)
 	caller.Close()
 	wantBroken(t, callee)
-	wantPasses(t, b.call(t, 0, 1), b.answer(t, 1))
+	wantPasses(t, second, b.answer(t, 1))
+}
+
+func TestACallIntoABlackHoleHoldsOneDescriptor(t *testing.T) {
+	b := newBench(t, 3, Links{})
+	b.spare(callDescriptors + 1)
+	b.Isolate(BlackHole, 2)
+	lost := b.call(t, 0, 2)
+	eventually(t, "it holds one", func() bool { return b.held.Load() == 1 })
+	caller, callee := b.call(t, 0, 1), b.answer(t, 1)
+	wantPasses(t, caller, callee)
+	lost.Close()
+	caller.Close()
+	eventually(t, "all are given back", func() bool { return b.held.Load() == 0 })
 }
 
 func TestFlowsShareTheirMembersLines(t *testing.T) {

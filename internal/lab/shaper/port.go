@@ -18,8 +18,10 @@ const (
 
 	// Descriptors are kept back for each member's process, listener and clients,
 	// and for a few members more.
-	descriptorsEach = 8
+	descriptorsEach = 7
 	spareMembers    = 32
+	callDescriptors = 2
+	roomRetry       = 100 * time.Millisecond
 )
 
 // port is one member's attachment to the network.
@@ -62,17 +64,32 @@ func (n *Network) accept(ln *net.TCPListener, callee *port) {
 	}
 }
 
-// admitCall counts a call in, unless carrying it would leave this process short
-// of descriptors. Whoever ends the call counts it out.
+// admitCall waits until there are descriptors for one more call, and reports
+// whether the network is still open. Later calls wait in the listener's backlog,
+// where they need none.
 func (n *Network) admitCall() bool {
+	if n.take(callDescriptors) {
+		return true
+	}
+	n.delayed.Add(1)
+	for n.sleep(roomRetry) {
+		if n.take(callDescriptors) {
+			return true
+		}
+	}
+	return false
+}
+
+// take counts descriptors in, unless that would leave this process short.
+// Whoever closes them counts them out.
+func (n *Network) take(descriptors int64) bool {
 	n.mu.RLock()
 	spare := n.descriptors - descriptorsEach*int64(len(n.ports)+spareMembers)
 	n.mu.RUnlock()
-	if 2*n.calls.Add(1) <= spare {
+	if n.held.Add(descriptors) <= spare {
 		return true
 	}
-	n.calls.Add(-1)
-	n.refused.Add(1)
+	n.held.Add(-descriptors)
 	return false
 }
 
@@ -86,7 +103,7 @@ func (n *Network) connect(conn *net.TCPConn, callee *port) {
 		}
 		unix.Close(in)
 	}
-	n.calls.Add(-1)
+	n.held.Add(-callDescriptors)
 }
 
 // portAt finds the member at an IP. A stranger is shaped too, but never cut off.
@@ -103,17 +120,11 @@ var errNoPath = errors.New("no path")
 
 // dial waits as long as TCP's handshake would have taken, then calls the callee.
 func (n *Network) dial(in int, caller, callee *port) (int, error) {
-	for wait := n.links.RoundTrip; ; wait = synRetry {
-		if !n.sleep(wait) {
-			return 0, net.ErrClosed
-		}
-		state := max(n.state(caller, callee), n.state(callee, caller))
-		if state == Open {
-			break
-		}
-		if state == Reset || hungUp(in) {
-			return 0, errNoPath
-		}
+	if !n.sleep(n.links.RoundTrip) {
+		return 0, net.ErrClosed
+	}
+	if n.between(caller, callee) != Open && !n.awaitPath(in, caller, callee) {
+		return 0, errNoPath
 	}
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: caller.actual.Addr().AsSlice()}}
 	conn, err := dialer.DialContext(n.ctx, "tcp", callee.actual.String())
@@ -122,6 +133,24 @@ func (n *Network) dial(in int, caller, callee *port) (int, error) {
 	}
 	return detach(conn.(*net.TCPConn))
 }
+
+// awaitPath holds a call that cannot get through, and reports whether it now can.
+// Most calls in a partition are like this, and they need only the caller's descriptor.
+func (n *Network) awaitPath(in int, caller, callee *port) bool {
+	n.held.Add(-1)
+	for n.between(caller, callee) != Reset && !hungUp(in) && n.sleep(synRetry) {
+		if n.between(caller, callee) == Open {
+			if n.take(1) {
+				return true
+			}
+			n.delayed.Add(1)
+		}
+	}
+	n.held.Add(1)
+	return false
+}
+
+func (n *Network) between(a, b *port) State { return max(n.state(a, b), n.state(b, a)) }
 
 // sleep waits for d, and reports whether the network is still open.
 func (n *Network) sleep(d time.Duration) bool {

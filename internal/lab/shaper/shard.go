@@ -127,7 +127,7 @@ func (s *shard) drop(l *link) {
 		return
 	}
 	l.closed = true
-	s.net.calls.Add(-1)
+	s.net.held.Add(-callDescriptors)
 	for i := range l.flows {
 		socket := l.flows[i].src
 		delete(s.flows, socket)
