@@ -89,7 +89,8 @@ type Log struct {
 	tail                  tail // ends at head, and has every unwritten entry
 	unwritten             int64
 	head, written, synced uint64
-	syncWanted            uint64
+	syncing, syncWanted   uint64 // how far the last sync to begin goes, and the next must
+	rest                  rest
 	syncCallers           int // since the last sync began
 	roomWanted            int64
 	stable                causal.Clock
@@ -233,7 +234,11 @@ func (l *Log) write() error {
 
 	l.mu.Lock()
 	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
-	entries := l.tail.allFrom(l.written + 1)
+	entries, began := l.tail.allFrom(l.written+1), time.Now()
+	if sync {
+		l.syncing = head
+		l.rest.begin(began)
+	}
 	l.mu.Unlock()
 	if err != nil {
 		return err
@@ -251,6 +256,7 @@ func (l *Log) write() error {
 	l.written, l.unwritten = head, l.unwritten-bytes
 	if sync {
 		l.synced = head
+		l.rest.note(time.Since(began))
 	}
 	l.tail.shrink(l.opts.Memory, head)
 	crowded := l.crowded(l.roomWanted)

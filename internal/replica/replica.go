@@ -160,7 +160,7 @@ func (r *Replica) Clock() (c causal.Clock) {
 // DurableClock returns a copy of the current clock once it is on the disk.
 func (r *Replica) DurableClock(ctx context.Context) (causal.Clock, error) {
 	c := r.Clock()
-	if err := r.log.Sync(ctx, r.log.Head()); err != nil {
+	if err := r.log.SyncSoon(ctx, r.log.Head()); err != nil {
 		return nil, r.explain(err)
 	}
 	return c, nil

@@ -91,6 +91,10 @@ func (w *Watcher) advance(ctx context.Context) error {
 	if w.reset = errors.Is(err, editlog.ErrDropped); err != nil && !w.reset {
 		return w.r.explain(err)
 	}
+	if synced := w.r.log.Synced(); w.done < synced && synced < w.cursor.Position()-1 {
+		// What is durable need not wait for what came after it.
+		entries, w.cursor = entries[:synced-w.done], w.r.log.From(synced+1)
+	}
 	seen, prefix := map[string]bool{}, []byte(w.prefix)
 	for i := range entries {
 		if w.reset = w.reset || entries[i].Hole(); !bytes.Contains(entries[i].Batch, prefix) {
@@ -125,7 +129,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	if err := w.awaitApplied(ctx, end); err != nil {
 		return nil, err
 	}
-	if _, err := w.r.view(ctx, func() (uint64, error) { return end, nil }); err != nil {
+	if _, err := w.r.view(ctx, func() (uint64, error) { return end, w.r.log.SyncSoon(ctx, end) }); err != nil {
 		return nil, err
 	}
 	if w.reset {
