@@ -18,7 +18,8 @@ const (
 	// The terms hold three clocks, so they are not written again with each chunk.
 	termsFile, progressFile = "stage.json", "progress.json"
 	// A chunk is what a restart can lose: a 32nd of the transfer, within these bounds.
-	chunkBytesMin, chunkBytesMax = 32 << 10, 64 << 20
+	// It takes five syncs to keep, so a small transfer has fewer than 32.
+	chunkBytesMin, chunkBytesFair, chunkBytesMax = 32 << 10, 4 << 20, 64 << 20
 )
 
 // ErrNoRoom says that a state delta would not fit on the disk.
@@ -134,7 +135,7 @@ func (s *Stage) Add(part Part) error {
 	s.Through, s.Complete = max(s.Through, part.Through), part.Last
 	s.Read += uint64(part.Read)
 	s.chunkBytes += len(part.Deltas)
-	if part.Last || s.chunkBytes >= int(min(max(s.Offer.Bytes/32, chunkBytesMin), chunkBytesMax)) {
+	if part.Last || s.chunkBytes >= int(min(max(s.Offer.Bytes/32, min(s.Offer.Bytes/3, chunkBytesFair), chunkBytesMin), chunkBytesMax)) {
 		return s.closeChunk()
 	}
 	return nil

@@ -30,7 +30,8 @@ const (
 	// part of the tree's size as spare room, and a flush makes a file for each.
 	partitionsMin = 16
 	// tablesPerPartition, at the largest, gives a partition places to be split.
-	tablesPerPartition = 8
+	// A small one has fewer, since each table costs a sync to make and more to remove.
+	tablesPerPartition, tableBytesMin = 8, 4 << 20
 	// denseFrom is the size past which the page cache is worth more than the
 	// time that dense blocks take.
 	denseFrom = 1 << 30
@@ -167,7 +168,7 @@ func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
 	out := &output{tree: t, ctx: ctx, style: t.freshStyle(), rest: t.compactionRest(p.pieces[first:], j.lasts)}
 	out.fold = t.foldUnder(t.Note())
 	if first == 0 {
-		out.style, out.bytesMax = t.BaseStyle(0), partitionBytes/tablesPerPartition
+		out.style, out.bytesMax = t.BaseStyle(0), max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
 	}
 	if err := t.writeMerged(p.pieces[first:], first == 0, out); err != nil {
 		out.discard()
