@@ -32,6 +32,9 @@ const (
 	// be short. Others are then tried only for a gap under a smallGapShare-th of the
 	// store, and only if the author of most of it still holds that part.
 	waveRounds, smallGapShare = 8, 100
+	// A gap over a largeGapShare-th of the store, with too many authors to ask, is
+	// a partition's. The neighbours' logs have all rolled alike, and a pass wastes little.
+	largeGapShare = 8
 )
 
 // CatchUp describes a repair in progress.
@@ -152,7 +155,7 @@ func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records ui
 	}
 
 	calls := callsMin + int(records/recordsPerCall)
-	if !g.worthSearching(gap, records) {
+	if !g.worthSearching(gap, records, calls) {
 		calls = 0
 	}
 	for progress := true; progress && calls > 0; {
@@ -175,12 +178,16 @@ func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records ui
 
 // worthSearching reports whether other logs are likely to hold the rest of a gap.
 // If they lack any of it, the state delta that follows brings it all anyway.
-func (g *Gossip) worthSearching(gap causal.Clock, records uint64) bool {
+func (g *Gossip) worthSearching(gap causal.Clock, records uint64, calls int) bool {
 	g.mu.Lock()
 	inWave := time.Since(g.state.landedAt) < waveRounds*g.Round
 	g.mu.Unlock()
 	clock := g.Replica.Clock()
-	if missed := clock.Lacks(gap); !inWave || missed == 0 || missed > records/smallGapShare {
+	missed := clock.Lacks(gap)
+	if missed > records/largeGapShare && len(membersOf(gap.Beyond(clock))) > calls {
+		return false
+	}
+	if !inWave || missed == 0 || missed > records/smallGapShare {
 		return !inWave
 	}
 	most := slices.MaxFunc(gap.Beyond(clock).Entries(), func(a, b causal.Dot) int {
