@@ -41,10 +41,12 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 		} else {
 			folded = folded.Then(change)
 		}
+		if whole {
+			// Concurrent edits remove the same dot, and only one of them finds it.
+			folded.Removes = folded.Removes[:0]
+		}
 	}
 	if whole {
-		// Two concurrent edits remove the same dot, and only one of them finds it.
-		folded.Removes = nil
 		// Nobody needs a stable version's ancestors (R10), and they are a tenth of the disk.
 		for i := range folded.Adds {
 			if v := &folded.Adds[i]; len(v.Ancestors) > 0 && f.stable.Covers(v.Dot) {
