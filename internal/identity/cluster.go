@@ -79,6 +79,8 @@ func CheckMember(m roster.Member) error {
 func checkMembers(members []roster.Member) error {
 	if len(members) == 0 {
 		return errors.New("a cluster needs at least one member")
+	} else if len(members) > roster.MembersMax {
+		return fmt.Errorf("a cluster can have at most %d members", roster.MembersMax)
 	}
 	ids, names := map[causal.MemberID]bool{}, map[string]bool{}
 	for _, m := range members {

@@ -239,11 +239,22 @@ func TestFoundingRefusesBadLists(t *testing.T) {
 	}
 }
 
-func BenchmarkFoundAThousand(b *testing.B) {
-	members := make([]roster.Member, 1000)
+func TestFoundingRefusesMoreMembersThanAClusterCanHave(t *testing.T) {
+	if err := identity.Found(t.TempDir(), many(roster.MembersMax+1)); err == nil {
+		t.Error("it was founded")
+	}
+}
+
+func many(n int) []roster.Member {
+	members := make([]roster.Member, n)
 	for i := range members {
 		members[i] = roster.Member{ID: causal.MemberID(i + 1), Name: fmt.Sprintf("d%03d", i), Address: fmt.Sprintf("10.0.0.1:%d", 7000+i)}
 	}
+	return members
+}
+
+func BenchmarkFoundAThousand(b *testing.B) {
+	members := many(1000)
 	for b.Loop() {
 		if err := identity.Found(b.TempDir(), members); err != nil {
 			b.Fatal(err)
