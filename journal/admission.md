@@ -55,6 +55,8 @@ Only a connection between requests could be displaced. So with no token, 4,096 c
 `/healthz` a body and withhold it, take no answer, or ask again within each second. A test of each gave a newcomer `overloaded`. Shorter
 deadlines would have cured only the first two. Now a connection counts as quiet from when it was made, until a request on it shows a valid token.
 
+Four such connections could also hold every place for a scrape of `/metrics`. A scrape now gives up its place before it sends its answer.
+
 ## The cost of a call
 
 `BenchmarkHandler` times the API's own work, with a node that answers at once and no socket. Values are 250 bytes.

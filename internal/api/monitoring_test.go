@@ -1,8 +1,11 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
@@ -20,6 +23,29 @@ var (
 )
 
 func (d *depot) scrape() string { return string(d.do("GET", "/metrics", "").is(200).body) }
+
+// A stalledScraper takes nothing of its answer until the test ends.
+type stalledScraper struct {
+	*httptest.ResponseRecorder
+	stalled func()
+	ended   <-chan struct{}
+}
+
+func (s stalledScraper) Write([]byte) (int, error) {
+	s.stalled()
+	<-s.ended
+	return 0, net.ErrClosed
+}
+
+func TestStalledScrapesDoNotShutOutPrometheus(t *testing.T) {
+	d := running(t)
+	for range 20 {
+		writing, stalled := context.WithCancel(t.Context())
+		go d.server.ServeHTTP(stalledScraper{httptest.NewRecorder(), stalled, t.Context().Done()}, httptest.NewRequest("GET", "/metrics", nil))
+		<-writing.Done()
+	}
+	d.scrape()
+}
 
 func TestMetricsCountWhatHappened(t *testing.T) {
 	d := running(t)

@@ -5,6 +5,7 @@
 package metrics
 
 import (
+	"bytes"
 	"net/http"
 	"time"
 
@@ -34,9 +35,9 @@ type Sources struct {
 
 // Metrics serves one member's metrics, and takes the API's measurements.
 type Metrics struct {
-	http.Handler
 	Siblings Observer // values returned by each read of one key
 
+	scrapes http.Handler
 	latency *prometheus.HistogramVec
 	errors  *prometheus.CounterVec
 }
@@ -50,7 +51,7 @@ func New(from Sources) *Metrics {
 		snapshot(from))
 	factory := promauto.With(registry)
 	m := &Metrics{
-		Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: scrapesMax, DisableCompression: true}),
+		scrapes: promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: scrapesMax, DisableCompression: true}),
 		Siblings: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "depot_read_siblings",
 			Help:    "Values returned by each read of one key. More than one is a conflict.",
@@ -71,6 +72,21 @@ func New(from Sources) *Metrics {
 	}
 	return m
 }
+
+// ServeHTTP makes the whole answer before it sends any, or a few strangers who
+// were slow to take theirs would hold all the places for scrapes.
+func (m *Metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	held := &heldAnswer{ResponseWriter: w}
+	m.scrapes.ServeHTTP(held, r)
+	w.Write(held.body.Bytes())
+}
+
+type heldAnswer struct {
+	http.ResponseWriter
+	body bytes.Buffer
+}
+
+func (h *heldAnswer) Write(p []byte) (int, error) { return h.body.Write(p) }
 
 // Latency returns the histogram of one kind of call, in seconds.
 func (m *Metrics) Latency(call string) Observer { return m.latency.WithLabelValues(call) }
