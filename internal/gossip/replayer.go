@@ -66,19 +66,25 @@ func (g *Gossip) serveReplay(conn *mesh.Conn, payload []byte) error {
 	return g.streamReplay(conn, r, cursor)
 }
 
-// A replayer decides which entries of the log go into a replay.
+// A replayer is the sending side of one replay.
 type replayer struct {
 	has causal.Clock // what the asker has, or has been sent
 	// until holds the origins with edits still to send. If it is nil, all have.
 	until causal.Clock
 	edits int // sent so far
+
+	frame   []byte
+	lastOwn uint64 // the log position of this member's last edit in a frame
+	sentAt  time.Time
 }
 
-func (r *replayer) done() bool { return r.until != nil && len(r.until) == 0 }
+func (r *replayer) follows() bool { return r.until == nil }
+
+func (r *replayer) done() bool { return !r.follows() && len(r.until) == 0 }
 
 func (r *replayer) wants(e *editlog.Entry) bool {
 	origin := e.First.Origin
-	if e.Hole() || r.has.Covers(e.First) || r.until != nil && r.until[origin] == 0 {
+	if e.Hole() || r.has.Covers(e.First) || !r.follows() && r.until[origin] == 0 {
 		return false
 	}
 	// An origin that comes to a hole, or depends on one, can go no further.
@@ -95,49 +101,62 @@ func (r *replayer) wants(e *editlog.Entry) bool {
 }
 
 func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Cursor) error {
-	log, follow := g.Replica.Log(), r.until == nil
-	var frame []byte
 	defer g.endFavour(r)
-	for sentAt := time.Now(); ; {
-		entries, err := cursor.Next()
-		var own uint64 // the last own edit, which may not leave before it is synced (R5)
-		for i := 0; i < len(entries) && !r.done(); i++ {
-			e := &entries[i]
-			g.Counters.LogEditsRead.Add(uint64(e.Edits))
-			if !r.wants(e) {
-				continue
-			}
-			if frame = codec.AppendBytes(frame, e.Batch); e.First.Origin == g.Replica.Origin() {
-				own = e.Position
-			}
-			if len(frame) >= editsBytesMax {
-				if err := g.sendReplayed(conn, frame, own, follow); err != nil {
-					return err
-				}
-				frame, sentAt = frame[:0], time.Now()
-			}
-		}
-		if err := log.Sync(g.ctx, own); err != nil {
+	for r.sentAt = time.Now(); ; {
+		// The log may have rolled past the cursor. The asker sees what it still lacks.
+		entries, unreadable := cursor.Next()
+		if err := g.replayEntries(conn, r, entries); err != nil {
 			return err
 		}
-		// The log may have rolled past the cursor. The asker sees what it still lacks.
-		ended := err != nil || r.done() || len(entries) == 0 && !follow
-		if ended || len(entries) == 0 || time.Since(sentAt) > g.Round {
-			if err := g.sendReplayed(conn, frame, 0, follow); err != nil {
+		ended := unreadable != nil || r.done() || len(entries) == 0 && !r.follows()
+		if ended || len(entries) == 0 || time.Since(r.sentAt) > g.Round {
+			if err := g.sendReplayed(conn, r); err != nil {
 				return err
 			}
-			frame, sentAt = frame[:0], time.Now()
 		}
-		if ended {
+		switch {
+		case ended:
 			return conn.Send(kindDone, nil)
-		}
-		if !follow && r.edits > replayShare && !g.mayGoOn(r) {
+		case !r.follows() && r.edits > replayShare && !g.mayGoOn(r):
 			return refusedBusy.send(conn)
-		}
-		if len(entries) == 0 && !signal.Sleep(g.ctx, g.Round/10) {
+		case len(entries) == 0 && !signal.Sleep(g.ctx, g.Round/10):
 			return g.ctx.Err()
 		}
 	}
+}
+
+// replayEntries adds the wanted entries to the frame, and sends it when it is full.
+func (g *Gossip) replayEntries(conn *mesh.Conn, r *replayer, entries []editlog.Entry) error {
+	for i := 0; i < len(entries) && !r.done(); i++ {
+		e := &entries[i]
+		g.Counters.LogEditsRead.Add(uint64(e.Edits))
+		if !r.wants(e) {
+			continue
+		}
+		if r.frame = codec.AppendBytes(r.frame, e.Batch); e.First.Origin == g.Replica.Origin() {
+			r.lastOwn = max(r.lastOwn, e.Position)
+		}
+		if len(r.frame) >= editsBytesMax {
+			if err := g.sendReplayed(conn, r); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sendReplayed sends the frame, once its own edits are on this disk (R5).
+func (g *Gossip) sendReplayed(conn *mesh.Conn, r *replayer) (err error) {
+	if err := g.Replica.Log().Sync(g.ctx, r.lastOwn); err != nil {
+		return err
+	}
+	if r.follows() {
+		err = conn.Send(kindEdits, r.frame)
+	} else {
+		err = g.sendPaced(g.ctx, conn, kindEdits, r.frame)
+	}
+	r.frame, r.sentAt = r.frame[:0], time.Now()
+	return err
 }
 
 // mayGoOn reports whether a replay that has had its share can have more. Only one
@@ -155,14 +174,4 @@ func (g *Gossip) endFavour(r *replayer) {
 	if g.favoured == r {
 		g.favoured = nil
 	}
-}
-
-func (g *Gossip) sendReplayed(conn *mesh.Conn, frame []byte, own uint64, unpaced bool) error {
-	if err := g.Replica.Log().Sync(g.ctx, own); err != nil {
-		return err
-	}
-	if unpaced {
-		return conn.Send(kindEdits, frame)
-	}
-	return g.sendPaced(g.ctx, conn, kindEdits, frame)
 }

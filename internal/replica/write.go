@@ -68,12 +68,8 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if first, err := r.earlierReceipt(receipt); first != nil || err != nil {
 		return first, r.applied.Load(), err
 	}
-	if r.retired && !roster.Reserved(keys[0]) {
-		return nil, 0, ErrRetired
-	}
-	// The roster may use the reserve, so that whoever filled the disk can be shut out.
-	if r.fullForWrite() && (!roster.Reserved(keys[0]) || r.volume.Spent()) {
-		return nil, 0, ErrDiskFull
+	if err := r.refusal(keys[0]); err != nil {
+		return nil, 0, err
 	}
 	if err := held.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
@@ -82,19 +78,37 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if err != nil {
 		return nil, 0, err
 	}
-	encoded := batch.Append(make([]byte, 0, sizeHint(req.Ops)))
+	position, err := r.commitOwn(ctx, batch, sizeHint(req.Ops), receipt)
+	return receipt, position, err
+}
+
+// refusal returns why a write of key cannot be made now, if it cannot.
+func (r *Replica) refusal(key string) error {
+	switch {
+	case r.retired && !roster.Reserved(key):
+		return ErrRetired
+	// The roster may use the reserve, so that whoever filled the disk can be shut out.
+	case r.fullForWrite() && (!roster.Reserved(key) || r.volume.Spent()):
+		return ErrDiskFull
+	}
+	return nil
+}
+
+// commitOwn logs and applies a drafted batch, whose encoding is about size bytes.
+func (r *Replica) commitOwn(ctx context.Context, batch causal.Batch, size int, receipt *receipt) (position uint64, err error) {
+	encoded := batch.Append(make([]byte, 0, size))
 	receipt.note = receipt.append(nil)
 	if err := r.log.Reserve(ctx, len(encoded)+len(receipt.note)); err != nil {
-		return nil, 0, r.explain(err)
+		return 0, r.explain(err)
 	}
 	g := r.newGroup()
 	g.add(batch, encoded, receipt)
-	position := g.commit()
-	if r.opts.OnWrite != nil && !roster.Reserved(keys[0]) {
-		r.opts.OnWrite(len(keys))
+	position = g.commit()
+	if r.opts.OnWrite != nil && !roster.Reserved(batch.Edits[0].Key) {
+		r.opts.OnWrite(len(batch.Edits))
 	}
 	r.lastWrite, r.uncheckedBytes = position, r.uncheckedBytes+len(encoded)
-	return receipt, position, nil
+	return position, nil
 }
 
 // fullForWrite reports whether the disk is full. Small writes that will share a
