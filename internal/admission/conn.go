@@ -28,6 +28,7 @@ type conn struct {
 	ctx      context.Context
 	remote   string
 	in       *bufio.Reader
+	parser   parser
 	body     body
 	response response
 
@@ -46,7 +47,7 @@ func (s *Server) newConn(l *listener, raw net.Conn) *conn {
 	if c.stream = c.socket; s.TLS != nil {
 		c.stream = tls.Server(c.socket, s.TLS)
 	}
-	c.in = bufio.NewReader(c.stream)
+	c.in, c.parser.header = bufio.NewReader(c.stream), http.Header{}
 	c.response = response{conn: c, out: bufio.NewWriter(c.stream), header: http.Header{}}
 	return c
 }
@@ -104,7 +105,7 @@ func (c *conn) awaitRequest() bool {
 // exchange answers one request, and reports whether another may follow.
 func (c *conn) exchange() bool {
 	c.socket.allow(Stall)
-	r, err := http.ReadRequest(c.in)
+	r, err := c.parser.read(c.in)
 	c.socket.inHeaders = false
 	if _, broken := errors.AsType[*net.OpError](err); broken && !c.socket.overflowed() || !c.listener.setQuiet(c, false) {
 		return false

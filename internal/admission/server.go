@@ -34,8 +34,8 @@ const (
 // A Server serves HTTP/1.1 over a bounded number of connections. It does not
 // speak HTTP/2, so that bounding connections also bounds requests.
 //
-// Requests are parsed by net/http, but the loop around that is ours, because
-// [http.Server] starts a goroutine and a context for each. See journal/http-loop.md.
+// The loop is ours, because [http.Server] starts a goroutine and a context for each
+// request. A handler must not keep its request. See journal/http-loop.md.
 type Server struct {
 	Handler      http.Handler
 	TLS          *tls.Config // nil for plain HTTP
