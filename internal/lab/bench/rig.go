@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -22,6 +23,10 @@ import (
 
 // spareCores is the least that pinning leaves for the load and the links.
 const spareCores = 2
+
+// ballastBytes spaces out the lab's own collections. With its small heap it would
+// be marking a tenth of the time, and that wait would count as the members'.
+const ballastBytes = 512 << 20
 
 // rig is a running, filled cluster, and the means to load it.
 type rig struct {
@@ -58,6 +63,7 @@ func (s Setting) measure(ctx context.Context, log io.Writer, oneCore int, body f
 		return nil, err
 	}
 	defer r.close()
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	r.say("seed %d", s.Seed)
 	if err := r.found(ctx); err != nil {
 		return nil, err
