@@ -9,6 +9,8 @@ const (
 	pressedDelay = 60 * time.Millisecond
 	// calmRounds is how long trouble is remembered, so that routes do not flap.
 	calmRounds = 10
+	// ownEditsHeavy in a second take about a third of a core.
+	ownEditsHeavy = 3000
 	// starvedRounds is the silence that a starved member excuses in a starved peer.
 	starvedRounds = 2
 	// patientRounds is how long after overload a lag is still put down to it.
@@ -83,7 +85,8 @@ func (g *Gossip) judgeLinks() {
 	if s.swamped || crowded {
 		s.patientUntil = now.Add(patientRounds * g.Round)
 	}
-	if s.swamped && !crowded {
+	// A member with that many clients has better things to do than relay, however it copes.
+	if heavy := float64(g.rounds.ownEdits) > ownEditsHeavy*g.Round.Seconds(); heavy || s.swamped && !crowded {
 		s.shedUntil = now.Add(calmRounds * g.Round)
 	}
 	if shedding := now.Before(s.shedUntil); shedding != s.shedding {
