@@ -123,9 +123,7 @@ func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 				f.cursor = log.From(log.Head() + 1)
 				return frame, false, err
 			} else if len(f.unread) == 0 {
-				relayed := len(frame)
 				frame = f.appendSynced(frame)
-				f.ownBytes = len(frame) - relayed
 				return frame, len(frame) >= editsBytesMax, nil
 			}
 		}
@@ -140,7 +138,7 @@ func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 				frame = f.appendSynced(frame)
 			}
 		} else {
-			frame = codec.AppendBytes(frame, e.Batch)
+			frame, f.ownBytes = codec.AppendBytes(frame, e.Batch), 0
 		}
 	}
 	return f.appendSynced(frame), true, nil
@@ -163,12 +161,12 @@ func (f *feed) appendSynced(frame []byte) []byte {
 	if len(f.unsynced) == 0 {
 		return frame
 	}
-	synced, n := f.replica.Log().Synced(), 0
+	synced, n, before := f.replica.Log().Synced(), 0, len(frame)
 	for ; n < len(f.unsynced) && f.unsynced[n].Position <= synced && len(frame) < editsBytesMax; n++ {
 		frame = codec.AppendBytes(frame, f.unsynced[n].Batch)
 	}
 	clear(f.unsynced[:n])
-	f.unsynced = f.unsynced[n:]
+	f.unsynced, f.ownBytes = f.unsynced[n:], f.ownBytes+len(frame)-before
 	return frame
 }
 
