@@ -105,6 +105,29 @@ func TestSteadyPushSendsEachEditAboutOnceAndHasNoHub(t *testing.T) {
 	})
 }
 
+func TestAMemberWithManyClientsLeavesRelayingToOthersForAWhile(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 16}, func(c *sim.Cluster) {
+		busy := c.Members[0]
+		relayed := func() uint64 {
+			before := busy.Status().PeerBytesSent
+			for i, m := range c.Members[1:] {
+				fill(m, 10_000+100*i, 100)
+			}
+			c.Converge()
+			return busy.Status().PeerBytesSent - before
+		}
+		c.Rounds(5)
+		usual := relayed()
+		erase(busy, 0, 7000) // so that one round has at least half
+		c.Rounds(3)
+		meanwhile := relayed()
+		c.Rounds(12)
+		later := relayed()
+		check(c, meanwhile < usual/5 && later > usual/2, "it sent %d bytes, then %d while it was busy, and then %d", usual, meanwhile, later)
+	})
+}
+
 func TestMembersWithNoOverlayLinkBetweenThemStillConverge(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 20}, func(c *sim.Cluster) {
