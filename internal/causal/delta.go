@@ -1,10 +1,6 @@
 package causal
 
-import (
-	"slices"
-
-	"depotledger.example/depot/internal/codec"
-)
+import "slices"
 
 // A Delta is one key's part of a state delta: the sender's whole record, with
 // values only for the versions that the asker lacks (R6).
@@ -49,24 +45,4 @@ func (d Delta) Join(held Record, asker, sender Clock) Change {
 func (d Delta) holds(dot Dot) bool {
 	_, lacked := findVersion(d.Lacked, dot)
 	return lacked || slices.Contains(d.Shared, dot)
-}
-
-// Append appends d's encoding to b.
-func (d Delta) Append(b []byte) []byte {
-	b = codec.AppendList(codec.AppendBytes(b, d.Key), d.Lacked, Version.append)
-	return appendDots(appendDots(b, d.Shared), d.Pending)
-}
-
-// ReadDelta reads what Delta.Append wrote.
-func ReadDelta(r *codec.Reader) Delta {
-	d := Delta{
-		Key:     string(r.Bytes()),
-		Lacked:  codec.ReadList(r, versionBytes, readVersion),
-		Shared:  readDots(r),
-		Pending: readDots(r),
-	}
-	if d.Key == "" || !slices.IsSortedFunc(d.Lacked, func(a, b Version) int { return a.Dot.Compare(b.Dot) }) {
-		r.Fail()
-	}
-	return d
 }

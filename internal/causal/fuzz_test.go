@@ -2,6 +2,8 @@ package causal_test
 
 import (
 	"bytes"
+	"fmt"
+	"reflect"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -65,8 +67,44 @@ func FuzzChange(f *testing.F) {
 	})
 }
 
-func FuzzDelta(f *testing.F) {
-	fuzzFormat(f, causal.Delta{Key: wagon, Lacked: []causal.Version{someVersion}, Shared: someDots, Pending: someDots}, whole(causal.ReadDelta))
+func FuzzColumns(f *testing.F) {
+	origins := []causal.Origin{someDots[0].Origin} // the others are spelled out
+	write := func(deltas []causal.Delta) causal.Columns {
+		w := causal.ColumnWriter{Origins: origins}
+		for _, d := range deltas {
+			w.Add(d)
+		}
+		return w.Columns
+	}
+	read := func(c causal.Columns) (deltas []causal.Delta, err error) {
+		err = c.Each(origins, func(d causal.Delta) error { deltas = append(deltas, d); return nil })
+		return deltas, err
+	}
+	earlier := causal.Version{Dot: someDots[0], Time: someVersion.Time - 1000, Tombstone: true, Value: []byte{}}
+	seed := []causal.Delta{
+		{Key: wagon, Lacked: []causal.Version{someVersion}, Shared: someDots, Pending: someDots},
+		{Key: wagon + "/1", Lacked: []causal.Version{earlier}},
+	}
+	c := write(seed)
+	if again, err := read(c); err != nil || !reflect.DeepEqual(again, seed) {
+		f.Fatalf("%v reads back as %v, %v", seed, again, err)
+	}
+	for _, column := range []*[]byte{&c.Shapes, &c.Numbers, &c.Values} {
+		whole := *column
+		for cut := range whole {
+			*column = whole[:cut]
+			if _, err := read(c); err == nil {
+				f.Fatalf("the first %d of a column's %d bytes were accepted", cut, len(whole))
+			}
+		}
+		*column = whole
+	}
+	f.Add(c.Shapes, c.Numbers, c.Values)
+	f.Fuzz(func(t *testing.T, shapes, numbers, values []byte) {
+		if deltas, err := read(causal.Columns{Shapes: shapes, Numbers: numbers, Values: values}); err == nil {
+			if again, err := read(write(deltas)); err != nil || fmt.Sprint(again) != fmt.Sprint(deltas) {
+				t.Fatalf("%v reads back as %v, %v", deltas, again, err)
+			}
+		}
+	})
 }
-
-func FuzzClock(f *testing.F) { fuzzFormat(f, causal.Clock{1: 2, 3: 400}, whole(causal.ReadClock)) }

@@ -9,7 +9,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/causaltest"
-	"depotledger.example/depot/internal/codec"
 )
 
 // A depot is the kernel put together in the simplest way, with maps for a disk.
@@ -54,7 +53,7 @@ func (d *depot) join(sender *depot, keys []string) {
 		if !full && len(delta.Lacked)+len(delta.Pending)+len(listed[key]) == 0 {
 			continue
 		}
-		delta = causal.ReadDelta(codec.NewReader(delta.Append(nil)))
+		delta = sent(delta, sender.Clock.Origins())
 		d.change(key, delta.Join(d.records[key], d.Clock, sender.Clock))
 		for _, dot := range delta.Pending {
 			d.Pending[dot] = key
@@ -215,4 +214,14 @@ func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
 			w.Check(t)
 		})
 	}
+}
+
+// sent returns a delta as it arrives.
+func sent(d causal.Delta, origins []causal.Origin) (arrived causal.Delta) {
+	w := causal.ColumnWriter{Origins: origins}
+	w.Add(d)
+	if err := w.Each(origins, func(d causal.Delta) error { arrived = d; return nil }); err != nil {
+		panic(err)
+	}
+	return arrived
 }

@@ -117,10 +117,6 @@ func (v Version) append(b []byte) []byte {
 	return codec.AppendBytes(appendDots(b, v.Ancestors), v.Value)
 }
 
-func readVersion(r *codec.Reader) Version {
-	return Version{Dot: ReadDot(r), Time: int64(r.Uint()), Tombstone: r.Bool(), Ancestors: readDots(r), Value: r.Bytes()}
-}
-
 // Append appends c's encoding to b.
 func (c Change) Append(b []byte) []byte {
 	return codec.AppendList(appendDots(b, c.Removes), c.Adds, Version.append)

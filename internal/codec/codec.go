@@ -84,6 +84,9 @@ func (r *Reader) More() bool { return len(r.rest) > 0 }
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.rest, r.bad = nil, true }
 
+// Failed reports whether the input has been found malformed.
+func (r *Reader) Failed() bool { return r.bad }
+
 // Done returns ErrMalformed unless the input was read whole and without error.
 func (r *Reader) Done() error {
 	if r.bad || r.More() {

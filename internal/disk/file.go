@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 // ErrDamaged marks stored bytes that are not the ones that were written.
@@ -51,6 +54,22 @@ func RemoveAll(files vfs.FS, path string) error {
 		return err
 	}
 	return SyncDir(files, files.PathDir(path))
+}
+
+// RemoveGently is RemoveAll for a folder of large files, whose pages and blocks
+// take the file system seconds to free. The log's syncs would wait behind that.
+// Once ctx has ended, it hurries.
+func RemoveGently(ctx context.Context, files vfs.FS, dir string) error {
+	const restSlices = 8
+	var chore signal.Chore
+	names, _ := files.List(dir) // RemoveAll meets the same troubles, and reports them
+	for _, name := range names {
+		if chore.Tired() {
+			chore.Rest(ctx, restSlices*signal.Slice)
+		}
+		_ = files.Remove(files.PathJoin(dir, name))
+	}
+	return RemoveAll(files, dir)
 }
 
 // Exists reports whether path may exist: only a definite "no" is false.

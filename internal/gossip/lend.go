@@ -104,6 +104,7 @@ func (g *Gossip) sendParts(ctx context.Context, conn *mesh.Conn, snapshot *repli
 		// Whatever the link allows, the pass leaves half of a core to live edits.
 		restUntil := time.Now().Add(time.Since(began))
 		frame = appendPart(frame[:0], part)
+		conn.Queue(kindValues, part.Deltas.Values)
 		err := g.sendPaced(ctx, conn, kindPart, frame)
 		signal.Sleep(ctx, min(time.Until(restUntil), g.Round))
 		began = time.Now()

@@ -16,13 +16,13 @@ import (
 //
 //	link      link (the caller's address) → proceed, then news and edits both ways
 //	replay    replay → edits... done
-//	transfer  transfer → proceed, ask → offer, proceed → part... , done
+//	transfer  transfer → proceed, ask → offer, proceed → (values, part)... , done
 //
 // Any request may get a refusal instead, and a ping may come at any time.
 const (
 	kindLink byte = iota + 1
 	kindReplay
-	kindTransfer
+	_ // asked for a transfer whose parts were not in columns
 	kindProceed
 	kindRefusal
 	kindPing
@@ -32,6 +32,8 @@ const (
 	kindOffer
 	kindPart
 	kindDone
+	kindTransfer
+	kindValues
 )
 
 const (
@@ -216,13 +218,16 @@ func parseOffer(payload []byte) (replica.Offer, error) {
 	return o, r.Done()
 }
 
+// appendPart leaves out the values, which go ahead in a frame of their own.
 func appendPart(b []byte, p replica.Part) []byte {
 	b = codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last)
-	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent), p.Deltas)
+	b = codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent)
+	return codec.AppendBytes(codec.AppendBytes(b, p.Deltas.Shapes), p.Deltas.Numbers)
 }
 
 func parsePart(payload []byte) (replica.Part, error) {
 	r := codec.NewReader(payload)
-	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint())), Deltas: r.Bytes()}
+	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
+	p.Deltas = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes()}
 	return p, r.Done()
 }

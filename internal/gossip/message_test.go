@@ -44,7 +44,7 @@ func samples() map[byte][]byte {
 		kindReplay: replayRequest{has: lower, until: clock, follow: true}.append(nil),
 		kindAsk:    appendAsk(nil, replica.Ask{Clock: clock, Listed: []string{"k"}, Full: true}, "after"),
 		kindOffer:  appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
-		kindPart:   appendPart(nil, replica.Part{Deltas: []byte("deltas"), Through: "k", Last: true, Read: 2, Sent: 1}),
+		kindPart:   appendPart(nil, replica.Part{Deltas: causal.Columns{Shapes: []byte("shapes"), Numbers: []byte("numbers")}, Through: "k", Last: true, Read: 2, Sent: 1}),
 		kindEdits:  codec.AppendBytes(nil, batch.Append(nil)),
 	}
 }

@@ -220,11 +220,7 @@ func (g *Gossip) receiveParts(stage *replica.Stage, in *inbound) error {
 	}
 	for counted := uint64(0); !stage.Complete; {
 		g.showProgress(kind, stage.Sender, stage.Read, stage.Offer.Records)
-		payload, err := expect(in.Conn, kindPart, partBytesMax)
-		if err != nil {
-			return connError{err}
-		}
-		part, err := parsePart(payload)
+		part, err := in.receivePart()
 		if err != nil {
 			return err
 		}
@@ -238,4 +234,18 @@ func (g *Gossip) receiveParts(stage *replica.Stage, in *inbound) error {
 	}
 	_ = in.Send(kindDone, nil) // without it the lease only lasts longer
 	return nil
+}
+
+func (in *inbound) receivePart() (replica.Part, error) {
+	values, err := expect(in.Conn, kindValues, partBytesMax)
+	if err != nil {
+		return replica.Part{}, connError{err}
+	}
+	payload, err := expect(in.Conn, kindPart, partBytesMax)
+	if err != nil {
+		return replica.Part{}, connError{err}
+	}
+	part, err := parsePart(payload)
+	part.Deltas.Values = values
+	return part, err
 }

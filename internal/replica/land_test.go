@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 )
 
@@ -143,8 +144,9 @@ func FuzzStagedPart(f *testing.F) {
 	stage, parts := asker.ask(sender)
 	offer := stage.Offer
 	must(f, stage.Discard())
-	f.Add(parts[0].Deltas, parts[0].Through, true, false)
-	f.Fuzz(func(t *testing.T, deltas []byte, through string, last, full bool) {
+	f.Add(parts[0].Deltas.Shapes, parts[0].Deltas.Numbers, parts[0].Deltas.Values, parts[0].Through, true, false)
+	f.Fuzz(func(t *testing.T, shapes, numbers, values []byte, through string, last, full bool) {
+		deltas := causal.Columns{Shapes: shapes, Numbers: numbers, Values: values}
 		d := &depot{asker.Replica, t, asker.files}
 		stage, err := d.BeginStage(t.Context(), 2, full)
 		offer.Full = full

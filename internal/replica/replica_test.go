@@ -158,7 +158,7 @@ func (d *depot) borrow(stage *Stage, sender *depot) (parts []Part) {
 	offer := snapshot.Offer(stage.Ask)
 	must(d.t, stage.Accept(d.ctx, offer))
 	err = snapshot.Send(stage.Ask, offer.Full, "", func(p Part) error {
-		p.Deltas = slices.Clone(p.Deltas)
+		p.Deltas = causal.Columns{Shapes: slices.Clone(p.Deltas.Shapes), Numbers: slices.Clone(p.Deltas.Numbers), Values: slices.Clone(p.Deltas.Values)}
 		parts = append(parts, p)
 		return nil
 	})

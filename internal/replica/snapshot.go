@@ -39,7 +39,7 @@ type Offer struct {
 // A Part is the state delta for the keys after the previous part's, up to and
 // including Through. The last part covers all the rest.
 type Part struct {
-	Deltas  []byte // encoded causal.Deltas, in key order
+	Deltas  causal.Columns // which name origins by the Offer's clock
 	Through string
 	Last    bool
 	Read    int // records that the sender read for it
@@ -93,7 +93,7 @@ func (r *Replica) Snapshots() []string {
 
 // DropSnapshot removes a snapshot that is not open.
 func (r *Replica) DropSnapshot(name string) error {
-	return disk.RemoveAll(r.volume, r.path(SnapshotsDir, name))
+	return disk.RemoveGently(r.ctx, r.volume, r.path(SnapshotsDir, name))
 }
 
 // OpenSnapshot opens a snapshot for reading. It must be closed.
@@ -160,6 +160,7 @@ func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error)
 	named = slices.Compact(named)
 
 	var part Part
+	deltas := causal.ColumnWriter{Origins: s.Clock.Origins()}
 	var err error
 	for err == nil && (records.Valid() || len(named) > 0) {
 		var record causal.Record
@@ -180,21 +181,22 @@ func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error)
 			break
 		}
 		if d := causal.NewDelta(part.Through, record, s.pending[part.Through], ask.Clock); wanted || len(d.Lacked) > 0 {
-			part.Deltas = d.Append(part.Deltas)
+			deltas.Add(d)
 			part.Sent++
 		}
 		if stored {
 			records.Next()
 		}
-		if len(part.Deltas) >= partBytesMax || part.Read >= partRecordsMax {
-			err = send(part)
-			part = Part{Deltas: part.Deltas[:0]}
+		if deltas.Size() >= partBytesMax || part.Read >= partRecordsMax {
+			part.Deltas = deltas.Columns
+			err, part = send(part), Part{}
+			deltas.Reset()
 		}
 	}
 	if err := errors.Join(err, records.Close()); err != nil {
 		return err
 	}
-	part.Last = true
+	part.Deltas, part.Last = deltas.Columns, true
 	return send(part)
 }
 

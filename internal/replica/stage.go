@@ -117,24 +117,24 @@ func (s *Stage) Add(part Part) error {
 		return err
 	}
 	clock := s.r.Clock()
-	for r := codec.NewReader(part.Deltas); r.More(); {
-		d := causal.ReadDelta(r)
-		if !r.More() && r.Done() != nil || d.Key <= s.Through {
+	err := part.Deltas.Each(s.Offer.Clock.Origins(), func(d causal.Delta) error {
+		if d.Key <= s.Through {
 			return codec.ErrMalformed
 		}
 		if err := s.passOver(func(key string) bool { return key < d.Key }, clock); err != nil {
 			return err
 		}
-		if err := s.join(d, clock); err != nil {
-			return err
-		}
+		return s.join(d, clock)
+	})
+	if err != nil {
+		return err
 	}
 	if err := s.passOver(func(key string) bool { return part.Last || key <= part.Through }, clock); err != nil {
 		return err
 	}
 	s.Through, s.Complete = max(s.Through, part.Through), part.Last
 	s.Read += uint64(part.Read)
-	s.chunkBytes += len(part.Deltas)
+	s.chunkBytes += part.Deltas.Size()
 	if part.Last || s.chunkBytes >= int(min(max(s.Offer.Bytes/32, min(s.Offer.Bytes/3, chunkBytesFair), chunkBytesMin), chunkBytesMax)) {
 		return s.closeChunk()
 	}

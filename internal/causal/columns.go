@@ -1,0 +1,158 @@
+package causal
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// Columns are Deltas in key order, encoded so that like lies with like. Values
+// compress far better alone than mixed with the rest: see journal/state-deltas.md.
+type Columns struct {
+	Shapes  []byte // keys, counts and origins
+	Numbers []byte // counters, times and lengths
+	Values  []byte
+}
+
+// Size returns the bytes in all the columns.
+func (c Columns) Size() int { return len(c.Shapes) + len(c.Numbers) + len(c.Values) }
+
+// Origins returns the list by which columns name origins. Both ends of a
+// transfer take it from the snapshot's clock.
+func (c Clock) Origins() []Origin {
+	origins := make([]Origin, 0, len(c))
+	for o, counter := range c {
+		if counter > 0 {
+			origins = append(origins, o)
+		}
+	}
+	slices.Sort(origins)
+	return origins
+}
+
+// A ColumnWriter encodes Deltas.
+type ColumnWriter struct {
+	Columns
+	Origins []Origin
+	key     string // the last written
+	time    int64
+}
+
+// Reset begins new columns in the memory of the last.
+func (w *ColumnWriter) Reset() {
+	*w = ColumnWriter{Columns: Columns{w.Shapes[:0], w.Numbers[:0], w.Values[:0]}, Origins: w.Origins}
+}
+
+// Add appends a Delta.
+func (w *ColumnWriter) Add(d Delta) {
+	shared := 0
+	for shared < min(len(w.key), len(d.Key)) && w.key[shared] == d.Key[shared] {
+		shared++
+	}
+	w.Shapes, w.key = codec.AppendBytes(codec.AppendUint(w.Shapes, shared), d.Key[shared:]), d.Key
+	w.Shapes = codec.AppendUint(w.Shapes, len(d.Lacked))
+	for _, v := range d.Lacked {
+		w.dot(v.Dot)
+		w.dots(v.Ancestors)
+		step := v.Time - w.time
+		w.Numbers, w.time = codec.AppendUint(w.Numbers, uint64(step<<1^step>>63)), v.Time // the sign goes last
+		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
+		w.Shapes, w.Values = codec.AppendBool(w.Shapes, v.Tombstone), append(w.Values, v.Value...)
+	}
+	w.dots(d.Shared)
+	w.dots(d.Pending)
+}
+
+// dot gives an origin's place in the list, from 1, or else 0 and the origin.
+func (w *ColumnWriter) dot(d Dot) {
+	if i, listed := slices.BinarySearch(w.Origins, d.Origin); listed {
+		w.Shapes = codec.AppendUint(w.Shapes, i+1)
+	} else {
+		w.Shapes = codec.AppendFixed(append(w.Shapes, 0), uint64(d.Origin))
+	}
+	w.Numbers = codec.AppendUint(w.Numbers, d.Counter)
+}
+
+func (w *ColumnWriter) dots(dots []Dot) {
+	w.Shapes = codec.AppendUint(w.Shapes, len(dots))
+	for _, d := range dots {
+		w.dot(d)
+	}
+}
+
+// Each calls visit with every Delta, whose values alias c. It stops at the first
+// error, which is codec.ErrMalformed if a ColumnWriter did not make c.
+func (c Columns) Each(origins []Origin, visit func(Delta) error) error {
+	r := columnReader{shapes: codec.NewReader(c.Shapes), numbers: codec.NewReader(c.Numbers), values: c.Values, origins: origins}
+	for r.shapes.More() {
+		d := r.delta()
+		if !r.sound() {
+			return codec.ErrMalformed
+		}
+		if err := visit(d); err != nil {
+			return err
+		}
+	}
+	if len(r.values) > 0 {
+		return codec.ErrMalformed
+	}
+	return r.numbers.Done()
+}
+
+type columnReader struct {
+	shapes, numbers *codec.Reader
+	values          []byte
+	origins         []Origin
+	key             string
+	time            int64
+}
+
+func (r *columnReader) delta() (d Delta) {
+	if shared, rest := r.shapes.Uint(), r.shapes.Bytes(); shared <= uint64(len(r.key)) {
+		d.Key = r.key[:shared] + string(rest)
+	}
+	r.key = d.Key
+	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
+		d.Lacked = append(d.Lacked, r.version())
+	}
+	d.Shared, d.Pending = r.dots(), r.dots()
+	if d.Key == "" || !slices.IsSortedFunc(d.Lacked, func(a, b Version) int { return a.Dot.Compare(b.Dot) }) {
+		r.shapes.Fail()
+	}
+	return d
+}
+
+func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Failed() }
+
+func (r *columnReader) version() Version {
+	v := Version{Dot: r.dot(), Ancestors: r.dots(), Tombstone: r.shapes.Bool()}
+	step, length := r.numbers.Uint(), r.numbers.Uint()
+	if r.time += int64(step>>1) ^ -int64(step&1); length > uint64(len(r.values)) {
+		r.shapes.Fail()
+		return v
+	}
+	v.Time, v.Value, r.values = r.time, r.values[:length:length], r.values[length:]
+	return v
+}
+
+func (r *columnReader) dot() (d Dot) {
+	switch place := r.shapes.Uint(); {
+	case place == 0:
+		d.Origin = Origin(r.shapes.Fixed())
+	case place <= uint64(len(r.origins)):
+		d.Origin = r.origins[place-1]
+	default:
+		r.shapes.Fail()
+	}
+	if d.Counter = r.numbers.Uint(); !d.valid() {
+		r.shapes.Fail()
+	}
+	return d
+}
+
+func (r *columnReader) dots() (dots []Dot) {
+	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
+		dots = append(dots, r.dot())
+	}
+	return dots
+}
