@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
 )
 
 // Reserve waits until entries of the given size can be appended within the
@@ -47,7 +48,7 @@ func (l *Log) Trim(stable causal.Clock, flush bool) {
 }
 
 func (l *Log) shed() error {
-	for {
+	for chore := new(signal.Chore); ; chore.Step(context.Background()) {
 		dropped, err := l.shedSegment()
 		if err != nil {
 			return fmt.Errorf("drop old log entries: %w", err)
@@ -135,7 +136,8 @@ func (l *Log) keepOwn(seg segment, stable causal.Clock) error {
 	var own []Entry
 	var ownBytes int64
 	r := reader{stream: l.window}
-	for position := seg.first; position < seg.next; {
+	var chore signal.Chore
+	for position := seg.first; position < seg.next; chore.Step(context.Background()) {
 		entries, err := r.read(position)
 		if err != nil {
 			return err

@@ -67,7 +67,7 @@ type Gossip struct {
 	toTell     signal.Nudge // starts a round early
 	lender     lender
 	replaying  chan struct{} // a place for each replay being served
-	pace       pacer
+	pace       *pacer
 	ticks      ticks
 	lag        atomic.Int64 // the worst in this round, in milliseconds
 	ready      atomic.Bool

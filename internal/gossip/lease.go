@@ -101,9 +101,10 @@ func (ld *lender) expire(g *Gossip) {
 	}
 }
 
+// dropSnapshot does not wait, since removing a large one takes many rounds.
 func (g *Gossip) dropSnapshot(name string) {
 	if name != "" {
-		_ = g.Replica.DropSnapshot(name) // or the next start does
+		g.workers.Go(func() { _ = g.Replica.DropSnapshot(name) }) // or the next start does
 	}
 }
 

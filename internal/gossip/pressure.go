@@ -69,7 +69,7 @@ func (g *Gossip) judgeLinks() {
 	}
 	s.swamped = late > 1 && late > len(g.links)/2
 	s.pressed = lagging > len(g.links)/2
-	g.Replica.SetPressed(s.pressed)
+	g.Replica.SetPressed(s.pressed || s.transferring) // the spool goes before what its landing gave to compact
 	crowded := swampedPeers > len(g.links)/4
 	for _, l := range g.links {
 		excuse := g.ticks.held()

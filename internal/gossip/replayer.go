@@ -102,7 +102,8 @@ func (r *replayer) wants(e *editlog.Entry) bool {
 
 func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Cursor) error {
 	defer g.endFavour(r)
-	for r.sentAt = time.Now(); ; {
+	var chore signal.Chore
+	for r.sentAt = time.Now(); ; chore.Step(g.ctx) {
 		// The log may have rolled past the cursor. The asker sees what it still lacks.
 		entries, unreadable := cursor.Next()
 		if err := g.replayEntries(conn, r, entries); err != nil {

@@ -15,9 +15,9 @@ const (
 	// work, which is all that a live edit should wait.
 	trimBatch = 512
 	// trimRest is how long trimming rests for each unit of time that it works.
-	trimRest = 2
+	trimRest = 8
 	// pressedRest multiplies that while live edits are queueing.
-	pressedRest = 16
+	pressedRest = 4
 	// passRest is the same between passes over the queue. A pass costs nearly as
 	// much for a second's tombstones as for ten, since each origin has its own place.
 	passRest, passRestMax = 500, 5 * time.Second

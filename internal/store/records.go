@@ -2,9 +2,10 @@ package store
 
 import (
 	"bytes"
-	"time"
+	"context"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/tree"
 )
 
@@ -119,13 +120,13 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 	return queued, s.checked(it.Close())
 }
 
-// QueueLength counts the queue by reading it. It rests every few milliseconds,
-// since a long outage can queue millions.
+// QueueLength counts the queue by reading it. A long outage can queue millions.
 func (s *Store) QueueLength() (n int, err error) {
-	const restEvery = 8192
+	const stepEntries = 256
+	var chore signal.Chore
 	err = s.each([]byte{tableQueue}, func(_, _ []byte) {
-		if n++; n%restEvery == 0 {
-			time.Sleep(time.Millisecond)
+		if n++; n%stepEntries == 0 {
+			chore.Step(context.Background())
 		}
 	})
 	return n, err

@@ -86,8 +86,8 @@ func (t *Tree) compactionRest(pieces []piece, lasts time.Duration) func(taken in
 		switch v := t.current; {
 		case v.depth > depthMax*5/4 || t.excess(v, 3*freshPercent) > 0:
 			return 0
-		case t.opts.Pressed != nil && t.opts.Pressed():
-			return ifCramped(pressedRest)
+		case signal.Cramped() && t.opts.Pressed != nil && t.opts.Pressed():
+			return pressedRest
 		case t.excess(v, freshPercent*3/2) > t.intake.bytes:
 			return ifCramped(restMin / 4)
 		case t.excess(v, freshPercent) > t.intake.bytes || t.queued.Load() > 0:
