@@ -19,11 +19,12 @@ const (
 	tableQueue    = 't' // dot -> key of a tombstone, to trim once it is stable
 )
 
-// format is the version of the layout above. The first was kept in Pebble.
-const format = 2
+// format is the version of the layout above. The first was kept in Pebble, and
+// the second differs only in that its tables have no stamps.
+const format, formatMin = 3, 2
 
 func wrongFormat(found uint64) error {
-	return fmt.Errorf("it has format %d, and this version reads only %d", found, format)
+	return fmt.Errorf("it has format %d, and this version reads only %d to %d", found, formatMin, format)
 }
 
 func appendRecordKey(b []byte, key string) []byte { return append(append(b, tableRecords), key...) }

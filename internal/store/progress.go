@@ -34,7 +34,7 @@ func parseProgress(note []byte) (Progress, error) {
 		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}}, nil
 	}
 	r := codec.NewReader(note)
-	if found := r.Uint(); found != format {
+	if found := r.Uint(); found < formatMin || found > format {
 		return Progress{}, wrongFormat(found)
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}

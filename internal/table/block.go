@@ -1,8 +1,8 @@
 // Package table writes and reads files of sorted entries, which never change
 // once written.
 //
-// A file is a run of data blocks, a summary block, the summary's size in four
-// bytes, and four of magic. The summary holds the first key, the number of
+// A file is a run of data blocks, a summary block, and four bytes each of the
+// table's Stamp, the summary's size and magic. The summary holds the first key, the number of
 // entries, an index of the blocks and a filter of the keys. It stays in memory,
 // so finding a key takes one read, and not finding one usually takes none.
 package table
@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	magic       = "DST\x01" // the last byte is the format's version
-	footerBytes = 8
+	magic       = "DST\x02" // the last byte is the format's version
+	footerBytes = 12
+	// The first format had no stamp. It is read as if that were zero.
+	unstampedMagic, stampBytes = "DST\x01", 4
 	// denseWindowBytes is more than a usual block.
 	denseWindowBytes = 64 << 10
 	// blockBytesMax is above any real block, and bounds what a bad one costs.
@@ -27,7 +29,7 @@ const (
 )
 
 // A Packing is how a block is compressed. A block is its packing, its payload,
-// and a checksum of both and of its place in the file.
+// and a checksum of both, of its place in the file, and of the table's stamp.
 type Packing byte
 
 const (
@@ -44,10 +46,18 @@ var (
 	denseDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(blockBytesMax))
 )
 
-func checksum(b []byte, offset int64) uint32 { return crc32.Update(uint32(offset), castagnoli, b) }
+// A Stamp is drawn at random for each table, so that no other's bytes can pass for its own.
+type Stamp uint32
 
-// A packer makes blocks. The zero value is ready to use.
-type packer struct{ dense *zstd.Encoder }
+func (s Stamp) checksum(b []byte, offset int64) uint32 {
+	return crc32.Update(uint32(offset)^uint32(s), castagnoli, b)
+}
+
+// A packer makes one table's blocks.
+type packer struct {
+	stamp Stamp
+	dense *zstd.Encoder
+}
 
 // append appends the block that holds plain, and will be at offset in its file.
 func (p *packer) append(b []byte, packing Packing, plain []byte, offset int64) []byte {
@@ -65,13 +75,13 @@ func (p *packer) append(b []byte, packing Packing, plain []byte, offset int64) [
 	default:
 		b = append(b, plain...)
 	}
-	return binary.BigEndian.AppendUint32(b, checksum(b[start:], offset))
+	return binary.BigEndian.AppendUint32(b, p.stamp.checksum(b[start:], offset))
 }
 
 // unpack returns what the block at offset holds, in buf if that is large enough.
-func unpack(buf, block []byte, offset int64) (plain []byte, ok bool) {
+func (s Stamp) unpack(buf, block []byte, offset int64) (plain []byte, ok bool) {
 	end := len(block) - checksumBytes
-	if end < 1 || checksum(block[:end], offset) != binary.BigEndian.Uint32(block[end:]) {
+	if end < 1 || s.checksum(block[:end], offset) != binary.BigEndian.Uint32(block[end:]) {
 		return nil, false
 	}
 	var err error

@@ -24,6 +24,7 @@ type Table struct {
 	path            string
 	size, dataBytes int64
 	count           uint64
+	stamp           Stamp
 }
 
 // Open reads the summary of the table at path. If the table is missing or
@@ -52,18 +53,25 @@ func (t *Table) readSummary() error {
 	if err != nil {
 		return err
 	}
-	length := int64(binary.BigEndian.Uint32(footer))
-	t.dataBytes = t.size - footerBytes - length
+	length, version := int64(binary.BigEndian.Uint32(footer[4:])), string(footer[8:])
+	switch t.dataBytes = t.size - footerBytes - length; version {
+	case magic:
+		t.stamp = Stamp(binary.BigEndian.Uint32(footer))
+	case unstampedMagic:
+		t.dataBytes += stampBytes
+	default:
+		return t.damagedAt(t.size - footerBytes)
+	}
 	block, err := t.read(nil, extent{t.dataBytes, length})
 	if err != nil {
 		return err
 	}
-	summary, intact := unpack(block, block, t.dataBytes)
+	summary, intact := t.stamp.unpack(block, block, t.dataBytes)
 	r := codec.NewReader(summary)
 	t.first, t.count = bytes.Clone(r.Bytes()), r.Uint()
 	index, indexed := parseIndex(r.Bytes(), t.dataBytes)
 	t.index, t.filter = index, bytes.Clone(r.Bytes())
-	if string(footer[4:]) != magic || !intact || !indexed || r.Done() != nil || len(t.filter)%bucketBytes != 0 {
+	if !intact || !indexed || r.Done() != nil || len(t.filter)%bucketBytes != 0 {
 		return t.damagedAt(t.dataBytes)
 	}
 	return nil
@@ -93,6 +101,9 @@ func (t *Table) Close() error { return t.file.Close() }
 
 // Size returns the bytes in the file.
 func (t *Table) Size() int64 { return t.size }
+
+// Stamp returns what tells this table from others.
+func (t *Table) Stamp() Stamp { return t.stamp }
 
 // Count returns the number of entries.
 func (t *Table) Count() uint64 { return t.count }

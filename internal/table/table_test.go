@@ -137,6 +137,21 @@ func TestDamageToAnyByteIsNoticed(t *testing.T) {
 	}
 }
 
+func TestAnotherTablesBlockIsNoticed(t *testing.T) {
+	entries := numbered(20, 1000)
+	files, other := write(t, Style{Quick, blockBytes, true}, entries), write(t, Style{Quick, blockBytes, true}, entries)
+	table, err := Open(files, path)
+	must(t, err)
+	own, err := disk.ReadFile(files, path)
+	must(t, err)
+	stray, err := disk.ReadFile(other, path)
+	must(t, err)
+	copy(own, stray[:table.dataBytes])
+	if must(t, disk.WriteFile(files, path, own)); !errors.Is(readThrough(files), disk.ErrDamaged) {
+		t.Errorf("reading gave %v", readThrough(files))
+	}
+}
+
 // The checksums are right, so that the bytes reach the decoders.
 func FuzzBlocks(f *testing.F) {
 	f.Add(appendEntry(nil, nil, Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
@@ -159,11 +174,11 @@ func FuzzSummary(f *testing.F) {
 	summary := codec.AppendBytes(codec.AppendUint(codec.AppendBytes(nil, "k"), 1), index)
 	f.Add(block[:len(block)-checksumBytes], codec.AppendBytes(summary, newFilter([]Hash{1})))
 	f.Fuzz(func(t *testing.T, packed, summary []byte) {
-		b := binary.BigEndian.AppendUint32(slices.Clone(packed), checksum(packed, 0))
+		b := binary.BigEndian.AppendUint32(slices.Clone(packed), p.stamp.checksum(packed, 0))
 		dataBytes := len(b)
 		b = p.append(b, unpacked, summary, int64(dataBytes))
 		files := vfs.NewMem()
-		must(t, disk.WriteFile(files, path, append(binary.BigEndian.AppendUint32(b, uint32(len(b)-dataBytes)), magic...)))
+		must(t, disk.WriteFile(files, path, append(binary.BigEndian.AppendUint32(b, uint32(len(b)-dataBytes)), unstampedMagic...)))
 		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatal(err)
 		}

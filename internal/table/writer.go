@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,7 +51,8 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{file: vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncBytes}), style: style}, nil
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
+	return &Writer{file: f, style: style, packer: packer{stamp: 1 + rand.N[Stamp](math.MaxUint32)}}, nil
 }
 
 // Add appends an entry. Keys must come in increasing order, and none is empty.
@@ -115,6 +118,7 @@ func (w *Writer) Close() error {
 	summary := codec.AppendUint(codec.AppendBytes(w.plain, w.first), w.count)
 	summary = codec.AppendBytes(codec.AppendBytes(summary, w.index), newFilter(w.hashes))
 	length := w.appendBlock(unpacked, summary).length
+	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.packer.stamp))
 	w.unwritten = append(binary.BigEndian.AppendUint32(w.unwritten, uint32(length)), magic...)
 	if w.write(); w.err == nil {
 		w.err = w.file.Sync()

@@ -33,6 +33,7 @@ type savedPartition struct {
 // The bounds of a savedPiece are left out where they are its table's.
 type savedPiece struct {
 	Table    uint64
+	Stamp    table.Stamp
 	From, To []byte `json:",omitempty"`
 }
 
@@ -46,7 +47,7 @@ func (v *version) save(files vfs.FS, dir string) error {
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
 		for _, piece := range p.pieces {
-			s, whole := savedPiece{Table: piece.file.id}, piece.file.span()
+			s, whole := savedPiece{Table: piece.file.id, Stamp: piece.file.Stamp()}, piece.file.span()
 			if !bytes.Equal(piece.from, whole.from) || !bytes.Equal(piece.to, whole.to) {
 				s.From, s.To = piece.from, piece.to
 			}
@@ -83,7 +84,7 @@ func (t *Tree) load() (*version, error) {
 		var pieces []piece
 		for _, s := range saved.Pieces {
 			if files[s.Table] == nil {
-				f, err := t.openFile(s.Table)
+				f, err := t.openSaved(s)
 				if err != nil {
 					for _, f := range files {
 						_ = f.Close()
@@ -120,6 +121,14 @@ func isTable(name string) bool { return strings.HasSuffix(name, disk.TableSuffix
 func (t *Tree) openFile(id uint64) (*file, error) {
 	opened, err := table.Open(t.opts.FS, t.path(tableName(id)))
 	return &file{Table: opened, id: id}, err
+}
+
+func (t *Tree) openSaved(s savedPiece) (*file, error) {
+	f, err := t.openFile(s.Table)
+	if err == nil && f.Stamp() != s.Stamp {
+		return nil, errors.Join(fmt.Errorf("%s is not the table that was written there: %w", t.path(tableName(s.Table)), disk.ErrDamaged), f.Close())
+	}
+	return f, err
 }
 
 // sweep removes the tables that a crash left behind.

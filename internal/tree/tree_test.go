@@ -339,6 +339,20 @@ func TestALostTableOrManifestIsDamageAndAStrayTableIsRemoved(t *testing.T) {
 	}
 }
 
+func TestATableUnderAnothersNameIsDamage(t *testing.T) {
+	files := vfs.NewMem()
+	s := newSubject(t, options(files), 1)
+	for n := range 2 {
+		s.Apply([]table.Entry{{Key: key(1), Value: key(n)}})
+		s.flush()
+	}
+	s.Close()
+	must(t, vfs.Copy(files, s.path(tableName(1)), s.path(tableName(2))))
+	if _, err := Open(options(files)); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("opening gave %v", err)
+	}
+}
+
 func TestReadersSeeEachBatchWhole(t *testing.T) {
 	s := newSubject(t, options(vfs.NewMem()), 1)
 	var readers sync.WaitGroup
