@@ -11,6 +11,8 @@ const (
 	// bulkyBytes is more than one value, so it takes several large siblings.
 	bulkyBytes = 2 << 20
 	bulkySlots = 1024
+	// scanCopies is how many times the largest record a scan may hold, with room for garbage.
+	scanCopies = 8
 )
 
 // bulkyReads makes the reads of bulky records take turns. Each holds several
@@ -46,3 +48,9 @@ func (b *bulkyReads) read(key string, get func(string) (causal.Record, error)) (
 	}
 	return record, err
 }
+
+// scansMax returns how many scans may run at once, since any may come to a bulky record.
+func scansMax(memory int64) int64 { return max(1, memory/(scanCopies*siblingBytesMax(memory))) }
+
+// readWhole reads a record with its values.
+func (r *Replica) readWhole(key string) (causal.Record, error) { return r.bulky.read(key, r.store.Get) }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"depotledger.example/depot/internal/causal"
 )
 
@@ -35,6 +37,34 @@ func TestOnlyTheReadsOfABulkyRecordTakeTurns(t *testing.T) {
 		}
 		if n := atOnce("hot", 100); n != 3 {
 			t.Errorf("%d of 3 reads ran at once after it was resolved", n)
+		}
+	})
+}
+
+func TestScansTakeTurnsUnderASmallBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		defer d.stop()
+		d.put(wagon, "worn", nil)
+		must(t, d.store.Flush(t.Context()))
+		synctest.Wait()
+		var reading atomic.Int32
+		finish := make(chan struct{})
+		d.files.Before(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				reading.Add(1)
+				<-finish
+			}
+			return nil
+		})
+		for range 3 {
+			go d.Scan(t.Context(), Query{Limit: 1})
+		}
+		synctest.Wait()
+		atOnce := reading.Load()
+		close(finish)
+		if synctest.Wait(); atOnce != 1 || reading.Load() != 3 {
+			t.Errorf("%d scans read at once, and %d in all", atOnce, reading.Load())
 		}
 	})
 }

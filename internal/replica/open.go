@@ -33,6 +33,7 @@ func Open(opts Options) (*Replica, error) {
 		opened: make(chan struct{}),
 		seed:   maphash.MakeSeed(),
 		bulky:  newBulkyReads(),
+		scans:  make(chan struct{}, scansMax(opts.Memory)),
 		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.trimmer.init()

@@ -123,6 +123,12 @@ type Page struct {
 // Scan returns keys that have a value, in order, as they were at one moment.
 func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session, err error) {
 	session, err = r.view(ctx, func() (position uint64, err error) {
+		select {
+		case r.scans <- struct{}{}:
+			defer func() { <-r.scans }()
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
 		page, position, err = r.scan(q)
 		return position, err
 	})

@@ -54,7 +54,7 @@ func (r *Replica) recentSlot(key string) *atomic.Pointer[recentRead] {
 // readAndRemember reads a record for a client.
 func (r *Replica) readAndRemember(key string) (causal.Record, error) {
 	at := r.moment()
-	record, err := r.bulky.read(key, r.store.Get)
+	record, err := r.readWhole(key)
 	if err == nil && len(record.Versions) <= recentVersionsMax {
 		r.recentSlot(key).Store(&recentRead{key, shapeOf(record), at})
 	}
@@ -67,6 +67,6 @@ func (r *Replica) readShape(key string) (shape, error) {
 	if read := r.recentSlot(key).Load(); read != nil && read.key == key && r.unchangedSince(key, read.at) {
 		return read.shape, nil
 	}
-	record, err := r.bulky.read(key, r.store.Get)
+	record, err := r.readWhole(key)
 	return shapeOf(record), err
 }

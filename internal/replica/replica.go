@@ -81,6 +81,7 @@ type Replica struct {
 	touched     [touchedSlots]atomic.Uint64
 	recent      recentReads
 	bulky       *bulkyReads
+	scans       chan struct{} // holds one for each page being read
 	seed        maphash.Seed
 	watermark   atomic.Pointer[causal.Clock] // never changed in place
 	stage       atomic.Pointer[Stage]

@@ -13,6 +13,8 @@ const (
 	siblingBytesMin    = 8 << 20
 )
 
+func siblingBytesMax(memory int64) int64 { return max(memory/siblingMemoryShare, siblingBytesMin) }
+
 // overfills reports whether the put e would take a record past the limit on
 // siblings and resolve nothing, or make it grow past the limit on their bytes.
 // Only local writes are asked: another member's edit is never refused.
@@ -26,7 +28,6 @@ func (r *Replica) overfills(e causal.Edit, held shape) bool {
 			kept, keptBytes = kept+1, keptBytes+v.bytes
 		}
 	}
-	bytesMax := max(r.opts.Memory/siblingMemoryShare, siblingBytesMin)
 	return replaced == 0 && kept >= r.opts.MaxSiblings ||
-		kept > 0 && len(e.Value) > replacedBytes && int64(keptBytes+len(e.Value)) > bytesMax
+		kept > 0 && len(e.Value) > replacedBytes && int64(keptBytes+len(e.Value)) > siblingBytesMax(r.opts.Memory)
 }

@@ -163,7 +163,7 @@ func (r *Replica) dropTombstones(queued []store.Queued) (done bool) {
 
 // tidy stores a record whole, without what is stable and useless.
 func (r *Replica) tidy(key string) error {
-	held, err := lookAhead(r, []string{key}, r.store.Get)
+	held, err := lookAhead(r, []string{key}, r.readWhole)
 	if err != nil {
 		return err
 	}

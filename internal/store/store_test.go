@@ -234,6 +234,20 @@ func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
 	}
 }
 
+// The code of 7343b53 wrote it.
+func TestAStoreOfTheSecondFormatIsReadAndWrittenTo(t *testing.T) {
+	files := vfs.NewMem()
+	_, err := vfs.Clone(vfs.Default, files, "testdata/format2", storeDir)
+	must(t, err)
+	s := open(t, files)
+	apply(s, "b", 4)
+	must(t, errors.Join(s.Flush(t.Context()), s.Close()))
+	s = open(t, files)
+	if a, b := held(t, s, "a"), held(t, s, "b"); !slices.Equal(a, []uint64{3}) || !slices.Equal(b, []uint64{2, 4}) || s.Stored() != 4 {
+		t.Errorf("it holds %v and %v, up to position %d", a, b, s.Stored())
+	}
+}
+
 func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	apply(s, "k", 1)
