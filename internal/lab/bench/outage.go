@@ -25,6 +25,7 @@ type Outage struct {
 	Cut         time.Duration `default:"10s" help:"How long the member is cut off."`
 	EveryRecord bool          `help:"Cut it off until every record has changed, instead. Set --log-limit so that the logs roll."`
 	After       time.Duration `default:"30s" help:"Load after the link is back."`
+	OneCoreEach bool          `help:"Give every member one core, and not only the cut one. Add members, so that each can take its share."`
 }
 
 // moment is the whole cluster at one time. The cut member is the last.
@@ -47,7 +48,11 @@ func (b Outage) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	if b.Members < 3 {
 		return nil, errors.New("an outage needs at least 3 members, so that two go on without the third")
 	}
-	return b.measure(ctx, log, 1, func(r *rig) (*report.Sheet, error) {
+	oneCore := 1
+	if b.OneCoreEach {
+		oneCore = b.Members
+	}
+	return b.measure(ctx, log, oneCore, func(r *rig) (*report.Sheet, error) {
 		r.plan.LightLast, r.plan.PatternAt = true, r.plan.End()
 		if b.EveryRecord {
 			r.plan.Pattern, b.Cut = load.Sweep, r.plan.SweepTime()
