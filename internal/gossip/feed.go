@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"maps"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -165,8 +166,7 @@ func (f *feed) appendSynced(frame []byte) []byte {
 	for ; n < len(f.unsynced) && f.unsynced[n].Position <= synced && len(frame) < editsBytesMax; n++ {
 		frame = codec.AppendBytes(frame, f.unsynced[n].Batch)
 	}
-	clear(f.unsynced[:n])
-	f.unsynced, f.ownBytes = f.unsynced[n:], f.ownBytes+len(frame)-before
+	f.unsynced, f.ownBytes = slices.Delete(f.unsynced, 0, n), f.ownBytes+len(frame)-before
 	return frame
 }
 

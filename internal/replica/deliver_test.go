@@ -59,10 +59,10 @@ func TestOneMalformedBatchSpoilsItsWholeFrame(t *testing.T) {
 
 func FuzzReceipt(f *testing.F) {
 	d := newDepot(f, 1)
-	f.Add((&receipt{id: make([]byte, receiptIDBytes), written: d.put(wagon, "y", d.put(wagon, "x", nil))}).append(nil))
+	f.Add((&receipt{id: make([]byte, receiptIDBytes), written: d.put(wagon, "y", d.put(wagon, "x", nil))}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if c, err := parseReceipt(data); err == nil {
-			if again, err := parseReceipt(c.append(nil)); err != nil || len(again.results()) != len(c.written) {
+			if again, err := parseReceipt(c.encode()); err != nil || len(again.results()) != len(c.written) {
 				t.Fatalf("%v reads back as %v, %v", c, again, err)
 			}
 		}

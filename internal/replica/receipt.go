@@ -42,8 +42,10 @@ func (c *receipt) results() []Result {
 	return results
 }
 
-func (c *receipt) append(b []byte) []byte {
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, c.id), c.fingerprint), c.written.Append(nil))
+func (c *receipt) encode() []byte {
+	written := c.written.Append(make([]byte, 0, 64))
+	b := make([]byte, 0, len(c.id)+len(c.fingerprint)+len(written)+3)
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, c.id), c.fingerprint), written)
 }
 
 func parseReceipt(data []byte) (*receipt, error) {

@@ -97,7 +97,7 @@ func (r *Replica) refusal(key string) error {
 // commitOwn logs and applies a drafted batch, whose encoding is about size bytes.
 func (r *Replica) commitOwn(ctx context.Context, batch causal.Batch, size int, receipt *receipt) (position uint64, err error) {
 	encoded := batch.Append(make([]byte, 0, size))
-	receipt.note = receipt.append(nil)
+	receipt.note = receipt.encode()
 	if err := r.log.Reserve(ctx, len(encoded)+len(receipt.note)); err != nil {
 		return 0, r.explain(err)
 	}

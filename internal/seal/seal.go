@@ -45,7 +45,8 @@ var encoding = base64.RawURLEncoding.Strict()
 // A Sealer seals and opens under one secret. It is safe for concurrent use.
 type Sealer struct {
 	macs sync.Pool // of *mac: keying an HMAC costs more than using it
-	// latest is the last session sealed: every answer between two syncs has the same.
+	// latest is the last session sealed: every answer between two syncs has the same,
+	// and most requests bring it back.
 	latest atomic.Pointer[session]
 }
 
@@ -101,6 +102,9 @@ func (s *Sealer) Session(origin causal.Origin, position uint64) string {
 
 // OpenSession returns the moment in text.
 func (s *Sealer) OpenSession(text string) (origin causal.Origin, position uint64, err error) {
+	if known := s.latest.Load(); known != nil && known.text == text {
+		return known.origin, known.position, nil
+	}
 	payload, ok := s.open(formatSession, "", text)
 	if !ok || len(payload) != sessionBytes {
 		return 0, 0, ErrBadSession
