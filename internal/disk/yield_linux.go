@@ -5,6 +5,7 @@ package disk
 import (
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,6 +31,36 @@ func exitsyscall()
 func blockingCall(trap, fd, a, b, c uintptr) syscall.Errno {
 	entersyscallblock()
 	_, _, errno := syscall.RawSyscall6(trap, fd, a, b, c, 0, 0)
+	exitsyscall()
+	return errno
+}
+
+// eagerSlice is the shortest turn on a core that a thread can ask for.
+const eagerSlice = 100 * time.Microsecond
+
+// eagerCall is blockingCall for a sync, which sleeps and wakes several times and
+// works for microseconds. A thread that asks for short turns is run as soon as
+// it wakes, where another would wait milliseconds each time, holding its place in
+// the disk's queue. It gets no more CPU, and kernels before 6.12 ignore it.
+// See journal/syncs-on-a-busy-disk.md.
+//
+//go:nosplit
+//go:noinline
+//go:norace
+func eagerCall(trap, fd uintptr) syscall.Errno {
+	var attr unix.SchedAttr
+	entersyscallblock() // from here on it stays on one thread
+	_, _, errno := syscall.RawSyscall6(unix.SYS_SCHED_GETATTR, 0, uintptr(unsafe.Pointer(&attr)), unix.SizeofSchedAttr, 0, 0, 0)
+	usual, eager := attr.Runtime, errno == 0 && attr.Policy == unix.SCHED_NORMAL && attr.Runtime > uint64(eagerSlice)
+	if eager {
+		attr.Runtime = uint64(eagerSlice)
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&attr)), 0, 0, 0, 0)
+	}
+	_, _, errno = syscall.RawSyscall6(trap, fd, 0, 0, 0, 0, 0)
+	if eager {
+		attr.Runtime = usual
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&attr)), 0, 0, 0, 0)
+	}
 	exitsyscall()
 	return errno
 }
@@ -79,7 +110,7 @@ func (f yieldingFile) SyncData() error { return f.sync("fdatasync", unix.SYS_FDA
 
 func (f yieldingFile) sync(name string, trap uintptr) error {
 	for {
-		switch errno := blockingCall(trap, f.Fd(), 0, 0, 0); errno {
+		switch errno := eagerCall(trap, f.Fd()); errno {
 		case 0:
 			return nil
 		case unix.EINTR: // a signal, and no verdict on the data

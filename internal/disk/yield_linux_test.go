@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -36,5 +37,23 @@ func TestARealFileReadsTheSameWhateverIsCached(t *testing.T) {
 				t.Errorf("with %d bytes cached, it read %d of %d: %v", cached, n, len(got), err)
 			}
 		}
+	}
+}
+
+func TestASyncLeavesItsThreadAsItFoundIt(t *testing.T) {
+	runtime.LockOSThread() // and never unlocked, so that the thread ends with the test
+	if err := unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19); err != nil {
+		t.Fatal(err)
+	}
+	before, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		t.Skip("the scheduler cannot be asked here:", err)
+	}
+	dir := t.TempDir()
+	if err := disk.WriteFile(disk.NewVolume(t.Context(), vfs.Default, dir), filepath.Join(dir, "log"), []byte("edit")); err != nil {
+		t.Fatal(err)
+	}
+	if after, err := unix.SchedGetAttr(0, 0); err != nil || *after != *before {
+		t.Errorf("it was scheduled by %+v, and now by %+v: %v", before, after, err)
 	}
 }
