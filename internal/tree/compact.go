@@ -32,6 +32,8 @@ const (
 	// tablesPerPartition, at the largest, gives a partition places to be split.
 	// A small one has fewer, since each table costs a sync to make and more to remove.
 	tablesPerPartition, tableBytesMin = 8, 4 << 20
+	// smallSlackBytes is too little disk to be worth a compaction.
+	smallSlackBytes = 8 << 20
 	// denseFrom is the size past which the page cache is worth more than the
 	// time that dense blocks take.
 	denseFrom = 1 << 30
@@ -59,8 +61,10 @@ func (t *Tree) partitionBytesMax(v *version) int64 {
 
 // excess returns the fresh bytes that v has beyond a share of its base.
 func (t *Tree) excess(v *version, percent int64) int64 {
+	// A tree no larger than its memtable would otherwise be rewritten after every flush.
+	slack := max(t.opts.MemtableBytes/8, min(t.opts.MemtableBytes*3/2, smallSlackBytes))
 	// After a split, a table takes its whole size until both halves have been compacted.
-	return min(v.fileBytes-v.baseBytes, 2*v.freshBytes) - v.baseBytes*percent/100 - t.opts.MemtableBytes/8
+	return min(v.fileBytes-v.baseBytes, 2*v.freshBytes) - v.baseBytes*percent/100 - slack
 }
 
 // A job is a compaction that is due.
