@@ -22,7 +22,7 @@ func byOrigin(a, b Dot) int { return cmp.Compare(a.Origin, b.Origin) }
 // Append appends a clock's entries to b. They are shortest if in order.
 func (a *Abridger) Append(b []byte, dots []Dot) []byte {
 	var fresh []Dot
-	b, rest := codec.AppendUint(b, len(dots)), a.known
+	b, rest := codec.AppendUint(slices.Grow(b, 3*len(dots)), len(dots)), a.known
 	for _, d := range dots {
 		skip := 0
 		if len(rest) > 0 && rest[0].Origin != d.Origin {
@@ -41,25 +41,29 @@ func (a *Abridger) Append(b []byte, dots []Dot) []byte {
 }
 
 // Read reads what the other end's Append wrote.
-func (a *Abridger) Read(r *codec.Reader) []Dot {
+func (a *Abridger) Read(r *codec.Reader) []Dot { return a.ReadInto(nil, r) }
+
+// ReadInto is Read, using the memory of buf.
+func (a *Abridger) ReadInto(buf []Dot, r *codec.Reader) []Dot {
 	var fresh []Dot
-	rest := a.known
-	dots := codec.ReadList(r, 2, func(r *codec.Reader) Dot {
-		place := r.Uint()
-		if place == 0 {
-			fresh = append(fresh, ReadDot(r))
-			return fresh[len(fresh)-1]
-		} else if place > uint64(len(rest)) {
+	rest, n := a.known, r.Count(2)
+	dots := slices.Grow(buf[:0], n)[:n]
+	for i := range dots {
+		switch place := r.Uint(); {
+		case place == 0:
+			dots[i] = ReadDot(r)
+			fresh = append(fresh, dots[i])
+		case place > uint64(len(rest)):
+			dots[i] = Dot{}
 			r.Fail()
-			return Dot{}
+		default:
+			d, moved := &rest[place-1], r.Uint()
+			if d.Counter += moved>>1 ^ -(moved & 1); !d.valid() {
+				r.Fail()
+			}
+			dots[i], rest = *d, rest[place:]
 		}
-		d, moved := &rest[place-1], r.Uint()
-		if d.Counter += moved>>1 ^ -(moved & 1); !d.valid() {
-			r.Fail()
-		}
-		rest = rest[place:]
-		return *d
-	})
+	}
 	a.learn(fresh)
 	return dots
 }

@@ -41,7 +41,9 @@ func (g *Gossip) View() View {
 		Links: len(g.links), Refused: g.state.resync, CatchUp: g.state.catchUp, NoRoom: g.state.noRoom,
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag,
 	}
-	for _, m := range g.Replica.Roster().Members() {
+	members := g.Replica.Roster().Members()
+	v.Peers = make([]Peer, 0, len(members))
+	for _, m := range members {
 		if route, _ := g.routes.To(m.ID); m.ID != g.self {
 			v.Peers = append(v.Peers, Peer{Member: m, View: g.tracker.View(m.ID), Linked: g.links[m.ID] != nil, Hops: route.Hops})
 		}

@@ -12,10 +12,11 @@ import (
 // moments at which a majority was heard, close together. So a member that is
 // stopped, paused or cut off charges nobody.
 func (t *Tracker) expire(r Round, total uint64) {
-	heard, delivered := []time.Time{r.Now}, []uint64{total}
+	heard, delivered := append(t.heard[:0], r.Now), append(t.delivered[:0], total)
 	for _, m := range t.members {
 		heard, delivered = append(heard, m.heardAt), append(delivered, m.claims.delivered)
 	}
+	t.heard, t.delivered = heard, delivered
 	slices.SortFunc(heard, time.Time.Compare)
 	slices.Sort(delivered)
 	majority := (len(heard) - 1) / 2 // this one and those above it are over half

@@ -9,6 +9,7 @@ package stability
 
 import (
 	"slices"
+	"sync"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -57,15 +58,30 @@ func (r Report) Append(b []byte, clocks *causal.Abridger) []byte {
 	if b = codec.AppendBool(b, err == nil); err != nil {
 		return b
 	}
-	return clocks.Append(c.appendSummary(b), slices.Collect(dots(c.clock)))
+	entries := entryLists.Get().(*[]causal.Dot)
+	defer entryLists.Put(entries)
+	*entries = slices.AppendSeq((*entries)[:0], dots(c.clock))
+	return clocks.Append(c.appendSummary(b), *entries)
 }
+
+// Reports are long in a large cluster, and each is passed on several times. So
+// the forms that they take on the way use the same memory again.
+var (
+	entryLists    = sync.Pool{New: func() any { return new([]causal.Dot) }}
+	encodedClocks = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 // ReadReport reads what Report.Append wrote. It accepts only well-formed claims.
 func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 	report := Report{Member: causal.ReadMember(r), Stamp: ReadStamp(r)}
 	if r.Bool() {
 		c := readSummary(r)
-		c.clock = codec.AppendList(nil, clocks.Read(r), causal.Dot.Append)
+		entries, encoded := entryLists.Get().(*[]causal.Dot), encodedClocks.Get().(*[]byte)
+		defer entryLists.Put(entries)
+		defer encodedClocks.Put(encoded)
+		*entries = clocks.ReadInto(*entries, r)
+		*encoded = codec.AppendList((*encoded)[:0], *entries, causal.Dot.Append)
+		c.clock = *encoded
 		report.Claims = c.append(nil)
 	}
 	return report

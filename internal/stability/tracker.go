@@ -28,6 +28,10 @@ type Tracker struct {
 	quorumAt time.Time // when a majority was last known to be heard
 	median   uint64    // edits that a majority has delivered
 	totals   []uint64  // this member's own count in the last few rounds
+
+	// These are only memory for each round to sort in.
+	heard     []time.Time
+	delivered []uint64
 }
 
 type member struct {
@@ -84,6 +88,7 @@ func (t *Tracker) Report(id causal.MemberID) Report {
 }
 
 // Hear takes in a report, or a stamp alone, and reports whether it was news.
+// It keeps the claims.
 func (t *Tracker) Hear(r Report, now time.Time) bool {
 	m := t.members[r.Member]
 	if m == nil || r.Beat <= m.report.Beat {
@@ -91,7 +96,6 @@ func (t *Tracker) Hear(r Report, now time.Time) bool {
 	}
 	before := m.claims
 	if len(r.Claims) > 0 {
-		r.Claims = bytes.Clone(r.Claims)
 		c, err := parseClaims(r.Claims)
 		if err != nil {
 			return false
