@@ -68,10 +68,18 @@ func (a *Abridger) ReadInto(buf []Dot, r *codec.Reader) []Dot {
 	return dots
 }
 
+// learn merges from the back, since a few origins are new and thousands may be known.
 func (a *Abridger) learn(fresh []Dot) {
-	if len(fresh) > 0 {
-		a.known = append(a.known, fresh...)
-		slices.SortFunc(a.known, Dot.Compare)
-		a.known = slices.CompactFunc(a.known, func(d, e Dot) bool { return d.Origin == e.Origin })
+	if len(fresh) == 0 {
+		return
 	}
+	slices.SortFunc(fresh, Dot.Compare)
+	old := len(a.known)
+	a.known = append(a.known, fresh...)
+	for i, d := range slices.Backward(fresh) {
+		at, _ := slices.BinarySearchFunc(a.known[:old], d, Dot.Compare)
+		copy(a.known[at+i+1:], a.known[at:old])
+		a.known[at+i], old = d, at
+	}
+	a.known = slices.CompactFunc(a.known, func(d, e Dot) bool { return d.Origin == e.Origin })
 }
