@@ -21,51 +21,82 @@ func byOrigin(a, b Dot) int { return cmp.Compare(a.Origin, b.Origin) }
 
 // Append appends a clock's entries to b. They are shortest if in order.
 func (a *Abridger) Append(b []byte, dots []Dot) []byte {
-	var fresh []Dot
-	b, rest := codec.AppendUint(slices.Grow(b, 3*len(dots)), len(dots)), a.known
+	p := pass{rest: a.known}
+	b = appendCount(b, len(dots))
 	for _, d := range dots {
-		skip := 0
-		if len(rest) > 0 && rest[0].Origin != d.Origin {
-			skip, _ = slices.BinarySearchFunc(rest, d, byOrigin)
-		}
-		if skip == len(rest) || rest[skip].Origin != d.Origin {
-			b, fresh = d.Append(append(b, 0)), append(fresh, d)
-			continue
-		}
-		moved := int64(d.Counter - rest[skip].Counter)
-		b = codec.AppendUint(codec.AppendUint(b, skip+1), uint64(moved<<1^moved>>63))
-		rest[skip], rest = d, rest[skip+1:]
+		b = p.append(b, d)
 	}
-	a.learn(fresh)
+	a.learn(p.fresh)
 	return b
 }
 
-// Read reads what the other end's Append wrote.
-func (a *Abridger) Read(r *codec.Reader) []Dot { return a.ReadInto(nil, r) }
-
-// ReadInto is Read, using the memory of buf.
-func (a *Abridger) ReadInto(buf []Dot, r *codec.Reader) []Dot {
-	var fresh []Dot
-	rest, n := a.known, r.Count(2)
-	dots := slices.Grow(buf[:0], n)[:n]
-	for i := range dots {
-		switch place := r.Uint(); {
-		case place == 0:
-			dots[i] = ReadDot(r)
-			fresh = append(fresh, dots[i])
-		case place > uint64(len(rest)):
-			dots[i] = Dot{}
-			r.Fail()
-		default:
-			d, moved := &rest[place-1], r.Uint()
-			if d.Counter += moved>>1 ^ -(moved & 1); !d.valid() {
-				r.Fail()
-			}
-			dots[i], rest = *d, rest[place:]
-		}
+// AppendEncoded is Append for what Clock.Append wrote, which must be well formed.
+func (a *Abridger) AppendEncoded(b, clock []byte) []byte {
+	p, r := pass{rest: a.known}, codec.NewReader(clock)
+	n := r.Count(1)
+	b = appendCount(b, n)
+	for range n {
+		b = p.append(b, ReadDot(r))
 	}
-	a.learn(fresh)
+	a.learn(p.fresh)
+	return b
+}
+
+func appendCount(b []byte, entries int) []byte {
+	return codec.AppendUint(slices.Grow(b, 3*entries), entries)
+}
+
+// Read reads what the other end's Append wrote.
+func (a *Abridger) Read(r *codec.Reader) []Dot {
+	p := pass{rest: a.known}
+	dots := codec.ReadList(r, 2, p.read)
+	a.learn(p.fresh)
 	return dots
+}
+
+// ReadEncoded is Read, with the entries as Clock.Append would write them.
+func (a *Abridger) ReadEncoded(r *codec.Reader) []byte {
+	p, n := pass{rest: a.known}, r.Count(2)
+	clock := codec.AppendUint(make([]byte, 0, (dotBytes+1)*(n+1)), n)
+	for range n {
+		clock = p.read(r).Append(clock)
+	}
+	a.learn(p.fresh)
+	return clock
+}
+
+// A pass goes through the known origins once, for one clock.
+type pass struct{ rest, fresh []Dot }
+
+func (p *pass) append(b []byte, d Dot) []byte {
+	skip := 0
+	if len(p.rest) > 0 && p.rest[0].Origin != d.Origin {
+		skip, _ = slices.BinarySearchFunc(p.rest, d, byOrigin)
+	}
+	if skip == len(p.rest) || p.rest[skip].Origin != d.Origin {
+		p.fresh = append(p.fresh, d)
+		return d.Append(append(b, 0))
+	}
+	moved := int64(d.Counter - p.rest[skip].Counter)
+	p.rest[skip], p.rest = d, p.rest[skip+1:]
+	return codec.AppendUint(codec.AppendUint(b, skip+1), uint64(moved<<1^moved>>63))
+}
+
+func (p *pass) read(r *codec.Reader) Dot {
+	place := r.Uint()
+	if place == 0 {
+		p.fresh = append(p.fresh, ReadDot(r))
+		return p.fresh[len(p.fresh)-1]
+	} else if place > uint64(len(p.rest)) {
+		r.Fail()
+		return Dot{}
+	}
+	d, moved := &p.rest[place-1], r.Uint()
+	if d.Counter += moved>>1 ^ -(moved & 1); !d.valid() {
+		r.Fail()
+	}
+	p.rest = p.rest[place:]
+	return *d
 }
 
 // learn merges from the back, since a few origins are new and thousands may be known.

@@ -19,9 +19,23 @@ func TestAbridgedClocksComeOutAsTheyWentIn(t *testing.T) {
 		if random.IntN(4) > 0 { // a peer may relay a clock in any order
 			slices.SortFunc(dots, Dot.Compare)
 		}
-		r := codec.NewReader(sender.Append(nil, dots))
-		if got := receiver.Read(r); r.Done() != nil || !slices.Equal(got, dots) {
+		var r *codec.Reader
+		if random.IntN(2) == 0 {
+			r = codec.NewReader(sender.Append(nil, dots))
+		} else {
+			r = codec.NewReader(sender.AppendEncoded(nil, appendDots(nil, dots)))
+		}
+		var got []Dot
+		if random.IntN(2) == 0 {
+			got = receiver.Read(r)
+		} else {
+			got = readDots(codec.NewReader(receiver.ReadEncoded(r)))
+		}
+		if r.Done() != nil || !slices.Equal(got, dots) {
 			t.Fatalf("%v came as %v, %v", dots, got, r.Done())
+		}
+		if !slices.IsSortedFunc(receiver.known, byOrigin) {
+			t.Fatalf("it knows %v, out of order", receiver.known)
 		}
 	}
 }

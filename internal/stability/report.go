@@ -8,9 +8,6 @@
 package stability
 
 import (
-	"slices"
-	"sync"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 )
@@ -58,30 +55,15 @@ func (r Report) Append(b []byte, clocks *causal.Abridger) []byte {
 	if b = codec.AppendBool(b, err == nil); err != nil {
 		return b
 	}
-	entries := entryLists.Get().(*[]causal.Dot)
-	defer entryLists.Put(entries)
-	*entries = slices.AppendSeq((*entries)[:0], dots(c.clock))
-	return clocks.Append(c.appendSummary(b), *entries)
+	return clocks.AppendEncoded(c.appendSummary(b), c.clock)
 }
-
-// Reports are long in a large cluster, and each is passed on several times. So
-// the forms that they take on the way use the same memory again.
-var (
-	entryLists    = sync.Pool{New: func() any { return new([]causal.Dot) }}
-	encodedClocks = sync.Pool{New: func() any { return new([]byte) }}
-)
 
 // ReadReport reads what Report.Append wrote. It accepts only well-formed claims.
 func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 	report := Report{Member: causal.ReadMember(r), Stamp: ReadStamp(r)}
 	if r.Bool() {
 		c := readSummary(r)
-		entries, encoded := entryLists.Get().(*[]causal.Dot), encodedClocks.Get().(*[]byte)
-		defer entryLists.Put(entries)
-		defer encodedClocks.Put(encoded)
-		*entries = clocks.ReadInto(*entries, r)
-		*encoded = codec.AppendList((*encoded)[:0], *entries, causal.Dot.Append)
-		c.clock = *encoded
+		c.clock = clocks.ReadEncoded(r)
 		report.Claims = c.append(nil)
 	}
 	return report
