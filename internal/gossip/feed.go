@@ -85,8 +85,7 @@ func (f *feed) obey(o orders) (tooFar bool) {
 // rewind goes back to the first edit of the chosen members that the peer lacks.
 // A backlog is left for the peer to pull.
 func (f *feed) rewind(chosen func(causal.MemberID) bool, ownMax uint64) (tooFar bool) {
-	var until causal.Clock
-	f.replica.Inspect(func(clock causal.Clock) { until = clock.Of(chosen) })
+	until := f.replica.ClockOf(chosen)
 	self := f.replica.Origin().Member()
 	if tooFar = f.has.Lacks(until.OfMember(self)) > ownMax; tooFar {
 		delete(f.members, self) // or a rewind for another member would push it

@@ -67,7 +67,7 @@ func (g *Gossip) settleRoutes(l *link, n *news) {
 	}
 	l.unsettled = map[causal.MemberID]bool{}
 	if len(subscribing) > 0 {
-		g.Replica.Inspect(func(c causal.Clock) { n.has = c.Of(func(m causal.MemberID) bool { return subscribing[m] }) })
+		n.has = g.Replica.ClockOf(func(m causal.MemberID) bool { return subscribing[m] })
 	}
 }
 

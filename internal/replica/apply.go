@@ -121,7 +121,7 @@ func (g *group) commitAt(position uint64) {
 
 func (g *group) publish() {
 	for i := range g.entries {
-		g.r.clock.Raise(g.entries[i].Last())
+		g.r.raiseClock(g.entries[i].Last())
 	}
 }
 

@@ -95,7 +95,7 @@ func (r *Replica) takeLanded(offer Offer, pending map[causal.Dot]string) error {
 	r.settlePending()
 	r.rosterEdits.Add(1)
 	r.mu.Lock()
-	r.clock.Join(offer.Clock)
+	r.joinClock(offer.Clock)
 	r.mu.Unlock()
 	r.publishWatermark(offer.Watermark)
 	return r.markHole()

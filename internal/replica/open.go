@@ -109,7 +109,8 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 		return progress, err
 	}
 	progress = r.store.Progress()
-	r.history.Clock, r.clock = progress.Clock, progress.Clock.Clone()
+	r.history.Clock, r.clock, r.runs = progress.Clock, causal.Clock{}, map[causal.MemberID][]causal.Origin{}
+	r.joinClock(progress.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
 	if r.history.Pending, err = r.store.Pending(); err != nil {

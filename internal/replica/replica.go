@@ -96,7 +96,8 @@ type Replica struct {
 	tombstones  tombstoneCount
 
 	mu     sync.Mutex
-	clock  causal.Clock // history.Clock, as of the log's head
+	clock  causal.Clock                        // history.Clock, as of the log's head
+	runs   map[causal.MemberID][]causal.Origin // those in clock
 	closed bool
 
 	ctx   context.Context // ends when the replica closes or fails

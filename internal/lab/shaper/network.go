@@ -48,7 +48,7 @@ type Network struct {
 	cancel context.CancelFunc
 	owned  sync.WaitGroup
 
-	descriptors    int64 // that this process may have open
+	descriptors   int64 // that this process may have open
 	held, delayed atomic.Int64
 
 	mu    sync.RWMutex
