@@ -74,6 +74,10 @@ func (d Dot) Compare(e Dot) int {
 	return cmp.Compare(d.Counter, e.Counter)
 }
 
+func (d Dot) before(e Dot) bool {
+	return d.Origin < e.Origin || d.Origin == e.Origin && d.Counter < e.Counter
+}
+
 // Append appends d's encoding to b.
 func (d Dot) Append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendFixed(b, uint64(d.Origin)), d.Counter)

@@ -81,12 +81,18 @@ type Change struct {
 // Then returns the change that does c and then next. It is associative, so
 // the store may fold any run of changes at any time. It reuses their memory.
 func (c Change) Then(next Change) Change {
+	i := 0 // both lists are in order, and in a storm both are long
 	for _, d := range next.Removes {
-		if i, found := findVersion(c.Adds, d); found {
+		for i < len(c.Adds) && c.Adds[i].Dot.before(d) {
+			i++
+		}
+		if i < len(c.Adds) && c.Adds[i].Dot == d {
 			// A dot is added only once (R2), so no earlier change holds it.
 			c.Adds = slices.Delete(c.Adds, i, i+1)
-		} else if i, found := slices.BinarySearchFunc(c.Removes, d, Dot.Compare); !found {
-			c.Removes = slices.Insert(c.Removes, i, d)
+		} else if last := len(c.Removes) - 1; last < 0 || c.Removes[last].before(d) {
+			c.Removes = append(c.Removes, d)
+		} else if at, found := slices.BinarySearchFunc(c.Removes, d, Dot.Compare); !found {
+			c.Removes = slices.Insert(c.Removes, at, d)
 		}
 	}
 	for _, v := range next.Adds {
