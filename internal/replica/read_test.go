@@ -199,3 +199,23 @@ func TestAWatchIsResetWhenChangesWereSkipped(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchShowsWhatIsDurableWithoutWaitingForWhatIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, peer := newDepot(t, 1), newDepot(t, 2)
+		peer.put("late", "v", nil)
+		w, _, err := d.Watch(t.Context(), "", Session{})
+		must(t, err)
+		d.put("early", "v", nil)
+		d.deliver(peer.batches(1)...)
+		for _, want := range []struct {
+			key    string
+			synced uint64
+		}{{"early", d.log.Head() - 1}, {"late", d.log.Head()}} {
+			changes, err := w.Next(t.Context())
+			if must(t, err); len(changes) != 1 || changes[0].Item.Key != want.key || changes[0].At.Position != want.synced || d.log.Synced() != want.synced {
+				t.Errorf("with %d synced it showed %+v, want %+v", d.log.Synced(), changes, want)
+			}
+		}
+	})
+}
