@@ -57,6 +57,7 @@ func (c *serveCmd) nodeOptions() node.Options {
 		LogLimit:        int64(c.LogLimit),
 		Memory:          int64(c.Memory),
 		RepairRate:      int64(c.RepairRate),
+		Idle:            idleMeter(),
 		MaxSiblings:     c.MaxSiblings,
 		AcceptStaleData: c.AcceptStaleData,
 		Version:         version(),

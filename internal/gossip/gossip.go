@@ -43,6 +43,8 @@ type Options struct {
 	Linger time.Duration
 	// RepairRate bounds the bytes a second that go to replays and state deltas.
 	RepairRate int64
+	// Idle, if not nil, says how many cores have stood idle since it was last asked.
+	Idle func() float64
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
 }

@@ -44,18 +44,38 @@ func newPacer(perSecond int64) *pacer {
 	return &pacer{Limiter: rate.NewLimiter(rate.Limit(perSecond), int(max(perSecond/20, 1))), most: float64(perSecond), reviewed: time.Now()}
 }
 
-// review slows repair at a member whose other traffic is heavy, so that the two
-// together stay within the link that the rate was chosen for. It is told each
-// round how much the member has sent in all.
-func (p *pacer) review(total uint64) {
-	// At the default rate this is 93 Mbit/s. Below the floor, a replay would hardly gain on a full load.
-	const link, floor = 1.6, 2.0 / 3
+// review fits repair into what live traffic leaves of the link and of the core. It
+// is told how much the member has sent in all, and how many cores were idle.
+func (p *pacer) review(total uint64, idle float64) {
+	const (
+		link     = 1.6 // times the rate: at the default, 93 Mbit/s
+		cores    = 0.3 // that the whole rate takes
+		idleKept = 0.1 // with less, a member's clients begin to queue
+		floor    = 0.5 // with less, a replay would hardly gain on a full load
+	)
 	now := time.Now()
-	if seconds := now.Sub(p.reviewed).Seconds(); seconds > 0 {
-		others := (float64(total-p.total) - float64(p.sent.Swap(0))) / seconds
-		p.SetLimit(rate.Limit(min(max(link*p.most-others, floor*p.most), p.most)))
+	if whole := p.most * now.Sub(p.reviewed).Seconds(); whole > 0 {
+		repair := float64(p.sent.Swap(0)) / whole
+		others := float64(total-p.total)/whole - repair
+		p.SetLimit(rate.Limit(p.most * max(min(1, link-others, repair+(idle-idleKept)/cores), floor)))
 		p.reviewed, p.total = now, total
 	}
+}
+
+// reviewPace is part of each round.
+func (g *Gossip) reviewPace() {
+	const idleMin, windowMin = 0.03, time.Second / 2 // the kernel counts in hundredths of a second
+	if time.Since(g.pace.reviewed) < windowMin {
+		return
+	}
+	idle := 1.0
+	if g.Idle != nil {
+		idle = g.Idle()
+	}
+	g.pace.review(g.Endpoint.Traffic.Sent.Load(), idle)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.state.saturated = idle < idleMin
 }
 
 func (p *pacer) wait(ctx context.Context, n int) {

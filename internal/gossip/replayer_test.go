@@ -16,4 +16,7 @@ func TestOneReplayAtATimeGoesPastItsShareAndNoneWhileLinksQueue(t *testing.T) {
 	if g.state.pressed = true; g.mayGoOn(second) {
 		t.Error("a replay went on while live edits waited")
 	}
+	if g.state = (state{saturated: true}); g.mayGoOn(first) {
+		t.Error("a replay went on although the core was never idle")
+	}
 }

@@ -50,7 +50,7 @@ func (g *Gossip) round() error {
 		return err
 	}
 	g.lender.expire(g)
-	g.pace.review(g.Endpoint.Traffic.Sent.Load())
+	g.reviewPace()
 	claim, stopped := g.lender.limit(clock), g.Replica.Volume().Full() || g.Replica.Failure() != nil
 
 	g.mu.Lock()

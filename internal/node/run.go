@@ -51,7 +51,7 @@ func (n *Node) open() error {
 	current.gossip = gossip.Start(gossip.Options{
 		Replica: r, Endpoint: n.endpoint, Standing: n.standing, Counters: &n.counters, Logger: n.opts.Logger,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger,
-		RepairRate: n.opts.RepairRate, WallClock: n.opts.WallClock,
+		RepairRate: n.opts.RepairRate, Idle: n.opts.Idle, WallClock: n.opts.WallClock,
 	}, ln)
 	n.run.Store(current)
 	return nil
