@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -218,4 +219,32 @@ func TestAWatchShowsWhatIsDurableWithoutWaitingForWhatIsNot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAWatchThatIsBehindCatchesUpInFewCallsAndSkipsNothing(t *testing.T) {
+	const edits = 3 * watchKeysMax
+	for prefix, wantCalls := range map[string]int{"w/0/": 1, "w/": 3} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDepot(t, 1)
+			w, _, err := d.Watch(t.Context(), prefix, Session{})
+			must(t, err)
+			var said, want []string
+			for i := range edits { // each in a block of its own, and most no longer in memory
+				key := fmt.Sprintf("w/%d/%d", i%10, i)
+				if d.put(key, "v", nil); strings.HasPrefix(key, prefix) {
+					want = append(want, key)
+				}
+			}
+			for range wantCalls {
+				changes, err := w.Next(t.Context())
+				must(t, err)
+				for _, c := range changes {
+					said = append(said, c.Item.Key)
+				}
+			}
+			if !slices.Equal(said, want) {
+				t.Errorf("%d calls for %q gave %d keys, want all %d in order", wantCalls, prefix, len(said), len(want))
+			}
+		})
+	}
 }

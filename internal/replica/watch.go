@@ -19,6 +19,8 @@ const (
 	watchPause = 2 * time.Millisecond
 	// watchBytesMax bounds what one call to Next returns.
 	watchBytesMax = 1 << 20
+	// A watcher that is behind looks this far ahead at a time: some milliseconds' work.
+	watchEntriesMax, watchKeysMax = 16 << 10, 1 << 10
 )
 
 // A Change is a key as it is after one or more edits, or word that some
@@ -77,7 +79,8 @@ func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
 	return changes, err
 }
 
-// advance reads more of the log, waiting if there is none.
+// advance reads more of the log, waiting if there is none. It takes all that it
+// is behind by: on a busy core each call waits its turn, and then for a sync.
 func (w *Watcher) advance(ctx context.Context) error {
 	w.done = w.cursor.Position() - 1
 	if w.r.applied.Load() <= w.done {
@@ -87,15 +90,30 @@ func (w *Watcher) advance(ctx context.Context) error {
 		return err
 	}
 	runtime.Gosched() // links are read together, and one sync can serve for all that they brought
-	entries, err := w.cursor.Next()
-	if w.reset = errors.Is(err, editlog.ErrDropped); err != nil && !w.reset {
-		return w.r.explain(err)
+	until := min(w.r.applied.Load(), w.done+watchEntriesMax)
+	if synced := w.r.log.Synced(); w.done < synced {
+		until = min(until, synced) // what is durable need not wait for what came after it
 	}
-	if synced := w.r.log.Synced(); w.done < synced && synced < w.cursor.Position()-1 {
-		// What is durable need not wait for what came after it.
-		entries, w.cursor = entries[:synced-w.done], w.r.log.From(synced+1)
+	for seen := map[string]bool{}; w.cursor.Position() <= until && !w.reset && len(w.keys) < watchKeysMax; {
+		from := w.cursor.Position()
+		entries, err := w.cursor.Next()
+		if w.reset = errors.Is(err, editlog.ErrDropped); err != nil && !w.reset {
+			w.keys, w.cursor = nil, w.r.log.From(w.done+1)
+			return w.r.explain(err)
+		} else if len(entries) == 0 {
+			break
+		}
+		if w.cursor.Position() > until+1 {
+			entries, w.cursor = entries[:until+1-from], w.r.log.From(until+1)
+		}
+		w.note(entries, seen)
 	}
-	seen, prefix := map[string]bool{}, []byte(w.prefix)
+	return nil
+}
+
+// note adds the watched keys that entries change, unless they have been seen.
+func (w *Watcher) note(entries []editlog.Entry, seen map[string]bool) {
+	prefix := []byte(w.prefix)
 	for i := range entries {
 		if w.reset = w.reset || entries[i].Hole(); !bytes.Contains(entries[i].Batch, prefix) {
 			continue
@@ -108,7 +126,6 @@ func (w *Watcher) advance(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
 }
 
 func (w *Watcher) awaitApplied(ctx context.Context, position uint64) error {
