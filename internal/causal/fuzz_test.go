@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 )
 
 // fuzzFormat checks that whatever parse accepts survives being encoded again.
@@ -31,14 +30,6 @@ func fuzzFormat[T interface{ Append([]byte) []byte }](f *testing.F, seed T, pars
 			t.Fatalf("%v reads back as %v, %v", v, again, err)
 		}
 	})
-}
-
-func whole[T any](read func(*codec.Reader) T) func([]byte) (T, error) {
-	return func(data []byte) (T, error) {
-		r := codec.NewReader(data)
-		v := read(r)
-		return v, r.Done()
-	}
 }
 
 var (
