@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -28,9 +29,7 @@ type conn struct {
 	ctx      context.Context
 	remote   string
 	in       *bufio.Reader
-	parser   parser
-	body     body
-	response response
+	*desk    // nil between requests
 
 	// The listener's lock guards these, and crowded is fixed before serve.
 	crowded    bool
@@ -40,6 +39,18 @@ type conn struct {
 	quietSince time.Time     // for a stranger, when it connected
 }
 
+// A desk is what a request needs while it is answered. Connections borrow them, so
+// that an idle one costs less, and a busy member works in memory that is in its cache.
+type desk struct {
+	parser   parser
+	body     body
+	response response
+}
+
+var desks = sync.Pool{New: func() any {
+	return &desk{parser: parser{header: http.Header{}}, response: response{out: bufio.NewWriter(nil), header: http.Header{}}}
+}}
+
 func (s *Server) newConn(l *listener, raw net.Conn) *conn {
 	c := &conn{server: s, listener: l, socket: &socket{Conn: raw, turns: l.largeHeaders}, remote: raw.RemoteAddr().String()}
 	c.socket.open, c.socket.closed = context.WithCancel(context.Background())
@@ -47,8 +58,7 @@ func (s *Server) newConn(l *listener, raw net.Conn) *conn {
 	if c.stream = c.socket; s.TLS != nil {
 		c.stream = tls.Server(c.socket, s.TLS)
 	}
-	c.in, c.parser.header = bufio.NewReader(c.stream), http.Header{}
-	c.response = response{conn: c, out: bufio.NewWriter(c.stream), header: http.Header{}}
+	c.in = bufio.NewReader(c.stream)
 	return c
 }
 
@@ -105,6 +115,7 @@ func (c *conn) awaitRequest() bool {
 // exchange answers one request, and reports whether another may follow.
 func (c *conn) exchange() bool {
 	c.socket.allow(Stall)
+	c.desk = desks.Get().(*desk)
 	r, err := c.parser.read(c.in)
 	c.socket.inHeaders = false
 	if _, broken := errors.AsType[*net.OpError](err); broken && !c.socket.overflowed() || !c.listener.setQuiet(c, false) {
@@ -118,13 +129,15 @@ func (c *conn) exchange() bool {
 	}
 	*r = *r.WithContext(c.ctx)
 	r.RemoteAddr, r.Body = c.remote, c.body.open(c, r)
-	c.response.open(r)
+	c.response.open(c, r)
 	c.server.Handler.ServeHTTP(&c.response, r)
 	reusable := c.response.finish()
 	if !c.body.ended {
 		c.hangUp()
 	}
-	c.body = body{} // an idle connection must not keep a request's headers alive
+	c.body = body{}   // or it would keep large headers alive
+	desks.Put(c.desk) // not deferred: after a panic it is not clean
+	c.desk = nil
 	return reusable
 }
 

@@ -13,8 +13,8 @@ import (
 // heldBytesMax is the longest answer that waits to be sent whole, with its length.
 const heldBytesMax = 2 << 10
 
-// A response is the [http.ResponseWriter] of each of a connection's requests in
-// turn. It does not guess a Content-Type, and sends no trailers and no 1xx.
+// A response is the [http.ResponseWriter] of one request after
+// another. It does not guess a Content-Type, and sends no trailers and no 1xx.
 type response struct {
 	conn   *conn
 	out    *bufio.Writer
@@ -34,7 +34,10 @@ type progress struct {
 	last    bool           // the connection ends with this answer
 }
 
-func (w *response) open(r *http.Request) { w.progress = progress{request: r} }
+func (w *response) open(c *conn, r *http.Request) {
+	w.conn, w.progress = c, progress{request: r}
+	w.out.Reset(c.stream)
+}
 
 func (w *response) Header() http.Header { return w.header }
 
