@@ -10,11 +10,12 @@ import (
 	"strings"
 )
 
-// A parser reads one connection's requests. It knows only the plainest spelling
-// of HTTP/1.1, and makes from that what [http.ReadRequest] would, in storage that
+// A parser reads requests. It knows only the plainest spelling of HTTP/1.1, with
+// no query, and makes from that what [http.ReadRequest] would, in storage that
 // it uses again. It refuses nothing: all else is left, unread, to net/http.
 type parser struct {
 	request http.Request
+	address url.URL
 	header  http.Header
 	values  [fieldsMax]string
 	body    sizedBody
@@ -25,13 +26,12 @@ const fieldsMax = 24
 
 // read returns the next request, which lasts until the one after.
 func (p *parser) read(in *bufio.Reader) (*http.Request, error) {
-	const blankLine = "\r\n\r\n"
 	arrived, _ := in.Peek(in.Buffered())
-	head, _, whole := bytes.Cut(arrived, []byte(blankLine))
-	if !whole || !p.parse(string(head)) {
+	end := bytes.Index(arrived, []byte("\n\r\n")) + 1
+	if end == 0 || !p.parse(string(arrived[:end])) {
 		return http.ReadRequest(in)
 	}
-	in.Discard(len(head) + len(blankLine))
+	in.Discard(end + len("\r\n"))
 	if p.request.ContentLength > 0 {
 		p.body = sizedBody{in, p.request.ContentLength}
 		p.request.Body = &p.body
@@ -39,32 +39,48 @@ func (p *parser) read(in *bufio.Reader) (*http.Request, error) {
 	return &p.request, nil
 }
 
-// parse reports whether head is plain.
-func (p *parser) parse(head string) bool {
-	line, fields, _ := strings.Cut(head, "\r\n")
+// parse reports whether lines, which are all before the blank one, are plain.
+func (p *parser) parse(lines string) bool {
+	line, lines := cutLine(lines)
 	method, rest, _ := strings.Cut(line, " ")
 	target, version, _ := strings.Cut(rest, " ")
-	if !isWord(method) || !strings.HasPrefix(target, "/") || version != "HTTP/1.1" {
+	if !isWord(method) || !strings.HasPrefix(target, "/") || strings.Contains(target, "?") || version != "HTTP/1.1" {
 		return false
 	}
-	target = strings.Clone(target) // a key that is kept must not keep the whole head
-	address, err := url.ParseRequestURI(target)
-	clear(p.header)
-	p.request = http.Request{
-		Method: method, RequestURI: target, URL: address, Proto: version, ProtoMajor: 1, ProtoMinor: 1, Header: p.header, Body: http.NoBody,
+	path, err := url.PathUnescape(target)
+	if path == target {
+		path = strings.Clone(path) // a key that is kept must not keep all the lines
 	}
-	for i := 0; fields != ""; i++ {
-		if line, fields, _ = strings.Cut(fields, "\r\n"); i == fieldsMax || !p.field(line, p.values[i:i+1:i+1]) {
+	clear(p.header)
+	p.address = url.URL{Path: path, RawPath: target}
+	p.request = http.Request{
+		Method: method, RequestURI: target, URL: &p.address, Proto: version, ProtoMajor: 1, ProtoMinor: 1, Header: p.header, Body: http.NoBody,
+	}
+	for i := 0; lines != ""; i++ {
+		if line, lines = cutLine(lines); i == fieldsMax || !p.field(line, p.values[i:i+1:i+1]) {
 			return false
 		}
 	}
 	return err == nil
 }
 
+// cutLine returns the first line, or nothing unless it is printable ASCII and ends in CRLF.
+func cutLine(lines string) (line, rest string) {
+	for i, b := range []byte(lines) {
+		if b < ' ' || b > '~' {
+			if rest, ended := strings.CutPrefix(lines[i:], "\r\n"); ended {
+				return lines[:i], rest
+			}
+			break
+		}
+	}
+	return "", ""
+}
+
 // field adds a header, with its value in place, and reports whether it is plain.
 func (p *parser) field(line string, place []string) bool {
-	name, value, _ := strings.Cut(line, ": ")
-	if !isWord(name) || !isText(value) {
+	name, value, _ := strings.Cut(line, ":")
+	if value = strings.Trim(value, " "); !isWord(name) || value == "" {
 		return false
 	}
 	switch name = http.CanonicalHeaderKey(name); name {
@@ -97,16 +113,6 @@ func isWord(text string) bool {
 		}
 	}
 	return text != ""
-}
-
-// isText reports whether text is printable ASCII, and starts and ends with a mark.
-func isText(text string) bool {
-	for _, b := range []byte(text) {
-		if b < ' ' || b > '~' {
-			return false
-		}
-	}
-	return text != "" && text[0] != ' ' && text[len(text)-1] != ' '
 }
 
 // A sizedBody is a body whose length was stated.

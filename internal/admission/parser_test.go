@@ -22,7 +22,7 @@ func arrived(text string) *bufio.Reader {
 
 func TestTheUsualRequestsAreNotLeftToNetHTTP(t *testing.T) {
 	p := parser{header: http.Header{}}
-	for _, text := range []string{usualPut, "GET /v1/kv?prefix=a HTTP/1.1\r\nhost: a\r\naccept: */*\r\nConnection: keep-alive\r\n\r\n"} {
+	for _, text := range []string{usualPut, "GET /v1/status HTTP/1.1\r\nhost: a\r\naccept: */*\r\nConnection: keep-alive\r\n\r\n"} {
 		if r, err := p.read(arrived(text)); r != &p.request {
 			t.Errorf("%q was: %v", text, err)
 		}
@@ -41,7 +41,7 @@ func FuzzParserAgainstNetHTTP(f *testing.F) {
 		f.Add(usualPut + get + line + "\r\n\r\n" + usualPut)
 	}
 	for _, line := range []string{
-		"GET /%zz HTTP/1.1", "GET //a/b?c#d HTTP/1.1", "GET /a\tb HTTP/1.1", "GET  /a HTTP/1.1", "GET /a HTTP/1.1 ", "GET /a HTTP/1.0",
+		"GET /%zz HTTP/1.1", "GET //a/b#c HTTP/1.1", "GET /a?b HTTP/1.1", "GET /a+%2f%41{ HTTP/1.1", "GET /a\tb HTTP/1.1", "GET  /a HTTP/1.1", "GET /a HTTP/1.1 ", "GET /a HTTP/1.0",
 		"GET http://b/a HTTP/1.1", "OPTIONS * HTTP/1.1", "CONNECT /a HTTP/1.1", "HEAD /a HTTP/1.1", "G(T /a HTTP/1.1", " /a HTTP/1.1",
 	} {
 		f.Add(line + "\r\nHost: a\r\nContent-Length: 1\r\n\r\nx" + usualPut)
@@ -59,6 +59,8 @@ func FuzzParserAgainstNetHTTP(f *testing.F) {
 			if got, want := takeBody(got), takeBody(want); got != want {
 				t.Fatalf("got body %s, want %s", got, want)
 			}
+			// Only the parser keeps a raw path that says nothing new.
+			got.URL.RawPath, want.URL.RawPath = got.URL.EscapedPath(), want.URL.EscapedPath()
 			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("got  %+v\nwant %+v", got, want)
 			}
