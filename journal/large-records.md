@@ -47,5 +47,6 @@ glibc's malloc keeping what had been freed: `MALLOC_ARENA_MAX=1` and `MALLOC_MMA
 | puts to one key | 297 | |
 
 **Still missed.** A flood takes a member with a budget of 32 MiB to nearly seven times that, since the API's limits stop
-shrinking at 128 MiB. Other members' edits can take a key past the limit. Scans take no turns, and nor do first reads of many
-large keys at once, which we did not measure.
+shrinking at 128 MiB. Other members' edits can take a key past the limit. First reads of many large keys at once take no turns,
+which we did not measure. Since `f20d2d7` only one scan runs at a time for each eight of the largest records that `--memory` holds: eight at 1 GiB, and two at 128 MiB.
+The last row was not run again.

@@ -74,7 +74,14 @@ We did not measure these apart, and the first not at all: the machine at hand ca
   2.05 s to 1.43, and stayed.
 - **A compaction costs about 4 µs a record in a member,** where the codec's loop had promised 2.5.
 
+## Stamps
+
+A block's checksum covered its place in its file, but not which file. A table under another's name, or a block that a disk had put into the wrong one, would have been read as
+sound, and could have brought back a replaced value. Since `b97af5e` each table has a random stamp, which is in its checksums and in the manifest. Tables without one are still read.
+
 ## What is still dear
+
+This is as of `8dbccbf`. [Compaction has since been made even](even-compaction.md), with other numbers than those above.
 
 Compaction is 5 to 11 µs an edit, and two thirds of that is zstd. It is dearest in its first round, when no partition has yet
 gathered its full share. Compressing each value once, with a dictionary, would let compactions copy bytes; we estimate 4 µs saved, for more bytes

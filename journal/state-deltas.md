@@ -34,3 +34,27 @@ need an external sort. An entry whose record never lands is harmless, and trimmi
 
 **The spool is an edit log.** Without one, a transfer that outlasts the peers' logs lands too far behind for a
 replay, and starts another. Reusing the log gave it compression, a bound and a cursor in a hundred lines.
+
+## Parts in columns
+
+A twentieth of the size had cost 1.24 times the compressed size of the records, where 1.3 is allowed. But counters, times and job numbers are longer at 40 million,
+and the lab has two authors where a network has 600, each named by eight bytes that do not compress. So we packed parts of 500 records as they would be. Bytes
+a record, under zstd at its fastest, from a throwaway program; the records alone compress to 73.8.
+
+| | 2 authors | 600 authors |
+| --- | --- | --- |
+| each record's key, dots and value together, as at `7343b53` | 99.3 | 110.1 |
+| **values in one frame and the rest in another, with an origin as its place in the snapshot's clock** | **89.9** | **92.5** |
+| three frames: shapes, numbers and values | 91.8 | 93.7 |
+| the chosen way, in parts four times as large | 88.4 | 91.0 |
+
+Random counters among the text spoil zstd's one table of codes. Larger parts, or its next level, would save 1.5 bytes more and hold the sender's core for longer. The old form would have
+missed the limit, at 1.35 and 1.49. Columns came in `91f604e`, with a new kind of call, so that old and new members refuse each other's transfers at once.
+
+## The rate of repair
+
+At 90 bytes a record, the old 6,500 KiB/s needs 553 s for the parts alone, and the spool is delivered after that. The default is now 7,100. More would not fit: the sender of a
+transfer also sends the spool and its own pushes. A member that relays much was already over 100 Mbit/s while it sent one, so the rate now gives way, by up to half, to
+keep all that the member sends under 1.6 times the flag. On a small machine it also keeps a tenth of the core idle: see [returning-depots.md](returning-depots.md#serving-a-catch-up-on-one-core).
+
+A landing lays a second copy of the store over the first, and so makes every partition due at once. On one core, compaction gives way until the spool is delivered.
