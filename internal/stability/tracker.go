@@ -11,6 +11,10 @@ import (
 // the size of the cluster: the interval between its own grows instead.
 const reportsPerRound = 10
 
+// minimumsPerInterval bounds how often the watermark is worked out, which reads
+// every member's entry in every member's report. Up to 150 members it is each round.
+const minimumsPerInterval = 10
+
 // A Tracker holds the latest report of every member. It is not safe for
 // concurrent use.
 type Tracker struct {
@@ -24,6 +28,8 @@ type Tracker struct {
 	beats   beats
 	// resynced is this member's claim; it is expired while condemned is higher.
 	resynced, condemned uint64
+
+	minimumAt time.Time // when the watermark was last worked out
 
 	quorumAt time.Time // when a majority was last known to be heard
 	median   uint64    // edits that a majority has delivered
@@ -176,6 +182,10 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	if reported = t.due(r.Now) || t.urgent; reported {
 		t.report(r, unstable)
 	}
+	if r.Now.Sub(t.minimumAt) < t.interval()/minimumsPerInterval-t.round/2 {
+		return causal.Clock{}, reported
+	}
+	t.minimumAt = r.Now
 	return t.minimum(unstable, r), reported
 }
 
