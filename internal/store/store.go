@@ -78,7 +78,7 @@ func (s *Store) open() (err error) {
 		return wrongFormat(1)
 	}
 	s.tree, err = tree.Open(tree.Options{
-		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
+		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, Pressed: o.Pressed, OnFailure: o.OnFailure,
 	})

@@ -32,7 +32,7 @@ const (
 	// tablesPerPartition, at the largest, gives a partition places to be split.
 	// A small one has fewer, since each table costs a sync to make and more to remove.
 	tablesPerPartition, tableBytesMin = 8, 4 << 20
-	// smallSlackBytes is too little disk to be worth a compaction.
+	// smallSlackBytes is too little disk to be worth a compaction, or a partition.
 	smallSlackBytes = 8 << 20
 	// denseFrom is the size past which the page cache is worth more than the
 	// time that dense blocks take.
@@ -56,13 +56,19 @@ func (t *Tree) freshStyle() table.Style {
 }
 
 func (t *Tree) partitionBytesMax(v *version) int64 {
-	return max(t.opts.MemtableBytes/2, max(v.baseBytes, v.freshBytes)/partitionsMin)
+	return max(t.opts.MemtableBytes/2, t.smallSlack(), max(v.baseBytes, v.freshBytes)/partitionsMin)
 }
+
+func (t *Tree) smallSlack() int64 { return min(t.opts.MemtableBytes*3/2, smallSlackBytes) }
 
 // excess returns the fresh bytes that v has beyond a share of its base.
 func (t *Tree) excess(v *version, percent int64) int64 {
 	// A tree no larger than its memtable would otherwise be rewritten after every flush.
-	slack := max(t.opts.MemtableBytes/8, min(t.opts.MemtableBytes*3/2, smallSlackBytes))
+	slack := t.smallSlack()
+	if !t.fellDue.Load() {
+		slack -= int64(t.opts.Phase * float64(slack))
+	}
+	slack = max(slack, t.opts.MemtableBytes/8)
 	// After a split, a table takes its whole size until both halves have been compacted.
 	return min(v.fileBytes-v.baseBytes, 2*v.freshBytes) - v.baseBytes*percent/100 - slack
 }
@@ -94,6 +100,7 @@ func (t *Tree) pick(v *version) job {
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
 	switch {
 	case t.excess(v, freshPercent) > 0:
+		t.fellDue.Store(true)
 		in.credit = min(in.credit, 0)
 		return job{partition: freshest, lasts: in.timeFor(freshest.freshBytes * 2 / 3)}
 	case in.credit > 0 && t.excess(v, earlyPercent) > 0 && v.baseBytes >= largeMemtables*t.opts.MemtableBytes:

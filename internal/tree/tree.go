@@ -33,6 +33,8 @@ type Options struct {
 	FS            vfs.FS
 	Dir           string
 	MemtableBytes int64
+	// Phase, from 0 to 1, brings a small tree's first compaction forward, and so all later ones.
+	Phase float64
 	// MustExist makes a missing tree an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
@@ -81,6 +83,7 @@ type Tree struct {
 
 	lastID             atomic.Uint64
 	awaited, queued    atomic.Int32 // calls to Await and to Compact
+	fellDue            atomic.Bool  // for its fresh bytes, in this run
 	toFlush, toCompact signal.Nudge
 	installed          signal.Broadcast
 	ctx                context.Context // ends when the tree closes or fails
