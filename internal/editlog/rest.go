@@ -13,7 +13,7 @@ const (
 	syncQuick = 5 * time.Millisecond
 	// restFactor turns the time beyond that into rest.
 	restFactor = 6
-	restMax    = 300 * time.Millisecond
+	restMax    = 600 * time.Millisecond
 )
 
 // A rest says when the disk should next be asked for a sync that can wait.
