@@ -236,8 +236,7 @@ func (l *Log) write() error {
 	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
 	entries, began := l.tail.allFrom(l.written+1), time.Now()
 	if sync {
-		l.syncing = head
-		l.rest.begin(began)
+		l.syncing, l.rest.began = head, began
 	}
 	l.mu.Unlock()
 	if err != nil {

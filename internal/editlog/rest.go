@@ -19,11 +19,11 @@ const (
 // A rest says when the disk should next be asked for a sync that can wait.
 type rest struct {
 	syncTime time.Duration // a running mean
-	until    time.Time
+	began    time.Time     // with the last sync
 }
 
-func (r *rest) begin(now time.Time) {
-	r.until = now.Add(min(restFactor*(r.syncTime-syncQuick), restMax))
+func (r *rest) left(least time.Duration) time.Duration {
+	return time.Until(r.began.Add(max(least, min(restFactor*(r.syncTime-syncQuick), restMax))))
 }
 
 func (r *rest) note(took time.Duration) {
@@ -32,12 +32,13 @@ func (r *rest) note(took time.Duration) {
 }
 
 // SyncSoon is Sync for a caller that no edit waits for. On a slow disk it first
-// waits a little, to share the sync of somebody else.
-func (l *Log) SyncSoon(ctx context.Context, position uint64) error {
+// waits a little, to share the sync of somebody else. On any, it begins none
+// sooner than gap after the last.
+func (l *Log) SyncSoon(ctx context.Context, position uint64, gap time.Duration) error {
 	for {
 		progressed := l.progressed.Next()
 		l.mu.Lock()
-		wait, settled := time.Until(l.rest.until), max(l.synced, l.syncing) >= position || l.err != nil
+		wait, settled := l.rest.left(gap), max(l.synced, l.syncing) >= position || l.err != nil
 		l.mu.Unlock()
 		if settled || wait <= 0 {
 			return l.Sync(ctx, position)

@@ -32,7 +32,7 @@ func TestOnlyASlowDiskIsRestedAndNotForLong(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l, _ := usedLog(t, syncTime)
 			began, position := time.Now(), l.Append(entry(other, 1))
-			must(t, l.SyncSoon(t.Context(), position))
+			must(t, l.SyncSoon(t.Context(), position, 0))
 			if took := time.Since(began); took != want || l.Synced() != position {
 				t.Errorf("with syncs of %s it took %s, want %s, and synced %d of %d", syncTime, took, want, l.Synced(), position)
 			}
@@ -45,11 +45,21 @@ func TestAWriterCutsARestShortAndSharesItsSync(t *testing.T) {
 		const syncTime = restMax / 3
 		l, syncs := usedLog(t, syncTime)
 		began, position, soon := time.Now(), l.Append(entry(other, 1)), make(chan error)
-		go func() { soon <- l.SyncSoon(t.Context(), position) }()
+		go func() { soon <- l.SyncSoon(t.Context(), position, 0) }()
 		synctest.Wait()
 		add(t, l, own, 41, 41)
 		if must(t, <-soon); time.Since(began) != syncTime || syncs.Load() != 1 {
 			t.Errorf("both took %s and %d syncs, want %s and one", time.Since(began), syncs.Load(), syncTime)
+		}
+	})
+}
+
+func TestAGapIsKeptEvenOnAQuickDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := usedLog(t, 0)
+		began := time.Now()
+		if must(t, l.SyncSoon(t.Context(), l.Append(entry(other, 1)), time.Second)); time.Since(began) != time.Second {
+			t.Errorf("it synced %s after the last sync, want a second", time.Since(began))
 		}
 	})
 }

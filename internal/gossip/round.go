@@ -40,7 +40,7 @@ func (g *Gossip) keepRounds() {
 // round moves the watermark, tells the neighbours what has changed, and looks
 // for gaps.
 func (g *Gossip) round() error {
-	clock, err := g.Replica.DurableClock(g.ctx)
+	clock, err := g.Replica.RoutineClock(g.ctx)
 	if err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ func (n *Node) Status() Status {
 	if current.ready() { // before the clock, which a ready node's must be at least
 		state = "ready"
 	}
-	clock, err := r.DurableClock(ctx)
+	clock, err := r.RoutineClock(ctx)
 	if err != nil {
 		clock = view.Clock
 	}

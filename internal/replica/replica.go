@@ -161,8 +161,20 @@ func (r *Replica) Clock() (c causal.Clock) {
 
 // DurableClock returns a copy of the current clock once it is on the disk.
 func (r *Replica) DurableClock(ctx context.Context) (causal.Clock, error) {
+	return r.durableClock(ctx, 0)
+}
+
+// RoutineClock is DurableClock for those who ask again and again. While others are
+// syncing the log, it waits a little for their next sync, and so needs none of its own.
+func (r *Replica) RoutineClock(ctx context.Context) (causal.Clock, error) {
+	return r.durableClock(ctx, min(r.opts.Round/4, routineGapMax))
+}
+
+const routineGapMax = 250 * time.Millisecond
+
+func (r *Replica) durableClock(ctx context.Context, gap time.Duration) (causal.Clock, error) {
 	c := r.Clock()
-	if err := r.log.SyncSoon(ctx, r.log.Head()); err != nil {
+	if err := r.log.SyncSoon(ctx, r.log.Head(), gap); err != nil {
 		return nil, r.explain(err)
 	}
 	return c, nil
