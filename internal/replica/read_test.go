@@ -10,7 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"depotledger.example/depot/internal/disk/disktest"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
 )
 
 func (d *depot) holds(s Session) bool {
@@ -247,4 +251,45 @@ func TestAWatchThatIsBehindCatchesUpInFewCallsAndSkipsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The API gives each call a second, and a call that runs out of time has to begin again.
+func TestAWatchGetsThroughKeysThatNeverStopChanging(t *testing.T) {
+	const keys, syncTime = 100, 20 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		d, peer := newDepot(t, 1), newDepot(t, 2)
+		w, _, err := d.Watch(t.Context(), "", Session{})
+		must(t, err)
+		d.files.Before(func(op errorfs.Op) error {
+			if disktest.IsSync(op) && strings.Contains(op.Path, "/log/") {
+				time.Sleep(syncTime)
+			}
+			return nil
+		})
+		ops := make([]Op, keys)
+		for i := range ops {
+			ops[i].Key = fmt.Sprint("hot/", i)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var editor sync.WaitGroup
+		defer editor.Wait()
+		editor.Go(func() {
+			for signal.Sleep(ctx, syncTime/3) {
+				for i, result := range peer.write(ops...) {
+					ops[i].Context = result.Context
+				}
+				d.deliver(peer.batches(peer.log.Head())...)
+			}
+		})
+		changes, err := w.Next(ctx)
+		if err != nil || len(changes) != keys {
+			t.Fatalf("it showed %d of %d keys in a second: %v", len(changes), keys, err)
+		}
+		for _, c := range changes {
+			if edit := c.Item.Siblings[0].Dot.Counter; (edit+keys-1)/keys > d.log.Synced() { // each batch is one entry
+				t.Fatalf("it showed edit %d with only %d batches on the disk", edit, d.log.Synced())
+			}
+		}
+	})
 }

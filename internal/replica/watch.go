@@ -153,16 +153,31 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 		w.reset, w.keys, w.cursor = false, nil, w.r.log.From(end+1)
 		return []Change{{Reset: true, At: Session{w.r.origin, end}}}, nil
 	}
-	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
-		item, _, err := w.r.Get(ctx, w.keys[len(changes)])
-		if err != nil {
-			return nil, err
-		}
-		changes = append(changes, Change{Item: item, At: Session{w.r.origin, w.done}})
-		bytes += item.size()
+	// They share one sync. Keys that keep changing would otherwise each wait for their own.
+	_, err = w.r.view(ctx, func() (position uint64, err error) {
+		changes, position, err = w.read()
+		return position, err
+	})
+	if err != nil {
+		return nil, err
 	}
 	if w.keys = w.keys[len(changes):]; len(w.keys) == 0 {
 		changes[len(changes)-1].At.Position = end
 	}
 	return changes, nil
+}
+
+// read returns the first of the changed keys, and how far the log must be synced to show them.
+func (w *Watcher) read() (changes []Change, position uint64, err error) {
+	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
+		key := w.keys[len(changes)]
+		record, err := w.r.readAndRemember(key)
+		if err != nil {
+			return nil, 0, err
+		}
+		item := w.r.item(key, record)
+		changes = append(changes, Change{Item: item, At: Session{w.r.origin, w.done}})
+		position, bytes = max(position, w.r.slot(key).Load()), bytes+item.size()
+	}
+	return changes, position, nil
 }
