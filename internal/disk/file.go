@@ -111,8 +111,8 @@ func WriteFile(files vfs.FS, path string, data []byte) error {
 	})
 }
 
-// stateFormat is the version of the files that Save writes.
-const stateFormat = 1
+// firstFormat is the version of a file whose meaning has never changed.
+const firstFormat = 1
 
 type stateFile struct {
 	Format   int             `json:"format"`
@@ -121,12 +121,15 @@ type stateFile struct {
 }
 
 // Save atomically replaces path with state, as checksummed JSON.
-func Save(files vfs.FS, path string, state any) error {
+func Save(files vfs.FS, path string, state any) error { return SaveAs(files, path, firstFormat, state) }
+
+// SaveAs is Save in a later format, which older binaries will refuse.
+func SaveAs(files vfs.FS, path string, format int, state any) error {
 	body, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(stateFile{stateFormat, crc32.ChecksumIEEE(body), body})
+	data, err := json.Marshal(stateFile{format, crc32.ChecksumIEEE(body), body})
 	if err != nil {
 		return err
 	}
@@ -135,6 +138,11 @@ func Save(files vfs.FS, path string, state any) error {
 
 // Load reads what Save wrote.
 func Load(files vfs.FS, path string, state any) error {
+	return LoadUpTo(files, path, firstFormat, state)
+}
+
+// LoadUpTo reads what SaveAs wrote, in that format or an earlier one.
+func LoadUpTo(files vfs.FS, path string, format int, state any) error {
 	data, err := ReadFile(files, path)
 	if err != nil {
 		return err
@@ -143,8 +151,8 @@ func Load(files vfs.FS, path string, state any) error {
 	if json.Unmarshal(data, &f) != nil || f.Checksum != crc32.ChecksumIEEE(f.State) {
 		return fmt.Errorf("%s: %w", path, ErrDamaged)
 	}
-	if f.Format != stateFormat {
-		return fmt.Errorf("%s has format %d, and this version reads only %d", path, f.Format, stateFormat)
+	if f.Format < firstFormat || f.Format > format {
+		return fmt.Errorf("%s has format %d, and this version reads only up to %d", path, f.Format, format)
 	}
 	if json.Unmarshal(f.State, state) != nil {
 		return fmt.Errorf("%s: %w", path, ErrDamaged)

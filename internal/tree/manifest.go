@@ -16,7 +16,11 @@ import (
 	"depotledger.example/depot/internal/table"
 )
 
-const manifestName = "MANIFEST"
+const (
+	manifestName = "MANIFEST"
+	// manifestFormat must rise with that of the tables, or an older binary takes them for damage.
+	manifestFormat = 2
+)
 
 // A manifest is a version on the disk. Replacing it is the only way in which
 // the durable tree changes, so a crash leaves some version, whole.
@@ -59,13 +63,13 @@ func (v *version) save(files vfs.FS, dir string) error {
 	if err := disk.SyncDir(files, dir); err != nil {
 		return err
 	}
-	return disk.Save(files, files.PathJoin(dir, manifestName), m)
+	return disk.SaveAs(files, files.PathJoin(dir, manifestName), manifestFormat, m)
 }
 
 // load returns the version on the disk, or makes the first.
 func (t *Tree) load() (*version, error) {
 	var m manifest
-	err := disk.Load(t.opts.FS, t.path(manifestName), &m)
+	err := disk.LoadUpTo(t.opts.FS, t.path(manifestName), manifestFormat, &m)
 	if errors.Is(err, fs.ErrNotExist) {
 		return t.create(err)
 	} else if err != nil {

@@ -22,7 +22,7 @@ func FuzzManifest(f *testing.F) {
 	}
 	s.Close()
 	var sound json.RawMessage
-	must(f, disk.Load(files, s.path(manifestName), &sound))
+	must(f, disk.LoadUpTo(files, s.path(manifestName), manifestFormat, &sound))
 	f.Add([]byte(sound))
 	f.Add([]byte(`{"Partitions":[{"Pieces":[{"Table":1}]},{"From":"MQ=="},{"From":"MA=="}]}`)) // "1", and then "0"
 	f.Fuzz(func(t *testing.T, text []byte) {

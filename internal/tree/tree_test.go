@@ -539,3 +539,15 @@ func TestLargeValuesAmongSmallWasteNoMemory(t *testing.T) {
 		t.Errorf("%d bytes of strings took %d", large, fresh)
 	}
 }
+
+// Binaries that know only the first format load it in this way. If they got as far as a
+// stamped table they would take it for damage, and throw the store away.
+func TestAnOlderBinaryRefusesTheManifest(t *testing.T) {
+	files := vfs.NewMem()
+	s := newSubject(t, options(files), 1)
+	s.Apply([]table.Entry{{Key: key(1), Value: key(1)}})
+	s.flush()
+	if err := disk.Load(files, s.path(manifestName), new(manifest)); err == nil || errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("loading gave %v", err)
+	}
+}
