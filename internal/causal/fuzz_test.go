@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 )
 
 // fuzzFormat checks that whatever parse accepts survives being encoded again.
@@ -97,5 +98,13 @@ func FuzzColumns(f *testing.F) {
 				t.Fatalf("%v reads back as %v, %v", deltas, again, err)
 			}
 		}
+	})
+}
+
+func FuzzClock(f *testing.F) {
+	fuzzFormat(f, causal.Clock{1: 2, 3: 400}, func(data []byte) (causal.Clock, error) {
+		r := codec.NewReader(data)
+		c := causal.ReadClock(r)
+		return c, r.Done()
 	})
 }
