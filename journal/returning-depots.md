@@ -47,3 +47,17 @@ which broke the bound on convergence. A second reader found it, and only recent 
 
 A story for the ending of long replays was written and dropped. It took 5 s, and counted three replays whether or not the sender's links queued, so it
 could not tell. Only the decision is tested (`TestOneReplayAtATimeGoesPastItsShareAndNoneWhileLinksQueue`), and not the hand-over to another peer.
+
+## Serving a catch-up on one core
+
+`outage` gives the bystanders many cores, so it could not show this. `outage --one-core-each --members 14 --records 14000000 --cut 180s --after 110s` does: each member makes 1,900 edits a
+second and is 70 to 80% busy before it serves anything. A replay at the full rate takes about three tenths of a core more. One run each on a quiet machine.
+
+| | p99 when normal | during the cut | during the catch-up | caught up in |
+| --- | --- | --- | --- | --- |
+| `7343b53` | 236 ms | 1.2 times that | 14.6 times | 102 s |
+| `3155612`: even compaction, and a replay in slices | 118 | 1.6 | 27.3 | 96 |
+
+**Slices did not help,** since the trouble was no long turn but a core with no idle time. In the first run one member's saves queued for 3.8 s. In the second one member's watch fell 3 s behind, and its saves 1.9.
+The links did not queue for long enough to keep the replay away. So since `818aaf7` a machine of one or two cores reads its idle time from the kernel, and slows repair, by up to half, to keep a tenth of a core free.
+With none at all it sends the asker elsewhere. The price is a slower catch-up from busy neighbours.

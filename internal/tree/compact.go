@@ -90,6 +90,8 @@ func (t *Tree) pick(v *version) job {
 			return job{partition: p, first: p.newestTier()}
 		case v.depth <= depthMax && p.freshPieces >= churnPieces && p.freshBytes > p.baseBytes*churnPercent/100:
 			return job{partition: p}
+		case t.mostlyExpired(p): // nothing may ever be written there again
+			return job{partition: p}
 		case share(p) > share(freshest):
 			freshest = p
 		}
@@ -108,6 +110,16 @@ func (t *Tree) pick(v *version) job {
 		return job{partition: freshest, lasts: in.timeFor(gathers * 9 / 10)}
 	}
 	return job{}
+}
+
+func (t *Tree) mostlyExpired(p *partition) bool {
+	var expired int64
+	for _, piece := range p.pieces {
+		if t.opts.Expired != nil && t.opts.Expired(piece.from) && t.opts.Expired(piece.to) {
+			expired += piece.bytes
+		}
+	}
+	return expired > p.bytes()/2
 }
 
 // newestTier returns the first piece to merge in a partition that is too deep.

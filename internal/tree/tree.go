@@ -45,7 +45,7 @@ type Options struct {
 	// FoldUnder gives the Fold for a flush or a compaction, whose tables will never
 	// be durable with an earlier note than this one.
 	FoldUnder func(note []byte) Fold
-	// Expired says that a compaction may drop a key.
+	// Expired says that a compaction may drop a key. All that lie between two such keys are such too.
 	Expired func(key []byte) bool
 	// BeforeFlushed is called before a flush becomes durable.
 	BeforeFlushed func() error

@@ -517,6 +517,28 @@ func TestKeysThatComeInOrderDoNotKeepTheirFilters(t *testing.T) {
 	})
 }
 
+func TestExpiredKeysGoAlthoughNothingIsWrittenNearThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const window = 4000
+		var oldest atomic.Int64
+		opts := options(vfs.NewMem())
+		opts.Expired = func(k []byte) bool { return bytes.Compare(k, key(int(oldest.Load()))) < 0 }
+		s := newSubject(t, opts, 1)
+		var sizes []int64
+		for n := range 10 * window {
+			if s.Apply([]table.Entry{{Key: key(n), Value: fmt.Append(nil, s.random.Uint64())}}); (n+1)%500 == 0 {
+				oldest.Store(int64(max(0, n-window)))
+				s.flush()
+				synctest.Wait()
+				sizes = append(sizes, s.Size())
+			}
+		}
+		if live := sizes[window/500-1]; slices.Max(sizes) > 2*live {
+			t.Errorf("the live keys take %d bytes, and the tree grew to %d", live, slices.Max(sizes))
+		}
+	})
+}
+
 func TestLargeValuesAmongSmallWasteNoMemory(t *testing.T) {
 	var a arena
 	fresh := 0
