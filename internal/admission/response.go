@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +13,8 @@ import (
 
 // heldBytesMax is the longest answer that waits to be sent whole, with its length.
 const heldBytesMax = 2 << 10
+
+var oneProcessor = runtime.GOMAXPROCS(0) == 1
 
 // A response is the [http.ResponseWriter] of one request after
 // another. It does not guess a Content-Type, and sends no trailers and no 1xx.
@@ -69,6 +72,11 @@ func (w *response) finish() bool {
 	if w.chunks != nil {
 		w.chunks.Close()
 		w.out.WriteString("\r\n")
+	}
+	if oneProcessor {
+		// Let the other requests that are ready get this far. Sends in a row find the
+		// kernel's code in the cache, and a client on this machine awake.
+		runtime.Gosched()
 	}
 	reusable := w.out.Flush() == nil && !w.last && w.owed <= 0
 	w.progress = progress{}
