@@ -78,7 +78,6 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 		return err
 	}
 	heaplimit.UseHugePages(int64(c.Memory))
-	go heaplimit.ListenWhileSweeping(ctx, int64(c.Memory))
 	background.Go(func() error {
 		heaplimit.Keep(ctx, int64(c.Memory))
 		return nil

@@ -52,7 +52,7 @@ var desks = sync.Pool{New: func() any {
 }}
 
 func (s *Server) newConn(l *listener, raw net.Conn) *conn {
-	c := &conn{server: s, listener: l, socket: &socket{Conn: directly(raw), turns: l.largeHeaders}, remote: raw.RemoteAddr().String()}
+	c := &conn{server: s, listener: l, socket: &socket{Conn: raw, turns: l.largeHeaders}, remote: raw.RemoteAddr().String()}
 	c.socket.open, c.socket.closed = context.WithCancel(context.Background())
 	c.ctx = context.WithValue(c.socket.open, connKey{}, c)
 	if c.stream = c.socket; s.TLS != nil {

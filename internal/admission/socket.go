@@ -128,7 +128,7 @@ func (s *socket) readAside(read func()) (stop func()) {
 }
 
 func (s *socket) CloseWrite() error {
-	if tcp, ok := s.Conn.(interface{ CloseWrite() error }); ok {
+	if tcp, ok := s.Conn.(*net.TCPConn); ok {
 		return tcp.CloseWrite()
 	}
 	return nil

@@ -1,7 +1,0 @@
-//go:build !linux || !(amd64 || arm64)
-
-package admission
-
-import "net"
-
-func directly(c net.Conn) net.Conn { return c }
