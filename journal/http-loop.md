@@ -4,7 +4,7 @@
 For each request, `http.Server` starts a goroutine to listen for the client leaving, and wakes it again to stop it. It also
 makes a context, moves deadlines several times, and copies the answer's headers.
 
-**What was chosen** (`3b8b230`). `internal/admission` runs the loop, on one goroutine for each connection. Requests are still parsed
+**What was chosen** (`3b8b230`). `internal/admission` runs the loop, on one goroutine for each connection. Requests were still parsed
 by `net/http`, and handlers are still `http.Handler`s. Only a watch, a backup or a digest listens for its client leaving.
 Deadlines move at most once a second, and the calls of one second share one timeout.
 
@@ -35,9 +35,9 @@ A deadline can be a second late, and a short call is finished even if its client
 a get went from 3.2 to 3.9 µs to 2.5 to 2.7, and a put from 3.5 to 3.7 to 2.7 to 3.1. In `rate` that is lost in the noise:
 everywhere p99 was 2,436, 412, 2,713 and 3,415 ms before, and 1,905, 2,675, 2,546 and 3,264 after. We do not know why one run kept up.
 
-## What is left
+## What was left
 
-With these and the new store, `rate` is [still missed](../docs/performance.md), by 10 to 20% of the busiest member's edits.
+With these and the new store, `rate` was still missed, by 10 to 20% of the busiest member's edits.
 That member when saturated, at `515bdad`, in one run:
 
 | | share of its core |
@@ -51,5 +51,4 @@ That member when saturated, at `515bdad`, in one run:
 | writing and syncing the log | 5% |
 | applying others' edits, in which it was behind; flushing; the runtime | the rest |
 
-No part is large enough to close the gap alone. One idea is untried: a member stops relaying when its links are late,
-but not when its own clients are.
+No part is large enough to close the gap alone. [Several together](the-busiest-member.md) came later, and one of them is a parser after all.
