@@ -173,11 +173,12 @@ func TestTheSecondOfTwoLongReplaysMovesToAnotherPeer(t *testing.T) {
 			moved := slices.IndexFunc(askers, askerOf(second))
 			return moved >= 0 && askerOf(first)(askers[1-moved]) && len(askers[moved].Values("new/"+key(missed-1))) == 0
 		})
-		c.Await("both to catch up", 60, func() bool { return c.Level(askers...) && askers[0].Clock().CoversAll(first.Clock()) })
+		c.Await("both to catch up", sim.ConvergeRounds, func() bool { return c.Level(askers...) && askers[0].Clock().CoversAll(first.Clock()) })
 		for _, m := range askers {
 			s := m.Status()
 			check(c, s.Repair.StateDeltas == 0 && s.EditsDuplicate < missed/10, "%s took %d state deltas, and %d edits twice", m, s.Repair.StateDeltas, s.EditsDuplicate)
 		}
+		c.Converge(askers...) // equal clocks would not show an edit that was lost in the move
 	})
 }
 
