@@ -140,3 +140,51 @@ Nothing here failed, and nothing was run again to make it pass.
   API's connections at little cost. This was seen by reading, and not tried.
 - A table's checksums do not say which table it is, so a sound one under another's name would be believed. No fault that we model does that.
 - Real power cuts, and a real full disk, were not tried.
+
+# A third reader
+
+A third reader, who had also written none of it, read the product code and the changed tests from `579a63c` to `858a020`: the request
+parser, the log's rests, stamped tables, state deltas in columns, and the pacing of repair and compaction.
+**No lost write, wrong value or way past a token was found.** Both defects have a test that failed before the fix.
+
+## Defects
+
+**A watch of busy keys could show nothing for as long as the load lasted.** It read its keys one at a time, and each that had been edited
+again waited for a sync of its own. The API gives a call one second, and a call that ran out began again from its first key. So 100 such keys and
+syncs of 20 ms were enough. The keys now share one sync (8253282). The defect is older than this range. `TestAWatchGetsThroughKeysThatNeverStopChanging`
+
+**Going back to an older binary threw the store away.** The runbook says that a member refuses a format that it does not know. But the store's
+format is read only after its tables are opened, so `579a63c` took a stamped table for damage, and emptied the store to refill it. Upgraded
+neighbours could not have sent it the state delta. The manifest now has a new format too, which that binary refuses (725a38c); we ran it both
+ways. `TestAnOlderBinaryRefusesTheManifest`
+
+## Tests that were changed
+
+| test | is it as strict? |
+| --- | --- |
+| `FuzzClock` (91f604e) | No: it was deleted, with the test beside it. **Restored** (f897eae) |
+| `TestTheSecondOfTwoLongReplaysMovesToAnotherPeer` (d355f34), whose rate, waits and bound were adjusted before it first passed | It is sound: it passed 30 runs of 30, and failed 10 of 10 if no replay is ever ended, and again if every one is. Its end was lax: 60 rounds where it needs 3 or 4, and only clocks compared. **Tightened** to the usual 20, and every record (858a020). Its first versions were never committed |
+| `FuzzDelta` became `FuzzColumns` | Yes. It cuts each column short at every byte, and compares what is decoded |
+| the shaper's test of running out of descriptors | Yes. A call now waits where it was refused, and the report still counts it |
+| `FuzzSummary` writes the old footer | Nearly. The summary's decoder is the same, and `TestDamageToAnyByteIsNoticed` covers the new footer |
+| the tests of the abridger, parking and the favoured replay | Stricter |
+| three mutations, and the callers of `Parser`, `Style`, `Columns`, `OfMember` and `Vouch` | Yes. They follow the code's shape |
+
+The outside check's code did not change.
+
+## What was run
+
+Nothing here failed, and nothing was run again to make it pass.
+
+- The outside check for a minute, with seed 9201, on `7bf2569` with the fixes above: 64,413 operations. On `858a020`, 600 schedules from seed 940000.
+- 25 s each of `FuzzParserAgainstNetHTTP`, `FuzzWhereRequestsEnd`, `FuzzColumns`, `FuzzStagedPart` and `FuzzStoredChanges`, on `f897eae`.
+- Two real members, one of `579a63c` and one upgraded from it in place. Edits passed both ways.
+
+## Left as it is
+
+- Old and new binaries cannot exchange state deltas, as the runbook says. So once a member's neighbours are all upgraded, it usually cannot go back.
+  No test runs two versions together.
+- A scrape may wait a quarter of a round to share a sync, and only four run at once. So four strangers who scrape without pause can keep
+  Prometheus out. This was seen by reading, and not tried.
+- The outside check does not see the watch's delay, strangers giving way, repair giving way, another cluster's folder, or old stores.
+  Each has a test of its own. Nothing tests the meter of idle cores.
