@@ -102,11 +102,12 @@ func parseEdits(payload []byte) (batches [][]byte, err error) {
 type mood uint8
 
 const (
-	moodReady   mood = 1 << iota // it answers clients
-	moodPaused                   // it cannot deliver, so push it nothing
-	moodBusy                     // it promises a frame every quarter round
-	moodSwamped                  // edits are arriving faster than it can deliver them
-	moodStarved                  // it waits for a processor
+	moodReady    mood = 1 << iota // it answers clients
+	moodPaused                    // it cannot deliver, so push it nothing
+	moodBusy                      // it promises a frame every quarter round
+	moodSwamped                   // edits are arriving faster than it can deliver them
+	moodStarved                   // it waits for a processor
+	moodShedding                  // it would rather neither relay nor replay
 )
 
 // news is everything on a link that is not an edit. It says only what has

@@ -64,7 +64,7 @@ func (p *pacer) review(total uint64, idle float64) {
 
 // reviewPace is part of each round.
 func (g *Gossip) reviewPace() {
-	const idleMin, windowMin = 0.03, time.Second / 2 // the kernel counts in hundredths of a second
+	const windowMin = time.Second / 2 // the kernel counts in hundredths of a second
 	if time.Since(g.pace.reviewed) < windowMin {
 		return
 	}
@@ -75,7 +75,7 @@ func (g *Gossip) reviewPace() {
 	g.pace.review(g.Endpoint.Traffic.Sent.Load(), idle)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.state.saturated = idle < idleMin
+	g.state.saturated, g.state.tight = idle < idleMin, idle < idleToRelay
 }
 
 func (p *pacer) wait(ctx context.Context, n int) {

@@ -11,6 +11,9 @@ const (
 	calmRounds = 10
 	// ownEditsHeavy in a second take about a third of a core.
 	ownEditsHeavy = 3000
+	// With less than idleMin of a core idle a member is saturated, and it takes up
+	// relaying again only when idleToRelay is.
+	idleMin, idleToRelay = 0.05, 0.15
 	// starvedRounds is the silence that a starved member excuses in a starved peer.
 	starvedRounds = 2
 	// patientRounds is how long after overload a lag is still put down to it.
@@ -69,7 +72,7 @@ func (g *Gossip) judgeLinks() {
 	}
 	s.swamped = late > 1 && late > len(g.links)/2
 	s.pressed = lagging > len(g.links)/2
-	g.Replica.SetPressed(s.pressed || s.transferring) // the spool goes before what its landing gave to compact
+	g.Replica.SetPressed(s.pressed || s.saturated || s.transferring) // the spool goes before what its landing gave to compact
 	crowded := swampedPeers > len(g.links)/4
 	for _, l := range g.links {
 		excuse := g.ticks.held()
@@ -85,8 +88,24 @@ func (g *Gossip) judgeLinks() {
 	if s.swamped || crowded {
 		s.patientUntil = now.Add(patientRounds * g.Round)
 	}
+	g.judgeShedding(crowded)
+	g.review()
+}
+
+// judgeShedding decides whether this member asks its neighbours to relay by
+// others. See journal/slow-machines.md.
+func (g *Gossip) judgeShedding(crowded bool) {
+	s, now, shedders := &g.state, time.Now(), 0
+	for _, l := range g.links {
+		if l.mood&moodShedding != 0 {
+			shedders++
+		}
+	}
 	// A member with that many clients has better things to do than relay, however it copes.
-	if heavy := float64(g.rounds.ownEdits) > ownEditsHeavy*g.Round.Seconds(); heavy || s.swamped && !crowded {
+	heavy := float64(g.rounds.ownEdits) > ownEditsHeavy*g.Round.Seconds()
+	// What a full core sheds goes to the neighbours, so most of them must still be taking it.
+	full := s.saturated && shedders <= len(g.links)/3 || s.shedding && s.tight && shedders <= len(g.links)/2
+	if heavy || (s.swamped || full) && !crowded {
 		s.shedUntil = now.Add(calmRounds * g.Round)
 	}
 	if shedding := now.Before(s.shedUntil); shedding != s.shedding {
@@ -95,7 +114,6 @@ func (g *Gossip) judgeLinks() {
 			l.reconsider(g.routes.Reachable, false)
 		}
 	}
-	g.review()
 }
 
 // chooseLinger trades latency for CPU, given the edits of the last round: see

@@ -131,6 +131,9 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, gap causal.Clock, resync 
 		// Each state delta then brings as much as any could. Chance breaks ties,
 		// so that not everyone asks the same peer.
 		brings := min(clock.Lacks(l.ahead), 1<<40)
+		if l.mood&moodShedding != 0 {
+			brings /= 2 // it is asked first only for what others lack
+		}
 		peers, rank[peer] = append(peers, peer), points<<56|brings<<8|rand.Uint64N(256)
 	}
 	slices.SortFunc(peers, func(a, b causal.MemberID) int { return cmp.Compare(rank[b], rank[a]) })

@@ -18,7 +18,8 @@ type state struct {
 	stopped      bool // the disk is full or has failed
 	busy         bool
 	pressed      bool      // edits are starting to queue for it
-	saturated    bool      // its core is never idle
+	saturated    bool      // its core is hardly ever idle
+	tight        bool      // or too seldom to take on relaying
 	swamped      bool      // edits are arriving faster than it can deliver them
 	starved      bool      // of CPU, though it has few edits to deliver
 	shedding     bool      // and so it asks its neighbours to relay by others
@@ -59,6 +60,9 @@ func (g *Gossip) review() {
 	}
 	if s.starved {
 		m |= moodStarved
+	}
+	if s.shedding {
+		m |= moodShedding
 	}
 	transit := m&moodPaused == 0 && !s.joining
 	resumed := s.mood&moodPaused != 0 && m&moodPaused == 0
