@@ -21,6 +21,10 @@ const (
 	bridgesMax = 4
 	// bridgeRounds is how long a bridge stays when no neighbour is missing.
 	bridgeRounds = 60
+	// Dozens have been calling a member that comes back, and it must not become their
+	// hub. So for trialRounds a bridge counts bridgeDetour hops more, and from
+	// settleRounds on it is closed if its peer is nearer by another way.
+	settleRounds, trialRounds, bridgeDetour = 2, 10, 5
 	// searchRounds is how long a member with no link takes to try every other.
 	searchRounds = 12
 	// idleSearchRounds is how often one with all its links tries a stranger.
@@ -99,11 +103,17 @@ func (g *Gossip) dialMissing() {
 	}
 	var bridges []*link
 	for _, l := range g.links {
-		if l.dialer == g.self && !slices.Contains(d.neighbours, l.peer) {
+		if l.dialer != g.self || !g.bridge(l) {
+			continue
+		}
+		if route, reachable := g.routes.To(l.peer); reachable && route.Via != l.peer && l.olderThan(settleRounds*g.Round) {
+			l.conn.Close()
+		} else {
 			bridges = append(bridges, l)
 		}
 	}
-	if i := slices.IndexFunc(bridges, g.outlived); i >= 0 && len(bridges) > missing {
+	outlived := func(l *link) bool { return l.olderThan(bridgeRounds * g.Round) }
+	if i := slices.IndexFunc(bridges, outlived); i >= 0 && len(bridges) > missing {
 		bridges[i].conn.Close()
 		d.untried = append(d.untried, bridges[i].peer) // first to be tried, if it was needed
 	}
@@ -123,7 +133,8 @@ func (g *Gossip) dialMissing() {
 	g.search(tries)
 }
 
-func (g *Gossip) outlived(l *link) bool { return time.Since(l.opened) > bridgeRounds*g.Round }
+// bridge reports whether a link is no part of the overlay.
+func (g *Gossip) bridge(l *link) bool { return !slices.Contains(g.dialer.neighbours, l.peer) }
 
 // search dials up to tries members that there is no route to.
 func (g *Gossip) search(tries int) {
@@ -195,11 +206,12 @@ func (g *Gossip) addLink(l *link) bool {
 		}
 		old.conn.Close()
 		g.routes.Drop(l.peer)
-	case slices.Contains(g.dialer.neighbours, l.peer):
+	case !g.bridge(l):
 	case len(g.links) >= linksMax || l.dialer == g.self && len(g.links) >= len(g.dialer.neighbours)+bridgesMax:
 		return false
 	}
 	g.links[l.peer] = l
+	g.routes.Lengthen(l.peer, g.detour(l))
 	g.review()
 	return true
 }

@@ -73,6 +73,8 @@ func newLink(conn *mesh.Conn, dialer causal.MemberID) *link {
 	}
 }
 
+func (l *link) olderThan(d time.Duration) bool { return time.Since(l.opened) > d }
+
 // reconsider makes the link check its routes and subscriptions for some members.
 func (l *link) reconsider(members iter.Seq[causal.MemberID], resubscribe bool) {
 	for m := range members {

@@ -1,6 +1,10 @@
 package gossip
 
-import "time"
+import (
+	"time"
+
+	"depotledger.example/depot/internal/mesh"
+)
 
 const (
 	// troubleMin keeps a short round from making every hiccup look like trouble.
@@ -83,13 +87,24 @@ func (g *Gossip) judgeLinks() {
 		if l.queue.latest > max(g.Round, troubleMin) && !s.swamped && !crowded {
 			l.queue.slowUntil = now.Add(calmRounds * g.Round)
 		}
-		g.routes.Shun(l.peer, l.quiet || now.Before(l.queue.slowUntil))
+		g.routes.Lengthen(l.peer, g.detour(l))
 	}
 	if s.swamped || crowded {
 		s.patientUntil = now.Add(patientRounds * g.Round)
 	}
 	g.judgeShedding(crowded)
 	g.review()
+}
+
+// detour returns the hops that are added to a link's routes.
+func (g *Gossip) detour(l *link) (hops int) {
+	if l.quiet || time.Now().Before(l.queue.slowUntil) {
+		hops += mesh.Detour
+	}
+	if g.bridge(l) && !l.olderThan(trialRounds*g.Round) {
+		hops += bridgeDetour
+	}
+	return hops
 }
 
 // judgeShedding decides whether this member asks its neighbours to relay by

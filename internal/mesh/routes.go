@@ -37,7 +37,7 @@ type Routes struct {
 type upstream struct {
 	id      causal.MemberID
 	offered int
-	shunned bool
+	extra   int // hops added to its offers
 }
 
 type offer struct {
@@ -80,11 +80,7 @@ func (r *Routes) Offer(neighbour, member causal.MemberID) int {
 // Hear notes a neighbour's distance from a member, and returns how many members
 // that neighbour now offers.
 func (r *Routes) Hear(neighbour, member causal.MemberID, hops int) (offered int) {
-	u := r.links[neighbour]
-	if u == nil {
-		u = &upstream{id: neighbour}
-		r.links[neighbour] = u
-	}
+	u := r.upstream(neighbour)
 	offers := u.withdraw(r.offers[member])
 	if hops+1 < Unreachable {
 		offers = append(offers, offer{u, hops})
@@ -94,6 +90,13 @@ func (r *Routes) Hear(neighbour, member causal.MemberID, hops int) (offered int)
 	return u.offered
 }
 
+func (r *Routes) upstream(neighbour causal.MemberID) *upstream {
+	if r.links[neighbour] == nil {
+		r.links[neighbour] = &upstream{id: neighbour}
+	}
+	return r.links[neighbour]
+}
+
 // withdraw removes u's offer, if it has made one.
 func (u *upstream) withdraw(offers []offer) []offer {
 	rest := slices.DeleteFunc(offers, func(o offer) bool { return o.from == u })
@@ -101,10 +104,10 @@ func (u *upstream) withdraw(offers []offer) []offer {
 	return rest
 }
 
-// Shun makes the routes by a link longer by a Detour, or undoes that.
-func (r *Routes) Shun(neighbour causal.MemberID, shunned bool) {
-	if u := r.links[neighbour]; u != nil && u.shunned != shunned {
-		u.shunned = shunned
+// Lengthen makes the routes by a link that many hops longer than they are offered.
+func (r *Routes) Lengthen(neighbour causal.MemberID, hops int) {
+	if u := r.upstream(neighbour); u.extra != hops {
+		u.extra = hops
 		for member, offers := range r.offers {
 			r.choose(member, offers)
 		}
@@ -129,21 +132,7 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 	if member == r.self {
 		return
 	}
-	best, bestRank := Route{Hops: Unreachable}, uint64(0)
-	for _, o := range offers {
-		neighbour, hops := o.from.id, o.hops+1
-		if o.from.shunned {
-			hops += Detour
-		}
-		if hops > best.Hops {
-			continue
-		}
-		// A hash breaks ties, so that the trees share the links evenly.
-		rank := mix(uint64(member), uint64(r.self)<<32|uint64(neighbour))
-		if hops < best.Hops || rank > bestRank {
-			best, bestRank = Route{Via: neighbour, Hops: hops}, rank
-		}
-	}
+	best := r.nearest(member, offers)
 	old, had := r.best[member]
 	switch reachable := best.Hops < Unreachable; {
 	case reachable && best != old:
@@ -154,4 +143,21 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 		return
 	}
 	r.changed(member)
+}
+
+// nearest returns the best route to a member.
+func (r *Routes) nearest(member causal.MemberID, offers []offer) Route {
+	best, bestRank := Route{Hops: Unreachable}, uint64(0)
+	for _, o := range offers {
+		neighbour, hops := o.from.id, o.hops+1+o.from.extra
+		if hops > best.Hops {
+			continue
+		}
+		// A hash breaks ties, so that the trees share the links evenly.
+		rank := mix(uint64(member), uint64(r.self)<<32|uint64(neighbour))
+		if hops < best.Hops || rank > bestRank {
+			best, bestRank = Route{Via: neighbour, Hops: hops}, rank
+		}
+	}
+	return best
 }

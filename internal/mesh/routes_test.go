@@ -108,11 +108,11 @@ func TestAShunnedLinkIsAvoidedAndStillBeatsNone(t *testing.T) {
 	}
 	r.Hear(2, 9, 1)
 	r.Hear(3, 9, Detour)
-	r.Shun(2, true)
+	r.Lengthen(2, Detour)
 	want(3)
-	r.Shun(2, false)
+	r.Lengthen(2, 0)
 	want(2)
-	r.Shun(2, true)
+	r.Lengthen(2, Detour)
 	r.Drop(3)
 	want(2)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -160,5 +161,50 @@ func TestMembersThatCanOnlyFormALineStillConverge(t *testing.T) {
 		// Each must find its one or two peers among 19, and no route is 19 hops long.
 		t.Logf("converged in %.1f rounds", c.Await("the line to converge", 200, func() bool { return c.Level() }))
 		c.Converge()
+	})
+}
+
+func TestAMemberThatComesBackDoesNotBecomeAHub(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 40}, func(c *sim.Cluster) {
+		away := c.Members[:8]
+		c.Rounds(5)
+		for _, m := range away {
+			c.Partition(m)
+		}
+		c.Rounds(20)
+		c.Heal()
+		c.Rounds(8)
+		var ids []causal.MemberID
+		for _, m := range c.Members {
+			ids = append(ids, m.ID)
+		}
+		for _, m := range c.Members {
+			links, want := m.Status().Neighbours, len(mesh.Neighbours(m.ID, ids))
+			check(c, links == want, "%s has %d links, and %d neighbours", m, links, want)
+		}
+	})
+}
+
+func TestAMemberWhoseCoreIsFullLeavesRelayingToOthersUntilItHasRoom(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 16}, func(c *sim.Cluster) {
+		slow := c.Members[0]
+		var idlePercent atomic.Int64
+		c.Must(slow.Stop())
+		slow.Options.Idle = func() float64 { return float64(idlePercent.Load()) / 100 }
+		slow.Start()
+		relayedAt := func(idle int64) uint64 {
+			idlePercent.Store(idle)
+			c.Rounds(14)
+			before := slow.Status().PeerBytesSent
+			for i, m := range c.Members[1:] {
+				fill(m, 10_000*int(idle)+100*i, 100)
+			}
+			c.Converge()
+			return slow.Status().PeerBytesSent - before
+		}
+		usual, full, eased, roomy := relayedAt(50), relayedAt(1), relayedAt(10), relayedAt(40)
+		check(c, max(full, eased) < usual/5 && roomy > usual/2, "it sent %d bytes, %d when full, %d with a little room, and %d with much", usual, full, eased, roomy)
 	})
 }
