@@ -23,16 +23,12 @@ func (g *Gossip) borrow() {
 	g.Replica.Inspect(func(clock causal.Clock) {
 		lasting = slices.DeleteFunc(lasting, func(w replica.Wait) bool { return clock.Covers(w.For) || w.For.Origin.Member() == g.self })
 	})
-	// An overloaded member is late on every link, and a second copy would add to its load.
-	if g.waits = g.Replica.Waits(); g.state.pressed || g.state.starved || now.Before(g.state.patientUntil) {
+	if g.waits = g.Replica.Waits(); g.overloaded() {
 		g.waits, lasting = nil, nil
 	}
 	for _, w := range lasting {
 		route, _ := g.routes.To(w.Origin.Member())
-		if l, late := g.links[route.Via], w.For.Origin.Member(); l != nil && len(l.borrowed) < roster.MembersMax {
-			l.borrowed[late] = now.Add(borrowRounds * g.Round)
-			l.reconsider(only(late), false)
-		}
+		g.borrowFrom(route.Via, w.For.Origin.Member())
 	}
 	for _, l := range g.links {
 		for m, until := range l.borrowed {
@@ -41,5 +37,18 @@ func (g *Gossip) borrow() {
 				l.reconsider(only(m), false)
 			}
 		}
+	}
+}
+
+// overloaded reports whether this member is late on every link, so that a second
+// copy of anything would only add to its load.
+func (g *Gossip) overloaded() bool {
+	return g.state.pressed || g.state.starved || time.Now().Before(g.state.patientUntil)
+}
+
+func (g *Gossip) borrowFrom(neighbour, member causal.MemberID) {
+	if l := g.links[neighbour]; l != nil && len(l.borrowed) < roster.MembersMax {
+		l.borrowed[member] = time.Now().Add(borrowRounds * g.Round)
+		l.reconsider(only(member), false)
 	}
 }

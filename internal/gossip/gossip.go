@@ -117,6 +117,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.workers.Go(func() { g.Endpoint.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
 	g.workers.Go(g.keepLinks)
+	g.workers.Go(g.keepBypassing)
 	g.workers.Go(g.keepRepairing)
 	return g
 }

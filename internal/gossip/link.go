@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -28,6 +29,7 @@ type link struct {
 	address string
 	// The writer owns one, and the reader the other.
 	clocksSent, clocksHeard causal.Abridger
+	batches                 atomic.Uint64 // heard since noteSteady
 
 	// All below is guarded by Gossip.mu.
 
@@ -37,7 +39,7 @@ type link struct {
 	ahead, watermark causal.Clock
 	firstClock       causal.Clock // ahead, as of its first news
 	readyClock       causal.Clock // ahead, as of its first news as a ready member
-	quiet            bool
+	quiet, steady    bool
 	queue            queueDelay
 	lag              lag
 	pull             pull
@@ -153,6 +155,7 @@ func (g *Gossip) hearEdits(l *link, payload []byte) error {
 	if err != nil || g.refuses(l.peer) {
 		return err
 	}
+	l.batches.Add(uint64(len(batches)))
 	tally, err := g.deliver(batches)
 	if errors.Is(err, codec.ErrMalformed) {
 		return err

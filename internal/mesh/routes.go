@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"iter"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -64,6 +65,20 @@ func (r *Routes) Reachable(yield func(causal.MemberID) bool) {
 	for member := range r.best {
 		if !yield(member) {
 			return
+		}
+	}
+}
+
+// Around yields each member that comes by a neighbour, with the next best neighbour for it.
+func (r *Routes) Around(neighbour causal.MemberID) iter.Seq2[causal.MemberID, causal.MemberID] {
+	return func(yield func(member, via causal.MemberID) bool) {
+		for member, route := range r.best {
+			if route.Via != neighbour {
+				continue
+			}
+			if next := r.nearest(member, r.offers[member], r.links[neighbour]); next.Hops < Unreachable && !yield(member, next.Via) {
+				return
+			}
 		}
 	}
 }
@@ -132,7 +147,7 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 	if member == r.self {
 		return
 	}
-	best := r.nearest(member, offers)
+	best := r.nearest(member, offers, nil)
 	old, had := r.best[member]
 	switch reachable := best.Hops < Unreachable; {
 	case reachable && best != old:
@@ -145,12 +160,12 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 	r.changed(member)
 }
 
-// nearest returns the best route to a member.
-func (r *Routes) nearest(member causal.MemberID, offers []offer) Route {
+// nearest returns the best route to a member, apart from one link's.
+func (r *Routes) nearest(member causal.MemberID, offers []offer, except *upstream) Route {
 	best, bestRank := Route{Hops: Unreachable}, uint64(0)
 	for _, o := range offers {
 		neighbour, hops := o.from.id, o.hops+1+o.from.extra
-		if hops > best.Hops {
+		if hops > best.Hops || o.from == except {
 			continue
 		}
 		// A hash breaks ties, so that the trees share the links evenly.

@@ -192,3 +192,24 @@ func writeEmpty(m *sim.Member, prefix string, n int) {
 		m.Write(batch...)
 	}
 }
+
+func TestEditsGoRoundABusyLinkThatStallsBeforeRoutesChange(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		writer, reader, _ := abc(c)
+		c.Rounds(3)
+		made := 0
+		writeFor := func(d time.Duration) {
+			for began := time.Now(); time.Since(began) < d; made++ {
+				writer.Put(key(made), "v", nil)
+				c.Sleep(time.Millisecond)
+			}
+		}
+		writeFor(3 * time.Second)
+		check(c, reader.Status().EditsDuplicate == 0, "edits came twice while all was well")
+		c.Net.Cut(writer, reader)
+		first := key(made)
+		writeFor(300 * time.Millisecond)
+		check(c, len(reader.Values(first)) == 1, "an edit was still held up")
+	})
+}
