@@ -1,0 +1,41 @@
+# Three stalls on two hundred machines
+
+**Problem.** On 200 one-core machines the usual edit took about 210 ms to get everywhere, and yet the p99 of a ten-minute run was 18 s.
+The figure belongs to the slowest machine, and those took about twice the CPU of the fastest for the same work. Each stall was one such
+machine, given a second job on top of compaction. [The performance page](../docs/performance.md) has the command and the faults.
+
+## The watch fell behind, and the replica did not
+
+Three members showed edits 12 to 19 s late, two while they served a replay and one after a restart. We first blamed the replay. But their readings had them
+*delivering* 24,000 edits a second throughout. A watcher took one block of the log each time that it ran, and on a full core it ran too seldom. It now
+takes all that it is behind by, up to 16,384 entries. Reads had been fresh all along, but a client that watched would have seen what the lab saw.
+
+## A full core went on relaying and compacting
+
+Compaction took a third of the profile at members that had no idle time, and gave way only once their links were queueing. A member on one or two cores
+already asked the kernel how idle they were, to pace repair. With under 5% idle it now also slows its compaction, makes its routes look longer, and tells
+its neighbours so, who then ask others for replays. It takes up relaying again after ten rounds with 15% idle. What it sheds falls on its neighbours, so it does
+not begin if over a third of them are shedding too.
+
+Compaction that is put off is not lost work: each rewrite then folds in more. The price is disk at that machine, which we did not measure.
+
+## A member that came back became a hub
+
+The worst stall of the second run was a restarted member that sent 105 Mbit/s and received nothing for seconds. We guessed that replays had
+filled its link, and wrote the section above. Logging each link's bytes and delay in the third run showed the cause: it had **over twenty links**. Members call
+strangers that they have no route to, so all who had lost a neighbour had been calling the absent ones, and those calls all went through on its return. The
+extra links stayed for 60 rounds, and made it the shortest way between much of the cluster just as it was least fit for that.
+
+| option | |
+| --- | --- |
+| Accept fewer strangers | A member whose neighbours are all gone depends on being accepted. Not built. |
+| Count such a link as five hops, always | Routes end at 32 hops, so a cluster held together by a chain of them would lose its reports. Written, and changed before it ran. |
+| **Count five more for ten rounds, and close it after two if its peer is nearer another way** | A link that is needed survives, and then counts as one hop. |
+
+In a story with 40 members, one that returned kept 18 links before the change, and has 8 after four rounds now.
+
+## Wrong guesses
+
+- *Stalls of half a second at single members are slow syncs, or the collector.* A sleeper in every process and another on every machine saw one pause over 170 ms
+  in 200 machines and 280 s, and no wait for the disk. They were [the network](stalled-links.md).
+- *Own edits at the stalled members were 14 s late everywhere.* Only their own watch was. We had misread a count of replicas that were over 450 ms.
