@@ -106,7 +106,7 @@ func (g *Gossip) dialMissing() {
 		if l.dialer != g.self || !g.bridge(l) {
 			continue
 		}
-		if route, reachable := g.routes.To(l.peer); reachable && route.Via != l.peer && l.olderThan(settleRounds*g.Round) {
+		if g.needless(l) && l.olderThan(settleRounds*g.Round) {
 			l.conn.Close()
 		} else {
 			bridges = append(bridges, l)
@@ -135,6 +135,12 @@ func (g *Gossip) dialMissing() {
 
 // bridge reports whether a link is no part of the overlay.
 func (g *Gossip) bridge(l *link) bool { return !slices.Contains(g.dialer.neighbours, l.peer) }
+
+// needless reports whether a link is a bridge to a member that is nearer by another way.
+func (g *Gossip) needless(l *link) bool {
+	route, reachable := g.routes.To(l.peer)
+	return g.bridge(l) && reachable && route.Via != l.peer
+}
 
 // search dials up to tries members that there is no route to.
 func (g *Gossip) search(tries int) {

@@ -118,7 +118,7 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, gap causal.Clock, resync 
 	for peer, l := range g.links {
 		var points uint64
 		switch {
-		case l.quiet || l.firstClock == nil || l.pull == pulling || g.state.stopped:
+		case l.quiet || l.firstClock == nil || l.pull == pulling || g.needless(l) || g.state.stopped:
 			continue
 		case resync && !clock.CoversAll(l.watermark):
 			points = 2 // only its like can end the refusal
