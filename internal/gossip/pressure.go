@@ -28,6 +28,9 @@ const (
 	lingerMin, lingerMax = 5 * time.Millisecond, 50 * time.Millisecond
 	// stretchMax still lets an edit make five hops in a second.
 	stretchMax = 150 * time.Millisecond
+	// While the linger is stretched a watch syncs only every few ticks. Members that
+	// share a machine share its disk too: see journal/syncs-on-a-busy-disk.md.
+	watchGapTicks, watchGapMax = 3, 220 * time.Millisecond
 	// These cap the linger in a small cluster, whose members have
 	// little to relay for each other.
 	lingerBase, lingerPerMember = 12 * time.Millisecond, time.Millisecond / 10
@@ -58,6 +61,7 @@ func (q *queueDelay) note(now, sentAt, held time.Duration) {
 func (g *Gossip) judgeLinks() {
 	now, late, lagging, swampedPeers := time.Now(), 0, 0, 0
 	g.ticks.adapt()
+	g.Replica.SetWatchGap(min(watchGapTicks*g.ticks.held(), watchGapMax))
 	s := &g.state
 	s.starved = g.ticks.starved()
 	// Members that starve together share a machine, so no other route is better,

@@ -293,3 +293,22 @@ func TestAWatchGetsThroughKeysThatNeverStopChanging(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatchKeepsItsGapAfterASyncAndAReadDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, peer := newDepot(t, 1), newDepot(t, 2)
+		d.SetWatchGap(time.Second)
+		w, _, err := d.Watch(t.Context(), "watched", Session{})
+		must(t, err)
+		d.put("own", "v", nil)
+		began := time.Now()
+		peer.put("read", "v", nil)
+		d.replay(peer)
+		d.want("read", "v")
+		peer.put("watched", "v", nil)
+		d.replay(peer)
+		if changes, err := w.Next(t.Context()); err != nil || len(changes) != 1 || time.Since(began) != time.Second {
+			t.Errorf("it showed %+v after %s, want one change after a second: %v", changes, time.Since(began), err)
+		}
+	})
+}

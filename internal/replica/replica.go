@@ -91,6 +91,7 @@ type Replica struct {
 	failure     atomic.Pointer[error]
 	opened      chan struct{} // closed once log is set
 	pressed     atomic.Bool
+	watchGap    atomic.Int64 // a duration
 	rechecking  atomic.Bool
 	trimmer     trimmer
 	tombstones  tombstoneCount
@@ -135,6 +136,9 @@ func (r *Replica) Close() error {
 // SetPressed says whether edits are queueing for this replica. While they are,
 // trimming and compaction give way to them.
 func (r *Replica) SetPressed(pressed bool) { r.pressed.Store(pressed) }
+
+// SetWatchGap says how long after the log's last sync a watch may ask for another.
+func (r *Replica) SetWatchGap(gap time.Duration) { r.watchGap.Store(int64(gap)) }
 
 // Origin returns this run's origin.
 func (r *Replica) Origin() causal.Origin { return r.origin }
