@@ -22,9 +22,10 @@ const (
 	// bridgeRounds is how long a bridge stays when no neighbour is missing.
 	bridgeRounds = 60
 	// Dozens have been calling a member that comes back, and it must not become their
-	// hub. So for trialRounds a bridge counts bridgeDetour hops more, and from
-	// settleRounds on it is closed if its peer is nearer by another way.
-	settleRounds, trialRounds, bridgeDetour = 2, 10, 5
+	// hub. So for trialRounds a route by a bridge counts at least bridgeHops, and from
+	// settleRounds on it is closed if its peer is nearer by another way. Hops that
+	// were added instead would put the far end of a chain of bridges out of reach.
+	settleRounds, trialRounds, bridgeHops = 2, 10, 6
 	// searchRounds is how long a member with no link takes to try every other.
 	searchRounds = 12
 	// idleSearchRounds is how often one with all its links tries a stranger.
@@ -217,7 +218,7 @@ func (g *Gossip) addLink(l *link) bool {
 		return false
 	}
 	g.links[l.peer] = l
-	g.routes.Lengthen(l.peer, g.detour(l))
+	g.lengthen(l)
 	g.review()
 	return true
 }

@@ -91,7 +91,7 @@ func (g *Gossip) judgeLinks() {
 		if l.queue.latest > max(g.Round, troubleMin) && !s.swamped && !crowded {
 			l.queue.slowUntil = now.Add(calmRounds * g.Round)
 		}
-		g.routes.Lengthen(l.peer, g.detour(l))
+		g.lengthen(l)
 	}
 	if s.swamped || crowded {
 		s.patientUntil = now.Add(patientRounds * g.Round)
@@ -100,15 +100,16 @@ func (g *Gossip) judgeLinks() {
 	g.review()
 }
 
-// detour returns the hops that are added to a link's routes.
-func (g *Gossip) detour(l *link) (hops int) {
+// lengthen makes a link's routes look longer while it is in trouble or on trial.
+func (g *Gossip) lengthen(l *link) {
+	var hops, least int
 	if l.quiet || time.Now().Before(l.queue.slowUntil) {
-		hops += mesh.Detour
+		hops = mesh.Detour
 	}
 	if g.bridge(l) && !l.olderThan(trialRounds*g.Round) {
-		hops += bridgeDetour
+		least = bridgeHops
 	}
-	return hops
+	g.routes.Lengthen(l.peer, hops, least)
 }
 
 // judgeShedding decides whether this member asks its neighbours to relay by

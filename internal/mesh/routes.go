@@ -39,6 +39,7 @@ type upstream struct {
 	id      causal.MemberID
 	offered int
 	extra   int // hops added to its offers
+	least   int // that a route by it counts, before those
 }
 
 type offer struct {
@@ -119,10 +120,11 @@ func (u *upstream) withdraw(offers []offer) []offer {
 	return rest
 }
 
-// Lengthen makes the routes by a link that many hops longer than they are offered.
-func (r *Routes) Lengthen(neighbour causal.MemberID, hops int) {
-	if u := r.upstream(neighbour); u.extra != hops {
-		u.extra = hops
+// Lengthen makes the routes by a link that many hops longer than they are offered,
+// or than least if that is more.
+func (r *Routes) Lengthen(neighbour causal.MemberID, hops, least int) {
+	if u := r.upstream(neighbour); u.extra != hops || u.least != least {
+		u.extra, u.least = hops, least
 		for member, offers := range r.offers {
 			r.choose(member, offers)
 		}
@@ -164,7 +166,7 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 func (r *Routes) nearest(member causal.MemberID, offers []offer, except *upstream) Route {
 	best, bestRank := Route{Hops: Unreachable}, uint64(0)
 	for _, o := range offers {
-		neighbour, hops := o.from.id, o.hops+1+o.from.extra
+		neighbour, hops := o.from.id, max(o.hops+1, o.from.least)+o.from.extra
 		if hops > best.Hops || o.from == except {
 			continue
 		}

@@ -108,11 +108,11 @@ func TestAShunnedLinkIsAvoidedAndStillBeatsNone(t *testing.T) {
 	}
 	r.Hear(2, 9, 1)
 	r.Hear(3, 9, Detour)
-	r.Lengthen(2, Detour)
+	r.Lengthen(2, Detour, 0)
 	want(3)
-	r.Lengthen(2, 0)
+	r.Lengthen(2, 0, 0)
 	want(2)
-	r.Lengthen(2, Detour)
+	r.Lengthen(2, Detour, 0)
 	r.Drop(3)
 	want(2)
 }

@@ -159,7 +159,10 @@ func TestMembersThatCanOnlyFormALineStillConverge(t *testing.T) {
 			m.Put(wagon, m.Name, nil)
 		}
 		// Each must find its one or two peers among 19, and no route is 19 hops long.
-		t.Logf("converged in %.1f rounds", c.Await("the line to converge", 200, func() bool { return c.Level() }))
+		found := c.Await("the line to form", 200, func() bool {
+			return every(c.Members[1:19], func(m *sim.Member) bool { return m.Status().Neighbours == 2 })()
+		})
+		t.Logf("converged in %.1f rounds", found+c.Await("edits to go along it", 5, func() bool { return c.Level() }))
 		c.Converge()
 	})
 }
