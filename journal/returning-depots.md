@@ -46,7 +46,7 @@ The first version paced a backlog while any other origin advanced. Two backlogs 
 which broke the bound on convergence. A second reader found it, and only recent edits now count as others writing.
 
 A story for the ending of long replays was written and dropped. It took 5 s, and counted three replays whether or not the sender's links queued, so it
-could not tell. Only the decision is tested (`TestOneReplayAtATimeGoesPastItsShareAndNoneWhileLinksQueue`), and not the hand-over to another peer.
+could not tell. A later one, `TestTheSecondOfTwoLongReplaysMovesToAnotherPeer`, does test the hand-over.
 
 ## Serving a catch-up on one core
 
