@@ -30,7 +30,7 @@ extra links stayed for 60 rounds, and made it the shortest way between much of t
 | --- | --- |
 | Accept fewer strangers | A member whose neighbours are all gone depends on being accepted. Not built. |
 | Count such a link as five hops, always | Routes end at 32 hops, so a cluster held together by a chain of them would lose its reports. Written, and changed before it ran. |
-| **Count five more for ten rounds, and close it after two if its peer is nearer another way** | A link that is needed survives, and then counts as one hop. |
+| **Count a route by it as six hops at least for ten rounds, and close it after two if its peer is nearer another way** | A link that is needed survives, and then counts as one hop. Until `1f8ca60` it added five, which [slowed a chain of them](independent-review.md#a-third-reader). |
 
 In a story with 40 members, one that returned kept 18 links before the change, and has 8 after four rounds now.
 
