@@ -17,6 +17,17 @@ The pass sounds like the scan that we set out to avoid, but it runs only when th
 no log holds it. The counts are in [bugs-found-by-tests.md](bugs-found-by-tests.md), and the timings in
 [the performance page](../docs/performance.md).
 
+## Six hundred at once
+
+After `split` every member needs a state delta, and that took 32 rounds. Logs of a heal of 240 members showed where they went. Links were back within a second, and
+half of all neighbours are on the other side, so the deltas did not go hop by hop. The machine was simply full of work that brought nothing.
+
+- **Each member first searched up to 24 other logs,** a handshake each, and again after every "busy". All had rolled alike. That was 5 of 14 s. It no longer searches when the gap
+  is over an eighth of the store and has more authors than it would ask.
+- **A stage was kept in 32 chunks or more, at five syncs each,** which for 600 members is about 100,000 syncs. A small transfer now has a few.
+
+With both it took 15.4 rounds (`4db30bc`, one run). [The performance page](../docs/performance.md) has the later runs.
+
 ## Where the code departs from the first plan
 
 **The asker delivers nothing from peers while it stages.** The rule needs only that it deliver nothing the snapshot
