@@ -3,6 +3,8 @@
 **The problem.** In `rate`, one member is due 8,042 edits a second of its own, each a GET and a PUT, beside 17,000 of other members'. At `974221a` it made
 6,400 to 7,300, so its queue grew for as long as the run lasted. Its profile was flat: [no part](http-loop.md#what-was-left) could close the gap alone.
 
+**The outcome.** At `1f8ca60` it keeps up, with nothing to spare. Everywhere p99 went from seconds to 229 to 494 ms, where 400 is allowed. Save p99 and `storm-zipf` are still missed.
+
 **How it was measured.** The same work varied by 40% from one minute to the next on our shared machine, so small changes were judged by their share
 of a `perf` profile, or side by side on a quiet one. [The figures](../docs/performance.md#rate-16-one-core-members-2-million-records) are for all of them together,
 and include [smaller blocks and evenly spread flushes](even-compaction.md).
@@ -24,7 +26,7 @@ The count also includes batches, which cost far less: a member that imports stop
 
 **A second way to read a request** had [lost before](http-loop.md#what-lost), when it filled an `http.Request` from another library's result. This one fills it directly,
 and refuses nothing: a query, a repeated header, chunks or any odd byte leave the whole request, unread, to `net/http`. A fuzz test demands the same
-fields, body and remaining bytes from both. The price is 140 lines, and that a handler must not keep its request.
+fields, body and remaining bytes from both. The price is 134 lines, and that a handler must not keep its request.
 
 ## Batches, bare calls and a guided compiler
 
@@ -61,6 +63,8 @@ These are what a trace of the busiest member showed, at about 80% of its core.
 - **Rewriting a hot record after 8 changes,** not 32, was meant to make `storm-zipf` cheaper. Folding fell by 1.3 points and rewriting rose by 3.
 - **`--linger 25ms`** took the mean member from 55.6 to 51.4% and an edit from 104 to 100.0 bytes, for 16 ms at the median: one run each. We left the default, since it would be chosen for this one benchmark.
 - **A timer slack of 2 ms for Go's monitor thread alone** took it from 11 to 5% of a member that makes 500 edits a second. We found no sound way to set it without privileges: the threads that it starts inherit it.
+- **Zipf** costs more in folding a hot record's changes (5% of a profile), reading it again for the write (4%), and parsing and sealing its siblings' ancestors. A longer queue makes more
+  siblings, which cost more still. We changed none of that.
 
 The busiest member before the last row of the first table, saturated, in one run on the AMD machine:
 
