@@ -67,10 +67,10 @@ other changes. A budget of 512 MiB, and so a smaller memtable, made no differenc
 
 ## Two hundred and forty
 
-A request for 600 machines could not be met, and there was time for one run on 240 ([the figures](../docs/performance.md)). With a realistic
+A request for 600 machines could not be met, and there was time for one run on 240 (at `4d02cfa`, for seven minutes). With a realistic
 share of clients the members had slack, and p99 stayed between 0.5 and 1.9 s through a cut, a catch-up of 100 s and the death of a tenth.
 Then two depots came back after five minutes, each with tens of thousands of edits of its own, and two members stalled for about 30 s.
-That made the p99 of the whole run 31.5 s. [The fix](returning-depots.md) came later, and has run on 60 machines only.
+That made the p99 of the whole run 31.5 s. [The fix](returning-depots.md) came later. [The runs on 200](slow-machines.md) found three other causes of such a stall, and any of them may have been this one's.
 
 What we know: the worst, d131, was a neighbour of a returning depot, and the next was a neighbour of d131. Over the run d131 took 1.4 million
 edits by replay, and no state delta. Its lag appeared at once, and then fell steadily over 45 s. What we suspect: it was pulling the
@@ -82,7 +82,9 @@ the run; we did not separate them.
 
 ## Sixty again, on our own store
 
-Requests for 120, 600 and 240 machines all went unmet, so [these runs](../docs/performance.md) are on 60, in two sets. The second set was the slower.
+Requests for 120, 600 and 240 machines all went unmet, so these four-minute runs are on 60, in two sets. Two members were cut off for 90 s, and a tenth killed.
+On the first set p99 was 828 ms at `831b284`. The second was slower: 2,799 ms at `e93486c`, 1,566 and 1,156 at `9c6c4f3`, and 1,263 at `316ed61`.
+[The runs on 200](slow-machines.md) came later.
 
 **The tail is the saves of a saturated machine.** On the slowest, the member had 52% of the core and the host took 8%; the load generator, the tunnel
 and the kernel had the rest. Each makes 417 edits a second, ten times a real depot's average. In one run 27 of the 49 edits that took over 1.2 s were made at one such machine,

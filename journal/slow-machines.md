@@ -34,8 +34,24 @@ extra links stayed for 60 rounds, and made it the shortest way between much of t
 
 In a story with 40 members, one that returned kept 18 links before the change, and has 8 after four rounds now.
 
+## Figures
+
+One run each, on the same machines and data. Other changes landed between the rows, and the clocks were drifting, so only the large differences count.
+
+| with | p99 of the run | worst edit, from the heal at about 340 s until the kill | and from the kill to the end |
+| --- | --- | --- | --- |
+| none of these | 18.0 s | 19.1 s | 19.4 s |
+| the watch, and repair fitted into idle time | 7.8 s | 1.6 s | 10.1 s |
+| and shedding | spoilt by a late start | 1.4 s | 1.5 s |
+| and bridges, and [going round stalls](stalled-links.md) | 0.56 s | 1.5 s | 1.0 s |
+
+**Left.** When two backlogs arrive at once, up to a fifth of the members shed for some seconds, and some of the rest then send 60 to 80 Mbit/s, much of it borrowed twice. It passed within
+ten seconds each time, but borrowing adds load just when there is least room, and more members might tip it. A depot that has missed more than the logs hold first asks
+every author's log, which took 85 and 130 s for nothing. The rule that skips this for a large gap applies only with more authors than it would call, and at 40 million records that is 1,024.
+
 ## Wrong guesses
 
 - *Stalls of half a second at single members are slow syncs, or the collector.* A sleeper in every process and another on every machine saw one pause over 170 ms
   in 200 machines and 280 s, and no wait for the disk. They were [the network](stalled-links.md).
 - *Own edits at the stalled members were 14 s late everywhere.* Only their own watch was. We had misread a count of replicas that were over 450 ms.
+- *The median was getting worse with each change:* 210, 226, 243, then 275 ms. It was the machines' clocks drifting apart. Set again, they gave 201.
