@@ -29,7 +29,7 @@ A throwaway program drove one store on one core, at a twentieth of the size: 2 m
 | even, 16 KiB flush blocks, no allocation in folds | 3.9 | 6.4 | 7.0 | 7.5 | 9.5 | 9.3 | 8.0 to 10.5, mean 8.7 | 304 |
 
 **Evenness is not free.** It cost 5 to 10% of the store's CPU there, we think because the caches go cold in each rest. And it starts sooner, which makes a run of 30 minutes look dearer.
-Those runs gathered 105%; `40327b1` took that to 115%, and pays for it in disk. `deep` is in [the figures](../docs/performance.md#deep-one-depot-at-full-size-for-30-minutes).
+Those runs gathered 105%; `40327b1` took that to 115%, and pays for it in disk. In `deep` the worst minute went from 21.8 µs to 17.1, and the settled cost from 15.2 to 15.9, one run each: see [the figures](../docs/performance.md#deep-one-depot-at-full-size-for-30-minutes).
 
 **Reads.** A store under 1 GiB now has blocks of 4 KiB. A read of 2 million records took 11.9 µs against 16.2, for a tenth more disk. A large store's went the other way, 43.5 against 39.8.
 

@@ -51,7 +51,7 @@ could not tell. A later one, `TestTheSecondOfTwoLongReplaysMovesToAnotherPeer`, 
 ## Serving a catch-up on one core
 
 `outage` gives the bystanders many cores, so it could not show this. `outage --one-core-each --members 14 --records 14000000 --cut 180s --after 110s` does: each member makes 1,900 edits a
-second and is 70 to 80% busy before it serves anything. A replay at the full rate takes about three tenths of a core more. One run each on a quiet machine.
+second and is 70 to 80% busy before it serves anything. We reckon that a replay at the full rate takes three tenths of a core more. One run each on a quiet machine.
 
 | | p99 when normal | during the cut | during the catch-up | caught up in |
 | --- | --- | --- | --- | --- |
@@ -60,4 +60,5 @@ second and is 70 to 80% busy before it serves anything. A replay at the full rat
 
 **Slices did not help,** since the trouble was no long turn but a core with no idle time. In the first run one member's saves queued for 3.8 s. In the second one member's watch fell 3 s behind, and its saves 1.9.
 The links did not queue for long enough to keep the replay away. So since `818aaf7` a machine of one or two cores reads its idle time from the kernel, and slows repair, by up to half, to keep a tenth of a core free.
-With none at all it sends the asker elsewhere. The price is a slower catch-up from busy neighbours.
+With none at all it sends the asker elsewhere. The price is a slower catch-up from busy neighbours: one run at `d5d5c9e` took 154 s, the last 44 with no load.
+We had given that run too short a time limit, which ended it during its final check. So it has no figures, and **the gain is not measured**.

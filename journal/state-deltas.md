@@ -69,3 +69,8 @@ transfer also sends the spool and its own pushes. A member that relays much was 
 keep all that the member sends under 1.6 times the flag. On a small machine it also keeps a tenth of the core idle: see [returning-depots.md](returning-depots.md#serving-a-catch-up-on-one-core).
 
 A landing lays a second copy of the store over the first, and so makes every partition due at once. On one core, compaction gives way until the spool is delivered.
+
+## At full size
+
+The first whole run at 40 million records, at `b97af5e`, caught up in 564 s, but [on too few cores](../docs/performance.md#outage-one-member-cut-off). It showed a leak that had nothing to do with outages: a writer's
+store held 1.6 GiB of receipts, most of them forgotten. Each era's lie in partitions that nothing is written to again, so none of those ever fell due. Since `7bf2569` a partition that is mostly expired does.
