@@ -17,6 +17,7 @@ which has 11 members at most, had met all that at once. The command was the same
 | 7 | `9c6c4f3` | 14 | interrupted after about five and a half minutes, because the code had changed; it then reported `syncing` broken: see below |
 | 8 | `316ed61` | 14 | **passed**: 1,906,222 operations; 9 rounds |
 | 9 | `a8c272a`, which differs only once a member is removed | 14 | passed, but with `--duration 15m`: 955,097 operations; 7 rounds |
+| 10 | `1f8ca60` | 14 | **passed**: 1,894,321 operations; 9 rounds |
 
 The third run had more cores than the second, as well as the fixes. The fourth and later were on another machine, an Intel one; on it the
 unfixed code took 3 to 5 rounds in its first ten healings and the fixed code 2 to 4, and we did not let the unfixed code run to the

@@ -130,3 +130,12 @@ On our own store, with `--memory 2MiB` so that it flushes and compacts throughou
 | `316ed61` | 914127 | 276,534 | 6 power cuts of all ten and 7 of one; a pause; a slow, a full and a destroyed disk; 3 partitions | every promise kept |
 | `316ed61` | 914128 | 111,603 | a 16 KiB log, for 348 state deltas; 4 power cuts of all and 4 of one; a slow disk; 3 partitions | every promise kept |
 | `a8c272a` | 914128 | 115,416 | the same log, and no added loss; 4 power cuts of all and 2 of one; a pause; 2 partitions | every promise kept |
+| `1f8ca60` | 914127 | 272,596 | 6 power cuts of all ten and 7 of one; a pause; a slow, a full and a destroyed disk; 3 partitions | every promise kept |
+| `1f8ca60` | 914128 | 107,585 | a 16 KiB log, for 317 state deltas; 4 power cuts of all and 4 of one; a slow disk; 3 partitions | every promise kept |
+
+The last two are the first with a preallocated log and deferred syncs. The unsynced file came back empty from 110 of their 112 cuts. The other two
+were on the slow disk, and slowing a disk saves what it holds. They repeat the runs of `316ed61`, but not exactly:
+
+- Those plans were not kept, so they were rebuilt from the records and logs. Faults came up to 35 s later in the first run, and 5 s in the second.
+- A cut of all ten took them one after another, over 4 to 6 s, and none started until all were down. So a member cut early had a few seconds in which its last edits could be synced elsewhere. One such cut in each run came while every member was cut off from the others.
+- The destroyed disk was a deleted folder, and not a new machine.
