@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -170,4 +171,23 @@ func TestATransferDoesNotBringBackTheAskersOwnOverwrittenEdit(t *testing.T) {
 
 	asker.finish(parts)
 	asker.want("wagon/7", "pad replaced")
+}
+
+// The stage would leave out a removal that the lost write seemed to have made.
+func TestAStageDoesNotRelyOnAWriteThatACrashLoses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, sender := newDepot(t, 1), newDepot(t, 2)
+		seen := d.put("k", "old", nil)
+		sender.replay(d)
+		sender.put("k", "new", seen)
+		stage, parts := d.ask(sender)
+		_, _, err := d.accept(d.ctx, Request{Ops: []Op{{Key: "k", Delete: true, Context: seen}}}) // and not synced
+		must(t, err)
+		for _, p := range parts {
+			must(t, stage.Add(p))
+		}
+		d = d.crash()
+		d.finish(nil)
+		d.want("k", "new")
+	})
 }

@@ -192,6 +192,10 @@ func (s *Stage) openChunk() (err error) {
 		return nil
 	}
 	s.held = s.r.store.Records(keyAfter(s.Through))
+	// The chunk removes only what these records hold, so a crash must not undo a write in them.
+	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
+		return err
+	}
 	s.table, err = s.r.store.NewTable(s.chunkPath(s.Chunks, "sst"), s.Offer.Bytes)
 	return err
 }
