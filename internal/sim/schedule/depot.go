@@ -189,5 +189,5 @@ func (d *depot) replaceDisk(s saved) {
 	s.restore()
 	d.play.mu.Lock()
 	defer d.play.mu.Unlock()
-	d.disks, d.kept, d.origins, d.retries = d.disks+1, s.kept, d.origins[:0], nil
+	d.disks, d.kept, d.origins, d.retries = d.disks+1, s.kept.Clone(), d.origins[:0], nil
 }
