@@ -25,7 +25,7 @@ func (s *Stage) Land(ctx context.Context) error {
 	tables := make([]string, s.Chunks)
 	for chunk := range tables {
 		tables[chunk] = s.chunkPath(chunk, "sst")
-		// An entry whose record never lands is harmless, so these can go ahead.
+		// These can go ahead: if their records never land, the next start drops them.
 		if err := s.fillQueue(ctx, chunk); err != nil {
 			return err
 		}
@@ -63,6 +63,19 @@ func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
 		s.r.endTurn()
 	}
 	return nil
+}
+
+// dequeueUnlanded drops what a landing queued before it failed. Those edits may
+// since have been lost with their author's disk, and no watermark would reach them.
+func (r *Replica) dequeueUnlanded() error {
+	if r.stage.Load() != nil {
+		return nil // it may still land
+	}
+	return r.store.QueuedBeyond(r.history.Clock, func(d causal.Dot) {
+		b := r.store.NewBatch()
+		b.Dequeue(d)
+		b.Commit(0)
+	})
 }
 
 // land needs the turn. Readers wait while it runs, and for good if it fails

@@ -86,6 +86,9 @@ func (r *Replica) recover() error {
 	if err := r.discardLandedStage(); err != nil {
 		return err
 	}
+	if err := r.dequeueUnlanded(); err != nil {
+		return blameStore(err)
+	}
 	_, err = r.CurrentRoster(r.ctx)
 	return err
 }

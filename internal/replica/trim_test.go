@@ -61,6 +61,31 @@ func TestTombstonesThatCameByATransferGoToo(t *testing.T) {
 	})
 }
 
+func TestAFailedLandingLeavesNoTombstonesQueuedAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		before, d, after := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+		d.delete("own")
+		before.delete("delivered")
+		d.replay(before)
+		before.delete("never lands")
+		after.delete("nor this")
+		for _, sender := range []*depot{before, after} {
+			stage, parts := d.ask(sender)
+			must(t, stage.Add(parts[0]))
+			must(t, stage.fillQueue(d.ctx, 0))
+			must(t, d.store.Flush(d.ctx))
+			must(t, stage.Discard())
+		}
+
+		if d = d.crash(); d.Tombstones() != 2 {
+			t.Fatalf("%d tombstones, want the 2 that were delivered", d.Tombstones())
+		}
+		if d.stabilise(); d.records() != 0 || d.Tombstones() != 0 {
+			t.Fatalf("%d records and %d tombstones are left", d.records(), d.Tombstones())
+		}
+	})
+}
+
 // longChain reports whether a read of the key still has many operands to fold.
 // The trimmer is kept busy, so that the store's complaint stays in its queue.
 func (d *depot) longChain(key string) bool {

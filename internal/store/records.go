@@ -120,6 +120,21 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 	return queued, s.checked(it.Close())
 }
 
+// QueuedBeyond visits the queued dots that clock does not cover, and seeks past the rest.
+func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot)) error {
+	it, end := s.tree.Walk(), []byte{tableQueue + 1}
+	for ok := it.Seek([]byte{tableQueue}, end); ok; {
+		if d := parseDotKey(it.Key()); clock.Covers(d) {
+			d.Counter = clock[d.Origin] + 1
+			ok = it.Seek(dotKey(tableQueue, d), end)
+		} else {
+			visit(d)
+			ok = it.Next()
+		}
+	}
+	return s.checked(it.Close())
+}
+
 // QueueLength counts the queue by reading it. A long outage can queue millions.
 func (s *Store) QueueLength() (n int, err error) {
 	const stepEntries = 256
