@@ -134,6 +134,31 @@ sending a state delta was removed. A stage is kept for as long as no other peer 
 It is now thrown away (`TestARemovedMemberLosesItsTransferToo`). Playing only the same 20,000 seeds would never have found it.
 At `a8c272a`, seeds 1 to 40,180 passed, with 8,036 schedules of slow transfers. The slowest took 14 rounds to converge.
 
+## Ten in 226,800
+
+At `1f8ca60` we played 189,000 new seeds and 37,800 schedules of slow transfers, on machines that were standing idle. Ten failed, about one in 23,000, so our
+earlier runs of 40,000 had been too short. The outside check and all 43 mutations had just passed on the same commit.
+
+**A replaced value came back for good** (seeds 114599 and 132063; 132036 and 286147 of slow transfers). This broke promise 2, and is as old as resumable stages. A stage
+works out what to remove by comparing the sender's record with the one here. A local write that was not yet synced had already removed a version, so the stage
+left that removal out, and was saved. The power then failed, and the write, which nobody had been told of, was lost. The version was back, the stage landed without
+removing it, and the clock said that its replacement had been delivered, so no repair would look again. The log is now synced before a stage uses the records
+(`4ed4848`, `TestAStageDoesNotRelyOnAWriteThatACrashLoses`). We traced one of the four; the other three also lost power with a stage saved, and landed it on restarting.
+A replica that this has happened to differs from the others at an equal clock, which `depot verify` shows.
+
+**The test blamed a member for edits that a rolled-back disk never had** (165497, 293651). Two saves at one instant share a name, and after the first rollback
+the record of what that save had kept was the live one, and went on growing. It is now copied.
+
+**Tombstones were counted for ever** (219587, and perhaps 250257, which we could not repeat). A landing queues its tombstones before the records go in. The disk failed between
+the two, and the only other holder of those edits was wiped, so no watermark could cover the entries. A start now drops those that its clock does not cover (`be3a367`).
+
+Two seeds **still fail**. Each costs time and gives no wrong answer, and both fail at `7343b53` too.
+
+- **266274: trimming takes 66 rounds, where the test allows 40.** A sender was blocked writing to an asker that had lost power behind a cut, and its lease held the watermark until
+  the write timed out. Real TCP would reset that connection once the path was mended, and the simulated network does not; with that added, it took 18 rounds. That would make the test easier, so it waits for a second reader.
+- **167454, in some runs: a member is expired again just after its resync,** and so refuses the test's last read. One that hears a majority again charges up to 7 s to every member, even one that it has just
+  heard from, and this schedule's retention is 6 s. Charging no time from before a member was last heard should fix it, and is untried.
+
 ## A crash in the race detector
 
 `scripts/test` once died with a segmentation fault inside Go's runtime, as the trimmer selected on a timer. Work takes no fake time, so the trimmer's rest
