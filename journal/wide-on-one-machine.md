@@ -19,9 +19,10 @@ Single runs of 20 to 30 s at 600 members, on a machine that others were using. T
 | and S2, and own edits at once | | did not converge | | others took 12%; about a fifth of the machine went on changing routes |
 | and still routes | 3.7% | 9.0 s | 88 MiB | others took 4%, and the host up to 5% more; no route changes in the profile |
 
-## Where it stands: the latency targets are missed
+## Where that left it: the latency targets were missed
 
-Three runs each, on a 32-core virtual machine that ran nothing else. Nothing was lost in any. [The performance page](../docs/performance.md) has each run.
+Three runs each, on a 32-core virtual machine that ran nothing else. Nothing was lost in any. [Later work on syncs](syncs-on-a-busy-disk.md) met some of them, and
+[the performance page](../docs/performance.md) has those runs.
 
 | `depot-lab bench` | commit | result | cores busy |
 | --- | --- | --- | --- |
@@ -63,10 +64,14 @@ all filled their memtables together: flushes were 16% of the machine in one prof
 (c9fb539) varied the memtables' size, which also changes the cost of a large store, and broke a story that counts on when a flush falls.
 One early flush replaced it. Neither was measured alone.
 
+**The watermark is worked out ten times in each interval of reports.** It reads every entry of every report, which each round was 3.6% of the machine at 1,000 members (`818aaf7`).
+
+**A call into a cut holds one of the lab's descriptors, and a call that finds none waits.** Six members that were cut off kept about 2,500 calls open among 1,000, each counted as two.
+
 ## Wrong guesses
 
 - *The disk is the limit.* Six hundred threads made 12,000 synced appends a second on it, and in one run whose syncs took 3 s it was a fifth busy.
-  Syncs seem to queue on locks that the files share, which starved threads hand on slowly. Writing over zeroed files gave 17,000, and was not built.
+  We then blamed locks that the files share; it was [the kernel's limit on writes in flight](syncs-on-a-busy-disk.md). Writing over zeroed files gave 17,000, and was not built.
 - *The shaper is the limit.* The whole lab took 7 to 8% of the machine.
 - *A starved member should allow 40 times its own lateness before it blames a link.* Routes still stormed. It needs to know about its peer.
 - The first stretched writer never looked at its context, and spun until its next ping after every closed link. Simulated timers are never
