@@ -159,6 +159,10 @@ Two seeds **still fail**. Each costs time and gives no wrong answer, and both fa
 - **167454, in some runs: a member is expired again just after its resync,** and so refuses the test's last read. One that hears a majority again charges up to 7 s to every member, even one that it has just
   heard from, and this schedule's retention is 6 s. Charging no time from before a member was last heard should fix it, and is untried.
 
+At `be3a367` we played 223,200 of the same schedules again. The other eight passed, 167454 by chance. 266274 failed as before, and so did one more, **137422, in half of its runs**: "it has lost" a value.
+A trace shows that the value was never written. The member was being removed, and its own note that it had drained took the dot that the oracle was expecting for a client's write.
+So we think that the test is wrong there, and have not changed it.
+
 ## A crash in the race detector
 
 `scripts/test` once died with a segmentation fault inside Go's runtime, as the trimmer selected on a timer. Work takes no fake time, so the trimmer's rest

@@ -75,3 +75,11 @@ went once the missing edit arrived, so nothing was lost, but it broke the docume
 deleted value. Parents now have the first claim on the room, and an edit marks which of its dots are only inherited so
 that other replicas choose alike (`TestAWriteRemembersItsParentsBeforeTheirAncestors`). The simulation's oracle had
 excused any full line, so it could not see this.
+
+## An open failure at `be3a367`
+
+The same seed, for 18 minutes and 1,145,791 operations, kept the five promises and **broke `syncing`** 11 times. It was not run again. d020 was wiped at 122.7 s and resynced, and a survey agreed by 125.5 s. At 125.8 s it
+heard that a peer held edits of its own that it lacked, and answered 503 for about 0.6 s. Either an edit from before the wipe surfaced late, or the alarm was false; we have not found which, nor whether the
+store or the check is at fault. `1f8ca60` had passed for 30 minutes, and we see no link to the two fixes since.
+
+On ten real machines the same commit kept every promise, with seed 914128: 93,605 operations, 4 power cuts of all ten, 4 of one, a slow disk and 2 partitions.
