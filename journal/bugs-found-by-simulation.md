@@ -159,7 +159,7 @@ Two seeds **still fail**. Each costs time and gives no wrong answer, and both fa
 - **167454, in some runs: a member is expired again just after its resync,** and so refuses the test's last read. One that hears a majority again charges up to 7 s to every member, even one that it has just
   heard from, and this schedule's retention is 6 s. Charging no time from before a member was last heard should fix it, and is untried.
 
-At `be3a367` we played 223,200 of the same schedules again. The other eight passed, 167454 by chance. 266274 failed as before, and so did one more, **137422, in half of its runs**: "it has lost" a value.
+At `be3a367` we played 223,200 of the same schedules again. Nine of the ten passed. That says little for 167454, 250257 and three of the four with a replaced value, which seldom or never failed when repeated. 266274 failed as before, and so did one more, **137422, in half of its runs**: "it has lost" a value.
 A trace shows that the value was never written. The member was being removed, and its own note that it had drained took the dot that the oracle was expecting for a client's write.
 So we think that the test is wrong there, and have not changed it.
 

@@ -8,11 +8,11 @@ machine, given a second job on top of compaction. [The performance page](../docs
 
 Three members showed edits 12 to 19 s late, two while they served a replay and one after a restart. We first blamed the replay. But their readings had them
 *delivering* 24,000 edits a second throughout. A watcher took one block of the log each time that it ran, and on a full core it ran too seldom. It now
-takes all that it is behind by, up to 16,384 entries. Reads had been fresh all along, but a client that watched would have seen what the lab saw.
+takes all that it is behind by, up to 16,384 entries. By those counts reads were fresh all along, but a client that watched would have seen what the lab saw.
 
 ## A full core went on relaying and compacting
 
-Compaction took a third of the profile at members that had no idle time, and gave way only once their links were queueing. A member on one or two cores
+Compaction took a third of the profile at members that were using over 56% of their core, and gave way only once their links were queueing. A member on one or two cores
 already asked the kernel how idle they were, to pace repair. With under 5% idle it now also slows its compaction, makes its routes look longer, and tells
 its neighbours so, who then ask others for replays. It takes up relaying again after ten rounds with 15% idle. What it sheds falls on its neighbours, so it does
 not begin if over a third of them are shedding too.
@@ -22,7 +22,7 @@ Compaction that is put off is not lost work: each rewrite then folds in more. Th
 ## A member that came back became a hub
 
 The worst stall of the second run was a restarted member that sent 105 Mbit/s and received nothing for seconds. We guessed that replays had
-filled its link, and wrote the section above. Logging each link's bytes and delay in the third run showed the cause: it had **over twenty links**. Members call
+filled its link, and wrote the section above. Logging each link's bytes and delay in the third run showed five returning members with **18 to 24 links**, and we infer that this one had too. Members call
 strangers that they have no route to, so all who had lost a neighbour had been calling the absent ones, and those calls all went through on its return. The
 extra links stayed for 60 rounds, and made it the shortest way between much of the cluster just as it was least fit for that.
 
@@ -45,13 +45,13 @@ One run each, on the same machines and data. Other changes landed between the ro
 | and shedding | spoilt by a late start | 1.4 s | 1.5 s |
 | and bridges, and [going round stalls](stalled-links.md) | 0.56 s | 1.5 s | 1.0 s |
 
-**Left.** When two backlogs arrive at once, up to a fifth of the members shed for some seconds, and some of the rest then send 60 to 80 Mbit/s, much of it borrowed twice. It passed within
-ten seconds each time, but borrowing adds load just when there is least room, and more members might tip it. A depot that has missed more than the logs hold first asks
+**Left.** When two backlogs arrive at once, up to a fifth of the members shed for some seconds, and some of the rest then send 60 to 80 Mbit/s, much of it, we think, borrowed. In the one run that logged it, it passed within
+about ten seconds, but borrowing adds load just when there is least room, and more members might tip it. A depot that has missed more than the logs hold first asks
 every author's log, which took 85 and 130 s for nothing. The rule that skips this for a large gap applies only with more authors than it would call, and at 40 million records that is 1,024.
 
 ## Wrong guesses
 
 - *Stalls of half a second at single members are slow syncs, or the collector.* A sleeper in every process and another on every machine saw one pause over 170 ms
-  in 200 machines and 280 s, and no wait for the disk. They were [the network](stalled-links.md).
+  in 200 machines and 280 s, and no wait for the disk. A probe in the next run found silences of that length in [the network](stalled-links.md).
 - *Own edits at the stalled members were 14 s late everywhere.* Only their own watch was. We had misread a count of replicas that were over 450 ms.
 - *The median was getting worse with each change:* 210, 226, 243, then 275 ms. It was the machines' clocks drifting apart. Set again, they gave 201.
