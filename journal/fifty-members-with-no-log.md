@@ -1,4 +1,4 @@
-# Four faults that needed fifty members and no log
+# Five faults that needed fifty members and no log
 
 The long [outside check](../docs/check.md) is 50 members, rounds of 250 ms, a retention of 5 s, and a log of 16 KiB,
 which holds less than a second of edits. Every gap then needs a state delta. No shorter run and no simulated schedule,
@@ -18,6 +18,7 @@ which has 11 members at most, had met all that at once. The command was the same
 | 8 | `316ed61` | 14 | **passed**: 1,906,222 operations; 9 rounds |
 | 9 | `a8c272a`, which differs only once a member is removed | 14 | passed, but with `--duration 15m`: 955,097 operations; 7 rounds |
 | 10 | `1f8ca60` | 14 | **passed**: 1,894,321 operations; 9 rounds |
+| 11 | `be3a367` | 14 | failed, with `--duration 18m`: [an edit left in parking](#an-edit-left-in-parking) |
 
 The third run had more cores than the second, as well as the fixes. The fourth and later were on another machine, an Intel one; on it the
 unfixed code took 3 to 5 rounds in its first ten healings and the fixed code 2 to 4, and we did not let the unfixed code run to the
@@ -76,10 +77,15 @@ deleted value. Parents now have the first claim on the room, and an edit marks w
 that other replicas choose alike (`TestAWriteRemembersItsParentsBeforeTheirAncestors`). The simulation's oracle had
 excused any full line, so it could not see this.
 
-## An open failure at `be3a367`
+## An edit left in parking
 
-The same seed, for 18 minutes and 1,145,791 operations, kept the five promises and **broke `syncing`** 11 times. It was not run again. d020 was wiped at 122.7 s and resynced, and a survey agreed by 125.5 s. At 125.8 s it
-heard that a peer held edits of its own that it lacked, and answered 503 for about 0.6 s. Either an edit from before the wipe surfaced late, or the alarm was false; we have not found which, nor whether the
-store or the check is at fault. `1f8ca60` had passed for 30 minutes, and we see no link to the two fixes since.
+At `be3a367` the same seed, for 18 minutes and 1,145,791 operations, kept the five promises and **broke `syncing`** 11 times. d020 was wiped at 122.6 s and resynced, and all fifty agreed at 125.5 s.
+At 125.7 s it heard that a peer held edits of its own that it lacked, and answered 503 for 0.6 s. We suspected a false alarm, or a stage that had landed late. It was neither.
 
-On ten real machines the same commit kept every promise, with seed 914128: 93,605 operations, 4 power cuts of all ten, 4 of one, a slow disk and 2 partitions.
+The record shows a batch that d020 acknowledged at 122.61 s, behind a cut that held its bytes until 122.74 s. No member had it in the survey, and reads showed it from 128 s on. So some
+member had held it, undelivered, through two quiet seconds, and let it go in the first round of new load. The batch replaced a value that was under a second old, so it could have been parked;
+and with no log to speak of, that value would have come by a state delta. **Only a delivery looked at parking; a landing did not.** While an edit's author lives, repair brings it again and hides this.
+
+A unit test of four lines showed the same, and a landing now ends by delivering what it has freed. No log says which member held the batch, so the chain is inferred, from the record and that test.
+
+On ten real machines `be3a367` kept every promise, with seed 914128: 93,605 operations, 4 power cuts of all ten, 4 of one, a slow disk and 2 partitions.

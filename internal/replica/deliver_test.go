@@ -68,3 +68,15 @@ func FuzzReceipt(f *testing.F) {
 		}
 	})
 }
+
+// Its origin may be gone, and then no replay would bring it again.
+func TestAnEditLeavesParkingWhenAStateDeltaBringsItsDependency(t *testing.T) {
+	a, b, c := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	a.put(wagon, "x", nil)
+	b.replay(a)
+	b.put(wagon, "y", b.get(wagon).Context)
+
+	c.deliver(b.batches(2)...)
+	c.transfer(a)
+	c.want(wagon, "y")
+}

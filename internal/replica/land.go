@@ -42,7 +42,12 @@ func (s *Stage) Land(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.Discard()
+	if err := s.Discard(); err != nil {
+		return err
+	}
+	// It may have brought what parked edits wait for. If this fails, the next delivery frees them.
+	_, _ = r.Deliver(ctx, nil)
+	return nil
 }
 
 func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
