@@ -20,7 +20,9 @@ func (g *Gossip) sendPaced(ctx context.Context, conn *mesh.Conn, kind byte, payl
 	g.pace.sent.Add(sent)
 	// A long wait would look like a dead connection.
 	for owed := int(sent); owed > 0; owed -= g.pace.Burst() {
-		g.pace.wait(ctx, min(owed, g.pace.Burst()))
+		if err := g.pace.WaitN(ctx, min(owed, g.pace.Burst())); err != nil {
+			return err
+		}
 		if owed > g.pace.Burst() {
 			if err := conn.Send(kindPing, nil); err != nil {
 				return err
@@ -75,10 +77,5 @@ func (g *Gossip) reviewPace() {
 	g.pace.review(g.Endpoint.Traffic.Sent.Load(), idle)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.state.saturated, g.state.tight = idle < idleMin, idle < idleToRelay
-}
-
-func (p *pacer) wait(ctx context.Context, n int) {
-	for ; n > 0 && p.WaitN(ctx, min(n, p.Burst())) == nil; n -= p.Burst() {
-	}
+	g.state.idle = idle
 }

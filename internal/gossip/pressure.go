@@ -36,6 +36,8 @@ const (
 	lingerBase, lingerPerMember = 12 * time.Millisecond, time.Millisecond / 10
 )
 
+func (s *state) saturated() bool { return s.idle < idleMin }
+
 // A queueDelay measures how long a link's frames wait in buffers. The two ends'
 // clocks need not agree: it compares each frame's trip with the quickest.
 type queueDelay struct {
@@ -80,7 +82,7 @@ func (g *Gossip) judgeLinks() {
 	}
 	s.swamped = late > 1 && late > len(g.links)/2
 	s.pressed = lagging > len(g.links)/2
-	g.Replica.SetPressed(s.pressed || s.saturated || s.transferring) // the spool goes before what its landing gave to compact
+	g.Replica.SetPressed(s.pressed || s.saturated() || s.transferring) // the spool goes before what its landing gave to compact
 	crowded := swampedPeers > len(g.links)/4
 	for _, l := range g.links {
 		excuse := g.ticks.held()
@@ -124,7 +126,7 @@ func (g *Gossip) judgeShedding(crowded bool) {
 	// A member with that many clients has better things to do than relay, however it copes.
 	heavy := float64(g.rounds.ownEdits) > ownEditsHeavy*g.Round.Seconds()
 	// What a full core sheds goes to the neighbours, so most of them must still be taking it.
-	full := s.saturated && shedders <= len(g.links)/3 || s.shedding && s.tight && shedders <= len(g.links)/2
+	full := s.saturated() && shedders <= len(g.links)/3 || s.shedding && s.idle < idleToRelay && shedders <= len(g.links)/2
 	if heavy || (s.swamped || full) && !crowded {
 		s.shedUntil = now.Add(calmRounds * g.Round)
 	}

@@ -166,7 +166,7 @@ func (g *Gossip) mayGoOn(r *replayer) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.favoured = cmp.Or(g.favoured, r)
-	return g.favoured == r && !g.state.pressed && !g.state.saturated
+	return g.favoured == r && !g.state.pressed && !g.state.saturated()
 }
 
 func (g *Gossip) endFavour(r *replayer) {

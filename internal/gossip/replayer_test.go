@@ -3,7 +3,7 @@ package gossip
 import "testing"
 
 func TestOneReplayAtATimeGoesPastItsShareAndNoneWhileLinksQueue(t *testing.T) {
-	g, first, second := new(Gossip), new(replayer), new(replayer)
+	g, first, second := &Gossip{state: state{idle: 1}}, new(replayer), new(replayer)
 	if !g.mayGoOn(first) || g.mayGoOn(second) || !g.mayGoOn(first) {
 		t.Error("the first should go on, and the second be sent elsewhere")
 	}
@@ -16,7 +16,7 @@ func TestOneReplayAtATimeGoesPastItsShareAndNoneWhileLinksQueue(t *testing.T) {
 	if g.state.pressed = true; g.mayGoOn(second) {
 		t.Error("a replay went on while live edits waited")
 	}
-	if g.state = (state{saturated: true}); g.mayGoOn(first) {
+	if g.state = (state{idle: 0}); g.mayGoOn(first) {
 		t.Error("a replay went on although the core was never idle")
 	}
 }
