@@ -2,14 +2,9 @@ package gossip
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
@@ -21,20 +16,6 @@ const (
 	// longReplay is a replay during which so much more happened that another
 	// should follow at once.
 	longReplay = rewindEntriesMax / 8
-	// recordsPerCall is about how many records a pass reads in the time that
-	// one more member can be asked for a replay.
-	recordsPerCall = 40_000
-	// callsMin is how many other logs are worth trying however small the store.
-	callsMin = 24
-	// callsAtOnce keeps a search of other logs to a few round trips.
-	callsAtOnce = 12
-	// For waveRounds after a state delta has landed, the logs around are known to
-	// be short. Others are then tried only for a gap under a smallGapShare-th of the
-	// store, and only if the author of most of it still holds that part.
-	waveRounds, smallGapShare = 8, 100
-	// A gap over a largeGapShare-th of the store, with too many authors to ask, is
-	// a partition's. The neighbours' logs have all rolled alike, and a pass wastes little.
-	largeGapShare = 8
 )
 
 // CatchUp describes a repair in progress.
@@ -144,8 +125,7 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, gap causal.Clock, resync 
 	return peers, gap, resync
 }
 
-// replayGap tries to close a gap from logs: the first peer's, then those of the
-// members who made the missing edits, then the other neighbours'.
+// replayGap tries to close a gap from logs: the first peer's, then others.
 func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records uint64) (closed bool, err error) {
 	// Pushes have been skipping these members, and can go on once the gap is closed.
 	defer g.resubscribe(gap)
@@ -156,91 +136,12 @@ func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records ui
 	if err != nil {
 		return false, err
 	}
-
-	calls := callsMin + int(records/recordsPerCall)
-	if !g.worthSearching(gap, records, calls) {
-		calls = 0
-	}
-	for progress := true; progress && calls > 0; {
-		progress = false
-		authors, neighbours := g.otherLogs(gap.Beyond(g.Replica.Clock()), calls)
-		for _, others := range slices.AppendSeq(slices.Collect(slices.Chunk(authors, callsAtOnce)), slices.Chunk(neighbours, callsAtOnce)) {
-			if g.Replica.Clock().CoversAll(gap) {
-				break
-			}
-			calls -= len(others)
-			delivered, err := g.replayFromAll(others, gap)
-			if err != nil {
-				return false, err
-			}
-			progress = progress || delivered
+	if g.worthSearching(gap, records) {
+		if err := g.searchLogs(gap, records); err != nil {
+			return false, err
 		}
 	}
 	return g.Replica.Clock().CoversAll(gap), g.ctx.Err()
-}
-
-// worthSearching reports whether other logs are likely to hold the rest of a gap.
-// If they lack any of it, the state delta that follows brings it all anyway.
-func (g *Gossip) worthSearching(gap causal.Clock, records uint64, calls int) bool {
-	g.mu.Lock()
-	inWave := time.Since(g.state.landedAt) < waveRounds*g.Round
-	g.mu.Unlock()
-	clock := g.Replica.Clock()
-	missed := clock.Lacks(gap)
-	if missed > records/largeGapShare && len(membersOf(gap.Beyond(clock))) > calls {
-		return false
-	}
-	if !inWave || missed == 0 || missed > records/smallGapShare {
-		return !inWave
-	}
-	most := slices.MaxFunc(gap.Beyond(clock).Entries(), func(a, b causal.Dot) int {
-		return cmp.Compare(a.Counter-clock[a.Origin], b.Counter-clock[b.Origin])
-	})
-	if authors, _ := g.otherLogs(causal.Clock{most.Origin: most.Counter}, 1); len(authors) > 0 {
-		_, _ = g.catchUp(authors[0], gap) // the clock tells how it went
-	}
-	return g.Replica.Clock().Covers(most)
-}
-
-// replayFromAll asks several members at once, since most will have nothing. The
-// only errors are refusals that say to try again later.
-func (g *Gossip) replayFromAll(members []causal.MemberID, gap causal.Clock) (delivered bool, err error) {
-	var calls errgroup.Group
-	var some atomic.Bool
-	for _, m := range members {
-		calls.Go(func() error {
-			n, err := g.catchUp(m, gap)
-			if n > 0 {
-				some.Store(true)
-			}
-			if errors.Is(err, refusedResync) || errors.Is(err, refusedBusy) {
-				return err
-			}
-			return nil
-		})
-	}
-	err = calls.Wait()
-	return some.Load(), err
-}
-
-// otherLogs returns who may still hold the missing edits: their authors, unless
-// there are more than calls, and the neighbours who have delivered some.
-func (g *Gossip) otherLogs(missing causal.Clock, calls int) (authors, neighbours []causal.MemberID) {
-	made := membersOf(missing)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for m := range made {
-		if _, reachable := g.routes.To(m); reachable && m != g.self && len(made) <= calls && !g.tracker.View(m).Expired {
-			authors = append(authors, m)
-		}
-	}
-	for peer, l := range g.links {
-		holdsSome := len(l.ahead.Of(func(m causal.MemberID) bool { return made[m] })) > 0
-		if holdsSome && !l.quiet && !slices.Contains(authors, peer) && !g.tracker.View(peer).Expired {
-			neighbours = append(neighbours, peer)
-		}
-	}
-	return authors, neighbours
 }
 
 func (g *Gossip) resubscribe(gap causal.Clock) {

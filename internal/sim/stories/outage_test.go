@@ -226,6 +226,31 @@ func TestAGapThatOnlyItsOriginsStillHoldIsReplayedFromThem(t *testing.T) {
 	})
 }
 
+// Every author still holds its own edits, but each of those waits for another's.
+func TestALargeGapIsSoughtInOnlyAFewLogs(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 16, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		authors, away := c.Members[:15], c.Members[15]
+		c.Converge()
+		away.PowerCut()
+		for range 4 {
+			for _, m := range authors {
+				fill(m, 0, 10)
+				c.Await("the next author to have them", 5, func() bool { return c.Level(authors...) })
+			}
+		}
+		for i, m := range authors {
+			fill(m, 10+10*i, 10)
+		}
+		c.Converge()
+
+		away.Start()
+		c.Converge()
+		repair := away.Status().Repair
+		check(c, repair.StateDeltas == 1 && repair.Replays <= 6, "it asked %d logs, and took %d state deltas", repair.Replays, repair.StateDeltas)
+	})
+}
+
 func TestATransferLeavesNothingBehindWhereverThePowerIsCut(t *testing.T) {
 	t.Parallel()
 	for name, when := range map[string]func(sim.Op) bool{
