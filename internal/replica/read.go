@@ -95,16 +95,24 @@ func (r *Replica) view(ctx context.Context, read func() (uint64, error)) (Sessio
 }
 
 // Get returns every value of key that has not been overwritten.
-func (r *Replica) Get(ctx context.Context, key string) (Item, Session, error) {
-	var record causal.Record
-	session, err := r.view(ctx, func() (position uint64, err error) {
-		record, err = r.readAndRemember(key)
-		return r.slot(key).Load(), err
+func (r *Replica) Get(ctx context.Context, key string) (item Item, session Session, err error) {
+	session, err = r.view(ctx, func() (position uint64, err error) {
+		item, position, err = r.readItem(key)
+		return position, err
 	})
 	if err != nil {
 		return Item{}, Session{}, err
 	}
-	return r.item(key, record), session, nil
+	return item, session, nil
+}
+
+// readItem returns a key, and how far the log must be synced to show it.
+func (r *Replica) readItem(key string) (item Item, position uint64, err error) {
+	record, err := r.readAndRemember(key)
+	if err != nil {
+		return Item{}, 0, err
+	}
+	return r.item(key, record), r.slot(key).Load(), nil
 }
 
 // A Query chooses the keys of a scan.

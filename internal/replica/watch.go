@@ -170,14 +170,12 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 // read returns the first of the changed keys, and how far the log must be synced to show them.
 func (w *Watcher) read() (changes []Change, position uint64, err error) {
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
-		key := w.keys[len(changes)]
-		record, err := w.r.readAndRemember(key)
+		item, touched, err := w.r.readItem(w.keys[len(changes)])
 		if err != nil {
 			return nil, 0, err
 		}
-		item := w.r.item(key, record)
 		changes = append(changes, Change{Item: item, At: Session{w.r.origin, w.done}})
-		position, bytes = max(position, w.r.slot(key).Load()), bytes+item.size()
+		position, bytes = max(position, touched), bytes+item.size()
 	}
 	return changes, position, nil
 }
