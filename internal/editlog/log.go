@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -190,81 +189,6 @@ func (l *Log) Append(entries ...Entry) uint64 {
 	}
 	l.appended.Send()
 	return head
-}
-
-// Sync waits until the entries up to position are on the disk. Callers that
-// wait at the same time share one sync.
-func (l *Log) Sync(ctx context.Context, position uint64) error {
-	return l.progressed.Until(ctx, func() (bool, error) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.synced >= position {
-			return true, nil
-		}
-		if position > l.syncWanted {
-			l.syncWanted = position
-			l.syncCallers++
-			l.toWrite.Send()
-		}
-		return false, l.err
-	})
-}
-
-// writeAndGather lets more callers gather for the next sync, if there were many
-// for this one. A sync costs as much CPU as several writes, and a lone writer
-// never waits.
-func (l *Log) writeAndGather() error {
-	const crowd, gather = 3, 2 * time.Millisecond
-	l.mu.Lock()
-	callers := l.syncCallers
-	l.syncCallers = 0
-	l.mu.Unlock()
-	began := time.Now()
-	err := l.write()
-	if callers >= crowd && err == nil {
-		time.Sleep(gather - time.Since(began))
-	}
-	return err
-}
-
-// write puts the unwritten entries in the window, and syncs it if anyone waits.
-func (l *Log) write() error {
-	l.writing <- struct{}{}
-	defer func() { <-l.writing }()
-
-	l.mu.Lock()
-	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
-	entries, began := l.tail.allFrom(l.written+1), time.Now()
-	if sync {
-		l.syncing, l.rest.began = head, began
-	}
-	l.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	if err := l.window.append(entries); err != nil {
-		return fmt.Errorf("write the log: %w", err)
-	}
-	if sync {
-		if err := l.window.sync(); err != nil {
-			return fmt.Errorf("sync the log: %w", err)
-		}
-	}
-
-	l.mu.Lock()
-	l.written, l.unwritten = head, l.unwritten-bytes
-	if sync {
-		l.synced = head
-		l.rest.note(time.Since(began))
-	}
-	l.tail.shrink(l.opts.Memory, head)
-	crowded := l.crowded(l.roomWanted)
-	l.mu.Unlock()
-	if crowded {
-		l.toShed.Send()
-	}
-	l.progressed.Send()
-	return nil
 }
 
 // recent returns entries from position on, if they are still in memory.

@@ -3,18 +3,12 @@ package replica
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"depotledger.example/depot/internal/causal"
 )
 
-const (
-	// pageBytesMax and pageRecordsMax bound the memory and the time of one page.
-	pageBytesMax   = 4 << 20
-	pageRecordsMax = 50_000
-	// ancestorsTidy is how many ancestors a stable value may keep unnoticed.
-	ancestorsTidy = 2
-)
+// ancestorsTidy is how many ancestors a stable value may keep unnoticed.
+const ancestorsTidy = 2
 
 // A Session is a moment in one replica's history. The zero Session is none.
 type Session struct {
@@ -113,59 +107,4 @@ func (r *Replica) readItem(key string) (item Item, position uint64, err error) {
 		return Item{}, 0, err
 	}
 	return r.item(key, record), r.slot(key).Load(), nil
-}
-
-// A Query chooses the keys of a scan.
-type Query struct {
-	Prefix, After string
-	Limit         int
-	ConflictsOnly bool
-}
-
-// A Page is part of a scan. Next is the After of the next page, or empty at the end.
-type Page struct {
-	Items []Item
-	Next  string
-}
-
-// Scan returns keys that have a value, in order, as they were at one moment.
-func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session, err error) {
-	session, err = r.view(ctx, func() (position uint64, err error) {
-		select {
-		case r.scans <- struct{}{}:
-			defer func() { <-r.scans }()
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-		page, position, err = r.scan(q)
-		return position, err
-	})
-	return page, session, err
-}
-
-func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
-	const firstClientKey = "\x01"
-	records := r.store.Records(max(q.Prefix, q.After+"\x00", firstClientKey))
-	position = r.log.Head()
-	siblingsMin := 1
-	if q.ConflictsOnly {
-		siblingsMin = 2
-	}
-	var last string
-	for bytes, passed := 0, 0; records.Valid(); records.Next() {
-		key := records.Key()
-		if !strings.HasPrefix(key, q.Prefix) {
-			break
-		}
-		if len(page.Items) >= max(q.Limit, 1) || bytes >= pageBytesMax || passed >= pageRecordsMax {
-			page.Next = last
-			break
-		}
-		if last, passed = key, passed+1; len(records.Peek().Siblings()) >= siblingsMin {
-			item := r.item(key, records.Record())
-			page.Items = append(page.Items, item)
-			bytes += item.size()
-		}
-	}
-	return page, position, records.Close()
 }

@@ -149,41 +149,6 @@ func (r *Replica) Log() *editlog.Log { return r.log }
 // Volume returns the disk that the replica is on.
 func (r *Replica) Volume() *disk.Volume { return r.volume }
 
-// Inspect calls look with the current clock, which may be ahead of the disk.
-// look must be brief, and must neither keep nor change the clock.
-func (r *Replica) Inspect(look func(causal.Clock)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	look(r.clock)
-}
-
-// Clock returns a copy of the current clock, which may be ahead of the disk.
-func (r *Replica) Clock() (c causal.Clock) {
-	r.Inspect(func(clock causal.Clock) { c = clock.Clone() })
-	return c
-}
-
-// DurableClock returns a copy of the current clock once it is on the disk.
-func (r *Replica) DurableClock(ctx context.Context) (causal.Clock, error) {
-	return r.durableClock(ctx, 0)
-}
-
-// RoutineClock is DurableClock for those who ask again and again. While others are
-// syncing the log, it waits a little for their next sync, and so needs none of its own.
-func (r *Replica) RoutineClock(ctx context.Context) (causal.Clock, error) {
-	return r.durableClock(ctx, min(r.opts.Round/4, routineGapMax))
-}
-
-const routineGapMax = 250 * time.Millisecond
-
-func (r *Replica) durableClock(ctx context.Context, gap time.Duration) (causal.Clock, error) {
-	c := r.Clock()
-	if err := r.log.SyncSoon(ctx, r.log.Head(), gap); err != nil {
-		return nil, r.explain(err)
-	}
-	return c, nil
-}
-
 // Watermark returns what is known to be stable. It must not be changed.
 func (r *Replica) Watermark() causal.Clock { return *r.watermark.Load() }
 

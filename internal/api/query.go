@@ -1,0 +1,56 @@
+package api
+
+import (
+	"net/url"
+	"strconv"
+)
+
+// A query reads a request's parameters, and keeps the first error.
+type query struct {
+	values url.Values
+	err    error
+}
+
+// query is stricter than [url.URL.Query], which would drop a damaged prefix
+// and so turn a narrow scan into a scan of everything.
+func (c *call) query() *query {
+	var q query
+	var err error
+	if q.values, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
+		q.fail(badRequest.with("bad query: %v", err))
+	}
+	return &q
+}
+
+func (q *query) fail(err error) {
+	if q.err == nil {
+		q.err = err
+	}
+}
+
+func (q *query) key(name string) string {
+	text := q.values.Get(name)
+	q.fail(checkSpelling(name, text))
+	return text
+}
+
+func (q *query) flag(name string) bool {
+	text := q.values.Get(name)
+	on, err := strconv.ParseBool(text)
+	if err != nil && text != "" {
+		q.fail(badRequest.with("%s must be true or false", name))
+	}
+	return on
+}
+
+func (q *query) limit(fallback, most int) int {
+	text := q.values.Get("limit")
+	if text == "" {
+		return fallback
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < 1 || n > most {
+		q.fail(badRequest.with("limit must be a number from 1 to %d", most))
+	}
+	return n
+}

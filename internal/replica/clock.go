@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// Inspect calls look with the current clock, which may be ahead of the disk.
+// look must be brief, and must neither keep nor change the clock.
+func (r *Replica) Inspect(look func(causal.Clock)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	look(r.clock)
+}
+
+// Clock returns a copy of the current clock, which may be ahead of the disk.
+func (r *Replica) Clock() (c causal.Clock) {
+	r.Inspect(func(clock causal.Clock) { c = clock.Clone() })
+	return c
+}
+
+// DurableClock returns a copy of the current clock once it is on the disk.
+func (r *Replica) DurableClock(ctx context.Context) (causal.Clock, error) {
+	return r.durableClock(ctx, 0)
+}
+
+// RoutineClock is DurableClock for those who ask again and again. While others are
+// syncing the log, it waits a little for their next sync, and so needs none of its own.
+func (r *Replica) RoutineClock(ctx context.Context) (causal.Clock, error) {
+	return r.durableClock(ctx, min(r.opts.Round/4, routineGapMax))
+}
+
+const routineGapMax = 250 * time.Millisecond
+
+func (r *Replica) durableClock(ctx context.Context, gap time.Duration) (causal.Clock, error) {
+	c := r.Clock()
+	if err := r.log.SyncSoon(ctx, r.log.Head(), gap); err != nil {
+		return nil, r.explain(err)
+	}
+	return c, nil
+}
+
+// A clock has an entry for every run that ever made an edit, and each change of
+// route asks for those of a few members. So the replica keeps each member's runs.
+
+// raiseClock needs mu.
+func (r *Replica) raiseClock(d causal.Dot) {
+	origins := len(r.clock)
+	if r.clock.Raise(d); len(r.clock) > origins {
+		r.runs[d.Origin.Member()] = append(r.runs[d.Origin.Member()], d.Origin)
+	}
+}
+
+// joinClock needs mu.
+func (r *Replica) joinClock(c causal.Clock) {
+	for _, d := range c.Entries() {
+		r.raiseClock(d)
+	}
+}
+
+// ClockOf returns the chosen members' part of the current clock.
+func (r *Replica) ClockOf(chosen func(causal.MemberID) bool) causal.Clock {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	of := causal.Clock{}
+	for m, runs := range r.runs {
+		if chosen(m) {
+			for _, o := range runs {
+				of[o] = r.clock[o]
+			}
+		}
+	}
+	return of
+}
