@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/signal"
 )
 
 // A Verdict is the outcome of a comparison.
@@ -111,9 +112,7 @@ func (c *comparison) settle(ctx context.Context) error {
 		if len(differences) > 0 && (proved || !time.Now().Before(giveUp)) {
 			return c.record(differences, proved)
 		}
-		select {
-		case <-time.After(recheckEvery):
-		case <-ctx.Done():
+		if !signal.Sleep(ctx, recheckEvery) {
 			return ctx.Err()
 		}
 	}

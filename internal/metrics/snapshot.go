@@ -75,16 +75,12 @@ func repair(out sink, s node.Status) {
 
 func conditions(out sink, s node.Status) {
 	bySeverity := map[string]int{"info": 0, "warning": 0, "critical": 0}
-	present := map[[2]string]bool{} // one code may be raised about several members
 	for _, c := range s.Conditions {
 		bySeverity[string(c.Severity)]++
-		present[[2]string{c.Code, string(c.Severity)}] = true
+		gauge(out, "condition", "1 for each health condition that holds now.", 1, "code", c.Code, "severity", string(c.Severity))
 	}
 	for severity, n := range bySeverity {
 		gauge(out, "conditions", "Health conditions that hold now, by severity.", n, "severity", severity)
-	}
-	for c := range present {
-		gauge(out, "condition", "1 for each health condition that holds now.", 1, "code", c[0], "severity", c[1])
 	}
 }
 
