@@ -83,6 +83,7 @@ func (p *play) get(v visit, key string) {
 	if !p.answered(v, err) {
 		return
 	}
+	p.withdrawDisplaced()
 	if err := p.oracle.CheckGet(item, v.moment()); err != nil {
 		p.fail("read at %s: %v", v, err)
 	}
@@ -102,6 +103,7 @@ func (p *play) scan(v visit) {
 	if !p.answered(v, err) || page.Next != "" {
 		return
 	}
+	p.withdrawDisplaced()
 	if err := p.oracle.CheckScan(page.Items, v.moment()); err != nil {
 		p.fail("scan at %s: %v", v, err)
 	}

@@ -30,6 +30,7 @@ type depot struct {
 	acked   causal.Clock
 	pinned  pinned
 	writing bool
+	awaited *expected // the write in flight
 	retries []*write
 }
 

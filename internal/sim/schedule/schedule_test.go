@@ -73,6 +73,17 @@ func play(t *testing.T, test string, s *schedule.Schedule) schedule.Tally {
 	return s.Play(t)
 }
 
+// In half of this seed's runs a read is answered after a leaving member's roster
+// record has taken a client's dot, and before that client has been refused.
+func TestARosterRecordIsNotTakenForAWriteInFlight(t *testing.T) {
+	t.Parallel()
+	for range 8 {
+		s := schedule.Random(137422)
+		s.Length = 10 * time.Second
+		s.Play(t)
+	}
+}
+
 // The long outages have longer rounds, so that they are some thousands of them.
 
 func TestTwelveHoursAwayNeedNoResync(t *testing.T) {

@@ -17,6 +17,12 @@ type write struct {
 	made *oracle.Batch // by the last attempt that made anything
 }
 
+// An expected batch has been given the next dots of a replica, which has yet to answer.
+type expected struct {
+	*oracle.Batch
+	at *replica.Replica
+}
+
 // startWrite sends one write at a time to each member, so that its dots are
 // known beforehand, whatever becomes of the answer.
 func (p *play) startWrite(v visit) {
@@ -37,6 +43,7 @@ func (p *play) startWrite(v visit) {
 		p.fail("write at %s: %v", v, err)
 		return
 	}
+	v.awaited = &expected{batch, v.node.Replica()}
 	p.calls.Go(func() { p.write(v, w, batch) })
 }
 
@@ -81,7 +88,7 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	results, session, err := v.node.Write(ctx, v.client.session, w.Request)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	v.writing = false
+	v.writing, v.awaited = false, nil
 	p.noteOutcome(v, w, batch, err)
 	if !p.answered(v, err) {
 		return
@@ -126,6 +133,17 @@ func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	if (unknown || !v.heard()) && slices.Contains(v.origins, batch.First.Origin) {
 		v.retries = append(v.retries, w)
 		p.reached[OutcomeUnknown]++
+	}
+}
+
+// withdrawDisplaced must come before a read is judged. If a leaving member's
+// roster record has taken the first dot of a write in flight, that write can only
+// be refused, or be a retry. Were it made after all, nobody may show it.
+func (p *play) withdrawDisplaced() {
+	for _, d := range p.depots {
+		if e := d.awaited; e != nil && d.dismissed && e.at.Clock().Covers(e.First) && ofRoster(e.at, e.First) {
+			p.oracle.Withdraw(e.Batch)
+		}
 	}
 }
 
