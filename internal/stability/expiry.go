@@ -26,7 +26,9 @@ func (t *Tracker) expire(r Round, total uint64) {
 		return
 	}
 	for _, m := range t.members {
-		if m.Held += passed; m.Held > t.retention && !m.Expired {
+		// A majority is heard late, so some of that time may be forgiven already.
+		owed := min(passed, max(0, t.quorumAt.Sub(m.clearedAt)))
+		if m.Held += owed; m.Held > t.retention && !m.Expired {
 			m.Expired, t.urgent = true, true
 		}
 	}

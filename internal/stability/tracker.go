@@ -46,7 +46,9 @@ type member struct {
 	counted []byte // the clock of the last report that could be counted
 	waiting bool   // the latest report is yet to be counted
 	heardAt time.Time
-	behind  uint64
+	// clearedAt is when Held was last forgiven.
+	clearedAt time.Time
+	behind    uint64
 	Standing
 }
 
@@ -118,10 +120,10 @@ func (t *Tracker) Hear(r Report, now time.Time) bool {
 	}
 	if m.claims.resynced > m.Resynced {
 		t.urgent = t.urgent || m.Expired
-		m.Standing = Standing{Resynced: m.claims.resynced}
+		m.Standing, m.clearedAt = Standing{Resynced: m.claims.resynced}, now
 	}
 	if m.claims.foreign > before.foreign || m.claims.delivered >= t.median {
-		m.Held = 0
+		m.Held, m.clearedAt = 0, now
 	}
 	t.hearVerdicts(m.claims.verdicts)
 	return true

@@ -186,6 +186,19 @@ func TestTimeCountsOnlyWhileAMajorityIsHeard(t *testing.T) {
 	}
 }
 
+func TestAMemberIsNotChargedForTimeBeforeItWasHeardToBeLevel(t *testing.T) {
+	c := newCluster(3)
+	a := c.depots[0]
+	a.retention = 6 * time.Second // as short as a silence that still counts
+	c.run(5*time.Second, c.depots)
+	c.run(5*time.Second, c.depots[:1], c.depots[1:])
+	c.run(time.Second, c.depots)
+	c.run(3*time.Second, c.depots[:2])
+	a.wantExpired(t)
+	c.run(6*time.Second, c.depots[:2])
+	a.wantExpired(t, 3)
+}
+
 func TestRestartsNeitherHastenAnExpiryNorPutItOffForEver(t *testing.T) {
 	c := newCluster(3)
 	for _, want := range [][]causal.MemberID{nil, nil, nil, {3}} {
