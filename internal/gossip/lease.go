@@ -33,6 +33,8 @@ type lease struct {
 	// While the snapshot is being sent, stop ends that and stopped says it has.
 	stop    context.CancelFunc
 	stopped chan struct{}
+	// wanted is when the asker may last have been receiving it.
+	wanted time.Time
 }
 
 // A lender keeps the leases, one for each asker at most.
@@ -79,14 +81,21 @@ func (ld *lender) limit(clock causal.Clock) causal.Clock {
 }
 
 // expire ends the leases whose time is up, and shortens those whose askers have
-// caught up some other way.
+// caught up some other way. It hangs up on an asker that has stopped receiving:
+// if that one lost power, a write to it could otherwise block for many rounds.
 func (ld *lender) expire(g *Gossip) {
 	var ended []string
 	ld.mu.Lock()
 	for asker, l := range ld.leases {
 		g.mu.Lock()
 		caughtUp := g.tracker.View(asker).Delivered >= l.clock.Total() || g.roster.Removed(asker)
+		done := g.saysNoTransfer(asker)
 		g.mu.Unlock()
+		if !done {
+			l.wanted = time.Now()
+		} else if l.stop != nil && time.Since(l.wanted) > g.Endpoint.Timeout { // since a mood takes time to arrive
+			l.stop()
+		}
 		if soon := time.Now().Add(graceRounds * g.Round); caughtUp && soon.Before(l.ends) {
 			l.ends = soon
 		}
@@ -99,6 +108,12 @@ func (ld *lender) expire(g *Gossip) {
 	for _, name := range ended {
 		g.dropSnapshot(name)
 	}
+}
+
+// saysNoTransfer reports whether a live link shows that peer has no stage.
+func (g *Gossip) saysNoTransfer(peer causal.MemberID) bool {
+	l := g.links[peer]
+	return l != nil && l.firstClock != nil && !l.quiet && l.mood&moodPaused == 0
 }
 
 // dropSnapshot does not wait, since removing a large one takes many rounds.
@@ -141,7 +156,7 @@ func (ld *lender) begin(g *Gossip, asker causal.MemberID, snapshot string, stop 
 		l = &lease{snapshot: fmt.Sprintf("%d-%s", asker, rand.Text()), clock: g.Replica.Clock()}
 		ld.leases[asker] = l
 	}
-	l.stop, l.stopped = stop, make(chan struct{})
+	l.stop, l.stopped, l.wanted = stop, make(chan struct{}), time.Now()
 	return l, replaced, ""
 }
 

@@ -40,3 +40,28 @@ func TestAMemberIsNotTrimmedPastWhileItResyncs(t *testing.T) {
 		}
 	})
 }
+
+// No reset reaches the sender, whose write would block until it timed out.
+func TestASenderLetsGoOfAnAskerThatRebootedBehindACut(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 3, RepairRate: 64 << 10}, func(c *sim.Cluster) {
+		a, asker := c.Member("a"), c.Member("c")
+		for i := range 400 { // far more than a socket holds
+			var value strings.Builder
+			for range 40 {
+				value.WriteString(rand.Text())
+			}
+			a.Put(fmt.Sprint("wagon/", i), value.String(), nil)
+		}
+		c.Converge()
+		asker.Wipe()
+		asker.Start()
+		c.Await("a transfer to begin", 20, func() bool { return asker.Status().Repair.DeltaRecordsReceived > 0 })
+		c.Net.Cut(asker, c.Members[asker.Node().Replica().Stage().Sender-1])
+		asker.Wipe()
+		asker.Start()
+		c.Converge() // from the other, since a second call would end the first
+		c.Heal()
+		a.Put("brake/7", "checked", nil)
+		c.Await("the lease to end", 30, func() bool { return a.Node().Replica().Watermark().CoversAll(a.Clock()) })
+	})
+}
