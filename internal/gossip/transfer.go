@@ -114,7 +114,8 @@ func (g *Gossip) finishTransfer(stage *replica.Stage, in *inbound) error {
 	if err == nil {
 		err = stage.Land(g.ctx)
 	}
-	if g.ctx.Err() != nil && err != nil {
+	// A node that stops interrupts its replica first.
+	if g.ctx.Err() != nil && err != nil || errors.Is(err, replica.ErrClosed) {
 		return errors.Join(err, stage.Pause()) // the next run resumes it
 	} else if err != nil {
 		g.noteNoRoom(err)

@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -189,5 +192,32 @@ func TestAStageDoesNotRelyOnAWriteThatACrashLoses(t *testing.T) {
 		d = d.crash()
 		d.finish(nil)
 		d.want("k", "new")
+	})
+}
+
+func TestAStageThatIsInterruptedInASyncSaysSoAndResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, sender := diverged(t)
+		stage, parts := d.ask(sender)
+		slow := make(chan struct{})
+		d.files.Before(func(op errorfs.Op) error {
+			if isLogSync(op) {
+				<-slow
+			}
+			return nil
+		})
+		_, _, err := d.accept(d.ctx, Request{Ops: []Op{{Key: wagon}}}) // and not synced
+		must(t, err)
+		time.AfterFunc(time.Second, d.Interrupt)
+		err = stage.Add(parts[0])
+		close(slow)
+		wantError(t, "the part that was interrupted", err, ErrClosed)
+		synctest.Wait()
+		wantError(t, "a part after that", stage.Add(parts[0]), ErrClosed)
+		must(t, stage.Pause())
+
+		d = d.crash()
+		d.finish(parts)
+		d.wantAfter()
 	})
 }

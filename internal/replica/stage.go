@@ -104,12 +104,17 @@ func (s *Stage) chunkPath(chunk int, suffix string) string {
 	return s.r.path(StageDir, fmt.Sprintf("%06d.%s", chunk, suffix))
 }
 
-// Add stages the next part. After an error the stage must be discarded.
+// Add stages the next part. After ErrClosed the stage may be paused, and after
+// any other error it must be discarded.
 func (s *Stage) Add(part Part) error {
 	if err := s.r.enter(); err != nil {
 		return err
 	}
 	defer s.r.leave()
+	// An interrupted call may have lost its chunk, and no later one may be saved.
+	if err := context.Cause(s.r.ctx); err != nil {
+		return err
+	}
 	if s.r.volume.Full() {
 		return ErrNoRoom
 	}
@@ -194,7 +199,7 @@ func (s *Stage) openChunk() (err error) {
 	s.held = s.r.store.Records(keyAfter(s.Through))
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
-		return err
+		return s.r.explain(err)
 	}
 	s.table, err = s.r.store.NewTable(s.chunkPath(s.Chunks, "sst"), s.Offer.Bytes)
 	return err

@@ -100,9 +100,15 @@ func TestAStateDeltaKeepsToTheRepairRate(t *testing.T) {
 func TestAnInterruptedStateDeltaResumesWhereItStopped(t *testing.T) {
 	t.Parallel()
 	for name, interrupt := range map[string]func(c *sim.Cluster, asker, sender *sim.Member){
-		"the link is cut":        func(c *sim.Cluster, asker, _ *sim.Member) { c.Partition(asker); c.Rounds(30); c.Heal() },
-		"the link is reset":      func(c *sim.Cluster, asker, sender *sim.Member) { c.Net.Reset(asker, sender) },
-		"the asker restarts":     func(c *sim.Cluster, asker, _ *sim.Member) { c.Must(asker.Stop()); asker.Start() },
+		"the link is cut":    func(c *sim.Cluster, asker, _ *sim.Member) { c.Partition(asker); c.Rounds(30); c.Heal() },
+		"the link is reset":  func(c *sim.Cluster, asker, sender *sim.Member) { c.Net.Reset(asker, sender) },
+		"the asker restarts": func(c *sim.Cluster, asker, _ *sim.Member) { c.Must(asker.Stop()); asker.Start() },
+		"the asker is slow to stop": func(c *sim.Cluster, asker, _ *sim.Member) {
+			asker.Node().Replica().Interrupt() // the first step of a stop
+			c.Rounds(30)
+			c.Must(asker.Stop())
+			asker.Start()
+		},
 		"the asker loses power":  func(_ *sim.Cluster, asker, _ *sim.Member) { asker.PowerCut(); asker.Start() },
 		"the sender restarts":    func(c *sim.Cluster, _, sender *sim.Member) { c.Must(sender.Stop()); sender.Start() },
 		"the sender loses power": func(_ *sim.Cluster, _, sender *sim.Member) { sender.PowerCut(); sender.Start() },
