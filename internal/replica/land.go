@@ -12,7 +12,8 @@ import (
 )
 
 // Land makes a complete stage part of the replica in one atomic, durable step
-// (R9), and lets delivery go on. After an error the stage must be discarded.
+// (R9), and lets delivery go on. After ErrClosed the next run may land it, and
+// after any other error it must be discarded.
 func (s *Stage) Land(ctx context.Context) error {
 	r := s.r
 	if !s.Complete {
@@ -22,10 +23,23 @@ func (s *Stage) Land(ctx context.Context) error {
 		return err
 	}
 	defer r.leave()
+	if err := s.queueAndLand(ctx); err != nil {
+		return errors.Join(err, r.dequeueUnlanded())
+	}
+	if err := s.Discard(); err != nil {
+		return err
+	}
+	// It may have brought what parked edits wait for. If this fails, the next delivery frees them.
+	_, _ = r.Deliver(ctx, nil)
+	return nil
+}
+
+func (s *Stage) queueAndLand(ctx context.Context) error {
+	r := s.r
 	tables := make([]string, s.Chunks)
 	for chunk := range tables {
 		tables[chunk] = s.chunkPath(chunk, "sst")
-		// These can go ahead: if their records never land, the next start drops them.
+		// These can go ahead: if their records never land, they are dropped again.
 		if err := s.fillQueue(ctx, chunk); err != nil {
 			return err
 		}
@@ -37,17 +51,8 @@ func (s *Stage) Land(ctx context.Context) error {
 	if err := r.takeTurn(ctx); err != nil {
 		return err
 	}
-	err := r.land(tables, s.StageState)
-	r.endTurn()
-	if err != nil {
-		return err
-	}
-	if err := s.Discard(); err != nil {
-		return err
-	}
-	// It may have brought what parked edits wait for. If this fails, the next delivery frees them.
-	_, _ = r.Deliver(ctx, nil)
-	return nil
+	defer r.endTurn()
+	return r.land(tables, s.StageState)
 }
 
 func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
@@ -71,15 +76,24 @@ func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
 }
 
 // dequeueUnlanded drops what a landing queued before it failed. Those edits may
-// since have been lost with their author's disk, and no watermark would reach them.
+// be lost with their author's disk, and no watermark would then reach them. Each
+// start does it too, for a landing that a crash, a stop or a backup cut in two.
 func (r *Replica) dequeueUnlanded() error {
-	if r.stage.Load() != nil {
-		return nil // it may still land
+	if r.ctx.Err() != nil {
+		return nil // the records may have landed, and only a start can tell
 	}
-	return r.store.QueuedBeyond(r.history.Clock, func(d causal.Dot) {
-		b := r.store.NewBatch()
-		b.Dequeue(d)
-		b.Commit(0)
+	return r.store.QueuedBeyond(r.Clock(), func(d causal.Dot) error {
+		if err := r.takeTurn(r.ctx); err != nil {
+			return err
+		}
+		defer r.endTurn()
+		if !r.history.Clock.Covers(d) { // or a client has just made it
+			b := r.store.NewBatch()
+			b.Dequeue(d)
+			r.tombstones.stale.Store(true)
+			b.Commit(0)
+		}
+		return nil
 	})
 }
 

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,6 +86,36 @@ func TestAFailedLandingLeavesNoTombstonesQueuedAfterARestart(t *testing.T) {
 			t.Fatalf("%d records and %d tombstones are left", d.records(), d.Tombstones())
 		}
 	})
+}
+
+func TestALandingThatFailsTakesBackItsTombstones(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, sender := newDepot(t, 1), newDepot(t, 2)
+		d.delete("own")
+		sender.delete("never lands")
+		stage, parts := d.ask(sender)
+		must(t, stage.Add(parts[0]))
+		stage.Chunks++ // so the queue of the second cannot be read
+		wantError(t, "the landing", stage.Land(d.ctx), fs.ErrNotExist)
+		if must(t, stage.Discard()); d.Tombstones() != 1 {
+			t.Fatalf("%d tombstones, want only its own", d.Tombstones())
+		}
+	})
+}
+
+func TestAResumedStageHasTombstonesQueuedOnlyIfItLands(t *testing.T) {
+	for want, end := range []func(*Stage) error{(*Stage).Discard, func(s *Stage) error { return s.Land(s.r.ctx) }} {
+		synctest.Test(t, func(t *testing.T) {
+			d, sender := newDepot(t, 1), newDepot(t, 2)
+			sender.delete(wagon)
+			stage, parts := d.ask(sender)
+			must(t, errors.Join(stage.Add(parts[0]), stage.fillQueue(d.ctx, 0), d.store.Flush(d.ctx)))
+			d = d.crash()
+			if must(t, end(d.Stage())); d.Tombstones() != want {
+				t.Fatalf("%d tombstones, want %d", d.Tombstones(), want)
+			}
+		})
+	}
 }
 
 // longChain reports whether a read of the key still has many operands to fold.

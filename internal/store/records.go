@@ -121,14 +121,16 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 }
 
 // QueuedBeyond visits the queued dots that clock does not cover, and seeks past the rest.
-func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot)) error {
+func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) error {
 	it, end := s.tree.Walk(), []byte{tableQueue + 1}
 	for ok := it.Seek([]byte{tableQueue}, end); ok; {
 		if d := parseDotKey(it.Key()); clock.Covers(d) {
 			d.Counter = clock[d.Origin] + 1
 			ok = it.Seek(dotKey(tableQueue, d), end)
+		} else if err := visit(d); err != nil {
+			_ = it.Close() // the first error is the one that explains
+			return err
 		} else {
-			visit(d)
 			ok = it.Next()
 		}
 	}
