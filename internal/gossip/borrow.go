@@ -1,17 +1,24 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/roster"
 )
 
 // borrowRounds is how long a member's edits come from two neighbours, after they
 // last held others up.
 const borrowRounds = 1
+
+// A loan is the second source of one member's edits. There is never a third: with a
+// backlog under way most neighbours are ahead at some time, and all would push it.
+type loan struct {
+	from  causal.MemberID
+	until time.Time
+}
 
 // borrow keeps one late member from making all late. An edit waits for what it
 // replaces (R3), its origin's later edits wait for it, and through a few busy
@@ -19,23 +26,32 @@ const borrowRounds = 1
 // has what it waits for. So if a wait has lasted since the last look, that
 // neighbour is asked to push the late member's edits too.
 func (g *Gossip) borrow() {
-	now, lasting := time.Now(), g.waits
+	lasting := g.waits
 	g.Replica.Inspect(func(clock causal.Clock) {
 		lasting = slices.DeleteFunc(lasting, func(w replica.Wait) bool { return clock.Covers(w.For) || w.For.Origin.Member() == g.self })
 	})
 	if g.waits = g.Replica.Waits(); g.overloaded() {
 		g.waits, lasting = nil, nil
 	}
+	// The neighbour that is known to be furthest ahead comes last, and is kept.
+	slices.SortFunc(lasting, func(a, b replica.Wait) int { return cmp.Compare(a.For.Counter, b.For.Counter) })
 	for _, w := range lasting {
 		route, _ := g.routes.To(w.Origin.Member())
 		g.borrowFrom(route.Via, w.For.Origin.Member())
 	}
-	for _, l := range g.links {
-		for m, until := range l.borrowed {
-			if now.After(until) {
-				delete(l.borrowed, m)
-				l.reconsider(only(m), false)
-			}
+	g.reviewLoans()
+}
+
+// reviewLoans ends those that have run out. An upstream that its rival has
+// overtaken is told how far this member has got, or it would send it all again.
+func (g *Gossip) reviewLoans() {
+	for member, l := range g.loans {
+		route, _ := g.routes.To(member)
+		if time.Now().After(l.until) {
+			delete(g.loans, member)
+			g.routeChanged(member)
+		} else if upstream := g.links[route.Via]; upstream != nil && len(upstream.ahead.OfMember(member)) == 0 {
+			upstream.reconsider(only(member), true)
 		}
 	}
 }
@@ -47,8 +63,8 @@ func (g *Gossip) overloaded() bool {
 }
 
 func (g *Gossip) borrowFrom(neighbour, member causal.MemberID) {
-	if l := g.links[neighbour]; l != nil && len(l.borrowed) < roster.MembersMax {
-		l.borrowed[member] = time.Now().Add(borrowRounds * g.Round)
-		l.reconsider(only(member), false)
+	if route, _ := g.routes.To(member); g.links[neighbour] != nil && route.Via != neighbour {
+		g.loans[member] = loan{neighbour, time.Now().Add(borrowRounds * g.Round)}
+		g.routeChanged(member)
 	}
 }

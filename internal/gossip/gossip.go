@@ -85,7 +85,8 @@ type Gossip struct {
 	state    state
 	rounds   roundState
 	waits    []replica.Wait // as of the last look at the links
-	favoured *replayer      // the one replay being served that may go past its share
+	loans    map[causal.MemberID]loan
+	favoured *replayer // the one replay being served that may go past its share
 }
 
 // Start begins replicating, and takes peers' calls on ln until Close.
@@ -100,6 +101,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		pace:      newPacer(opts.RepairRate),
 		conns:     map[*mesh.Conn]bool{},
 		links:     map[causal.MemberID]*link{},
+		loans:     map[causal.MemberID]loan{},
 		dialer:    dialer{dialing: map[causal.MemberID]bool{}},
 		rounds:    roundState{watermarkMoved: time.Now()},
 	}

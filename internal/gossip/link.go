@@ -51,8 +51,6 @@ type link struct {
 	// What the peer has been told, and what it is owed.
 	told       map[causal.MemberID]int // distances
 	subscribed map[causal.MemberID]bool
-	// borrowed are members that it pushes for a while beside their upstream.
-	borrowed map[causal.MemberID]time.Time
 	// unsettled are members whose distance or upstream may have changed. True
 	// means: subscribe again, from the clock as it is then.
 	unsettled    map[causal.MemberID]bool
@@ -69,7 +67,6 @@ func newLink(conn *mesh.Conn, dialer causal.MemberID) *link {
 		subscribers: map[causal.MemberID]stability.Stamp{},
 		told:        map[causal.MemberID]int{},
 		subscribed:  map[causal.MemberID]bool{},
-		borrowed:    map[causal.MemberID]time.Time{},
 		unsettled:   map[causal.MemberID]bool{},
 		reports:     map[causal.MemberID]bool{},
 	}

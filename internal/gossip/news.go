@@ -55,8 +55,7 @@ func (g *Gossip) settleRoutes(l *link, n *news) {
 			n.distances = append(n.distances, distance{m, hops})
 		}
 		route, _ := g.routes.To(m)
-		_, borrowed := l.borrowed[m]
-		switch wanted := route.Via == l.peer || borrowed; {
+		switch wanted := route.Via == l.peer || g.loans[m].from == l.peer; {
 		case wanted && (again || !l.subscribed[m]):
 			l.subscribed[m], subscribing[m] = true, true
 			n.subscribe = append(n.subscribe, subscription{m, g.tracker.Report(m).Stamp})

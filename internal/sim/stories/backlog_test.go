@@ -70,6 +70,26 @@ func TestLiveEditsDoNotWaitForABacklogOnASlowLink(t *testing.T) {
 	})
 }
 
+func TestALateBacklogIsBorrowedFromOneNeighbourAtATime(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 8, Memory: 64 << 20}, func(c *sim.Cluster) {
+		slow, fast := c.Members[0], c.Members[4:]
+		away := returningDepot(c)
+		c.Net.Shape(slow, away, sim.Delay, 40<<10)
+		c.Heal()
+		for i := 0; i < backlogEdits; i += 500 {
+			c.Await("the backlog to reach the others", 10, every(fast, func(m *sim.Member) bool { return len(m.Values(key(i+len(fast)))) == 1 }))
+			for j, m := range fast {
+				m.Put(key(i+j), "seen", m.Get(key(i+j)).Context)
+			}
+			c.Await("their edits to reach a", 1, func() bool { return slices.Equal(slow.Values(key(i)), []string{"seen"}) })
+		}
+		twice := slow.Status().EditsDuplicate
+		check(c, twice < backlogEdits/2, "%d of %d edits came twice", twice, backlogEdits)
+		c.Converge()
+	})
+}
+
 // Every member takes and relays a backlog, on top of the live edits.
 func TestABacklogIsSpreadOutOnlyWhileOthersWrite(t *testing.T) {
 	for _, busy := range []bool{true, false} {
