@@ -38,6 +38,8 @@ const (
 type dialer struct {
 	neighbours []causal.MemberID
 	dialing    map[causal.MemberID]bool
+	// otherProtocol says whose last call ended in mesh.ErrOtherProtocol.
+	otherProtocol map[causal.MemberID]bool
 	// untried is the rest of one pass over the members, in random order.
 	untried []causal.MemberID
 	rounds  int
@@ -175,6 +177,7 @@ func (g *Gossip) dial(to causal.MemberID) bool {
 		}
 		g.mu.Lock()
 		delete(g.dialer.dialing, to)
+		g.dialer.otherProtocol[to] = errors.Is(err, mesh.ErrOtherProtocol)
 		g.mu.Unlock()
 		if err == nil {
 			err = g.runLink(newLink(conn, g.self))

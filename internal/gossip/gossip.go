@@ -102,7 +102,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		conns:     map[*mesh.Conn]bool{},
 		links:     map[causal.MemberID]*link{},
 		loans:     map[causal.MemberID]loan{},
-		dialer:    dialer{dialing: map[causal.MemberID]bool{}},
+		dialer:    dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
 		rounds:    roundState{watermarkMoved: time.Now()},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())

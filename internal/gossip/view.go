@@ -12,6 +12,8 @@ import (
 type View struct {
 	Peers []Peer // every other member
 	Links int
+	// OtherProtocol names the members, with no route to them, that refused this one's protocol.
+	OtherProtocol []string
 	// Refused says that this member needs a full resync (R11).
 	Refused bool
 	CatchUp *CatchUp
@@ -44,7 +46,11 @@ func (g *Gossip) View() View {
 	members := g.Replica.Roster().Members()
 	v.Peers = make([]Peer, 0, len(members))
 	for _, m := range members {
-		if route, _ := g.routes.To(m.ID); m.ID != g.self {
+		route, reachable := g.routes.To(m.ID)
+		if !reachable && g.dialer.otherProtocol[m.ID] {
+			v.OtherProtocol = append(v.OtherProtocol, m.Name)
+		}
+		if m.ID != g.self {
 			v.Peers = append(v.Peers, Peer{Member: m, View: g.tracker.View(m.ID), Linked: g.links[m.ID] != nil, Hops: route.Hops})
 		}
 	}

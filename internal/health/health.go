@@ -45,6 +45,8 @@ type Facts struct {
 	Holding []string
 	HeldFor time.Duration
 	Expired []string
+	// OtherProtocol names the members that refused this one's protocol.
+	OtherProtocol []string
 }
 
 // Certificates warn early enough for a slow procedure across 600 depots.
@@ -53,7 +55,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, syncing, noRoom, departing, isolated, certificate, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, syncing, noRoom, departing, isolated, certificate, otherProtocol, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -128,6 +130,15 @@ func certificate(f Facts) *Condition {
 	}
 	return &Condition{"certificate_expiring", severity, "this member's certificate is valid until " + f.CertificateExpiry.UTC().Format(time.DateOnly),
 		"after that its peers refuse it", "run depot member renew; no restart is needed"}
+}
+
+func otherProtocol(f Facts) *Condition {
+	if len(f.OtherProtocol) == 0 {
+		return nil
+	}
+	return &Condition{"protocol_mismatch", Warning, "another version of the peer protocol is spoken by " + list(f.OtherProtocol),
+		"no edits pass between this member and them; both sides go on taking writes, as in a partition",
+		"bring every member to the same release, well within the retention"}
 }
 
 func holding(f Facts) *Condition {

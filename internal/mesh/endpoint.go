@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -16,9 +15,12 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
-// protocol names this version of everything sent between members. It is agreed
-// in the TLS handshake, where a later version can offer both.
-const protocol = "depot/1"
+// Protocol names this version of everything sent between members, and must change
+// when any of that does. It is agreed in the TLS handshake, where a later version can offer both.
+const Protocol = "depot/2"
+
+// ErrOtherProtocol says that a peer is of a release that this one cannot talk to.
+var ErrOtherProtocol = errors.New("the peer does not speak " + Protocol)
 
 // handshakesMax bounds what strangers can make a node hold. Past it the oldest
 // handshake is dropped, so that idle sockets cannot keep members out.
@@ -103,7 +105,7 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	config = config.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocol}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{Protocol}, true
 	w := &wire{Conn: socket, total: &e.Traffic, timeout: e.Timeout, opened: time.Now()}
 	secured := side(w, config)
 	var peer causal.MemberID
@@ -111,8 +113,8 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 	if err == nil {
 		peer, err = identity.PeerID(secured.ConnectionState())
 	}
-	if err == nil && secured.ConnectionState().NegotiatedProtocol != protocol {
-		err = fmt.Errorf("the peer does not speak %s", protocol)
+	if err == nil && secured.ConnectionState().NegotiatedProtocol != Protocol || refusedProtocol(err) {
+		err = ErrOtherProtocol
 	}
 	if err != nil {
 		_ = socket.Close()
@@ -120,4 +122,11 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 	}
 	e.packing.Do(func() { e.packer = newPacker() })
 	return newConn(peer, w, secured, e.packer), nil
+}
+
+// refusedProtocol compares texts, since the type of an alert that was received is not exported.
+func refusedProtocol(err error) bool {
+	const noApplicationProtocol = tls.AlertError(120)
+	remote, ok := errors.AsType[*net.OpError](err)
+	return ok && remote.Err.Error() == noApplicationProtocol.Error()
 }

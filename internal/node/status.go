@@ -114,7 +114,7 @@ func (n *Node) facts(current *run, view gossip.View) health.Facts {
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
 		Stale: disk.Stale, Refused: view.Refused, Isolated: view.Links == 0 && len(view.Peers) > 0,
 		Leaving: members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
-		Holding: []string{}, Expired: []string{},
+		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
 	if tcp, ok := n.opts.Network.(*mesh.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()

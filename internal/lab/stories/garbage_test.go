@@ -16,6 +16,7 @@ import (
 
 	"depotledger.example/depot/internal/identity"
 	"depotledger.example/depot/internal/lab/process"
+	"depotledger.example/depot/internal/mesh"
 )
 
 const (
@@ -62,7 +63,7 @@ func (s *stage) dialAs(caller, to depot) net.Conn {
 	callee, err := identity.Load(filepath.Join(to.Dir, "identity"))
 	s.must(err)
 	config := own.PeerClientTLS(callee.Self().ID)
-	config.NextProtos = []string{"depot/1"}
+	config.NextProtos = []string{mesh.Protocol}
 	conn := tls.Client(s.dial(to), config)
 	s.must(conn.HandshakeContext(s.ctx))
 	return conn
