@@ -77,6 +77,22 @@ func TestATokenSeesNothingOutsideItsPrefix(t *testing.T) {
 	e.change("w/3", "v")
 }
 
+func TestABrowserMayNeitherSniffNorKeepNorShareAnAnswer(t *testing.T) {
+	d := running(t)
+	d.put("k", "<script>")
+	for _, call := range []string{
+		"GET /v1/kv/k", "GET /v1/kv/none", "GET /v1/kv", "GET /v1/watch", "GET /v1/backup", "GET /v1/status", "PUT /v1/kv/k", "OPTIONS /v1/kv/k",
+	} {
+		method, path, _ := strings.Cut(call, " ")
+		resp := d.open(method, path, nil, "Origin", "https://elsewhere.example", "Accept", "text/html")
+		resp.Body.Close()
+		h := resp.Header
+		if h.Get("X-Content-Type-Options") != "nosniff" || h.Get("Cache-Control") != "no-store" || h.Get("Access-Control-Allow-Origin")+h.Get("Set-Cookie") != "" {
+			t.Errorf("%s has the headers %v", call, h)
+		}
+	}
+}
+
 func TestMembersAreAddedAndRemoved(t *testing.T) {
 	d := running(t)
 	d.do("POST", "/v1/members", `{"name":"c","id":77,"address":"127.0.0.1:3"}`).is(200)

@@ -2,9 +2,11 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"depotledger.example/depot/internal/admission"
 	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/token"
 )
@@ -22,7 +24,7 @@ func (c *call) addMember() error {
 	if err := c.node.AddMember(c.deadlines.next(), m); err != nil {
 		return err
 	}
-	c.audit("added a member", "member", m.Name, "address", m.Address)
+	c.audit("added a member", "name", m.Name, "address", m.Address)
 	c.sendJSON(http.StatusOK, jsonType, m)
 	return nil
 }
@@ -33,14 +35,18 @@ func (c *call) removeMember() error {
 	if q.err != nil {
 		return q.err
 	}
+	wasLeaving := slices.ContainsFunc(c.node.Members(), func(m node.MemberStatus) bool { return m.Name == c.subject && m.State == "leaving" })
 	removed, err := c.node.RemoveMember(c.deadlines.next(), c.subject, force)
 	switch {
 	case err != nil:
 		return err
 	case removed:
-		c.audit("removed a member", "member", c.subject, "force", force)
+		c.audit("removed a member", "name", c.subject, "force", force)
 		c.sendJSON(http.StatusOK, jsonType, map[string]string{"state": "removed"})
 	default:
+		if !wasLeaving { // this step stops its writes for good, and the caller then polls
+			c.audit("began to remove a member", "name", c.subject)
+		}
 		c.sendJSON(http.StatusAccepted, jsonType, map[string]string{"state": "leaving"})
 	}
 	return nil
@@ -76,7 +82,7 @@ func (c *call) backup() error {
 	err := c.node.Backup(ctx, out)
 	if err != nil && out.bytes > 0 {
 		// Only a broken connection can tell the client that what it has is not whole.
-		c.log.Warn("a backup was cut short", "token", c.grant.ID, "error", err)
+		c.audit("a backup was cut short", "bytes", out.bytes, "error", err)
 		panic(http.ErrAbortHandler)
 	}
 	if err == nil {

@@ -19,6 +19,7 @@ import (
 
 var (
 	metricName   = regexp.MustCompile(`\b(depot|process|go)_[a-z_]+`)
+	labelMatcher = regexp.MustCompile(`\b(\w+)(?:=|!=|=~)"([^"]+)"`)
 	metricFamily = regexp.MustCompile(`(?m)^# TYPE (depot_\w+)`)
 )
 
@@ -112,6 +113,23 @@ func TestAlertsDashboardAndGuideNameRealMetrics(t *testing.T) {
 	for _, family := range metricFamily.FindAllStringSubmatch(text, -1) {
 		if !strings.Contains(string(guide), "`"+family[1]+"`") {
 			t.Errorf("docs/monitoring.md does not explain %s", family[1])
+		}
+	}
+}
+
+// An alert on a label that no series has would never fire, and nobody would know.
+func TestAlertsSelectRealLabels(t *testing.T) {
+	text := running(t).scrape() + `{job="depot"}` // which Prometheus adds
+	rules, err := os.ReadFile("../../deploy/prometheus-alerts.yml")
+	matchers := labelMatcher.FindAllStringSubmatch(string(rules), -1)
+	if len(matchers) == 0 {
+		t.Fatalf("the rules select no label: %v", err)
+	}
+	for _, m := range matchers {
+		for value := range strings.SplitSeq(m[2], "|") {
+			if !regexp.MustCompile(`[{,]` + m[1] + `="` + value + `"`).MatchString(text) {
+				t.Errorf("no series has %s=%q", m[1], value)
+			}
 		}
 	}
 }

@@ -2,12 +2,15 @@ package api
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"io"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/token"
 )
 
@@ -165,4 +168,18 @@ func TestAResumedWatchDoesNotSetTheSessionBack(t *testing.T) {
 	if d.must(err); got < want {
 		t.Errorf("the client had seen position %d, and was given %d", want, got)
 	}
+}
+
+func TestAQuietWatchCarriesACommentEveryFifteenSeconds(t *testing.T) {
+	d := found(t)
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		ctx, hangUp := context.WithTimeout(c.T.Context(), 50*time.Second) // of simulated time
+		defer hangUp()
+		request, answer := httptest.NewRequestWithContext(ctx, "GET", "/v1/watch", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+d.token)
+		New(c.Member("a").Node(), d.id, d.opts).ServeHTTP(answer, request)
+		if got := strings.Count(answer.Body.String(), "\n\n:"); got != 3 {
+			c.T.Errorf("%d comments came in 50 s:\n%s", got, answer.Body)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package console_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,18 @@ func fetch(method, path, etag string) *httptest.ResponseRecorder {
 	request.Header.Set("If-None-Match", etag)
 	console.Handler().ServeHTTP(answer, request)
 	return answer
+}
+
+// strict reports whether a policy allows no inline script, other origin, framing or innerHTML.
+func strict(policy string) bool {
+	directives := strings.Split(policy, "; ")
+	for _, d := range directives {
+		if _, allowed, _ := strings.Cut(d, " "); allowed != "'none'" && allowed != "'self'" && allowed != "'script'" {
+			return false
+		}
+	}
+	lacks := func(d string) bool { return !slices.Contains(directives, d) }
+	return !slices.ContainsFunc([]string{"default-src 'none'", "frame-ancestors 'none'", "require-trusted-types-for 'script'", "trusted-types 'none'"}, lacks)
 }
 
 func TestServesOnlyItsFilesAndAlwaysUnderThePolicy(t *testing.T) {
@@ -35,8 +48,11 @@ func TestServesOnlyItsFilesAndAlwaysUnderThePolicy(t *testing.T) {
 		if kind := answer.Header().Get("Content-Type"); answer.Code != c.status || !strings.HasPrefix(kind, c.kind) {
 			t.Errorf("%s %s gave %d %s, want %d %s", c.method, c.path, answer.Code, kind, c.status, c.kind)
 		}
-		if policy := answer.Header().Get("Content-Security-Policy"); !strings.HasPrefix(policy, "default-src 'none'") || strings.Contains(policy, "unsafe") {
+		if policy := answer.Header().Get("Content-Security-Policy"); !strict(policy) {
 			t.Errorf("%s %s has the policy %q", c.method, c.path, policy)
+		}
+		if h := answer.Header(); h.Get("X-Content-Type-Options") != "nosniff" || h.Get("Referrer-Policy") != "no-referrer" {
+			t.Errorf("%s %s has the headers %v", c.method, c.path, h)
 		}
 	}
 }
