@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -109,5 +110,5 @@ func ask(ctx context.Context, t *terminal, item client.Item) ([]byte, error) {
 			return []byte(merged), nil
 		}
 	}
-	return nil, unresolved(item)
+	return nil, cmp.Or(ctx.Err(), unresolved(item))
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -34,7 +35,7 @@ func (c *restoreCmd) Run(ctx context.Context, t *terminal) error {
 	err = node.Restore(c.Dir.data(), id, io.TeeReader(in, bar))
 	bar.Finish()
 	if err != nil {
-		return err
+		return cmp.Or(ctx.Err(), err) // an interrupt shows as a closed file
 	}
 	if c.JSON {
 		return t.json(map[string]any{"name": id.Self().Name, "dir": c.Dir})

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// These exit codes need a member that misbehaves, or an interrupt at one moment.
+// The scripts in testdata have the rest.
+
+func wantExit(ctx context.Context, t *testing.T, want int, stdin io.Reader, args ...string) {
+	t.Helper()
+	var said strings.Builder
+	if got := run(ctx, args, stdin, &said, &said); got != want {
+		t.Errorf("depot %s exited with %d, want %d:\n%s", args[0], got, want, &said)
+	}
+}
+
+func fakeMember(t *testing.T, handle http.HandlerFunc) (url string) {
+	t.Setenv("DEPOT_TOKEN", "any")
+	t.Setenv("DEPOT_RETRY_FOR", "0")
+	server := httptest.NewServer(handle)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestAWriteThatGetsNoAnswerExitsWith7AndAReadWith5(t *testing.T) {
+	url := fakeMember(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	wantExit(t.Context(), t, 7, nil, "put", "k", "v", "--add", "--url", url)
+	wantExit(t.Context(), t, 5, nil, "get", "k", "--url", url)
+}
+
+func TestAnInterruptExitsWith130UnlessAWriteIsInDoubt(t *testing.T) {
+	for want, args := range map[int][]string{130: {"get", "k"}, 7: {"put", "k", "", "--add"}} {
+		ctx, interrupt := context.WithCancel(t.Context())
+		url := fakeMember(t, func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			interrupt()
+			<-r.Context().Done()
+		})
+		wantExit(ctx, t, want, nil, append(args, "--url", url)...)
+	}
+}
+
+func TestAnInterruptedRestoreExitsWith130(t *testing.T) {
+	dir := t.TempDir()
+	wantExit(t.Context(), t, 0, strings.NewReader("york 127.0.0.1:1"), "cluster", "init", dir, "--members", "-")
+	backup, source, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer backup.Close()
+	defer source.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	wantExit(ctx, t, 130, nil, "restore", fmt.Sprint("/dev/fd/", backup.Fd()), "--dir", filepath.Join(dir, "york"))
+}
+
+func TestReplicasThatDifferExitWith8IfTheirClocksAreEqualAndElseWith9(t *testing.T) {
+	// One document answers the status, the digest, the scan and the read.
+	replica := func(name, clock string) string {
+		return fakeMember(t, func(w http.ResponseWriter, _ *http.Request) {
+			item := fmt.Sprintf(`"key":"k","siblings":[{"dot":"1-1","value":%q}]`, name)
+			fmt.Fprintf(w, `{"name":%q,"clock_digest":%q,"digest":%[1]q,"count":1,%[3]s,"items":[{%[3]s}]}`, name, clock, item)
+		})
+	}
+	york := replica("york", "1")
+	wantExit(t.Context(), t, 8, nil, "verify", replica("leeds", "1"), "--url", york, "--settle", "0")
+	wantExit(t.Context(), t, 9, nil, "verify", replica("leeds", "2"), "--url", york, "--settle", "0")
+}
