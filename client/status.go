@@ -51,6 +51,7 @@ type Repair struct {
 	Replays              int64 `json:"replays"`
 	ReplayEdits          int64 `json:"replay_edits"`
 	ReplayBytes          int64 `json:"replay_bytes"`
+	SpooledEdits         int64 `json:"spooled_edits"`
 	LogEditsRead         int64 `json:"log_edits_read"`
 	StateDeltas          int64 `json:"state_deltas"`
 	DeltaBytes           int64 `json:"delta_bytes"`

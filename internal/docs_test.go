@@ -41,6 +41,21 @@ func TestEveryRelativeLinkResolves(t *testing.T) {
 	}
 }
 
+func TestTheArchitectureNamesOnlyFilesThatExist(t *testing.T) {
+	names := regexp.MustCompile(`[\w/]+\.go\b`).FindAllString(prose(t, "../ARCHITECTURE.md"), -1)
+	if len(names) == 0 {
+		t.Fatal("it names no file")
+	}
+	for _, name := range names {
+		if !strings.Contains(name, "/") {
+			name = "*/" + name
+		}
+		if found, _ := filepath.Glob(name); len(found) == 0 {
+			t.Errorf("there is no internal/%s", name)
+		}
+	}
+}
+
 func prose(t *testing.T, file string) string {
 	return fencedCode.ReplaceAllString(string(read(t, file)), "")
 }
