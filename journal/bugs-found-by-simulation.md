@@ -152,16 +152,42 @@ the record of what that save had kept was the live one, and went on growing. It 
 **Tombstones were counted for ever** (219587, and perhaps 250257, which we could not repeat). A landing queues its tombstones before the records go in. The disk failed between
 the two, and the only other holder of those edits was wiped, so no watermark could cover the entries. A start now drops those that its clock does not cover (`be3a367`).
 
-Two seeds **still fail**. Each costs time and gives no wrong answer, and both fail at `7343b53` too.
+Two seeds still failed, and were [mended later](#the-last-three). Each cost time and gave no wrong answer, and both fail at `7343b53` too.
 
 - **266274: trimming takes 66 rounds, where the test allows 40.** A sender was blocked writing to an asker that had lost power behind a cut, and its lease held the watermark until
-  the write timed out. Real TCP would reset that connection once the path was mended, and the simulated network does not; with that added, it took 18 rounds. That would make the test easier, so it waits for a second reader.
+  the write timed out. Real TCP would reset that connection once the path was mended, and the simulated network does not; with that added, it took 18 rounds. That would make the test easier, so the network was left as it is.
 - **167454, in some runs: a member is expired again just after its resync,** and so refuses the test's last read. One that hears a majority again charges up to 7 s to every member, even one that it has just
-  heard from, and this schedule's retention is 6 s. Charging no time from before a member was last heard should fix it, and is untried.
+  heard from, and this schedule's retention is 6 s.
 
 At `be3a367` we played 223,200 of the same schedules again. Nine of the ten passed. That says little for 167454, 250257 and three of the four with a replaced value, which seldom or never failed when repeated. 266274 failed as before, and so did one more, **137422, in half of its runs**: "it has lost" a value.
 A trace shows that the value was never written. The member was being removed, and its own note that it had drained took the dot that the oracle was expecting for a client's write.
-So we think that the test is wrong there, and have not changed it.
+So we thought that the test was wrong there.
+
+## The last three
+
+Each was traced again at `13ccf64`, where they failed 100, 3 and 49 runs of 100. With the changes below they failed none of 300, 600 and 300.
+
+**266274, the blocked sender** (`d16115d`). A real network loses resets too, so the product had to change. A member's mood says that it is paused for as long as it has a stage.
+A sender now hangs up once the asker's link has said otherwise for five rounds, and keeps the snapshot as after any cut. We first meant to hang up when the asker's
+report counted as many edits as the snapshot. That is also true of an asker that wrote much while it was away, and on a slow link its transfer could have been cut again and again.
+A sender with no link to its asker still waits for the write to time out. `TestASenderLetsGoOfAnAskerThatRebootedBehindACut`
+
+**167454, the second expiry** (`765575b`). Member b had been cut off too. It heard of d's resync, and a second later held 6.5 s against d, nearly all of it from before. Our guess at the fix,
+to charge no time from before a member was last *heard*, was wrong: one that talks and never advances would never expire. No time is charged from before it was last *forgiven*.
+`TestAMemberIsNotChargedForTimeBeforeItWasHeardToBeLevel`
+
+**137422, where the test was wrong** (`431711d`). At 8.054 s the oracle expected a client's write under dot 3. At 8.589 s the member logged `drained/3` under it. At 9.125 s the client was
+refused, and in the same instant, but first, a read was judged. Such a batch is now withdrawn before a read is judged, and only if the log shows a roster record at its dot.
+Were the write made after all, its answer and any read that showed it would both fail. `TestARosterRecordIsNotTakenForAWriteInFlight`
+
+Two more were found by reading.
+
+- **A clean stop could throw away a stage** (`ee666fb`). A node interrupts its replica before its gossip, and in between a transfer took the error for a failure. It now pauses, and an interrupted
+  stage takes no more parts, so that no chunk is saved after one that was lost. `TestAStageThatIsInterruptedInASyncSaysSoAndResumes`, and a case of `TestAnInterruptedStateDeltaResumesWhereItStopped`
+- **A failed landing left its tombstones queued until a start that found no stage** (`f7ed607`). It now takes them back itself. Every start still looks, stage or no stage, since a crash or a backup can fall
+  between the queue and the records. `TestALandingThatFailsTakesBackItsTombstones`, `TestAResumedStageHasTombstonesQueuedOnlyIfItLands`
+
+At `f7ed607`, seeds 400,001 to 404,000 passed, with 800 schedules of slow transfers. That is too few to meet a failure as rare as these.
 
 ## A crash in the race detector
 
