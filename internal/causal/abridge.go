@@ -14,7 +14,8 @@ import (
 // Each end has one, and both must see the same clocks in the same order. The zero
 // value is ready to use.
 type Abridger struct {
-	known []Dot // by origin, with the counter that each had last
+	known   []Dot // by origin, with the counter that each had last
+	similar []Dot // the last clock of AppendSimilar or ReadSimilar
 }
 
 func byOrigin(a, b Dot) int { return cmp.Compare(a.Origin, b.Origin) }
@@ -22,28 +23,12 @@ func byOrigin(a, b Dot) int { return cmp.Compare(a.Origin, b.Origin) }
 // Append appends a clock's entries to b. They are shortest if in order.
 func (a *Abridger) Append(b []byte, dots []Dot) []byte {
 	p := pass{rest: a.known}
-	b = appendCount(b, len(dots))
+	b = codec.AppendUint(slices.Grow(b, 3*len(dots)), len(dots))
 	for _, d := range dots {
 		b = p.append(b, d)
 	}
 	a.learn(p.fresh)
 	return b
-}
-
-// AppendEncoded is Append for what Clock.Append wrote, which must be well formed.
-func (a *Abridger) AppendEncoded(b, clock []byte) []byte {
-	p, r := pass{rest: a.known}, codec.NewReader(clock)
-	n := r.Count(1)
-	b = appendCount(b, n)
-	for range n {
-		b = p.append(b, ReadDot(r))
-	}
-	a.learn(p.fresh)
-	return b
-}
-
-func appendCount(b []byte, entries int) []byte {
-	return codec.AppendUint(slices.Grow(b, 3*entries), entries)
 }
 
 // Read reads what the other end's Append wrote.
@@ -54,15 +39,55 @@ func (a *Abridger) Read(r *codec.Reader) []Dot {
 	return dots
 }
 
-// ReadEncoded is Read, with the entries as Clock.Append would write them.
-func (a *Abridger) ReadEncoded(r *codec.Reader) []byte {
-	p, n := pass{rest: a.known}, r.Count(2)
-	clock := codec.AppendUint(make([]byte, 0, (dotBytes+1)*(n+1)), n)
-	for range n {
-		clock = p.read(r).Append(clock)
+// AppendSimilar is Append for a series of clocks that are often alike: it sends
+// only how each differs from the last. The entries must be in order, and it keeps them.
+func (a *Abridger) AppendSimilar(b []byte, dots []Dot) []byte {
+	var gone []Dot
+	changed, last := make([]Dot, 0, len(dots)), a.similar
+	for _, d := range dots {
+		for ; len(last) > 0 && last[0].Origin <= d.Origin && last[0] != d; last = last[1:] {
+			if last[0].Origin != d.Origin {
+				gone = append(gone, last[0])
+			}
+		}
+		if len(last) > 0 && last[0] == d {
+			last = last[1:]
+		} else {
+			changed = append(changed, d)
+		}
 	}
-	a.learn(p.fresh)
-	return clock
+	a.similar = dots
+	return a.Append(a.Append(b, append(gone, last...)), changed)
+}
+
+// ReadSimilar reads what the other end's AppendSimilar wrote. The entries are in
+// order, and must not be changed.
+func (a *Abridger) ReadSimilar(r *codec.Reader) []Dot {
+	gone, changed := a.Read(r), a.Read(r)
+	dots := make([]Dot, 0, max(len(a.similar)-len(gone), len(changed)))
+	for _, d := range a.similar {
+		for ; len(changed) > 0 && changed[0].Origin < d.Origin; changed = changed[1:] {
+			dots = append(dots, changed[0])
+		}
+		if len(gone) > 0 && gone[0] == d {
+			gone = gone[1:]
+		} else if len(changed) == 0 || changed[0].Origin != d.Origin {
+			dots = append(dots, d)
+		}
+	}
+	if a.similar = append(dots, changed...); len(gone) > 0 || !ascending(a.similar) {
+		r.Fail()
+	}
+	return a.similar
+}
+
+func ascending(dots []Dot) bool {
+	for i := 1; i < len(dots); i++ {
+		if dots[i-1].Origin >= dots[i].Origin {
+			return false
+		}
+	}
+	return true
 }
 
 // A pass goes through the known origins once, for one clock.

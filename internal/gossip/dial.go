@@ -65,7 +65,7 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	for _, l := range g.links {
 		l.reconsider(func(yield func(causal.MemberID) bool) {
 			for _, id := range ids {
-				if g.tracker.Report(id).Beat == 0 && !yield(id) {
+				if g.tracker.Stamp(id).Beat == 0 && !yield(id) {
 					return
 				}
 			}

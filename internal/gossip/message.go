@@ -166,8 +166,21 @@ func parseNews(payload []byte, clocks *causal.Abridger) (news, error) {
 	n.subscribe = codec.ReadList(r, 3, func(r *codec.Reader) subscription {
 		return subscription{causal.ReadMember(r), stability.ReadStamp(r)}
 	})
-	n.reports = codec.ReadList(r, 4, func(r *codec.Reader) stability.Report { return stability.ReadReport(r, clocks) })
+	n.reports = readReports(r, clocks)
 	return n, r.Done()
+}
+
+// readReports holds the sender to its bound, since a few bytes can repeat a long clock.
+func readReports(r *codec.Reader, clocks *causal.Abridger) []stability.Report {
+	entries := 0
+	return codec.ReadList(r, 4, func(r *codec.Reader) stability.Report {
+		if entries > reportEntriesMax {
+			r.Fail()
+		}
+		report := stability.ReadReport(r, clocks)
+		entries += report.Entries()
+		return report
+	})
 }
 
 // A replayRequest asks for edits in the sender's delivery order.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// reportBytesMax bounds the reports in one round's news. The rest wait.
-	reportBytesMax = 256 << 10
+	// reportEntriesMax bounds the reports' clocks in one round's news, but for the last. The rest wait.
+	reportEntriesMax = 25_000
 	// namedMax bounds the members that a peer can make this one keep track of.
 	namedMax = 2 * roster.MembersMax
 )
@@ -58,7 +58,7 @@ func (g *Gossip) settleRoutes(l *link, n *news) {
 		switch wanted := route.Via == l.peer || g.loans[m].from == l.peer; {
 		case wanted && (again || !l.subscribed[m]):
 			l.subscribed[m], subscribing[m] = true, true
-			n.subscribe = append(n.subscribe, subscription{m, g.tracker.Report(m).Stamp})
+			n.subscribe = append(n.subscribe, subscription{m, g.tracker.Stamp(m)})
 		case !wanted && l.subscribed[m]:
 			delete(l.subscribed, m)
 			n.unsubscribe = append(n.unsubscribe, m)
@@ -72,17 +72,17 @@ func (g *Gossip) settleRoutes(l *link, n *news) {
 
 func (g *Gossip) takeReports(l *link, n *news) {
 	l.reportsReady = false
-	bytes := 0
+	entries := 0
 	for m := range l.reports {
-		if bytes > reportBytesMax {
+		if entries > reportEntriesMax {
 			return
 		}
 		delete(l.reports, m)
 		has, wanted := l.subscribers[m]
-		if report, news := g.tracker.Report(m).For(has); wanted && news {
+		if report, news := g.tracker.Report(m, has); wanted && news {
 			l.subscribers[m] = report.Stamp
 			n.reports = append(n.reports, report)
-			bytes += len(report.Claims)
+			entries += report.Entries()
 		}
 	}
 }

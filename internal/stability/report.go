@@ -8,6 +8,9 @@
 package stability
 
 import (
+	"bytes"
+	"slices"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 )
@@ -21,20 +24,40 @@ type Stamp struct {
 	Since uint64
 }
 
-// A Report is what a member says about itself. Claims stay encoded: there are
-// as many reports as members, and each can have an entry for every member.
+// A Report is what a member says about itself. It is a stamp alone if it has no claims.
 type Report struct {
 	Member causal.MemberID
 	Stamp
-	Claims []byte
+	Claims *Claims
 }
 
-// For returns what must be sent of r to a peer that has the report stamped has.
-func (r Report) For(has Stamp) (rest Report, news bool) {
-	if has.Since == r.Since {
-		r.Claims = nil
+// Claims are never changed once they are made.
+type Claims struct {
+	summary
+	// Clock is the author's durable clock, in order, without the entries at its
+	// watermark. An absent entry claims nothing.
+	Clock []causal.Dot
+}
+
+type summary struct {
+	delivered uint64 // edits in the author's clock
+	foreign   uint64 // those of them that other members made
+	resynced  uint64 // rises with each full resync
+	verdicts  []verdict
+}
+
+// A verdict says that a member is expired until it claims a later resync.
+type verdict struct {
+	member   causal.MemberID
+	resynced uint64
+}
+
+// Entries counts the entries in r's clock.
+func (r Report) Entries() int {
+	if r.Claims == nil {
+		return 0
 	}
-	return r, r.Beat > has.Beat
+	return len(r.Claims.Clock)
 }
 
 // Append appends s's encoding to b.
@@ -48,72 +71,38 @@ func ReadStamp(r *codec.Reader) Stamp {
 	return Stamp{Beat: beat, Since: beat - r.Uint()}
 }
 
-// Append appends r's encoding to b, with its clock abridged.
+// Append appends r's encoding to b. Once edits stop every member claims the same
+// clock, so each is sent as its difference from the one before.
 func (r Report) Append(b []byte, clocks *causal.Abridger) []byte {
-	b = r.Stamp.Append(codec.AppendUint(b, r.Member))
-	c, err := parseClaims(r.Claims) // fails only for a stamp alone
-	if b = codec.AppendBool(b, err == nil); err != nil {
+	b = codec.AppendBool(r.Stamp.Append(codec.AppendUint(b, r.Member)), r.Claims != nil)
+	if r.Claims == nil {
 		return b
 	}
-	return clocks.AppendEncoded(c.appendSummary(b), c.clock)
+	return clocks.AppendSimilar(r.Claims.summary.append(b), r.Claims.Clock)
 }
 
-// ReadReport reads what Report.Append wrote. It accepts only well-formed claims.
+// ReadReport reads what Report.Append wrote.
 func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 	report := Report{Member: causal.ReadMember(r), Stamp: ReadStamp(r)}
 	if r.Bool() {
-		c := readSummary(r)
-		c.clock = clocks.ReadEncoded(r)
-		report.Claims = c.append(nil)
+		report.Claims = &Claims{readSummary(r), clocks.ReadSimilar(r)}
 	}
 	return report
 }
 
-type claims struct {
-	delivered uint64 // edits in the author's clock
-	foreign   uint64 // those of them that other members made
-	resynced  uint64 // rises with each full resync
-	verdicts  []verdict
-	// clock is the author's durable clock, encoded, without the entries at its
-	// watermark. An absent entry claims nothing.
-	clock []byte
-}
-
-// A verdict says that a member is expired until it claims a later resync.
-type verdict struct {
-	member   causal.MemberID
-	resynced uint64
-}
-
-func (c claims) append(b []byte) []byte { return codec.AppendBytes(c.appendSummary(b), c.clock) }
-
-// appendSummary appends all but the clock.
-func (c claims) appendSummary(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.delivered), c.foreign), c.resynced)
-	return codec.AppendList(b, c.verdicts, func(v verdict, b []byte) []byte {
+func (s summary) append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.delivered), s.foreign), s.resynced)
+	return codec.AppendList(b, s.verdicts, func(v verdict, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(b, v.member), v.resynced)
 	})
 }
 
-func readSummary(r *codec.Reader) claims {
-	c := claims{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint()}
-	c.verdicts = codec.ReadList(r, 2, func(r *codec.Reader) verdict { return verdict{causal.ReadMember(r), r.Uint()} })
-	return c
+func readSummary(r *codec.Reader) summary {
+	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint()}
+	s.verdicts = codec.ReadList(r, 2, func(r *codec.Reader) verdict { return verdict{causal.ReadMember(r), r.Uint()} })
+	return s
 }
 
-func parseClaims(data []byte) (claims, error) {
-	r := codec.NewReader(data)
-	c := readSummary(r)
-	c.clock = r.Bytes()
-	return c, r.Done()
-}
-
-// dots yields the entries of an encoded clock in order, without building it.
-// A malformed one yields zero dots, which claim nothing.
-func dots(clock []byte) func(yield func(causal.Dot) bool) {
-	return func(yield func(causal.Dot) bool) {
-		r := codec.NewReader(clock)
-		for n := r.Count(1); n > 0 && yield(causal.ReadDot(r)); n-- {
-		}
-	}
+func (c *Claims) equal(other *Claims) bool {
+	return other != nil && slices.Equal(c.Clock, other.Clock) && bytes.Equal(c.summary.append(nil), other.summary.append(nil))
 }

@@ -1,7 +1,6 @@
 package stability
 
 import (
-	"bytes"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -22,6 +21,7 @@ type Tracker struct {
 	round, retention time.Duration
 
 	members map[causal.MemberID]*member // all but self
+	origins origins
 	own     Report
 	ownAt   time.Time // of the last report that was due
 	urgent  bool      // the next report must not wait for the interval
@@ -41,9 +41,10 @@ type Tracker struct {
 }
 
 type member struct {
-	report  Report
-	claims  claims
-	counted []byte // the clock of the last report that could be counted
+	stamp   Stamp
+	claims  summary
+	clock   packed
+	counted packed // the clock of the last report that could be counted
 	waiting bool   // the latest report is yet to be counted
 	heardAt time.Time
 	// clearedAt is when Held was last forgiven.
@@ -55,6 +56,7 @@ type member struct {
 // NewTracker returns the tracker of member self.
 func NewTracker(self causal.MemberID, round, retention time.Duration, memory Memory) *Tracker {
 	t := &Tracker{self: self, round: round, retention: retention, resynced: memory.Resynced, members: map[causal.MemberID]*member{}}
+	t.origins.numbers = map[causal.Origin]int{}
 	t.beats = beats{next: memory.BeatLimit, limit: memory.BeatLimit}
 	for id, standing := range memory.Members {
 		t.members[id] = &member{Standing: standing}
@@ -84,37 +86,45 @@ const spreadRounds = 10
 // patience is how long a healthy member can go unheard.
 func (t *Tracker) patience() time.Duration { return 2*t.interval() + spreadRounds*t.round/2 }
 
-// Report returns the latest report of a member, this one included. It is zero
-// if there has been none.
-func (t *Tracker) Report(id causal.MemberID) Report {
+// Stamp names the latest report of a member, this one included. It is zero if
+// there has been none.
+func (t *Tracker) Stamp(id causal.MemberID) Stamp {
 	if id == t.self {
-		return t.own
+		return t.own.Stamp
 	} else if m := t.members[id]; m != nil {
-		return m.report
+		return m.stamp
 	}
-	return Report{}
+	return Stamp{}
+}
+
+// Report returns what must be sent of a member's latest report to a peer that
+// has the one stamped has.
+func (t *Tracker) Report(id causal.MemberID, has Stamp) (r Report, news bool) {
+	r = Report{Member: id, Stamp: t.Stamp(id)}
+	switch news = r.Beat > has.Beat; {
+	case !news || r.Since == has.Since:
+	case id == t.self:
+		r.Claims = t.own.Claims
+	default:
+		m := t.members[id]
+		r.Claims = &Claims{m.claims, t.origins.unpack(m.clock)}
+	}
+	return r, news
 }
 
 // Hear takes in a report, or a stamp alone, and reports whether it was news.
-// It keeps the claims.
 func (t *Tracker) Hear(r Report, now time.Time) bool {
 	m := t.members[r.Member]
-	if m == nil || r.Beat <= m.report.Beat {
+	if m == nil || r.Beat <= m.stamp.Beat {
 		return false
 	}
 	before := m.claims
-	if len(r.Claims) > 0 {
-		c, err := parseClaims(r.Claims)
-		if err != nil {
-			return false
-		}
-		m.report, m.claims, m.waiting = r, c, true
-	} else if r.Since == m.report.Since {
-		m.report.Stamp = r.Stamp
-	} else {
+	if r.Claims != nil {
+		m.claims, m.clock, m.waiting = r.Claims.summary, t.origins.pack(r.Claims.Clock), true
+	} else if r.Since != m.stamp.Since {
 		return false
 	}
-	m.heardAt, m.behind = now, 0
+	m.stamp, m.heardAt, m.behind = r.Stamp, now, 0
 	if len(t.totals) > 0 {
 		m.behind = t.totals[0] - min(t.totals[0], m.claims.delivered)
 	}
@@ -206,18 +216,17 @@ func (t *Tracker) due(now time.Time) bool {
 }
 
 func (t *Tracker) report(r Round, unstable causal.Clock) {
-	c := claims{
+	c := &Claims{Clock: unstable.Dots(), summary: summary{
 		delivered: r.Clock.Total(),
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,
-		clock:     unstable.Append(nil),
-	}
+	}}
 	for _, id := range t.Expired() {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})
 	}
 	t.own.Member, t.own.Beat = t.self, t.beats.after(t.own.Beat, r.Wall)
-	if encoded := c.append(nil); !bytes.Equal(encoded, t.own.Claims) {
-		t.own.Claims, t.own.Since = encoded, t.own.Beat
+	if !c.equal(t.own.Claims) {
+		t.own.Claims, t.own.Since = c, t.own.Beat
 	}
 	t.urgent = false
 }

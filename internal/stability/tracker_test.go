@@ -51,7 +51,7 @@ func (d *depot) step(now time.Time) {
 }
 
 func (d *depot) hear(from *depot, now time.Time) {
-	if rest, news := from.Report(from.self).For(d.Report(from.self).Stamp); news {
+	if rest, news := from.Report(from.self, d.Stamp(from.self)); news {
 		d.Hear(ReadReport(codec.NewReader(rest.Append(nil, new(causal.Abridger))), new(causal.Abridger)), now)
 	}
 }
@@ -215,7 +215,7 @@ func TestAMemberWhoseWallClockWentBackOvertakesItsOldReports(t *testing.T) {
 	a, b := c.depots[0], c.depots[1]
 	c.run(3*time.Second, c.depots)
 	a.Tracker, a.clock = c.tracker(1, Memory{}), causal.Clock{a.origin(): 7}
-	a.HearOwn(b.Report(1).Stamp)
+	a.HearOwn(b.Stamp(1))
 	a.step(c.now.Add(-time.Hour))
 	if b.hear(a, c.now); b.View(1).Delivered != 7 {
 		t.Errorf("its new report was taken for an old one: %+v", b.View(1))
@@ -267,7 +267,7 @@ func FuzzReport(f *testing.F) {
 	c := newCluster(2)
 	c.depots[1].clock[c.depots[0].origin()] = 9
 	c.run(time.Second, c.depots)
-	f.Add(c.depots[1].Report(2).Append(nil, new(causal.Abridger)))
+	f.Add(c.depots[1].own.Append(nil, new(causal.Abridger)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := newCluster(2)
 		d := c.depots[0]
@@ -292,7 +292,7 @@ func TestAfterARestartAMembersFirstReportIsNews(t *testing.T) {
 		for range 100 {
 			now = now.Add(round)
 			author.Step(Round{Now: now, Wall: now})
-			if !listener.Hear(author.Report(1), now) {
+			if !listener.Hear(author.own, now) {
 				t.Fatalf("a report of run %d was taken for an old one", run)
 			}
 		}
@@ -313,7 +313,7 @@ func TestBeatsRiseAcrossRestartsThatSetTheWallClockBack(t *testing.T) {
 			if memory := author.Memory(); !memory.Equal(saved) {
 				saved = memory
 			}
-			if !listener.Hear(author.Report(1), now) {
+			if !listener.Hear(author.own, now) {
 				t.Fatalf("a report of run %d was taken for an old one", run)
 			}
 		}

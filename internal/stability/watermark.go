@@ -11,11 +11,11 @@ import (
 func (t *Tracker) minimum(own causal.Clock, r Round) causal.Clock {
 	lowest := own.Dots()
 	for id, m := range t.members {
-		if m.waiting && authorDelivered(id, m.claims.clock, r.Clock) {
-			m.counted, m.waiting = m.claims.clock, false
+		if m.waiting && t.authorDelivered(id, m.clock, r.Clock) {
+			m.counted, m.waiting = m.clock, false
 		}
 		if !m.Expired && len(lowest) > 0 {
-			lowest = meet(lowest, m.counted)
+			lowest = t.meet(lowest, m.counted)
 		}
 	}
 	raised := causal.Clock{}
@@ -29,8 +29,8 @@ func (t *Tracker) minimum(own causal.Clock, r Round) causal.Clock {
 
 // authorDelivered reports whether a report can be counted: clock has its
 // author's own edits up to it, and so knows whom the author has admitted.
-func authorDelivered(author causal.MemberID, claimed []byte, clock causal.Clock) bool {
-	for d := range dots(claimed) {
+func (t *Tracker) authorDelivered(author causal.MemberID, claimed packed, clock causal.Clock) bool {
+	for d := range t.origins.dots(claimed) {
 		if d.Origin.Member() == author && !clock.Covers(d) {
 			return false
 		}
@@ -38,10 +38,10 @@ func authorDelivered(author causal.MemberID, claimed []byte, clock causal.Clock)
 	return true
 }
 
-// meet lowers sorted dots, in place, to what an encoded clock covers too.
-func meet(sorted []causal.Dot, clock []byte) []causal.Dot {
+// meet lowers sorted dots, in place, to what a packed clock covers too.
+func (t *Tracker) meet(sorted []causal.Dot, clock packed) []causal.Dot {
 	met := sorted[:0]
-	for d := range dots(clock) {
+	for d := range t.origins.dots(clock) {
 		for len(sorted) > 0 && sorted[0].Origin < d.Origin {
 			sorted = sorted[1:]
 		}
