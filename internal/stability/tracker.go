@@ -10,9 +10,9 @@ import (
 // the size of the cluster: the interval between its own grows instead.
 const reportsPerRound = 10
 
-// minimumsPerInterval bounds how often the watermark is worked out, which reads
-// every member's entry in every member's report. Up to 150 members it is each round.
-const minimumsPerInterval = 10
+// reviewsPerInterval bounds how often expiries and the watermark are worked out, which
+// reads every member's entry in every member's report. Up to 150 members it is each round.
+const reviewsPerInterval = 10
 
 // A Tracker holds the latest report of every member. It is not safe for
 // concurrent use.
@@ -29,13 +29,13 @@ type Tracker struct {
 	// resynced is this member's claim; it is expired while condemned is higher.
 	resynced, condemned uint64
 
-	minimumAt time.Time // when the watermark was last worked out
+	reviewedAt time.Time
 
 	quorumAt time.Time // when a majority was last known to be heard
 	median   uint64    // edits that a majority has delivered
 	totals   []uint64  // this member's own count in the last few rounds
 
-	// These are only memory for each round to sort in.
+	// These are only memory for each review to sort in.
 	heard     []time.Time
 	delivered []uint64
 }
@@ -184,21 +184,25 @@ type Round struct {
 	Ready bool
 }
 
+func (r Round) unstable() []causal.Dot { return r.Claim.Beyond(r.Watermark).Dots() }
+
 // Step ends a round. It returns the entries by which the watermark can rise,
 // and whether this member has a new report.
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	total := r.Clock.Total()
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
-	t.expire(r, total)
-	unstable := r.Claim.Beyond(r.Watermark)
-	if reported = t.due(r.Now) || t.urgent; reported {
-		t.report(r, unstable)
+	review := r.Now.Sub(t.reviewedAt) >= t.interval()/reviewsPerInterval-t.round/2
+	if review {
+		t.reviewedAt = r.Now
+		t.expire(r, total)
 	}
-	if r.Now.Sub(t.minimumAt) < t.interval()/minimumsPerInterval-t.round/2 {
+	if reported = t.due(r.Now) || t.urgent; reported {
+		t.report(r)
+	}
+	if !review {
 		return causal.Clock{}, reported
 	}
-	t.minimumAt = r.Now
-	return t.minimum(unstable, r), reported
+	return t.minimum(r), reported
 }
 
 // due reports whether an interval has ended. Each member's first is cut short by
@@ -215,8 +219,8 @@ func (t *Tracker) due(now time.Time) bool {
 	return true
 }
 
-func (t *Tracker) report(r Round, unstable causal.Clock) {
-	c := &Claims{Clock: unstable.Dots(), summary: summary{
+func (t *Tracker) report(r Round) {
+	c := &Claims{Clock: r.unstable(), summary: summary{
 		delivered: r.Clock.Total(),
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,

@@ -8,8 +8,8 @@ import (
 
 // minimum returns what every member that is not expired has, beyond the
 // watermark (R10).
-func (t *Tracker) minimum(own causal.Clock, r Round) causal.Clock {
-	lowest := own.Dots()
+func (t *Tracker) minimum(r Round) causal.Clock {
+	lowest := r.unstable()
 	for id, m := range t.members {
 		if m.waiting && t.authorDelivered(id, m.clock, r.Clock) {
 			m.counted, m.waiting = m.clock, false
