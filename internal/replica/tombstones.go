@@ -19,15 +19,16 @@ type tombstoneCount struct {
 	at    time.Time
 }
 
-// Tombstones returns how many tombstones are still kept. Once there are so many
-// that counting is slow, the answer may be some seconds old.
+// Tombstones returns how many tombstones are still kept. Once there are hundreds,
+// the answer may be some seconds old.
 func (r *Replica) Tombstones() int {
-	const quick, restFactor = 5 * time.Millisecond, 100
+	const few, quick = 300, 5 * time.Millisecond
+	const restMin, restFactor = 10 * time.Second, 100
 	c := &r.tombstones
 	c.mu.Lock()
-	known, cost, due := c.known, c.cost, time.Since(c.at) > restFactor*c.cost
+	known, due := c.known, time.Since(c.at) > max(restMin, restFactor*c.cost) || c.n < few && c.cost < quick
 	c.mu.Unlock()
-	if (!known || c.stale.Load()) && (cost < quick || due) && c.counting.CompareAndSwap(false, true) && r.enter() == nil {
+	if (!known || c.stale.Load()) && due && c.counting.CompareAndSwap(false, true) && r.enter() == nil {
 		counted := make(chan struct{})
 		go func() {
 			defer r.leave()
