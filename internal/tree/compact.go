@@ -88,7 +88,7 @@ func (t *Tree) pick(v *version) job {
 		switch p := &v.partitions[i]; {
 		case len(p.pieces) > depthMax && len(p.pieces) == v.depth:
 			return job{partition: p, first: p.newestTier()}
-		case v.depth <= depthMax && p.freshPieces >= churnPieces && p.freshBytes > p.baseBytes*churnPercent/100:
+		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
 			return job{partition: p}
 		case t.mostlyExpired(p): // nothing may ever be written there again
 			return job{partition: p}
@@ -102,7 +102,9 @@ func (t *Tree) pick(v *version) job {
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
 	switch {
 	case t.excess(v, freshPercent) > 0:
-		t.fellDue.Store(true)
+		if freshest.isBulkOf(v) {
+			t.fellDue.Store(true)
+		}
 		in.credit = min(in.credit, 0)
 		return job{partition: freshest, lasts: in.timeFor(freshest.freshBytes * 2 / 3)}
 	case in.credit > 0 && t.excess(v, earlyPercent) > 0 && v.baseBytes >= largeMemtables*t.opts.MemtableBytes:
@@ -111,6 +113,14 @@ func (t *Tree) pick(v *version) job {
 	}
 	return job{}
 }
+
+func (p *partition) churns() bool {
+	return p.freshPieces >= churnPieces && p.freshBytes > p.baseBytes*churnPercent/100
+}
+
+// isBulkOf reports whether p is a small tree's records. A count of flushes must not
+// say when those are compacted, since every member would reach it together.
+func (p *partition) isBulkOf(v *version) bool { return p.bytes() > v.fileBytes/3 }
 
 func (t *Tree) mostlyExpired(p *partition) bool {
 	var expired int64

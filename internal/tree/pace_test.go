@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,6 +30,47 @@ func TestALargeTreeCompactsAtOneRateFromEarlyOn(t *testing.T) {
 			t.Errorf("the windows wrote %d bytes", written)
 		}
 	})
+}
+
+// Members take the same edits. A queue beside the records once used up the head start that sets them apart.
+func TestSmallTreesThatTakeTheSameEditsCompactAtDifferentFlushes(t *testing.T) {
+	const records, phases = 1000, 8
+	together := map[int]int{}
+	for phase := range phases {
+		synctest.Test(t, func(t *testing.T) {
+			opts := options(vfs.NewMem())
+			opts.MemtableBytes, opts.Phase = 160<<10, float64(phase)/phases
+			s, noise := newSubject(t, opts, 1), rand.NewChaCha8([32]byte{})
+			set := func(n int) {
+				value := make([]byte, 100)
+				_, _ = noise.Read(value)
+				s.Apply([]table.Entry{{Key: key(n), Value: value, Whole: true}})
+			}
+			for n := range records {
+				set(1000 + n)
+			}
+			s.flush()
+			must(t, s.Compact(t.Context()))
+			s.Close()
+			s.open(opts)
+			for flushes := 1; ; flushes++ {
+				for n := range records / 2 {
+					set(1000 + 2*n)
+				}
+				set(flushes) // the queue
+				s.flush()
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				if s.current.partitionOf(key(1000)).freshPieces == 0 {
+					together[flushes]++
+					return
+				}
+			}
+		})
+	}
+	if slices.Max(slices.Collect(maps.Values(together))) > phases/4 {
+		t.Errorf("by flush, this many compacted: %v", together)
+	}
 }
 
 func TestAFlushIsSpreadOverTimeUnlessItIsAwaited(t *testing.T) {
