@@ -49,10 +49,11 @@ func (c Context) Lineage() []Dot {
 // A lineage is all that a version replaced, from which it keeps AncestorsMax.
 type lineage struct{ values, tombstones, older []Dot }
 
+// addParent takes each dot once.
 func (l *lineage) addParent(d Dot, tombstone bool) {
 	if tombstone {
 		l.tombstones = append(l.tombstones, d)
-	} else {
+	} else if len(l.values) < AncestorsMax {
 		l.values = append(l.values, d)
 	}
 }
@@ -60,7 +61,7 @@ func (l *lineage) addParent(d Dot, tombstone bool) {
 // kept returns the ancestors to keep, oldest first. The parents have the first
 // claim on the room, and values before tombstones, which nobody sees linger.
 func (l *lineage) kept() []Dot {
-	if len(l.older)+len(l.tombstones) == 0 && len(l.values) <= 1 {
+	if len(l.older)+len(l.tombstones) == 0 {
 		return l.values
 	}
 	line := addAncestors(addAncestors(nil, l.values...), l.tombstones...)

@@ -64,6 +64,9 @@ func (h History) Deliver(b Batch, i int) Effect {
 	var effect Effect
 	var line lineage
 	version := Version{Dot: dot, Time: b.Time, Tombstone: e.Tombstone, Value: e.Value}
+	if n := len(e.Replaces); n > 1 {
+		effect.Change.Removes, line.values = make([]Dot, 0, n), make([]Dot, 0, min(n, AncestorsMax))
+	}
 	for _, p := range e.Replaces {
 		if p.Inherited {
 			line.older = append(line.older, p.Dot)

@@ -61,6 +61,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 }
 
 func (g *group) record(dot causal.Dot, e causal.Edit, effect causal.Effect) {
+	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
 	for _, d := range effect.Pends {
 		g.writes.Pend(d, e.Key)

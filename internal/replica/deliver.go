@@ -18,6 +18,7 @@ const groupBytesMax = 64 << 10
 type arrival struct {
 	causal.Batch
 	encoded []byte
+	awaited causal.Dot // what it lacked when it was last looked at
 }
 
 // A Tally says what became of some batches, in edits.
@@ -38,7 +39,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 		if err != nil {
 			return Tally{}, err
 		}
-		arrivals[i], size = arrival{b, encoded}, size+len(encoded)
+		arrivals[i], size = arrival{Batch: b, encoded: encoded}, size+len(encoded)
 	}
 	if err := r.takeTurn(ctx); err != nil {
 		return Tally{}, err

@@ -62,8 +62,11 @@ func (p *parking) release(clock causal.Clock, deliver func(arrival) bool) {
 		progress = false
 		for origin, q := range p.queues {
 			n := 0
-			for ; n < len(q); n++ {
+			for ; n < len(q) && clock.Covers(q[n].awaited); n++ {
 				readiness := clock.Readiness(q[n].Batch)
+				if readiness == causal.Dependent {
+					q[n].awaited, _ = clock.Dependency(q[n].Batch)
+				}
 				if readiness != causal.Duplicate && (readiness != causal.Ready || !deliver(q[n])) {
 					break
 				}

@@ -68,6 +68,7 @@ type Replica struct {
 	turn     chan struct{}
 	history  causal.History
 	parked   parking
+	removals recentRemovals
 	group    group
 	receipts receiptIndex
 	retired  bool
