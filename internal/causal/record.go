@@ -144,15 +144,21 @@ func (p *Parser) Reset() {
 func (p *Parser) Change(data []byte) (Change, error) {
 	r := codec.NewReader(data)
 	removes, first := p.readDots(r), len(p.versions)
-	for range r.Count(versionBytes) {
+	count := r.Count(versionBytes)
+	p.versions = slices.Grow(p.versions, count)
+	for range count {
 		p.versions = append(p.versions, Version{Dot: ReadDot(r), Time: int64(r.Uint()), Tombstone: r.Bool(), Ancestors: p.readDots(r), Value: r.Bytes()})
 	}
 	return Change{Removes: removes, Adds: tail(p.versions, first)}, r.Done()
 }
 
 func (p *Parser) readDots(r *codec.Reader) []Dot {
-	first := len(p.dots)
-	for range r.Count(dotBytes) {
+	first, count := len(p.dots), r.Count(dotBytes)
+	if count > cap(p.dots)-first {
+		// What has been read keeps the old memory, so nothing need be copied.
+		p.dots, first = make([]Dot, 0, max(count, 2*cap(p.dots))), 0
+	}
+	for range count {
 		p.dots = append(p.dots, ReadDot(r))
 	}
 	return tail(p.dots, first)

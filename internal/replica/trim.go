@@ -22,7 +22,7 @@ const (
 	// much for a second's tombstones as for ten, since each origin has its own place.
 	passRest, passRestMax = 500, 5 * time.Second
 	// untidyMax bounds the records waiting to be rewritten. One that finds no
-	// place is noticed again at its next read.
+	// place is noticed again when it next costs a read as much.
 	untidyMax = 256
 )
 

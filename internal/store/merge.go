@@ -7,8 +7,7 @@ import (
 	"depotledger.example/depot/internal/tree"
 )
 
-// chainMax is how many changes a read may fold before the record is worth
-// rewriting whole.
+// chainMax is how many changes a record may gather before it is worth rewriting whole.
 const chainMax = 32
 
 var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}

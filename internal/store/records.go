@@ -14,17 +14,25 @@ func parseRecord(parser *causal.Parser, value []byte) (causal.Record, error) {
 	return causal.Record{Versions: change.Adds}, damaged("record", err)
 }
 
-// Get returns a key's record, which is empty if there is none.
+// Get returns a key's record, which is empty if there is none. Other callers may
+// be given the same memory, so it must not be changed.
 func (s *Store) Get(key string) (causal.Record, error) {
-	value, changes, err := s.tree.Get(appendRecordKey(make([]byte, 0, 1+len(key)), key))
-	if value == nil {
+	last := s.hot.get(key)
+	reading, err := s.tree.GetSince(appendRecordKey(make([]byte, 0, 1+len(key)), key), last.at)
+	if err != nil {
 		return causal.Record{}, s.checked(err)
 	}
-	if changes > chainMax && s.opts.OnUntidy != nil {
+	now, err := last.then(reading)
+	if err != nil {
+		return causal.Record{}, s.checked(err)
+	}
+	if (reading.Whole || reading.Value != nil) && max(now.entries, last.entries) >= hotEntries {
+		s.hot.put(key, now)
+	}
+	if now.entries/chainMax > (now.entries-reading.Entries)/chainMax && s.opts.OnUntidy != nil {
 		s.opts.OnUntidy(key)
 	}
-	r, err := parseRecord(new(causal.Parser), value)
-	return r, s.checked(err)
+	return now.record, nil
 }
 
 // Records walks the records in key order, as they were when it was made.

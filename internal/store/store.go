@@ -47,6 +47,7 @@ type Options struct {
 // A Store is safe for concurrent use.
 type Store struct {
 	tree          *tree.Tree
+	hot           *hotRecords
 	opts          Options
 	memtableBytes int64
 	lastFlush     chan tree.Flush // holds one, unless a flush is being begun or tables ingested
@@ -61,7 +62,7 @@ const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
 
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts, lastFlush: make(chan tree.Flush, 1)}
+	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan tree.Flush, 1)}
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))

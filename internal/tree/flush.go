@@ -23,6 +23,7 @@ func (t *Tree) Freeze(note []byte) Flush {
 	t.active.filledIn = time.Since(t.active.began)
 	t.active.note, t.frozen = note, append(t.frozen, t.active)
 	t.active = newMemtable(t.opts.Fences, keys+keys/16)
+	t.epoch++
 	t.toFlush.Send()
 	return t.flushed + Flush(len(t.frozen))
 }

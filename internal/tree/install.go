@@ -36,6 +36,7 @@ func (t *Tree) install(c change) error {
 		return t.fail(err)
 	}
 	t.mu.Lock()
+	t.epoch++
 	if t.current = next; c.flushed {
 		t.frozen, t.flushed = slices.Delete(t.frozen, 0, 1), t.flushed+1
 	}

@@ -133,16 +133,16 @@ func (m *memtable) grow() {
 	}
 }
 
-// find adds key's entries to s.
-func (m *memtable) find(key []byte, s *stack) {
+// find adds to s those of key's entries that were added later than after.
+func (m *memtable) find(key []byte, after place, s *stack) {
 	if slot := m.slot(key, m.hash(key)); *slot != 0 {
-		m.gather(keyID(*slot)-1, m.values.last, s)
+		m.gather(keyID(*slot)-1, after, m.values.last, s)
 	}
 }
 
-// gather adds to s those of a key's entries that were added no later than upTo.
-func (m *memtable) gather(id keyID, upTo place, s *stack) {
-	for at := m.newest[id]; at != nowhere && !s.whole; {
+// gather adds to s those of a key's entries that were added later than after, and no later than upTo.
+func (m *memtable) gather(id keyID, after, upTo place, s *stack) {
+	for at := m.newest[id]; at > after && !s.whole; {
 		b := m.values.at(at)
 		if at <= upTo {
 			s.push(b[placeBytes+1:], b[placeBytes] == 1)

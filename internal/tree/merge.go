@@ -120,7 +120,7 @@ func (s *strandSource) seek(key []byte) ([]byte, error) { return s.skip(s.keys.b
 
 func (s *strandSource) take(into *stack) ([]byte, error) {
 	s.mu.RLock()
-	s.memtable.gather(s.rest[0], s.upTo, into)
+	s.memtable.gather(s.rest[0], nowhere, s.upTo, into)
 	s.mu.RUnlock()
 	return s.skip(1)
 }

@@ -19,8 +19,29 @@ var searches = sync.Pool{New: func() any { return new(search) }}
 // reusedBytesMax keeps the buffers of a few large values from being held for all.
 const reusedBytesMax = 1 << 20
 
+// A Mark is the moment of a Reading. The zero Mark is before everything.
+type Mark struct {
+	epoch uint64
+	upTo  place // in the active memtable
+}
+
+// A Reading is a copy of a key's value or, unless it is whole, of the change to it since some Mark.
+type Reading struct {
+	Value   []byte // nil for none
+	Whole   bool
+	Entries int // that were folded into it
+	At      Mark
+}
+
 // Get returns a copy of key's value, or nil, and how many entries were folded into it.
 func (t *Tree) Get(key []byte) (value []byte, entries int, err error) {
+	r, err := t.GetSince(key, Mark{})
+	return r.Value, r.Entries, err
+}
+
+// GetSince reads only what has been applied to key since an earlier Reading of it,
+// if that is all that has happened to the tree. Otherwise it reads the whole value.
+func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 	s := searches.Get().(*search)
 	defer func() {
 		if s.stack.reset(); cap(s.stack.copies)+cap(s.stack.folded) <= reusedBytesMax {
@@ -28,20 +49,29 @@ func (t *Tree) Get(key []byte) (value []byte, entries int, err error) {
 		}
 	}()
 	t.mu.RLock()
-	t.active.find(key, &s.stack)
-	for _, m := range slices.Backward(t.frozen) {
-		m.find(key, &s.stack)
+	r.At = Mark{t.epoch, t.active.values.last}
+	if since.epoch == t.epoch {
+		t.active.find(key, since.upTo, &s.stack)
+		t.mu.RUnlock()
+		r.Whole = s.stack.whole
+	} else {
+		t.active.find(key, nowhere, &s.stack)
+		for _, m := range slices.Backward(t.frozen) {
+			m.find(key, nowhere, &s.stack)
+		}
+		v := t.use()
+		t.mu.RUnlock()
+		defer v.release()
+		if err := v.find(key, &s.stack, &s.cursor); err != nil {
+			return Reading{}, err
+		}
+		r.Whole = true
 	}
-	v := t.use()
-	t.mu.RUnlock()
-	defer v.release()
-	if err := v.find(key, &s.stack, &s.cursor); err != nil {
-		return nil, 0, err
+	value, err := s.stack.fold(t.opts.Fold, r.Whole)
+	if err == nil && len(value) > 0 {
+		r.Value, r.Entries = bytes.Clone(value), len(s.stack.values)
 	}
-	if value, err = s.stack.fold(t.opts.Fold, true); err != nil || len(value) == 0 {
-		return nil, 0, err
-	}
-	return bytes.Clone(value), len(s.stack.values), nil
+	return r, err
 }
 
 // A Walk goes forward through the keys that have a value, as they were when it

@@ -80,6 +80,7 @@ type Tree struct {
 	flushed Flush
 	current *version
 	intake  intake
+	epoch   uint64 // from 1, and raised whenever active or current is replaced
 
 	lastID             atomic.Uint64
 	awaited, queued    atomic.Int32 // calls to Await and to Compact
@@ -95,7 +96,7 @@ type Tree struct {
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
 	t := &Tree{
-		opts: opts, compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
+		opts: opts, epoch: 1, compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
 		active: newMemtable(opts.Fences, opts.usualKeys()), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
 	if t.current, err = t.load(); err != nil {
