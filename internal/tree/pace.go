@@ -60,14 +60,18 @@ func ifCramped(rest time.Duration) time.Duration {
 	return 0
 }
 
-// flushRest gives a flush half of the time that the next memtable should take to fill.
+// flushRest gives a flush most of the time that the next memtable should take to fill,
+// and hurries it if that fills sooner.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
-	tt := timetable{time.Now(), m.filledIn / 2, float64(len(m.newest))}
+	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.newest))}
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()
-		if t.awaited.Load() > 0 || len(t.frozen) > 1 || t.active.bytes > t.opts.MemtableBytes*3/4 {
+		switch {
+		case t.awaited.Load() > 0 || len(t.frozen) > 1:
 			return 0
+		case t.active.bytes > t.opts.MemtableBytes*7/8:
+			return ifCramped(restMin)
 		}
 		return tt.rest(taken)
 	}

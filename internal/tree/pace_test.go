@@ -88,7 +88,7 @@ func TestAFlushIsSpreadOverTimeUnlessItIsAwaited(t *testing.T) {
 				s.Apply([]table.Entry{{Key: key(n), Value: make([]byte, 100)}})
 			}
 			time.Sleep(fillTime)
-			began, flush, want := time.Now(), s.Freeze(s.note()), fillTime/2
+			began, flush, want := time.Now(), s.Freeze(s.note()), fillTime*4/5
 			if awaited {
 				must(t, s.Await(t.Context(), flush))
 				want = keys * foldTime
