@@ -88,7 +88,8 @@ type Log struct {
 	tail                  tail // ends at head, and has every unwritten entry
 	unwritten             int64
 	head, written, synced uint64
-	syncing, syncWanted   uint64 // how far the last sync to begin goes, and the next must
+	syncing, syncWanted   uint64            // how far the last sync to begin goes, and the next must
+	thisSync, nextSync    *signal.Broadcast // of the ends of those two
 	rest                  rest
 	syncCallers           int // since the last sync began
 	roomWanted            int64
@@ -113,6 +114,7 @@ func Open(opts Options) (*Log, error) {
 	l := &Log{
 		opts: opts, window: newStream(windowDir, packedFast), kept: newStream(keptDir, packedSmall),
 		writing: make(chan struct{}, 1), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
+		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
 	}
 	if err := errors.Join(l.kept.open(1), l.window.open(opts.First)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
@@ -151,6 +153,8 @@ func (l *Log) halt(err error) (first bool) {
 	if first = l.err == nil; first {
 		l.err = err
 	}
+	l.thisSync.Send()
+	l.nextSync.Send()
 	l.mu.Unlock()
 	l.progressed.Send()
 	return first

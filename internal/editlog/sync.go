@@ -9,19 +9,38 @@ import (
 // Sync waits until the entries up to position are on the disk. Callers that
 // wait at the same time share one sync.
 func (l *Log) Sync(ctx context.Context, position uint64) error {
-	return l.progressed.Until(ctx, func() (bool, error) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.synced >= position {
-			return true, nil
+	for {
+		ended, err := l.wantSync(position)
+		if ended == nil {
+			return err
 		}
-		if position > l.syncWanted {
-			l.syncWanted = position
-			l.syncCallers++
-			l.toWrite.Send()
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		return false, l.err
-	})
+	}
+}
+
+// wantSync returns a channel that is closed when the sync that will cover position
+// ends, so that no earlier one wakes the caller. It is nil if there is nothing to wait for.
+func (l *Log) wantSync(position uint64) (ended <-chan struct{}, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.synced >= position:
+		return nil, nil
+	case l.err != nil:
+		return nil, l.err
+	case l.syncing >= position:
+		return l.thisSync.Next(), nil
+	}
+	if position > l.syncWanted {
+		l.syncWanted = position
+		l.syncCallers++
+		l.toWrite.Send()
+	}
+	return l.nextSync.Next(), nil
 }
 
 // writeAndGather lets more callers gather for the next sync, if there were many
@@ -51,6 +70,7 @@ func (l *Log) write() error {
 	entries, began := l.tail.allFrom(l.written+1), time.Now()
 	if sync {
 		l.syncing, l.rest.began = head, began
+		l.thisSync, l.nextSync = l.nextSync, l.thisSync
 	}
 	l.mu.Unlock()
 	if err != nil {
@@ -69,6 +89,7 @@ func (l *Log) write() error {
 	l.written, l.unwritten = head, l.unwritten-bytes
 	if sync {
 		l.synced = head
+		l.thisSync.Send()
 		l.rest.note(time.Since(began))
 	}
 	l.tail.shrink(l.opts.Memory, head)
