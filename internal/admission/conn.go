@@ -48,7 +48,7 @@ type desk struct {
 }
 
 var desks = sync.Pool{New: func() any {
-	return &desk{parser: newParser(), response: response{out: bufio.NewWriter(nil), header: http.Header{}}}
+	return &desk{parser: parser{header: http.Header{}}, response: response{out: bufio.NewWriter(nil), header: http.Header{}}}
 }}
 
 func (s *Server) newConn(l *listener, raw net.Conn) *conn {
@@ -155,7 +155,7 @@ func (c *conn) objection(r *http.Request, err error) (status int) {
 		return http.StatusBadRequest
 	case r.Header["Expect"] != nil && !expectsContinue(r):
 		return http.StatusExpectationFailed
-	case r == &c.parser.request: // it is plain
+	case r == &c.parser.request: // its names are plain
 		return 0
 	}
 	for name := range r.Header {

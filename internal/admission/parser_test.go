@@ -21,7 +21,7 @@ func arrived(text string) *bufio.Reader {
 }
 
 func TestTheUsualRequestsAreNotLeftToNetHTTP(t *testing.T) {
-	p := newParser()
+	p := parser{header: http.Header{}}
 	for _, text := range []string{usualPut, "GET /v1/status HTTP/1.1\r\nhost: a\r\naccept: */*\r\nConnection: keep-alive\r\n\r\n"} {
 		if r, err := p.read(arrived(text)); r != &p.request {
 			t.Errorf("%q was: %v", text, err)
@@ -47,7 +47,7 @@ func FuzzParserAgainstNetHTTP(f *testing.F) {
 		f.Add(line + "\r\nHost: a\r\nContent-Length: 1\r\n\r\nx" + usualPut)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		p, ours, theirs := newParser(), arrived(text), arrived(text)
+		p, ours, theirs := parser{header: http.Header{}}, arrived(text), arrived(text)
 		for {
 			got, gotErr := p.read(ours)
 			want, wantErr := http.ReadRequest(theirs)
@@ -76,7 +76,7 @@ func takeBody(r *http.Request) string {
 }
 
 func BenchmarkParser(b *testing.B) {
-	p := newParser()
+	p := parser{header: http.Header{}}
 	for name, read := range map[string]func(*bufio.Reader) (*http.Request, error){"ours": p.read, "net/http": http.ReadRequest} {
 		b.Run(name, func(b *testing.B) {
 			text, in := strings.NewReader(usualPut), arrived("")
