@@ -17,18 +17,24 @@ func TestLimit(t *testing.T) {
 	}
 }
 
-func TestTheHeapGrowsOnlyWithWhatIsLive(t *testing.T) {
+func TestGarbageGrowsTheHeapSlowly(t *testing.T) {
 	const mib = 1 << 20
+	var room int64
 	for _, c := range []struct {
-		name             string
-		live, peak, want int64
+		name                string
+		live, reviews, want int64
 	}{
-		{name: "a small heap stays small", live: 10, peak: 10, want: 50},
-		{name: "garbage may fill the least room", live: 128, peak: 128, want: 256},
-		{name: "a large heap leaves garbage half as much", live: 400, peak: 400, want: 600},
-		{name: "room that was needed once is used again", live: 200, peak: 400, want: 600},
+		{name: "a small heap stays small, and saves up no growth", live: 10, reviews: 1000, want: 50},
+		{name: "garbage may fill the least room", live: 100, reviews: 1, want: 260},
+		{name: "and then a little more at each review", live: 100, reviews: 10, want: 300},
+		{name: "what is live gets room at once", live: 400, reviews: 1, want: 600},
+		{name: "and garbage has it afterwards", live: 200, reviews: 1, want: 604},
+		{name: "in the end only GOGC holds it", live: 200, reviews: 1000, want: 1000},
 	} {
-		if got := c.live * (100 + percent(c.live*mib, c.peak*mib)) / 100; got != c.want {
+		for range c.reviews {
+			room = widen(room, c.live*mib)
+		}
+		if got := c.live * (100 + percent(room, c.live*mib)) / 100; got != c.want {
 			t.Errorf("%s: collected at %d MiB, want %d", c.name, got, c.want)
 		}
 	}
