@@ -79,7 +79,7 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 	if err == nil && departing {
 		// It may be a retry of a write that was made. A retired replica answers
 		// those, and refuses the rest.
-		_, err = r.Retire(ctx)
+		err = r.Retire(ctx)
 	}
 	if err != nil {
 		return nil, replica.Session{}, err

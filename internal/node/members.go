@@ -107,8 +107,10 @@ func (n *Node) drain(ctx context.Context, current *run) {
 	if _, drained := members.Drained(self); drained || !members.Leaving(self) || !current.ready() {
 		return
 	}
-	edits, err := current.replica.Retire(ctx)
+	err := current.replica.Retire(ctx)
 	if err == nil {
+		// It may hold the only copy of what an earlier leaver handed over.
+		edits := current.replica.ClockOf(func(m causal.MemberID) bool { return members.Leaving(m) || members.Removed(m) })
 		err = current.replica.Declare(ctx, roster.Fact{Drained: self, Edits: edits.Append(nil)})
 	}
 	if err != nil {

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -68,12 +67,12 @@ func (r *Replica) Declare(ctx context.Context, fact roster.Fact) error {
 	return err
 }
 
-// Retire refuses clients' writes from now on, and returns all of this member's edits.
-func (r *Replica) Retire(ctx context.Context) (causal.Clock, error) {
+// Retire refuses clients' writes from now on. The clock then covers all that it took.
+func (r *Replica) Retire(ctx context.Context) error {
 	if err := r.takeTurn(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.endTurn()
 	r.retired = true
-	return r.history.Clock.OfMember(r.opts.Member), nil
+	return nil
 }

@@ -37,7 +37,8 @@ type Fact struct {
 	Drained  causal.MemberID `json:"drained,omitempty"`
 	Removed  causal.MemberID `json:"removed,omitempty"`
 	Revoked  string          `json:"revoked,omitempty"`
-	// Edits is the encoded clock of all the edits of a Drained member.
+	// Edits is the encoded clock of what a Drained member hands over: all its own
+	// edits, and those that it holds of others who are leaving or have left.
 	Edits []byte `json:"edits,omitempty"`
 }
 
@@ -145,7 +146,7 @@ func (r *Roster) Name(id causal.MemberID) string {
 // Leaving reports whether the member has been told to take no more writes.
 func (r *Roster) Leaving(id causal.MemberID) bool { return r.leaving[id] }
 
-// Drained returns all the edits of a leaving member, once it has named them.
+// Drained returns the edits that a leaving member hands over, once it has named them.
 func (r *Roster) Drained(id causal.MemberID) (causal.Clock, bool) {
 	edits, ok := r.drained[id]
 	return edits, ok

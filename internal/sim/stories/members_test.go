@@ -101,6 +101,26 @@ func TestRemovalWaitsForEditsThatOnlyTheLeavingMemberHas(t *testing.T) {
 	})
 }
 
+// The second holds the only copy of what the first handed over, and its own edits travel faster.
+func TestTwoRemovalsInARowLoseNothingThatTheFirstHandedOver(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, RepairRate: 8 << 10}, func(c *sim.Cluster) {
+		staying, second, first := abc(c)
+		c.Converge()
+		c.Partition(staying)
+		for i := range 400 {
+			fill(first, i, 1)
+		}
+		c.Await("the first removal", 200, remove(c, second, first, false))
+		c.Must(first.Stop())
+		c.Heal()
+		c.Await("the second removal", 200, remove(c, staying, second, false))
+		c.Must(second.Stop())
+		c.Rounds(sim.ConvergeRounds)
+		check(c, len(staying.Items()) == 400, "%d records of 400 are left", len(staying.Items()))
+	})
+}
+
 func TestAForcedRemovalFreesTrimmingAndStrandsOnlyWhatNobodyHeld(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
