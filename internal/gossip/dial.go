@@ -80,7 +80,7 @@ func (g *Gossip) keepLinks() {
 		g.mu.Lock()
 		g.judgeLinks()
 		g.borrow()
-		if look%looksPerRound == 0 && !g.Standing.Get().Removed {
+		if look%looksPerRound == 0 && !g.removed() {
 			g.dialMissing()
 		}
 		g.mu.Unlock()

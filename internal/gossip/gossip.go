@@ -138,10 +138,17 @@ func (g *Gossip) answer(conn *mesh.Conn) {
 	case err != nil:
 	case g.Replica.Roster().Removed(conn.Peer):
 		err = refusedRemoved.send(conn)
+	case g.removed(): // an empty disk does not know, and would take this copy for a current one
+		err = refusedRetired.send(conn)
 	default:
 		err = g.serve(conn, kind, payload)
 	}
 	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "kind", kind, "error", err)
+}
+
+// removed reports whether this member knows that it is out of the cluster.
+func (g *Gossip) removed() bool {
+	return g.Standing.Get().Removed || g.Replica.Roster().Removed(g.self)
 }
 
 func (g *Gossip) serve(conn *mesh.Conn, kind byte, request []byte) error {

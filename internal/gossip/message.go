@@ -48,6 +48,7 @@ type refusal string
 
 const (
 	refusedRemoved refusal = "you have been removed from the cluster"
+	refusedRetired refusal = "I have been removed from the cluster"
 	refusedBusy    refusal = "busy; ask another"
 	// Unlike being busy, this can last for hours, and nobody should wait for it.
 	refusedSyncing refusal = "I need a full resync myself"

@@ -150,6 +150,32 @@ func TestAForcedRemovalFreesTrimmingAndStrandsOnlyWhatNobodyHeld(t *testing.T) {
 	})
 }
 
+// An empty disk knows only the members that it was issued with, and calls them all.
+func TestAnEmptyDiskIsNotRefilledByARemovedMemberThatWasLeftRunning(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, gone := abc(c)
+		seen := b.Put(wagon, "old", nil)
+		c.Converge()
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, false))
+		c.Await("it to learn that it was removed", sim.ConvergeRounds, func() bool { return has(gone, "member_removed") })
+		c.Rounds(2) // for its links to close
+		b.Put(wagon, "new", seen)
+		c.Converge(a, b)
+
+		b.Wipe()
+		c.Net.Cut(a, b)
+		b.Start()
+		c.Rounds(sim.ConvergeRounds)
+		if b.Node().Ready() {
+			c.T.Fatalf("it is ready, and shows %q", b.Values(wagon))
+		}
+		c.Heal()
+		c.Converge(a, b)
+		b.Want(wagon, "new")
+	})
+}
+
 func TestARetryAtALeavingMemberStillGetsItsFirstAnswer(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
