@@ -156,7 +156,7 @@ func (r *Replica) markHole() error {
 }
 
 // discardLandedStage finishes a landing that a crash cut short. It also drops a
-// stage that can no longer land: one that is damaged has an empty clock.
+// stage that can no longer land: one that is damaged, or failed to, has an empty clock.
 func (r *Replica) discardLandedStage() error {
 	s := r.stage.Load()
 	if s == nil {

@@ -96,6 +96,36 @@ func TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone(t *testing.T) {
 	}
 }
 
+// The records land before the log says so, and the error may come between the two.
+func TestAWatchHearsOfALandingThatADiskErrorCutShort(t *testing.T) {
+	for nth, reached := int64(1), true; reached; nth++ {
+		synctest.Test(t, func(t *testing.T) {
+			d, peer := newDepot(t, 1), newDepot(t, 2)
+			from := d.moment()
+			peer.put("w/1", "x", nil)
+			stage, parts := d.ask(peer)
+			must(t, stage.Add(parts[0]))
+			var writes atomic.Int64
+			d.files.Before(func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) == nth {
+					return errorfs.ErrInjected
+				}
+				return nil
+			})
+			if stage.Land(t.Context()) != nil {
+				_ = stage.Discard()
+			}
+			d.files.Before(nil)
+			reached = writes.Load() >= nth
+
+			d = d.crash()
+			if said, _ := d.watch("w/", from); len(said) == 0 && len(d.get("w/1").Siblings) > 0 {
+				t.Errorf("write %d failed: the key has landed, and the watch says nothing", nth)
+			}
+		})
+	}
+}
+
 func TestDuringATransferWritesGoOnAndDeliveryWaits(t *testing.T) {
 	asker, sender := diverged(t)
 	stage, parts := asker.ask(sender)

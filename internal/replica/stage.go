@@ -246,6 +246,11 @@ func (s *Stage) Discard() error {
 	}
 	defer r.leave()
 	s.release()
+	if s.Complete && r.ctx.Err() != nil {
+		// It may have landed with no hole in the log. Given empty terms, the next start makes one.
+		r.stage.Store(nil)
+		return disk.Save(r.volume, r.path(StageDir, termsFile), StageTerms{})
+	}
 	// Delivery must not resume while a restart could still find the stage.
 	if err := errors.Join(disk.RemoveAll(r.volume, r.path(StageDir, termsFile)), disk.RemoveAll(r.volume, r.path(StageDir))); err != nil {
 		r.fail(err)
