@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -108,6 +110,25 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	d.do("DELETE", "/v1/members/c", "").is(202)
 	d.do("DELETE", "/v1/members/c?force=true", "").is(200)
 	d.do("DELETE", "/v1/members/a", "").refused(400, badRequest)
+}
+
+// A body may take half an hour, so a thief could have writes under way in advance.
+func TestAWriteIsRefusedIfItsTokenWasRevokedWhileItsBodyCame(t *testing.T) {
+	d := running(t)
+	stolen := token.NewGrant(token.Write)
+	conn, err := net.Dial("tcp", d.address)
+	d.must(err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "PUT /v1/kv/k HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", d.sign(stolen))
+	if status := statusOn(conn); status != http.StatusContinue {
+		t.Fatalf("the headers were answered %d", status)
+	}
+	d.do("POST", "/v1/revocations", `{"id":"`+stolen.ID+`"}`).is(200)
+	fmt.Fprint(conn, "v")
+	if status := statusOn(conn); status != http.StatusUnauthorized {
+		t.Errorf("the write was answered %d", status)
+	}
+	d.get("k").is(404)
 }
 
 func TestABackupRestores(t *testing.T) {

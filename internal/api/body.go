@@ -36,7 +36,9 @@ func (c *call) readBody(most int) ([]byte, error) {
 		case len(body) > most:
 			return nil, bodyTooLarge(most)
 		case err == io.EOF:
-			c.bodyRead = true
+			if c.bodyRead = true; c.node.Revoked(c.grant.ID) { // a slow body can take half an hour
+				return nil, errRevoked
+			}
 			return body, nil
 		case err != nil:
 			return nil, badRequest.with("the body was cut short, or came too slowly")

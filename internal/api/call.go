@@ -30,6 +30,8 @@ type call struct {
 	bodyRead bool
 }
 
+var errRevoked = unauthenticated.with("the token has been revoked")
+
 func (c *call) authenticate() error {
 	scheme, text, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
@@ -40,7 +42,7 @@ func (c *call) authenticate() error {
 		return err
 	}
 	if c.node.Revoked(grant.ID) {
-		return unauthenticated.with("the token has been revoked")
+		return errRevoked
 	}
 	c.grant = grant
 	admission.Vouch(c.r)
