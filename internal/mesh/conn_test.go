@@ -62,6 +62,21 @@ func TestAFramesLengthAloneCostsNoMemory(t *testing.T) {
 	}
 }
 
+func TestAFrameUnpacksToNoMoreThanItClaims(t *testing.T) {
+	huge := make([]byte, 64<<20)
+	for name, packed := range map[string][]byte{"zstd": testPacker.encoder.EncodeAll(huge, nil), "S2": packLightly(huge, nil)} {
+		header := binary.AppendUvarint(binary.AppendUvarint([]byte{1}, 1<<10), uint64(len(packed)))
+		c := bufferConn(bytes.NewBuffer(append(header, packed...)))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, _, err := c.Receive(1 << 20)
+		runtime.ReadMemStats(&after)
+		if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 16<<20 {
+			t.Errorf("64 MiB of %s that claimed to be 1 KiB took %d bytes and gave: %v", name, spent, err)
+		}
+	}
+}
+
 func FuzzFrames(f *testing.F) {
 	var stream bytes.Buffer
 	_ = bufferConn(&stream).Send(7, bytes.Repeat([]byte("payload"), 100))
