@@ -132,7 +132,11 @@ func (g *Gossip) Close() {
 
 // answer serves one call from a peer.
 func (g *Gossip) answer(conn *mesh.Conn) {
-	defer closeWith(g.ctx, conn)()
+	if g.Replica.Roster().Removed(conn.Peer) {
+		g.turnAway(conn)
+		return
+	}
+	defer g.track(g.ctx, conn)()
 	kind, payload, err := receive(conn, frameBytesMax)
 	switch {
 	case err != nil:
@@ -146,13 +150,22 @@ func (g *Gossip) answer(conn *mesh.Conn) {
 	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "kind", kind, "error", err)
 }
 
+// turnAway tells a removed member so. It may be a thief, so it gets little time and no
+// memory. Its request for a link is read, or the close could overtake the refusal.
+func (g *Gossip) turnAway(conn *mesh.Conn) {
+	ctx, cancel := context.WithTimeout(g.ctx, g.Endpoint.Timeout)
+	defer cancel()
+	defer closeWith(ctx, conn)()
+	_, _, _ = conn.Receive(addressBytesMax)
+	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "error", refusedRemoved.send(conn))
+}
+
 // removed reports whether this member knows that it is out of the cluster.
 func (g *Gossip) removed() bool {
 	return g.Standing.Get().Removed || g.Replica.Roster().Removed(g.self)
 }
 
 func (g *Gossip) serve(conn *mesh.Conn, kind byte, request []byte) error {
-	defer g.track(g.ctx, conn)()
 	switch kind {
 	case kindLink:
 		return g.acceptLink(conn, request)

@@ -1,0 +1,57 @@
+package node_test
+
+import (
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/mesh"
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/roster"
+)
+
+// Its certificate still passes the handshake, and each call that it kept open could hold a whole frame.
+func TestARemovedMemberCannotKeepACallOpenByNeverSayingWhatItWants(t *testing.T) {
+	const ping = 6 // a kind of frame
+	dir := t.TempDir()
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	york := roster.Member{ID: 1, Name: "york", Address: ln.Addr().String()}
+	must(t, identity.Found(dir, []roster.Member{york, {ID: 2, Name: "leeds", Address: "127.0.0.1:1"}}))
+	own, err := identity.Load(filepath.Join(dir, "york", identity.MemberDir))
+	must(t, err)
+	stolen, err := identity.Load(filepath.Join(dir, "leeds", identity.MemberDir))
+	must(t, err)
+	data := filepath.Join(dir, "york", "data")
+	must(t, node.Found(data))
+	n, err := node.Start(node.Options{
+		Dir: data, Identity: own, Network: socket{&mesh.TCP{}, ln}, Logger: slog.New(slog.DiscardHandler),
+		GossipInterval: 20 * time.Millisecond, Retention: time.Hour, LogLimit: 1 << 20, Memory: 4 << 20, MaxSiblings: 1,
+	})
+	must(t, err)
+	defer n.Close()
+
+	const patience = 20 * time.Second
+	thief := &mesh.Endpoint{Identity: stolen, Network: &mesh.TCP{}, ConnectTimeout: patience, AnswerTimeout: patience, Timeout: patience}
+	before, err := thief.Dial(t.Context(), york)
+	must(t, err)
+	defer before.Close()
+	must(t, before.Send(ping, nil))
+	_, err = n.RemoveMember(t.Context(), "leeds", true)
+	must(t, err)
+	after, err := thief.Dial(t.Context(), york)
+	must(t, err)
+	defer after.Close()
+
+	giveUp := time.Now().Add(patience)
+	for stillOpen := []*mesh.Conn{before, after}; len(stillOpen) > 0; time.Sleep(10 * time.Millisecond) {
+		stillOpen = slices.DeleteFunc(stillOpen, func(conn *mesh.Conn) bool { return conn.Send(ping, nil) != nil })
+		if time.Now().After(giveUp) {
+			t.Fatalf("%d of its 2 calls are still open", len(stillOpen))
+		}
+	}
+}
