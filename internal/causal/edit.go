@@ -120,9 +120,11 @@ func (b Batch) Append(buf []byte) []byte {
 	return codec.AppendList(codec.AppendUint(b.First.Append(buf), b.Time), b.Edits, Edit.append)
 }
 
+// editBytes is the least that an encoded edit takes.
+const editBytes = 5
+
 // ParseBatch reads what Batch.Append wrote. The values alias data.
 func ParseBatch(data []byte) (Batch, error) {
-	const editBytes = 5
 	r := codec.NewReader(data)
 	b := Batch{First: ReadDot(r), Time: int64(r.Uint()), Edits: codec.ReadList(r, editBytes, readEdit)}
 	if len(b.Edits) == 0 {
@@ -140,4 +142,22 @@ func BatchSpan(data []byte) (first Dot, edits int, err error) {
 		return Dot{}, 0, codec.ErrMalformed
 	}
 	return first, edits, nil
+}
+
+// CutBatch returns the encoded batch that data starts with, and what follows it.
+func CutBatch(data []byte) (batch, rest []byte, err error) {
+	r := codec.NewReader(data)
+	_, _, edits := ReadDot(r), r.Uint(), r.Count(editBytes)
+	for range edits {
+		for range r.Count(dotBytes + 1) {
+			readReplaced(r)
+		}
+		if _, key, _ := r.Bool(), r.Bytes(), r.Bytes(); len(key) == 0 {
+			r.Fail()
+		}
+	}
+	if edits == 0 || r.Failed() {
+		return nil, nil, codec.ErrMalformed
+	}
+	return slices.Clip(data[:len(data)-len(r.Rest())]), r.Rest(), nil
 }

@@ -81,6 +81,9 @@ func (r *Reader) Count(itemBytes int) int {
 // More reports whether there is anything left to read.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 
+// Rest returns what is left to read.
+func (r *Reader) Rest() []byte { return r.rest }
+
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.rest, r.bad = nil, true }
 

@@ -144,16 +144,16 @@ func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 	return f.appendSynced(frame), true, nil
 }
 
-// send sends the frame that next returned.
+// send sends the frame that next returned, and spoils it.
 func (f *feed) send(conn *mesh.Conn, frame []byte) error {
 	if f.ownBytes < sharedBytesMin {
-		return conn.Send(kindEdits, frame)
+		return conn.Send(kindEdits, frameOfEdits(frame))
 	}
 	relayed := len(frame) - f.ownBytes
 	if relayed > 0 {
-		conn.Queue(kindEdits, frame[:relayed])
+		conn.Queue(kindEdits, frameOfEdits(frame[:relayed]))
 	}
-	conn.QueueShared(kindEdits, frame[relayed:])
+	conn.QueueShared(kindEdits, frameOfEdits(frame[relayed:]))
 	return conn.Flush()
 }
 

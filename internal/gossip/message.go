@@ -86,19 +86,6 @@ func unexpected(kind byte) error {
 	return fmt.Errorf("a frame of kind %d: %w", kind, codec.ErrMalformed)
 }
 
-func parseEdits(payload []byte) (batches [][]byte, err error) {
-	r := codec.NewReader(payload)
-	for r.More() {
-		// Refused here, or a frame of zeros would become millions of empty batches.
-		batch := r.Bytes()
-		if _, _, err := causal.BatchSpan(batch); err != nil {
-			return nil, err
-		}
-		batches = append(batches, batch)
-	}
-	return batches, r.Done()
-}
-
 // A mood is the part of a member's state that is in all its news.
 type mood uint8
 

@@ -27,7 +27,7 @@ var reencoders = map[byte]func([]byte) ([]byte, error){
 		for _, batch := range batches {
 			frame = codec.AppendBytes(frame, batch)
 		}
-		return frame, err
+		return frameOfEdits(frame), err
 	},
 }
 
@@ -46,7 +46,7 @@ func samples() map[byte][]byte {
 		kindAsk:    appendAsk(nil, replica.Ask{Clock: clock, Listed: []string{"k"}, Full: true}, "after"),
 		kindOffer:  appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
 		kindPart:   appendPart(nil, replica.Part{Deltas: causal.Columns{Shapes: []byte("shapes"), Numbers: []byte("numbers")}, Through: "k", Last: true, Read: 2, Sent: 1}),
-		kindEdits:  codec.AppendBytes(nil, batch.Append(nil)),
+		kindEdits:  batch.Append(nil),
 	}
 }
 
@@ -90,14 +90,15 @@ func TestAShortFrameCannotRepeatALongClockWithoutEnd(t *testing.T) {
 	}
 }
 
+// Parsing may spoil its input.
 func FuzzMessage(f *testing.F) {
 	for kind, sample := range samples() {
 		f.Add(kind, sample)
 	}
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		if reencode := reencoders[kind]; reencode != nil {
-			if once, err := reencode(payload); err == nil {
-				if twice, err := reencode(once); err != nil || !bytes.Equal(once, twice) {
+			if once, err := reencode(bytes.Clone(payload)); err == nil {
+				if twice, err := reencode(bytes.Clone(once)); err != nil || !bytes.Equal(once, twice) {
 					t.Fatalf("%x reads back as %x, %v", once, twice, err)
 				}
 			}

@@ -151,7 +151,7 @@ func (g *Gossip) sendReplayed(conn *mesh.Conn, r *replayer) (err error) {
 	if err := g.Replica.Log().Sync(g.ctx, r.lastOwn); err != nil {
 		return err
 	}
-	if r.follows() {
+	if r.frame = frameOfEdits(r.frame); r.follows() {
 		err = conn.Send(kindEdits, r.frame)
 	} else {
 		err = g.sendPaced(g.ctx, conn, kindEdits, r.frame)
