@@ -168,8 +168,11 @@ func (g *Gossip) hearRoutes(l *link, n news) error {
 
 // hearClocks compares the peer's clock and watermark with this member's clock.
 func (g *Gossip) hearClocks(l *link, n news) {
+	stable := g.Replica.Watermark()
 	for _, d := range n.watermark {
-		l.watermark.Raise(d)
+		if !stable.Covers(d) {
+			l.watermark.Raise(d)
+		}
 	}
 	g.Replica.Inspect(func(clock causal.Clock) {
 		l.ahead = l.ahead.Beyond(clock)

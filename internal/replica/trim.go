@@ -20,7 +20,7 @@ const (
 	pressedRest = 4
 	// passRest is the same between passes over the queue. A pass costs nearly as
 	// much for a second's tombstones as for ten, since each origin has its own place.
-	passRest, passRestMax = 500, 5 * time.Second
+	passRest, passRestMax = 2000, 5 * time.Second
 	// untidyMax bounds the records waiting to be rewritten. One that finds no
 	// place is noticed again when it next costs a read as much.
 	untidyMax = 256

@@ -10,9 +10,8 @@ import (
 // the size of the cluster: the interval between its own grows instead.
 const reportsPerRound = 10
 
-// reviewsPerInterval bounds how often expiries and the watermark are worked out, which
-// reads every member's entry in every member's report. Up to 150 members it is each round.
-const reviewsPerInterval = 10
+// Up to reviewedEachRound members, expiries and the watermark are worked out in every round.
+const reviewedEachRound = 150
 
 // A Tracker holds the latest report of every member. It is not safe for
 // concurrent use.
@@ -78,6 +77,13 @@ func (t *Tracker) SetMembers(ids []causal.MemberID) {
 
 func (t *Tracker) interval() time.Duration {
 	return max(t.round, min(t.round*time.Duration(len(t.members))/reportsPerRound, t.retention/10))
+}
+
+// reviewInterval grows as a review's cost does, which reads every member's entry in
+// every member's report. Members take each other's watermarks meanwhile.
+func (t *Tracker) reviewInterval() time.Duration {
+	n := time.Duration(len(t.members))
+	return min(t.round*n*n/(reviewedEachRound*reviewedEachRound), t.interval())
 }
 
 // spreadRounds is more than a report needs to cross the cluster.
@@ -191,12 +197,11 @@ func (r Round) unstable() []causal.Dot { return r.Claim.Beyond(r.Watermark).Dots
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	total := r.Clock.Total()
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
-	review := r.Now.Sub(t.reviewedAt) >= t.interval()/reviewsPerInterval-t.round/2
+	review := t.due(&t.reviewedAt, r.Now, t.reviewInterval())
 	if review {
-		t.reviewedAt = r.Now
 		t.expire(r, total)
 	}
-	if reported = t.due(r.Now) || t.urgent; reported {
+	if reported = t.due(&t.ownAt, r.Now, t.interval()) || t.urgent; reported {
 		t.report(r)
 	}
 	if !review {
@@ -205,14 +210,14 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	return t.minimum(r), reported
 }
 
-// due reports whether an interval has ended. Each member's first is cut short by
-// a different amount, or members that started together would report in bursts.
-func (t *Tracker) due(now time.Time) bool {
+// due reports whether an interval has ended since last, and if so begins the next. Each member's
+// first is cut short by a different amount, or members that started together would act in bursts.
+func (t *Tracker) due(last *time.Time, now time.Time, interval time.Duration) bool {
 	switch {
-	case t.ownAt.IsZero():
-		t.ownAt = now.Add(-time.Duration(t.self.Phase() * float64(t.interval())))
-	case now.Sub(t.ownAt) >= t.interval()-t.round/2:
-		t.ownAt = now
+	case last.IsZero():
+		*last = now.Add(-time.Duration(t.self.Phase() * float64(interval)))
+	case now.Sub(*last) >= interval-t.round/2:
+		*last = now
 	default:
 		return false
 	}
