@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"hash/maphash"
 	"sync/atomic"
@@ -98,6 +99,13 @@ func (g *group) replay(e editlog.Entry) error {
 	}
 	g.add(b, e.Batch, note)
 	return nil
+}
+
+// detach gives the log copies of the batches.
+func (g *group) detach() {
+	for i := range g.entries {
+		g.entries[i].Batch = bytes.Clone(g.entries[i].Batch)
+	}
 }
 
 // commit appends the group to the log and applies it to the store. It returns

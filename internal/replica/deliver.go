@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -19,6 +20,17 @@ type arrival struct {
 	causal.Batch
 	encoded []byte
 	awaited causal.Dot // what it lacked when it was last looked at
+}
+
+// sharedBytesMax is the largest frame that a few of its batches may keep alive. The
+// log and the parking count only the batches, and a returning member can use few of each frame's.
+const sharedBytesMax = 32 << 10
+
+// detached returns a with memory of its own.
+func (a arrival) detached() arrival {
+	a.encoded = bytes.Clone(a.encoded)
+	a.Batch, _ = causal.ParseBatch(a.encoded) // it has been parsed once
+	return a
 }
 
 // A Tally says what became of some batches, in edits.
@@ -65,10 +77,16 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 		case r.parked.holds(a.First):
 			d.Duplicates += len(a.Edits)
 		default:
+			if size > sharedBytesMax {
+				a = a.detached()
+			}
 			r.parked.park(a, readiness)
 		}
 	}
 	r.parked.release(r.history.Clock, d.deliver)
+	if size > sharedBytesMax && d.group != nil && d.group.bytes < size/2 {
+		d.group.detach()
+	}
 	d.commit()
 	return d.Tally, d.err
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -46,6 +48,30 @@ func TestParkingIsBoundedAndAReplayBringsWhatItDropped(t *testing.T) {
 	}
 	if c.replay(b); c.Clock().Digest() != b.Clock().Digest() || c.parked.bytes != 0 {
 		t.Fatalf("after a replay %d edits are delivered and %d bytes parked", c.Clock().Total(), c.parked.bytes)
+	}
+}
+
+func TestAFewBatchesDoNotKeepALargeFrameAlive(t *testing.T) {
+	a, b, c := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	a.write(Op{Key: "large", Value: make([]byte, sharedBytesMax)})
+	c.replay(a)
+	a.put("delivered", "x", nil)
+	a.put(wagon, "x", nil)
+	b.replay(a)
+	b.put(wagon, "parked", b.get(wagon).Context)
+
+	var frame [][]byte
+	for _, batch := range append(a.batches(1)[:2], b.batches(4)...) {
+		frame = append(frame, bytes.Clone(batch))
+	}
+	c.deliver(frame...)
+	for _, batch := range frame {
+		clear(batch)
+	}
+	c.deliver(a.batches(3)...)
+	c.want(wagon, "parked")
+	if !slices.EqualFunc(c.batches(1), b.batches(1), bytes.Equal) {
+		t.Error("the log shares the frame's memory")
 	}
 }
 
