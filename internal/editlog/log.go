@@ -119,6 +119,7 @@ func Open(opts Options) (*Log, error) {
 	if err := errors.Join(l.kept.open(1), l.window.open(opts.First)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
 	}
+	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
 	l.keptClock = l.kept.clock()
 	l.head = l.window.last().next - 1
 	l.written, l.synced = l.head, l.head

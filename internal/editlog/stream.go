@@ -23,6 +23,9 @@ type stream struct {
 	dir          string
 	packer       packer
 	segmentBytes int64
+	// shortBy brings the first roll forward, and so all later ones. Every member
+	// logs the same edits, so all would otherwise make and drop files at the same moments.
+	shortBy int64
 
 	file                  vfs.File // the last segment
 	synced, allocated     int64    // of file
@@ -116,7 +119,8 @@ func (s *stream) append(entries []Entry) error {
 		if err := s.write(s.blocks, entries[:n]); err != nil {
 			return err
 		}
-		if entries = entries[n:]; s.last().bytes >= s.segmentBytes {
+		if entries = entries[n:]; s.last().bytes >= s.segmentBytes-s.shortBy {
+			s.shortBy = 0
 			if err := s.roll(); err != nil {
 				return err
 			}
