@@ -172,7 +172,9 @@ func (g *Gossip) serve(conn *mesh.Conn, kind byte, request []byte) error {
 	case kindReplay:
 		return g.serveReplay(conn, request)
 	case kindTransfer:
-		return g.serveTransfer(conn, string(request))
+		return g.serveTransfer(conn, string(request), sendingMax)
+	case kindSoleTransfer:
+		return g.serveTransfer(conn, string(request), 1)
 	}
 	return unexpected(kind)
 }

@@ -124,7 +124,7 @@ func (g *Gossip) dropSnapshot(name string) {
 }
 
 // begin gives an asker its lease for one connection: the one it names, or a new one.
-func (ld *lender) begin(g *Gossip, asker causal.MemberID, snapshot string, stop context.CancelFunc) (l *lease, replaced string, no refusal) {
+func (ld *lender) begin(g *Gossip, asker causal.MemberID, snapshot string, atOnce int, stop context.CancelFunc) (l *lease, replaced string, no refusal) {
 	ld.mu.Lock()
 	defer ld.mu.Unlock()
 	for l = ld.leases[asker]; l != nil && l.stop != nil; l = ld.leases[asker] {
@@ -146,7 +146,7 @@ func (ld *lender) begin(g *Gossip, asker causal.MemberID, snapshot string, stop 
 	switch {
 	case snapshot != "" && (l == nil || l.snapshot != snapshot):
 		return nil, "", refusedGone
-	case snapshot == "" && (sending >= sendingMax || kept >= leasesMax):
+	case snapshot == "" && (sending >= atOnce || kept >= leasesMax):
 		return nil, "", refusedBusy
 	case snapshot == "":
 		if l != nil {

@@ -34,6 +34,7 @@ const (
 	kindDone
 	kindTransfer
 	kindValues
+	kindSoleTransfer // a transfer, unless the sender is busy with another
 )
 
 const (

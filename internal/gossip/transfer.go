@@ -3,6 +3,7 @@ package gossip
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -31,12 +32,17 @@ type inbound struct {
 	hangUp func()
 }
 
-// transfer gets a state delta from the first of peers that will give one.
-func (g *Gossip) transfer(peers []causal.MemberID, full bool) (err error) {
-	for _, peer := range peers {
+// transfer gets a state delta from the first of peers that will give one. Two from
+// one sender share its link, so each of equals is first asked for the whole of it.
+func (g *Gossip) transfer(equals, peers []causal.MemberID, full bool) (err error) {
+	for i, peer := range slices.Concat(equals, peers) {
+		kind := kindTransfer
+		if i < len(equals) {
+			kind = kindSoleTransfer
+		}
 		var stage *replica.Stage
 		var in *inbound
-		if stage, in, err = g.beginTransfer(peer, full); err == nil {
+		if stage, in, err = g.beginTransfer(peer, kind, full); err == nil {
 			return g.finishTransfer(stage, in)
 		}
 		g.noteNoRoom(err)
@@ -53,8 +59,8 @@ func (g *Gossip) noteNoRoom(err error) {
 }
 
 // beginTransfer stops delivery only once the peer has said that it is free.
-func (g *Gossip) beginTransfer(peer causal.MemberID, full bool) (*replica.Stage, *inbound, error) {
-	in, err := g.callLender(peer, "")
+func (g *Gossip) beginTransfer(peer causal.MemberID, kind byte, full bool) (*replica.Stage, *inbound, error) {
+	in, err := g.callLender(peer, kind, "")
 	if err != nil {
 		return nil, nil, err
 	}
@@ -79,8 +85,8 @@ func (g *Gossip) beginTransfer(peer causal.MemberID, full bool) (*replica.Stage,
 	return stage, in, nil
 }
 
-func (g *Gossip) callLender(peer causal.MemberID, snapshot string) (*inbound, error) {
-	conn, hangUp, err := g.call(g.ctx, peer, kindTransfer, func() []byte { return []byte(snapshot) })
+func (g *Gossip) callLender(peer causal.MemberID, kind byte, snapshot string) (*inbound, error) {
+	conn, hangUp, err := g.call(g.ctx, peer, kind, func() []byte { return []byte(snapshot) })
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +196,7 @@ func (g *Gossip) hasLinkOtherThan(peer causal.MemberID) bool {
 }
 
 func (g *Gossip) resumeTransfer(stage *replica.Stage) (*inbound, error) {
-	in, err := g.callLender(stage.Sender, stage.Offer.Snapshot)
+	in, err := g.callLender(stage.Sender, kindTransfer, stage.Offer.Snapshot)
 	if err != nil {
 		return nil, connError{err}
 	}

@@ -290,3 +290,35 @@ func TestATransferThatCannotFitIsRefusedBeforeItStarts(t *testing.T) {
 		check(c, !has(small, "transfer_too_large"), "the condition outlived its cause")
 	})
 }
+
+func TestTwoEmptyDisksShareASenderOnlyIfNoOtherIsFree(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, RepairRate: 32 << 10}, func(c *sim.Cluster) {
+		near, far, emptied := c.Members[0], c.Members[1], c.Members[2:]
+		const records = 2000
+		fill(near, 0, records)
+		settle(c)
+		refill := func() (fromNear, fromFar uint64) {
+			fromNear, fromFar = recordsRead(near), recordsRead(far)
+			for _, m := range emptied {
+				m.Wipe()
+			}
+			for _, m := range emptied {
+				m.Start()
+			}
+			c.Rounds(8)
+			fromNear, fromFar = recordsRead(near)-fromNear, recordsRead(far)-fromFar
+			check(c, every(emptied, func(m *sim.Member) bool { return m.Status().CatchUp != nil })(), "one of them is not being sent anything")
+			c.Await("both to be ready", 60, every(emptied, func(m *sim.Member) bool { return m.Node().Ready() }))
+			return fromNear, fromFar
+		}
+
+		for _, m := range emptied {
+			c.Net.Shape(m, far, 40*time.Millisecond, 0)
+		}
+		fromNear, fromFar := refill()
+		check(c, fromNear > 0 && fromFar > 0, "the senders read %d and %d records", fromNear, fromFar)
+		c.Partition(far)
+		refill()
+	})
+}
