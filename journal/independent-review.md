@@ -235,4 +235,6 @@ All of these were seen by reading, and not tried. The first four are now in the 
 - An old disk whose roster has one member answers at once.
 - Salvage makes an edit again, and all after it, if only what it replaces is missing. The documents speak only of edits after an unreadable one.
 - If the disk fills in the instant before a landing writes its last table, reads wait until there is room.
-- A stale member compares a peer's clock with one that may not be synced yet. A power cut within a round could leave it ready, and that little short.
+
+One more has since been closed. A stale member compared a peer's clock with one that might not be synced yet, so a power cut could have left it ready and a little short. It now waits for
+that clock to be durable too. **This has no test:** some 1,000 timings of a simulated member with a slow disk never met the gap.

@@ -74,3 +74,24 @@ A landing lays a second copy of the store over the first, and so makes every par
 
 The first whole run at 40 million records, at `b97af5e`, caught up in 564 s, but [on too few cores](../docs/performance.md#outage-one-member-cut-off). It showed a leak that had nothing to do with outages: a writer's
 store held 1.6 GiB of receipts, most of them forgotten. Each era's lie in partitions that nothing is written to again, so none of those ever fell due. Since `7bf2569` a partition that is mostly expired does.
+
+## Two resyncs, one sender
+
+The [outside check](../docs/check.md) was run at `d40eea9` in six shapes that it had not had before, with 6 to 28 members, for 16 minutes each: 8,970,034 operations and no wrong answer.
+One shape missed the bound of promise 4, in one healing of 96:
+
+    depot-lab check --seed 8102 --duration 16m --members 12 --phase 10s --link-mbit 4
+
+It took 64 rounds against 53. The logs show two wiped members asking the same sender, 0.3 s apart, and each taking 17 s for what the link carries in 9. Ten others were idle.
+Chance was meant to spread askers, but it only breaks ties, and members seldom tie.
+
+| option | |
+| --- | --- |
+| one transfer for each sender | A ten-minute resync would block the small delta that only this sender can give. |
+| a sender tells its neighbours that it is busy | Too late for two that ask within a round trip, as members that start together do. |
+| **ask first for a sender to oneself, then settle for sharing** | Chosen. It costs a refused call for each busy peer, and up to two rounds when there is only one. |
+
+Only a full resync does this, since for a partial delta the peers are not equally good. A member that has just started knows one link, so it does not settle until that is a round old.
+`TestTwoEmptyDisksShareASenderOnlyIfNoOtherIsFree` failed ten times of ten before the change.
+
+Of the other shapes, one (seed 8103, a retention of 20 s and phases as long) kept every promise but was judged to show too little, since nobody had time to expire.

@@ -199,8 +199,9 @@ func (g *Gossip) hearClocks(l *link, n news) {
 			}
 			g.judgeJoining(clock)
 		}
+		if l.readyClock == nil && l.mood&moodReady != 0 && g.Standing.Get().Stale != "" {
+			l.readyClock = clock.Clone() // since some of it may not be synced yet
+			l.readyClock.Join(l.ahead)
+		}
 	})
-	if l.readyClock == nil && l.mood&moodReady != 0 {
-		l.readyClock = l.ahead.Clone()
-	}
 }
