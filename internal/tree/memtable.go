@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
@@ -140,6 +141,20 @@ func (m *memtable) find(key []byte, after place, s *stack) {
 	}
 }
 
+// warm reads the start of some keys and of their newest entries, so that their cache misses
+// overlap. It returns a sum, which keeps the compiler from dropping the reads.
+func (m *memtable) warm(ids []keyID) (sum byte) {
+	var places [warmAhead]place
+	for i, id := range ids {
+		places[i] = m.newest[id]
+		sum += byte(m.keys.places[id])
+	}
+	for i, id := range ids {
+		sum += m.values.first(places[i]) + m.keys.arena.first(m.keys.places[id])
+	}
+	return sum
+}
+
 // gather adds to s those of a key's entries that were added later than after, and no later than upTo.
 func (m *memtable) gather(id keyID, after, upTo place, s *stack) {
 	for at := m.newest[id]; at > after && !s.whole; {
@@ -170,7 +185,7 @@ func (o *order) sort(keys *keyList) {
 	if len(o.unsorted) == 0 {
 		return
 	}
-	slices.SortFunc(o.unsorted, func(a, b keyID) int { return bytes.Compare(keys.at(a), keys.at(b)) })
+	keys.sort(o.unsorted)
 	merged := make([]keyID, 0, len(o.partial)+len(o.unsorted))
 	for _, id := range o.unsorted {
 		below := keys.below(o.partial, keys.at(id))
@@ -193,6 +208,36 @@ func (k *keyList) add(key []byte) keyID {
 }
 
 func (k *keyList) at(id keyID) []byte { return k.arena.at(k.places[id]) }
+
+// sort puts some keys in order. It compares the eight bytes that follow what
+// they all share as a number, and looks at the keys again only if those are equal.
+func (k *keyList) sort(ids []keyID) {
+	shared := k.at(ids[0])
+	for _, id := range ids {
+		for key := k.at(id); !bytes.HasPrefix(key, shared); {
+			shared = shared[:len(shared)-1]
+		}
+	}
+	type ranked struct {
+		rank uint64
+		id   keyID
+	}
+	list := make([]ranked, len(ids))
+	for i, id := range ids {
+		var next [8]byte
+		copy(next[:], k.at(id)[len(shared):])
+		list[i] = ranked{binary.BigEndian.Uint64(next[:]), id}
+	}
+	slices.SortFunc(list, func(a, b ranked) int {
+		if a.rank != b.rank {
+			return cmp.Compare(a.rank, b.rank)
+		}
+		return bytes.Compare(k.at(a.id), k.at(b.id))
+	})
+	for i, r := range list {
+		ids[i] = r.id
+	}
+}
 
 // below counts the keys of a strand that are below key.
 func (k *keyList) below(strand []keyID, key []byte) int {
@@ -249,3 +294,5 @@ func (a *arena) at(p place) []byte {
 	end := lengthBytes + binary.LittleEndian.Uint32(b)
 	return b[lengthBytes:end:end]
 }
+
+func (a *arena) first(p place) byte { return a.chunks[p>>32-1][uint32(p)] }

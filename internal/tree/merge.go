@@ -106,7 +106,9 @@ func (m *memtable) view(mu *sync.RWMutex) *memView {
 // A strandSource reads one strand of a memtable.
 type strandSource struct {
 	*memView
-	rest []keyID
+	rest   []keyID
+	taken  int
+	warmed byte
 }
 
 func (s *strandSource) skip(n int) ([]byte, error) {
@@ -120,6 +122,9 @@ func (s *strandSource) seek(key []byte) ([]byte, error) { return s.skip(s.keys.b
 
 func (s *strandSource) take(into *stack) ([]byte, error) {
 	s.mu.RLock()
+	if s.taken++; s.taken%warmAhead == 0 {
+		s.warmed += s.memtable.warm(s.rest[1:min(len(s.rest), 1+warmAhead)])
+	}
 	s.memtable.gather(s.rest[0], nowhere, s.upTo, into)
 	s.mu.RUnlock()
 	return s.skip(1)
@@ -152,7 +157,7 @@ func (m *merge) start(from []byte, memtables []*memView, pieces []piece) {
 	for _, v := range slices.Backward(memtables) {
 		for _, strand := range v.strands {
 			if bytes.Compare(v.keys.at(strand[len(strand)-1]), from) >= 0 {
-				m.add(&strandSource{v, strand}, v.keys.at(strand[0]))
+				m.add(&strandSource{memView: v, rest: strand}, v.keys.at(strand[0]))
 			}
 		}
 	}
