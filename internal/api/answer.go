@@ -24,7 +24,6 @@ var (
 )
 
 const (
-	timeLayout = "2006-01-02T15:04:05.000Z"
 	// valuePiece is how much of a value is encoded at once. Escapes can make
 	// text six times longer. It is a multiple of three, as base64 needs.
 	valuePiece = 3 << 11
@@ -147,8 +146,14 @@ func (a *answer) sibling(v *causal.Version) {
 		a.raw(`,"value_base64":"`).binary(v.Value)
 	}
 	a.raw(`","member":`).quote(a.node.MemberName(v.Dot.Origin.Member())).raw(`,"time":"`)
-	a.buf = time.UnixMilli(v.Time).UTC().AppendFormat(a.buf, timeLayout)
+	a.buf = appendTime(a.buf, time.UnixMilli(v.Time).UTC())
 	a.raw(`"}`)
+}
+
+// appendTime writes a time in UTC to the millisecond. A layout for that would take three times as long.
+func appendTime(b []byte, t time.Time) []byte {
+	b, ms := t.AppendFormat(b, time.RFC3339), t.Nanosecond()/1e6
+	return append(b[:len(b)-len("Z")], '.', byte('0'+ms/100), byte('0'+ms/10%10), byte('0'+ms%10), 'Z')
 }
 
 // text writes the inside of a JSON string, in pieces that end between characters.

@@ -31,7 +31,7 @@ func (c *call) pathOp(deletes bool) (replica.Op, error) {
 	if len(c.r.Header[contextHeader]) > 1 {
 		return replica.Op{}, badContext.with("send one %s header, not several", contextHeader)
 	}
-	return c.newOp(c.subject, c.r.Header.Get(contextHeader), deletes)
+	return c.newOp(c.subject, c.header(contextHeader), deletes)
 }
 
 // newOp checks the parts that a put and a delete have in common.
@@ -65,7 +65,7 @@ func (c *call) write(ops []replica.Op) ([]replica.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := replica.Request{Ops: ops, IdempotencyKey: c.r.Header.Get(idempotencyHeader)}
+	request := replica.Request{Ops: ops, IdempotencyKey: c.header(idempotencyHeader)}
 	if len(request.IdempotencyKey) > idempotencyKeyBytesMax {
 		return nil, badRequest.with("%s is over %d bytes", idempotencyHeader, idempotencyKeyBytesMax)
 	}

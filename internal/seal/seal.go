@@ -14,7 +14,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -36,8 +35,9 @@ const (
 )
 
 const (
-	macBytes     = 16
-	sessionBytes = 16 // origin and position
+	macBytes       = 16
+	sessionBytes   = 16 // origin and position
+	recentSessions = 8
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -45,9 +45,10 @@ var encoding = base64.RawURLEncoding.Strict()
 // A Sealer seals and opens under one secret. It is safe for concurrent use.
 type Sealer struct {
 	macs sync.Pool // of *mac: keying an HMAC costs more than using it
-	// latest is the last session sealed: every answer between two syncs has the same,
-	// and most requests bring it back.
-	latest atomic.Pointer[session]
+	// recent are the last sessions sealed: every answer between two syncs has the same,
+	// and most requests bring back one of the last few.
+	recent [recentSessions]atomic.Pointer[session]
+	sealed atomic.Uint32 // how many; it says which is the latest
 }
 
 type session struct {
@@ -86,7 +87,7 @@ func (s *Sealer) OpenContext(key, text string) (causal.Context, error) {
 
 // Session seals a moment in one replica's history. The origin names the member.
 func (s *Sealer) Session(origin causal.Origin, position uint64) string {
-	if known := s.latest.Load(); known != nil && known.origin == origin && known.position == position {
+	if known := s.recent[s.sealed.Load()%recentSessions].Load(); known != nil && known.origin == origin && known.position == position {
 		return known.text
 	}
 	m := s.macs.Get().(*mac)
@@ -96,14 +97,16 @@ func (s *Sealer) Session(origin causal.Origin, position uint64) string {
 	m.message = binary.BigEndian.AppendUint64(m.message, position)
 	var buf [64]byte
 	text := string(m.appendSealed(buf[:0], ""))
-	s.latest.Store(&session{origin, position, text})
+	s.recent[s.sealed.Add(1)%recentSessions].Store(&session{origin, position, text})
 	return text
 }
 
 // OpenSession returns the moment in text.
 func (s *Sealer) OpenSession(text string) (origin causal.Origin, position uint64, err error) {
-	if known := s.latest.Load(); known != nil && known.text == text {
-		return known.origin, known.position, nil
+	for age := range uint32(recentSessions) {
+		if known := s.recent[(s.sealed.Load()-age)%recentSessions].Load(); known != nil && known.text == text {
+			return known.origin, known.position, nil
+		}
 	}
 	payload, ok := s.open(formatSession, "", text)
 	if !ok || len(payload) != sessionBytes {
@@ -114,7 +117,8 @@ func (s *Sealer) OpenSession(text string) (origin causal.Origin, position uint64
 
 func (s *Sealer) open(format byte, key, text string) (payload []byte, ok bool) {
 	raw, err := encoding.DecodeString(text)
-	if err != nil || strings.ContainsAny(text, "\r\n") || len(raw) < 1+macBytes || raw[0] != format {
+	// Decoding skips line ends, which would give one text many spellings.
+	if err != nil || encoding.EncodedLen(len(raw)) != len(text) || len(raw) < 1+macBytes || raw[0] != format {
 		return nil, false
 	}
 	message, tag := raw[:len(raw)-macBytes], raw[len(raw)-macBytes:]
