@@ -9,13 +9,15 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
-// idleMeter returns a function that says how many of this process's cores have
-// stood idle since its last call. It is nil where there are cores to spare,
-// or where the kernel does not say.
-func idleMeter() func() float64 {
+// idleMeter returns a function that says what share of this process's cores has
+// stood idle since it last looked. It is nil where the kernel does not say.
+//
+// A machine with several cores is looked at only while it sends a catch-up. Its
+// other chores are too small to matter, and hundreds of members may be sharing it.
+func idleMeter() func(repairing bool) float64 {
 	var cores unix.CPUSet
 	proc, err := procfs.NewDefaultFS()
-	if !signal.Cramped() || err != nil || unix.SchedGetaffinity(0, &cores) != nil {
+	if err != nil || unix.SchedGetaffinity(0, &cores) != nil {
 		return nil
 	}
 	idleSeconds := func() (seconds float64) {
@@ -31,9 +33,12 @@ func idleMeter() func() float64 {
 	if idle == 0 {
 		return nil
 	}
-	return func() float64 {
+	return func(repairing bool) float64 {
+		if !repairing && !signal.Cramped() {
+			return 1
+		}
 		before, since := idle, at
 		idle, at = idleSeconds(), time.Now()
-		return (idle - before) / at.Sub(since).Seconds()
+		return (idle - before) / at.Sub(since).Seconds() / float64(cores.Count())
 	}
 }

@@ -2,4 +2,4 @@
 
 package main
 
-func idleMeter() func() float64 { return nil }
+func idleMeter() func(repairing bool) float64 { return nil }

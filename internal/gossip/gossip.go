@@ -43,8 +43,9 @@ type Options struct {
 	Linger time.Duration
 	// RepairRate bounds the bytes a second that go to replays and state deltas.
 	RepairRate int64
-	// Idle, if not nil, says how many cores have stood idle since it was last asked.
-	Idle func() float64
+	// Idle, if not nil, says what share of the cores has lately stood idle. It is told
+	// whether this member is sending a catch-up.
+	Idle func(repairing bool) float64
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
 }

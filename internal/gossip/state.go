@@ -18,7 +18,7 @@ type state struct {
 	stopped      bool // the disk is full or has failed
 	busy         bool
 	pressed      bool      // edits are starting to queue for it
-	idle         float64   // cores, as of the last review of the pace
+	idle         float64   // share of the cores, as of the last review of the pace
 	swamped      bool      // edits are arriving faster than it can deliver them
 	starved      bool      // of CPU, though it has few edits to deliver
 	shedding     bool      // and so it asks its neighbours to relay by others

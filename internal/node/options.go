@@ -26,8 +26,8 @@ type Options struct {
 	GossipInterval, Retention time.Duration
 	Linger                    time.Duration // zero chooses by cluster size
 	LogLimit, Memory          int64
-	RepairRate                int64          // bytes a second; zero means DefaultRepairRate
-	Idle                      func() float64 // as in gossip.Options
+	RepairRate                int64                        // bytes a second; zero means DefaultRepairRate
+	Idle                      func(repairing bool) float64 // as in gossip.Options
 	MaxSiblings               int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	AcceptStaleData bool
