@@ -32,10 +32,6 @@ func (g *Gossip) sendPaced(ctx context.Context, conn *mesh.Conn, kind byte, payl
 	return ctx.Err()
 }
 
-// paceMin is the share of its rate that repair always gets. That does not gain on
-// a full load, so a member that is so busy for long sends the asker elsewhere.
-const paceMin = 0.25
-
 // A pacer spreads repair out to a rate, with a burst of a twentieth of a second.
 type pacer struct {
 	*rate.Limiter
@@ -54,27 +50,32 @@ func newPacer(perSecond int64) *pacer {
 // is told how much the member has sent in all, and what share of its cores was idle.
 func (p *pacer) review(total uint64, idle float64) {
 	const (
-		link = 1.6 // times the rate: at the default, 93 Mbit/s
-		core = 0.3 // that the whole rate takes
+		link     = 1.6 // times the rate: at the default, 93 Mbit/s
+		cores    = 0.3 // that the whole rate takes
+		idleKept = 0.1 // with less, a member's clients begin to queue
+		floor    = 0.5 // with less, a replay would hardly gain on a full load
 	)
 	now := time.Now()
 	if whole := p.most * now.Sub(p.reviewed).Seconds(); whole > 0 {
 		repair := float64(p.sent.Swap(0)) / whole
 		others := float64(total-p.total)/whole - repair
-		p.SetLimit(rate.Limit(p.most * max(min(1, link-others, repair+(idle-idleAmple)/core), paceMin)))
+		p.SetLimit(rate.Limit(p.most * max(min(1, link-others, repair+(idle-idleKept)/cores), floor)))
 		p.reviewed, p.total = now, total
 	}
 }
 
 // reviewPace is part of each round.
 func (g *Gossip) reviewPace() {
-	const windowMin = time.Second / 2 // the kernel counts in hundredths of a second
+	const (
+		windowMin  = time.Second / 2 // the kernel counts in hundredths of a second
+		catchUpMin = 0.2             // seconds of the whole rate; less is only the mending of small gaps
+	)
 	if time.Since(g.pace.reviewed) < windowMin {
 		return
 	}
 	idle := 1.0
 	if g.Idle != nil {
-		idle = g.Idle(float64(g.pace.sent.Load()) > g.pace.most*paceMin*windowMin.Seconds())
+		idle = g.Idle(float64(g.pace.sent.Load()) > g.pace.most*catchUpMin)
 	}
 	g.pace.review(g.Endpoint.Traffic.Sent.Load(), idle)
 	g.mu.Lock()

@@ -15,9 +15,9 @@ const (
 	calmRounds = 10
 	// ownEditsHeavy in a second take about a third of a core.
 	ownEditsHeavy = 3000
-	// With less than idleMin of its cores idle a member is saturated. It takes up relaying
-	// again only when idleAmple is, and leaves that much when it sends a catch-up.
-	idleMin, idleAmple = 0.05, 0.15
+	// With less than idleMin of its cores idle a member is saturated. It takes up
+	// relaying again only when idleToRelay is.
+	idleMin, idleToRelay = 0.05, 0.15
 	// starvedRounds is the silence that a starved member excuses in a starved peer.
 	starvedRounds = 2
 	// patientRounds is how long after overload a lag is still put down to it.
@@ -126,7 +126,7 @@ func (g *Gossip) judgeShedding(crowded bool) {
 	// A member with that many clients has better things to do than relay, however it copes.
 	heavy := float64(g.rounds.ownEdits) > ownEditsHeavy*g.Round.Seconds()
 	// What a full core sheds goes to the neighbours, so most of them must still be taking it.
-	full := s.saturated() && shedders <= len(g.links)/3 || s.shedding && s.idle < idleAmple && shedders <= len(g.links)/2
+	full := s.saturated() && shedders <= len(g.links)/3 || s.shedding && s.idle < idleToRelay && shedders <= len(g.links)/2
 	if heavy || (s.swamped || full) && !crowded {
 		s.shedUntil = now.Add(calmRounds * g.Round)
 	}
