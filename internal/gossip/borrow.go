@@ -9,9 +9,14 @@ import (
 	"depotledger.example/depot/internal/replica"
 )
 
-// borrowRounds is how long a member's edits come from two neighbours, after they
-// last held others up.
-const borrowRounds = 1
+const (
+	// borrowRounds is how long a member's edits come from two neighbours, after they
+	// last held others up.
+	borrowRounds = 1
+	// A member whose latest edit here is older than returningRounds has been away, or
+	// its backlog is still coming. Its edits are borrowed for that long.
+	returningRounds = 3
+)
 
 // A loan is the second source of one member's edits. There is never a third: with a
 // backlog under way most neighbours are ahead at some time, and all would push it.
@@ -28,7 +33,7 @@ type loan struct {
 func (g *Gossip) borrow() {
 	lasting := g.waits
 	g.Replica.Inspect(func(clock causal.Clock) {
-		lasting = slices.DeleteFunc(lasting, func(w replica.Wait) bool { return clock.Covers(w.For) || w.For.Origin.Member() == g.self })
+		lasting = slices.DeleteFunc(lasting, func(w replica.Wait) bool { return clock.Covers(w.For) })
 	})
 	if g.waits = g.Replica.Waits(); g.overloaded() {
 		g.waits, lasting = nil, nil
@@ -36,10 +41,26 @@ func (g *Gossip) borrow() {
 	// The neighbour that is known to be furthest ahead comes last, and is kept.
 	slices.SortFunc(lasting, func(a, b replica.Wait) int { return cmp.Compare(a.For.Counter, b.For.Counter) })
 	for _, w := range lasting {
-		route, _ := g.routes.To(w.Origin.Member())
-		g.borrowFrom(route.Via, w.For.Origin.Member())
+		g.borrowFor(w, borrowRounds)
 	}
 	g.reviewLoans()
+}
+
+// borrowReturning does not wait to see if a wait for a returning member lasts. It
+// will: that member's links come back one by one, and its backlog is paced.
+func (g *Gossip) borrowReturning() {
+	for _, w := range g.Replica.Waits() {
+		late := w.For.Origin.Member()
+		if _, lent := g.loans[late]; !lent && time.Since(g.Replica.LastMade(late)) > returningRounds*g.Round {
+			g.borrowFor(w, returningRounds)
+		}
+	}
+}
+
+func (g *Gossip) borrowFor(w replica.Wait, rounds time.Duration) {
+	if route, _ := g.routes.To(w.Origin.Member()); w.For.Origin.Member() != g.self {
+		g.borrowFrom(route.Via, w.For.Origin.Member(), rounds)
+	}
 }
 
 // reviewLoans ends those that have run out. An upstream that its rival has
@@ -62,9 +83,9 @@ func (g *Gossip) overloaded() bool {
 	return g.state.pressed || g.state.starved || time.Now().Before(g.state.patientUntil)
 }
 
-func (g *Gossip) borrowFrom(neighbour, member causal.MemberID) {
+func (g *Gossip) borrowFrom(neighbour, member causal.MemberID, rounds time.Duration) {
 	if route, _ := g.routes.To(member); g.links[neighbour] != nil && route.Via != neighbour {
-		g.loans[member] = loan{neighbour, time.Now().Add(borrowRounds * g.Round)}
+		g.loans[member] = loan{neighbour, time.Now().Add(rounds * g.Round)}
 		g.routeChanged(member)
 	}
 }

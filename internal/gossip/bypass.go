@@ -44,7 +44,8 @@ func (g *Gossip) noteSteady() (some bool) {
 	return some
 }
 
-// bypass borrows what a stalled link carries from the next best neighbours.
+// bypass borrows what a stalled link carries from the next best neighbours,
+// and what else is sure to be late.
 func (g *Gossip) bypass() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -57,9 +58,10 @@ func (g *Gossip) bypass() {
 	if len(stalled) > stalledMax || g.overloaded() {
 		return
 	}
+	g.borrowReturning()
 	for _, l := range stalled {
 		for member, via := range g.routes.Around(l.peer) {
-			g.borrowFrom(via, member)
+			g.borrowFrom(via, member, borrowRounds)
 		}
 		l.steady = false // once is enough
 	}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
 )
 
 // ErrStaging says that edits are not being delivered, because a state delta is
@@ -97,6 +99,12 @@ func (r *Replica) Waits() (waits []Wait) {
 	return waits
 }
 
+// LastMade returns when the last edit that Deliver applied of a member was made, by
+// that member's wall clock. It is a hint: two members may share one answer.
+func (r *Replica) LastMade(m causal.MemberID) time.Time {
+	return time.UnixMilli(r.lastMade[m%roster.MembersMax].Load())
+}
+
 // A delivery cuts one call's batches into groups. After an error it does nothing.
 type delivery struct {
 	Tally
@@ -124,6 +132,7 @@ func (d *delivery) deliver(a arrival) bool {
 	if d.Delivered == 0 || a.Time < d.Oldest {
 		d.Oldest = a.Time
 	}
+	d.r.lastMade[a.First.Origin.Member()%roster.MembersMax].Store(a.Time)
 	d.Newest = max(d.Newest, a.Time)
 	d.Delivered += len(a.Edits)
 	return true

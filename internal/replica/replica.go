@@ -80,6 +80,7 @@ type Replica struct {
 	progressed  signal.Broadcast
 	landings    atomic.Uint64 // odd while a transfer lands
 	touched     [touchedSlots]atomic.Uint64
+	lastMade    [roster.MembersMax]atomic.Int64 // see LastMade
 	recent      recentReads
 	bulky       *bulkyReads
 	scans       chan struct{} // holds one for each page being read

@@ -70,6 +70,32 @@ func TestLiveEditsDoNotWaitForABacklogOnASlowLink(t *testing.T) {
 	})
 }
 
+func TestABusyLinkHardlyWaitsForAReturningMembersEdits(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, Memory: 64 << 20}, func(c *sim.Cluster) {
+		_, fast, slow := abc(c)
+		away := returningDepot(c)
+		c.Net.Shape(slow, away, sim.Delay, 40<<10)
+		made := 0
+		writeUntil := func(done func() bool) time.Duration {
+			began := time.Now()
+			for ; !done() && time.Since(began) < 10*time.Second; made++ {
+				fast.Put("live/"+key(made), "v", nil)
+				c.Sleep(2 * time.Millisecond)
+			}
+			return time.Since(began)
+		}
+		writeUntil(func() bool { return made > 1000 })
+		c.Heal()
+		const record = 2000 // the slow link needs many seconds to get that far
+		writeUntil(func() bool { return len(fast.Values(key(record))) == 1 })
+		fast.Put(key(record), "seen", fast.Get(key(record)).Context)
+		took := writeUntil(func() bool { return slices.Equal(slow.Values(key(record)), []string{"seen"}) })
+		check(c, took < c.Config.Round/5, "the edit took %s", took)
+		c.Converge()
+	})
+}
+
 func TestALateBacklogIsBorrowedFromOneNeighbourAtATime(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 8, Memory: 64 << 20}, func(c *sim.Cluster) {
