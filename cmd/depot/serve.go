@@ -31,7 +31,7 @@ type serveCmd struct {
 	Memory          byteSize      `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
 	MaxSiblings     int           `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
 	Linger          time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
-	RepairRate      byteSize      `env:"DEPOT_REPAIR_RATE" default:"7100KiB" help:"Bytes a second that may go to peers that are catching up."`
+	RepairRate      byteSize      `env:"DEPOT_REPAIR_RATE" default:"7600KiB" help:"Bytes a second that may go to peers that are catching up."`
 	InsecureHTTP    bool          `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
 	AcceptStaleData bool          `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old or empty disk without waiting for a peer: clients may see records go back in time."`
 	Pprof           string        `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`

@@ -50,7 +50,7 @@ func newPacer(perSecond int64) *pacer {
 // is told how much the member has sent in all, and what share of its cores was idle.
 func (p *pacer) review(total uint64, idle float64) {
 	const (
-		link     = 1.6 // times the rate: at the default, 93 Mbit/s
+		link     = 1.5 // times the rate: at the default, 93 Mbit/s
 		cores    = 0.3 // that the whole rate takes
 		idleKept = 0.1 // with less, a member's clients begin to queue
 		floor    = 0.5 // with less, a replay would hardly gain on a full load

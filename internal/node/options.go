@@ -15,7 +15,7 @@ import (
 )
 
 // DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
-const DefaultRepairRate = 7100 << 10
+const DefaultRepairRate = 7600 << 10
 
 // Options says which member to run, and how.
 type Options struct {
