@@ -64,7 +64,7 @@ func (n *Node) inspectFolder() (err error) {
 	}
 	if was := n.standing.Get().Stale; was != "" && n.opts.AcceptStaleData {
 		n.opts.Logger.Warn("answering from a disk that may lack what this member once showed, as asked", "because", was)
-		n.standing.Change(func(s *standing.Standing) { s.Stale, s.Refill = "", false })
+		n.standing.Change(func(s *standing.Standing) { s.Stale, s.Refill, s.Unchecked = "", false, true })
 	}
 	return n.standing.Save()
 }

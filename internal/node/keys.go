@@ -72,7 +72,7 @@ func (n *Node) Watch(ctx context.Context, after replica.Session, prefix string, 
 // Write makes a request's edits, whose keys and sizes the caller has checked.
 func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Request) ([]replica.Result, replica.Session, error) {
 	departing := n.departing()
-	if departing && (req.IdempotencyKey == "" || !n.Ready()) {
+	if departing && (req.IdempotencyKey == "" || !n.run.Load().mayRetire()) {
 		return nil, replica.Session{}, ErrRemoved
 	}
 	r, err := n.admit(after)

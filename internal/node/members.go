@@ -104,7 +104,7 @@ func (n *Node) departing() bool {
 // drain is the leaving member's part in its removal.
 func (n *Node) drain(ctx context.Context, current *run) {
 	members, self := current.replica.Roster(), n.Self().ID
-	if _, drained := members.Drained(self); drained || !members.Leaving(self) || !current.ready() {
+	if _, drained := members.Drained(self); drained || !members.Leaving(self) || !current.mayRetire() {
 		return
 	}
 	err := current.replica.Retire(ctx)

@@ -17,6 +17,8 @@ type run struct {
 	gossip  *gossip.Gossip
 	// salvaging is set while own edits from a damaged log are yet to be put back.
 	salvaging atomic.Bool
+	// postponed is set instead if the node must answer before a peer can say which are lost.
+	postponed atomic.Bool
 	closed    atomic.Bool
 }
 
@@ -79,6 +81,9 @@ func (r *run) close() error {
 func (r *run) ready() bool {
 	return r.gossip.Ready() && !r.salvaging.Load() && !errors.Is(r.replica.Failure(), disk.ErrDamaged)
 }
+
+// mayRetire reports whether no own edit is still to come back, from a peer or from salvage.
+func (r *run) mayRetire() bool { return r.ready() && !r.postponed.Load() }
 
 func (n *Node) reopen(damaged *run, why error) error {
 	_ = damaged.close() // its files are about to go

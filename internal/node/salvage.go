@@ -39,18 +39,19 @@ func (n *Node) setLogAside() error {
 }
 
 // putBackSalvage restores the own edits that no peer had, once the node has
-// caught up with one.
+// caught up with one. Until then it makes none again: the original may have spread, and been deleted.
 func (n *Node) putBackSalvage(ctx context.Context, current *run) {
-	if !current.salvaging.Load() {
+	unchecked := n.standing.Get().Unchecked && len(current.replica.Roster().Members()) > 1
+	if due := current.salvaging.Load() || current.postponed.Load() && !unchecked; !due {
 		return
 	}
-	s := salvager{ctx: ctx, replica: current.replica, remade: map[causal.Dot]causal.Dot{}}
+	s := salvager{ctx: ctx, replica: current.replica, originalsOnly: unchecked, remade: map[causal.Dot]causal.Dot{}}
 	var err error
 	for _, name := range n.salvagedLogs() {
 		if err = editlog.Salvage(n.opts.FS, n.path(name), n.Self().ID, s.putBack); err == nil {
 			_, err = current.replica.DurableClock(ctx)
 		}
-		if err == nil {
+		if err == nil && !unchecked {
 			err = disk.RemoveAll(n.opts.FS, n.path(name))
 		}
 		if err != nil {
@@ -62,13 +63,15 @@ func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 	} else if err != nil {
 		n.opts.Logger.Error("some salvaged edits are not put back, and will be tried again at the next start", "error", err)
 	}
+	current.postponed.Store(unchecked)
 	current.salvaging.Store(false)
 }
 
 type salvager struct {
-	ctx     context.Context
-	replica *replica.Replica
-	remade  map[causal.Dot]causal.Dot
+	ctx           context.Context
+	replica       *replica.Replica
+	originalsOnly bool
+	remade        map[causal.Dot]causal.Dot
 }
 
 // putBack delivers a batch as itself if it can. One that follows a lost edit
@@ -82,6 +85,9 @@ func (s *salvager) putBack(b causal.Batch) error {
 	case causal.Ready:
 		_, err := s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
 		return err
+	}
+	if s.originalsOnly {
+		return nil
 	}
 	request := replica.Request{IdempotencyKey: "\x00salvage " + b.First.String()}
 	for _, e := range b.Edits {

@@ -202,6 +202,41 @@ func TestADamagedStoreIsRefilledAndKeepsItsOwnEdits(t *testing.T) {
 	})
 }
 
+// Only a peer can tell which of the salvaged edits have already spread, and been deleted.
+func TestStaleDataAcceptedOnADamagedStoreResurrectsNothing(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		fill(b, 0, 1000)
+		settle(c)
+		c.Rounds(10)
+		fill(a, 0, 1)
+		c.Converge()
+		erase(b, 0, 1)
+		c.Converge()
+		c.Partition(a)
+		a.Put(wagon, "only here", nil)
+		a.PowerCut()
+		path, size := largest(c, a, replica.StoreDir, ".sst")
+		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+		a.Start()
+		_, _, err := a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
+		wantError(c, "a scan over the damage", err, node.ErrSyncing)
+		c.Rounds(3)
+
+		for _, a.Options.AcceptStaleData = range []bool{true, false} {
+			c.Must(a.Stop())
+			a.Start()
+			c.Await("it to answer with no link", 3, a.Node().Ready)
+		}
+		c.Heal()
+		c.Await("its edit to spread", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+		c.Converge()
+		check(c, len(b.Values(key(0))) == 0, "a deleted record came back")
+		b.Want(wagon, "only here")
+	})
+}
+
 func TestADamagedLogLosesOnlyTheOwnEditsThatCannotBeRead(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
