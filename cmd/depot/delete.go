@@ -7,8 +7,8 @@ import (
 )
 
 type deleteCmd struct {
-	Key     string         `arg:"" help:"The key."`
-	Context client.Context `help:"Delete exactly what this context, from depot get, had seen."`
+	Key     string      `arg:"" help:"The key."`
+	Context contextFlag `help:"Delete exactly what this context, from depot get, had seen."`
 	remote
 }
 
@@ -20,7 +20,7 @@ func (*deleteCmd) Help() string {
 }
 
 func (c *deleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	old := client.Item{Context: c.Context}
+	old := client.Item{Context: client.Context(c.Context)}
 	if c.Context == "" {
 		var err error
 		if old, err = readSingle(ctx, depot, c.Key, "deleting it"); err != nil {

@@ -2,16 +2,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"depotledger.example/depot/client"
 )
 
 type putCmd struct {
-	Key     string         `arg:"" help:"The key."`
-	Value   string         `arg:"" default:"-" help:"The value. With - or none, standard input."`
-	Context client.Context `xor:"replacing" help:"Replace exactly what this context, from depot get, had seen."`
-	Add     bool           `xor:"replacing" help:"Replace nothing: add the value as a sibling."`
+	Key     string      `arg:"" help:"The key."`
+	Value   string      `arg:"" default:"-" help:"The value. With - or none, standard input."`
+	Context contextFlag `xor:"replacing" help:"Replace exactly what this context, from depot get, had seen."`
+	Add     bool        `xor:"replacing" help:"Replace nothing: add the value as a sibling."`
 	remote
 }
 
@@ -28,7 +29,7 @@ func (c *putCmd) Run(ctx context.Context, t *terminal, depot *client.Client) err
 	if err != nil {
 		return err
 	}
-	old := client.Item{Context: c.Context}
+	old := client.Item{Context: client.Context(c.Context)}
 	if c.Context == "" && !c.Add {
 		if old, err = readSingle(ctx, depot, c.Key, "saving over it"); err != nil {
 			return err
@@ -39,6 +40,18 @@ func (c *putCmd) Run(ctx context.Context, t *terminal, depot *client.Client) err
 		return err
 	}
 	return receipt{c.Key, result, old.Siblings}.print(t, "saved", c.JSON)
+}
+
+// A contextFlag cannot be set empty. That would pass for no flag, and so a script
+// whose own read had failed would replace a value that it never saw.
+type contextFlag client.Context
+
+func (f *contextFlag) UnmarshalText(text []byte) error {
+	if len(text) == 0 {
+		return errors.New("it is empty; did the read that it came from fail?")
+	}
+	*f = contextFlag(text)
+	return nil
 }
 
 func readValue(ctx context.Context, t *terminal, arg string) ([]byte, error) {
