@@ -78,10 +78,10 @@ func (*tokenRevokeCmd) Help() string {
 
 func (c *tokenRevokeCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
 	id := strings.TrimSpace(c.ID)
-	if strings.Contains(id, ".") { // Revoking a damaged token as if it were an id would revoke nothing.
+	if !token.IsID(id) { // Revoking a damaged token or a file's name as if it were an id would revoke nothing.
 		grant, err := token.Inspect(id)
 		if err != nil {
-			return &failure{err: err, code: exitUsage, try: "the whole token, or the id that depot token create printed"}
+			return fail(exitUsage, "the whole token, or the id that depot token create printed", "not an id, and %w", err)
 		}
 		id = grant.ID
 	}

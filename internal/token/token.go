@@ -46,6 +46,12 @@ func NewGrant(rights ...Right) Grant {
 	return Grant{ID: strings.ToLower(rand.Text()), Rights: rights}
 }
 
+// IsID reports whether text could be the id of a grant from NewGrant.
+func IsID(text string) bool {
+	const length, alphabet = 26, "abcdefghijklmnopqrstuvwxyz234567"
+	return len(text) >= length && strings.Trim(text, alphabet) == ""
+}
+
 // Allows reports whether the grant includes the right.
 func (g *Grant) Allows(r Right) bool {
 	return slices.Contains(g.Rights, r) || slices.Contains(g.Rights, Admin)
