@@ -48,6 +48,23 @@ which broke the bound on convergence. A second reader found it, and only recent 
 A story for the ending of long replays was written and dropped. It took 5 s, and counted three replays whether or not the sender's links queued, so it
 could not tell. A later one, `TestTheSecondOfTwoLongReplaysMovesToAnotherPeer`, does test the hand-over.
 
+## One second source, and sooner
+
+On 200 machines, two backlogs at once made some members send three times their usual traffic. A throwaway simulation showed how that can happen: 24 members, two back with 18,000 edits each, and some of their links slow.
+Most neighbours are ahead at some moment, so a member borrowed the same backlog from most of them. Three or four runs of each, with the slow links drawn afresh.
+
+| | edits that came twice, for each member | the most in a second, at any | the slowest live edit |
+| --- | --- | --- | --- |
+| any number of second sources | 30,000 to 40,000 | 28,000 to 30,000 | 1.0 to 1.6 s |
+| one new source at each look, each kept for its round | 10,000 to 25,000 | 10,000 to 20,000 | 0.7 to 1.8 s |
+| one at a time | 22,000 to 26,000 | 10,000 to 13,000 | 1.5 to 2.5 s |
+| **one at a time, and the overtaken upstream is told what to skip** (`9ca03aa`) | 14,000 to 20,000 | 11,000 to 13,000 | 0.8 to 1.0 s |
+
+The two losers were a few lines each, and were not committed. In the story that came with it, 605 of 8,000 edits come twice, where 21,000 or more did.
+
+With the cost bounded, borrowing could begin sooner. A wait usually ends by itself, so a member watches it for a quarter to half a round. A wait for a member whose latest edit is old will not, so since `401937a` a busy member borrows that at once. In
+its story the held edit takes 130 ms, and took 350. We looked there because three long runs of `outage` had an edit of 0.3 to 0.75 s near the heal. **Five short heals of real processes showed no such stall with either code,** so that this was its cause is a guess.
+
 ## Serving a catch-up on one core
 
 `outage` gives the bystanders many cores, so it could not show this. `outage --one-core-each --members 14 --records 14000000 --cut 180s --after 110s` does: each member makes 1,900 edits a
@@ -61,4 +78,24 @@ second and is 70 to 80% busy before it serves anything. We reckon that a replay 
 **Slices did not help,** since the trouble was no long turn but a core with no idle time. In the first run one member's saves queued for 3.8 s. In the second one member's watch fell 3 s behind, and its saves 1.9.
 The links did not queue for long enough to keep the replay away. So since `818aaf7` a machine of one or two cores reads its idle time from the kernel, and slows repair, by up to half, to keep a tenth of a core free.
 With none at all it sends the asker elsewhere. The price is a slower catch-up from busy neighbours: one run at `d5d5c9e` took 154 s, the last 44 with no load.
-We had given that run too short a time limit, which ended it during its final check. So it has no figures, and **the gain is not measured**.
+We had given that run too short a time limit, which ended it during its final check. So it has no figures.
+
+Later runs, on a shared machine, had fewer members that were as busy: `--one-core-each --skew 1`, with 10 or 8 million records and a cut of 70 or 50 s. One run each.
+
+| | members, edits a second, and their CPU | p99 when normal | during the catch-up | caught up in |
+| --- | --- | --- | --- | --- |
+| `d40eea9` | 6; 22,000; 70% | 99 ms | 1.04 times that | 37 s |
+| `dab7f94` | 5; 24,000; 78% | 87 | 1.38 | 35 |
+| about `9d50b2e`: keep 15% idle, and slow to a quarter | 5; 24,000; 72%, as the host was quicker | 68 | 1.34 | 46 |
+
+So a tenth is enough, and giving way further only made the catch-up longer. `08d583a` took that out again.
+
+## What ran out in the ten-minute cut
+
+At `1f8ca60` the writers' saves queued for 5 s late in a replay on disk, and not in memory, so we blamed the disk. We ran it again at `13ccf64` on ten cores, reading the disk's counters and each process's every 5 s. It missed again, at 9.4 times normal.
+
+- **It was the cores.** In the slow minute the nine that the writers share with the load were under a tenth idle. The host had slowed: the same work took a tenth more CPU in every process. The disk was about half busy, and writes took 0.1 to 0.2 ms in all but one reading.
+- **The catch-up is a small part of that.** By a profile it takes 0.26 of a core at the sender, of which 0.15 is zstd, where the load and the writers take 7.7. The same queues formed during the cut, with no repair at all, whenever we ran tests on those cores.
+- **But it did not give way,** because only machines of one or two cores looked at their idle time. Since `08d583a` any machine does while it sends a catch-up. That can free only 1.5% of those nine cores, so we expect no figure to show it.
+
+Reading the log in larger pieces would save a tenth of the replay's CPU, by the same profile, and was not built.

@@ -46,8 +46,8 @@ One run each, on the same machines and data. Other changes landed between the ro
 | and bridges, and [going round stalls](stalled-links.md) | 0.56 s | 1.5 s | 1.0 s |
 
 **Left.** When two backlogs arrive at once, up to a fifth of the members shed for some seconds, and some of the rest then send 60 to 80 Mbit/s, much of it, we think, borrowed. In the one run that logged it, it passed within
-about ten seconds, but borrowing adds load just when there is least room, and more members might tip it. A depot that has missed more than the logs hold first asks
-every author's log, which took 85 and 130 s for nothing. The rule that skips this for a large gap applies only with more authors than it would call, and at 40 million records that is 1,024.
+about ten seconds, but borrowing adds load just when there is least room, and more members might tip it. A depot that has missed more than the logs hold first asked
+every author's log, which took 85 and 130 s for nothing. Both have since been changed, and tested only in simulation: see [borrowing](returning-depots.md#one-second-source-and-sooner) and [the search](state-deltas.md#when-to-stop-searching).
 
 ## Wrong guesses
 

@@ -22,11 +22,25 @@ no log holds it. The counts are in [bugs-found-by-tests.md](bugs-found-by-tests.
 After `split` every member needs a state delta, and that took 32 rounds. Logs of a heal of 240 members showed where they went. Links were back within a second, and
 half of all neighbours are on the other side, so the deltas did not go hop by hop. The machine was simply full of work that brought nothing.
 
-- **Each member first searched up to 24 other logs,** a handshake each, and again after every "busy". All had rolled alike. That was 5 of 14 s. It no longer searches when the gap
-  is over an eighth of the store and has more authors than it would ask.
+- **Each member first searched up to 24 other logs,** a handshake each, and again after every "busy". All had rolled alike. That was 5 of 14 s. It stopped searching when the gap
+  was over an eighth of the store and had more authors than it would ask. [A general rule](#when-to-stop-searching) has since replaced that.
 - **A stage was kept in 32 chunks or more, at five syncs each,** which for 600 members is about 100,000 syncs. A small transfer now has a few.
 
 With both it took 15.4 rounds (`4db30bc`, one run). [The performance page](../docs/performance.md) has the later runs.
+
+## When to stop searching
+
+On 200 machines a depot that had been five minutes away spent 85 to 130 s asking other logs, and then took a state delta anyway. We had called those calls refusals, but they are not.
+Every author keeps its own edits, so each call brought a few, up to the first that replaced somebody else's. That counted as progress, and the search went round until it had made its 1,024 calls.
+
+| rule | |
+| --- | --- |
+| Stop after a few calls that bring nothing | Hardly any call brings nothing. Not built. |
+| Never search for a large gap | A few authors that each hold their whole share would cost a pass. A story forbids that. |
+| **Go on only as fast as the gap closes** | Three calls, one more for each time that the gap would fit into the store, and then the same share of a pass's cost as has been closed of the gap. |
+
+That depot now makes 8 calls, by the rule's arithmetic. In a story with 16 members it asked 31 logs before `b631f3f`, and asks six at most. The price is three calls for each member after a
+partition, where the old special case made none. It has not been run on 200 machines.
 
 ## Where the code departs from the first plan
 
@@ -64,9 +78,10 @@ missed the limit, at 1.35 and 1.49. Columns came in `91f604e`, with a new kind o
 
 ## The rate of repair
 
-At 90 bytes a record, the old 6,500 KiB/s needs 553 s for the parts alone, and the spool is delivered after that. The default is now 7,100. More would not fit: the sender of a
+At 90 bytes a record, the old 6,500 KiB/s needs 553 s for the parts alone, and the spool is delivered after that. The default went to 7,100, and in `2e25fa1` to 7,600, since a sender at full load
+was using only 85 Mbit/s. More would not fit: the sender of a
 transfer also sends the spool and its own pushes. A member that relays much was already over 100 Mbit/s while it sent one, so the rate now gives way, by up to half, to
-keep all that the member sends under 1.6 times the flag. On a small machine it also keeps a tenth of the core idle: see [returning-depots.md](returning-depots.md#serving-a-catch-up-on-one-core).
+keep all that the member sends under 1.5 times the flag, which is 93 Mbit/s. It also keeps a tenth of its cores idle: see [returning-depots.md](returning-depots.md#serving-a-catch-up-on-one-core).
 
 A landing lays a second copy of the store over the first, and so makes every partition due at once. On one core, compaction gives way until the spool is delivered.
 
