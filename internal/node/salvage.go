@@ -89,7 +89,7 @@ func (s *salvager) putBack(b causal.Batch) error {
 	if s.originalsOnly {
 		return nil
 	}
-	request := replica.Request{IdempotencyKey: "\x00salvage " + b.First.String()}
+	request := replica.Request{IdempotencyKey: "\x00salvage " + b.First.String(), Salvaged: true}
 	for _, e := range b.Edits {
 		op := replica.Op{Key: e.Key, Value: e.Value, Delete: e.Tombstone}
 		for _, p := range e.Replaces {

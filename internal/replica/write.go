@@ -23,6 +23,8 @@ type Request struct {
 	IdempotencyKey string
 	// Fingerprint tells a retry from another request under the same key.
 	Fingerprint [16]byte
+	// Salvaged says that the ops were acknowledged once, so no limit on siblings may refuse them.
+	Salvaged bool
 }
 
 // A Result names what an op wrote. Its context has seen that and nothing concurrent.
@@ -74,7 +76,7 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if err := held.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
 	}
-	batch, err := r.draft(req.Ops, held.records, receipt)
+	batch, err := r.draft(req, held.records, receipt)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -121,18 +123,18 @@ func (r *Replica) fullForWrite() bool {
 	return r.volume.Full()
 }
 
-// draft turns ops into this origin's next edits, and fills in their receipt.
-func (r *Replica) draft(ops []Op, held []shape, receipt *receipt) (causal.Batch, error) {
+// draft turns a request into this origin's next edits, and fills in their receipt.
+func (r *Replica) draft(req Request, held []shape, receipt *receipt) (causal.Batch, error) {
 	b := causal.Batch{
 		First: causal.Dot{Origin: r.origin, Counter: r.history.Clock[r.origin] + 1},
 		Time:  max(0, time.Now().UnixMilli()),
-		Edits: make([]causal.Edit, len(ops)),
+		Edits: make([]causal.Edit, len(req.Ops)),
 	}
-	for i, op := range ops {
+	for i, op := range req.Ops {
 		e := causal.Edit{Key: op.Key, Tombstone: op.Delete, Replaces: causal.Replacing(op.Context, held[i].tombstones, r.history.Clock)}
 		if !op.Delete {
 			e.Value = op.Value
-			if r.overfills(e, held[i]) {
+			if !req.Salvaged && r.overfills(e, held[i]) {
 				return b, fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 			}
 		}

@@ -258,6 +258,30 @@ func TestADamagedLogLosesOnlyTheOwnEditsThatCannotBeRead(t *testing.T) {
 	})
 }
 
+// It was acknowledged, and a refusal would also strand every edit after it.
+func TestASalvagedEditIsNotHeldToTheSiblingLimit(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, MaxSiblings: 2}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		c.Partition(a)
+		fill(a, 0, 50)
+		a.Put(wagon, "x", nil)
+		a.Put("later", "x", nil)
+		b.Put(wagon, "y", nil)
+		b.Put(wagon, "z", nil)
+		a.PowerCut()
+		path, size := largest(c, a, replica.LogDir+"/window", ".log")
+		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+
+		a.Start()
+		c.Heal()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		c.Converge()
+		b.Want("later", "x")
+		b.Want(wagon, "x", "y", "z")
+	})
+}
+
 func fillUntilRefused(c *sim.Cluster, m *sim.Member) (err error) {
 	for n := 0; err == nil; n += 10 {
 		ops := make([]replica.Op, 10)
