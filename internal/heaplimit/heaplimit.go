@@ -8,6 +8,7 @@ package heaplimit
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -34,6 +35,7 @@ func Keep(ctx context.Context, budget int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	review := time.Tick(reviewEvery)
 	var room, currentLimit, currentPercent int64
+	percentMax := drawPercentMax(budget)
 	for {
 		metrics.Read(samples)
 		live := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
@@ -42,7 +44,7 @@ func Keep(ctx context.Context, budget int64) {
 			debug.SetMemoryLimit(next)
 			currentLimit = next
 		}
-		if next := percent(room, live); next != currentPercent {
+		if next := min(percent(room, live), percentMax); next != currentPercent {
 			debug.SetGCPercent(int(next))
 			currentPercent = next
 		}
@@ -55,6 +57,16 @@ func Keep(ctx context.Context, budget int64) {
 }
 
 func operatorDecides() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
+
+// drawPercentMax gives a small member a GOGC of its own. Such members may share a machine,
+// and as all take the same edits, all would otherwise collect at the same moments.
+func drawPercentMax(budget int64) int64 {
+	const least = 150
+	if budget >= roomBytesMin {
+		return roomyPercent
+	}
+	return least + rand.Int64N(roomyPercent-least)
+}
 
 func limit(budget, live int64) int64 { return runtimeBytes + max(budget, live+live/2) }
 
