@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,9 +21,13 @@ const Protocol = "depot/2"
 // ErrOtherProtocol says that a peer is of a release that this one cannot talk to.
 var ErrOtherProtocol = errors.New("the peer does not speak " + Protocol)
 
-// handshakesMax bounds what strangers can make a node hold. Past it the oldest
-// handshake is dropped, so that idle sockets cannot keep members out.
-const handshakesMax = 256
+const (
+	// answeringMax bounds what strangers can make a node hold.
+	answeringMax = 256
+	// callingMax bounds a cut-off member's search, if something takes its calls and
+	// says nothing. Each handshake holds about 60 kB, most of it stack.
+	callingMax = 128
+)
 
 // A Network makes sockets. Tests supply their own.
 type Network interface {
@@ -45,8 +48,7 @@ type Endpoint struct {
 	packing sync.Once
 	packer  *packer
 
-	mu         sync.Mutex
-	handshakes []net.Conn
+	answering, calling handshakes
 }
 
 // Dial connects to a member, and to nobody else who may be at its address.
@@ -57,6 +59,8 @@ func (e *Endpoint) Dial(ctx context.Context, to roster.Member) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.calling.begin(socket, callingMax)
+	defer e.calling.end(socket)
 	answering, cancel := context.WithTimeout(ctx, e.AnswerTimeout)
 	defer cancel()
 	return e.secure(answering, socket, tls.Client, e.Identity.PeerClientTLS(to.ID))
@@ -76,29 +80,14 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 			}
 			continue // probably out of file descriptors
 		}
-		e.beginHandshake(socket)
+		e.answering.begin(socket, answeringMax)
 		handlers.Go(func() {
 			conn, err := e.secure(ctx, socket, tls.Server, e.Identity.PeerServerTLS())
-			if e.endHandshake(socket); err == nil {
+			if e.answering.end(socket); err == nil {
 				handle(conn)
 			}
 		})
 	}
-}
-
-func (e *Endpoint) beginHandshake(socket net.Conn) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.handshakes = append(e.handshakes, socket); len(e.handshakes) > handshakesMax {
-		_ = e.handshakes[0].Close()
-		e.handshakes = slices.Delete(e.handshakes, 0, 1)
-	}
-}
-
-func (e *Endpoint) endHandshake(socket net.Conn) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.handshakes = slices.DeleteFunc(e.handshakes, func(c net.Conn) bool { return c == socket })
 }
 
 func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
