@@ -199,3 +199,18 @@ func TestAFailedSyncIsNeverTriedAgain(t *testing.T) {
 		must(t, l.Sync(t.Context(), 3))
 	})
 }
+
+func TestMembersThatLogTheSameEditsRollAtDifferentOnes(t *testing.T) {
+	const members = 5
+	rolledAt := map[uint64]bool{}
+	for member := range causal.MemberID(members) {
+		opts := options(vfs.NewMem(), 256<<10)
+		opts.Member = member + 1
+		l := open(t, opts)
+		add(t, l, other, 1, 100)
+		rolledAt[l.window.last().first] = true
+	}
+	if len(rolledAt) < members {
+		t.Errorf("they rolled at %v", rolledAt)
+	}
+}
