@@ -21,6 +21,12 @@ type Seen struct {
 
 // Append appends c's encoding to b.
 func (c Context) Append(b []byte) []byte {
+	const usualDotBytes = dotBytes + 4
+	dots := len(c)
+	for _, s := range c {
+		dots += len(s.Ancestors)
+	}
+	b = slices.Grow(b, dots*usualDotBytes) // a hot record's has hundreds
 	return codec.AppendList(b, c, func(s Seen, b []byte) []byte {
 		return appendDots(codec.AppendBool(s.Dot.Append(b), s.Tombstone), s.Ancestors)
 	})
@@ -41,7 +47,7 @@ func (c Context) Lineage() []Dot {
 	var line lineage
 	for _, s := range c {
 		line.addParent(s.Dot, s.Tombstone)
-		line.older = append(line.older, s.Ancestors...)
+		line.older = addAncestors(line.older, s.Ancestors...) // no later one could be kept
 	}
 	return line.kept()
 }

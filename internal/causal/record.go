@@ -109,7 +109,10 @@ func findVersion(versions []Version, d Dot) (int, bool) {
 
 func addAncestors(line []Dot, dots ...Dot) []Dot {
 	for _, d := range dots {
-		if len(line) < AncestorsMax && !slices.Contains(line, d) {
+		if len(line) >= AncestorsMax {
+			break
+		}
+		if !slices.Contains(line, d) {
 			line = append(line, d)
 		}
 	}
