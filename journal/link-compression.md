@@ -36,3 +36,17 @@ neighbours. From 8 KiB, about 25 edits, they go in a frame of their own, and a l
 reuses its compressed bytes. Nothing changes on the wire or in the log. On the busiest member of
 `depot-lab bench rate --rate 12000`, sending was 15.6% of the profile with a stream for each link, and 7.5% with frames
 alone and this change: one run each. Of the 4.8% that was still compression, 1.5 points were for its own edits.
+
+## What the compressor could not see
+
+In a frame, one origin's batches come in runs. Their counters rise by one and their times by a millisecond or none, but zstd finds only repeats, so each cost a few bytes.
+Each batch also followed its length, which its contents give anyway. Since `a8c5ac2` a frame has no lengths, and within a run the eight bytes after the origin are sent
+less those of the batch before. Both ends do that in place. Outside a run nothing is subtracted, so a link with many origins loses nothing.
+
+| `rate --members 6 --skew 3 --rate 15000 --duration 6s`, one run each | wire bytes an edit |
+| --- | --- |
+| as it was | 107.2 |
+| steps | 105.1 |
+| steps, and no lengths | 102.8 |
+
+On frames of 50 made-up edits, putting all the values after all the heads saved one byte more for a copy at each end, and zstd's next level saved 0.3. Neither was built.

@@ -4,6 +4,7 @@
 6,400 to 7,300, so its queue grew for as long as the run lasted. Its profile was flat: [no part](http-loop.md#what-was-left) could close the gap alone.
 
 **The outcome.** At `1f8ca60` it keeps up, with nothing to spare. Everywhere p99 went from seconds to 229 to 494 ms, where 400 is allowed. Save p99 and `storm-zipf` are still missed.
+[A second look](#a-second-look) gave it a little more.
 
 **How it was measured.** The same work varied by 40% from one minute to the next on our shared machine, so small changes were judged by their share
 of a `perf` profile, or side by side on a quiet one. [The figures](../docs/performance.md#rate-16-one-core-members-2-million-records) are for all of them together,
@@ -79,3 +80,41 @@ The busiest member before the last row of the first table, saturated, in one run
 | receiving and applying others' edits | 6% |
 | writing and syncing the log | 5% |
 | flushing, trimming and the runtime | the rest |
+
+## A second look
+
+This time the profile was cut into tenths of a second, since a flat one hides what comes in bursts. Four members with `--skew 1.3` give one of them the busiest's load on a small machine.
+
+| kept | commit | evidence |
+| --- | --- | --- |
+| [The heap grows slowly](heap-limit.md#growing-slowly) | `4050e27` | page faults fell from 8 to 2% of the core, and had been up to 37% for seconds |
+| [A hot record's last read is kept](hot-records.md) | `b601c81` | reading fell from 14.4 to 9.1% under Zipf |
+| A flush takes four fifths of the time to fill a memtable, not half | `f40dcd7` | by arithmetic, 7 or 8% of the core where it took 11 to 14; it holds a memtable for longer |
+| A writer is woken only by the sync that covers it | `39c6805` | accepting a write fell from 5.8 to 5.5%, which is within the noise |
+| Keys are sorted by a number, and a flush's cache misses overlap | `84362ad` | `BenchmarkMemtable`, three runs: 488 to 510 ns a key became 382 to 396, and merging 596 to 614 became 455 to 460 |
+| The last eight sessions are remembered; cheaper headers and times | `833a615` | `BenchmarkHandler`: a get went from 2.06 to 1.81 µs, and a put from 2.35 to 2.11. A batch was 3 to 6% slower, perhaps for the row above |
+
+**What lost.**
+
+- **Remembering the header lines that repeat** (`9375fa9`, removed in `1fe70ca`). They were an eighth of all that the member allocated, but looking a line up cost as much as parsing it.
+- **Gathering writers for 4 ms,** not 2. Syncs take 6% of a member with time to spare, but only 2% of a saturated one, whose writers gather anyway. Three runs each showed no difference that we could trust.
+- **Profile-guided compilation,** again: no gain, in one run.
+- **Skipping the read that finds a socket empty** would save about 3%, by estimate. Every way that we found can miss a pipelined request or a closing client. Not built.
+
+**A wrong guess.** The core that takes the disk's interrupts spends 40% of its time on them, and we thought that it was the busiest member's. It is `d015`'s, which makes 309 edits a second.
+
+**What is left** is flat. The busiest of 16 at `a8c5ac2`, saturated on a slow AMD host, with the standard mix and no flush, in one run:
+
+| | share of its core |
+| --- | --- |
+| socket writes and reads, with the client's side of loopback | 30% |
+| the API | 12% |
+| HTTP | 11% |
+| reading records | 11% |
+| accepting the write | 7% |
+| sending to neighbours | 6% |
+| receiving and applying others' edits | 6% |
+| writing and syncing the log | 5% |
+| allocating, collecting and scheduling | 9% |
+
+A flush adds 7 to 10%. Seven tenths of the core go to 16,000 requests a second, and no part of that is worth more than a few points. Real slack needs fewer requests, by `POST /v1/batch`, or a second core.
