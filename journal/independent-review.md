@@ -241,8 +241,8 @@ that clock to be durable too. **This has no test:** some 1,000 timings of a simu
 
 # A fifth reader
 
-A fifth reader, who had also written none of it, read the product commits from `d40eea9` to `5131ae0`, and what the fourth had not: the client,
-the command line, `bulk`, `compare`, `table`, `identity`, `codec`, and the console's scripts but for its network view.
+A fifth reader, who had also written none of it, read the product commits from `d40eea9` to `6897139`, and what the fourth had not: the client,
+the command line, `bulk`, `compare`, `table`, `identity`, `signal`, `codec`, and the console's scripts but for its chart.
 **One way to bring deleted records back was found.** The speed work had no defect that we could find; all four below are older.
 
 ## Defects
