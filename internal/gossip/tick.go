@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -84,7 +85,8 @@ func (t *ticks) await(ctx context.Context, timer *time.Timer) { t.awaitOr(ctx, t
 // reports false if ctx has ended.
 func (t *ticks) awaitWork(ctx context.Context, timer *time.Timer, sentAt time.Time, appended, synced <-chan struct{}) bool {
 	t.awaitOr(ctx, timer, appended, synced)
-	return signal.Sleep(ctx, max(readsTake, t.held()/sendsPerTick-time.Since(sentAt)))
+	runtime.Gosched()
+	return signal.Sleep(ctx, t.held()/sendsPerTick-time.Since(sentAt))
 }
 
 func (t *ticks) awaitOr(ctx context.Context, timer *time.Timer, one, other <-chan struct{}) {
