@@ -27,10 +27,10 @@ const (
 	frameEdits           = 56
 	lingerMin, lingerMax = 5 * time.Millisecond, 50 * time.Millisecond
 	// stretchMax still lets an edit make five hops in a second.
-	stretchMax = 120 * time.Millisecond
+	stretchMax = 150 * time.Millisecond
 	// While the linger is stretched a watch syncs only every few ticks. Members that
 	// share a machine share its disk too: see journal/syncs-on-a-busy-disk.md.
-	watchGapTicks, watchGapMax = 3, 110 * time.Millisecond
+	watchGapTicks, watchGapMax = 3, 220 * time.Millisecond
 	// These cap the linger in a small cluster, whose members have
 	// little to relay for each other.
 	lingerBase, lingerPerMember = 12 * time.Millisecond, time.Millisecond / 10

@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -85,8 +84,7 @@ func (t *ticks) await(ctx context.Context, timer *time.Timer) { t.awaitOr(ctx, t
 // reports false if ctx has ended.
 func (t *ticks) awaitWork(ctx context.Context, timer *time.Timer, sentAt time.Time, appended, synced <-chan struct{}) bool {
 	t.awaitOr(ctx, timer, appended, synced)
-	runtime.Gosched()
-	return signal.Sleep(ctx, t.held()/sendsPerTick-time.Since(sentAt))
+	return signal.Sleep(ctx, max(readsTake, t.held()/sendsPerTick-time.Since(sentAt)))
 }
 
 func (t *ticks) awaitOr(ctx context.Context, timer *time.Timer, one, other <-chan struct{}) {
