@@ -172,10 +172,8 @@ func (g *Gossip) serve(conn *mesh.Conn, kind byte, request []byte) error {
 		return g.acceptLink(conn, request)
 	case kindReplay:
 		return g.serveReplay(conn, request)
-	case kindTransfer:
-		return g.serveTransfer(conn, string(request), sendingMax)
-	case kindSoleTransfer:
-		return g.serveTransfer(conn, string(request), 1)
+	case kindTransfer, kindResync:
+		return g.serveTransfer(conn, string(request), kind == kindResync)
 	}
 	return unexpected(kind)
 }

@@ -28,6 +28,7 @@ const (
 // no more than the snapshot's clock, so that the asker is not trimmed past.
 type lease struct {
 	snapshot string
+	resync   bool
 	clock    causal.Clock
 	ends     time.Time
 	// While the snapshot is being sent, stop ends that and stopped says it has.
@@ -124,7 +125,7 @@ func (g *Gossip) dropSnapshot(name string) {
 }
 
 // begin gives an asker its lease for one connection: the one it names, or a new one.
-func (ld *lender) begin(g *Gossip, asker causal.MemberID, snapshot string, atOnce int, stop context.CancelFunc) (l *lease, replaced string, no refusal) {
+func (ld *lender) begin(g *Gossip, asker causal.MemberID, snapshot string, resync bool, stop context.CancelFunc) (l *lease, replaced string, no refusal) {
 	ld.mu.Lock()
 	defer ld.mu.Unlock()
 	for l = ld.leases[asker]; l != nil && l.stop != nil; l = ld.leases[asker] {
@@ -134,10 +135,10 @@ func (ld *lender) begin(g *Gossip, asker causal.MemberID, snapshot string, atOnc
 		<-stopped
 		ld.mu.Lock()
 	}
-	sending, kept := 0, 0
+	sending, kept, resyncing := 0, 0, false
 	for _, other := range ld.leases {
 		if other.stop != nil {
-			sending++
+			sending, resyncing = sending+1, resyncing || other.resync
 		}
 		if other.snapshot != "" && other != l {
 			kept++
@@ -146,14 +147,17 @@ func (ld *lender) begin(g *Gossip, asker causal.MemberID, snapshot string, atOnc
 	switch {
 	case snapshot != "" && (l == nil || l.snapshot != snapshot):
 		return nil, "", refusedGone
-	case snapshot == "" && (sending >= atOnce || kept >= leasesMax):
+	case snapshot == "" && (sending >= sendingMax || kept >= leasesMax):
+		return nil, "", refusedBusy
+	case snapshot == "" && resync && resyncing:
+		// Sharing the link would end neither sooner, and one that waits can take any sender that comes free.
 		return nil, "", refusedBusy
 	case snapshot == "":
 		if l != nil {
 			replaced = l.snapshot
 		}
 		// The snapshot will cover this clock, and no report may pass it meanwhile.
-		l = &lease{snapshot: fmt.Sprintf("%d-%s", asker, rand.Text()), clock: g.Replica.Clock()}
+		l = &lease{snapshot: fmt.Sprintf("%d-%s", asker, rand.Text()), resync: resync, clock: g.Replica.Clock()}
 		ld.leases[asker] = l
 	}
 	l.stop, l.stopped, l.wanted = stop, make(chan struct{}), time.Now()

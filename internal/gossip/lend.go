@@ -11,13 +11,12 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
-// serveTransfer sends a state delta, from a new snapshot or the one named. It
-// refuses a new one that would make more than atOnce.
-func (g *Gossip) serveTransfer(conn *mesh.Conn, resumed string, atOnce int) error {
+// serveTransfer sends a state delta, from a new snapshot or the one named.
+func (g *Gossip) serveTransfer(conn *mesh.Conn, resumed string, resync bool) error {
 	ctx, stop := context.WithCancel(g.ctx)
 	defer stop()
 	defer closeWith(ctx, conn)()
-	l, replaced, no := g.lender.begin(g, conn.Peer, resumed, atOnce, stop)
+	l, replaced, no := g.lender.begin(g, conn.Peer, resumed, resync, stop)
 	if no != "" {
 		return no.send(conn)
 	}

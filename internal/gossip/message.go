@@ -34,7 +34,7 @@ const (
 	kindDone
 	kindTransfer
 	kindValues
-	kindSoleTransfer // a transfer, unless the sender is busy with another
+	kindResync // a transfer that will ask for every record
 )
 
 const (

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
@@ -48,7 +47,7 @@ func (g *Gossip) repair() error {
 	if stage := g.Replica.Stage(); stage != nil {
 		return g.finishTransfer(stage, nil)
 	}
-	peers, equals, gap, resync := g.whomToAsk()
+	peers, best, gap, resync := g.whomToAsk()
 	if len(peers) == 0 {
 		return nil
 	}
@@ -56,7 +55,7 @@ func (g *Gossip) repair() error {
 	g.change(func(s *state) { s.repairing = true })
 	defer g.change(func(s *state) { s.repairing, s.catchUp = false, nil })
 	if resync {
-		return g.transfer(equals, g.linkedForARound(peers), true)
+		return g.transfer(peers, best, true)
 	}
 	records := g.Replica.Records()
 	missed := g.Replica.Clock().Lacks(gap)
@@ -71,7 +70,7 @@ func (g *Gossip) repair() error {
 			return err
 		}
 	}
-	return g.transfer(nil, peers, false)
+	return g.transfer(peers, best, false)
 }
 
 // resumePushes ends a pause for a wide gap, however the repair went.
@@ -89,9 +88,9 @@ func (g *Gossip) wideGap(missed uint64, gap causal.Clock) bool {
 	return missed > longReplay && len(membersOf(gap)) > max(1, len(g.Replica.Roster().Members())/2)
 }
 
-// whomToAsk returns the peers that have what this member needs, best first; those
-// that would do as well as the first for a resync; and the gap to the first.
-func (g *Gossip) whomToAsk() (peers, equals []causal.MemberID, gap causal.Clock, resync bool) {
+// whomToAsk returns the peers that have what this member needs, best first; how
+// many of them would do as well as the first; and the gap to the first.
+func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Clock, resync bool) {
 	clock := g.Replica.Clock()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -120,18 +119,13 @@ func (g *Gossip) whomToAsk() (peers, equals []causal.MemberID, gap causal.Clock,
 	}
 	slices.SortFunc(peers, func(a, b causal.MemberID) int { return cmp.Compare(rank[b], rank[a]) })
 	if len(peers) > 0 {
-		equals = slices.DeleteFunc(slices.Clone(peers), func(p causal.MemberID) bool { return rank[p]>>56 < rank[peers[0]]>>56 })
+		for best < len(peers) && rank[peers[best]]>>56 == rank[peers[0]]>>56 {
+			best++
+		}
 		gap = g.links[peers[0]].ahead.Beyond(clock)
 		g.links[peers[0]].lag = lag{}
 	}
-	return peers, equals, gap, resync
-}
-
-// linkedForARound leaves out new links. More are then on their way, and one may lead to a sender that is free.
-func (g *Gossip) linkedForARound(peers []causal.MemberID) []causal.MemberID {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return slices.DeleteFunc(peers, func(p causal.MemberID) bool { return g.links[p] == nil || time.Since(g.links[p].opened) < g.Round })
+	return peers, best, gap, resync
 }
 
 // replayGap tries to close a gap from logs: the first peer's, then others.

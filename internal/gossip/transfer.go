@@ -3,7 +3,6 @@ package gossip
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -32,20 +31,21 @@ type inbound struct {
 	hangUp func()
 }
 
-// transfer gets a state delta from the first of peers that will give one. Two from
-// one sender share its link, so each of equals is first asked for the whole of it.
-func (g *Gossip) transfer(equals, peers []causal.MemberID, full bool) (err error) {
-	for i, peer := range slices.Concat(equals, peers) {
-		kind := kindTransfer
-		if i < len(equals) {
-			kind = kindSoleTransfer
+// transfer gets a state delta from the first of peers that will give one. If one
+// of the best few is only busy, it is worth more to ask again than to go on.
+func (g *Gossip) transfer(peers []causal.MemberID, best int, full bool) (err error) {
+	busy := false
+	for i, peer := range peers {
+		if i == best && busy {
+			return refusedBusy
 		}
 		var stage *replica.Stage
 		var in *inbound
-		if stage, in, err = g.beginTransfer(peer, kind, full); err == nil {
+		if stage, in, err = g.beginTransfer(peer, full); err == nil {
 			return g.finishTransfer(stage, in)
 		}
 		g.noteNoRoom(err)
+		busy = busy || errors.Is(err, refusedBusy)
 	}
 	return err
 }
@@ -59,7 +59,11 @@ func (g *Gossip) noteNoRoom(err error) {
 }
 
 // beginTransfer stops delivery only once the peer has said that it is free.
-func (g *Gossip) beginTransfer(peer causal.MemberID, kind byte, full bool) (*replica.Stage, *inbound, error) {
+func (g *Gossip) beginTransfer(peer causal.MemberID, full bool) (*replica.Stage, *inbound, error) {
+	kind := kindTransfer
+	if full {
+		kind = kindResync
+	}
 	in, err := g.callLender(peer, kind, "")
 	if err != nil {
 		return nil, nil, err

@@ -350,34 +350,28 @@ func TestATransferThatCannotFitIsRefusedBeforeItStarts(t *testing.T) {
 	})
 }
 
-func TestTwoEmptyDisksShareASenderOnlyIfNoOtherIsFree(t *testing.T) {
+func TestAnEmptyDiskWaitsForASenderOfItsOwn(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 4, RepairRate: 32 << 10}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 4, RepairRate: 16 << 10}, func(c *sim.Cluster) {
 		near, far, emptied := c.Members[0], c.Members[1], c.Members[2:]
-		const records = 2000
-		fill(near, 0, records)
+		fill(near, 0, 2000)
 		settle(c)
-		refill := func() (fromNear, fromFar uint64) {
-			fromNear, fromFar = recordsRead(near), recordsRead(far)
-			for _, m := range emptied {
-				m.Wipe()
-			}
-			for _, m := range emptied {
-				m.Start()
-			}
-			c.Rounds(8)
-			fromNear, fromFar = recordsRead(near)-fromNear, recordsRead(far)-fromFar
-			check(c, every(emptied, func(m *sim.Member) bool { return m.Status().CatchUp != nil })(), "one of them is not being sent anything")
-			c.Await("both to be ready", 60, every(emptied, func(m *sim.Member) bool { return m.Node().Ready() }))
-			return fromNear, fromFar
-		}
 
-		for _, m := range emptied {
-			c.Net.Shape(m, far, 40*time.Millisecond, 0)
-		}
-		fromNear, fromFar := refill()
-		check(c, fromNear > 0 && fromFar > 0, "the senders read %d and %d records", fromNear, fromFar)
 		c.Partition(far)
-		refill()
+		for _, m := range emptied {
+			m.Wipe()
+		}
+		for _, m := range emptied {
+			m.Start()
+		}
+		c.Rounds(4)
+		before := recordsRead(far)
+		c.Heal()
+		c.Await("both to be ready", 60, every(emptied, func(m *sim.Member) bool { return m.Node().Ready() }))
+		check(c, recordsRead(far) > before, "they shared one sender, and left the other idle")
+		for _, m := range emptied {
+			// The other empty disk may be asked once, before a better peer is heard.
+			check(c, m.Status().FullResyncs <= 2, "%s took %d full resyncs", m, m.Status().FullResyncs)
+		}
 	})
 }
