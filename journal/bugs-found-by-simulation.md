@@ -206,3 +206,11 @@ A twenty-line test confirms it on Go 1.26.8: eight goroutines in one bubble, eac
 
 So our first fix, no timer for no wait, was half of it: a ticker is due whenever a round outlasts its interval, as on a stalled disk. The rounds, the node's keeper,
 the trimmer and a link's writer now set a timer just before they select on it, and only for a time to come.
+
+## Two in 399,360
+
+At `641c985`, 199,680 schedules from seed 300000 had one failure, 427229. It was the error in the test that `431711d` mends, and passes since.
+
+At `0cddbbf`, 199,680 from seed 100000 had one, 248194, which came with that day's rule that a removed member refuses calls. Its link to a member that had not heard stayed up, and it had the most to give, so that
+member asked it first, was refused, and began again. It never asked the neighbour that would have told it of the removal. **Any neighbour whose link works while calls to it fail could have done the same.**
+One whose replay has failed is now asked last for four rounds. The seed failed 83 times in 100 before, and none after. `TestANeighbourThatRefusesEveryCallIsAskedLast`

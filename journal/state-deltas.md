@@ -98,15 +98,15 @@ One shape missed the bound of promise 4, in one healing of 96:
     depot-lab check --seed 8102 --duration 16m --members 12 --phase 10s --link-mbit 4
 
 It took 64 rounds against 53. The logs show two wiped members asking the same sender, 0.3 s apart, and each taking 17 s for what the link carries in 9. Ten others were idle.
-Chance was meant to spread askers, but it only breaks ties, and members seldom tie.
 
 | option | |
 | --- | --- |
-| one transfer for each sender | A ten-minute resync would block the small delta that only this sender can give. |
+| one transfer of any kind for each sender | A ten-minute resync would block the small delta that only this sender can give. |
 | a sender tells its neighbours that it is busy | Too late for two that ask within a round trip, as members that start together do. |
-| **ask first for a sender to oneself, then settle for sharing** | Chosen. It costs a refused call for each busy peer, and up to two rounds when there is only one. |
+| ask for a sender to oneself, then settle for sharing (`e43f5bc`) | Built, and **failed at the same healing,** with 65 rounds. We had guessed that chance chose badly. But the second asker was partly cut off, so that sender was probably all it could reach, half a second before the heal. |
+| **one full resync for each sender, and the next asker waits** | Chosen. It ends no later than if they had shared, takes any sender that comes free, and is less code. An asker on a slow link can keep the only sender for long. |
 
-Only a full resync does this, since for a partial delta the peers are not equally good. A member that has just started knows one link, so it does not settle until that is a round old.
-`TestTwoEmptyDisksShareASenderOnlyIfNoOtherIsFree` failed ten times of ten before the change.
+While one of the best peers is only busy, an asker does not go on to worse ones: it would take an empty delta from another empty disk, again and again.
+`TestAnEmptyDiskWaitsForASenderOfItsOwn` failed ten times of ten with the first design.
 
 Of the other shapes, one (seed 8103, a retention of 20 s and phases as long) kept every promise but was judged to show too little, since nobody had time to expire.

@@ -2,9 +2,11 @@ package gossip
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
@@ -16,6 +18,8 @@ const (
 	// longReplay is a replay during which so much more happened that another
 	// should follow at once.
 	longReplay = rewindEntriesMax / 8
+	// For failedRounds after a replay from it has failed, a peer is asked last.
+	failedRounds = 4
 )
 
 // CatchUp describes a repair in progress.
@@ -115,6 +119,9 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Cloc
 		if l.mood&moodShedding != 0 {
 			brings /= 2 // it is asked first only for what others lack
 		}
+		if time.Since(l.replayFailed) < failedRounds*g.Round {
+			brings = 0 // its link may work while calls do not, and the others would never be asked
+		}
 		peers, rank[peer] = append(peers, peer), points<<56|brings<<8|rand.Uint64N(256)
 	}
 	slices.SortFunc(peers, func(a, b causal.MemberID) int { return cmp.Compare(rank[b], rank[a]) })
@@ -137,6 +144,7 @@ func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records ui
 		delivered, err = g.catchUp(peers[0], nil)
 	}
 	if err != nil {
+		g.noteFailedReplay(peers[0], err)
 		return false, err
 	}
 	if g.worthSearching(gap, records) {
@@ -145,6 +153,14 @@ func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records ui
 		}
 	}
 	return g.Replica.Clock().CoversAll(gap), g.ctx.Err()
+}
+
+func (g *Gossip) noteFailedReplay(peer causal.MemberID, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if l := g.links[peer]; l != nil && !errors.Is(err, refusedBusy) {
+		l.replayFailed = time.Now()
+	}
 }
 
 func (g *Gossip) resubscribe(gap causal.Clock) {

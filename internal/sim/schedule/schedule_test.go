@@ -101,3 +101,11 @@ func TestEightDaysAwayEndInAResync(t *testing.T) {
 		t.Errorf("want an expiry and a full resync:\n%s", got)
 	}
 }
+
+// A removed member keeps its link to one that has not heard, and refuses its calls.
+// Five plays in six get there.
+func TestANeighbourThatRefusesEveryCallIsAskedLast(t *testing.T) {
+	for range 5 {
+		play(t, "TestRandomSchedules", schedule.Random(248194))
+	}
+}
