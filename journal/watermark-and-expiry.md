@@ -15,7 +15,7 @@ free, and giving up on a member must be safe with no vote, since no majority may
 
 These were reasoned, not built. A report is its author's clock beyond its watermark: up to 6.6 kB with 600 active
 origins. The interval grows with the members, to a minute at 600. A stalled, idle cluster would still send 66 kB/s, so
-a report whose claims have not changed travels as its beat alone. Reports stay encoded, and the minimum is a merge of
+a report whose claims have not changed travels as its beat alone. Reports are kept packed, and the minimum is a merge of
 sorted lists that stops when nothing is left above the watermark. With a member away that is the usual case.
 
 The price of a minute's interval: at 600 members trimming runs a minute or two behind, and "how long has it been away"

@@ -62,9 +62,9 @@ and an entry takes two bytes.
 **Chores are staggered.** Members that start together would all report in the same second of each minute. And since all take the same edits,
 all filled their memtables together: flushes were 16% of the machine in one profile. Each member now has a phase. The first way to stagger flushes
 (c9fb539) varied the memtables' size, which also changes the cost of a large store, and broke a story that counts on when a flush falls.
-One early flush replaced it. Neither was measured alone.
+One early flush replaced it. Neither was measured alone. [More were found later](in-step.md).
 
-**The watermark is worked out ten times in each interval of reports.** It reads every entry of every report, which each round was 3.6% of the machine at 1,000 members (`818aaf7`).
+**The watermark is worked out ten times in each interval of reports.** It reads every entry of every report, which each round was 3.6% of the machine at 1,000 members (`818aaf7`). It is [rarer now](in-step.md).
 
 **A call into a cut holds one of the lab's descriptors, and a call that finds none waits.** Six members that were cut off kept about 2,500 calls open among 1,000, each counted as two.
 
