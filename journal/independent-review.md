@@ -277,3 +277,10 @@ These were seen by reading, and not tried.
 - `import --skip-existing` takes a key's first value for a stranger's if its second is a thousand lines further on. An export never has that.
 - A clock is published an instant before its edit can be read, so `verify` could in principle say *diverged* of healthy members, once.
 - A member that lies can grow a link's table of origins without bound.
+
+# A sixth reader
+
+A sixth read the last thirteen product changes, up to `f567190`. **There, `--accept-stale-data` on a damaged store can still bring deleted records back,** in two ways, each shown five times of five in the simulation:
+if the cluster had one founder, since the emptied store then takes its member for the whole cluster; and if the only peer in reach is another empty disk that was told to answer.
+`TestAnEmptyDiskWaitsForASenderOfItsOwn` failed ten times of ten with either half of `6c910e4` undone. But it drops the case of the test it replaced in which only one sender is ever in reach; tried apart, that took at most 25 rounds of the 68 allowed.
+Seen by reading, and not tried: a call may hang for five rounds and a failed replay is remembered for four, so two neighbours whose calls hang could take turns at being asked first.
