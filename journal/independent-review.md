@@ -273,14 +273,24 @@ These two were shown in the simulation, and are now in the promises and the secu
 These were seen by reading, and not tried.
 
 - A removed member that is left running serves reads to tokens that were revoked afterwards.
-- If salvage fails on a read error, the member still drains, and its removal does not wait for what was left.
 - `import --skip-existing` takes a key's first value for a stranger's if its second is a thousand lines further on. An export never has that.
 - A clock is published an instant before its edit can be read, so `verify` could in principle say *diverged* of healthy members, once.
 - A member that lies can grow a link's table of origins without bound.
 
 # A sixth reader
 
-A sixth read the last thirteen product changes, up to `f567190`. **There, `--accept-stale-data` on a damaged store can still bring deleted records back,** in two ways, each shown five times of five in the simulation:
+A sixth read the last thirteen product changes, up to `f567190`. **There, `--accept-stale-data` on a damaged store could still bring deleted records back,** in two ways, each shown five times of five in the simulation:
 if the cluster had one founder, since the emptied store then takes its member for the whole cluster; and if the only peer in reach is another empty disk that was told to answer.
 `TestAnEmptyDiskWaitsForASenderOfItsOwn` failed ten times of ten with either half of `6c910e4` undone. But it drops the case of the test it replaced in which only one sender is ever in reach; tried apart, that took at most 25 rounds of the 68 allowed.
 Seen by reading, and not tried: a call may hang for five rounds and a failed replay is remembered for four, so two neighbours whose calls hang could take turns at being asked first.
+
+## What was done about salvage
+
+The fifth reader's fix asked whether the member had caught up with one ready peer. That is the wrong question, since any member may hold the original. A new story showed the same
+resurrection with no flag at all: a damaged log, a peer that had been cut off, and the delete at a third member. Mending each case apart would have taken a flag for each.
+
+One rule has taken their place. **An edit is made again only when every member has reported twice in this run and claims none of this member's edits that it lacks.** Expired and removed
+members are not waited for. The count of members is kept apart from the store, which forgets all but the founders when it is emptied. Edits that fit as they are never wait.
+The cost is that the others stay hidden for as long as any depot is away, up to the retention; `salvage_waits` says so. A salvage that fails now also holds up a drain.
+
+The outside checker found, too, that `--accept-stale-data` was ignored by the start that itself found the damage. The case of one sender has its test again, `TestTwoEmptyDisksAreRefilledFromOneSender`.

@@ -199,7 +199,7 @@ func (g *Gossip) hearClocks(l *link, n news) {
 			}
 			g.judgeJoining(clock)
 		}
-		if l.readyClock == nil && l.mood&moodReady != 0 && g.Standing.Get().AwaitsPeer() {
+		if l.readyClock == nil && l.mood&moodReady != 0 && g.Standing.Get().Stale != "" {
 			l.readyClock = clock.Clone() // since some of it may not be synced yet
 			l.readyClock.Join(l.ahead)
 		}

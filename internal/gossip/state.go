@@ -114,7 +114,7 @@ func (g *Gossip) markStale(why string) {
 
 // judgeDisk ends a wait for peers once the durable clock has caught up.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
-	if !g.Standing.Get().AwaitsPeer() {
+	if g.Standing.Get().Stale == "" {
 		return
 	}
 	alone := len(g.roster.Members()) == 1
@@ -128,7 +128,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	// A member that is the whole cluster has nobody to wait for, unless it has nothing.
 	if (level || alone) && !g.state.resync {
 		g.Standing.Change(func(disk *standing.Standing) {
-			disk.Stale, disk.Unchecked = "", false
+			disk.Stale = ""
 			// Whatever was lost of earlier runs has now been made good, so their
 			// sessions must not stop this member again after a restart.
 			for run := range clock.OfMember(g.self) {

@@ -56,3 +56,20 @@ func (g *Gossip) View() View {
 	}
 	return v
 }
+
+// MayHoldOwn names the members that could hold edits of this one that it lacks.
+func (g *Gossip) MayHoldOwn() (names []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, id := range g.tracker.MayHoldOwn(g.rounds.clock) {
+		names = append(names, g.roster.Name(id))
+	}
+	return names
+}
+
+// Declared counts the members that gossip knows of, removed ones included.
+func (g *Gossip) Declared() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.roster.Declared()
+}

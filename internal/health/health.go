@@ -40,6 +40,9 @@ type Facts struct {
 	Refused, Isolated bool
 	Leaving, Removed  bool
 	WithoutBBR        bool
+	// Salvaging says that own edits are yet to be put back. MayHoldOwn names whom that waits for.
+	Salvaging  bool
+	MayHoldOwn []string
 
 	// Holding names the members that trimming waits for, the longest first.
 	Holding []string
@@ -55,7 +58,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, syncing, noRoom, departing, isolated, certificate, otherProtocol, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, syncing, salvaging, noRoom, departing, isolated, certificate, otherProtocol, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -89,6 +92,19 @@ func syncing(f Facts) *Condition {
 			"nothing, if the resync is making progress"}
 	}
 	return nil
+}
+
+func salvaging(f Facts) *Condition {
+	if !f.Salvaging {
+		return nil
+	}
+	problem := "some of this member's edits are still in a log that was set aside after damage"
+	if len(f.MayHoldOwn) > 0 {
+		problem += ", until it has heard from " + list(f.MayHoldOwn)
+	}
+	return &Condition{"salvage_waits", Warning, problem,
+		"they are not shown, and this member cannot be drained",
+		"bring the other members within reach, or remove those that are gone for good; keep the salvage folder"}
 }
 
 func noRoom(f Facts) *Condition {

@@ -62,11 +62,15 @@ func (n *Node) inspectFolder() (err error) {
 	if err := n.checkMarker(); err != nil {
 		return err
 	}
-	if was := n.standing.Get().Stale; was != "" && n.opts.AcceptStaleData {
-		n.opts.Logger.Warn("answering from a disk that may lack what this member once showed, as asked", "because", was)
-		n.standing.Change(func(s *standing.Standing) { s.Stale, s.Refill, s.Unchecked = "", false, true })
-	}
 	return n.standing.Save()
+}
+
+// acceptStaleData ends a wait for a peer before it has begun.
+func (n *Node) acceptStaleData() {
+	if was := n.standing.Get().Stale; was != "" {
+		n.opts.Logger.Warn("answering from a disk that may lack what this member once showed, as asked", "because", was)
+		n.standing.Change(func(s *standing.Standing) { s.Stale, s.Refill = "", false })
+	}
 }
 
 // checkCluster refuses another cluster's folder, whose records would spread to every member.

@@ -69,7 +69,7 @@ func Start(opts Options) (*Node, error) {
 		return nil, err
 	}
 	if err = n.inspectFolder(); err == nil {
-		err = n.open()
+		err = n.open(opts.AcceptStaleData)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Close())
@@ -99,6 +99,7 @@ func (n *Node) keep(ctx context.Context) {
 			}
 		} else if current.gossip.Ready() {
 			n.putBackSalvage(ctx, current)
+			n.noteDeclared(current)
 			n.drain(ctx, current)
 		}
 		log.update(n)

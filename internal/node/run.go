@@ -15,15 +15,12 @@ import (
 type run struct {
 	replica *replica.Replica
 	gossip  *gossip.Gossip
-	// salvaging is set while own edits from a damaged log are yet to be put back.
-	salvaging atomic.Bool
-	// postponed is set instead if the node must answer before a peer can say which are lost.
-	postponed atomic.Bool
-	closed    atomic.Bool
+	salvage salvage
+	closed  atomic.Bool
 }
 
 // open starts a run, setting aside whatever it finds damaged.
-func (n *Node) open() error {
+func (n *Node) open(acceptStale bool) error {
 	const attempts = 3 // the log may be found damaged, and then the store
 	var r *replica.Replica
 	for attempt := 1; r == nil; attempt++ {
@@ -38,6 +35,9 @@ func (n *Node) open() error {
 			return err
 		}
 	}
+	if acceptStale {
+		n.acceptStaleData()
+	}
 	if !n.standing.Get().Used {
 		n.standing.Change(func(s *standing.Standing) { s.Used = true })
 	}
@@ -49,7 +49,9 @@ func (n *Node) open() error {
 		return errors.Join(fmt.Errorf("listen for peers: %w", err), r.Close())
 	}
 	current := &run{replica: r}
-	current.salvaging.Store(len(n.salvagedLogs()) > 0)
+	if len(n.salvagedLogs()) > 0 {
+		current.salvage.begin(n.standing.Get().Stale != "")
+	}
 	current.gossip = gossip.Start(gossip.Options{
 		Replica: r, Endpoint: n.endpoint, Standing: n.standing, Counters: &n.counters, Logger: n.opts.Logger,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger,
@@ -79,16 +81,16 @@ func (r *run) close() error {
 }
 
 func (r *run) ready() bool {
-	return r.gossip.Ready() && !r.salvaging.Load() && !errors.Is(r.replica.Failure(), disk.ErrDamaged)
+	return r.gossip.Ready() && !r.salvage.urgent.Load() && !errors.Is(r.replica.Failure(), disk.ErrDamaged)
 }
 
 // mayRetire reports whether no own edit is still to come back, from a peer or from salvage.
-func (r *run) mayRetire() bool { return r.ready() && !r.postponed.Load() }
+func (r *run) mayRetire() bool { return r.ready() && !r.salvage.unfinished.Load() }
 
 func (n *Node) reopen(damaged *run, why error) error {
 	_ = damaged.close() // its files are about to go
 	if err := n.condemn(why); err != nil {
 		return err
 	}
-	return n.open()
+	return n.open(false) // nobody has yet been asked about this damage
 }

@@ -116,6 +116,9 @@ func (n *Node) facts(current *run, view gossip.View) health.Facts {
 		Leaving: members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
+	if s := &current.salvage; s.unfinished.Load() && !s.urgent.Load() {
+		f.Salvaging, f.MayHoldOwn = true, current.gossip.MayHoldOwn()
+	}
 	if tcp, ok := n.opts.Network.(*mesh.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 	}

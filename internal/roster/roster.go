@@ -119,6 +119,9 @@ func (r *Roster) All() []Member {
 	return slices.SortedFunc(maps.Values(r.all), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 }
 
+// Declared counts every member there has ever been.
+func (r *Roster) Declared() int { return len(r.all) }
+
 // Member returns the member with the given ID, removed or not.
 func (r *Roster) Member(id causal.MemberID) (Member, bool) {
 	m, ok := r.all[id]

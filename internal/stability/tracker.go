@@ -1,6 +1,7 @@
 package stability
 
 import (
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -46,6 +47,7 @@ type member struct {
 	counted packed // the clock of the last report that could be counted
 	waiting bool   // the latest report is yet to be counted
 	heardAt time.Time
+	alive   bool // it has reported again since the first that was heard, which may have been old
 	// clearedAt is when Held was last forgiven.
 	clearedAt time.Time
 	behind    uint64
@@ -130,6 +132,7 @@ func (t *Tracker) Hear(r Report, now time.Time) bool {
 	} else if r.Since != m.stamp.Since {
 		return false
 	}
+	m.alive = m.stamp.Beat > 0
 	m.stamp, m.heardAt, m.behind = r.Stamp, now, 0
 	if len(t.totals) > 0 {
 		m.behind = t.totals[0] - min(t.totals[0], m.claims.delivered)
@@ -238,4 +241,16 @@ func (t *Tracker) report(r Round) {
 		t.own.Claims, t.own.Since = c, t.own.Beat
 	}
 	t.urgent = false
+}
+
+// MayHoldOwn returns the members that could hold edits of this one that clock lacks:
+// those that say so, and those not yet heard from. Expired ones are not waited for.
+func (t *Tracker) MayHoldOwn(clock causal.Clock) (members []causal.MemberID) {
+	for id, m := range t.members {
+		if !m.Expired && !(m.alive && t.authorDelivered(t.self, m.clock, clock)) {
+			members = append(members, id)
+		}
+	}
+	slices.Sort(members)
+	return members
 }

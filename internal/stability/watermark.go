@@ -11,6 +11,7 @@ import (
 func (t *Tracker) minimum(r Round) causal.Clock {
 	lowest := r.unstable()
 	for id, m := range t.members {
+		// A report counts once its author's edits are here, and so whom the author has admitted.
 		if m.waiting && t.authorDelivered(id, m.clock, r.Clock) {
 			m.counted, m.waiting = m.clock, false
 		}
@@ -27,8 +28,7 @@ func (t *Tracker) minimum(r Round) causal.Clock {
 	return raised
 }
 
-// authorDelivered reports whether a report can be counted: clock has its
-// author's own edits up to it, and so knows whom the author has admitted.
+// authorDelivered reports whether clock has all that is claimed of one author's edits.
 func (t *Tracker) authorDelivered(author causal.MemberID, claimed packed, clock causal.Clock) bool {
 	for d := range t.origins.dots(claimed) {
 		if d.Origin.Member() == author && !clock.Covers(d) {

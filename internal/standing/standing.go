@@ -34,8 +34,9 @@ type Standing struct {
 	// Stale says why this disk may lack what the node once showed. The node is
 	// then syncing, until it has caught up with a ready peer.
 	Stale string `json:"stale,omitempty"`
-	// Unchecked says that a stale disk was told to answer, and has yet to catch up with a ready peer.
-	Unchecked bool `json:"unchecked,omitempty"`
+	// Declared is the most members that the roster has named, removed ones included.
+	// An emptied store knows only the founders.
+	Declared int `json:"declared,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Used says that the log and the store have been made.
@@ -52,9 +53,6 @@ type Standing struct {
 	LostRuns  []causal.Origin  `json:"lost_runs,omitempty"`
 	Stability stability.Memory `json:"stability"`
 }
-
-// AwaitsPeer reports whether the disk must still be compared with a ready peer's.
-func (s Standing) AwaitsPeer() bool { return s.Stale != "" || s.Unchecked }
 
 // Lose notes that this disk may not hold all of a run.
 func (s *Standing) Lose(run causal.Origin) {

@@ -375,3 +375,21 @@ func TestAnEmptyDiskWaitsForASenderOfItsOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoEmptyDisksAreRefilledFromOneSender(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, RepairRate: 32 << 10}, func(c *sim.Cluster) {
+		near, far, emptied := c.Members[0], c.Members[1], c.Members[2:]
+		fill(near, 0, 2000)
+		settle(c)
+
+		c.Partition(far)
+		for _, m := range emptied {
+			m.Wipe()
+		}
+		for _, m := range emptied {
+			m.Start()
+		}
+		c.Await("both to be ready", 68, every(emptied, func(m *sim.Member) bool { return m.Node().Ready() }))
+	})
+}
