@@ -294,3 +294,9 @@ members are not waited for. The count of members is kept apart from the store, w
 The cost is that the others stay hidden for as long as any depot is away, up to the retention; `salvage_waits` says so. A salvage that fails now also holds up a drain.
 
 The outside checker found, too, that `--accept-stale-data` was ignored by the start that itself found the damage. The case of one sender has its test again, `TestTwoEmptyDisksAreRefilledFromOneSender`.
+
+# A seventh reader
+
+A seventh read `2d5a6ee`, and showed five times of five that **a deleted record could still come back**: the original never spread, but its client deleted it at another member with the context it held.
+Such an edit is now made again as a tombstone (`TestSalvageKeepsTheRemovalOfAnEditThatNeverSpread`). By reading, a removal that arrives after the copy is made still misses it; the promises now say so.
+Two old reports of an absent member, at two peers, did not pass for fresh ones in the one story tried, and the salvage stories show no race under `-race`.

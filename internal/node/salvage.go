@@ -154,8 +154,8 @@ func (s *salvager) putBack(b causal.Batch) error {
 		}
 		return nil
 	}
-	request := replica.Request{IdempotencyKey: "\x00salvage " + b.First.String(), Salvaged: true}
-	for _, e := range b.Edits {
+	request := replica.Request{IdempotencyKey: "\x00salvage " + b.First.String()}
+	for i, e := range b.Edits {
 		op := replica.Op{Key: e.Key, Value: e.Value, Delete: e.Tombstone}
 		for _, p := range e.Replaces {
 			op.Context = append(op.Context, causal.Seen{Dot: p.Dot})
@@ -163,7 +163,7 @@ func (s *salvager) putBack(b causal.Batch) error {
 				op.Context = append(op.Context, causal.Seen{Dot: again})
 			}
 		}
-		request.Ops = append(request.Ops, op)
+		request.Ops, request.Salvaged = append(request.Ops, op), append(request.Salvaged, b.Dot(i))
 	}
 	results, _, err := s.replica.Write(s.ctx, request)
 	for i, result := range results {

@@ -115,3 +115,28 @@ func TestStaleDataIsAcceptedByTheStartThatFindsTheDamage(t *testing.T) {
 		c.Await("it to answer with no link", 3, a.Node().Ready)
 	})
 }
+
+// The client takes its context to another member, which never gets the original.
+func TestSalvageKeepsTheRemovalOfAnEditThatNeverSpread(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		old := a.Put(wagon, "old", nil)
+		c.Converge()
+		c.Partition(a)
+		fill(a, 0, 50)
+		deleted, overwritten := a.Put(wagon, "x", old), a.Put("overwritten", "x", nil)
+		a.Put("kept", "x", nil)
+		a.PowerCut()
+		b.Delete(wagon, deleted)
+		b.Put("overwritten", "y", overwritten)
+		path, size := largest(c, a, replica.LogDir+"/window", ".log")
+		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+		c.Heal()
+		a.Start()
+		c.Await("the salvage", sim.ConvergeRounds, func() bool { return len(b.Values("kept")) > 0 })
+		c.Converge()
+		b.Want(wagon)
+		b.Want("overwritten", "y")
+	})
+}
