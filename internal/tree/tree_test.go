@@ -434,6 +434,7 @@ func churn(t *testing.T, flushes, perFlush int, rested func(*subject)) (s *subje
 		set(n)
 	}
 	s.flush()
+	synctest.Wait() // or Compact would race the tree's own compaction, and the partitions would depend on which won
 	must(t, s.Compact(t.Context()))
 	synctest.Wait()
 	files.written.Store(0)
