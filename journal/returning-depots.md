@@ -87,6 +87,7 @@ Later runs, on a shared machine, had fewer members that were as busy: `--one-cor
 | `d40eea9` | 6; 22,000; 70% | 99 ms | 1.04 times that | 37 s |
 | `dab7f94` | 5; 24,000; 78% | 87 | 1.38 | 35 |
 | about `9d50b2e`: keep 15% idle, and slow to a quarter | 5; 24,000; 72%, as the host was quicker | 68 | 1.34 | 46 |
+| `f567190` | 5; 24,000; 80% | 82 | 1.38 | 37 |
 
 So a tenth is enough, and giving way further only made the catch-up longer. `08d583a` took that out again.
 
@@ -96,6 +97,9 @@ At `1f8ca60` the writers' saves queued for 5 s late in a replay on disk, and not
 
 - **It was the cores.** In the slow minute the nine that the writers share with the load were under a tenth idle. The host had slowed: the same work took a tenth more CPU in every process. The disk was about half busy, and writes took 0.1 to 0.2 ms in all but one reading.
 - **The catch-up is a small part of that.** By a profile it takes 0.26 of a core at the sender, of which 0.15 is zstd, where the load and the writers take 7.7. The same queues formed during the cut, with no repair at all, whenever we ran tests on those cores.
-- **But it did not give way,** because only machines of one or two cores looked at their idle time. Since `08d583a` any machine does while it sends a catch-up. That can free only 1.5% of those nine cores, so we expect no figure to show it.
+- **But it did not give way,** because only machines of one or two cores looked at their idle time. Since `08d583a` any machine does while it sends a catch-up. That can free only 1.5% of those nine cores.
+
+It was not enough: at `f567190` the run [missed again](../docs/performance.md#outage-one-member-cut-off), at 55.6 times, on a busier machine. The queue began before the heal, and so did the one in the 36-minute outage. In both the nine cores were still 7 to 9% idle.
+In a shorter overload, stack dumps showed up to 207 of a writer's 256 requests waiting for the replica's turn. So we suspect a convoy when its holder loses the core, but have not shown it.
 
 Reading the log in larger pieces would save a tenth of the replay's CPU, by the same profile, and was not built.

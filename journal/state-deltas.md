@@ -87,7 +87,7 @@ A landing lays a second copy of the store over the first, and so makes every par
 
 ## At full size
 
-The first whole run at 40 million records, at `b97af5e`, caught up in 564 s, but [on too few cores](../docs/performance.md#outage-one-member-cut-off). It showed a leak that had nothing to do with outages: a writer's
+At `2e25fa1` a run at 40 million records caught up in 600.5 s, of which the spool took 98, at a member that was also compacting. The first, at `b97af5e`, took 564 s, but made only nine tenths of its edits. Both had [too few cores](../docs/performance.md#outage-one-member-cut-off). The first showed a leak that had nothing to do with outages: a writer's
 store held 1.6 GiB of receipts, most of them forgotten. Each era's lie in partitions that nothing is written to again, so none of those ever fell due. Since `7bf2569` a partition that is mostly expired does.
 
 ## Two resyncs, one sender
