@@ -214,3 +214,5 @@ At `641c985`, 199,680 schedules from seed 300000 had one failure, 427229. It was
 At `0cddbbf`, 199,680 from seed 100000 had one, 248194, which came with that day's rule that a removed member refuses calls. Its link to a member that had not heard stayed up, and it had the most to give, so that
 member asked it first, was refused, and began again. It never asked the neighbour that would have told it of the removal. **Any neighbour whose link works while calls to it fail could have done the same.**
 One whose replay has failed is now asked last for four rounds. The seed failed 83 times in 100 before, and none after. `TestANeighbourThatRefusesEveryCallIsAskedLast`
+
+At `9b468cb`, all of 240,000 passed: 200,000 random ones from seed 100000, and 40,000 of slow transfers. Those include 137422, 167454, 248194 and 266274.
