@@ -42,3 +42,6 @@ in zstd would, by arithmetic, save 75 bytes an edit and cost half a microsecond.
 ## Wrong guess
 
 The first version met the limit on a partition's depth, 96, before its last partitions had had their first turn, and so had a burst after all. A test found it. The limit is 112.
+
+That test later failed once in about 90 runs, since its set-up raced the tree's own first compaction. The rare partitions that this gave wrote 26% over the settled rate in one window, against a limit of 20, and
+about as much under it in the window before. `ec6d1bc` removed the race and kept the limits, so **the test no longer meets that layout.**

@@ -22,7 +22,7 @@ machines of 30 s, before any compaction.
 | `13ccf64` | 38.1 | 37.8 | 38.4 |
 | `9b468cb` | 35.4 | 36.8 | 37.3 |
 
-So the steady work is no dearer than it was, at that size. That leaves slower machines, or a cost that grows with the members, or a change in how catch-ups behave, and **we cannot say which**. We suspect the machines,
+So the steady work is no dearer than it was, at that size. A whole run of `9b468cb` on those 60, with compaction, a five-minute absence and a tenth killed, had a p99 of 454 ms. That leaves slower machines, or a cost that grows with the members, or how several catch-ups at once behave, and **we cannot say which**. We suspect the machines,
 since the slowest of the 200 matched the median of the 300. We should have timed a fixed piece of work on each; filling the replica is one, and we did not keep its time.
 
 ## What to try next
