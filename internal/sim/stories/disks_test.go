@@ -172,6 +172,15 @@ func largest(c *sim.Cluster, m *sim.Member, folder, suffix string) (path string,
 	return path, size
 }
 
+func damageStore(c *sim.Cluster, m *sim.Member) { damage(c, m, replica.StoreDir, ".sst") }
+func damageLog(c *sim.Cluster, m *sim.Member)   { damage(c, m, replica.LogDir+"/window", ".log") }
+
+// damage flips the middle of the largest such file.
+func damage(c *sim.Cluster, m *sim.Member, dir, suffix string) {
+	path, size := largest(c, m, dir, suffix)
+	disktest.Flip(c.T, m.Disk.FS(), path, int(size/2))
+}
+
 func TestADamagedStoreIsRefilledAndKeepsItsOwnEdits(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
@@ -183,8 +192,7 @@ func TestADamagedStoreIsRefilledAndKeepsItsOwnEdits(t *testing.T) {
 		a.Put(wagon, "only here", nil)
 		a.Delete(key(999), a.Get(key(999)).Context)
 		a.PowerCut()
-		path, size := largest(c, a, replica.StoreDir, ".sst")
-		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+		damageStore(c, a)
 
 		a.Start()
 		_, _, err := a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
@@ -202,41 +210,6 @@ func TestADamagedStoreIsRefilledAndKeepsItsOwnEdits(t *testing.T) {
 	})
 }
 
-// Only a peer can tell which of the salvaged edits have already spread, and been deleted.
-func TestStaleDataAcceptedOnADamagedStoreResurrectsNothing(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, _ := abc(c)
-		fill(b, 0, 1000)
-		settle(c)
-		c.Rounds(10)
-		fill(a, 0, 1)
-		c.Converge()
-		erase(b, 0, 1)
-		c.Converge()
-		c.Partition(a)
-		a.Put(wagon, "only here", nil)
-		a.PowerCut()
-		path, size := largest(c, a, replica.StoreDir, ".sst")
-		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
-		a.Start()
-		_, _, err := a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
-		wantError(c, "a scan over the damage", err, node.ErrSyncing)
-		c.Rounds(3)
-
-		for _, a.Options.AcceptStaleData = range []bool{true, false} {
-			c.Must(a.Stop())
-			a.Start()
-			c.Await("it to answer with no link", 3, a.Node().Ready)
-		}
-		c.Heal()
-		c.Await("its edit to spread", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
-		c.Converge()
-		check(c, len(b.Values(key(0))) == 0, "a deleted record came back")
-		b.Want(wagon, "only here")
-	})
-}
-
 func TestADamagedLogLosesOnlyTheOwnEditsThatCannotBeRead(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
@@ -245,8 +218,7 @@ func TestADamagedLogLosesOnlyTheOwnEditsThatCannotBeRead(t *testing.T) {
 		fill(a, 0, 50) // five batches, each a block of the log
 		a.Put(wagon, "final", a.Put(wagon, "draft", nil))
 		a.PowerCut()
-		path, size := largest(c, a, replica.LogDir+"/window", ".log")
-		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+		damageLog(c, a)
 
 		a.Start()
 		check(c, !a.Node().Ready() && has(a, "stale_disk"), "it does not say so")
@@ -270,8 +242,7 @@ func TestASalvagedEditIsNotHeldToTheSiblingLimit(t *testing.T) {
 		b.Put(wagon, "y", nil)
 		b.Put(wagon, "z", nil)
 		a.PowerCut()
-		path, size := largest(c, a, replica.LogDir+"/window", ".log")
-		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+		damageLog(c, a)
 
 		a.Start()
 		c.Heal()
@@ -350,20 +321,26 @@ func TestATransferThatCannotFitIsRefusedBeforeItStarts(t *testing.T) {
 	})
 }
 
+// emptyWithOneSender wipes all but two members of a full cluster, and cuts off one of the two.
+func emptyWithOneSender(c *sim.Cluster) (far *sim.Member, emptied []*sim.Member) {
+	far, emptied = c.Members[1], c.Members[2:]
+	fill(c.Members[0], 0, 2000)
+	settle(c)
+
+	c.Partition(far)
+	for _, m := range emptied {
+		m.Wipe()
+	}
+	for _, m := range emptied {
+		m.Start()
+	}
+	return far, emptied
+}
+
 func TestAnEmptyDiskWaitsForASenderOfItsOwn(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4, RepairRate: 16 << 10}, func(c *sim.Cluster) {
-		near, far, emptied := c.Members[0], c.Members[1], c.Members[2:]
-		fill(near, 0, 2000)
-		settle(c)
-
-		c.Partition(far)
-		for _, m := range emptied {
-			m.Wipe()
-		}
-		for _, m := range emptied {
-			m.Start()
-		}
+		far, emptied := emptyWithOneSender(c)
 		c.Rounds(4)
 		before := recordsRead(far)
 		c.Heal()
@@ -379,17 +356,7 @@ func TestAnEmptyDiskWaitsForASenderOfItsOwn(t *testing.T) {
 func TestTwoEmptyDisksAreRefilledFromOneSender(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4, RepairRate: 32 << 10}, func(c *sim.Cluster) {
-		near, far, emptied := c.Members[0], c.Members[1], c.Members[2:]
-		fill(near, 0, 2000)
-		settle(c)
-
-		c.Partition(far)
-		for _, m := range emptied {
-			m.Wipe()
-		}
-		for _, m := range emptied {
-			m.Start()
-		}
+		_, emptied := emptyWithOneSender(c)
 		c.Await("both to be ready", 68, every(emptied, func(m *sim.Member) bool { return m.Node().Ready() }))
 	})
 }

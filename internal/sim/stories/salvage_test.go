@@ -3,14 +3,13 @@ package stories
 import (
 	"testing"
 
-	"depotledger.example/depot/internal/disk/disktest"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
 // damageAfterADelete cuts off a and some members with empty disks, damages a's
-// store, and tells them all to answer. One of a's edits has been deleted at b.
+// store, and lets it find out. One of a's edits has been deleted at b.
 func damageAfterADelete(c *sim.Cluster, a, b *sim.Member, emptied ...*sim.Member) {
 	fill(b, 0, 1000)
 	settle(c)
@@ -22,8 +21,7 @@ func damageAfterADelete(c *sim.Cluster, a, b *sim.Member, emptied ...*sim.Member
 	c.Partition(append(emptied, a)...)
 	a.Put(wagon, "only here", nil)
 	a.PowerCut()
-	path, size := largest(c, a, replica.StoreDir, ".sst")
-	disktest.Flip(c.T, a.Disk.FS(), path, int(size/2))
+	damageStore(c, a)
 	for _, m := range emptied {
 		m.Wipe()
 	}
@@ -31,13 +29,10 @@ func damageAfterADelete(c *sim.Cluster, a, b *sim.Member, emptied ...*sim.Member
 	_, _, err := a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
 	wantError(c, "a scan over the damage", err, node.ErrSyncing)
 	c.Rounds(3)
-	c.Must(a.Stop())
-	for _, m := range append(emptied, a) {
-		m.Options.AcceptStaleData = true
-		m.Start()
-	}
-	c.Await("it to answer", 6, a.Node().Ready)
-	c.Rounds(8)
+}
+
+// healAfterADelete ends what damageAfterADelete began.
+func healAfterADelete(c *sim.Cluster, b *sim.Member) {
 	c.Heal()
 	c.Await("its edit to spread", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
 	c.Converge()
@@ -45,20 +40,46 @@ func damageAfterADelete(c *sim.Cluster, a, b *sim.Member, emptied ...*sim.Member
 	b.Want(wagon, "only here")
 }
 
+// Only a peer can tell which of the salvaged edits have already spread, and been deleted.
+func TestStaleDataAcceptedOnADamagedStoreResurrectsNothing(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		damageAfterADelete(c, a, b)
+		for _, a.Options.AcceptStaleData = range []bool{true, false} {
+			c.Must(a.Stop())
+			a.Start()
+			c.Await("it to answer with no link", 3, a.Node().Ready)
+		}
+		healAfterADelete(c, b)
+	})
+}
+
 func TestSalvageResurrectsNothingWhoeverIsInReach(t *testing.T) {
 	t.Parallel()
+	answerThenHeal := func(c *sim.Cluster, a, b *sim.Member, emptied ...*sim.Member) {
+		damageAfterADelete(c, a, b, emptied...)
+		c.Must(a.Stop())
+		for _, m := range append(emptied, a) {
+			m.Options.AcceptStaleData = true
+			m.Start()
+		}
+		c.Await("it to answer", 6, a.Node().Ready)
+		c.Rounds(8)
+		healAfterADelete(c, b)
+	}
 	t.Run("nobody, and the emptied store knows of no other member", func(t *testing.T) {
 		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 			a := c.Members[0]
 			b := c.Join(a)
 			c.Await("the new member to be ready", sim.ConvergeRounds, b.Node().Ready)
-			damageAfterADelete(c, a, b)
+			answerThenHeal(c, a, b)
 		})
 	})
 	t.Run("another empty disk", func(t *testing.T) {
 		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 			a, b, other := abc(c)
-			damageAfterADelete(c, a, b, other)
+			answerThenHeal(c, a, b, other)
 		})
 	})
 }
@@ -76,8 +97,7 @@ func TestSalvageWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
 				c.Converge(a, holder)
 				a.PowerCut()
 				holder.Delete(wagon, holder.Get(wagon).Context)
-				path, size := largest(c, a, replica.LogDir+"/window", ".log")
-				disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+				damageLog(c, a)
 
 				c.Partition(holder)
 				c.Net.Mend(a, other)
@@ -108,8 +128,7 @@ func TestStaleDataIsAcceptedByTheStartThatFindsTheDamage(t *testing.T) {
 		c.Partition(a)
 		fill(a, 0, 50)
 		a.PowerCut()
-		path, size := largest(c, a, replica.LogDir+"/window", ".log")
-		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+		damageLog(c, a)
 		a.Options.AcceptStaleData = true
 		a.Start()
 		c.Await("it to answer with no link", 3, a.Node().Ready)
@@ -130,8 +149,7 @@ func TestSalvageKeepsTheRemovalOfAnEditThatNeverSpread(t *testing.T) {
 		a.PowerCut()
 		b.Delete(wagon, deleted)
 		b.Put("overwritten", "y", overwritten)
-		path, size := largest(c, a, replica.LogDir+"/window", ".log")
-		disktest.Flip(t, a.Disk.FS(), path, int(size/2))
+		damageLog(c, a)
 		c.Heal()
 		a.Start()
 		c.Await("the salvage", sim.ConvergeRounds, func() bool { return len(b.Values("kept")) > 0 })
