@@ -88,6 +88,6 @@ The record shows a batch that d020 acknowledged at 122.61 s, behind a cut that h
 member had held it, undelivered, through two quiet seconds, and let it go in the first round of new load. The batch replaced a value that was under a second old, so it could have been parked;
 and with no log to speak of, that value would have come by a state delta. **Only a delivery looked at parking; a landing did not.** While an edit's author lives, repair brings it again and hides this.
 
-A unit test of four lines showed the same, and a landing now ends by delivering what it has freed. No log says which member held the batch, so the chain is inferred, from the record and that test.
+A short unit test showed the same, and a landing now ends by delivering what it has freed. No log says which member held the batch, so the chain is inferred, from the record and that test.
 
 On ten real machines `be3a367` kept every promise, with seed 914128: 93,605 operations, 4 power cuts of all ten, 4 of one, a slow disk and 2 partitions.

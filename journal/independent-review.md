@@ -237,7 +237,7 @@ All of these were seen by reading, and not tried. The first four are now in the 
 - If the disk fills in the instant before a landing writes its last table, reads wait until there is room.
 
 One more has since been closed. A stale member compared a peer's clock with one that might not be synced yet, so a power cut could have left it ready and a little short. It now waits for
-that clock to be durable too. **This has no test:** some 1,000 timings of a simulated member with a slow disk never met the gap.
+that clock to be durable too. **This has no test:** about 850 timings of a simulated member with a slow disk never met the gap.
 
 # A fifth reader
 
@@ -286,8 +286,8 @@ Seen by reading, and not tried: a call may hang for five rounds and a failed rep
 
 ## What was done about salvage
 
-The fifth reader's fix asked whether the member had caught up with one ready peer. That is the wrong question, since any member may hold the original. A new story showed the same
-resurrection with no flag at all: a damaged log, a peer that had been cut off, and the delete at a third member. Mending each case apart would have taken a flag for each.
+The fifth reader's fix asked whether the member had caught up with one ready peer. That is the wrong question, since any member may hold the original. A new story showed a deleted
+edit made again with no flag at all: a damaged log, a peer that had been cut off, and the delete at a third member. Mending each case apart would have taken a flag for each.
 
 One rule has taken their place. **An edit is made again only when every member has reported twice in this run and claims none of this member's edits that it lacks.** Expired and removed
 members are not waited for. The count of members is kept apart from the store, which forgets all but the founders when it is emptied. Edits that fit as they are never wait.
