@@ -2,11 +2,9 @@ package api
 
 import (
 	"net/http"
-	"slices"
 
 	"depotledger.example/depot/internal/admission"
 	"depotledger.example/depot/internal/identity"
-	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/token"
 )
@@ -35,7 +33,7 @@ func (c *call) removeMember() error {
 	if q.err != nil {
 		return q.err
 	}
-	wasLeaving := slices.ContainsFunc(c.node.Members(), func(m node.MemberStatus) bool { return m.Name == c.subject && m.State == "leaving" })
+	wasLeaving := c.node.Leaving(c.subject)
 	removed, err := c.node.RemoveMember(c.deadlines.next(), c.subject, force)
 	switch {
 	case err != nil:

@@ -36,6 +36,7 @@ type Node interface {
 	Ready() bool
 	Status() node.Status
 	Members() []node.MemberStatus
+	Leaving(name string) bool
 	MemberName(causal.MemberID) string
 	Revoked(tokenID string) bool
 

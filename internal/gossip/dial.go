@@ -11,7 +11,6 @@ import (
 	"depotledger.example/depot/internal/mesh"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
-	"depotledger.example/depot/internal/standing"
 )
 
 const (
@@ -171,9 +170,10 @@ func (g *Gossip) dial(to causal.MemberID) bool {
 	g.dialer.dialing[to] = true
 	g.workers.Go(func() {
 		conn, hangUp, err := g.call(g.ctx, to, kindLink, func() []byte { return []byte(g.Endpoint.Identity.Self().Address) })
+		var detail []byte
 		if err == nil {
 			defer hangUp()
-			_, err = expect(conn, kindProceed, frameBytesMax)
+			detail, err = expect(conn, kindProceed, frameBytesMax)
 		}
 		g.mu.Lock()
 		delete(g.dialer.dialing, to)
@@ -182,8 +182,7 @@ func (g *Gossip) dial(to causal.MemberID) bool {
 		if err == nil {
 			err = g.runLink(newLink(conn, g.self))
 		} else if errors.Is(err, refusedRemoved) {
-			g.Standing.Change(func(s *standing.Standing) { s.Removed = true })
-			g.saveStanding()
+			g.hearRemoved(detail)
 		}
 		g.Logger.Debug("no link", "to", g.name(to), "error", err)
 	})

@@ -133,7 +133,7 @@ func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 		if !f.members[origin.Member()] || e.First.Counter != f.has[origin]+1 {
 			continue
 		}
-		if f.has[origin] = e.Last().Counter; origin == f.replica.Origin() {
+		if f.has[origin] = e.Last().Counter; origin.Member() == f.replica.Origin().Member() {
 			if f.unsynced = append(f.unsynced, *e); len(f.unsynced) > heldBackMax {
 				frame = f.appendSynced(frame)
 			}

@@ -142,28 +142,13 @@ func (g *Gossip) answer(conn *mesh.Conn) {
 	switch {
 	case err != nil:
 	case g.Replica.Roster().Removed(conn.Peer):
-		err = refusedRemoved.send(conn)
+		err = g.refuseRemoved(g.ctx, conn)
 	case g.removed(): // an empty disk does not know, and would take this copy for a current one
 		err = refusedRetired.send(conn)
 	default:
 		err = g.serve(conn, kind, payload)
 	}
 	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "kind", kind, "error", err)
-}
-
-// turnAway tells a removed member so. It may be a thief, so it gets little time and no
-// memory. Its request for a link is read, or the close could overtake the refusal.
-func (g *Gossip) turnAway(conn *mesh.Conn) {
-	ctx, cancel := context.WithTimeout(g.ctx, g.Endpoint.Timeout)
-	defer cancel()
-	defer closeWith(ctx, conn)()
-	_, _, _ = conn.Receive(addressBytesMax)
-	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "error", refusedRemoved.send(conn))
-}
-
-// removed reports whether this member knows that it is out of the cluster.
-func (g *Gossip) removed() bool {
-	return g.Standing.Get().Removed || g.Replica.Roster().Removed(g.self)
 }
 
 func (g *Gossip) serve(conn *mesh.Conn, kind byte, request []byte) error {

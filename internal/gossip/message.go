@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -63,13 +64,21 @@ func (r refusal) send(conn *mesh.Conn) error {
 	return errors.Join(r, conn.Send(kindRefusal, []byte(r)))
 }
 
-// receive returns the next frame that is not a ping. A refusal is an error.
+// detailMark ends a refusal's reason, if more follows.
+const detailMark = '\n'
+
+func (r refusal) sendWith(conn *mesh.Conn, detail []byte) error {
+	return errors.Join(r, conn.Send(kindRefusal, append(append([]byte(r), detailMark), detail...)))
+}
+
+// receive returns the next frame that is not a ping. A refusal is an error, and its payload the detail.
 func receive(conn *mesh.Conn, bytesMax int) (kind byte, payload []byte, err error) {
 	for kind = kindPing; kind == kindPing && err == nil; {
 		kind, payload, err = conn.Receive(bytesMax)
 	}
 	if kind == kindRefusal {
-		err = refusal(payload[:min(len(payload), 100)])
+		reason, detail, _ := bytes.Cut(payload, []byte{detailMark})
+		payload, err = detail, refusal(reason[:min(len(reason), 100)])
 	}
 	return kind, payload, err
 }

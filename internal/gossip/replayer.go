@@ -134,7 +134,7 @@ func (g *Gossip) replayEntries(conn *mesh.Conn, r *replayer, entries []editlog.E
 		if !r.wants(e) {
 			continue
 		}
-		if r.frame = codec.AppendBytes(r.frame, e.Batch); e.First.Origin == g.Replica.Origin() {
+		if r.frame = codec.AppendBytes(r.frame, e.Batch); e.First.Origin.Member() == g.self {
 			r.lastOwn = max(r.lastOwn, e.Position)
 		}
 		if len(r.frame) >= editsBytesMax {

@@ -27,6 +27,7 @@ type state struct {
 	landed       causal.Clock // by a transfer, and not yet told to the neighbours
 	landedAt     time.Time
 	caughtUp     bool // has been stale in this run, and no longer is
+	announcement announcement
 	catchUp      *CatchUp
 	noRoom       error // why the last transfer was not started, if it would not fit
 
@@ -126,7 +127,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 		level = level || l.readyClock != nil && clock.CoversAll(l.readyClock)
 	}
 	// A member that is the whole cluster has nobody to wait for, unless it has nothing.
-	if (level || alone) && !g.state.resync {
+	if !g.state.resync && (alone || level && g.announced()) {
 		g.Standing.Change(func(disk *standing.Standing) {
 			disk.Stale = ""
 			// Whatever was lost of earlier runs has now been made good, so their
@@ -137,7 +138,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 				}
 			}
 		})
-		g.state.caughtUp = true
+		g.state.caughtUp, g.state.announcement = true, announcement{}
 		g.Logger.Info("caught up, and ready")
 	}
 }

@@ -39,7 +39,10 @@ type Facts struct {
 	Stale             string // why the disk is not trusted
 	Refused, Isolated bool
 	Leaving, Removed  bool
-	WithoutBBR        bool
+	// Owes says that it was removed with edits that others may lack. Reopened names the members whose removal that has undone.
+	Owes       bool
+	Reopened   []string
+	WithoutBBR bool
 	// Salvaging says that own edits are yet to be put back. MayHoldOwn names whom that waits for.
 	Salvaging  bool
 	MayHoldOwn []string
@@ -58,7 +61,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, syncing, salvaging, noRoom, departing, isolated, certificate, otherProtocol, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, syncing, salvaging, noRoom, departing, reopened, isolated, certificate, otherProtocol, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -117,6 +120,10 @@ func noRoom(f Facts) *Condition {
 
 func departing(f Facts) *Condition {
 	switch {
+	case f.Removed && f.Owes:
+		return &Condition{"member_removed", Critical, "this member has been removed from the cluster, and may hold edits that it has not handed over",
+			"it takes no writes, and those edits are nowhere else",
+			"keep it running until every member has been in reach; if the others then say removal_reopened, remove it again"}
 	case f.Removed:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster",
 			"it takes no writes, and its records are no longer kept up to date",
@@ -126,6 +133,15 @@ func departing(f Facts) *Condition {
 			"keep it running until depot member remove says that it is done"}
 	}
 	return nil
+}
+
+func reopened(f Facts) *Condition {
+	if len(f.Reopened) == 0 {
+		return nil
+	}
+	return &Condition{"removal_reopened", Warning, "the removal of " + list(f.Reopened) + " missed that its disk had been refilled, so it may have taken more writes",
+		"it is leaving once more: its certificate is accepted, and trimming waits for it",
+		"depot member remove " + f.Reopened[0] + ", with --force if it is gone for good or was stolen"}
 }
 
 func isolated(f Facts) *Condition {

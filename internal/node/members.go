@@ -68,7 +68,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	switch {
 	case !ok:
 		return false, fmt.Errorf("%s: %w", name, ErrNoSuchMember)
-	case members.Removed(m.ID):
+	case members.Forced(m.ID) || members.Removed(m.ID) && !force:
 		return true, nil
 	case m.ID == n.Self().ID:
 		return false, ErrRemoveSelf
@@ -77,14 +77,22 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	if err != nil {
 		return false, err
 	}
-	if edits, drained := members.Drained(m.ID); force || drained && r.Clock().CoversAll(edits) {
-		err := r.Declare(ctx, roster.Fact{Removed: m.ID})
-		return err == nil, err
-	}
-	if !members.Leaving(m.ID) {
+	switch edits, drained := members.Drained(m.ID); {
+	case force:
+		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID})
+	case drained && r.Clock().CoversAll(edits):
+		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID, Edits: edits.OfMember(m.ID).Append(nil)})
+	case !members.Leaving(m.ID):
 		err = r.Declare(ctx, roster.Fact{Leaving: m.ID})
 	}
-	return false, err
+	return removed && err == nil, err
+}
+
+// Leaving reports whether the member of that name has been told to take no more writes.
+func (n *Node) Leaving(name string) bool {
+	members := n.roster()
+	m, ok := members.Named(name)
+	return ok && members.Leaving(m.ID)
 }
 
 // admitFact returns the replica, if this member may change the roster.

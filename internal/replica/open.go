@@ -192,13 +192,18 @@ func (r *Replica) replayLog() error {
 	}
 }
 
+// DrawOrigin returns a random origin of a member.
+func DrawOrigin(m causal.MemberID) causal.Origin {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
+	return causal.NewOrigin(m, binary.BigEndian.Uint64(random[:]))
+}
+
 // drawOrigin takes a fresh origin, so that no crash, wipe or restore can make
 // this run reuse a dot (R1).
 func (r *Replica) drawOrigin() error {
 	for {
-		var random [8]byte
-		_, _ = rand.Read(random[:]) // never fails
-		r.origin = causal.NewOrigin(r.opts.Member, binary.BigEndian.Uint64(random[:]))
+		r.origin = DrawOrigin(r.opts.Member)
 		_, ran, err := r.store.RunEnd(r.origin)
 		if err != nil || !ran && r.clock[r.origin] == 0 {
 			return err

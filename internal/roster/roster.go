@@ -37,8 +37,12 @@ type Fact struct {
 	Drained  causal.MemberID `json:"drained,omitempty"`
 	Removed  causal.MemberID `json:"removed,omitempty"`
 	Revoked  string          `json:"revoked,omitempty"`
+	// Returned is this record's own origin, whose member has caught up from an old or empty disk.
+	// It may have forgotten that it had drained, so a drain that does not name the origin is void.
+	Returned causal.Origin `json:"returned,omitempty"`
 	// Edits is the encoded clock of what a Drained member hands over: all its own
-	// edits, and those that it holds of others who are leaving or have left.
+	// edits, and those that it holds of others who are leaving or have left. A removal
+	// repeats the member's own part, unless it is forced.
 	Edits []byte `json:"edits,omitempty"`
 }
 
@@ -52,8 +56,12 @@ func (f Fact) Record() (key string, value []byte) {
 		key = fmt.Sprint("leaving/", f.Leaving)
 	case f.Drained != 0:
 		key = fmt.Sprint("drained/", f.Drained)
+	case f.Removed != 0 && f.Edits != nil: // it must never overwrite a forced one
+		key = fmt.Sprint("left/", f.Removed)
 	case f.Removed != 0:
 		key = fmt.Sprint("removed/", f.Removed)
+	case f.Returned != 0:
+		key = fmt.Sprint("returned/", f.Returned)
 	default:
 		key = "revoked/" + f.Revoked
 	}
@@ -65,12 +73,15 @@ func Reserved(key string) bool { return strings.HasPrefix(key, Prefix) }
 
 // A Roster is the membership as one replica knows it. It never changes.
 type Roster struct {
-	all     map[causal.MemberID]Member
-	leaving map[causal.MemberID]bool
-	drained map[causal.MemberID]causal.Clock
-	removed map[causal.MemberID]bool
-	revoked map[string]bool
-	members []Member
+	all      map[causal.MemberID]Member
+	leaving  map[causal.MemberID]bool
+	drained  map[causal.MemberID]causal.Clock
+	left     map[causal.MemberID]causal.Clock // what each removal after a drain had waited for
+	forced   map[causal.MemberID]bool
+	removed  map[causal.MemberID]bool
+	revoked  map[string]bool
+	returned []causal.Origin
+	members  []Member
 }
 
 // New returns the roster made by the founders and the values of the roster's
@@ -80,6 +91,8 @@ func New(founders []Member, values [][]byte) *Roster {
 		all:     map[causal.MemberID]Member{},
 		leaving: map[causal.MemberID]bool{},
 		drained: map[causal.MemberID]causal.Clock{},
+		left:    map[causal.MemberID]causal.Clock{},
+		forced:  map[causal.MemberID]bool{},
 		removed: map[causal.MemberID]bool{},
 		revoked: map[string]bool{},
 	}
@@ -89,6 +102,15 @@ func New(founders []Member, values [][]byte) *Roster {
 	for _, value := range values {
 		if f := (Fact{}); json.Unmarshal(value, &f) == nil {
 			r.learn(f)
+		}
+	}
+	for _, origin := range r.returned {
+		m := origin.Member()
+		if r.drained[m][origin] == 0 {
+			delete(r.drained, m)
+		}
+		if r.left[m][origin] == 0 && !r.forced[m] {
+			delete(r.removed, m)
 		}
 	}
 	r.members = slices.DeleteFunc(r.All(), func(m Member) bool { return r.removed[m.ID] })
@@ -102,12 +124,22 @@ func (r *Roster) learn(f Fact) {
 	case f.Leaving != 0:
 		r.leaving[f.Leaving] = true
 	case f.Drained != 0:
-		r.drained[f.Drained] = causal.ReadClock(codec.NewReader(f.Edits))
+		r.drained[f.Drained] = f.editsAnd(r.drained[f.Drained])
+	case f.Removed != 0 && f.Edits != nil:
+		r.leaving[f.Removed], r.removed[f.Removed], r.left[f.Removed] = true, true, f.editsAnd(r.left[f.Removed])
 	case f.Removed != 0:
-		r.removed[f.Removed] = true
+		r.removed[f.Removed], r.forced[f.Removed] = true, true
+	case f.Returned != 0:
+		r.returned = append(r.returned, f.Returned)
 	case f.Revoked != "":
 		r.revoked[f.Revoked] = true
 	}
+}
+
+func (f Fact) editsAnd(others causal.Clock) causal.Clock {
+	edits := causal.ReadClock(codec.NewReader(f.Edits))
+	edits.Join(others)
+	return edits
 }
 
 // Members returns the members that have not been removed, in ID order. The
@@ -128,10 +160,11 @@ func (r *Roster) Member(id causal.MemberID) (Member, bool) {
 	return m, ok
 }
 
-// Named returns the member of that name, preferring one not yet removed.
+// Named returns the member of that name, preferring one not yet removed, and
+// above all one whose removal was reopened after its name was given again.
 func (r *Roster) Named(name string) (found Member, ok bool) {
 	for _, m := range r.All() {
-		if m.Name == name && (!ok || r.removed[found.ID]) {
+		if m.Name == name && (!ok || r.removed[found.ID] || r.left[m.ID] != nil && !r.removed[m.ID]) {
 			found, ok = m, true
 		}
 	}
@@ -155,8 +188,19 @@ func (r *Roster) Drained(id causal.MemberID) (causal.Clock, bool) {
 	return edits, ok
 }
 
-// Removed reports whether the member is out of the cluster for good.
+// Removed reports whether the member is out of the cluster.
 func (r *Roster) Removed(id causal.MemberID) bool { return r.removed[id] }
+
+// Forced reports whether the member is out for good, whatever edits it may hold.
+func (r *Roster) Forced(id causal.MemberID) bool { return r.forced[id] }
+
+// Reopened names the members that are leaving once more, since their removal missed a return.
+func (r *Roster) Reopened() (names []string) {
+	for _, id := range slices.DeleteFunc(slices.Sorted(maps.Keys(r.left)), r.Removed) {
+		names = append(names, r.Name(id))
+	}
+	return names
+}
 
 // Revoked reports whether the token with that ID has been revoked.
 func (r *Roster) Revoked(tokenID string) bool { return r.revoked[tokenID] }

@@ -248,3 +248,72 @@ func TestALostDiskFindsAPeerWhenThoseItWasIssuedWithAreGone(t *testing.T) {
 		a.Want(wagon, "x")
 	})
 }
+
+// refilledInIgnorance drains a leaver, and has a peer that has heard nothing of it refill its
+// lost disk. Cut off from everyone, it then takes a write.
+func refilledInIgnorance(c *sim.Cluster, removedFirst bool) (a, unaware, leaving *sim.Member) {
+	a, unaware, leaving = abc(c)
+	c.Converge()
+	c.Partition(unaware)
+	remove(c, a, leaving, false)()
+	c.Await("it to drain", 10, func() bool { _, drained := a.Node().Replica().Roster().Drained(leaving.ID); return drained })
+	if removedFirst {
+		c.Await("the removal", 3, remove(c, a, leaving, false))
+	}
+	leaving.Wipe()
+	c.Partition(a)
+	c.Net.Mend(unaware, leaving)
+	leaving.Start()
+	c.Await("it to be ready", sim.ConvergeRounds, leaving.Node().Ready)
+	c.Partition(leaving)
+	c.Rounds(5)
+	leaving.Put(wagon, "taken after the drain", nil)
+	c.Await("the removal", 3, remove(c, a, leaving, false))
+	return a, unaware, leaving
+}
+
+func TestALeaverThatWasRefilledAndTookWritesAgainIsDrainedAgain(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct{ removedFirst, refusedFirst bool }{
+		"removed meanwhile": {}, "removed before": {removedFirst: true}, "refused before the news spreads": {refusedFirst: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, unaware, leaving := refilledInIgnorance(c, story.removedFirst)
+				if story.refusedFirst {
+					c.Net.Mend(a, leaving)
+					c.Await("it to be refused", sim.ConvergeRounds, func() bool { return has(leaving, "member_removed") })
+					leaving.PowerCut()
+					leaving.Start()
+					_, err := tryWrite(c, leaving, "another")
+					wantError(c, "a write", err, node.ErrRemoved)
+				}
+				c.Net.Mend(a, unaware)
+				c.Converge(a, unaware)
+				c.Heal()
+				c.Await("the operator to be told", 1, func() bool { return has(a, "removal_reopened") })
+				c.Await("the second removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+				leaving.Wipe()
+				settle(c, a, unaware)
+				unaware.Want(wagon, "taken after the drain")
+				check(c, unaware.Status().Members == 2 && !has(a, "removal_reopened"), "it still counts")
+			})
+		})
+	}
+}
+
+// Whoever was refilled may be a thief.
+func TestNoRefillUndoesAForcedRemoval(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, unaware, leaving := refilledInIgnorance(c, true)
+		check(c, remove(c, a, leaving, true)(), "force did not remove it at once")
+		c.Net.Mend(a, unaware)
+		c.Converge(a, unaware)
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		a.Want(wagon)
+		check(c, unaware.Status().Members == 2 && has(leaving, "member_removed"), "it is a member again")
+	})
+}
