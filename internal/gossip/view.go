@@ -67,6 +67,15 @@ func (g *Gossip) MayHoldOwn() (names []string) {
 	return names
 }
 
+// NoneHoldOwn reports whether every member, of at least so many ever declared, is
+// known to lack the own edits that this one lacks.
+func (g *Gossip) NoneHoldOwn(declared int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// A report leaves out what is stable, which only a refused member can lack.
+	return g.roster.Declared() >= declared && !g.state.resync && len(g.tracker.MayHoldOwn(g.rounds.clock)) == 0
+}
+
 // Declared counts the members that gossip knows of, removed ones included.
 func (g *Gossip) Declared() int {
 	g.mu.Lock()

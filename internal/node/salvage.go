@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -12,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/disk"
 	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/standing"
 )
 
@@ -30,14 +32,15 @@ func (n *Node) setLogAside() error {
 	if !disk.Exists(files, n.path(replica.LogDir)) {
 		return nil
 	}
-	for i := len(n.salvagedLogs()); ; i++ {
-		if path := n.path(fmt.Sprintf("%s%04d", salvagePrefix, i)); !disk.Exists(files, path) {
-			if err := files.Rename(n.path(replica.LogDir), path); err != nil {
-				return err
-			}
-			return disk.SyncDir(files, n.opts.Dir)
-		}
+	next := 0
+	if older := n.salvagedLogs(); len(older) > 0 {
+		last, _ := strconv.Atoi(strings.TrimPrefix(older[len(older)-1], salvagePrefix))
+		next = last + 1
 	}
+	if err := files.Rename(n.path(replica.LogDir), n.path(fmt.Sprintf("%s%04d", salvagePrefix, next))); err != nil {
+		return err
+	}
+	return disk.SyncDir(files, n.opts.Dir)
 }
 
 // salvageRounds is how long a node puts off answering, so as to show all its own edits from the start.
@@ -69,15 +72,6 @@ func (n *Node) noteDeclared(current *run) {
 	}
 }
 
-// mayRemake reports whether every member is known to lack the own edits that this
-// one lacks. An original that has spread may have been deleted since, and a copy
-// under a new dot would bring it back.
-func (n *Node) mayRemake(current *run) bool {
-	g := current.gossip
-	// A report leaves out what is stable, which only a refused member can lack.
-	return g.Declared() >= n.standing.Get().Declared && len(g.MayHoldOwn()) == 0 && !g.View().Refused
-}
-
 // putBackSalvage restores the own edits that no peer had. It reads the logs
 // again only when something that held an edit back has changed.
 func (n *Node) putBackSalvage(ctx context.Context, current *run) {
@@ -85,7 +79,8 @@ func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 	if !s.unfinished.Load() || s.failed {
 		return
 	}
-	pass := salvager{ctx: ctx, replica: current.replica, remake: n.mayRemake(current), remade: map[causal.Dot]causal.Dot{}}
+	// An original that has spread may have been deleted since, and its copy would be shown until it was swept.
+	pass := salvager{ctx: ctx, replica: current.replica, remake: current.gossip.NoneHoldOwn(n.standing.Get().Declared)}
 	if s.blocked == nil || pass.remake || slices.ContainsFunc(s.blocked, pass.fits) {
 		err := n.readSalvage(&pass)
 		if errors.Is(err, replica.ErrStaging) || errors.Is(err, replica.ErrDiskFull) || ctx.Err() != nil {
@@ -123,8 +118,17 @@ type salvager struct {
 	ctx     context.Context
 	replica *replica.Replica
 	remake  bool
-	remade  map[causal.Dot]causal.Dot
 	blocked []causal.Batch
+
+	// The stretch of copies being made.
+	copies  roster.Copies
+	next    causal.Dot // the original that would continue it
+	pending map[causal.Dot]string
+}
+
+func (s *salvager) covers(d causal.Dot) (covered bool) {
+	s.replica.Inspect(func(clock causal.Clock) { covered = clock.Covers(d) })
+	return covered
 }
 
 func (s *salvager) readiness(b causal.Batch) (readiness causal.Readiness) {
@@ -132,42 +136,72 @@ func (s *salvager) readiness(b causal.Batch) (readiness causal.Readiness) {
 	return readiness
 }
 
-// fits reports whether a batch needs no new dot.
+// fits reports whether a batch need wait no longer.
 func (s *salvager) fits(b causal.Batch) bool {
 	readiness := s.readiness(b)
 	return readiness == causal.Ready || readiness == causal.Duplicate
 }
 
 // putBack delivers a batch as itself if it can. One that follows a lost edit
-// never can be (R2), so it is made again under a new dot.
+// never can be (R2), so a copy is delivered in its place.
 func (s *salvager) putBack(b causal.Batch) error {
-	switch s.readiness(b) {
-	case causal.Duplicate:
-		return nil
-	case causal.Ready:
-		_, err := s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
+	members, err := s.replica.CurrentRoster(s.ctx)
+	if err != nil {
 		return err
 	}
-	if !s.remake {
+	switch readiness := s.readiness(b); {
+	case slices.ContainsFunc(members.Names(b.First), s.covers):
+		return nil
+	case readiness != causal.Ready && !s.remake:
 		if !slices.ContainsFunc(s.blocked, func(first causal.Batch) bool { return first.First.Origin == b.First.Origin }) {
 			s.blocked = append(s.blocked, b)
 		}
 		return nil
+	case readiness == causal.Early:
+		if b, err = s.copyOf(b); err != nil {
+			return err
+		}
 	}
-	request := replica.Request{IdempotencyKey: "\x00salvage " + b.First.String()}
-	for i, e := range b.Edits {
-		op := replica.Op{Key: e.Key, Value: e.Value, Delete: e.Tombstone}
+	for _, e := range b.Edits {
+		for i, p := range e.Replaces {
+			e.Replaces[i].Unseen = p.Unseen || !s.covers(p.Dot) // it may be lost for good, so nobody may wait for it (R4)
+		}
+	}
+	_, err = s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
+	return err
+}
+
+// copyOf returns the copy of a batch. Each unbroken stretch of copies has an origin
+// of its own, which no other pass takes up (R1), so one record names them all.
+func (s *salvager) copyOf(b causal.Batch) (_ causal.Batch, err error) {
+	if b.First != s.next {
+		s.copies = roster.Copies{Origin: replica.DrawOrigin(b.First.Origin.Member()), Of: b.First}
+		if err := s.replica.DeclareAs(s.ctx, s.copies.Origin, roster.Fact{Copies: &s.copies}); err != nil {
+			return b, err
+		}
+		if s.pending, err = s.replica.Pending(s.ctx); err != nil {
+			return b, err
+		}
+	}
+	members, err := s.replica.CurrentRoster(s.ctx)
+	if err != nil {
+		return b, err
+	}
+	for i := range b.Edits {
+		e := &b.Edits[i]
+		// One that a client has replaced since must still remove what it did, but not be shown.
+		if slices.ContainsFunc(members.Names(b.Dot(i)), func(d causal.Dot) bool { return s.pending[d] != "" }) {
+			e.Tombstone, e.Value = true, nil
+		}
 		for _, p := range e.Replaces {
-			op.Context = append(op.Context, causal.Seen{Dot: p.Dot})
-			if again, ok := s.remade[p.Dot]; ok {
-				op.Context = append(op.Context, causal.Seen{Dot: again})
+			for _, p.Dot = range members.Names(p.Dot)[1:] {
+				if !slices.ContainsFunc(e.Replaces, func(known causal.Replaced) bool { return known.Dot == p.Dot }) {
+					e.Replaces = append(e.Replaces, p)
+				}
 			}
 		}
-		request.Ops, request.Salvaged = append(request.Ops, op), append(request.Salvaged, b.Dot(i))
 	}
-	results, _, err := s.replica.Write(s.ctx, request)
-	for i, result := range results {
-		s.remade[b.Dot(i)] = result.Dot
-	}
-	return err
+	s.next = b.Dot(len(b.Edits))
+	b.First, _ = s.copies.Copy(b.First)
+	return b, nil
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -156,6 +157,15 @@ func (r *Replica) Watermark() causal.Clock { return *r.watermark.Load() }
 
 // PendingRemovals counts the replaced dots that have yet to arrive.
 func (r *Replica) PendingRemovals() int { return int(r.pending.Load()) }
+
+// Pending returns those dots, and their keys.
+func (r *Replica) Pending(ctx context.Context) (map[causal.Dot]string, error) {
+	if err := r.takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	defer r.endTurn()
+	return maps.Clone(r.history.Pending), nil
+}
 
 // StoreBytes returns the disk that the records take.
 func (r *Replica) StoreBytes() int64 {

@@ -23,8 +23,6 @@ type Request struct {
 	IdempotencyKey string
 	// Fingerprint tells a retry from another request under the same key.
 	Fingerprint [16]byte
-	// Salvaged names the ops' originals, if they were acknowledged once. No limit on siblings may then refuse them.
-	Salvaged []causal.Dot
 }
 
 // A Result names what an op wrote. Its context has seen that and nothing concurrent.
@@ -131,15 +129,10 @@ func (r *Replica) draft(req Request, held []shape, receipt *receipt) (causal.Bat
 		Edits: make([]causal.Edit, len(req.Ops)),
 	}
 	for i, op := range req.Ops {
-		if req.Salvaged != nil {
-			// An original that a client has replaced since must still remove what it did, but not be shown.
-			_, replaced := r.history.Pending[req.Salvaged[i]]
-			op.Delete = op.Delete || replaced
-		}
 		e := causal.Edit{Key: op.Key, Tombstone: op.Delete, Replaces: causal.Replacing(op.Context, held[i].tombstones, r.history.Clock)}
 		if !op.Delete {
 			e.Value = op.Value
-			if req.Salvaged == nil && r.overfills(e, held[i]) {
+			if r.overfills(e, held[i]) {
 				return b, fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 			}
 		}

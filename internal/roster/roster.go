@@ -1,8 +1,9 @@
 // Package roster says who belongs to the cluster.
 //
-// Admissions, removals and revoked tokens are permanent records under a
-// reserved prefix, replicated like any others. Records are only ever added, so
-// every replica that has the same ones has the same roster, with no consensus.
+// Admissions, removals, revoked tokens and the names of salvaged edits are
+// permanent records under a reserved prefix, replicated like any others.
+// Records are only ever added, so every replica that has the same ones has the
+// same roster, with no consensus.
 package roster
 
 import (
@@ -40,6 +41,7 @@ type Fact struct {
 	// Returned is this record's own origin, whose member has caught up from an old or empty disk.
 	// It may have forgotten that it had drained, so a drain that does not name the origin is void.
 	Returned causal.Origin `json:"returned,omitempty"`
+	Copies   *Copies       `json:"copies,omitempty"`
 	// Edits is the encoded clock of what a Drained member hands over: all its own
 	// edits, and those that it holds of others who are leaving or have left. A removal
 	// repeats the member's own part, unless it is forced.
@@ -60,6 +62,8 @@ func (f Fact) Record() (key string, value []byte) {
 		key = fmt.Sprint("left/", f.Removed)
 	case f.Removed != 0:
 		key = fmt.Sprint("removed/", f.Removed)
+	case f.Copies != nil:
+		key = fmt.Sprint("copies/", f.Copies.Origin)
 	case f.Returned != 0:
 		key = fmt.Sprint("returned/", f.Returned)
 	default:
@@ -81,6 +85,7 @@ type Roster struct {
 	removed  map[causal.MemberID]bool
 	revoked  map[string]bool
 	returned []causal.Origin
+	copies   map[causal.Origin]Copies
 	members  []Member
 }
 
@@ -95,6 +100,7 @@ func New(founders []Member, values [][]byte) *Roster {
 		forced:  map[causal.MemberID]bool{},
 		removed: map[causal.MemberID]bool{},
 		revoked: map[string]bool{},
+		copies:  map[causal.Origin]Copies{},
 	}
 	for _, m := range founders {
 		r.all[m.ID] = m
@@ -131,6 +137,8 @@ func (r *Roster) learn(f Fact) {
 		r.removed[f.Removed], r.forced[f.Removed] = true, true
 	case f.Returned != 0:
 		r.returned = append(r.returned, f.Returned)
+	case f.Copies != nil && f.Copies.Swept >= r.copies[f.Copies.Origin].Swept:
+		r.copies[f.Copies.Origin] = *f.Copies
 	case f.Revoked != "":
 		r.revoked[f.Revoked] = true
 	}

@@ -3,6 +3,7 @@ package stories
 import (
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -156,5 +157,99 @@ func TestSalvageKeepsTheRemovalOfAnEditThatNeverSpread(t *testing.T) {
 		c.Converge()
 		b.Want(wagon)
 		b.Want("overwritten", "y")
+	})
+}
+
+// strandTwo has a, which is cut off, write two keys after some edits that are then damaged.
+func strandTwo(c *sim.Cluster, a *sim.Member, spread func()) (deleted, overwritten causal.Context) {
+	fill(a, 0, 50)
+	deleted, overwritten = a.Put(wagon, "x", nil), a.Put("overwritten", "x", nil)
+	a.Put("kept", "x", nil)
+	spread()
+	a.PowerCut()
+	damageLog(c, a)
+	return deleted, overwritten
+}
+
+func wantOnlyTheLaterWrites(c *sim.Cluster, m *sim.Member) {
+	c.T.Helper()
+	m.Want(wagon)
+	m.Want("overwritten", "y")
+	m.Want("kept", "x")
+}
+
+func TestAContextThatSawTheOriginalRemovesItsCopy(t *testing.T) {
+	t.Parallel()
+	for name, knows := range map[string]bool{"where the copy is": true, "where it has yet to come": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				c.Partition(a)
+				deleted, overwritten := strandTwo(c, a, func() {})
+				if c.Heal(); !knows {
+					c.Partition(b)
+				}
+				a.Start()
+				c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+				if knows {
+					c.Converge()
+				}
+				a.Wipe() // the rule must not need the member that made the copies
+				b.Delete(wagon, deleted)
+				b.Put("overwritten", "y", overwritten)
+				if knows {
+					wantOnlyTheLaterWrites(c, b)
+				}
+				c.Heal()
+				c.Await("the copy to go", sim.ConvergeRounds, func() bool { return other.Node().Ready() && len(other.Values(wagon)) == 0 && c.Level() })
+				c.Rounds(2)
+				c.Converge()
+				wantOnlyTheLaterWrites(c, other)
+			})
+		})
+	}
+}
+
+func TestAnOriginalThatAnExpiredMemberBringsBackTakesThePlaceOfItsCopy(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, holder, other := abc(c)
+		c.Partition(other)
+		deleted, _ := strandTwo(c, a, func() { c.Converge(a, holder) })
+		c.Partition(holder)
+		holder.Delete(wagon, deleted)
+		c.Net.Mend(a, other)
+		a.Start()
+		c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+		other.Put("overwritten", "y", other.Get("overwritten").Context) // which saw only the copy
+
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		settle(c)
+		wantOnlyTheLaterWrites(c, other)
+		check(c, len(other.Items()) == 52, "%d records are left, want even those that were damaged", len(other.Items()))
+	})
+}
+
+// Only what it replaced is missing, and nothing need wait for that (R4).
+func TestASalvagedEditKeepsItsDotUnlessItFollowsALostOne(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		c.Partition(other)
+		for i := range 5 {
+			fill(b, 10*i, 10)
+			c.Converge(a, b)
+			a.Get(key(10 * i)) // so that each is a block of its log
+		}
+		b.Wipe()
+		written := a.Put(key(49), "x", a.Get(key(49)).Context)
+		a.PowerCut()
+		damageLog(c, a)
+		c.Heal()
+		a.Start()
+		b.Start()
+		c.Await("the salvage", sim.ConvergeRounds, func() bool { return len(other.Values(key(49))) > 0 })
+		check(c, other.Get(key(49)).Siblings[0].Dot == written[0].Dot, "it was copied")
 	})
 }
