@@ -182,6 +182,9 @@ func (g *Gossip) hearClocks(l *link, n news) {
 				l.ahead.Raise(d)
 			}
 		}
+		if l.ahead[g.Replica.Origin()] > 0 {
+			g.noteResumed(g.roster.Name(l.peer))
+		}
 		if len(l.ahead.OfMember(g.self)) > 0 {
 			// Own edits leave only once they are on this disk, so it has lost some.
 			g.markStale(standing.PeerAhead)

@@ -93,12 +93,22 @@ func (g *Gossip) Ready() bool { return g.ready.Load() }
 // Unless the node has just caught up, it stops answering until it does.
 func (g *Gossip) Distrust(run causal.Origin) {
 	g.change(func(s *state) {
+		if run == g.Replica.Run() {
+			g.noteResumed("a client")
+		}
 		g.Standing.Change(func(disk *standing.Standing) { disk.Lose(run) })
 		if !s.caughtUp {
 			g.markStale(standing.ClientSeen)
 		}
 	})
 	g.saveStanding()
+}
+
+// noteResumed is for proof that this very process has made more than it remembers.
+func (g *Gossip) noteResumed(witness string) {
+	g.Replica.RenewOrigin()
+	g.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone; if it has taken writes since, replicas may differ",
+		"witness", witness, "action", "stop any clone, and run depot verify against the other members")
 }
 
 // markStale makes this member wait for a peer's clock as it is from now on.
@@ -133,7 +143,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 			// Whatever was lost of earlier runs has now been made good, so their
 			// sessions must not stop this member again after a restart.
 			for run := range clock.OfMember(g.self) {
-				if run != g.Replica.Origin() {
+				if run != g.Replica.Run() {
 					disk.Lose(run)
 				}
 			}

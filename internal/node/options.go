@@ -35,6 +35,8 @@ type Options struct {
 	Version string
 	Logger  *slog.Logger
 
+	Suspended func() time.Duration // as in replica.Options
+
 	// FS, Network and WallClock are the real ones unless set.
 	WallClock func() time.Time
 	FS        vfs.FS

@@ -67,6 +67,7 @@ func (n *Node) openReplica() (*replica.Replica, error) {
 	return replica.Open(replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.standing.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, Round: n.opts.GossipInterval,
+		Suspended: n.opts.Suspended,
 		OnFailure: func(error) { n.failure.Send() },
 		OnWrite:   func(edits int) { n.written.Add(uint64(edits)) },
 	})

@@ -72,7 +72,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 	d := delivery{r: r, ctx: ctx}
 	for _, a := range arrivals {
 		switch readiness := r.history.Clock.Readiness(a.Batch); {
-		case readiness == causal.Duplicate || a.First.Origin == r.origin:
+		case readiness == causal.Duplicate || a.First.Origin == r.Origin():
 			d.Duplicates += len(a.Edits)
 		case readiness == causal.Ready:
 			d.deliver(a)

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -37,6 +35,7 @@ func Open(opts Options) (*Replica, error) {
 		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.trimmer.init()
+	r.jumps = jumpWatch{began: time.Now(), offset: r.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
 	if err := r.recover(); err != nil {
@@ -77,10 +76,10 @@ func (r *Replica) recover() error {
 	if err := r.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)
 	}
-	if err := r.drawOrigin(); err != nil {
+	if err := r.drawRun(); err != nil {
 		return err
 	}
-	if err := r.store.BeginRun(r.ctx, r.origin, r.log.Head()); err != nil {
+	if err := r.store.BeginRun(r.ctx, r.run, r.log.Head()); err != nil {
 		return err
 	}
 	if err := r.discardLandedStage(); err != nil {
@@ -189,25 +188,6 @@ func (r *Replica) replayLog() error {
 			}
 		}
 		g.commitAt(cursor.Position() - 1)
-	}
-}
-
-// DrawOrigin returns a random origin of a member.
-func DrawOrigin(m causal.MemberID) causal.Origin {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // never fails
-	return causal.NewOrigin(m, binary.BigEndian.Uint64(random[:]))
-}
-
-// drawOrigin takes a fresh origin, so that no crash, wipe or restore can make
-// this run reuse a dot (R1).
-func (r *Replica) drawOrigin() error {
-	for {
-		r.origin = DrawOrigin(r.opts.Member)
-		_, ran, err := r.store.RunEnd(r.origin)
-		if err != nil || !ran && r.clock[r.origin] == 0 {
-			return err
-		}
 	}
 }
 

@@ -17,12 +17,12 @@ type Session struct {
 }
 
 // session returns a moment no earlier than anything shown so far.
-func (r *Replica) session() Session { return Session{r.origin, r.log.Synced()} }
+func (r *Replica) session() Session { return Session{r.run, r.log.Synced()} }
 
 // Holds reports whether this disk has been through the moment s. A crash loses
 // no such moment, since only synced positions are given out.
 func (r *Replica) Holds(s Session) (bool, error) {
-	if s.Origin == r.origin {
+	if s.Origin == r.run {
 		return s.Position <= r.log.Synced(), nil
 	}
 	if err := r.enter(); err != nil {

@@ -51,6 +51,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnWrite, if set, is told of the edits that clients make. A retry makes none.
 	OnWrite func(edits int)
+	// Suspended, if set, is the time that only the wall clock has counted. Fake time has just one clock.
+	Suspended func() time.Duration
 }
 
 // touchedSlots is enough that a read rarely waits for another key's sync.
@@ -59,7 +61,8 @@ const touchedSlots = 1 << 15
 // A Replica is safe for concurrent use.
 type Replica struct {
 	opts   Options
-	origin causal.Origin
+	run    causal.Origin
+	origin atomic.Uint64 // run, until it is renewed
 	volume *disk.Volume
 	log    *editlog.Log
 	store  *store.Store
@@ -73,6 +76,7 @@ type Replica struct {
 	group    group
 	receipts receiptIndex
 	retired  bool
+	jumps    jumpWatch
 	// uncheckedBytes have come since the disk was last found to have room.
 	uncheckedBytes int
 	lastWrite      uint64 // the log position of the last local write
@@ -142,9 +146,6 @@ func (r *Replica) SetPressed(pressed bool) { r.pressed.Store(pressed) }
 
 // SetWatchGap says how long after the log's last sync a watch may ask for another.
 func (r *Replica) SetWatchGap(gap time.Duration) { r.watchGap.Store(int64(gap)) }
-
-// Origin returns this run's origin.
-func (r *Replica) Origin() causal.Origin { return r.origin }
 
 // Log returns the edit log, for reading.
 func (r *Replica) Log() *editlog.Log { return r.log }

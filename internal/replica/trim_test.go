@@ -32,7 +32,7 @@ func TestTombstonesGoOnceStableAndNoSooner(t *testing.T) {
 		}
 		d.put("0", "back again", nil)
 
-		must(t, d.RaiseWatermark(t.Context(), causal.Clock{d.origin: deleted - 10, 99: 1}))
+		must(t, d.RaiseWatermark(t.Context(), causal.Clock{d.Origin(): deleted - 10, 99: 1}))
 		if d.records() != 11 || d.Tombstones() != 10 || d.Watermark()[99] != 0 {
 			t.Fatalf("%d records, %d tombstones, watermark %v", d.records(), d.Tombstones(), d.Watermark())
 		}

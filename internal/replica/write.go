@@ -123,9 +123,10 @@ func (r *Replica) fullForWrite() bool {
 
 // draft turns a request into this origin's next edits, and fills in their receipt.
 func (r *Replica) draft(req Request, held []shape, receipt *receipt) (causal.Batch, error) {
+	now := time.Now()
 	b := causal.Batch{
-		First: causal.Dot{Origin: r.origin, Counter: r.history.Clock[r.origin] + 1},
-		Time:  max(0, time.Now().UnixMilli()),
+		First: r.nextDot(now),
+		Time:  max(0, now.UnixMilli()),
 		Edits: make([]causal.Edit, len(req.Ops)),
 	}
 	for i, op := range req.Ops {

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// DrawOrigin returns a random origin of a member.
+func DrawOrigin(m causal.MemberID) causal.Origin {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
+	return causal.NewOrigin(m, binary.BigEndian.Uint64(random[:]))
+}
+
+// drawRun takes a fresh origin, so that no crash, wipe or restore can make
+// this run reuse a dot (R1).
+func (r *Replica) drawRun() error {
+	for {
+		r.run = DrawOrigin(r.opts.Member)
+		_, ran, err := r.store.RunEnd(r.run)
+		if err != nil || !ran && r.clock[r.run] == 0 {
+			r.origin.Store(uint64(r.run))
+			return err
+		}
+	}
+}
+
+// Run returns the origin that this run began with, which its sessions name.
+func (r *Replica) Run() causal.Origin { return r.run }
+
+// Origin returns the origin of this run's next edit.
+func (r *Replica) Origin() causal.Origin { return causal.Origin(r.origin.Load()) }
+
+// RenewOrigin is for any sign that the process was resumed from a snapshot of its memory,
+// and so may have used its next dots already (R1). A false alarm costs an entry in the clock.
+func (r *Replica) RenewOrigin() { r.origin.Store(uint64(DrawOrigin(r.opts.Member))) }
+
+const (
+	// jumpMin is more than a time daemon corrects at once in a clock that it has been keeping.
+	jumpMin = time.Second
+	// Entries stay in every clock for good, so only jumpsAtOnce are heeded, and one more each hour.
+	jumpsAtOnce = 16
+)
+
+// A jumpWatch notices the wall clock jump against the monotonic one, as it does when a
+// machine is resumed. A process that is only paused sees both move. It needs the turn.
+type jumpWatch struct {
+	began  time.Time
+	offset time.Duration // at the last look
+	heeded int
+}
+
+// jumped reports whether that has happened since the last call. unseen is added to the wall clock.
+func (w *jumpWatch) jumped(now time.Time, unseen time.Duration) bool {
+	running, before := now.Sub(w.began), w.offset
+	w.offset = time.Duration(now.UnixNano()-w.began.UnixNano()) + unseen - running
+	if (w.offset-before).Abs() < jumpMin || w.heeded >= jumpsAtOnce+int(running/time.Hour) {
+		return false
+	}
+	w.heeded++
+	return true
+}
+
+// nextDot returns the dot for an edit that is made now. It needs the turn.
+func (r *Replica) nextDot(now time.Time) causal.Dot {
+	if r.jumps.jumped(now, r.unseen()) {
+		r.RenewOrigin()
+	}
+	origin := r.Origin()
+	return causal.Dot{Origin: origin, Counter: r.history.Clock[origin] + 1}
+}
+
+func (r *Replica) unseen() time.Duration {
+	if r.opts.Suspended == nil {
+		return 0
+	}
+	return r.opts.Suspended()
+}
