@@ -48,7 +48,7 @@ type desk struct {
 }
 
 var desks = sync.Pool{New: func() any {
-	return &desk{parser: parser{header: http.Header{}}, response: response{out: bufio.NewWriter(nil), header: http.Header{}}}
+	return &desk{parser: parser{header: http.Header{}}, response: response{header: http.Header{}}}
 }}
 
 func (s *Server) newConn(l *listener, raw net.Conn) *conn {

@@ -3,17 +3,20 @@ package admission
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // A parser reads requests. It knows only the plainest spelling of HTTP/1.1, with
 // no query, and makes from that what [http.ReadRequest] would, in storage that
 // it uses again. It refuses nothing: all else is left, unread, to net/http.
 type parser struct {
+	lines   []byte // that the request's strings point into
 	request http.Request
 	address url.URL
 	header  http.Header
@@ -24,11 +27,13 @@ type parser struct {
 // fieldsMax is more header lines than a browser sends.
 const fieldsMax = 24
 
-// read returns the next request, which lasts until the one after.
+// read returns the next request, which lasts until the one after. So do its
+// strings, all but URL.Path: they were a fifth of what a busy member allocated.
 func (p *parser) read(in *bufio.Reader) (*http.Request, error) {
 	arrived, _ := in.Peek(in.Buffered())
 	end := bytes.Index(arrived, []byte("\n\r\n")) + 1
-	if end == 0 || !p.parse(string(arrived[:end])) {
+	p.lines = append(p.lines[:0], arrived[:end]...)
+	if end == 0 || !p.parse(unsafe.String(&p.lines[0], end)) {
 		return http.ReadRequest(in)
 	}
 	in.Discard(end + len("\r\n"))
@@ -44,12 +49,12 @@ func (p *parser) parse(lines string) bool {
 	line, lines := cutLine(lines)
 	method, rest, _ := strings.Cut(line, " ")
 	target, version, _ := strings.Cut(rest, " ")
-	if !isWord(method) || !strings.HasPrefix(target, "/") || strings.Contains(target, "?") || version != "HTTP/1.1" {
+	if n, _ := word(method); n == 0 || n < len(method) || !strings.HasPrefix(target, "/") || strings.Contains(target, "?") || version != "HTTP/1.1" {
 		return false
 	}
 	path, err := url.PathUnescape(target)
 	if path == target {
-		path = strings.Clone(path) // a key that is kept must not keep all the lines
+		path = strings.Clone(path) // a key may be kept
 	}
 	clear(p.header)
 	p.address = url.URL{Path: path, RawPath: target}
@@ -66,24 +71,35 @@ func (p *parser) parse(lines string) bool {
 
 // cutLine returns the first line, or nothing unless it is printable ASCII and ends in CRLF.
 func cutLine(lines string) (line, rest string) {
-	for i, b := range []byte(lines) {
-		if b < ' ' || b > '~' {
-			if rest, ended := strings.CutPrefix(lines[i:], "\r\n"); ended {
-				return lines[:i], rest
-			}
+	const each = 0x0101010101010101
+	end := 0
+	for ; end+8 <= len(lines); end += 8 {
+		// A byte's top bit is set by the first term if it is below a space, and by the second if above a tilde.
+		if b := binary.LittleEndian.Uint64([]byte(lines[end : end+8])); ((b-' '*each)|(b+each))&(0x80*each) != 0 {
 			break
 		}
+	}
+	for end < len(lines) && ' ' <= lines[end] && lines[end] <= '~' {
+		end++
+	}
+	if rest, ended := strings.CutPrefix(lines[end:], "\r\n"); ended {
+		return lines[:end], rest
 	}
 	return "", ""
 }
 
 // field adds a header, with its value in place, and reports whether it is plain.
 func (p *parser) field(line string, place []string) bool {
-	name, value, _ := strings.Cut(line, ":")
-	if value = strings.Trim(value, " "); !isWord(name) || value == "" {
+	n, canonical := word(line)
+	value, named := strings.CutPrefix(line[n:], ":")
+	if value = strings.Trim(value, " "); n == 0 || !named || value == "" {
 		return false
 	}
-	switch name = http.CanonicalHeaderKey(name); name {
+	name := line[:n]
+	if !canonical {
+		name = http.CanonicalHeaderKey(name)
+	}
+	switch name {
 	case "Host":
 		first := p.request.Host == ""
 		p.request.Host = value
@@ -105,14 +121,23 @@ func (p *parser) field(line string, place []string) bool {
 	return len(p.header) > before
 }
 
-// isWord reports whether text is one or more letters, digits and hyphens.
-func isWord(text string) bool {
-	for _, b := range []byte(text) {
-		if lower := b | 0x20; (lower < 'a' || lower > 'z') && (b < '0' || b > '9') && b != '-' {
-			return false
+// word returns how many letters, digits and hyphens text starts with, and whether
+// they have capitals just where a header's canonical name does.
+func word(text string) (n int, canonical bool) {
+	canonical = true
+	for capital := true; n < len(text); n++ {
+		b := text[n]
+		switch {
+		case 'a' <= b && b <= 'z':
+			canonical = canonical && !capital
+		case 'A' <= b && b <= 'Z':
+			canonical = canonical && capital
+		case b != '-' && (b < '0' || b > '9'):
+			return n, canonical
 		}
+		capital = b == '-'
 	}
-	return text != ""
+	return n, canonical
 }
 
 // A sizedBody is a body whose length was stated.

@@ -29,11 +29,21 @@ func TestTheUsualRequestsAreNotLeftToNetHTTP(t *testing.T) {
 	}
 }
 
+func TestAPathOutlivesItsRequest(t *testing.T) {
+	p, in := parser{header: http.Header{}}, arrived("GET /one HTTP/1.1\r\nHost: a\r\n\r\nGET /two HTTP/1.1\r\nHost: a\r\n\r\n")
+	first, _ := p.read(in)
+	path := first.URL.Path
+	if p.read(in); path != "/one" {
+		t.Errorf("the first path became %q", path)
+	}
+}
+
 // Every field of every request, its body, and the bytes left after it must be the same.
 func FuzzParserAgainstNetHTTP(f *testing.F) {
 	const get = "GET /a HTTP/1.1\r\nHost: a\r\n"
 	for _, line := range []string{
 		"A: 1", "a-b: 1", "A: 1\r\na: 2", "A:1", "A:  1", "A: 1 ", "A: \t1", "A: ", "A : 1", ": 1", "A_b: 1", "A: 1\r\n 2", "A: 1\nB: 2", "A: 1\r", "A: é", "A: \x7f",
+		"Ab-cD: 1", "A1b-2c: 1", "A: 12345678\x1f12345678", "A: 12345678\x7f12345678", "A: 12345678\xff12345678", "A: ~~~~~~~~        1",
 		"Host: b", "Connection: close", "Connection: keep-alive", "Pragma: no-cache", "Trailer: A", "Expect: 100-continue", "Transfer-Encoding: chunked",
 		"Content-Length: 0", "Content-Length: 03", "Content-Length: +3", "Content-Length: 9999", "Content-Length: 9223372036854775808",
 		"Content-Length: 3\r\ncontent-length: 3", "Content-Length: 3\r\nContent-Length: 4", strings.Repeat("A: 1\r\n", fieldsMax) + "B: 2",

@@ -8,11 +8,16 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
 // heldBytesMax is the longest answer that waits to be sent whole, with its length.
 const heldBytesMax = 2 << 10
+
+// writers are borrowed only while an answer is sent. Each is large enough to send
+// a record of dozens of siblings in one call.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
 
 var oneProcessor = runtime.GOMAXPROCS(0) == 1
 
@@ -20,7 +25,6 @@ var oneProcessor = runtime.GOMAXPROCS(0) == 1
 // another. It does not guess a Content-Type, and sends no trailers and no 1xx.
 type response struct {
 	conn   *conn
-	out    *bufio.Writer
 	header http.Header
 	held   []byte
 	date   dateLine
@@ -32,6 +36,7 @@ type progress struct {
 	request *http.Request
 	status  int
 	begun   bool           // the headers have been written
+	out     *bufio.Writer  // nil until then
 	chunks  io.WriteCloser // nil unless the body is chunked
 	owed    int64          // bytes of the stated length still to come, or -1
 	last    bool           // the connection ends with this answer
@@ -39,7 +44,6 @@ type progress struct {
 
 func (w *response) open(c *conn, r *http.Request) {
 	w.conn, w.progress = c, progress{request: r}
-	w.out.Reset(c.stream)
 }
 
 func (w *response) Header() http.Header { return w.header }
@@ -68,17 +72,19 @@ func (w *response) FlushError() error {
 
 // finish sends the rest, and reports whether the connection can be used again.
 func (w *response) finish() bool {
-	w.begin(int64(len(w.held)))
-	if w.chunks != nil {
-		w.chunks.Close()
-		w.out.WriteString("\r\n")
-	}
 	if oneProcessor {
 		// Let the other requests that are ready get this far. Sends in a row find the
 		// kernel's code in the cache, and a client on this machine awake.
 		runtime.Gosched()
 	}
+	w.begin(int64(len(w.held)))
+	if w.chunks != nil {
+		w.chunks.Close()
+		w.out.WriteString("\r\n")
+	}
 	reusable := w.out.Flush() == nil && !w.last && w.owed <= 0
+	w.out.Reset(nil)
+	writers.Put(w.out)
 	w.progress = progress{}
 	clear(w.header)
 	return reusable
@@ -99,7 +105,8 @@ func (w *response) begin(length int64) {
 	if stated := w.field("Content-Length"); stated != "" {
 		length, _ = strconv.ParseInt(stated, 10, 64)
 	}
-	w.begun, w.owed = true, length
+	w.begun, w.owed, w.out = true, length, writers.Get().(*bufio.Writer)
+	w.out.Reset(w.conn.stream)
 
 	head := strconv.AppendInt(append(w.out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
 	head = append(append(append(head, ' '), http.StatusText(w.status)...), w.date.now()...)
