@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -56,23 +55,17 @@ type answer struct {
 	err error
 }
 
-var answers = sync.Pool{New: func() any { return new(answer) }}
-
 // begin starts an answer, which the caller must end.
 func (c *call) begin(status int, contentType []string) *answer {
 	c.setType(contentType)
 	c.w.WriteHeader(status)
-	a := answers.Get().(*answer)
-	a.call = c
-	return a
+	c.answer = answer{call: c, buf: c.scratch[:0]}
+	return &c.answer
 }
 
 func (a *answer) end() {
 	a.write()
-	if cap(a.buf) <= 4*freeBytes {
-		*a = answer{buf: a.buf}
-		answers.Put(a)
-	}
+	a.scratch = a.buf
 }
 
 func (a *answer) write() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 )
@@ -11,8 +12,8 @@ import (
 // discardBytesMax is how much of a refused body is read and thrown away.
 const discardBytesMax = 4 * batchBytesMax
 
-// readBody returns the request's body. The buffer, and the call's hold on the
-// budget, grow only as bytes arrive: a promised length reserves nothing.
+// readBody returns the request's body, which lasts until the answer begins. The buffer, and
+// the call's hold on the budget, grow only as bytes arrive: a promised length reserves nothing.
 func (c *call) readBody(most int) ([]byte, error) {
 	if c.r.ContentLength > int64(most) {
 		return nil, bodyTooLarge(most)
@@ -21,7 +22,9 @@ func (c *call) readBody(most int) ([]byte, error) {
 	if c.r.ContentLength >= 0 {
 		room = int(c.r.ContentLength) + 1
 	}
-	body := make([]byte, 0, min(room, freeBytes))
+	free := min(room, freeBytes)
+	c.scratch = slices.Grow(c.scratch[:0], free)
+	body := c.scratch[:0:free]
 	for {
 		if len(body) == cap(body) {
 			size := min(4*cap(body), room)

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -28,6 +29,22 @@ type call struct {
 	grant    *token.Grant // nil outside /v1
 	held     int64        // taken from the server's bytes
 	bodyRead bool
+
+	// These are here to be used again, so that a usual call makes no garbage.
+	answer  answer
+	op      [1]replica.Op
+	scratch []byte // holds the body, and then the answer
+}
+
+var calls = sync.Pool{New: func() any { return new(call) }}
+
+// recycle ends a call.
+func (c *call) recycle() {
+	c.release()
+	if cap(c.scratch) <= 2*freeBytes {
+		*c = call{scratch: c.scratch}
+		calls.Put(c)
+	}
 }
 
 var errRevoked = unauthenticated.with("the token has been revoked")

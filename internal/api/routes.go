@@ -59,8 +59,9 @@ func routeTable(m *metrics.Metrics) map[string][]route {
 // ServeHTTP routes by hand, because [http.ServeMux] would redirect the keys
 // a//b and a/../b to other keys.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{server: s, w: w, r: r}
-	defer c.release()
+	c := calls.Get().(*call)
+	c.server, c.w, c.r = s, w, r
+	defer c.recycle()
 	if err := c.dispatch(); err != nil {
 		c.refuse(err)
 	}

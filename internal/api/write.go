@@ -49,7 +49,8 @@ func (c *call) newOp(key, context string, deletes bool) (op replica.Op, err erro
 }
 
 func (c *call) writeOne(op replica.Op) error {
-	results, err := c.write([]replica.Op{op})
+	c.op[0] = op
+	results, err := c.write(c.op[:])
 	if err != nil {
 		return err
 	}

@@ -27,17 +27,23 @@ func (c Context) Append(b []byte) []byte {
 		dots += len(s.Ancestors)
 	}
 	b = slices.Grow(b, dots*usualDotBytes) // a hot record's has hundreds
-	return codec.AppendList(b, c, func(s Seen, b []byte) []byte {
-		return appendDots(codec.AppendBool(s.Dot.Append(b), s.Tombstone), s.Ancestors)
-	})
+	b = codec.AppendUint(b, len(c))
+	for _, s := range c {
+		b = appendDots(codec.AppendBool(s.Dot.Append(b), s.Tombstone), s.Ancestors)
+	}
+	return b
 }
 
 // ParseContext reads what Context.Append wrote.
-func ParseContext(b []byte) (Context, error) {
+func ParseContext(b []byte) (c Context, _ error) {
 	r := codec.NewReader(b)
-	c := codec.ReadList(r, dotBytes+2, func(r *codec.Reader) Seen {
-		return Seen{Dot: ReadDot(r), Tombstone: r.Bool(), Ancestors: readDots(r)}
-	})
+	const seenBytes = dotBytes + 2
+	count := r.Count(seenBytes)
+	p := Parser{dots: make([]Dot, 0, (len(b)-count*seenBytes)/dotBytes)} // room for all the ancestors
+	c = slices.Grow(c, count)
+	for range count {
+		c = append(c, Seen{Dot: ReadDot(r), Tombstone: r.Bool(), Ancestors: p.readDots(r)})
+	}
 	return c, r.Done()
 }
 

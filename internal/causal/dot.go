@@ -94,9 +94,14 @@ func ReadDot(r *codec.Reader) Dot {
 
 func (d Dot) valid() bool { return d.Counter > 0 && d.Counter <= counterMax }
 
-func appendDots(b []byte, dots []Dot) []byte { return codec.AppendList(b, dots, Dot.Append) }
-
-func readDots(r *codec.Reader) []Dot { return codec.ReadList(r, dotBytes, ReadDot) }
+// appendDots is codec.AppendList without its indirect calls, which would move b to the heap.
+func appendDots(b []byte, dots []Dot) []byte {
+	b = codec.AppendUint(b, len(dots))
+	for _, d := range dots {
+		b = d.Append(b)
+	}
+	return b
+}
 
 // ReadMember reads a MemberID that codec.AppendUint wrote.
 func ReadMember(r *codec.Reader) MemberID {

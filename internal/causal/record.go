@@ -29,8 +29,11 @@ type Record struct {
 	Versions []Version
 }
 
-// Siblings returns the versions that hold a value.
+// Siblings returns the versions that hold a value. It may share r's memory.
 func (r Record) Siblings() []Version {
+	if len(r.Versions) > 0 && !slices.ContainsFunc(r.Versions, func(v Version) bool { return v.Tombstone }) {
+		return slices.Clip(r.Versions)
+	}
 	siblings := make([]Version, 0, len(r.Versions))
 	for _, v := range r.Versions {
 		if !v.Tombstone {

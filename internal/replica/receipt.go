@@ -30,8 +30,9 @@ func newReceipt(req Request) *receipt {
 	if req.IdempotencyKey == "" {
 		return &receipt{}
 	}
-	id := sha256.Sum256([]byte(req.IdempotencyKey))
-	return &receipt{id: id[:receiptIDBytes], fingerprint: req.Fingerprint[:]}
+	both := sha256.Sum256([]byte(req.IdempotencyKey))
+	copy(both[receiptIDBytes:], req.Fingerprint[:])
+	return &receipt{id: both[:receiptIDBytes], fingerprint: both[receiptIDBytes:]}
 }
 
 func (c *receipt) results() []Result {
@@ -43,7 +44,7 @@ func (c *receipt) results() []Result {
 }
 
 func (c *receipt) encode() []byte {
-	written := c.written.Append(make([]byte, 0, 64))
+	written := c.written.Append(make([]byte, 0, 256))
 	b := make([]byte, 0, len(c.id)+len(c.fingerprint)+len(written)+3)
 	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, c.id), c.fingerprint), written)
 }
