@@ -14,8 +14,7 @@ import (
 // Each end has one, and both must see the same clocks in the same order. The zero
 // value is ready to use.
 type Abridger struct {
-	known   []Dot // by origin, with the counter that each had last
-	similar []Dot // the last clock of AppendSimilar or ReadSimilar
+	known []Dot // by origin, with the counter that each had last
 }
 
 func byOrigin(a, b Dot) int { return cmp.Compare(a.Origin, b.Origin) }
@@ -37,57 +36,6 @@ func (a *Abridger) Read(r *codec.Reader) []Dot {
 	dots := codec.ReadList(r, 2, p.read)
 	a.learn(p.fresh)
 	return dots
-}
-
-// AppendSimilar is Append for a series of clocks that are often alike: it sends
-// only how each differs from the last. The entries must be in order, and it keeps them.
-func (a *Abridger) AppendSimilar(b []byte, dots []Dot) []byte {
-	var gone []Dot
-	changed, last := make([]Dot, 0, len(dots)), a.similar
-	for _, d := range dots {
-		for ; len(last) > 0 && last[0].Origin <= d.Origin && last[0] != d; last = last[1:] {
-			if last[0].Origin != d.Origin {
-				gone = append(gone, last[0])
-			}
-		}
-		if len(last) > 0 && last[0] == d {
-			last = last[1:]
-		} else {
-			changed = append(changed, d)
-		}
-	}
-	a.similar = dots
-	return a.Append(a.Append(b, append(gone, last...)), changed)
-}
-
-// ReadSimilar reads what the other end's AppendSimilar wrote. The entries are in
-// order, and must not be changed.
-func (a *Abridger) ReadSimilar(r *codec.Reader) []Dot {
-	gone, changed := a.Read(r), a.Read(r)
-	dots := make([]Dot, 0, max(len(a.similar)-len(gone), len(changed)))
-	for _, d := range a.similar {
-		for ; len(changed) > 0 && changed[0].Origin < d.Origin; changed = changed[1:] {
-			dots = append(dots, changed[0])
-		}
-		if len(gone) > 0 && gone[0] == d {
-			gone = gone[1:]
-		} else if len(changed) == 0 || changed[0].Origin != d.Origin {
-			dots = append(dots, d)
-		}
-	}
-	if a.similar = append(dots, changed...); len(gone) > 0 || !ascending(a.similar) {
-		r.Fail()
-	}
-	return a.similar
-}
-
-func ascending(dots []Dot) bool {
-	for i := 1; i < len(dots); i++ {
-		if dots[i-1].Origin >= dots[i].Origin {
-			return false
-		}
-	}
-	return true
 }
 
 // A pass goes through the known origins once, for one clock.

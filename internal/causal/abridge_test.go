@@ -30,39 +30,6 @@ func TestAbridgedClocksComeOutAsTheyWentIn(t *testing.T) {
 	}
 }
 
-func TestSimilarClocksComeOutAsTheyWentInAndCostOnlyTheirDifferences(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var sender, receiver Abridger
-	clock := Clock{}
-	for range 2000 {
-		changes := random.IntN(1 << random.IntN(8))
-		for range changes {
-			origin := Origin(random.IntN(100))
-			if clock[origin] = random.Uint64N(4); clock[origin] == 0 {
-				delete(clock, origin)
-			}
-		}
-		encoded := sender.AppendSimilar(nil, clock.Dots())
-		r := codec.NewReader(encoded)
-		if got := receiver.ReadSimilar(r); r.Done() != nil || !slices.Equal(got, clock.Dots()) {
-			t.Fatalf("%v came as %v, %v", clock, got, r.Done())
-		}
-		if len(encoded) > 2+changes*(1+dotBytes) {
-			t.Fatalf("%d changes took %d bytes", changes, len(encoded))
-		}
-	}
-}
-
-func TestASimilarClockMustBeInOrderAndLoseOnlyWhatTheLastHad(t *testing.T) {
-	for _, c := range []struct{ gone, changed []Dot }{{gone: []Dot{{1, 1}}}, {changed: []Dot{{2, 1}, {1, 1}}}} {
-		var sender, receiver Abridger
-		r := codec.NewReader(sender.Append(sender.Append(nil, c.gone), c.changed))
-		if dots := receiver.ReadSimilar(r); r.Done() == nil {
-			t.Errorf("%v was read as %v", c, dots)
-		}
-	}
-}
-
 func TestAKnownOriginTakesTwoBytes(t *testing.T) {
 	clock := Clock{}
 	for m := range MemberID(600) {

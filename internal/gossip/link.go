@@ -59,6 +59,8 @@ type link struct {
 	owed         news
 	moodTold     mood
 	reportsReady bool
+
+	reportsSent, reportsHeard stability.Series
 }
 
 func newLink(conn *mesh.Conn, dialer causal.MemberID) *link {

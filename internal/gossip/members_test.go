@@ -143,7 +143,7 @@ func (s *standIns) second(b *testing.B) {
 			}
 			n.reports = append(n.reports, stability.Report{
 				Member: s.origins[j%(len(s.origins)-1)].Member(), // one is away
-				Stamp:  stability.Stamp{Beat: uint64(round), Since: uint64(round)}, Claims: &stability.Claims{Clock: claimed},
+				Stamp:  stability.Stamp{Beat: uint64(round), Since: uint64(round)}, Claims: &stability.Claims{Clock: stability.Difference{Changed: claimed}},
 			})
 		}
 		must(b, l.conn.Send(kindNews, n.append(nil, &l.clocks)))

@@ -119,7 +119,7 @@ type news struct {
 	distances        []distance
 	unsubscribe      []causal.MemberID
 	subscribe        []subscription
-	has              causal.Clock // of the members in subscribe
+	has              []causal.Dot // of the members in subscribe
 	reports          []stability.Report
 	// tooFar says that pushes cannot bring the peer all that it lacks.
 	tooFar bool
@@ -145,7 +145,7 @@ func appendMember(m causal.MemberID, b []byte) []byte { return codec.AppendUint(
 func (n *news) append(b []byte, clocks *causal.Abridger) []byte {
 	b = codec.AppendBool(codec.AppendBool(codec.AppendUint(b, n.mood), n.round), n.tooFar)
 	b = codec.AppendUint(b, n.sentAt.Milliseconds())
-	b = n.has.Append(clocks.Append(clocks.Append(b, n.clock), n.watermark))
+	b = clocks.Append(clocks.Append(clocks.Append(b, n.clock), n.watermark), n.has)
 	b = codec.AppendList(b, n.distances, func(d distance, b []byte) []byte { return codec.AppendUint(appendMember(d.member, b), d.hops) })
 	b = codec.AppendList(b, n.unsubscribe, appendMember)
 	b = codec.AppendList(b, n.subscribe, func(s subscription, b []byte) []byte { return s.report.Append(appendMember(s.member, b)) })
@@ -156,7 +156,7 @@ func parseNews(payload []byte, clocks *causal.Abridger) (news, error) {
 	r := codec.NewReader(payload)
 	n := news{mood: mood(r.Uint()), round: r.Bool(), tooFar: r.Bool()}
 	n.sentAt = time.Duration(r.Uint()) * time.Millisecond
-	n.clock, n.watermark, n.has = clocks.Read(r), clocks.Read(r), causal.ReadClock(r)
+	n.clock, n.watermark, n.has = clocks.Read(r), clocks.Read(r), clocks.Read(r)
 	n.distances = codec.ReadList(r, 2, func(r *codec.Reader) distance {
 		return distance{causal.ReadMember(r), int(min(r.Uint(), mesh.Unreachable))}
 	})
@@ -164,21 +164,8 @@ func parseNews(payload []byte, clocks *causal.Abridger) (news, error) {
 	n.subscribe = codec.ReadList(r, 3, func(r *codec.Reader) subscription {
 		return subscription{causal.ReadMember(r), stability.ReadStamp(r)}
 	})
-	n.reports = readReports(r, clocks)
+	n.reports = codec.ReadList(r, 4, func(r *codec.Reader) stability.Report { return stability.ReadReport(r, clocks) })
 	return n, r.Done()
-}
-
-// readReports holds the sender to its bound, since a few bytes can repeat a long clock.
-func readReports(r *codec.Reader, clocks *causal.Abridger) []stability.Report {
-	entries := 0
-	return codec.ReadList(r, 4, func(r *codec.Reader) stability.Report {
-		if entries > reportEntriesMax {
-			r.Fail()
-		}
-		report := stability.ReadReport(r, clocks)
-		entries += report.Entries()
-		return report
-	})
 }
 
 // A replayRequest asks for edits in the sender's delivery order.

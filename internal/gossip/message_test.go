@@ -3,7 +3,6 @@ package gossip
 import (
 	"bytes"
 	"runtime"
-	"slices"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -33,9 +32,9 @@ var reencoders = map[byte]func([]byte) ([]byte, error){
 
 func samples() map[byte][]byte {
 	clock, lower, stamp := causal.Clock{1: 200, 2: 3}, causal.Clock{1: 100}, stability.Stamp{Beat: 9, Since: 4}
-	claims := &stability.Claims{Clock: clock.Dots()}
+	claims := &stability.Claims{Clock: stability.Difference{Gone: lower.Dots(), Changed: clock.Dots()}}
 	n := news{
-		mood: moodReady | moodBusy, round: true, tooFar: true, clock: clock.Dots(), watermark: lower.Dots(), has: causal.Clock{3: 1},
+		mood: moodReady | moodBusy, round: true, tooFar: true, clock: clock.Dots(), watermark: lower.Dots(), has: causal.Clock{3: 1}.Dots(),
 		distances: []distance{{4, 2}}, unsubscribe: []causal.MemberID{5}, subscribe: []subscription{{6, stamp}},
 		reports: []stability.Report{{Member: 7, Stamp: stamp, Claims: claims}, {Member: 8, Stamp: stamp}},
 	}
@@ -73,19 +72,6 @@ func TestAFrameOfZerosCostsNoMemoryToRefuse(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > uint64(len(zeros)) {
 			t.Errorf("kind %d took %d bytes, and gave: %v", kind, spent, err)
-		}
-	}
-}
-
-func TestAShortFrameCannotRepeatALongClockWithoutEnd(t *testing.T) {
-	claims := new(stability.Claims)
-	for origin := range causal.Origin(reportEntriesMax) {
-		claims.Clock = append(claims.Clock, causal.Dot{Origin: origin, Counter: 1})
-	}
-	for reports, refused := range map[int]bool{2: false, 3: true} {
-		n := news{reports: slices.Repeat([]stability.Report{{Member: 1, Claims: claims}}, reports)}
-		if _, err := parseNews(n.append(nil, new(causal.Abridger)), new(causal.Abridger)); (err != nil) != refused {
-			t.Errorf("%d reports gave: %v", reports, err)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// reportEntriesMax bounds the reports' clocks in one round's news, but for the last. The rest wait.
+	// reportEntriesMax bounds what one round's news sends of reports' clocks, but for the last. The rest wait.
 	reportEntriesMax = 25_000
 	// namedMax bounds the members that a peer can make this one keep track of.
 	namedMax = 2 * roster.MembersMax
@@ -66,7 +66,7 @@ func (g *Gossip) settleRoutes(l *link, n *news) {
 	}
 	l.unsettled = map[causal.MemberID]bool{}
 	if len(subscribing) > 0 {
-		n.has = g.Replica.ClockOf(func(m causal.MemberID) bool { return subscribing[m] })
+		n.has = g.Replica.ClockOf(func(m causal.MemberID) bool { return subscribing[m] }).Dots()
 	}
 }
 
@@ -79,7 +79,10 @@ func (g *Gossip) takeReports(l *link, n *news) {
 		}
 		delete(l.reports, m)
 		has, wanted := l.subscribers[m]
-		if report, news := g.tracker.Report(m, has); wanted && news {
+		if !wanted {
+			continue
+		}
+		if report, news := g.tracker.Report(m, has, &l.reportsSent); news {
 			l.subscribers[m] = report.Stamp
 			n.reports = append(n.reports, report)
 			entries += report.Entries()
@@ -112,7 +115,7 @@ func (g *Gossip) hearNews(l *link, payload []byte) error {
 		l.toSend.Send()
 	}
 	for _, report := range n.reports {
-		if g.tracker.Hear(report, time.Now()) {
+		if g.tracker.Hear(report, &l.reportsHeard, time.Now()) {
 			g.passOn(report.Member)
 		}
 	}
@@ -155,9 +158,9 @@ func (g *Gossip) hearRoutes(l *link, n news) error {
 			l.reportsReady = true // it may be waiting to hear that it has expired
 		}
 	}
-	for origin, counter := range n.has {
-		if c := has[origin.Member()]; c != nil {
-			c[origin] = counter
+	for _, d := range n.has {
+		if c := has[d.Origin.Member()]; c != nil {
+			c.Raise(d)
 		}
 	}
 	if len(n.subscribe)+len(n.unsubscribe) > 0 {

@@ -1,48 +1,155 @@
 package stability
 
 import (
-	"bytes"
+	"encoding/binary"
 	"iter"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 )
 
-// origins numbers the origins that reports have named, so that their clocks can be
-// kept small: there are as many as members, and each can have an entry for every member.
+// origins numbers the origins that reports have named, in the order in which they came. Old
+// runs thus lie together, and clocks that agree about them share that memory and that work.
 type origins struct {
 	list    []causal.Origin
 	numbers map[causal.Origin]int
-	scratch []byte
+	// stable is the watermark by number. What a clock says at or below it does not matter.
+	stable    []uint64
+	watermark causal.Clock
+	// These are only memory to work in.
+	counters []uint64
+	scratch  []byte
 }
 
-// A packed clock is each entry's origin, as its number, and its counter.
-type packed []byte
+const blockOrigins = 256
 
-func (o *origins) pack(clock []causal.Dot) packed {
-	b := o.scratch[:0]
-	for _, d := range clock {
-		number, known := o.numbers[d.Origin]
-		if !known {
-			number = len(o.list)
-			o.list, o.numbers[d.Origin] = append(o.list, d.Origin), number
-		}
-		b = codec.AppendUint(codec.AppendUint(b, number), d.Counter)
+// A block is the entries of blockOrigins numbers in a row: each one's place there, and its counter.
+type block string
+
+// A packed clock is never changed once it is made.
+type packed []block
+
+// An entry is a dot whose origin is given by its number.
+type entry struct {
+	number  int
+	counter uint64
+}
+
+func (p packed) block(i int) block {
+	if i < len(p) {
+		return p[i]
 	}
-	o.scratch = b
-	return bytes.Clone(b)
+	return ""
 }
 
-// dots yields a clock's entries in the order in which they were packed.
+// entries yields a clock's entries by number.
+func (p packed) entries(yield func(entry) bool) {
+	for i, b := range p {
+		for rest := []byte(b); len(rest) > 0; {
+			counter, size := binary.Uvarint(rest[1:])
+			if !yield(entry{i*blockOrigins + int(rest[0]), counter}) {
+				return
+			}
+			rest = rest[1+size:]
+		}
+	}
+}
+
+func (b block) unpack(counters []uint64) {
+	clear(counters)
+	for e := range (packed{b}).entries {
+		counters[e.number] = e.counter
+	}
+}
+
 func (o *origins) dots(clock packed) iter.Seq[causal.Dot] {
 	return func(yield func(causal.Dot) bool) {
-		for r := codec.NewReader(clock); r.More() && yield(causal.Dot{Origin: o.list[r.Uint()], Counter: r.Uint()}); {
-		}
+		clock.entries(func(e entry) bool { return yield(o.dot(e)) })
 	}
 }
 
-func (o *origins) unpack(clock packed) []causal.Dot {
-	const entryBytes = 3 // or so
-	return slices.AppendSeq(make([]causal.Dot, 0, len(clock)/entryBytes), o.dots(clock))
+func (o *origins) dot(e entry) causal.Dot {
+	return causal.Dot{Origin: o.list[e.number], Counter: e.counter}
+}
+
+func (o *origins) number(origin causal.Origin) int {
+	n, known := o.numbers[origin]
+	if !known {
+		n = len(o.list)
+		o.list, o.stable, o.numbers[origin] = append(o.list, origin), append(o.stable, o.watermark[origin]), n
+		if n%blockOrigins == 0 {
+			o.counters = append(o.counters, make([]uint64, blockOrigins)...)
+		}
+	}
+	return n
+}
+
+func (o *origins) setWatermark(watermark causal.Clock) {
+	o.watermark = watermark
+	for n, origin := range o.list {
+		o.stable[n] = watermark[origin]
+	}
+}
+
+// apply returns a clock that differs from base as d says.
+func (o *origins) apply(base packed, d Difference) packed {
+	opened := make([][]uint64, (len(o.list)+len(d.Changed)+blockOrigins-1)/blockOrigins)
+	set := func(n int, counter uint64) {
+		i := n / blockOrigins
+		if opened[i] == nil {
+			opened[i] = o.counters[i*blockOrigins:][:blockOrigins]
+			base.block(i).unpack(opened[i])
+		}
+		opened[i][n%blockOrigins] = counter
+	}
+	for _, dot := range d.Gone {
+		if n, known := o.numbers[dot.Origin]; known {
+			set(n, 0)
+		}
+	}
+	for _, dot := range d.Changed {
+		set(o.number(dot.Origin), dot.Counter)
+	}
+	clock := make(packed, len(o.counters)/blockOrigins)
+	for i := range clock {
+		if clock[i] = base.block(i); opened[i] != nil {
+			clock[i] = o.pack(i, opened[i])
+		}
+	}
+	return clock
+}
+
+func (o *origins) pack(i int, counters []uint64) block {
+	o.scratch = o.scratch[:0]
+	for place, counter := range counters {
+		if counter > 0 && counter > o.stable[i*blockOrigins+place] {
+			o.scratch = binary.AppendUvarint(append(o.scratch, byte(place)), counter)
+		}
+	}
+	return block(o.scratch)
+}
+
+// difference returns how to differs from from, above the watermark.
+func (o *origins) difference(from, to packed) (d Difference) {
+	var before, after [blockOrigins]uint64
+	for i := range max(len(from), len(to)) {
+		if from.block(i) == to.block(i) {
+			continue
+		}
+		from.block(i).unpack(before[:])
+		to.block(i).unpack(after[:])
+		d.Changed = slices.Grow(d.Changed, len(to.block(i))/2)
+		for place, counter := range after {
+			switch n := i*blockOrigins + place; {
+			case counter == before[place] || max(counter, before[place]) <= o.stable[n]:
+			case counter == 0:
+				d.Gone = append(d.Gone, o.dot(entry{n, before[place]}))
+			default:
+				d.Changed = append(d.Changed, o.dot(entry{n, counter}))
+			}
+		}
+	}
+	slices.SortFunc(d.Gone, causal.Dot.Compare)
+	slices.SortFunc(d.Changed, causal.Dot.Compare)
+	return d
 }

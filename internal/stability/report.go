@@ -9,7 +9,6 @@ package stability
 
 import (
 	"bytes"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -31,13 +30,25 @@ type Report struct {
 	Claims *Claims
 }
 
-// Claims are never changed once they are made.
+// Claims are what a report says, as it goes over one link.
 type Claims struct {
 	summary
-	// Clock is the author's durable clock, in order, without the entries at its
-	// watermark. An absent entry claims nothing.
-	Clock []causal.Dot
+	// Clock gives the author's durable clock, by the last one in the link's Series.
+	// An absent entry claims nothing.
+	Clock Difference
 }
+
+// A Difference turns one clock into another. Its lists are in order.
+type Difference struct{ Gone, Changed []causal.Dot }
+
+func (d Difference) entries() int { return len(d.Gone) + len(d.Changed) }
+
+// A Series is the reports that go one way over one link. Each end has one, and the zero
+// value is ready to use. Once edits stop all members claim the same clock, which then costs nothing.
+//
+// No difference at or below the sender's watermark is sent. So a clock may arrive with
+// more or less there than its author claimed, but the same link brings that watermark.
+type Series struct{ last packed }
 
 type summary struct {
 	delivered uint64 // edits in the author's clock
@@ -52,12 +63,12 @@ type verdict struct {
 	resynced uint64
 }
 
-// Entries counts the entries in r's clock.
+// Entries counts those that r sends of its clock.
 func (r Report) Entries() int {
 	if r.Claims == nil {
 		return 0
 	}
-	return len(r.Claims.Clock)
+	return r.Claims.Clock.entries()
 }
 
 // Append appends s's encoding to b.
@@ -71,21 +82,20 @@ func ReadStamp(r *codec.Reader) Stamp {
 	return Stamp{Beat: beat, Since: beat - r.Uint()}
 }
 
-// Append appends r's encoding to b. Once edits stop every member claims the same
-// clock, so each is sent as its difference from the one before.
+// Append appends r's encoding to b.
 func (r Report) Append(b []byte, clocks *causal.Abridger) []byte {
 	b = codec.AppendBool(r.Stamp.Append(codec.AppendUint(b, r.Member)), r.Claims != nil)
 	if r.Claims == nil {
 		return b
 	}
-	return clocks.AppendSimilar(r.Claims.summary.append(b), r.Claims.Clock)
+	return clocks.Append(clocks.Append(r.Claims.summary.append(b), r.Claims.Clock.Gone), r.Claims.Clock.Changed)
 }
 
 // ReadReport reads what Report.Append wrote.
 func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 	report := Report{Member: causal.ReadMember(r), Stamp: ReadStamp(r)}
 	if r.Bool() {
-		report.Claims = &Claims{readSummary(r), clocks.ReadSimilar(r)}
+		report.Claims = &Claims{readSummary(r), Difference{clocks.Read(r), clocks.Read(r)}}
 	}
 	return report
 }
@@ -103,6 +113,4 @@ func readSummary(r *codec.Reader) summary {
 	return s
 }
 
-func (c *Claims) equal(other *Claims) bool {
-	return other != nil && slices.Equal(c.Clock, other.Clock) && bytes.Equal(c.summary.append(nil), other.summary.append(nil))
-}
+func (s summary) equal(other summary) bool { return bytes.Equal(s.append(nil), other.append(nil)) }

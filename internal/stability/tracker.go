@@ -22,7 +22,7 @@ type Tracker struct {
 
 	members map[causal.MemberID]*member // all but self
 	origins origins
-	own     Report
+	own     statement
 	ownAt   time.Time // of the last report that was due
 	urgent  bool      // the next report must not wait for the interval
 	beats   beats
@@ -40,10 +40,15 @@ type Tracker struct {
 	delivered []uint64
 }
 
+// A statement is a report as it is kept.
+type statement struct {
+	stamp  Stamp
+	claims summary
+	clock  packed
+}
+
 type member struct {
-	stamp   Stamp
-	claims  summary
-	clock   packed
+	statement
 	counted packed // the clock of the last report that could be counted
 	waiting bool   // the latest report is yet to be counted
 	heardAt time.Time
@@ -96,39 +101,40 @@ func (t *Tracker) patience() time.Duration { return 2*t.interval() + spreadRound
 
 // Stamp names the latest report of a member, this one included. It is zero if
 // there has been none.
-func (t *Tracker) Stamp(id causal.MemberID) Stamp {
+func (t *Tracker) Stamp(id causal.MemberID) Stamp { return t.latest(id).stamp }
+
+func (t *Tracker) latest(id causal.MemberID) statement {
 	if id == t.self {
-		return t.own.Stamp
+		return t.own
 	} else if m := t.members[id]; m != nil {
-		return m.stamp
+		return m.statement
 	}
-	return Stamp{}
+	return statement{}
 }
 
-// Report returns what must be sent of a member's latest report to a peer that
-// has the one stamped has.
-func (t *Tracker) Report(id causal.MemberID, has Stamp) (r Report, news bool) {
-	r = Report{Member: id, Stamp: t.Stamp(id)}
-	switch news = r.Beat > has.Beat; {
-	case !news || r.Since == has.Since:
-	case id == t.self:
-		r.Claims = t.own.Claims
-	default:
-		m := t.members[id]
-		r.Claims = &Claims{m.claims, t.origins.unpack(m.clock)}
+// Report returns what is news of a member's latest report to a peer that has the
+// one stamped has. If any is, it must be the next that is sent in the series.
+func (t *Tracker) Report(id causal.MemberID, has Stamp, sent *Series) (r Report, news bool) {
+	s := t.latest(id)
+	r = Report{Member: id, Stamp: s.stamp}
+	if news = r.Beat > has.Beat && r.Since > 0; news && r.Since != has.Since {
+		r.Claims, sent.last = &Claims{s.claims, t.origins.difference(sent.last, s.clock)}, s.clock
 	}
 	return r, news
 }
 
-// Hear takes in a report, or a stamp alone, and reports whether it was news.
-func (t *Tracker) Hear(r Report, now time.Time) bool {
+// Hear takes in the next report of a series, or a stamp alone, and reports whether it was news.
+func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
+	if r.Claims != nil {
+		heard.last = t.origins.apply(heard.last, r.Claims.Clock)
+	}
 	m := t.members[r.Member]
 	if m == nil || r.Beat <= m.stamp.Beat {
 		return false
 	}
 	before := m.claims
 	if r.Claims != nil {
-		m.claims, m.clock, m.waiting = r.Claims.summary, t.origins.pack(r.Claims.Clock), true
+		m.claims, m.clock, m.waiting = r.Claims.summary, heard.last, true
 	} else if r.Since != m.stamp.Since {
 		return false
 	}
@@ -163,8 +169,8 @@ func (t *Tracker) hearVerdicts(verdicts []verdict) {
 // HearOwn takes in the stamp that a peer holds for this member. After a lost
 // disk it may be ahead, and must then be overtaken.
 func (t *Tracker) HearOwn(s Stamp) {
-	if s.Beat >= t.own.Beat && s != t.own.Stamp {
-		t.own, t.urgent = Report{Member: t.self, Stamp: s}, true
+	if s.Beat >= t.own.stamp.Beat && s != t.own.stamp {
+		t.own, t.urgent = statement{stamp: Stamp{Beat: s.Beat}}, true
 	}
 }
 
@@ -193,11 +199,14 @@ type Round struct {
 	Ready bool
 }
 
-func (r Round) unstable() []causal.Dot { return r.Claim.Beyond(r.Watermark).Dots() }
+func (t *Tracker) unstable(r Round) packed {
+	return t.origins.apply(nil, Difference{Changed: r.Claim.Beyond(r.Watermark).Dots()})
+}
 
 // Step ends a round. It returns the entries by which the watermark can rise,
 // and whether this member has a new report.
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
+	t.origins.setWatermark(r.Watermark)
 	total := r.Clock.Total()
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
 	review := t.due(&t.reviewedAt, r.Now, t.reviewInterval())
@@ -228,17 +237,18 @@ func (t *Tracker) due(last *time.Time, now time.Time, interval time.Duration) bo
 }
 
 func (t *Tracker) report(r Round) {
-	c := &Claims{Clock: r.unstable(), summary: summary{
+	clock, c := t.unstable(r), summary{
 		delivered: r.Clock.Total(),
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,
-	}}
+	}
 	for _, id := range t.Expired() {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})
 	}
-	t.own.Member, t.own.Beat = t.self, t.beats.after(t.own.Beat, r.Wall)
-	if !c.equal(t.own.Claims) {
-		t.own.Claims, t.own.Since = c, t.own.Beat
+	own := &t.own
+	own.stamp.Beat = t.beats.after(own.stamp.Beat, r.Wall)
+	if own.stamp.Since == 0 || !c.equal(own.claims) || t.origins.difference(own.clock, clock).entries() > 0 {
+		own.claims, own.clock, own.stamp.Since = c, clock, own.stamp.Beat
 	}
 	t.urgent = false
 }

@@ -51,9 +51,25 @@ func (d *depot) step(now time.Time) {
 }
 
 func (d *depot) hear(from *depot, now time.Time) {
-	if rest, news := from.Report(from.self, d.Stamp(from.self)); news {
-		d.Hear(ReadReport(codec.NewReader(rest.Append(nil, new(causal.Abridger))), new(causal.Abridger)), now)
+	new(link).carry(from.Tracker, d.Tracker, from.self, now)
+}
+
+// A link goes one way.
+type link struct {
+	sent, heard             Series
+	clocksSent, clocksHeard causal.Abridger
+	bytes                   int
+}
+
+// carry passes on a member's report, and reports whether it was news.
+func (l *link) carry(from, to *Tracker, author causal.MemberID, now time.Time) bool {
+	report, news := from.Report(author, to.Stamp(author), &l.sent)
+	if !news {
+		return false
 	}
+	encoded := report.Append(nil, &l.clocksSent)
+	l.bytes += len(encoded)
+	return to.Hear(ReadReport(codec.NewReader(encoded), &l.clocksHeard), &l.heard, now)
 }
 
 // run plays rounds in which the depots of each side hear each other.
@@ -267,12 +283,13 @@ func FuzzReport(f *testing.F) {
 	c := newCluster(2)
 	c.depots[1].clock[c.depots[0].origin()] = 9
 	c.run(time.Second, c.depots)
-	f.Add(c.depots[1].own.Append(nil, new(causal.Abridger)))
+	report, _ := c.depots[1].Report(2, Stamp{}, new(Series))
+	f.Add(report.Append(nil, new(causal.Abridger)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := newCluster(2)
 		d := c.depots[0]
 		d.clock[d.origin()] = 5
-		d.Hear(ReadReport(codec.NewReader(data), new(causal.Abridger)), c.now)
+		d.Hear(ReadReport(codec.NewReader(data), new(causal.Abridger)), new(Series), c.now)
 		if d.step(c.now); !d.clock.CoversAll(d.watermark) {
 			t.Fatalf("%v is stable", d.watermark)
 		}
@@ -292,7 +309,7 @@ func TestAfterARestartAMembersFirstReportIsNews(t *testing.T) {
 		for range 100 {
 			now = now.Add(round)
 			author.Step(Round{Now: now, Wall: now})
-			if !listener.Hear(author.own, now) {
+			if !new(link).carry(author, listener, 1, now) {
 				t.Fatalf("a report of run %d was taken for an old one", run)
 			}
 		}
@@ -313,7 +330,7 @@ func TestBeatsRiseAcrossRestartsThatSetTheWallClockBack(t *testing.T) {
 			if memory := author.Memory(); !memory.Equal(saved) {
 				saved = memory
 			}
-			if !listener.Hear(author.own, now) {
+			if !new(link).carry(author, listener, 1, now) {
 				t.Fatalf("a report of run %d was taken for an old one", run)
 			}
 		}

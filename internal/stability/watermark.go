@@ -9,19 +9,19 @@ import (
 // minimum returns what every member that is not expired has, beyond the
 // watermark (R10).
 func (t *Tracker) minimum(r Round) causal.Clock {
-	lowest := r.unstable()
+	lowest := slices.Collect(t.unstable(r).entries)
 	for id, m := range t.members {
 		// A report counts once its author's edits are here, and so whom the author has admitted.
 		if m.waiting && t.authorDelivered(id, m.clock, r.Clock) {
 			m.counted, m.waiting = m.clock, false
 		}
 		if !m.Expired && len(lowest) > 0 {
-			lowest = t.meet(lowest, m.counted)
+			lowest = meet(lowest, m.counted)
 		}
 	}
 	raised := causal.Clock{}
-	for _, d := range lowest {
-		if !r.Watermark.Covers(d) {
+	for _, e := range lowest {
+		if d := t.origins.dot(e); !r.Watermark.Covers(d) {
 			raised.Raise(d)
 		}
 	}
@@ -38,16 +38,16 @@ func (t *Tracker) authorDelivered(author causal.MemberID, claimed packed, clock 
 	return true
 }
 
-// meet lowers sorted dots, in place, to what a packed clock covers too.
-func (t *Tracker) meet(sorted []causal.Dot, clock packed) []causal.Dot {
+// meet lowers sorted entries, in place, to what a packed clock covers too.
+func meet(sorted []entry, clock packed) []entry {
 	met := sorted[:0]
-	for d := range t.origins.dots(clock) {
-		for len(sorted) > 0 && sorted[0].Origin < d.Origin {
+	for e := range clock.entries {
+		for len(sorted) > 0 && sorted[0].number < e.number {
 			sorted = sorted[1:]
 		}
-		if len(sorted) > 0 && sorted[0].Origin == d.Origin {
-			d.Counter = min(d.Counter, sorted[0].Counter)
-			met, sorted = append(met, d), sorted[1:]
+		if len(sorted) > 0 && sorted[0].number == e.number {
+			e.counter = min(e.counter, sorted[0].counter)
+			met, sorted = append(met, e), sorted[1:]
 		}
 	}
 	return slices.Clip(met)
