@@ -49,7 +49,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // those of earlier layers.
 var layers = [][]string{
 	{"codec", "signal", "health", "token"},
-	{"causal", "disk", "admission"},
+	{"causal", "disk", "admission", "phrase"},
 	{"table"},
 	{"tree"},
 	{"roster", "stability", "editlog", "store", "seal"},

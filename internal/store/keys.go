@@ -19,9 +19,9 @@ const (
 	tableQueue    = 't' // dot -> key of a tombstone, to trim once it is stable
 )
 
-// format is the version of the layout above. The first was kept in Pebble, and
-// the second differs only in that its tables have no stamps.
-const format, formatMin = 3, 2
+// format is the version of the layout above. The first was kept in Pebble. The next
+// two differ only in their tables, which have no books, and in the second no stamps.
+const format, formatMin = 4, 2
 
 func wrongFormat(found uint64) error {
 	return fmt.Errorf("it has format %d, and this version reads only %d to %d", found, formatMin, format)
@@ -42,7 +42,7 @@ func parseDotKey(key []byte) causal.Dot {
 
 // get returns a copy of a key's value, or nil.
 func (s *Store) get(key []byte) ([]byte, error) {
-	value, _, err := s.tree.Get(key)
+	value, err := s.tree.Get(key)
 	return value, s.checked(err)
 }
 

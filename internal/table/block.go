@@ -3,103 +3,23 @@
 //
 // A file is a run of data blocks, a summary block, and four bytes each of the
 // table's Stamp, the summary's size and magic. The summary holds the first key, the number of
-// entries, an index of the blocks and a filter of the keys. It stays in memory,
-// so finding a key takes one read, and not finding one usually takes none.
+// entries, an index of the blocks, a filter of the keys and perhaps a book of phrases.
+// It stays in memory, so finding a key takes one read, and not finding one
+// usually takes none.
 package table
 
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
 )
 
 const (
-	magic       = "DST\x02" // the last byte is the format's version
-	footerBytes = 12
+	// The last byte of magic is the format's version. A table with no book keeps the second.
+	magic, booklessMagic = "DST\x03", "DST\x02"
+	footerBytes          = 12
 	// The first format had no stamp. It is read as if that were zero.
 	unstampedMagic, stampBytes = "DST\x01", 4
-	// denseWindowBytes is more than a usual block.
-	denseWindowBytes = 64 << 10
-	// blockBytesMax is above any real block, and bounds what a bad one costs.
-	blockBytesMax = 1 << 30
 )
-
-// A Packing is how a block is compressed. A block is its packing, its payload,
-// and a checksum of both, of its place in the file, and of the table's stamp.
-type Packing byte
-
-const (
-	unpacked Packing = 'u'
-	Quick    Packing = 's' // S2
-	Dense    Packing = 'z' // zstd: a quarter smaller, for three times the work
-)
-
-const checksumBytes = 4
-
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	// The constructor fails only on invalid options.
-	denseDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(blockBytesMax))
-)
-
-// A Stamp is drawn at random for each table, so that no other's bytes can pass for its own.
-type Stamp uint32
-
-func (s Stamp) checksum(b []byte, offset int64) uint32 {
-	return crc32.Update(uint32(offset)^uint32(s), castagnoli, b)
-}
-
-// A packer makes one table's blocks.
-type packer struct {
-	stamp Stamp
-	dense *zstd.Encoder
-}
-
-// append appends the block that holds plain, and will be at offset in its file.
-func (p *packer) append(b []byte, packing Packing, plain []byte, offset int64) []byte {
-	start := len(b)
-	switch b = append(b, byte(packing)); packing {
-	case Quick:
-		b = slices.Grow(b, s2.MaxEncodedLen(len(plain)))
-		b = b[:len(b)+len(s2.Encode(b[len(b):cap(b)], plain))]
-	case Dense:
-		if p.dense == nil {
-			p.dense, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-				zstd.WithWindowSize(denseWindowBytes), zstd.WithEncoderCRC(false))
-		}
-		b = p.dense.EncodeAll(plain, b)
-	default:
-		b = append(b, plain...)
-	}
-	return binary.BigEndian.AppendUint32(b, p.stamp.checksum(b[start:], offset))
-}
-
-// unpack returns what the block at offset holds, in buf if that is large enough.
-func (s Stamp) unpack(buf, block []byte, offset int64) (plain []byte, ok bool) {
-	end := len(block) - checksumBytes
-	if end < 1 || s.checksum(block[:end], offset) != binary.BigEndian.Uint32(block[end:]) {
-		return nil, false
-	}
-	var err error
-	switch payload := block[1:end]; Packing(block[0]) {
-	case unpacked:
-		return append(buf[:0], payload...), true
-	case Quick:
-		if length, err := s2.DecodedLen(payload); err != nil || length > blockBytesMax {
-			return nil, false
-		}
-		plain, err = s2.Decode(buf[:cap(buf)], payload)
-	case Dense:
-		plain, err = denseDecoder.DecodeAll(payload, buf[:0])
-	default:
-		return nil, false
-	}
-	return plain, err == nil
-}
 
 // An Entry is a key's value, or a change to whatever older tables hold for it.
 type Entry struct {

@@ -86,7 +86,7 @@ func (c *Cursor) load() bool {
 		c.offset = x.offset
 	}
 	var intact bool
-	if c.plain, intact = c.table.stamp.unpack(c.plain, c.window[x.offset-c.offset:][:x.length], x.offset); !intact {
+	if c.plain, intact = c.table.unpack(c.plain, c.window[x.offset-c.offset:][:x.length], x.offset); !intact {
 		c.err = c.table.damagedAt(x.offset)
 	}
 	c.block.start(c.plain)

@@ -13,6 +13,7 @@ import (
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/disk"
+	"depotledger.example/depot/internal/phrase"
 )
 
 // A Table is an open file of entries. It is safe for concurrent use.
@@ -20,6 +21,7 @@ type Table struct {
 	filter          filter
 	index           index
 	first           []byte
+	book            phrase.Book
 	file            vfs.File
 	path            string
 	size, dataBytes int64
@@ -55,7 +57,7 @@ func (t *Table) readSummary() error {
 	}
 	length, version := int64(binary.BigEndian.Uint32(footer[4:])), string(footer[8:])
 	switch t.dataBytes = t.size - footerBytes - length; version {
-	case magic:
+	case magic, booklessMagic:
 		t.stamp = Stamp(binary.BigEndian.Uint32(footer))
 	case unstampedMagic:
 		t.dataBytes += stampBytes
@@ -66,11 +68,14 @@ func (t *Table) readSummary() error {
 	if err != nil {
 		return err
 	}
-	summary, intact := t.stamp.unpack(block, block, t.dataBytes)
+	summary, intact := t.unpack(block, block, t.dataBytes)
 	r := codec.NewReader(summary)
 	t.first, t.count = bytes.Clone(r.Bytes()), r.Uint()
 	index, indexed := parseIndex(r.Bytes(), t.dataBytes)
 	t.index, t.filter = index, bytes.Clone(r.Bytes())
+	if version == magic {
+		t.book = phrase.ReadBook(r)
+	}
 	if !intact || !indexed || r.Done() != nil || len(t.filter)%bucketBytes != 0 {
 		return t.damagedAt(t.dataBytes)
 	}

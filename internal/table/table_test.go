@@ -18,6 +18,8 @@ import (
 
 const path, blockBytes = "/1.sst", 8 << 10
 
+var filtered = Style{Packing: Quick, BlockBytes: blockBytes, Filtered: true}
+
 func must(t rapid.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -58,7 +60,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 		}
 		slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Key, b.Key) })
 		entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) })
-		style := Style{rapid.SampledFrom([]Packing{Quick, Dense}).Draw(t, "packing"), blockBytes, rapid.Bool().Draw(t, "filtered")}
+		style := Style{Packing: rapid.SampledFrom([]Packing{Quick, Dense}).Draw(t, "packing"), BlockBytes: blockBytes, Filtered: rapid.Bool().Draw(t, "filtered")}
 		table, err := Open(write(t, style, entries), path)
 		must(t, err)
 		defer table.Close()
@@ -87,7 +89,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 
 func TestAFilterPassesFewKeysThatItLacks(t *testing.T) {
 	const n = 100_000
-	table, err := Open(write(t, Style{Quick, blockBytes, true}, numbered(n, 0)), path)
+	table, err := Open(write(t, filtered, numbered(n, 0)), path)
 	must(t, err)
 	passed := 0
 	for i := range n {
@@ -123,7 +125,7 @@ func readThrough(files vfs.FS) error {
 }
 
 func TestDamageToAnyByteIsNoticed(t *testing.T) {
-	files := write(t, Style{Quick, blockBytes, true}, numbered(20, 1000))
+	files := write(t, filtered, numbered(20, 1000))
 	sound, err := disk.ReadFile(files, path)
 	must(t, errors.Join(err, readThrough(files)))
 	for i := range sound {
@@ -139,7 +141,7 @@ func TestDamageToAnyByteIsNoticed(t *testing.T) {
 
 func TestAnotherTablesBlockIsNoticed(t *testing.T) {
 	entries := numbered(20, 1000)
-	files, other := write(t, Style{Quick, blockBytes, true}, entries), write(t, Style{Quick, blockBytes, true}, entries)
+	files, other := write(t, filtered, entries), write(t, filtered, entries)
 	table, err := Open(files, path)
 	must(t, err)
 	own, err := disk.ReadFile(files, path)
@@ -168,15 +170,16 @@ func FuzzBlocks(f *testing.F) {
 }
 
 func FuzzSummary(f *testing.F) {
-	var p packer
-	block := p.append(nil, Dense, appendEntry(nil, nil, Entry{Key: []byte("k")}), 0)
-	index := appendEntry(nil, nil, Entry{Key: []byte("l"), Value: extent{0, int64(len(block))}.append(nil)})
+	p := packer{style: Style{Packing: Dense}}
+	block := p.append(nil, appendEntry(nil, nil, Entry{Key: []byte("k")}))
+	index := appendEntry(nil, nil, Entry{Key: []byte("l"), Value: extent{0, int64(len(block) + checksumBytes)}.append(nil)})
 	summary := codec.AppendBytes(codec.AppendUint(codec.AppendBytes(nil, "k"), 1), index)
-	f.Add(block[:len(block)-checksumBytes], codec.AppendBytes(summary, newFilter([]Hash{1})))
+	f.Add(block, codec.AppendBytes(summary, newFilter([]Hash{1})))
 	f.Fuzz(func(t *testing.T, packed, summary []byte) {
-		b := binary.BigEndian.AppendUint32(slices.Clone(packed), p.stamp.checksum(packed, 0))
+		b := binary.BigEndian.AppendUint32(slices.Clone(packed), Stamp(0).checksum(packed, 0))
 		dataBytes := len(b)
-		b = p.append(b, unpacked, summary, int64(dataBytes))
+		b = append(append(b, byte(unpacked)), summary...)
+		b = binary.BigEndian.AppendUint32(b, Stamp(0).checksum(b[dataBytes:], int64(dataBytes)))
 		files := vfs.NewMem()
 		must(t, disk.WriteFile(files, path, append(binary.BigEndian.AppendUint32(b, uint32(len(b)-dataBytes)), unstampedMagic...)))
 		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/phrase"
 )
 
 const (
@@ -27,12 +28,15 @@ type Style struct {
 	BlockBytes int
 	// Filtered is for a table that will be asked for many keys that it lacks.
 	Filtered bool
+	// Learner, unless it is nil, is shown the blocks, and its book packs those that it suits.
+	Learner *phrase.Learner
 }
 
 // A Writer makes a table. It remembers its first error, and Close returns it.
 type Writer struct {
 	file  vfs.File
 	style Style
+	stamp Stamp
 	err   error
 
 	packer         packer
@@ -52,7 +56,7 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 		return nil, err
 	}
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
-	return &Writer{file: f, style: style, packer: packer{stamp: 1 + rand.N[Stamp](math.MaxUint32)}}, nil
+	return &Writer{file: f, style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32), packer: packer{style: style}}, nil
 }
 
 // Add appends an entry. Keys must come in increasing order, and none is empty.
@@ -81,7 +85,7 @@ func (w *Writer) Add(e Entry) error {
 // endBlock needs a key that is above all of the block's.
 func (w *Writer) endBlock(above []byte) {
 	var encoded [2 * binary.MaxVarintLen64]byte
-	block := w.appendBlock(w.style.Packing, w.plain)
+	block := w.seal(w.packer.append(w.unwritten, w.plain))
 	if w.blocks%stride == 0 {
 		w.indexed = w.indexed[:0]
 	}
@@ -92,9 +96,10 @@ func (w *Writer) endBlock(above []byte) {
 	}
 }
 
-func (w *Writer) appendBlock(packing Packing, plain []byte) extent {
+// seal adds a checksum to b, which is w.unwritten and then a packing and a payload.
+func (w *Writer) seal(b []byte) extent {
 	before := len(w.unwritten)
-	w.unwritten = w.packer.append(w.unwritten, packing, plain, w.size)
+	w.unwritten = binary.BigEndian.AppendUint32(b, w.stamp.checksum(b[before:], w.size))
 	block := extent{w.size, int64(len(w.unwritten) - before)}
 	w.size += block.length
 	return block
@@ -115,11 +120,15 @@ func (w *Writer) Close() error {
 	if w.count > 0 {
 		w.endBlock(append(w.last, 0))
 	}
-	summary := codec.AppendUint(codec.AppendBytes(w.plain, w.first), w.count)
+	summary := codec.AppendUint(codec.AppendBytes(append(w.unwritten, byte(unpacked)), w.first), w.count)
 	summary = codec.AppendBytes(codec.AppendBytes(summary, w.index), newFilter(w.hashes))
-	length := w.appendBlock(unpacked, summary).length
-	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.packer.stamp))
-	w.unwritten = append(binary.BigEndian.AppendUint32(w.unwritten, uint32(length)), magic...)
+	version := booklessMagic
+	if w.packer.used {
+		summary, version = w.packer.book.AppendBook(summary), magic
+	}
+	length := w.seal(summary).length
+	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.stamp))
+	w.unwritten = append(binary.BigEndian.AppendUint32(w.unwritten, uint32(length)), version...)
 	if w.write(); w.err == nil {
 		w.err = w.file.Sync()
 	}

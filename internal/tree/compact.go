@@ -35,24 +35,31 @@ const (
 	// smallSlackBytes is too little disk to be worth a compaction, or a partition.
 	smallSlackBytes = 8 << 20
 	// denseFrom is the size past which the page cache is worth more than the
-	// time that dense blocks take.
+	// time that dense blocks take, and the memory that learning phrases does.
 	denseFrom = 1 << 30
 	// A small tree's blocks are quick to read. A large one's take less disk, and so
 	// more edits can gather before each compaction.
 	smallBlockBytes, largeBlockBytes = 4 << 10, 16 << 10
+	// bookFrom is the size at which a table repays the space of a book of phrases.
+	bookFrom = 512 << 10
 )
 
 // BaseStyle returns how to write tables that will be the bulk of a tree, which
 // they will make larger by about that many bytes.
 func (t *Tree) BaseStyle(added int64) table.Style {
 	if t.Size()+added >= denseFrom {
-		return table.Style{Packing: table.Dense, BlockBytes: largeBlockBytes}
+		return table.Style{Packing: table.Dense, BlockBytes: largeBlockBytes, Learner: &t.learner}
 	}
 	return table.Style{Packing: table.Quick, BlockBytes: smallBlockBytes}
 }
 
-func (t *Tree) freshStyle() table.Style {
-	return table.Style{Packing: table.Quick, BlockBytes: t.BaseStyle(0).BlockBytes, Filtered: true}
+// freshStyle returns how to write tables of about that many bytes over others.
+func (t *Tree) freshStyle(bytes int64) table.Style {
+	style := t.BaseStyle(0)
+	if style.Packing, style.Filtered = table.Quick, true; bytes < bookFrom {
+		style.Learner = nil
+	}
+	return style
 }
 
 func (t *Tree) partitionBytesMax(v *version) int64 {
@@ -198,7 +205,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 // compact needs t.compacting.
 func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
-	out := &output{tree: t, ctx: ctx, style: t.freshStyle(), rest: t.compactionRest(p.pieces[first:], j.lasts)}
+	out := &output{tree: t, ctx: ctx, style: t.freshStyle(p.freshBytes), rest: t.compactionRest(p.pieces[first:], j.lasts)}
 	out.fold = t.foldUnder(t.Note())
 	if first == 0 {
 		out.style, out.bytesMax = t.BaseStyle(0), max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))

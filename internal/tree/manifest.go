@@ -18,7 +18,7 @@ import (
 const (
 	manifestName = "MANIFEST"
 	// manifestFormat must rise with that of the tables, or an older binary takes them for damage.
-	manifestFormat = 2
+	manifestFormat = 3
 )
 
 // A manifest is a version on the disk. Replacing it is the only way in which

@@ -39,7 +39,7 @@ func FuzzManifest(f *testing.F) {
 		defer tree.Close()
 		w := tree.Walk()
 		for w.Seek(nil, nil); w.Valid(); w.Next() {
-			if value, _, err := tree.Get(w.Key()); err != nil || string(value) != string(w.Value()) {
+			if value, err := tree.Get(w.Key()); err != nil || string(value) != string(w.Value()) {
 				t.Fatalf("%q walks as %q and reads as %q: %v", w.Key(), w.Value(), value, err)
 			}
 		}

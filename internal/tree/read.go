@@ -33,10 +33,10 @@ type Reading struct {
 	At      Mark
 }
 
-// Get returns a copy of key's value, or nil, and how many entries were folded into it.
-func (t *Tree) Get(key []byte) (value []byte, entries int, err error) {
+// Get returns a copy of key's value, or nil.
+func (t *Tree) Get(key []byte) ([]byte, error) {
 	r, err := t.GetSince(key, Mark{})
-	return r.Value, r.Entries, err
+	return r.Value, err
 }
 
 // GetSince reads only what has been applied to key since an earlier Reading of it,

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"depotledger.example/depot/internal/phrase"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/table"
 )
@@ -68,7 +69,8 @@ var errClosed = errors.New("the tree is closed")
 
 // A Tree is safe for concurrent use.
 type Tree struct {
-	opts Options
+	opts    Options
+	learner phrase.Learner // of a large tree's blocks
 
 	// These are held across I/O, and are channels so that a wait can be given up.
 	compacting chan struct{} // to take pieces away or change partitions' bounds

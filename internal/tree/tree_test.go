@@ -140,7 +140,7 @@ func (s *subject) probe(keys int) {
 		to := from + s.random.IntN(100)
 		for w.Seek(key(from), key(to)); from < to; from++ {
 			want, held := s.want[string(key(from))]
-			got, _, err := s.Get(key(from))
+			got, err := s.Get(key(from))
 			if must(s.t, err); string(got) != want || held && !(w.Valid() && string(w.Value()) == want) {
 				s.t.Fatalf("key %d reads %q and walks %q, want %q", from, got, w.Value(), want)
 			} else if held {
@@ -365,7 +365,7 @@ func TestReadersSeeEachBatchWhole(t *testing.T) {
 				first := string(w.Value())
 				w.Seek(key(999_999), nil)
 				second := string(w.Value())
-				later, _, err := s.Get(key(0))
+				later, err := s.Get(key(0))
 				if err = errors.Join(err, w.Close()); err != nil || first != second || first < last || string(later) < first {
 					t.Errorf("after %q, a walk saw %q and %q, and then a read %q: %v", last, first, second, later, err)
 					return
@@ -468,7 +468,7 @@ func TestSmallFlushesAreMergedWithoutTheBase(t *testing.T) {
 			s.flush()
 			synctest.Wait()
 		}
-		got, _, err := s.Get(key(5000))
+		got, err := s.Get(key(5000))
 		if must(t, err); string(got) != s.want[string(key(5000))] || s.current.depth > depthMax || files.written.Load() > 40<<10 {
 			t.Errorf("depth %d, %d bytes written", s.current.depth, files.written.Load())
 		}
@@ -483,12 +483,12 @@ func TestAReadVisitsOneBlockUnlessItsKeyHasChanged(t *testing.T) {
 		})
 		files := s.opts.FS.(*meter)
 		files.reads.Store(0)
-		_, _, err := s.Get(hot)
+		_, err := s.Get(hot)
 		if must(t, err); files.reads.Load() != 1 {
 			t.Errorf("a key that changed in every flush took %d reads", files.reads.Load())
 		}
 		for n := range 1000 {
-			_, _, err := s.Get(key(n * 37))
+			_, err := s.Get(key(n * 37))
 			must(t, err)
 		}
 		if reads := files.reads.Load(); reads > 1050 {

@@ -1,0 +1,131 @@
+package table
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+
+	"depotledger.example/depot/internal/phrase"
+)
+
+// A Packing is how a block is compressed. A block is its packing, its payload,
+// and a checksum of both, of its place in the file, and of the table's stamp.
+type Packing byte
+
+const (
+	unpacked Packing = 'u'
+	Quick    Packing = 's' // S2
+	Dense    Packing = 'z' // zstd: a quarter smaller, for three times the work
+	phrased  Packing = 'p' // by the table's book: about as quick as S2, and at best denser than zstd
+)
+
+const (
+	checksumBytes = 4
+	// denseWindowBytes is more than a usual block.
+	denseWindowBytes = 64 << 10
+	// blockBytesMax is above any real block, and bounds what a bad one costs.
+	blockBytesMax = 1 << 30
+	// A longer block holds a large value, which gains more from its own repeats than from a book.
+	phrasedBytesMax = 64 << 10
+	// Every trialBlocks a block is packed both ways. A table that ends before the
+	// first trial would not repay the space of a book.
+	firstTrial, trialBlocks = 2, 32
+	// phrasedPercent is how large a phrased block may be, against the other packing.
+	phrasedPercent = 105
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	// The constructor fails only on invalid options.
+	denseDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(blockBytesMax))
+)
+
+// A Stamp is drawn at random for each table, so that no other's bytes can pass for its own.
+type Stamp uint32
+
+func (s Stamp) checksum(b []byte, offset int64) uint32 {
+	return crc32.Update(uint32(offset)^uint32(s), castagnoli, b)
+}
+
+// A packer makes one table's blocks. It uses phrases for as long as they do about
+// as well as the style's own packing did at the last trial.
+type packer struct {
+	style Style
+	dense *zstd.Encoder
+	spare []byte
+
+	blocks   int
+	book     *phrase.Encoder // never changes once it is used
+	used     bool
+	ratioMax float64 // of a phrased block to its plain bytes, or zero if phrases lost the trial
+}
+
+// append appends plain's packing and payload.
+func (p *packer) append(b, plain []byte) []byte {
+	if p.style.Learner == nil || len(plain) > phrasedBytesMax {
+		return p.appendUsual(b, plain)
+	}
+	p.style.Learner.Show(plain)
+	p.blocks++
+	trial := p.blocks%trialBlocks == firstTrial
+	if trial && !p.used {
+		p.book = p.style.Learner.Best()
+	}
+	if p.book == nil || !trial && p.ratioMax == 0 {
+		return p.appendUsual(b, plain)
+	}
+	start := len(b)
+	b = p.book.Encode(append(b, byte(phrased)), plain)
+	if ratio := float64(len(b)-start) / float64(len(plain)); trial || ratio > p.ratioMax {
+		p.spare = p.appendUsual(p.spare[:0], plain)
+		if p.ratioMax = float64(len(p.spare)) / float64(len(plain)) * phrasedPercent / 100; ratio > p.ratioMax {
+			p.ratioMax = 0
+			return append(b[:start], p.spare...)
+		}
+	}
+	p.used = true
+	return b
+}
+
+func (p *packer) appendUsual(b, plain []byte) []byte {
+	if p.style.Packing != Dense {
+		b = slices.Grow(append(b, byte(Quick)), s2.MaxEncodedLen(len(plain)))
+		return b[:len(b)+len(s2.Encode(b[len(b):cap(b)], plain))]
+	}
+	if p.dense == nil {
+		p.dense, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(denseWindowBytes), zstd.WithEncoderCRC(false))
+	}
+	return p.dense.EncodeAll(plain, append(b, byte(Dense)))
+}
+
+// unpack returns what the block at offset holds, in buf if that is large enough.
+func (t *Table) unpack(buf, block []byte, offset int64) (plain []byte, ok bool) {
+	end := len(block) - checksumBytes
+	if end < 1 || t.stamp.checksum(block[:end], offset) != binary.BigEndian.Uint32(block[end:]) {
+		return nil, false
+	}
+	var err error
+	switch payload := block[1:end]; Packing(block[0]) {
+	case unpacked:
+		return append(buf[:0], payload...), true
+	case Quick:
+		if length, err := s2.DecodedLen(payload); err != nil || length > blockBytesMax {
+			return nil, false
+		}
+		plain, err = s2.Decode(buf[:cap(buf)], payload)
+	case Dense:
+		plain, err = denseDecoder.DecodeAll(payload, buf[:0])
+	case phrased:
+		if t.book == (phrase.Book{}) || len(payload) > 2*phrasedBytesMax {
+			return nil, false
+		}
+		plain = t.book.Decode(buf[:0], payload)
+	default:
+		return nil, false
+	}
+	return plain, err == nil
+}
