@@ -119,7 +119,7 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Cloc
 		if l.mood&moodShedding != 0 {
 			brings /= 2 // it is asked first only for what others lack
 		}
-		if time.Since(l.replayFailed) < failedRounds*g.Round {
+		if g.askedLast(l, time.Now()) {
 			brings = 0 // its link may work while calls do not, and the others would never be asked
 		}
 		peers, rank[peer] = append(peers, peer), points<<56|brings<<8|rand.Uint64N(256)
@@ -139,12 +139,13 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Cloc
 func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records uint64) (closed bool, err error) {
 	// Pushes have been skipping these members, and can go on once the gap is closed.
 	defer g.resubscribe(gap)
+	began := time.Now()
 	delivered, err := g.catchUp(peers[0], gap)
 	for err == nil && delivered > longReplay {
 		delivered, err = g.catchUp(peers[0], nil)
 	}
 	if err != nil {
-		g.noteFailedReplay(peers[0], err)
+		g.noteFailedReplay(peers[0], began, err)
 		return false, err
 	}
 	if g.worthSearching(gap, records) {
@@ -155,12 +156,23 @@ func (g *Gossip) replayGap(peers []causal.MemberID, gap causal.Clock, records ui
 	return g.Replica.Clock().CoversAll(gap), g.ctx.Err()
 }
 
-func (g *Gossip) noteFailedReplay(peer causal.MemberID, err error) {
+// noteFailedReplay also renews the failures that counted when this replay began. A call
+// can hang for longer than they are remembered, and two such peers would take turns.
+func (g *Gossip) noteFailedReplay(peer causal.MemberID, began time.Time, err error) {
+	if errors.Is(err, refusedBusy) {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l := g.links[peer]; l != nil && !errors.Is(err, refusedBusy) {
-		l.replayFailed = time.Now()
+	for _, l := range g.links {
+		if l.peer == peer || g.askedLast(l, began) {
+			l.replayFailed = time.Now()
+		}
 	}
+}
+
+func (g *Gossip) askedLast(l *link, at time.Time) bool {
+	return at.Sub(l.replayFailed) < failedRounds*g.Round
 }
 
 func (g *Gossip) resubscribe(gap causal.Clock) {
