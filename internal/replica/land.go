@@ -155,14 +155,14 @@ func (r *Replica) markHole() error {
 	return r.log.Sync(r.ctx, position)
 }
 
-// discardLandedStage finishes a landing that a crash cut short. It also drops a
-// stage that can no longer land: one that is damaged, or failed to, has an empty clock.
+// discardLandedStage finishes a landing that a crash or an error cut short. It also
+// drops a stage that can no longer land; one whose terms are damaged has an empty clock.
 func (r *Replica) discardLandedStage() error {
 	s := r.stage.Load()
 	if s == nil {
 		return nil
 	}
-	if r.clock.CoversAll(s.Offer.Clock) {
+	if s.Abandoned || r.clock.CoversAll(s.Offer.Clock) {
 		if err := r.markHole(); err != nil {
 			return err
 		}

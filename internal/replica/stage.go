@@ -51,6 +51,8 @@ type StageTerms struct {
 	Sender causal.MemberID
 	Ask    Ask
 	Offer  Offer
+	// Abandoned says that the replica failed with the stage complete. Only a start can tell whether it landed.
+	Abandoned bool
 }
 
 // StageProgress is how much has been staged.
@@ -247,9 +249,9 @@ func (s *Stage) Discard() error {
 	defer r.leave()
 	s.release()
 	if s.Complete && r.ctx.Err() != nil {
-		// It may have landed with no hole in the log. Given empty terms, the next start makes one.
 		r.stage.Store(nil)
-		return disk.Save(r.volume, r.path(StageDir, termsFile), StageTerms{})
+		s.Abandoned = true
+		return disk.Save(r.volume, r.path(StageDir, termsFile), s.StageTerms)
 	}
 	// Delivery must not resume while a restart could still find the stage.
 	if err := errors.Join(disk.RemoveAll(r.volume, r.path(StageDir, termsFile)), disk.RemoveAll(r.volume, r.path(StageDir))); err != nil {
