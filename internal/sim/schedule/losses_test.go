@@ -1,0 +1,288 @@
+package schedule_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/disk"
+	"depotledger.example/depot/internal/disk/disktest"
+	"depotledger.example/depot/internal/editlog"
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// The oracle knows each edit by the dot that it was given, which salvage may change. So
+// these schedules know a write by its value, and judge what is left once all is stable.
+func TestSchedulesOfSalvageAndRemovals(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+(*schedules+4)/5; seed++ {
+		t.Run(fmt.Sprint("seed/", seed), func(t *testing.T) {
+			t.Parallel()
+			l := losses{Rand: rand.New(rand.NewPCG(seed, 4)), dismissed: map[*sim.Member]bool{}, refilled: map[*sim.Member]bool{}, unheard: map[*sim.Member]bool{}}
+			config := sim.Config{Members: 3 + l.IntN(3), Retention: []time.Duration{12 * time.Second, 168 * time.Hour}[l.IntN(2)]}
+			sim.Run(t, config, func(c *sim.Cluster) {
+				l.Cluster = c
+				l.misbehave(seed%2 == 0)
+				l.settle()
+				l.audit()
+			})
+		})
+	}
+}
+
+// In losses the first member keeps its disk and its place, as in other schedules.
+type losses struct {
+	*sim.Cluster
+	*rand.Rand
+	writes    []*written
+	views     []view
+	dismissed map[*sim.Member]bool
+	removals  []removal
+	wipes     int
+	// A refilled leaver is unheard if the peer that held its announcement may have lost that too.
+	refilled, unheard map[*sim.Member]bool
+}
+
+// A removal is acknowledged from one disk, like any write. If that is lost, only force ends it.
+type removal struct {
+	of, at *sim.Member
+	lost   bool
+}
+
+type written struct {
+	at         *sim.Member
+	dot        causal.Dot
+	key, value string // which is empty for a delete
+	saw        []string
+	mayBeLost  bool
+}
+
+// A view is a context that a client holds, and the values that it has seen.
+type view struct {
+	key     string
+	context causal.Context
+	values  []string
+}
+
+func (l *losses) anyone() *sim.Member   { return l.Members[l.IntN(len(l.Members))] }
+func (l *losses) notFirst() *sim.Member { return l.Members[1+l.IntN(len(l.Members)-1)] }
+
+func (l *losses) misbehave(removals bool) {
+	// Each lost disk excuses some writes, so in half of the removals only the first disk is lost.
+	wipes := []int{1, 100}[l.IntN(2)]
+	for range 600 {
+		l.Sleep(time.Duration(1+l.IntN(200)) * time.Millisecond)
+		switch roll := l.IntN(200); {
+		case roll < 4:
+			l.Partition(l.anyone())
+		case roll < 10:
+			l.Net.Mend(l.anyone(), l.anyone())
+		case roll < 11:
+			l.Heal()
+		case roll < 12:
+			m := l.anyone()
+			m.PowerCut()
+			m.Start()
+		case roll < 14 && !removals:
+			l.damage(l.notFirst())
+		case roll < 14 && l.wipes < wipes && len(l.dismissed) > 0:
+			l.wipe(l.notFirst())
+		case roll < 16 && removals && l.wipes < wipes:
+			l.refillInIgnorance()
+		case roll < 19 && removals && l.wipes > 0:
+			l.dismiss(l.aLeaver(), l.anyone())
+		default:
+			l.request(l.anyone())
+		}
+	}
+}
+
+func (l *losses) request(m *sim.Member) {
+	ctx, cancel := context.WithTimeout(l.T.Context(), time.Minute)
+	defer cancel()
+	v := view{key: fmt.Sprint("k", l.IntN(40))}
+	if l.IntN(3) == 0 {
+		if item, _, err := m.Node().Get(ctx, replica.Session{}, v.key); err == nil {
+			for _, sibling := range item.Siblings {
+				v.values = append(v.values, string(sibling.Value))
+			}
+			v.context = item.Context
+			l.views = append(l.views, v)
+		}
+		return
+	}
+	if len(l.views) > 0 && l.IntN(3) > 0 {
+		v = l.views[l.IntN(len(l.views))]
+	}
+	w := &written{at: m, key: v.key, saw: v.values, mayBeLost: l.unheard[m]}
+	if l.IntN(4) > 0 {
+		w.value = fmt.Sprint("v", len(l.writes))
+	}
+	op := replica.Op{Key: w.key, Value: []byte(w.value), Delete: w.value == "", Context: v.context}
+	results, _, err := m.Node().Write(ctx, replica.Session{}, replica.Request{Ops: []replica.Op{op}})
+	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] {
+		return
+	}
+	l.Must(err)
+	w.dot = results[0].Dot
+	l.Note("%s writes %s=%q as %s, over %v", m, w.key, w.value, w.dot, w.saw)
+	l.writes, l.views = append(l.writes, w), append(l.views, view{w.key, results[0].Context, []string{w.value}})
+}
+
+// damage flips a byte among some fresh edits, which have seldom spread far. Only that block's may be lost.
+func (l *losses) damage(m *sim.Member) {
+	for range 2 * len(l.Members) {
+		if other := l.anyone(); other != m {
+			l.Net.Cut(m, other)
+		}
+	}
+	path, from := l.logEnd(m)
+	for range 15 {
+		l.request(m)
+	}
+	m.PowerCut()
+	defer m.Start()
+	last, to := l.logEnd(m)
+	if last != path || to-from < 100 {
+		return
+	}
+	readable := func() (batches []causal.Batch) {
+		l.Must(editlog.Salvage(m.Disk.FS(), logDir, m.ID, func(b causal.Batch) error { batches = append(batches, b); return nil }))
+		return batches
+	}
+	before := readable()
+	l.Note("damage the log of %s", m)
+	disktest.Flip(l.T, m.Disk.FS(), path, from+l.IntN((to-from)/2))
+	after := readable()
+	for _, b := range before {
+		if !slices.ContainsFunc(after, func(kept causal.Batch) bool { return kept.First == b.First }) {
+			// It may be a copy, so it is known by its key.
+			l.excuse(func(w *written) bool { return w.at == m && w.key == b.Edits[0].Key })
+		}
+	}
+}
+
+const logDir = sim.DataDir + "/" + replica.LogDir
+
+// logEnd returns a member's newest segment, and how much of it is written.
+func (l *losses) logEnd(m *sim.Member) (path string, end int) {
+	names, _ := m.Disk.FS().List(logDir + "/window")
+	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") }); len(names) == 0 {
+		return "", 0
+	}
+	path = logDir + "/window/" + slices.Max(names)
+	data, _ := disk.ReadFile(m.Disk.FS(), path) // it may just have been dropped
+	return path, len(bytes.TrimRight(data, "\x00"))
+}
+
+// wipe may lose what the member wrote, and the one other copy that a drain waits for.
+func (l *losses) wipe(m *sim.Member) {
+	l.excuse(func(w *written) bool { return w.at == m || l.dismissed[w.at] })
+	for leaver := range l.dismissed {
+		only := m.Clock().OfMember(leaver.ID).Beyond(l.Members[0].Clock())
+		l.unheard[leaver] = leaver != m && (l.unheard[leaver] || l.refilled[leaver] && len(only) > 0)
+	}
+	l.refilled[m] = true
+	for i, r := range l.removals {
+		l.removals[i].lost = r.lost || r.at == m && !l.Members[0].Node().Replica().Roster().Removed(r.of.ID)
+	}
+	l.wipes++
+	m.Wipe()
+	m.Start()
+}
+
+// excuse allows the chosen writes to be lost, unless the first member has them.
+func (l *losses) excuse(chosen func(*written) bool) {
+	safe, err := l.Members[0].Node().Replica().DurableClock(l.T.Context())
+	l.Must(err)
+	for _, w := range l.writes {
+		w.mayBeLost = w.mayBeLost || chosen(w) && !safe.Covers(w.dot)
+	}
+}
+
+func (l *losses) aLeaver() *sim.Member { return l.Members[len(l.Members)-1-l.IntN(2)] }
+
+// refillInIgnorance tries what chance alone would seldom do: a leaver loses its disk some way
+// into its removal, and is left for a while with a peer that has been cut off since before it.
+func (l *losses) refillInIgnorance() {
+	m, via, unaware := l.aLeaver(), l.anyone(), l.anyone()
+	if m == via || m == unaware || via == unaware {
+		return
+	}
+	l.Partition(unaware)
+	l.Net.Mend(m, via)
+	for range 1 + l.IntN(6) {
+		l.dismiss(m, via)
+		l.Rounds(1)
+	}
+	l.Partition(m)
+	l.Net.Mend(m, unaware)
+	l.wipe(m)
+	l.Sleep(time.Duration(l.IntN(8000)) * time.Millisecond)
+	l.Partition(m)
+	for range 5 {
+		l.request(m)
+	}
+}
+
+// dismiss takes a step in a removal.
+func (l *losses) dismiss(m, via *sim.Member) {
+	l.dismissed[m] = true
+	removed, err := via.Node().RemoveMember(l.T.Context(), m.Name, false)
+	l.Note("ask %s to remove %s: %t, %v", via, m, removed, err)
+	if removed && via != m {
+		l.removals = append(l.removals, removal{of: m, at: via})
+	}
+}
+
+// settle heals the network, and does as an operator would until nothing more is to come.
+func (l *losses) settle() {
+	l.Heal()
+	staying := slices.DeleteFunc(slices.Clone(l.Members), func(m *sim.Member) bool { return l.dismissed[m] })
+	began, calmSince := time.Now(), time.Now()
+	l.Await("the removals, salvage and trimming to end", 120, func() bool {
+		calm := l.Level(staying...)
+		for m := range l.dismissed {
+			force := time.Since(began) > 3*sim.ConvergeRounds*l.Config.Round && slices.ContainsFunc(l.removals, func(r removal) bool { return r.of == m && r.lost })
+			removed, _ := l.Members[0].Node().RemoveMember(l.T.Context(), m.Name, force)
+			calm = calm && removed
+		}
+		for _, m := range staying {
+			calm = calm && m.Node().Replica().Watermark().CoversAll(m.Clock())
+		}
+		if !calm {
+			calmSince = time.Now()
+		}
+		return time.Since(calmSince) > 10*l.Config.Round
+	})
+	l.Converge(staying...)
+}
+
+func (l *losses) audit() {
+	for _, w := range l.writes {
+		replaced, surely := false, false
+		for _, later := range l.writes {
+			if slices.Contains(later.saw, w.value) {
+				replaced, surely = true, surely || !later.mayBeLost
+			}
+		}
+		shown := len(slices.DeleteFunc(l.Members[0].Values(w.key), func(v string) bool { return v != w.value }))
+		switch {
+		case w.value == "":
+		case shown > 1:
+			l.T.Errorf("%s=%s is shown %d times", w.key, w.value, shown)
+		case shown == 1 && surely:
+			l.T.Errorf("%s=%s was replaced, and is shown", w.key, w.value)
+		case shown == 0 && !replaced && !w.mayBeLost:
+			l.T.Errorf("%s=%s, which %s acknowledged as %s, is lost", w.key, w.value, w.at, w.dot)
+		}
+	}
+}
