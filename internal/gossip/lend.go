@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"depotledger.example/depot/internal/mesh"
 	"depotledger.example/depot/internal/replica"
@@ -97,18 +96,13 @@ func makeOffer(conn *mesh.Conn, snapshot *replica.Snapshot, ask replica.Ask) (re
 // sendParts returns once the asker has staged them all.
 func (g *Gossip) sendParts(ctx context.Context, conn *mesh.Conn, snapshot *replica.Snapshot, ask replica.Ask, full bool, after string) error {
 	var frame []byte
-	began := time.Now()
+	e := errand{g: g, conn: conn}
 	err := snapshot.Send(ask, full, after, func(part replica.Part) error {
 		g.Counters.RecordsRead.Add(uint64(part.Read))
 		g.Counters.RecordsSent.Add(uint64(part.Sent))
-		// Whatever the link allows, the pass leaves half of a core to live edits.
-		restUntil := time.Now().Add(time.Since(began))
 		frame = appendPart(frame[:0], part)
 		conn.Queue(kindValues, part.Deltas.Values)
-		err := g.sendPaced(ctx, conn, kindPart, frame)
-		signal.Sleep(ctx, min(time.Until(restUntil), g.Round))
-		began = time.Now()
-		return err
+		return e.send(ctx, kindPart, frame)
 	})
 	if err == nil {
 		_, err = expect(conn, kindDone, frameBytesMax)

@@ -36,6 +36,7 @@ type link struct {
 	// What the peer has said. Its clock and watermark are kept only where they
 	// were beyond this member's clock.
 	mood             mood
+	spare            uint64
 	ahead, watermark causal.Clock
 	firstClock       causal.Clock // ahead, as of its first news
 	replayFailed     time.Time

@@ -25,7 +25,7 @@ func (g *Gossip) takeNews(l *link) (n news, o orders, owed bool) {
 	o, l.orders = l.orders, orders{}
 	o.paused = l.mood&moodPaused != 0 || g.refusesLocked(l.peer)
 	o.ownMax = max(backlogMin, backlogRounds*g.rounds.ownEdits)
-	n.mood, n.sentAt = g.state.mood, time.Since(l.opened)
+	n.mood, n.spare, n.sentAt = g.state.mood, g.state.spare, time.Since(l.opened)
 	g.settleRoutes(l, &n)
 	if l.reportsReady {
 		g.takeReports(l, &n)
@@ -110,7 +110,7 @@ func (g *Gossip) hearNews(l *link, payload []byte) error {
 		return errors.New("a newer link has taken its place")
 	}
 	l.queue.note(time.Since(l.opened), n.sentAt, g.ticks.held())
-	if n.mood != l.mood {
+	if l.spare = n.spare; n.mood != l.mood {
 		l.mood = n.mood
 		l.toSend.Send()
 	}

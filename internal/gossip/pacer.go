@@ -8,28 +8,43 @@ import (
 	"golang.org/x/time/rate"
 
 	"depotledger.example/depot/internal/mesh"
+	"depotledger.example/depot/internal/signal"
 )
 
-// sendPaced sends a frame of repair, and then waits out its share of the link.
-func (g *Gossip) sendPaced(ctx context.Context, conn *mesh.Conn, kind byte, payload []byte) error {
-	before := conn.Traffic().Sent.Load()
-	if err := conn.Send(kind, payload); err != nil {
+// repairShareMin of a core goes to repair however full it is. With less, a replay would not gain on a full load.
+const repairShareMin = 1.0 / 8
+
+// An errand is the sending of one repair, within what live edits leave of the link and of the core.
+type errand struct {
+	g     *Gossip
+	conn  *mesh.Conn
+	chore signal.Chore
+}
+
+// send sends a frame, and then waits out its share of both.
+func (e *errand) send(ctx context.Context, kind byte, payload []byte) error {
+	pace, before := e.g.pace, e.conn.Traffic().Sent.Load()
+	if err := e.conn.Send(kind, payload); err != nil {
 		return err
 	}
-	sent := conn.Traffic().Sent.Load() - before
-	g.pace.sent.Add(sent)
+	sent := e.conn.Traffic().Sent.Load() - before
+	pace.sent.Add(sent)
 	// A long wait would look like a dead connection.
-	for owed := int(sent); owed > 0; owed -= g.pace.Burst() {
-		if err := g.pace.WaitN(ctx, min(owed, g.pace.Burst())); err != nil {
-			return err
-		}
-		if owed > g.pace.Burst() {
-			if err := conn.Send(kindPing, nil); err != nil {
+	for owed := int(sent); owed > 0 && ctx.Err() == nil; owed -= pace.Burst() {
+		e.rest(ctx, pace.ReserveN(time.Now(), min(owed, pace.Burst())).Delay())
+		if owed > pace.Burst() {
+			if err := e.conn.Send(kindPing, nil); err != nil {
 				return err
 			}
 		}
 	}
 	return ctx.Err()
+}
+
+// rest ends a slice of work, and waits for d at least.
+func (e *errand) rest(ctx context.Context, d time.Duration) {
+	owed := e.g.Replica.Slack().Repair.Spend(e.chore.Worked(), repairShareMin)
+	e.chore.Rest(ctx, max(d, owed, e.chore.FairRest()))
 }
 
 // A pacer spreads repair out to a rate, with a burst of a twentieth of a second.
@@ -46,20 +61,16 @@ func newPacer(perSecond int64) *pacer {
 	return &pacer{Limiter: rate.NewLimiter(rate.Limit(perSecond), int(max(perSecond/20, 1))), most: float64(perSecond), reviewed: time.Now()}
 }
 
-// review fits repair into what live traffic leaves of the link and of the core. It
-// is told how much the member has sent in all, and what share of its cores was idle.
-func (p *pacer) review(total uint64, idle float64) {
+// review fits repair into what live traffic leaves of the link. It is told how much the member has sent in all.
+func (p *pacer) review(total uint64) {
 	const (
-		link     = 1.5 // times the rate: at the default, 93 Mbit/s
-		cores    = 0.3 // that the whole rate takes
-		idleKept = 0.1 // with less, a member's clients begin to queue
-		floor    = 0.5 // with less, a replay would hardly gain on a full load
+		link  = 1.5 // times the rate: at the default, 93 Mbit/s
+		floor = 0.5 // with less, a replay would hardly gain on a full load
 	)
 	now := time.Now()
 	if whole := p.most * now.Sub(p.reviewed).Seconds(); whole > 0 {
-		repair := float64(p.sent.Swap(0)) / whole
-		others := float64(total-p.total)/whole - repair
-		p.SetLimit(rate.Limit(p.most * max(min(1, link-others, repair+(idle-idleKept)/cores), floor)))
+		others := (float64(total-p.total) - float64(p.sent.Swap(0))) / whole
+		p.SetLimit(rate.Limit(p.most * max(min(1, link-others), floor)))
 		p.reviewed, p.total = now, total
 	}
 }
@@ -68,17 +79,19 @@ func (p *pacer) review(total uint64, idle float64) {
 func (g *Gossip) reviewPace() {
 	const (
 		windowMin  = time.Second / 2 // the kernel counts in hundredths of a second
-		catchUpMin = 0.2             // seconds of the whole rate; less is only the mending of small gaps
+		catchUpMin = 0.05            // seconds of the whole rate; less is only the mending of small gaps
 	)
-	if time.Since(g.pace.reviewed) < windowMin {
+	since := time.Since(g.pace.reviewed)
+	if since < windowMin {
 		return
 	}
 	idle := 1.0
 	if g.Idle != nil {
 		idle = g.Idle(float64(g.pace.sent.Load()) > g.pace.most*catchUpMin)
 	}
-	g.pace.review(g.Endpoint.Traffic.Sent.Load(), idle)
+	g.pace.review(g.Endpoint.Traffic.Sent.Load())
+	spare := g.Replica.Slack().Review(idle, since)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.state.idle = idle
+	g.state.idle, g.state.spare = idle, uint64(100*spare)
 }

@@ -82,7 +82,7 @@ func (g *Gossip) judgeLinks() {
 	}
 	s.swamped = late > 1 && late > len(g.links)/2
 	s.pressed = lagging > len(g.links)/2
-	g.Replica.SetPressed(s.pressed || s.saturated() || s.transferring) // the spool goes before what its landing gave to compact
+	g.Replica.SetPressed(s.pressed || s.saturated())
 	crowded := swampedPeers > len(g.links)/4
 	for _, l := range g.links {
 		excuse := g.ticks.held()

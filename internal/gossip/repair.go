@@ -92,6 +92,14 @@ func (g *Gossip) wideGap(missed uint64, gap causal.Clock) bool {
 	return missed > longReplay && len(membersOf(gap)) > max(1, len(g.Replica.Roster().Members())/2)
 }
 
+// A candidate is a peer that has something which this member needs.
+type candidate struct {
+	peer causal.MemberID
+	// fitness comes before all else. It is what a resync needs of its sender.
+	fitness int
+	worth   uint64
+}
+
 // whomToAsk returns the peers that have what this member needs, best first; how
 // many of them would do as well as the first; and the gap to the first.
 func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Clock, resync bool) {
@@ -99,40 +107,52 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Cloc
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	resync = g.state.resync
-	rank := map[causal.MemberID]uint64{}
+	var candidates []candidate
 	for peer, l := range g.links {
-		var points uint64
+		c := candidate{peer: peer}
 		switch {
 		case l.quiet || l.firstClock == nil || l.pull == pulling || g.needless(l) || g.state.stopped:
 			continue
 		case resync && !clock.CoversAll(l.watermark):
-			points = 2 // only its like can end the refusal
+			c.fitness = 2 // only its like can end the refusal
 		case !resync && (clock.CoversAll(l.lag.overdue) || g.tracker.View(peer).Expired):
 			continue
 		}
 		if l.mood&moodReady != 0 && resync {
-			points++
+			c.fitness++
 		}
-		// Each state delta then brings as much as any could. Chance breaks ties,
-		// so that not everyone asks the same peer.
-		brings := min(clock.Lacks(l.ahead), 1<<40)
-		if l.mood&moodShedding != 0 {
-			brings /= 2 // it is asked first only for what others lack
-		}
-		if g.askedLast(l, time.Now()) {
-			brings = 0 // its link may work while calls do not, and the others would never be asked
-		}
-		peers, rank[peer] = append(peers, peer), points<<56|brings<<8|rand.Uint64N(256)
+		c.worth = g.worthAsking(l, clock)
+		candidates = append(candidates, c)
 	}
-	slices.SortFunc(peers, func(a, b causal.MemberID) int { return cmp.Compare(rank[b], rank[a]) })
-	if len(peers) > 0 {
-		for best < len(peers) && rank[peers[best]]>>56 == rank[peers[0]]>>56 {
+	// Chance breaks ties, so that not everyone asks the same peer.
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.fitness, a.fitness), cmp.Compare(b.worth, a.worth))
+	})
+	for _, c := range candidates {
+		if peers = append(peers, c.peer); c.fitness == candidates[0].fitness {
 			best++
 		}
+	}
+	if len(peers) > 0 {
 		gap = g.links[peers[0]].ahead.Beyond(clock)
 		g.links[peers[0]].lag = lag{}
 	}
 	return peers, best, gap, resync
+}
+
+// worthAsking is how much a peer would bring, so that each state delta brings as much
+// as any could. A busy peer counts for less, and is asked first only for what others lack.
+func (g *Gossip) worthAsking(l *link, clock causal.Clock) uint64 {
+	const ample = 50 // percent of a core, which is more than a repair can use
+	if g.askedLast(l, time.Now()) {
+		return 0 // its link may work while calls do not, and the others would never be asked
+	}
+	worth := min(clock.Lacks(l.ahead), 1<<40) * (ample + min(l.spare, ample))
+	if l.mood&moodShedding != 0 {
+		worth /= 2
+	}
+	return worth
 }
 
 // replayGap tries to close a gap from logs: the first peer's, then others.

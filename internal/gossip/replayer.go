@@ -57,17 +57,18 @@ func (g *Gossip) serveReplay(conn *mesh.Conn, payload []byte) error {
 		if cursor.Position() > head { // edits may have come since the clock was read
 			cursor = g.Replica.Log().From(head + 1)
 		}
-		return g.streamReplay(conn, &replayer{has: q.has}, cursor)
+		return (&replayer{errand: errand{g: g, conn: conn}, has: q.has}).stream(cursor)
 	}
-	r := &replayer{has: q.has, until: clock.Beyond(q.has)}
+	r := &replayer{errand: errand{g: g, conn: conn}, has: q.has, until: clock.Beyond(q.has)}
 	for _, d := range missing {
 		delete(r.until, d.Origin)
 	}
-	return g.streamReplay(conn, r, cursor)
+	return r.stream(cursor)
 }
 
 // A replayer is the sending side of one replay.
 type replayer struct {
+	errand
 	has causal.Clock // what the asker has, or has been sent
 	// until holds the origins with edits still to send. If it is nil, all have.
 	until causal.Clock
@@ -100,18 +101,18 @@ func (r *replayer) wants(e *editlog.Entry) bool {
 	return ready
 }
 
-func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Cursor) error {
+func (r *replayer) stream(cursor *editlog.Cursor) error {
+	g, conn := r.g, r.conn
 	defer g.endFavour(r)
-	var chore signal.Chore
-	for r.sentAt = time.Now(); ; chore.Step(g.ctx) {
+	for r.sentAt = time.Now(); ; r.step() {
 		// The log may have rolled past the cursor. The asker sees what it still lacks.
 		entries, unreadable := cursor.Next()
-		if err := g.replayEntries(conn, r, entries); err != nil {
+		if err := r.add(entries); err != nil {
 			return err
 		}
 		ended := unreadable != nil || r.done() || len(entries) == 0 && !r.follows()
 		if ended || len(entries) == 0 || time.Since(r.sentAt) > g.Round {
-			if err := g.sendReplayed(conn, r); err != nil {
+			if err := r.sendFrame(); err != nil {
 				return err
 			}
 		}
@@ -126,8 +127,18 @@ func (g *Gossip) streamReplay(conn *mesh.Conn, r *replayer, cursor *editlog.Curs
 	}
 }
 
-// replayEntries adds the wanted entries to the frame, and sends it when it is full.
-func (g *Gossip) replayEntries(conn *mesh.Conn, r *replayer, entries []editlog.Entry) error {
+// step rests if a rest is due. One that follows must keep up with live edits, so it is not held to the slack.
+func (r *replayer) step() {
+	if r.follows() {
+		r.chore.Step(r.g.ctx)
+	} else if r.chore.Tired() {
+		r.rest(r.g.ctx, 0)
+	}
+}
+
+// add adds the wanted entries to the frame, and sends it when it is full.
+func (r *replayer) add(entries []editlog.Entry) error {
+	g := r.g
 	for i := 0; i < len(entries) && !r.done(); i++ {
 		e := &entries[i]
 		g.Counters.LogEditsRead.Add(uint64(e.Edits))
@@ -138,7 +149,7 @@ func (g *Gossip) replayEntries(conn *mesh.Conn, r *replayer, entries []editlog.E
 			r.lastOwn = max(r.lastOwn, e.Position)
 		}
 		if len(r.frame) >= editsBytesMax {
-			if err := g.sendReplayed(conn, r); err != nil {
+			if err := r.sendFrame(); err != nil {
 				return err
 			}
 		}
@@ -146,15 +157,15 @@ func (g *Gossip) replayEntries(conn *mesh.Conn, r *replayer, entries []editlog.E
 	return nil
 }
 
-// sendReplayed sends the frame, once its own edits are on this disk (R5).
-func (g *Gossip) sendReplayed(conn *mesh.Conn, r *replayer) (err error) {
-	if err := g.Replica.Log().Sync(g.ctx, r.lastOwn); err != nil {
+// sendFrame sends the frame, once its own edits are on this disk (R5).
+func (r *replayer) sendFrame() (err error) {
+	if err := r.g.Replica.Log().Sync(r.g.ctx, r.lastOwn); err != nil {
 		return err
 	}
 	if r.frame = frameOfEdits(r.frame); r.follows() {
-		err = conn.Send(kindEdits, r.frame)
+		err = r.conn.Send(kindEdits, r.frame)
 	} else {
-		err = g.sendPaced(g.ctx, conn, kindEdits, r.frame)
+		err = r.send(r.g.ctx, kindEdits, r.frame)
 	}
 	r.frame, r.sentAt = r.frame[:0], time.Now()
 	return err

@@ -98,6 +98,7 @@ type Replica struct {
 	failure     atomic.Pointer[error]
 	opened      chan struct{} // closed once log is set
 	pressed     atomic.Bool
+	slack       signal.Slack
 	watchGap    atomic.Int64 // a duration
 	rechecking  atomic.Bool
 	trimmer     trimmer
@@ -141,8 +142,11 @@ func (r *Replica) Close() error {
 }
 
 // SetPressed says whether edits are queueing for this replica. While they are,
-// trimming and compaction give way to them.
+// trimming gives way to them.
 func (r *Replica) SetPressed(pressed bool) { r.pressed.Store(pressed) }
+
+// Slack returns the time that live work leaves, from which compaction takes its share.
+func (r *Replica) Slack() *signal.Slack { return &r.slack }
 
 // SetWatchGap says how long after the log's last sync a watch may ask for another.
 func (r *Replica) SetWatchGap(gap time.Duration) { r.watchGap.Store(int64(gap)) }

@@ -18,13 +18,16 @@ const (
 // The zero value is ready to use.
 type Chore struct{ resumed time.Time }
 
-// Tired reports whether the chore has worked for a slice since it last rested.
-func (c *Chore) Tired() bool {
+// Worked returns how long it is since the chore last rested.
+func (c *Chore) Worked() time.Duration {
 	if c.resumed.IsZero() {
 		c.resumed = time.Now()
 	}
-	return time.Since(c.resumed) >= Slice
+	return time.Since(c.resumed)
 }
+
+// Tired reports whether the chore has worked for a slice.
+func (c *Chore) Tired() bool { return c.Worked() >= Slice }
 
 // Rest waits for d, or until ctx ends, and then begins the next slice.
 func (c *Chore) Rest(ctx context.Context, d time.Duration) {
@@ -35,11 +38,18 @@ func (c *Chore) Rest(ctx context.Context, d time.Duration) {
 	c.resumed = time.Now()
 }
 
-// Step is called between a chore's steps. On a small machine it leaves at least
-// half of the core to others, if the steps are short.
+// FairRest leaves at least half of a small machine's core to others, if the chore's steps are short.
+func (c *Chore) FairRest() time.Duration {
+	if Cramped() {
+		return min(c.Worked(), 4*Slice)
+	}
+	return 0
+}
+
+// Step is called between a chore's steps, and takes a fair rest when one is due.
 func (c *Chore) Step(ctx context.Context) {
 	if Cramped() && c.Tired() {
-		c.Rest(ctx, min(time.Since(c.resumed), 4*Slice))
+		c.Rest(ctx, c.FairRest())
 	}
 }
 

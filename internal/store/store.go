@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"depotledger.example/depot/internal/disk"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/tree"
 )
 
@@ -38,8 +39,8 @@ type Options struct {
 	BeforeFlushed func() error
 	// OnUntidy is told of a record that is worth rewriting whole.
 	OnUntidy func(key string)
-	// Pressed says that live edits are waiting, so a compaction should give way.
-	Pressed func() bool
+	// Allowance, if not nil, is the time that compaction may take while it is not behind.
+	Allowance *signal.Allowance
 	// OnFailure is told of errors in the background, and of damage.
 	OnFailure func(error)
 }
@@ -81,7 +82,7 @@ func (s *Store) open() (err error) {
 	s.tree, err = tree.Open(tree.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
-		BeforeFlushed: o.BeforeFlushed, Pressed: o.Pressed, OnFailure: o.OnFailure,
+		BeforeFlushed: o.BeforeFlushed, Allowance: o.Allowance, OnFailure: o.OnFailure,
 	})
 	if err != nil {
 		return err

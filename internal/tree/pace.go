@@ -13,8 +13,8 @@ const (
 	restMin = 2 * signal.Slice
 	// restMax sees that they end soon although edits come slowly, or have stopped.
 	restMax = 16 * signal.Slice
-	// pressedRest is a compaction's rest while live edits are queueing.
-	pressedRest = 12 * signal.Slice
+	// However full the core, compaction has shareMin of it, and up to shareMax as it falls behind.
+	shareMin, shareMax = 0.03, 0.5
 )
 
 // An intake is how fast flushes bring bytes. Tree.mu guards it.
@@ -87,16 +87,23 @@ func (t *Tree) compactionRest(pieces []piece, lasts time.Duration) func(taken in
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()
-		switch v := t.current; {
-		case v.depth > depthMax*5/4 || t.excess(v, 3*freshPercent) > 0:
+		v, rest := t.current, tt.rest(taken)
+		behind := t.behind(v)
+		switch {
+		case behind >= 1:
 			return 0
-		case signal.Cramped() && t.opts.Pressed != nil && t.opts.Pressed():
-			return pressedRest
 		case t.excess(v, freshPercent*3/2) > t.intake.bytes:
-			return ifCramped(restMin / 4)
+			rest = ifCramped(restMin / 4)
 		case t.excess(v, freshPercent) > t.intake.bytes || t.queued.Load() > 0:
-			return ifCramped(restMin)
+			rest = ifCramped(restMin)
 		}
-		return tt.rest(taken)
+		return max(rest, t.opts.Allowance.Spend(signal.Slice, max(shareMin, shareMax*behind)))
 	}
+}
+
+// behind is 0 while the tree is within its bounds, and 1 when live edits are no reason to wait any longer.
+func (t *Tree) behind(v *version) float64 {
+	deep := float64(v.depth-depthMax) / (depthMax * 3 / 4)
+	over := t.excess(v, freshPercent)
+	return max(deep, float64(over)/float64(over-t.excess(v, 3*freshPercent)+1), 0)
 }

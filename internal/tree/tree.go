@@ -50,8 +50,8 @@ type Options struct {
 	Expired func(key []byte) bool
 	// BeforeFlushed is called before a flush becomes durable.
 	BeforeFlushed func() error
-	// Pressed says that live edits are waiting, so a compaction should give way.
-	Pressed func() bool
+	// Allowance, if not nil, is the time that compaction may take while it is not behind.
+	Allowance *signal.Allowance
 	// OnFailure is told of the error after which nothing more is flushed.
 	OnFailure func(error)
 }
@@ -97,6 +97,9 @@ type Tree struct {
 
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
+	if opts.Allowance == nil {
+		opts.Allowance = new(signal.Allowance)
+	}
 	t := &Tree{
 		opts: opts, epoch: 1, compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
 		active: newMemtable(opts.Fences, opts.usualKeys()), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),

@@ -1,0 +1,63 @@
+package signal
+
+import (
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// shares runs greedy chores beside live work that takes part of a core, and
+// returns what the repairs and the upkeep got in the last of ten seconds.
+func shares(live float64, repairs int) (repair, upkeep float64) {
+	var slack Slack
+	var mu sync.Mutex
+	var chores sync.WaitGroup
+	end := time.Now().Add(10*time.Second + Slice)
+	work := func(a *Allowance, least float64, got *float64) {
+		for time.Now().Before(end) {
+			time.Sleep(Slice)
+			mu.Lock()
+			*got += Slice.Seconds()
+			mu.Unlock()
+			time.Sleep(max(a.Spend(Slice, least), Slice))
+		}
+	}
+	var repairing, keeping float64
+	for range repairs {
+		chores.Go(func() { work(&slack.Repair, 0.1, &repairing) })
+	}
+	chores.Go(func() { work(&slack.Upkeep, 0.02, &keeping) })
+	for range 10 {
+		time.Sleep(time.Second)
+		mu.Lock()
+		repair, upkeep, repairing, keeping = repairing, keeping, 0, 0
+		mu.Unlock()
+		slack.Review(max(1-live-repair-upkeep, 0), time.Second)
+	}
+	chores.Wait()
+	return repair, upkeep
+}
+
+func TestChoresTakeWhatLiveWorkLeaves(t *testing.T) {
+	for _, c := range []struct {
+		story          string
+		live           float64
+		repairs        int
+		repair, upkeep float64
+	}{
+		{"a quiet core holds nothing back", 0, 0, 0, 0.5},
+		{"upkeep leaves some idle", 0.6, 0, 0, 0.25},
+		{"repair goes first", 0.6, 1, 0.25, 0.02},
+		{"repairs share one allowance", 0.6, 3, 0.25, 0.02},
+		{"upkeep has what repair cannot use", 0.2, 1, 0.5, 0.15},
+		{"a full core stops neither", 1, 2, 0.1, 0.02},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if repair, upkeep := shares(c.live, c.repairs); math.Abs(repair-c.repair) > 0.015 || math.Abs(upkeep-c.upkeep) > 0.015 {
+				t.Errorf("%s: repair got %.3f and upkeep %.3f, want %.2f and %.2f", c.story, repair, upkeep, c.repair, c.upkeep)
+			}
+		})
+	}
+}
