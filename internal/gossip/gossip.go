@@ -112,7 +112,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.lender.recover(g)
 	g.removeSpool() // which a crash may have left
 	stage := g.Replica.Stage()
-	g.state = state{joining: true, idle: 1, spare: 100, transferring: stage != nil, resync: stage != nil && stage.Offer.Full}
+	g.state = state{joining: true, idle: 1, spare: 1, transferring: stage != nil, resync: stage != nil && stage.Offer.Full}
 	g.setRoster(g.Replica.Roster())
 	g.chooseLinger(0)
 	g.review()

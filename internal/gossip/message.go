@@ -112,7 +112,7 @@ const (
 // changed since the last.
 type news struct {
 	mood   mood
-	spare  uint64        // as in state
+	spare  uint64        // percent of a core
 	sentAt time.Duration // by the sender's own clock, after the link opened
 	// round says that clock and watermark bring the peer's view up to date.
 	round            bool

@@ -25,7 +25,7 @@ func (g *Gossip) takeNews(l *link) (n news, o orders, owed bool) {
 	o, l.orders = l.orders, orders{}
 	o.paused = l.mood&moodPaused != 0 || g.refusesLocked(l.peer)
 	o.ownMax = max(backlogMin, backlogRounds*g.rounds.ownEdits)
-	n.mood, n.spare, n.sentAt = g.state.mood, g.state.spare, time.Since(l.opened)
+	n.mood, n.spare, n.sentAt = g.state.mood, uint64(100*g.state.spare), time.Since(l.opened)
 	g.settleRoutes(l, &n)
 	if l.reportsReady {
 		g.takeReports(l, &n)

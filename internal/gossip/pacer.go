@@ -11,14 +11,25 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
-// repairShareMin of a core goes to repair however full it is. With less, a replay would not gain on a full load.
-const repairShareMin = 1.0 / 8
+// However full a core is, this much of it goes to a repair.
+const (
+	passShareMin   = 1.0 / 20 // a state delta only has to end
+	replayShareMin = 1.0 / 8  // with less, a replay would not gain on a full load
+	takeShareMin   = 1.0 / 3  // for the member that is catching up
+)
+
+// giveWay is called after each piece of a repair has been taken in. Without it this
+// depot's own crews would queue for as long as it was catching up, and for a while after.
+func (g *Gossip) giveWay(began time.Time) {
+	signal.Sleep(g.ctx, g.Replica.Slack().Repair.Spend(time.Since(began), takeShareMin))
+}
 
 // An errand is the sending of one repair, within what live edits leave of the link and of the core.
 type errand struct {
-	g     *Gossip
-	conn  *mesh.Conn
-	chore signal.Chore
+	g        *Gossip
+	conn     *mesh.Conn
+	shareMin float64
+	chore    signal.Chore
 }
 
 // send sends a frame, and then waits out its share of both.
@@ -43,7 +54,7 @@ func (e *errand) send(ctx context.Context, kind byte, payload []byte) error {
 
 // rest ends a slice of work, and waits for d at least.
 func (e *errand) rest(ctx context.Context, d time.Duration) {
-	owed := e.g.Replica.Slack().Repair.Spend(e.chore.Worked(), repairShareMin)
+	owed := e.g.Replica.Slack().Repair.Spend(e.chore.Worked(), e.shareMin)
 	e.chore.Rest(ctx, max(d, owed, e.chore.FairRest()))
 }
 
@@ -78,8 +89,9 @@ func (p *pacer) review(total uint64) {
 // reviewPace is part of each round.
 func (g *Gossip) reviewPace() {
 	const (
-		windowMin  = time.Second / 2 // the kernel counts in hundredths of a second
-		catchUpMin = 0.05            // seconds of the whole rate; less is only the mending of small gaps
+		windowMin   = time.Second / 2 // the kernel counts in hundredths of a second
+		spareRounds = 8               // that the mean is over, since flushes and collections come and go
+		catchUpMin  = 0.05            // seconds of the whole rate; less is only the mending of small gaps
 	)
 	since := time.Since(g.pace.reviewed)
 	if since < windowMin {
@@ -93,5 +105,6 @@ func (g *Gossip) reviewPace() {
 	spare := g.Replica.Slack().Review(idle, since)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.state.idle, g.state.spare = idle, uint64(100*spare)
+	g.state.idle = idle
+	g.state.spare += (spare - g.state.spare) / spareRounds
 }

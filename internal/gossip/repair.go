@@ -51,7 +51,7 @@ func (g *Gossip) repair() error {
 	if stage := g.Replica.Stage(); stage != nil {
 		return g.finishTransfer(stage, nil)
 	}
-	peers, best, gap, resync := g.whomToAsk()
+	peers, best, gap, resync := g.whomToAsk(nil)
 	if len(peers) == 0 {
 		return nil
 	}
@@ -74,7 +74,9 @@ func (g *Gossip) repair() error {
 			return err
 		}
 	}
-	return g.transfer(peers, best, false)
+	// A pass is dear, so it is worth looking again, and beyond those who are overdue.
+	peers, best, _, resync = g.whomToAsk(gap)
+	return g.transfer(peers, best, resync)
 }
 
 // resumePushes ends a pause for a wide gap, however the repair went.
@@ -101,8 +103,9 @@ type candidate struct {
 }
 
 // whomToAsk returns the peers that have what this member needs, best first; how
-// many of them would do as well as the first; and the gap to the first.
-func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Clock, resync bool) {
+// many of them would do as well as the first; and the gap to the first. It looks at
+// those whose edits are overdue, and those that have nearly all that is wanted.
+func (g *Gossip) whomToAsk(wanted causal.Clock) (peers []causal.MemberID, best int, gap causal.Clock, resync bool) {
 	clock := g.Replica.Clock()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -115,7 +118,7 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Cloc
 			continue
 		case resync && !clock.CoversAll(l.watermark):
 			c.fitness = 2 // only its like can end the refusal
-		case !resync && (clock.CoversAll(l.lag.overdue) || g.tracker.View(peer).Expired):
+		case !resync && (clock.CoversAll(l.lag.overdue) && !l.nearlyCloses(clock, wanted) || g.tracker.View(peer).Expired):
 			continue
 		}
 		if l.mood&moodReady != 0 && resync {
@@ -139,6 +142,13 @@ func (g *Gossip) whomToAsk() (peers []causal.MemberID, best int, gap causal.Cloc
 		g.links[peers[0]].lag = lag{}
 	}
 	return peers, best, gap, resync
+}
+
+// nearlyCloses allows for news that is a little older than that which showed the gap.
+func (l *link) nearlyCloses(clock, gap causal.Clock) bool {
+	offered := gap.Clone()
+	offered.Meet(l.ahead)
+	return clock.Lacks(offered)*10 > clock.Lacks(gap)*9
 }
 
 // worthAsking is how much a peer would bring, so that each state delta brings as much

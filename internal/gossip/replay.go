@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -13,7 +14,9 @@ func (g *Gossip) replay(from causal.MemberID, until causal.Clock, each func(repl
 	g.Counters.Replays.Add(1)
 	request := func() replayRequest { return replayRequest{has: g.Replica.Clock(), until: until} }
 	err = g.fetch(g.ctx, from, request, func(batches [][]byte) error {
+		began := time.Now()
 		tally, err := g.deliver(batches)
+		g.giveWay(began)
 		delivered += tally.Delivered
 		g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
 		each(tally)

@@ -50,6 +50,7 @@ func (g *Gossip) serveReplay(conn *mesh.Conn, payload []byte) error {
 		clock.Meet(q.until)
 	}
 	cursor, missing := g.Replica.Log().Seek(nextDots(q.has, clock), 0)
+	e := errand{g: g, conn: conn, shareMin: replayShareMin}
 	if q.follow {
 		if len(missing) > 0 {
 			return conn.Send(kindDone, nil)
@@ -57,9 +58,9 @@ func (g *Gossip) serveReplay(conn *mesh.Conn, payload []byte) error {
 		if cursor.Position() > head { // edits may have come since the clock was read
 			cursor = g.Replica.Log().From(head + 1)
 		}
-		return (&replayer{errand: errand{g: g, conn: conn}, has: q.has}).stream(cursor)
+		return (&replayer{errand: e, has: q.has}).stream(cursor)
 	}
-	r := &replayer{errand: errand{g: g, conn: conn}, has: q.has, until: clock.Beyond(q.has)}
+	r := &replayer{errand: e, has: q.has, until: clock.Beyond(q.has)}
 	for _, d := range missing {
 		delete(r.until, d.Origin)
 	}

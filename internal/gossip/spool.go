@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/disk"
@@ -83,6 +84,7 @@ func (s *spool) drain() error {
 		return nil
 	}
 	for cursor := s.log.From(1); ; {
+		began := time.Now()
 		entries, err := cursor.Next()
 		if err != nil || len(entries) == 0 {
 			return err
@@ -97,6 +99,7 @@ func (s *spool) drain() error {
 		}
 		s.g.Counters.Spooled.Add(uint64(tally.Delivered))
 		s.g.showProgress("replay", s.sender, cursor.Position()-1, s.log.Head())
+		s.g.giveWay(began)
 	}
 }
 

@@ -19,7 +19,7 @@ type state struct {
 	busy         bool
 	pressed      bool      // edits are starting to queue for it
 	idle         float64   // share of the cores, as of the last review of the pace
-	spare        uint64    // percent of a core that one more repair could have
+	spare        float64   // share of a core that one more repair could lately have had
 	swamped      bool      // edits are arriving faster than it can deliver them
 	starved      bool      // of CPU, though it has few edits to deliver
 	shedding     bool      // and so it asks its neighbours to relay by others

@@ -235,9 +235,11 @@ func (g *Gossip) receiveParts(stage *replica.Stage, in *inbound) error {
 		if err != nil {
 			return err
 		}
+		began := time.Now()
 		if err := stage.Add(part); err != nil {
 			return err
 		}
+		g.giveWay(began)
 		received := in.Traffic().Received.Load()
 		g.Counters.DeltaBytes.Add(received - counted)
 		g.Counters.RecordsReceived.Add(uint64(part.Sent))

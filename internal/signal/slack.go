@@ -20,13 +20,13 @@ const (
 type Slack struct{ Repair, Upkeep Allowance }
 
 // Review is told what share of the cores stood idle in the time since the last.
-// It returns the share of a core that one more repair could have.
+// It returns the share of a core that was idle, or that upkeep could give up.
 func (s *Slack) Review(idle float64, since time.Duration) (spare float64) {
 	repair, upkeep := s.Repair.collect(since), s.Upkeep.collect(since)
-	spare = upkeep + (idle-idleKept)/(1-idleKept)
-	s.Repair.allow(repair + spare)
-	s.Upkeep.allow(spare)
-	return min(max(spare, 0), 1)
+	more := (idle - idleKept) / (1 - idleKept)
+	s.Repair.allow(repair + upkeep + more)
+	s.Upkeep.allow(upkeep + more)
+	return min(upkeep+idle, 1)
 }
 
 // An Allowance is the share of a core that some chores have between them.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/table"
 )
 
@@ -98,5 +99,36 @@ func TestAFlushIsSpreadOverTimeUnlessItIsAwaited(t *testing.T) {
 				t.Errorf("awaited %t: it took %s of fake time, want about %s", awaited, took, want)
 			}
 		})
+	}
+}
+
+// A member whose core is always full must not fill its disk, nor stop taking edits.
+func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
+	const keys, perFlush, flushTime, foldTime = 10_000, 500, 50 * time.Millisecond, 10 * time.Microsecond
+	peakWith := func(idle float64) (peak int64) {
+		synctest.Test(t, func(t *testing.T) {
+			var slack signal.Slack
+			opts := options(vfs.NewMem())
+			opts.Allowance = &slack.Upkeep
+			opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+				time.Sleep(foldTime)
+				return append(b, changes[len(changes)-1]...), nil
+			}
+			s, noise := newSubject(t, opts, 1), rand.NewChaCha8([32]byte{})
+			for n := range 8 * keys {
+				value := make([]byte, 100)
+				_, _ = noise.Read(value)
+				if s.Apply([]table.Entry{{Key: key(n * 7919 % keys), Value: value}}); n%perFlush == 0 {
+					s.flush()
+					time.Sleep(flushTime)
+					slack.Review(idle, flushTime)
+					peak = max(peak, s.Size())
+				}
+			}
+		})
+		return peak
+	}
+	if roomy, full := peakWith(1), peakWith(0); full <= roomy*21/20 || full > roomy*5/4 {
+		t.Errorf("the tree grew to %d bytes with slack, and to %d with none", roomy, full)
 	}
 }

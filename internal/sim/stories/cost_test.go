@@ -211,3 +211,31 @@ func TestAMemberWhoseCoreIsFullLeavesRelayingToOthersUntilItHasRoom(t *testing.T
 		check(c, max(full, eased) < usual/5 && roomy > usual/2, "it sent %d bytes, %d when full, %d with a little room, and %d with much", usual, full, eased, roomy)
 	})
 }
+
+func TestAStateDeltaComesFromThePeerWithMostTimeToSpare(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 6, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		away, peers := c.Members[0], c.Members[1:]
+		var roomiest atomic.Int64
+		for i, m := range peers {
+			c.Must(m.Stop())
+			m.Options.Idle = func(bool) float64 {
+				if roomiest.Load() == int64(i) {
+					return 0.45
+				}
+				return 0.2
+			}
+			m.Start()
+		}
+		for i, roomy := range peers {
+			roomiest.Store(int64(i))
+			c.Must(away.Stop())
+			fill(peers[0], 0, 500)
+			c.Rounds(20)
+			before := recordsRead(roomy)
+			away.Start()
+			c.Converge()
+			check(c, recordsRead(roomy) > before, "%s had most time to spare, and was not asked", roomy)
+		}
+	})
+}
