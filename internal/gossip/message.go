@@ -100,7 +100,7 @@ func unexpected(kind byte) error {
 type mood uint8
 
 const (
-	moodReady    mood = 1 << iota // it answers clients
+	moodReady    mood = 1 << iota // it answers clients, and has not been told that it is removed
 	moodPaused                    // it cannot deliver, so push it nothing
 	moodBusy                      // it promises a frame every quarter round
 	moodSwamped                   // edits are arriving faster than it can deliver them

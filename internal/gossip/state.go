@@ -47,7 +47,8 @@ func (g *Gossip) review() {
 
 	var m mood
 	// With no peer to resync from, a refused member's own copy is the best there is.
-	if disk.Stale == "" && (!s.resync || len(g.links) == 0) {
+	ready := disk.Stale == "" && (!s.resync || len(g.links) == 0)
+	if ready && !disk.Removed { // or an empty disk would take this copy for a current one
 		m |= moodReady
 	}
 	if s.resync || s.transferring || s.farBehind || s.stopped {
@@ -76,7 +77,7 @@ func (g *Gossip) review() {
 		}
 	}
 	s.mood, s.transit = m, transit
-	g.ready.Store(m&moodReady != 0)
+	g.ready.Store(ready)
 }
 
 // change alters the state.

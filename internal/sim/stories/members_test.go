@@ -317,3 +317,34 @@ func TestNoRefillUndoesAForcedRemoval(t *testing.T) {
 		check(c, unaware.Status().Members == 2 && has(leaving, "member_removed"), "it is a member again")
 	})
 }
+
+func TestAnEmptyDiskIsNotMadeReadyByARemovedMemberWithStrandedEdits(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, gone := abc(c)
+		seen := b.Put(wagon, "deleted", nil)
+		c.Converge()
+		gone.PowerCut()
+		beforeTheDrain := gone.Disk.Image()
+		gone.Start()
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, false))
+		c.Partition(gone)
+		gone.RollBack(beforeTheDrain)
+		gone.Start()
+		gone.Put("stranded", "x", nil)
+		b.Delete(wagon, seen)
+		settle(c, a, b)
+		c.Heal()
+		c.Await("it to be refused", sim.ConvergeRounds, func() bool { return has(gone, "member_removed") })
+
+		b.Wipe()
+		c.Net.Cut(a, b)
+		b.Start()
+		if c.Rounds(sim.ConvergeRounds); b.Node().Ready() {
+			c.T.Fatalf("it is ready, and shows %q", b.Values(wagon))
+		}
+		c.Heal()
+		c.Converge(a, b)
+		b.Want(wagon)
+	})
+}
