@@ -14,7 +14,8 @@ import (
 
 // An announcement tells the roster that this member has caught up from an old or empty
 // disk. Such a disk may have forgotten a drain, so the member takes no write until a
-// peer holds the record, which voids that drain.
+// peer holds the record, which voids that drain. One serves for the whole run, which forgets
+// no later drain; twins would otherwise answer each other's announcements for ever.
 type announcement struct {
 	origin causal.Origin // zero until it is begun
 	held   bool
@@ -22,8 +23,11 @@ type announcement struct {
 
 // announced makes the announcement if need be, and reports whether a peer holds it. It needs mu.
 func (g *Gossip) announced() bool {
+	if g.Standing.Get().Removed || g.removed() { // it takes no writes, so its removal must stand
+		return true
+	}
 	a := &g.state.announcement
-	if a.origin == 0 && !g.removed() {
+	if a.origin == 0 {
 		origin := replica.DrawOrigin(g.self)
 		a.origin = origin
 		g.workers.Go(func() {
@@ -32,7 +36,7 @@ func (g *Gossip) announced() bool {
 			}
 		})
 	}
-	return a.held || g.removed()
+	return a.held
 }
 
 // hearAnnounced looks for the announcement in a peer's clock. It needs mu.

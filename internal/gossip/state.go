@@ -106,9 +106,10 @@ func (g *Gossip) Distrust(run causal.Origin) {
 	g.saveStanding()
 }
 
-// noteResumed is for proof that this very process has made more than it remembers.
+// noteResumed is for proof that this very process has made more than it remembers. It needs mu.
 func (g *Gossip) noteResumed(witness string) {
 	g.Replica.RenewOrigin()
+	g.state.announcement = announcement{} // it may have forgotten a drain too
 	g.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone; if it has taken writes since, replicas may differ",
 		"witness", witness, "action", "stop any clone, and run depot verify against the other members")
 }
@@ -150,7 +151,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 				}
 			}
 		})
-		g.state.caughtUp, g.state.announcement = true, announcement{}
+		g.state.caughtUp = true
 		g.Logger.Info("caught up, and ready")
 	}
 }

@@ -348,3 +348,24 @@ func TestAnEmptyDiskIsNotMadeReadyByARemovedMemberWithStrandedEdits(t *testing.T
 		b.Want(wagon)
 	})
 }
+
+// It takes no more writes, so it has nothing to announce.
+func TestAnEmptiedMemberThatWasToldOfItsRemovalDoesNotReopenIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, unaware, gone := abc(c)
+		c.Converge()
+		c.Partition(unaware)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, false))
+		gone.Wipe()
+		gone.Start()
+		c.Await("it to be refused", sim.ConvergeRounds, func() bool { return has(gone, "member_removed") })
+		c.Net.Mend(unaware, gone)
+		c.Rounds(sim.ConvergeRounds)
+		c.Must(gone.Stop())
+		c.Heal()
+		c.Converge()
+		c.Rounds(2)
+		check(c, a.Status().Members == 2 && !has(a, "removal_reopened"), "it is a member again")
+	})
+}

@@ -78,3 +78,19 @@ func TestAClockThatKeepsJumpingStopsNothingAndAddsFewOrigins(t *testing.T) {
 		check(c, len(b.Clock()) <= 20, "every clock now has %d entries", len(b.Clock()))
 	})
 }
+
+// The twin's edits are made up, since one address has only one node here.
+func TestATwinLeftRunningAddsOneAnnouncementAndNotOneForEachEdit(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		twin := replica.DrawOrigin(a.ID)
+		for i := range uint64(20) {
+			edit := causal.Batch{First: causal.Dot{Origin: twin, Counter: i + 1}, Edits: []causal.Edit{{Key: key(int(i)), Value: []byte("x")}}}
+			_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{edit.Append(nil)})
+			c.Must(err)
+			c.Converge()
+		}
+		check(c, len(b.Clock()) == 2, "every clock now has %d entries", len(b.Clock()))
+	})
+}
