@@ -168,16 +168,19 @@ func (r *Roster) Member(id causal.MemberID) (Member, bool) {
 	return m, ok
 }
 
-// Named returns the member of that name, preferring one not yet removed, and
-// above all one whose removal was reopened after its name was given again.
+// Named returns the member of that name, preferring one that has never been removed, and
+// then one whose removal was reopened. NAME@ID finds any other that has had the name.
 func (r *Roster) Named(name string) (found Member, ok bool) {
 	for _, m := range r.All() {
-		if m.Name == name && (!ok || r.removed[found.ID] || r.left[m.ID] != nil && !r.removed[m.ID]) {
+		better := !ok || r.removed[found.ID] || r.left[found.ID] != nil && !r.removed[m.ID]
+		if m.Name == name && better || m.exactName() == name {
 			found, ok = m, true
 		}
 	}
 	return found, ok
 }
+
+func (m Member) exactName() string { return fmt.Sprint(m.Name, "@", m.ID) }
 
 // Name returns a member's name, or its number if its admission has not arrived.
 func (r *Roster) Name(id causal.MemberID) string {
@@ -205,7 +208,11 @@ func (r *Roster) Forced(id causal.MemberID) bool { return r.forced[id] }
 // Reopened names the members that are leaving once more, since their removal missed a return.
 func (r *Roster) Reopened() (names []string) {
 	for _, id := range slices.DeleteFunc(slices.Sorted(maps.Keys(r.left)), r.Removed) {
-		names = append(names, r.Name(id))
+		name := r.Name(id)
+		if m, _ := r.Named(name); m.ID != id {
+			name = Member{ID: id, Name: name}.exactName()
+		}
+		names = append(names, name)
 	}
 	return names
 }

@@ -369,3 +369,23 @@ func TestAnEmptiedMemberThatWasToldOfItsRemovalDoesNotReopenIt(t *testing.T) {
 		check(c, a.Status().Members == 2 && !has(a, "removal_reopened"), "it is a member again")
 	})
 }
+
+// Every member shows the advice, so it may well be followed twice.
+func TestFinishingAReopenedRemovalSparesANewMemberOfTheSameName(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, unaware, leaving := refilledInIgnorance(c, true)
+		heir := c.Recruit().Member
+		heir.Name = leaving.Name
+		c.Must(a.Node().AddMember(c.T.Context(), heir))
+		c.Net.Mend(a, unaware)
+		c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_reopened") })
+		advised := a.Node().Replica().Roster().Reopened()[0]
+		for range 2 {
+			_, err := a.Node().RemoveMember(c.T.Context(), advised, true)
+			c.Must(err)
+		}
+		members := a.Node().Replica().Roster()
+		check(c, members.Forced(leaving.ID) && !members.Removed(heir.ID), "the members are %v", members.Members())
+	})
+}
