@@ -53,6 +53,24 @@ func (r *Roster) Names(d causal.Dot) []causal.Dot {
 	return names
 }
 
+// NameOriginals adds to a context, as an ancestor of each copy, its original. The context
+// may be carried to a member that holds the original, and has not heard of the copy.
+func (r *Roster) NameOriginals(seen causal.Context) {
+	if len(r.copies) == 0 {
+		return
+	}
+	for i := range seen {
+		s := &seen[i]
+		for d, step := s.Dot, 0; step < len(r.copies); step++ { // a copy may itself have been copied
+			var copied bool
+			if d, copied = r.copies[d.Origin].original(d); !copied {
+				break
+			}
+			s.Ancestors = append(slices.Clip(s.Ancestors), d)
+		}
+	}
+}
+
 // Widen returns a context that has seen the same writes as seen, under all their names.
 func (r *Roster) Widen(seen causal.Context) causal.Context {
 	wide := slices.Clip(seen)

@@ -253,3 +253,25 @@ func TestASalvagedEditKeepsItsDotUnlessItFollowsALostOne(t *testing.T) {
 		check(c, other.Get(key(49)).Siblings[0].Dot == written[0].Dot, "it was copied")
 	})
 }
+
+func TestAContextThatSawTheCopyRemovesTheOriginalWhereTheCopyIsUnknown(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, holder, other := abc(c)
+		c.Partition(other)
+		strandTwo(c, a, func() { c.Converge(a, holder) })
+		c.Partition(holder)
+		c.Net.Mend(a, other)
+		a.Start()
+		c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+		c.Converge(a, other)
+		c.Rounds(1)
+		holder.Delete(wagon, other.Get(wagon).Context)
+		holder.Put("overwritten", "y", other.Get("overwritten").Context)
+
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		settle(c)
+		wantOnlyTheLaterWrites(c, other)
+	})
+}
