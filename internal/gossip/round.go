@@ -100,7 +100,8 @@ func (g *Gossip) tell(clock causal.Clock) {
 			g.toRepair.Send()
 		}
 	}
-	r.writers, r.ownEdits = nil, clock[g.Replica.Origin()]-r.clock[g.Replica.Origin()]
+	origin := g.Replica.Origin() // once, since a write may renew it
+	r.writers, r.ownEdits = nil, clock[origin]-r.clock[origin]
 	if g.pushedLive.Swap(false) || r.ownEdits > 0 {
 		r.writers = newEdits
 	}
