@@ -82,6 +82,10 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 		heaplimit.Keep(ctx, int64(c.Memory))
 		return nil
 	})
+	background.Go(func() error {
+		heaplimit.ListenWhileSweeping(ctx, int64(c.Memory))
+		return nil
+	})
 	opts := c.nodeOptions()
 	opts.Identity, opts.Logger = id, log
 	n, err := node.Start(opts)

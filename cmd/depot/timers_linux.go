@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"runtime"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,10 @@ import (
 // timerSlack is how late the kernel may wake a sleeping thread.
 const timerSlack = 400 * time.Microsecond
 
+// keepStacks can be set only before a program starts. Without it, each collection halves the stack
+// of every idle connection, whose next request doubles it again. See journal/the-tail-of-saves.md.
+const keepStacks = "gcshrinkstackoff=1"
+
 // What a process inherits across exec is its first thread's, so main must start there.
 func init() { runtime.LockOSThread() }
 
@@ -18,7 +23,8 @@ func init() { runtime.LockOSThread() }
 // slack, unless it has one. Go's monitor thread sleeps 20 µs at a time while a
 // program makes blocking calls, and on a one-core virtual machine those wakeups
 // took a quarter of a member's CPU. The thread is made before main runs, so
-// inheriting is the only way to reach it. If anything fails, the program goes on.
+// inheriting is the only way to reach it. The new start also gets keepStacks.
+// If anything fails, the program goes on.
 func relaxTimers() {
 	defer runtime.UnlockOSThread()
 	slack := func() time.Duration {
@@ -30,6 +36,7 @@ func relaxTimers() {
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
 	if program, err := os.Executable(); err == nil && slack() >= timerSlack {
+		_ = os.Setenv("GODEBUG", strings.TrimSuffix(keepStacks+","+os.Getenv("GODEBUG"), ",")) // the operator's come last, and win
 		_ = unix.Exec(program, os.Args, os.Environ())
 	}
 }

@@ -22,7 +22,7 @@ const (
 	roomyPercent = 400
 	// Past roomBytesMin, garbage may grow the heap by only growthBytes at each review. On a virtual
 	// machine, touching new memory can take a third of a busy core. See journal/heap-limit.md.
-	roomBytesMin, growthBytes = 256 << 20, 4 << 20
+	roomBytesMin, growthBytes = 256 << 20, 1 << 20
 	reviewEvery               = time.Second
 )
 

@@ -25,10 +25,10 @@ func TestGarbageGrowsTheHeapSlowly(t *testing.T) {
 		live, reviews, want int64
 	}{
 		{name: "a small heap stays small, and saves up no growth", live: 10, reviews: 1000, want: 50},
-		{name: "garbage may fill the least room", live: 100, reviews: 1, want: 260},
-		{name: "and then a little more at each review", live: 100, reviews: 10, want: 300},
+		{name: "garbage may fill the least room", live: 100, reviews: 1, want: 257},
+		{name: "and then a little more at each review", live: 100, reviews: 10, want: 267},
 		{name: "what is live gets room at once", live: 400, reviews: 1, want: 600},
-		{name: "and garbage has it afterwards", live: 200, reviews: 1, want: 604},
+		{name: "and garbage has it afterwards", live: 200, reviews: 2, want: 602},
 		{name: "in the end only GOGC holds it", live: 200, reviews: 1000, want: 1000},
 	} {
 		for range c.reviews {
