@@ -21,6 +21,7 @@ const quietEnough = time.Second
 type listener struct {
 	running      context.Context
 	limit        int
+	rounds       *rounds
 	largeHeaders chan struct{}
 	freed        signal.Nudge
 
@@ -33,6 +34,7 @@ func newListener(running context.Context, limit, largeHeaders int) *listener {
 	return &listener{
 		running:      running,
 		limit:        limit,
+		rounds:       newRounds(),
 		largeHeaders: make(chan struct{}, largeHeaders),
 		freed:        signal.NewNudge(),
 	}
