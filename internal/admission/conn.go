@@ -28,7 +28,6 @@ type conn struct {
 	stream   net.Conn // the socket, or TLS over it
 	ctx      context.Context
 	remote   string
-	wake     chan struct{}
 	in       *bufio.Reader
 	*desk    // nil between requests
 
@@ -53,7 +52,7 @@ var desks = sync.Pool{New: func() any {
 }}
 
 func (s *Server) newConn(l *listener, raw net.Conn) *conn {
-	c := &conn{wake: make(chan struct{}, 1), server: s, listener: l, socket: &socket{Conn: raw, turns: l.largeHeaders}, remote: raw.RemoteAddr().String()}
+	c := &conn{server: s, listener: l, socket: &socket{Conn: raw, turns: l.largeHeaders}, remote: raw.RemoteAddr().String()}
 	c.socket.open, c.socket.closed = context.WithCancel(context.Background())
 	c.ctx = context.WithValue(c.socket.open, connKey{}, c)
 	if c.stream = c.socket; s.TLS != nil {
@@ -115,9 +114,6 @@ func (c *conn) awaitRequest() bool {
 
 // exchange answers one request, and reports whether another may follow.
 func (c *conn) exchange() bool {
-	if b, _ := c.in.Peek(1); b[0] == 'G' {
-		c.listener.rounds.enter(c.wake)
-	}
 	c.socket.allow(Stall)
 	c.desk = desks.Get().(*desk)
 	r, err := c.parser.read(c.in)

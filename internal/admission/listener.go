@@ -21,7 +21,6 @@ const quietEnough = time.Second
 type listener struct {
 	running      context.Context
 	limit        int
-	rounds       *rounds
 	largeHeaders chan struct{}
 	freed        signal.Nudge
 
@@ -34,7 +33,6 @@ func newListener(running context.Context, limit, largeHeaders int) *listener {
 	return &listener{
 		running:      running,
 		limit:        limit,
-		rounds:       newRounds(),
 		largeHeaders: make(chan struct{}, largeHeaders),
 		freed:        signal.NewNudge(),
 	}
