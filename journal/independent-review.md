@@ -300,3 +300,21 @@ The outside checker found, too, that `--accept-stale-data` was ignored by the st
 A seventh read `2d5a6ee`, and showed five times of five that **a deleted record could still come back**: the original never spread, but its client deleted it at another member with the context it held.
 Such an edit is now made again as a tombstone (`TestSalvageKeepsTheRemovalOfAnEditThatNeverSpread`). By reading, a removal that arrives after the copy is made still misses it; the promises now say so.
 Two old reports of an absent member, at two peers, did not pass for fresh ones in the one story tried, and the salvage stories show no race under `-race`.
+
+# A reading of announcements, copies and slack
+
+Another reader took `f84e91c` to `5101027`. Five new stories failed there, and pass now.
+
+| what happened | now |
+| --- | --- |
+| A removed member that still owed edits went on calling, as a ready peer. **An empty disk was made ready by it, and showed a deleted record** | it is ready only for its own clients (`3bfbfb3`) |
+| **A delete that had seen a copy left the original for good,** if it was made at a member that held only the original | a copy's context names the original (`b922887`) |
+| With a name given again, `remove --force` hit the new member: on a second try at a reopened removal, or when the old one's key was stolen | `NAME@ID` (`7acc01b`) |
+| Each edit of a twin that was left running cost an announcement, and so a record and a clock entry for good. An announcement is itself such an edit | one in a run (`ff71104`) |
+| An emptied member that had been told of its removal still reopened it | it announces nothing (`ff71104`) |
+
+Two more were shown and not mended; the promises now say them. A copied disk whose only peer is full stays `syncing`, where at `6de30d3` it was ready.
+And one salvage of 20,000 edits to 5,000 keys left 3,170 pending removals at a peer, which nothing clears, and which each round's sweep reads.
+
+By reading only: a copy of a copy is not swept when the first original turns up, unless the copy between them does too.
+A removal reopened by an expired member, after trimming, lost nothing. The stories of removal and salvage show no race under `-race`.

@@ -88,7 +88,7 @@ func syncing(f Facts) *Condition {
 	case f.Stale != "":
 		return &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + f.Stale,
 			"the node answers 503 about keys until it has caught up with a ready peer",
-			"make sure that it can reach a peer; if none is left, start it with --accept-stale-data"}
+			"make sure that it can reach a peer, and that neither disk is full; if none is left, start it with --accept-stale-data"}
 	case f.Refused:
 		return &Condition{"resync_needed", Warning, "the others have stopped waiting for this member, and may have trimmed past it",
 			"it exchanges no edits, and answers 503 about keys while it has a peer, until a full resync lands; its own edits are kept",
