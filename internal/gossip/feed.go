@@ -146,14 +146,16 @@ func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 
 // send sends the frame that next returned, and spoils it.
 func (f *feed) send(conn *mesh.Conn, frame []byte) error {
-	if f.ownBytes < sharedBytesMin {
-		return conn.Send(kindEdits, frameOfEdits(frame))
+	relayed := len(frame)
+	if f.ownBytes >= sharedBytesMin {
+		relayed -= f.ownBytes
 	}
-	relayed := len(frame) - f.ownBytes
 	if relayed > 0 {
-		conn.Queue(kindEdits, frameOfEdits(frame[:relayed]))
+		conn.QueueRecords(kindEdits, frameOfEdits(frame[:relayed]))
 	}
-	conn.QueueShared(kindEdits, frameOfEdits(frame[relayed:]))
+	if relayed < len(frame) {
+		conn.QueueShared(kindEdits, frameOfEdits(frame[relayed:]))
+	}
 	return conn.Flush()
 }
 

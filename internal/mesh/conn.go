@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/phrase"
 )
 
 // A Conn carries frames to and from one authenticated member. One goroutine may
@@ -26,32 +27,45 @@ type Conn struct {
 	out    io.Writer
 	in     *bufio.Reader
 
-	queued, packed []byte // the sender's
-	arrived        []byte // the receiver's
+	// The sender's.
+	queued, packed []byte
+	phrasing       phrasing
+	// The receiver's.
+	arrived   []byte
+	heardBook phrase.Book
 }
 
 func newConn(peer causal.MemberID, w *wire, secured io.ReadWriter, p *packer) *Conn {
 	return &Conn{Peer: peer, wire: w, packer: p, out: secured, in: bufio.NewReaderSize(secured, packBytesMin)}
 }
 
-// Queue adds a frame to what the next Flush sends.
+// Queue adds a frame to what the next Flush sends. The last kind, 255, is taken.
 func (c *Conn) Queue(kind byte, payload []byte) {
-	if c.Hurried && len(payload) <= hurriedBytesMax {
-		c.queue(kind, payload, packLightly)
-	} else {
-		c.queue(kind, payload, c.packer.encoder.EncodeAll)
+	c.pack(payload)
+	c.queuePacked(kind, payload)
+}
+
+func (c *Conn) pack(payload []byte) {
+	switch {
+	case len(payload) < packBytesMin:
+		c.packed = append(c.packed[:0], payload...)
+	case c.Hurried && len(payload) <= hurriedBytesMax:
+		c.packed = packLightly(payload, c.packed[:0])
+	default:
+		c.packed = c.packer.encoder.EncodeAll(payload, c.packed[:0])
 	}
 }
 
 // QueueShared is Queue for a payload that other connections are about to send too.
-func (c *Conn) QueueShared(kind byte, payload []byte) { c.queue(kind, payload, c.packer.packShared) }
+func (c *Conn) QueueShared(kind byte, payload []byte) {
+	c.packed = c.packer.packShared(payload, c.packed[:0])
+	c.queuePacked(kind, payload)
+}
 
-func (c *Conn) queue(kind byte, payload []byte, pack func(payload, buf []byte) []byte) {
+// queuePacked queues c.packed in the payload's place, if it is shorter.
+func (c *Conn) queuePacked(kind byte, payload []byte) {
 	c.queued = binary.AppendUvarint(append(c.queued, kind), uint64(len(payload)))
-	if c.packed = c.packed[:0]; len(payload) >= packBytesMin {
-		c.packed = pack(payload, c.packed)
-	}
-	if len(c.packed) == 0 || len(c.packed) >= len(payload) {
+	if len(c.packed) >= len(payload) {
 		c.queued = append(append(c.queued, 0), payload...)
 	} else {
 		c.queued = append(binary.AppendUvarint(c.queued, uint64(len(c.packed))), c.packed...)
@@ -82,6 +96,16 @@ func (c *Conn) Send(kind byte, payload []byte) error {
 // Receive returns the next frame, whose payload the caller may keep. A frame
 // over bytesMax is an error, and memory is spent only as its bytes arrive.
 func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
+	if kind, payload, err = c.receive(bytesMax); err != nil || kind != kindBook {
+		return kind, payload, err
+	}
+	if err := c.hearBook(payload); err != nil {
+		return 0, nil, err
+	}
+	return c.receive(bytesMax) // a book comes with the first frame that may need it
+}
+
+func (c *Conn) receive(bytesMax int) (kind byte, payload []byte, err error) {
 	if kind, err = c.in.ReadByte(); err != nil {
 		return 0, nil, err
 	}
@@ -103,7 +127,11 @@ func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
 	if c.arrived, err = c.read(c.arrived, int(packed)); err != nil {
 		return 0, nil, err
 	}
-	payload, err = c.packer.unpack(c.arrived, int(length))
+	if c.arrived[0] == packedPhrases {
+		payload, err = c.unphrase(c.arrived[1:], int(length))
+	} else {
+		payload, err = c.packer.unpack(c.arrived, int(length))
+	}
 	if c.arrived = reusable(c.arrived); err != nil {
 		return 0, nil, err
 	}

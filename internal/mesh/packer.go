@@ -9,6 +9,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+
+	"depotledger.example/depot/internal/phrase"
 )
 
 const (
@@ -32,6 +34,7 @@ const (
 type packer struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
+	learner phrase.Learner
 
 	mu            sync.Mutex
 	plain, packed []byte // the last payload that was queued as shared

@@ -1,0 +1,96 @@
+package mesh
+
+import (
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/phrase"
+)
+
+// A frame of a few edits is too short for zstd to learn much from, and it would learn the
+// same in each. So a member learns a book of phrases from what it sends, and gives
+// that to each peer once. See journal/link-compression.md.
+const (
+	// kindBook is a frame that Receive keeps to itself.
+	kindBook = 0xff
+	// packedPhrases comes before codes in the last book. No zstd frame starts with it.
+	packedPhrases = 'p'
+	// A longer frame is part of a backlog, which zstd makes smaller, or has large values.
+	phrasedBytesMax = 32 << 10
+	// Every trialFrames a frame is packed both ways, and phrases may take phrasedPercent of the bytes.
+	trialFrames, phrasedPercent = 64, 110
+	// bookAfterBytes of records pay for sending a book.
+	bookAfterBytes = 512 << 10
+)
+
+// phrasing is the sender's choice of how to pack records.
+type phrasing struct {
+	book      *phrase.Encoder // the one that the peer has
+	sinceBook int             // bytes
+	frames    int
+	ratioMax  float64 // of phrased bytes to plain ones, or zero if phrases lost the last trial
+}
+
+// QueueRecords is Queue for a payload that is mostly keys and values.
+func (c *Conn) QueueRecords(kind byte, payload []byte) {
+	p := &c.phrasing
+	if len(payload) > phrasedBytesMax {
+		c.Queue(kind, payload)
+		return
+	}
+	if !c.Hurried { // learning is an investment
+		c.packer.learner.Show(payload)
+	}
+	p.frames, p.sinceBook = p.frames+1, p.sinceBook+len(payload)
+	if p.frames%trialFrames == 0 {
+		c.try(payload)
+	}
+	if p.ratioMax > 0 {
+		c.packed = p.book.Encode(append(c.packed[:0], packedPhrases), payload)
+		if float64(len(c.packed)) <= p.ratioMax*float64(len(payload)) {
+			c.queuePacked(kind, payload)
+			return
+		}
+	}
+	c.Queue(kind, payload)
+}
+
+// try decides whether to use phrases until the next trial, and sends a better book if one is due.
+func (c *Conn) try(payload []byte) {
+	p := &c.phrasing
+	book := p.book
+	if p.sinceBook >= bookAfterBytes {
+		book = c.packer.learner.Best()
+	}
+	if p.ratioMax = 0; book == nil {
+		return
+	}
+	c.pack(payload)
+	allowed := len(c.packed) * phrasedPercent / 100
+	if c.packed = book.Encode(c.packed[:0], payload); len(c.packed) >= min(allowed, len(payload)) {
+		return
+	}
+	// Frames differ, and one that is a little worse than this is not worth packing twice.
+	p.ratioMax = float64(len(c.packed)) / float64(len(payload)) * 5 / 4
+	if book != p.book {
+		p.book, p.sinceBook = book, 0
+		c.Queue(kindBook, book.AppendBook(nil))
+	}
+}
+
+func (c *Conn) hearBook(payload []byte) error {
+	r := codec.NewReader(payload)
+	c.heardBook = phrase.ReadBook(r)
+	return r.Done()
+}
+
+// unphrase returns the payload, which must be of the given length.
+func (c *Conn) unphrase(codes []byte, length int) ([]byte, error) {
+	const slack = 32 // lets the book copy whole phrases
+	if c.heardBook == (phrase.Book{}) || max(len(codes), length) > phrasedBytesMax {
+		return nil, codec.ErrMalformed
+	}
+	payload := c.heardBook.Decode(make([]byte, 0, length+slack), codes)
+	if len(payload) != length {
+		return nil, codec.ErrMalformed
+	}
+	return payload, nil
+}
