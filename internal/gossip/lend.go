@@ -101,8 +101,9 @@ func (g *Gossip) sendParts(ctx context.Context, conn *mesh.Conn, snapshot *repli
 		g.Counters.RecordsRead.Add(uint64(part.Read))
 		g.Counters.RecordsSent.Add(uint64(part.Sent))
 		frame = appendPart(frame[:0], part)
-		conn.Queue(kindValues, part.Deltas.Values)
-		return e.send(ctx, kindPart, frame)
+		e.queueRecords(kindValues, part.Deltas.Values)
+		conn.Queue(kindPart, frame)
+		return e.flush(ctx)
 	})
 	if err == nil {
 		_, err = expect(conn, kindDone, frameBytesMax)

@@ -14,7 +14,7 @@ import (
 // However full a core is, this much of it goes to a repair.
 const (
 	passShareMin   = 1.0 / 20 // a state delta only has to end
-	replayShareMin = 1.0 / 8  // with less, a replay would not gain on a full load
+	replayShareMin = 1.0 / 6  // with less, a replay would not gain on a full load
 	takeShareMin   = 1.0 / 3  // for the member that is catching up
 )
 
@@ -32,10 +32,19 @@ type errand struct {
 	chore    signal.Chore
 }
 
-// send sends a frame, and then waits out its share of both.
-func (e *errand) send(ctx context.Context, kind byte, payload []byte) error {
+// queueRecords packs them more cheaply, and less well, when it is the core that is short.
+func (e *errand) queueRecords(kind byte, records []byte) {
+	const idleShort = 0.2
+	e.g.mu.Lock()
+	e.conn.Hurried = e.g.state.idle < idleShort
+	e.g.mu.Unlock()
+	e.conn.QueueRecords(kind, records)
+}
+
+// flush sends what is queued, and then waits out its share of both.
+func (e *errand) flush(ctx context.Context) error {
 	pace, before := e.g.pace, e.conn.Traffic().Sent.Load()
-	if err := e.conn.Send(kind, payload); err != nil {
+	if err := e.conn.Flush(); err != nil {
 		return err
 	}
 	sent := e.conn.Traffic().Sent.Load() - before

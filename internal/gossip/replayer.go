@@ -163,10 +163,10 @@ func (r *replayer) sendFrame() (err error) {
 	if err := r.g.Replica.Log().Sync(r.g.ctx, r.lastOwn); err != nil {
 		return err
 	}
-	if r.frame = frameOfEdits(r.frame); r.follows() {
-		err = r.conn.Send(kindEdits, r.frame)
+	if r.queueRecords(kindEdits, frameOfEdits(r.frame)); r.follows() {
+		err = r.conn.Flush()
 	} else {
-		err = r.send(r.g.ctx, kindEdits, r.frame)
+		err = r.flush(r.g.ctx)
 	}
 	r.frame, r.sentAt = r.frame[:0], time.Now()
 	return err

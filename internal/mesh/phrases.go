@@ -13,34 +13,33 @@ const (
 	kindBook = 0xff
 	// packedPhrases comes before codes in the last book. No zstd frame starts with it.
 	packedPhrases = 'p'
-	// A longer frame is part of a backlog, which zstd makes smaller, or has large values.
-	phrasedBytesMax = 32 << 10
-	// Every trialFrames a frame is packed both ways, and phrases may take phrasedPercent of the bytes.
-	trialFrames, phrasedPercent = 64, 110
-	// bookAfterBytes of records pay for sending a book.
-	bookAfterBytes = 512 << 10
+	// A longer frame is part of a backlog, which zstd makes a little smaller.
+	shortBytesMax = 32 << 10
+	// A longer one still has a large value, which gains more from its own repeats.
+	phrasedBytesMax = 256 << 10
+	// After each trialBytes, which would pay for sending a book, a frame is packed
+	// both ways. Phrases are then used if they take under phrasedPercent of the bytes.
+	trialBytes, phrasedPercent = 1 << 20, 115
 )
 
 // phrasing is the sender's choice of how to pack records.
 type phrasing struct {
-	book      *phrase.Encoder // the one that the peer has
-	sinceBook int             // bytes
-	frames    int
-	ratioMax  float64 // of phrased bytes to plain ones, or zero if phrases lost the last trial
+	book       *phrase.Encoder // the one that the peer has
+	sinceTrial int             // bytes
+	ratioMax   float64         // of phrased bytes to plain ones, or zero if phrases lost the last trial
 }
 
 // QueueRecords is Queue for a payload that is mostly keys and values.
 func (c *Conn) QueueRecords(kind byte, payload []byte) {
 	p := &c.phrasing
-	if len(payload) > phrasedBytesMax {
+	if len(payload) > phrasedBytesMax || len(payload) > shortBytesMax && !c.Hurried {
 		c.Queue(kind, payload)
 		return
 	}
 	if !c.Hurried { // learning is an investment
 		c.packer.learner.Show(payload)
 	}
-	p.frames, p.sinceBook = p.frames+1, p.sinceBook+len(payload)
-	if p.frames%trialFrames == 0 {
+	if p.sinceTrial += len(payload); p.sinceTrial >= trialBytes {
 		c.try(payload)
 	}
 	if p.ratioMax > 0 {
@@ -55,12 +54,8 @@ func (c *Conn) QueueRecords(kind byte, payload []byte) {
 
 // try decides whether to use phrases until the next trial, and sends a better book if one is due.
 func (c *Conn) try(payload []byte) {
-	p := &c.phrasing
-	book := p.book
-	if p.sinceBook >= bookAfterBytes {
-		book = c.packer.learner.Best()
-	}
-	if p.ratioMax = 0; book == nil {
+	p, book := &c.phrasing, c.packer.learner.Best()
+	if p.sinceTrial, p.ratioMax = 0, 0; book == nil {
 		return
 	}
 	c.pack(payload)
@@ -71,7 +66,7 @@ func (c *Conn) try(payload []byte) {
 	// Frames differ, and one that is a little worse than this is not worth packing twice.
 	p.ratioMax = float64(len(c.packed)) / float64(len(payload)) * 5 / 4
 	if book != p.book {
-		p.book, p.sinceBook = book, 0
+		p.book = book
 		c.Queue(kindBook, book.AppendBook(nil))
 	}
 }

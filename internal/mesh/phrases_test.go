@@ -92,3 +92,18 @@ func TestAPhrasedFrameNeedsABookAndTheLengthThatItClaims(t *testing.T) {
 		t.Errorf("with a wrong length it came as %d bytes", len(got))
 	}
 }
+
+func TestALongFrameIsPhrasedOnlyInAHurry(t *testing.T) {
+	var stream bytes.Buffer
+	c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
+	carry(t, c, &stream, 6000, records)
+	var long []byte
+	for len(long) <= shortBytesMax {
+		long = append(long, records()...)
+	}
+	for _, c.Hurried = range []bool{false, true} {
+		if carry(t, c, &stream, 1, func() []byte { return long }); (c.arrived[:1][0] == packedPhrases) != c.Hurried {
+			t.Errorf("hurried %t: it began with %q", c.Hurried, c.arrived[:1])
+		}
+	}
+}
