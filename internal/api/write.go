@@ -86,7 +86,7 @@ func (c *call) write(ops []replica.Op) ([]replica.Result, error) {
 // way, or carry a newer session or token, and still be the same request.
 func fingerprint(ops []replica.Op) [16]byte {
 	hash := sha256.New()
-	head := make([]byte, 0, 128)
+	head := make([]byte, 0, 1024)
 	for _, op := range ops {
 		kind := byte('p')
 		if op.Delete {

@@ -51,15 +51,16 @@ func ParseContext(b []byte) (c Context, _ error) {
 // replaced, then those versions.
 func (c Context) Lineage() []Dot {
 	var line lineage
+	older := make([]Dot, 0, AncestorsMax)
 	for _, s := range c {
 		line.addParent(s.Dot, s.Tombstone)
-		line.older = addAncestors(line.older, s.Ancestors...) // no later one could be kept
+		older = addAncestors(older, s.Ancestors...) // no later one could be kept
 	}
-	return line.kept()
+	return line.kept(older)
 }
 
-// A lineage is all that a version replaced, from which it keeps AncestorsMax.
-type lineage struct{ values, tombstones, older []Dot }
+// A lineage is the parents that a version replaced. Of those and older ones it keeps AncestorsMax.
+type lineage struct{ values, tombstones []Dot }
 
 // addParent takes each dot once.
 func (l *lineage) addParent(d Dot, tombstone bool) {
@@ -72,12 +73,12 @@ func (l *lineage) addParent(d Dot, tombstone bool) {
 
 // kept returns the ancestors to keep, oldest first. The parents have the first
 // claim on the room, and values before tombstones, which nobody sees linger.
-func (l *lineage) kept() []Dot {
-	if len(l.older)+len(l.tombstones) == 0 {
+func (l *lineage) kept(older []Dot) []Dot {
+	if len(older)+len(l.tombstones) == 0 {
 		return l.values
 	}
-	line := addAncestors(addAncestors(nil, l.values...), l.tombstones...)
+	line := addAncestors(addAncestors(make([]Dot, 0, AncestorsMax), l.values...), l.tombstones...)
 	parents := len(line)
-	line = addAncestors(line, l.older...)
+	line = addAncestors(line, older...)
 	return slices.Concat(line[parents:], line[:parents])
 }

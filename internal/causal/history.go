@@ -63,13 +63,14 @@ func (h History) Deliver(b Batch, i int) Effect {
 	e, dot := b.Edits[i], b.Dot(i)
 	var effect Effect
 	var line lineage
+	var older []Dot
 	version := Version{Dot: dot, Time: b.Time, Tombstone: e.Tombstone, Value: e.Value}
 	if n := len(e.Replaces); n > 1 {
 		effect.Change.Removes, line.values = make([]Dot, 0, n), make([]Dot, 0, min(n, AncestorsMax))
 	}
 	for _, p := range e.Replaces {
 		if p.Inherited {
-			line.older = append(line.older, p.Dot)
+			older = append(older, p.Dot)
 		} else {
 			line.addParent(p.Dot, p.Tombstone)
 		}
@@ -80,7 +81,7 @@ func (h History) Deliver(b Batch, i int) Effect {
 			effect.Pends = append(effect.Pends, p.Dot)
 		}
 	}
-	version.Ancestors = line.kept()
+	version.Ancestors = line.kept(older)
 	slices.SortFunc(effect.Change.Removes, Dot.Compare)
 	if _, effect.Preempted = h.Pending[dot]; effect.Preempted {
 		delete(h.Pending, dot)

@@ -74,7 +74,9 @@ func (s *Sealer) AppendContext(dst []byte, key string, c causal.Context) []byte 
 
 // OpenContext returns the context in text, if it was sealed for key.
 func (s *Sealer) OpenContext(key, text string) (causal.Context, error) {
-	payload, ok := s.open(formatContext, key, text)
+	m := s.macs.Get().(*mac)
+	defer s.macs.Put(m)
+	payload, ok := m.open(formatContext, key, text)
 	if !ok {
 		return nil, ErrBadContext
 	}
@@ -108,23 +110,13 @@ func (s *Sealer) OpenSession(text string) (origin causal.Origin, position uint64
 			return known.origin, known.position, nil
 		}
 	}
-	payload, ok := s.open(formatSession, "", text)
+	m := s.macs.Get().(*mac)
+	defer s.macs.Put(m)
+	payload, ok := m.open(formatSession, "", text)
 	if !ok || len(payload) != sessionBytes {
 		return 0, 0, ErrBadSession
 	}
 	return causal.Origin(binary.BigEndian.Uint64(payload)), binary.BigEndian.Uint64(payload[8:]), nil
-}
-
-func (s *Sealer) open(format byte, key, text string) (payload []byte, ok bool) {
-	raw, err := encoding.DecodeString(text)
-	// Decoding skips line ends, which would give one text many spellings.
-	if err != nil || encoding.EncodedLen(len(raw)) != len(text) || len(raw) < 1+macBytes || raw[0] != format {
-		return nil, false
-	}
-	message, tag := raw[:len(raw)-macBytes], raw[len(raw)-macBytes:]
-	m := s.macs.Get().(*mac)
-	defer s.macs.Put(m)
-	return message[1:], hmac.Equal(tag, m.tag(key, message))
 }
 
 // A mac is a keyed hash with buffers to reuse.
@@ -148,4 +140,16 @@ func (m *mac) tag(key string, message []byte) []byte {
 func (m *mac) appendSealed(dst []byte, key string) []byte {
 	m.message = append(m.message, m.tag(key, m.message)...)
 	return encoding.AppendEncode(dst, m.message)
+}
+
+// open returns a payload that is valid until m is used again.
+func (m *mac) open(format byte, key, text string) (payload []byte, ok bool) {
+	raw, err := encoding.AppendDecode(m.message[:0], []byte(text))
+	m.message = raw
+	// Decoding skips line ends, which would give one text many spellings.
+	if err != nil || encoding.EncodedLen(len(raw)) != len(text) || len(raw) < 1+macBytes || raw[0] != format {
+		return nil, false
+	}
+	message, tag := raw[:len(raw)-macBytes], raw[len(raw)-macBytes:]
+	return message[1:], hmac.Equal(tag, m.tag(key, message))
 }
