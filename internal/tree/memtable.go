@@ -20,7 +20,9 @@ const (
 	chunkBytesMin, chunkBytesMax = 4 << 10, 256 << 10
 	// warmAhead is about how many cache misses a processor can wait for at once.
 	warmAhead = 16
-	slotsMin  = 64
+	// The processor fetches a line at a time, and past warmBytesMax sees for itself what comes next.
+	lineBytes, warmBytesMax = 64, 512
+	slotsMin                = 64
 )
 
 // A memtable holds recent entries. It is a hash table, so adding one costs a
@@ -141,7 +143,7 @@ func (m *memtable) find(key []byte, after place, s *stack) {
 	}
 }
 
-// warm reads the start of some keys and of their newest entries, so that their cache misses
+// warm reads some keys and their newest entries, so that their cache misses
 // overlap. It returns a sum, which keeps the compiler from dropping the reads.
 func (m *memtable) warm(ids []keyID) (sum byte) {
 	var places [warmAhead]place
@@ -151,6 +153,12 @@ func (m *memtable) warm(ids []keyID) (sum byte) {
 	}
 	for i, id := range ids {
 		sum += m.values.first(places[i]) + m.keys.arena.first(m.keys.places[id])
+	}
+	for _, at := range places[:len(ids)] {
+		b := m.values.at(at)
+		for i := min(len(b), warmBytesMax) - 1; i > 0; i -= lineBytes {
+			sum += b[i]
+		}
 	}
 	return sum
 }
