@@ -50,3 +50,19 @@ less those of the batch before. Both ends do that in place. Outside a run nothin
 | steps, and no lengths | 102.8 |
 
 On frames of 50 made-up edits, putting all the values after all the heads saved one byte more for a copy at each end, and zstd's next level saved 0.3. Neither was built.
+
+## A book of phrases
+
+We had turned down a dictionary as a second protocol, for no gain in time. Then the store got [a compressor that learns](phrase-books.md), as quick as S2. On a link it needs no distributing: each member learns from what it sends, and
+gives a peer the book, about 30 kB, before the first frame that uses it. Nothing is kept, relayed or versioned.
+
+A throwaway program packed the lab's edits, each with a dot that it replaces, from 75 origins. One run; the times are to pack and to unpack one edit.
+
+| edits in a frame | zstd | S2, when hurried | phrases | phrases, with 4 MB touched between frames |
+| --- | --- | --- | --- | --- |
+| 2 | 225 bytes, 8.0 µs | 255, 0.6 | 125, 1.0 | 2.8 µs |
+| 10 | 151, 3.4 | 193, 0.8 | 116, 0.8 | 1.5 |
+| 56 | 117, 2.1 | 162, 0.8 | 115, 0.7 | 0.9 |
+
+Learning the first book took 11,000 edits and 60 ms. After each megabyte a link packs one frame both ways, and uses phrases only if they take under 115% of the bytes, so other kinds of data are
+packed as before. Long frames stay with zstd unless the core is short, since a catch-up is judged by its bytes. A member that is starved does not learn, so hundreds that share a machine go on with S2.

@@ -1,1 +1,51 @@
-# Slack
+# Who gets the time that live edits leave
+
+**Problem.** On [300 machines](three-hundred-machines.md) a member could have about 60% of its core, since the load and the network's tunnel took the rest. Live work took 42 and
+compaction 17, and then a catch-up began. Each chore had its own rule for giving way, and none knew of the others:
+
+| chore | its rule | the fault |
+| --- | --- | --- |
+| compaction | a thirteenth of the core once under 5% was idle, and its usual pace otherwise | It swung between the two, around a full core. Far behind, it stopped resting altogether. |
+| sending a replay | up to half of its bytes given up | |
+| sending a state delta | that, and half of the core | A pass that finds little sends few bytes, so it took the half. |
+| taking either in | none | It took all, and the depot's own crews queued. |
+
+**How we knew.** Twenty one-core machines at the full rate have about as little room as the 300 had, because each has more clients: 43% for the member, and a quarter idle. There, the edits that took over
+a second were all *made* at the sender of a state delta, or at a member that had just caught up and was still working off its clients' queue.
+
+## The design
+
+`signal.Slack` is told each round how idle the cores were. It lets chores have what they had, plus whatever was idle beyond 15%, or less what was lacking. Each chore rests for as long as that
+share demands.
+
+- **Repair goes before compaction,** since a depot is waiting for it, and putting off compaction costs only disk.
+- **Nothing stops.** A state delta keeps a twentieth of the core, a replay a sixth, and a member that is catching up a third. Compaction keeps 3%, rising steadily to a half as the tree goes past its
+  bounds. So a core that is always full settles at a larger store: 13% larger in the test, and 29% without the rise.
+- **Members say how much they have to spare,** counting what compaction would give up, and an asker prefers the peer with most. Our machines differed by up to two times, so the best of eight is much better than any one.
+- **A sender that is short of core, and not of link,** packs [by the book](link-compression.md#a-book-of-phrases).
+
+| not built | why |
+| --- | --- |
+| Threads at the kernel's idle priority | A thread that is kept waiting holds one of Go's processors. We would need two on one core, and live work would then cross threads. |
+| Compaction in a process of its own | The kernel would do it exactly. But the simulation's disks are in memory, so there would be two ways to compact. |
+| A state delta from several senders, a range of keys each | It divides the cost by eight, but each range would land under a different clock. |
+
+## Figures
+
+Twenty machines, 16 million records, 25,000 edits a second for 320 s, `--skew 1.3` and `--log-limit 256MiB`. One member was cut off for 130 s, and two were killed at 210 s for 20.
+One run each, in this order. With so few members, each one's own edits are 5% of all, so the p99 is that of the worst depot.
+
+| | p99 | worst | member CPU in the first two minutes | the state delta took | the long absence, in all |
+| --- | --- | --- | --- | --- | --- |
+| `6de30d3` | 575 ms | 4.8 s | 43% | 63 s | 217 s |
+| senders and compaction share the slack | **1,867** | 9.4 | 44 | 242 | 413 |
+| and so does a member that catches up; the sender is chosen afresh | 436 | 3.9 | 46 | 124 | 307 |
+| `5101027`: that, with [phrase books](phrase-books.md) in the store | 553 | 3.1 | 44 | 151 | 330 |
+
+**The first attempt was worse.** The asker chose its sender from the links that it had just after the heal, and kept that choice through nine seconds of searching logs. It got one of the slowest
+machines, whose floor of an eighth was too much for it, and which was then one of the two that were killed. So the choice is now made again just before the transfer, and the floor is lower.
+
+**The price is a catch-up about twice as long** on machines as full as these, and the gain in this table is within what one run differs from another. [The performance page](../docs/performance.md) has later runs, on more machines.
+
+**Wrong guess.** We reckoned an eighth of a core enough for a replay to gain on a full load. But a chore measures its slices by the clock, and on a full core half of that is spent waiting. One replay ran at 13,000 to
+31,000 edits a second for a minute. Its floor is now a sixth, and it is cheaper.

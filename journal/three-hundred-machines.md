@@ -25,7 +25,12 @@ machines of 30 s, before any compaction.
 So the steady work is no dearer than it was, at that size. A whole run of `9b468cb` on those 60, with compaction, a five-minute absence and a tenth killed, had a p99 of 454 ms. That leaves slower machines, or a cost that grows with the members, or how several catch-ups at once behave, and **we cannot say which**. We suspect the machines,
 since the slowest of the 200 matched the median of the 300. We should have timed a fixed piece of work on each; filling the replica is one, and we did not keep its time.
 
+**Since then** one real member has been fed 25,000 edits a second by stand-ins for a whole cluster (`BenchmarkMembers`, three runs each, at `4032750`). An edit cost 8.9 to 9.5 µs with 60 members,
+9.7 to 10.2 with 200, 9.1 to 9.4 with 300, and 9.3 to 11.2 with 600. It has no clients, loss or changes of route, but it leaves the machines as the likely cause.
+
 ## What to try next
+
+The first two of these became [one rule for all chores](slack.md).
 
 | option | what is known |
 | --- | --- |
