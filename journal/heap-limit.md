@@ -41,7 +41,7 @@ By `perf`, in tenths of a second, that took 12 to 20% of the busiest member's co
 
 **Options.** Touching the whole budget at the start would make every idle member 1 GiB. Holding the heap to 1.5 times its highest live size (`e14f5eb`) ends the stalls, but
 collects every two seconds for ever. Since `4050e27`, garbage may take the heap to 256 MiB, and then 4 MiB further each second. What is live always gets half as much again.
-So a member reaches the same size as before, but in about three minutes.
+So a member reaches the same size as before, but in about three minutes. Since `e860c91` it is [1 MiB a second](the-tail-of-saves.md), and takes four times as long.
 
 | `rate --members 4 --skew 1.3 --duration 20s`, one run each | `13ccf64` | `e14f5eb` |
 | --- | --- | --- |

@@ -5,6 +5,7 @@
 
 **The outcome.** At `1f8ca60` it keeps up, with nothing to spare. Everywhere p99 went from seconds to 229 to 494 ms, where 400 is allowed. Save p99 and `storm-zipf` are still missed.
 [A second look](#a-second-look) gave it a little more: 175 to 416 ms at `f567190`, with the same two still missed.
+[A third](the-tail-of-saves.md) halved its garbage, and found what the tail is.
 
 **How it was measured.** The same work varied by 40% from one minute to the next on our shared machine, so small changes were judged by their share
 of a `perf` profile, or side by side on a quiet one. [The figures](../docs/performance.md#rate-16-one-core-members-2-million-records) are for all of them together, with those of the second look,
