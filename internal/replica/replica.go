@@ -149,7 +149,10 @@ func (r *Replica) SetPressed(pressed bool) { r.pressed.Store(pressed) }
 func (r *Replica) Slack() *signal.Slack { return &r.slack }
 
 // SetWatchGap says how long after the log's last sync a watch may ask for another.
+// It asks sooner for an edit that has come late.
 func (r *Replica) SetWatchGap(gap time.Duration) { r.watchGap.Store(int64(gap)) }
+
+func (r *Replica) gap() time.Duration { return time.Duration(r.watchGap.Load()) }
 
 // Log returns the edit log, for reading.
 func (r *Replica) Log() *editlog.Log { return r.log }
