@@ -75,7 +75,8 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 // keepLinks watches the links for trouble, and each round dials those missing.
 func (g *Gossip) keepLinks() {
 	const looksPerRound = 4
-	for look := 0; ; look++ {
+	every := g.Round / looksPerRound
+	for look, due := 0, time.Now(); ; look++ {
 		g.mu.Lock()
 		g.judgeLinks()
 		g.borrow()
@@ -83,7 +84,10 @@ func (g *Gossip) keepLinks() {
 			g.dialMissing()
 		}
 		g.mu.Unlock()
-		if !signal.Sleep(g.ctx, g.Round/looksPerRound) {
+		if due = due.Add(every); time.Until(due) < every/2 { // missed looks are not made up
+			due = time.Now().Add(every)
+		}
+		if !signal.Sleep(g.ctx, time.Until(g.ticks.nearest(due))) {
 			return
 		}
 	}

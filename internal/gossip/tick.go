@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -84,7 +85,23 @@ func (t *ticks) await(ctx context.Context, timer *time.Timer) { t.awaitOr(ctx, t
 // reports false if ctx has ended.
 func (t *ticks) awaitWork(ctx context.Context, timer *time.Timer, sentAt time.Time, appended, synced <-chan struct{}) bool {
 	t.awaitOr(ctx, timer, appended, synced)
-	return signal.Sleep(ctx, max(readsTake, t.held()/sendsPerTick-time.Since(sentAt)))
+	reads := readsTake
+	if runtime.GOMAXPROCS(0) == 1 {
+		// The readers are ready to run, so going behind them saves a waking. Now and then
+		// the scheduler lets one that has yielded go first, but not twice in a row.
+		runtime.Gosched()
+		runtime.Gosched()
+		reads = 0
+	}
+	return signal.Sleep(ctx, max(reads, t.held()/sendsPerTick-time.Since(sentAt)))
+}
+
+// nearest moves a time to a tick while the linger is stretched, so that it needs no waking of its own.
+func (t *ticks) nearest(at time.Time) time.Time {
+	if held := t.held(); held > 0 && held <= stretchMax {
+		return t.began.Add(at.Sub(t.began).Round(held))
+	}
+	return at
 }
 
 func (t *ticks) awaitOr(ctx context.Context, timer *time.Timer, one, other <-chan struct{}) {
