@@ -1,6 +1,7 @@
 package signal
 
 import (
+	"maps"
 	"sync"
 	"time"
 )
@@ -22,6 +23,7 @@ type Slack struct{ Repair, Upkeep Allowance }
 // Review is told what share of the cores stood idle in the time since the last.
 // It returns the share of a core that was idle, or that upkeep could give up.
 func (s *Slack) Review(idle float64, since time.Duration) (spare float64) {
+	idle = min(max(idle, 0), 1) // one failed reading of the kernel's counts is off by the whole uptime
 	repair, upkeep := s.Repair.collect(since), s.Upkeep.collect(since)
 	more := (idle - idleKept) / (1 - idleKept)
 	s.Repair.allow(repair + upkeep + more)
@@ -34,24 +36,28 @@ type Allowance struct {
 	mu       sync.Mutex
 	withheld float64
 	spent    time.Duration // since the last review
-	paidAt   time.Time     // when all the rests that are owed will be over
+	// These say when the rests that are owed will be over: by all the chores at the
+	// share that is allowed, and by those that have the same least share, at that.
+	paidAt      time.Time
+	leastPaidAt map[float64]time.Time
 }
 
-// Spend charges a slice of work, and returns how long the chore must now rest.
-// It gets the least share whatever else is waiting, so that it ends.
+// Spend charges a slice of work, and returns how long the chore must now rest. So that
+// they end, the chores that name one least share get it between them, whatever else is waiting.
 func (a *Allowance) Spend(worked time.Duration, least float64) time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	worked = min(worked, chargeMax)
 	a.spent += worked
-	share := max(1-a.withheld, least)
-	if share >= 1 {
+	if a.withheld <= 0 {
 		return 0
 	}
 	now := time.Now()
-	owed := min(max(a.paidAt.Sub(now), -worked)+time.Duration(float64(worked)/share), owedMax)
-	a.paidAt = now.Add(owed)
-	return owed
+	charge := func(paidAt time.Time, share float64) time.Time {
+		return now.Add(min(max(paidAt.Sub(now), -worked)+time.Duration(float64(worked)/share), owedMax))
+	}
+	a.paidAt, a.leastPaidAt[least] = charge(a.paidAt, max(1-a.withheld, least)), charge(a.leastPaidAt[least], least)
+	return min(a.paidAt.Sub(now), a.leastPaidAt[least].Sub(now))
 }
 
 func (a *Allowance) collect(since time.Duration) (share float64) {
@@ -64,5 +70,8 @@ func (a *Allowance) collect(since time.Duration) (share float64) {
 func (a *Allowance) allow(share float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.withheld = 1 - share
+	if a.withheld = 1 - share; a.leastPaidAt == nil {
+		a.leastPaidAt = map[float64]time.Time{}
+	}
+	maps.DeleteFunc(a.leastPaidAt, func(_ float64, paidAt time.Time) bool { return time.Until(paidAt) < 0 })
 }

@@ -61,3 +61,34 @@ func TestChoresTakeWhatLiveWorkLeaves(t *testing.T) {
 		})
 	}
 }
+
+// A member may send a state delta while it sends a replay, or takes one in.
+func TestAChoreKeepsItsLeastShareBesideOneThatIsOwedLess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lasts = 10 * time.Second
+		var slack Slack
+		slack.Review(0, time.Second)
+		var chores sync.WaitGroup
+		end := time.Now().Add(lasts)
+		for _, least := range []float64{1.0 / 20, 1.0 / 6, 1.0 / 3} {
+			chores.Go(func() {
+				var worked time.Duration
+				for ; time.Now().Before(end); worked += Slice {
+					time.Sleep(Slice)
+					time.Sleep(slack.Repair.Spend(Slice, least))
+				}
+				if got := float64(worked) / float64(lasts); math.Abs(got-least) > 0.01 {
+					t.Errorf("a chore that is owed %.3f of a full core got %.3f", least, got)
+				}
+			})
+		}
+		chores.Wait()
+	})
+}
+
+// What is spare is averaged over rounds, and told to peers without a sign.
+func TestAWildReadingLeavesNoLessThanNothingSpare(t *testing.T) {
+	if spare := new(Slack).Review(-1e6, time.Second); spare != 0 {
+		t.Errorf("%v of a core is spare", spare)
+	}
+}
