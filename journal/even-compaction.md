@@ -35,6 +35,7 @@ Those runs gathered 105%; `40327b1` took that to 115%, and pays for it in disk. 
 
 ## Not built
 
+[Books of phrases](phrase-books.md) have since replaced most of this zstd.
 A third of the store's CPU is zstd writing the base, and only fewer rewrites make that cheaper. Coding each value once with a trained dictionary would let
 compactions copy bytes. We estimate 11 µs an edit and 330 bytes, which still misses the aim for CPU, for a compressor of our own and dictionaries to train, keep and retire. Flushing
 in zstd would, by arithmetic, save 75 bytes an edit and cost half a microsecond.

@@ -81,7 +81,7 @@ sound, and could have brought back a replaced value. Since `b97af5e` each table 
 
 ## What is still dear
 
-This is as of `8dbccbf`. [Compaction has since been made even](even-compaction.md), with other numbers than those above.
+This is as of `8dbccbf`. [Compaction has since been made even](even-compaction.md), with other numbers than those above, and [cheaper](phrase-books.md).
 
 Compaction is 5 to 11 µs an edit, and two thirds of that is zstd. It is dearest in its first round, when no partition has yet
 gathered its full share. Compressing each value once, with a dictionary, would let compactions copy bytes; we estimate 4 µs saved, for more bytes

@@ -1,0 +1,78 @@
+# Books of phrases
+
+**Problem.** Compaction took an edit in `deep` from 9 µs to 16. In a profile of a store alone, 55% of its CPU was in zstd and S2, and under 5% in the merge's heap.
+A block holds some sixty records, and zstd learns their field names, words and digits anew in each one, every time that it is rewritten.
+
+## Options
+
+Blocks of 16 KiB, of the workload's records with dots from 600 origins, on one Intel core with warm caches.
+
+| | bytes a record | µs to pack one | to unpack |
+| --- | --- | --- | --- |
+| S2, as flushes were | 153 | 0.48 | about 0.25 |
+| zstd, as the base was | 114 | 1.5 | about 0.45 |
+| **4,096 learned phrases, twelve bits each** | 99 | 0.51 | 0.11 |
+
+The idea is FSST's, with wider codes and longer phrases. A short search found no such library for Go. We did not build the others, for this arithmetic:
+
+- **Copying coded values through a compaction,** as [we had thought of](even-compaction.md#not-built). Only about a third of the base is untouched when its turn comes, so it saves 0.2 µs more, and every book would have to outlive its tables.
+- **Values in files of their own.** Within the limit on disk, cleaning them packs each value about 1.45 times, and compaction packed it 1.33 times.
+- **Spending the disk that was saved** on rarer compactions: 0.2 µs, and values that no book suits would pay for it too.
+
+## The design
+
+`internal/phrase` and `table/packing.go`, landed in `7af7fcd`. Only stores of 1 GiB or more use it.
+
+- **A learner reads about one block in 250.** Each draft keeps the phrases, and pairs of phrases, that covered the most bytes. It becomes the book if it does 3% better on text that it has not seen.
+  The first is ready after some 3 MB, so a restart just learns again.
+- **Each table carries its book,** about 30 KiB, so there is none to keep or retire. Equal books are one in memory.
+- **A book has to win.** Every 32nd block is also packed the old way, and so is any that comes out larger than that trial allows. If phrases are over 5% worse, the old way is used until the next trial.
+  Blocks over 64 KiB, and flushes of under 512 KiB a table, never use a book.
+
+## Figures
+
+A throwaway program drove one store on one core, without rests: 12 million records, memtables of 48 MB, and 24 million updates, of which the second half count.
+The six runs were made at once. New is `152ce0f`'s store, and old is `6de30d3`.
+
+| | old | new |
+| --- | --- | --- |
+| µs an edit | 5.69; 5.91; 5.77 | 3.94; 4.19; 4.04 |
+| bytes written an edit | 295 to 297 | 237 |
+| disk, over the compressed size | 2.49; 2.51; 2.49 | 2.25; 2.27; 2.29 |
+| a scan, µs a record | 1.06; 1.09; 1.14 | 0.68; 0.65; 0.64 |
+| a read, µs | 45; 43; 44 | 24; 24; 25 |
+| heap of the opened store, MB | 18.1 to 18.7 | 19.5 to 19.9 |
+| values cut from Go source, 8 million, one run: µs an edit; bytes | 6.64; 385 | 4.49; 318 |
+| random values, likewise | 2.89; 429 | **2.97**; 429 |
+
+The old disk figure is above `deep`'s, since here every record has a dot and a time of its own from the start.
+
+`depot-lab bench deep --members 2 --records 13000000 --rate 15000 --duration 7m --memory 400MiB --seed 1`, two runs each, one after another, on six cores with 9 to 11 busy in the machine.
+New is `6de30d3` with the change of `7af7fcd`.
+
+| | old | new |
+| --- | --- | --- |
+| µs an edit before compaction | 10.2; 10.9 | **10.7**; 10.9 |
+| in two minutes near the end | 17.9; 17.0 | 13.0; 13.6 |
+| over the run | 14.4; 14.3 | 12.0; 12.2 |
+| bytes written an edit | 371; 371 | 298; 300 |
+| disk, over the compressed size | 2.01; 2.01 | 1.79; 1.80 |
+| read p99, ms | 6.2; 5.7 | 3.9; 4.3 |
+| resident, MiB | 422; 419 | 420; 420 |
+
+**The aim of 10 µs is still missed,** and these runs say nothing of the full size.
+
+## What it costs
+
+A flush is no cheaper, and perhaps a few percent dearer. The learner stops its writer for 3 to 4 ms to make a draft: eight times after a start, and then once in 130 MB.
+Flushes are smaller, so by arithmetic about a quarter more of them gather, each with its files and filter. The store's format is now 4, which older binaries refuse.
+All these figures are from one Intel machine. On the cluster's AMD machines the coder of `7af7fcd` was two to four times slower.
+
+## What lost
+
+- **One lane.** Each phrase's length says where the next starts, so the processor waits: 1.14 µs a record, against 0.68 with two lanes and 0.63 with four. Eight gave 2% more.
+- **A book in every flush.** With tables of about 100 KB, an edit wrote 357 bytes against the old 309. Hence the 512 KiB.
+- **Phrases kept in the hash slots** were 6% quicker, in tables six times the size.
+- **A heap that sinks to the bottom and climbs back** makes fewer comparisons, but took 4.1 s against 3.1.
+
+Fetching the whole of a flush's next values ahead saved about 0.07 µs an edit in the profile, which is under the noise of the totals. It stayed, in `152ce0f`.
