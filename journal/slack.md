@@ -49,3 +49,6 @@ machines, whose floor of an eighth was too much for it, and which was then one o
 
 **Wrong guess.** We reckoned an eighth of a core enough for a replay to gain on a full load. But a chore measures its slices by the clock, and on a full core half of that is spent waiting. One replay ran at 13,000 to
 31,000 edits a second for a minute. Its floor is now a sixth, and it is cheaper.
+
+**The floors were not floors.** All of a member's repairs queued for their rests together, each charged at its own floor. So beside a state delta a replay got a twenty-sixth of a full core, not a sixth, and with a
+catch-up too all three got 3.5%. A test on a made-up clock showed it; no run on machines did. Since `c5c2049` each floor has its own queue, and a chore rests for the shorter of that and the shared one.
