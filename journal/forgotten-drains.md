@@ -23,14 +23,9 @@ used to fall silent for good, and the reopened removal would then have waited fo
 **Nobody finishes a reopened removal unasked.** A certificate that is accepted again is something an operator should hear of, so it is a condition.
 A forced removal has a record of its own, which nothing reopens or overwrites.
 
-**Left.** A disk that answers with no peer (an unnoticed rollback, `--accept-stale-data`) announces nothing. An older binary ignores the record, and keeps the member removed.
+**Left.** A disk that answers with no peer announces nothing, and [needs an operator](edits-of-the-removed.md). An older binary ignores the record, and keeps the member removed.
 
 ## What random schedules found
 
 `TestSchedulesOfSalvageAndRemovals` is new. With the announcement switched off, 16 of 200 seeds failed; with copies neither widened nor swept, about half of the salvage seeds.
-On the real code two seeds failed, in about 3,400, and **the test was changed for both, not the system:**
-
-- Seed 414 of a draft: the member that had answered `removed` lost its disk before that spread. The leaver had fallen silent, so no drain could end. No write was judged lost, and
-  it was so before. Letting the leaver speak would let it refill an empty disk. The test's operator now uses `--force` in that case alone, as the runbook says.
-- Seed 210: the one peer that held the announcement lost its disk too, and two writes were stranded. The promises had named that already; the test now excuses it. A note signed by that
-  peer, which the leaver could show to others, would close it.
+On the real code two seeds failed, in about 3,400, and **at first the test was changed for both.** That was wrong, and [has been undone](edits-of-the-removed.md).

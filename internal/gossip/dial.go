@@ -80,7 +80,7 @@ func (g *Gossip) keepLinks() {
 		g.mu.Lock()
 		g.judgeLinks()
 		g.borrow()
-		if look%looksPerRound == 0 && !g.removed() {
+		if look%looksPerRound == 0 && g.callsIn(look/looksPerRound) {
 			g.dialMissing()
 		}
 		g.mu.Unlock()
@@ -173,7 +173,11 @@ func (g *Gossip) dial(to causal.MemberID) bool {
 	}
 	g.dialer.dialing[to] = true
 	g.workers.Go(func() {
-		conn, hangUp, err := g.call(g.ctx, to, kindLink, func() []byte { return []byte(g.Endpoint.Identity.Self().Address) })
+		kind := kindLink
+		if g.removed() {
+			kind = kindRetiredLink
+		}
+		conn, hangUp, err := g.call(g.ctx, to, kind, func() []byte { return []byte(g.Endpoint.Identity.Self().Address) })
 		var detail []byte
 		if err == nil {
 			defer hangUp()
@@ -186,7 +190,7 @@ func (g *Gossip) dial(to causal.MemberID) bool {
 		if err == nil {
 			err = g.runLink(newLink(conn, g.self))
 		} else if errors.Is(err, refusedRemoved) {
-			g.hearRemoved(detail)
+			g.hearRemoved(conn, detail)
 		}
 		g.Logger.Debug("no link", "to", g.name(to), "error", err)
 	})

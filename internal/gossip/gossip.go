@@ -143,7 +143,7 @@ func (g *Gossip) answer(conn *mesh.Conn) {
 	case err != nil:
 	case g.Replica.Roster().Removed(conn.Peer):
 		err = g.refuseRemoved(g.ctx, conn)
-	case g.removed(): // an empty disk does not know, and would take this copy for a current one
+	case g.removed() && !g.servesRetired(conn.Peer, kind):
 		err = refusedRetired.send(conn)
 	default:
 		err = g.serve(conn, kind, payload)
@@ -154,6 +154,11 @@ func (g *Gossip) answer(conn *mesh.Conn) {
 func (g *Gossip) serve(conn *mesh.Conn, kind byte, request []byte) error {
 	switch kind {
 	case kindLink:
+		return g.acceptLink(conn, request)
+	case kindRetiredLink:
+		if g.Standing.Get().Stale != "" {
+			return refusedStale.send(conn)
+		}
 		return g.acceptLink(conn, request)
 	case kindReplay:
 		return g.serveReplay(conn, request)

@@ -35,7 +35,9 @@ const (
 	kindDone
 	kindTransfer
 	kindValues
-	kindResync // a transfer that will ask for every record
+	kindResync      // a transfer that will ask for every record
+	kindRetiredLink // a link whose caller has been told that it is removed
+	kindOwed        // its answer to being refused: one edit of its own that the peer lacks
 )
 
 const (
@@ -52,6 +54,7 @@ const (
 	refusedRemoved refusal = "you have been removed from the cluster"
 	refusedRetired refusal = "I have been removed from the cluster"
 	refusedBusy    refusal = "busy; ask another"
+	refusedStale   refusal = "I must catch up with a current member first"
 	// Unlike being busy, this can last for hours, and nobody should wait for it.
 	refusedSyncing refusal = "I need a full resync myself"
 	refusedGone    refusal = "that snapshot is gone"

@@ -12,6 +12,13 @@ import (
 	"depotledger.example/depot/internal/standing"
 )
 
+const (
+	// retiredCallRounds is how often a drained member that owes nothing asks whether it is still removed.
+	retiredCallRounds = 8
+	// dotBytesMax is above the size of any dot.
+	dotBytesMax = 32
+)
+
 // An announcement tells the roster that this member has caught up from an old or empty
 // disk. Such a disk may have forgotten a drain, so the member takes no write until a
 // peer holds the record, which voids that drain. One serves for the whole run, which forgets
@@ -23,7 +30,7 @@ type announcement struct {
 
 // announced makes the announcement if need be, and reports whether a peer holds it. It needs mu.
 func (g *Gossip) announced() bool {
-	if g.Standing.Get().Removed || g.removed() { // it takes no writes, so its removal must stand
+	if g.removed() { // it takes no writes, so its removal must stand
 		return true
 	}
 	a := &g.state.announcement
@@ -55,6 +62,30 @@ func (g *Gossip) turnAway(conn *mesh.Conn) {
 	defer closeWith(ctx, conn)()
 	_, _, _ = conn.Receive(addressBytesMax)
 	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "error", g.refuseRemoved(ctx, conn))
+	if g.Replica.Roster().Forced(conn.Peer) {
+		return
+	}
+	if payload, err := expect(conn, kindOwed, dotBytesMax); err == nil {
+		g.noteOwed(ctx, conn.Peer, payload)
+	}
+}
+
+// noteOwed records a removed member's word that it holds more edits. Only an operator can
+// tell it from a thief, so that opens nothing, and one record serves until an operator acts.
+func (g *Gossip) noteOwed(ctx context.Context, peer causal.MemberID, payload []byte) {
+	r := codec.NewReader(payload)
+	owed, clock := causal.ReadDot(r), g.Replica.Clock()
+	if r.Done() != nil || owed.Origin.Member() != peer || clock.Covers(owed) || !g.Ready() || g.removed() {
+		return
+	}
+	members, err := g.Replica.CurrentRoster(ctx)
+	if err != nil || !members.Removed(peer) || members.Owes(peer, clock) || members.Leaving(g.self) {
+		return
+	}
+	fact := roster.Fact{Owing: peer, Attempt: members.Attempt(peer), Edits: causal.Clock{owed.Origin: owed.Counter}.Append(nil)}
+	if err := g.Replica.Declare(ctx, fact); err != nil {
+		g.Logger.Debug("cannot record that a removed member holds edits", "error", err) // it calls again
+	}
 }
 
 // refuseRemoved also tells a member that was drained which of its edits are here.
@@ -70,20 +101,47 @@ func (g *Gossip) refuseRemoved(ctx context.Context, conn *mesh.Conn) error {
 	return refusedRemoved.sendWith(conn, held.Append(nil))
 }
 
-// hearRemoved stops this member's writes for good. It goes on calling while the peer may
-// lack some of its edits, since an announcement that has yet to spread may reopen the removal.
-func (g *Gossip) hearRemoved(detail []byte) {
-	own := g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self })
+// hearRemoved stops this member's writes for good, and tells the peer if it lacks some of them.
+func (g *Gossip) hearRemoved(conn *mesh.Conn, detail []byte) {
+	forced := len(detail) == 0
+	var owed []causal.Dot
+	if !forced {
+		own := g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self })
+		owed = own.Beyond(causal.ReadClock(codec.NewReader(detail))).Dots()
+	}
 	disk := g.Standing.Get()
-	owes := len(detail) > 0 && (disk.Stale != "" || !causal.ReadClock(codec.NewReader(detail)).CoversAll(own))
-	if !disk.Removed || disk.Owes && !owes {
-		g.Standing.Change(func(s *standing.Standing) { s.Removed, s.Owes = true, owes })
+	owes := len(owed) > 0 || !forced && disk.Stale != ""
+	if !disk.Removed || disk.Owes != owes || forced && !disk.Forced {
+		g.Standing.Change(func(s *standing.Standing) {
+			s.Removed, s.Forced = true, s.Forced || forced
+			s.Owes = owes && !s.Forced
+		})
 		g.saveStanding()
+	}
+	if len(owed) > 0 {
+		_ = conn.Send(kindOwed, owed[0].Append(nil)) // the next call says it again
 	}
 }
 
-// removed reports whether this member knows that it is out of the cluster, with nothing left to hand over.
+// removed reports whether this member has been told that it is out of the cluster.
 func (g *Gossip) removed() bool {
+	return g.Standing.Get().Removed || g.Replica.Roster().Removed(g.self)
+}
+
+// callsIn reports whether this member dials in a round. Only a forced removal silences it:
+// any other may be reopened, or be lost with the disk that took it. It needs mu.
+func (g *Gossip) callsIn(round int) bool {
 	disk := g.Standing.Get()
-	return disk.Removed && !disk.Owes || g.Replica.Roster().Removed(g.self)
+	if disk.Forced || g.roster.Forced(g.self) {
+		return false
+	}
+	return !disk.Removed || disk.Owes || len(g.links) > 0 || round%retiredCallRounds == 0
+}
+
+// servesRetired reports whether a removed member takes a call. An empty disk would take its copy
+// for a current one, so it serves only a peer that has accepted its link, knowing what it is.
+func (g *Gossip) servesRetired(peer causal.MemberID, kind byte) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return kind != kindLink && kind != kindRetiredLink && g.links[peer] != nil
 }

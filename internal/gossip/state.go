@@ -48,7 +48,7 @@ func (g *Gossip) review() {
 	var m mood
 	// With no peer to resync from, a refused member's own copy is the best there is.
 	ready := disk.Stale == "" && (!s.resync || len(g.links) == 0)
-	if ready && !disk.Removed { // or an empty disk would take this copy for a current one
+	if ready && !g.removed() { // or an empty disk would take this copy for a current one
 		m |= moodReady
 	}
 	if s.resync || s.transferring || s.farBehind || s.stopped {

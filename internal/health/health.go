@@ -39,10 +39,11 @@ type Facts struct {
 	Stale             string // why the disk is not trusted
 	Refused, Isolated bool
 	Leaving, Removed  bool
-	// Owes says that it was removed with edits that others may lack. Reopened names the members whose removal that has undone.
-	Owes       bool
-	Reopened   []string
-	WithoutBBR bool
+	// Owes says that it was removed with edits that others may lack. Owing names other
+	// members that say so, and Reopened those that have been let in to drain again.
+	Owes            bool
+	Owing, Reopened []string
+	WithoutBBR      bool
 	// Salvaging says that own edits are yet to be put back. MayHoldOwn names whom that waits for.
 	Salvaging  bool
 	MayHoldOwn []string
@@ -61,7 +62,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, syncing, salvaging, noRoom, departing, reopened, isolated, certificate, otherProtocol, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, syncing, salvaging, noRoom, departing, owing, reopened, isolated, certificate, otherProtocol, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -123,7 +124,7 @@ func departing(f Facts) *Condition {
 	case f.Removed && f.Owes:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster, and may hold edits that it has not handed over",
 			"it takes no writes, and those edits are nowhere else",
-			"keep it running until every member has been in reach; if the others then say removal_reopened, remove it again"}
+			"keep it running and in reach of the others; if they say removal_incomplete or removal_reopened, remove it again"}
 	case f.Removed:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster",
 			"it takes no writes, and its records are no longer kept up to date",
@@ -135,11 +136,20 @@ func departing(f Facts) *Condition {
 	return nil
 }
 
+func owing(f Facts) *Condition {
+	if len(f.Owing) == 0 {
+		return nil
+	}
+	return &Condition{"removal_incomplete", Warning, "whoever has the key of " + list(f.Owing) + ", which was removed, says that it holds edits that this member lacks",
+		"it stays shut out, and those edits stay there, until it is removed again, which lets it in to drain",
+		"if that is your own depot, depot member remove " + f.Owing[0] + "; if its disk may be in other hands, add --force"}
+}
+
 func reopened(f Facts) *Condition {
 	if len(f.Reopened) == 0 {
 		return nil
 	}
-	return &Condition{"removal_reopened", Warning, "the removal of " + list(f.Reopened) + " missed that its disk had been refilled, so it may have taken more writes",
+	return &Condition{"removal_reopened", Warning, "the removal of " + list(f.Reopened) + " has been reopened, since it may hold writes that it has not handed over",
 		"it is leaving once more: its certificate is accepted, and trimming waits for it",
 		"depot member remove " + f.Reopened[0] + ", with --force if it is gone for good or was stolen"}
 }

@@ -61,14 +61,14 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 // RemoveMember takes the next step in removing a member, and reports whether it
 // is done. The member first stops taking writes and names its last edits, and is
 // removed only once they are all here. force skips that, and strands any edits
-// that only it holds.
+// that only it holds. A removed member that has said it holds more is let in to drain again.
 func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error) {
 	members := n.roster()
 	m, ok := members.Named(name)
 	switch {
 	case !ok:
 		return false, fmt.Errorf("%s: %w", name, ErrNoSuchMember)
-	case members.Forced(m.ID) || members.Removed(m.ID) && !force:
+	case members.Forced(m.ID) || members.Removed(m.ID) && !force && !members.Owes(m.ID, n.run.Load().replica.Clock()):
 		return true, nil
 	case m.ID == n.Self().ID:
 		return false, ErrRemoveSelf
@@ -77,22 +77,25 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	if err != nil {
 		return false, err
 	}
+	attempt := members.Attempt(m.ID)
 	switch edits, drained := members.Drained(m.ID); {
 	case force:
 		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID})
+	case members.Removed(m.ID):
+		err = r.Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
 	case drained && r.Clock().CoversAll(edits):
-		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID, Edits: edits.OfMember(m.ID).Append(nil)})
+		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil)})
 	case !members.Leaving(m.ID):
 		err = r.Declare(ctx, roster.Fact{Leaving: m.ID})
 	}
 	return removed && err == nil, err
 }
 
-// Leaving reports whether the member of that name has been told to take no more writes.
+// Leaving reports whether the member of that name is on its way out, and not yet removed.
 func (n *Node) Leaving(name string) bool {
 	members := n.roster()
 	m, ok := members.Named(name)
-	return ok && members.Leaving(m.ID)
+	return ok && members.Leaving(m.ID) && !members.Removed(m.ID)
 }
 
 // admitFact returns the replica, if this member may change the roster.
@@ -119,7 +122,7 @@ func (n *Node) drain(ctx context.Context, current *run) {
 	if err == nil {
 		// It may hold the only copy of what an earlier leaver handed over.
 		edits := current.replica.ClockOf(func(m causal.MemberID) bool { return members.Leaving(m) || members.Removed(m) })
-		err = current.replica.Declare(ctx, roster.Fact{Drained: self, Edits: edits.Append(nil)})
+		err = current.replica.Declare(ctx, roster.Fact{Drained: self, Attempt: members.Attempt(self), Edits: edits.Append(nil)})
 	}
 	if err != nil {
 		n.opts.Logger.Debug("cannot name this member's last edits yet", "error", err) // each round tries again

@@ -42,6 +42,11 @@ type Fact struct {
 	// It may have forgotten that it had drained, so a drain that does not name the origin is void.
 	Returned causal.Origin `json:"returned,omitempty"`
 	Copies   *Copies       `json:"copies,omitempty"`
+	// Owing is a member that was drained and removed, and has since said that it holds more Edits.
+	Owing causal.MemberID `json:"owing,omitempty"`
+	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
+	// higher one reopens it again: earlier drains, debts and unforced removals are then void.
+	Attempt uint64 `json:"attempt,omitempty"`
 	// Edits is the encoded clock of what a Drained member hands over: all its own
 	// edits, and those that it holds of others who are leaving or have left. A removal
 	// repeats the member's own part, unless it is forced.
@@ -62,6 +67,8 @@ func (f Fact) Record() (key string, value []byte) {
 		key = fmt.Sprint("left/", f.Removed)
 	case f.Removed != 0:
 		key = fmt.Sprint("removed/", f.Removed)
+	case f.Owing != 0:
+		key = fmt.Sprint("owing/", f.Owing)
 	case f.Copies != nil:
 		key = fmt.Sprint("copies/", f.Copies.Origin)
 	case f.Returned != 0:
@@ -81,6 +88,8 @@ type Roster struct {
 	leaving  map[causal.MemberID]bool
 	drained  map[causal.MemberID]causal.Clock
 	left     map[causal.MemberID]causal.Clock // what each removal after a drain had waited for
+	owing    map[causal.MemberID]causal.Clock
+	attempt  map[causal.MemberID]uint64
 	forced   map[causal.MemberID]bool
 	removed  map[causal.MemberID]bool
 	revoked  map[string]bool
@@ -97,6 +106,8 @@ func New(founders []Member, values [][]byte) *Roster {
 		leaving: map[causal.MemberID]bool{},
 		drained: map[causal.MemberID]causal.Clock{},
 		left:    map[causal.MemberID]causal.Clock{},
+		owing:   map[causal.MemberID]causal.Clock{},
+		attempt: map[causal.MemberID]uint64{},
 		forced:  map[causal.MemberID]bool{},
 		removed: map[causal.MemberID]bool{},
 		revoked: map[string]bool{},
@@ -105,10 +116,15 @@ func New(founders []Member, values [][]byte) *Roster {
 	for _, m := range founders {
 		r.all[m.ID] = m
 	}
+	var facts []Fact
 	for _, value := range values {
 		if f := (Fact{}); json.Unmarshal(value, &f) == nil {
-			r.learn(f)
+			facts = append(facts, f)
 		}
+	}
+	slices.SortStableFunc(facts, func(a, b Fact) int { return cmp.Compare(a.Attempt, b.Attempt) })
+	for _, f := range facts {
+		r.learn(f)
 	}
 	for _, origin := range r.returned {
 		m := origin.Member()
@@ -123,7 +139,13 @@ func New(founders []Member, values [][]byte) *Roster {
 	return r
 }
 
+// learn must be given the facts in the order of their attempts.
 func (r *Roster) learn(f Fact) {
+	if m := cmp.Or(f.Leaving, f.Drained, f.Removed, f.Owing); f.Attempt > r.attempt[m] {
+		r.attempt[m], r.leaving[m], r.removed[m], r.left[m] = f.Attempt, true, r.forced[m], causal.Clock{}
+		delete(r.drained, m)
+		delete(r.owing, m)
+	}
 	switch {
 	case f.Admitted != nil:
 		r.all[f.Admitted.ID] = *f.Admitted
@@ -135,6 +157,8 @@ func (r *Roster) learn(f Fact) {
 		r.leaving[f.Removed], r.removed[f.Removed], r.left[f.Removed] = true, true, f.editsAnd(r.left[f.Removed])
 	case f.Removed != 0:
 		r.removed[f.Removed], r.forced[f.Removed] = true, true
+	case f.Owing != 0:
+		r.owing[f.Owing] = f.editsAnd(r.owing[f.Owing])
 	case f.Returned != 0:
 		r.returned = append(r.returned, f.Returned)
 	case f.Copies != nil && f.Copies.Swept >= r.copies[f.Copies.Origin].Swept:
@@ -205,9 +229,30 @@ func (r *Roster) Removed(id causal.MemberID) bool { return r.removed[id] }
 // Forced reports whether the member is out for good, whatever edits it may hold.
 func (r *Roster) Forced(id causal.MemberID) bool { return r.forced[id] }
 
-// Reopened names the members that are leaving once more, since their removal missed a return.
-func (r *Roster) Reopened() (names []string) {
-	for _, id := range slices.DeleteFunc(slices.Sorted(maps.Keys(r.left)), r.Removed) {
+// Attempt counts how often an operator has reopened the member's removal.
+func (r *Roster) Attempt(id causal.MemberID) uint64 { return r.attempt[id] }
+
+// Owes reports whether a member that was drained and removed says that it holds edits beyond clock.
+func (r *Roster) Owes(id causal.MemberID, clock causal.Clock) bool {
+	return r.removed[id] && !r.forced[id] && !clock.CoversAll(r.owing[id])
+}
+
+// Owing names the members that Owes is true of.
+func (r *Roster) Owing(clock causal.Clock) []string {
+	return r.namesForRemoval(r.owing, func(id causal.MemberID) bool { return r.Owes(id, clock) })
+}
+
+// Reopened names the members that are leaving once more, since their removal missed some edits.
+func (r *Roster) Reopened() []string {
+	return r.namesForRemoval(r.left, func(id causal.MemberID) bool { return !r.removed[id] })
+}
+
+// namesForRemoval returns names by which Named finds the chosen members, and no namesake.
+func (r *Roster) namesForRemoval(among map[causal.MemberID]causal.Clock, chosen func(causal.MemberID) bool) (names []string) {
+	for _, id := range slices.Sorted(maps.Keys(among)) {
+		if !chosen(id) {
+			continue
+		}
 		name := r.Name(id)
 		if m, _ := r.Named(name); m.ID != id {
 			name = Member{ID: id, Name: name}.exactName()

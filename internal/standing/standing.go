@@ -47,8 +47,10 @@ type Standing struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Marker identifies the file made at the first start, which no copy shares.
 	Marker string `json:"marker,omitempty"`
-	// Removed says that a peer has refused this member as removed, and Owes that it may have lacked some of its edits.
+	// Removed says that a peer has refused this member as removed, Forced that this is
+	// final, and Owes that the last to refuse it may have lacked some of its edits.
 	Removed bool `json:"removed,omitempty"`
+	Forced  bool `json:"forced,omitempty"`
 	Owes    bool `json:"owes,omitempty"`
 	// LostRuns are runs that this disk is known to hold only in part, or not at
 	// all. A session of theirs that is ahead of it is no news.

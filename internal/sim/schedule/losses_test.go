@@ -26,7 +26,7 @@ func TestSchedulesOfSalvageAndRemovals(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*schedules+4)/5; seed++ {
 		t.Run(fmt.Sprint("seed/", seed), func(t *testing.T) {
 			t.Parallel()
-			l := losses{Rand: rand.New(rand.NewPCG(seed, 4)), dismissed: map[*sim.Member]bool{}, refilled: map[*sim.Member]bool{}, unheard: map[*sim.Member]bool{}}
+			l := losses{Rand: rand.New(rand.NewPCG(seed, 4)), dismissed: map[*sim.Member]bool{}}
 			config := sim.Config{Members: 3 + l.IntN(3), Retention: []time.Duration{12 * time.Second, 168 * time.Hour}[l.IntN(2)]}
 			sim.Run(t, config, func(c *sim.Cluster) {
 				l.Cluster = c
@@ -45,16 +45,7 @@ type losses struct {
 	writes    []*written
 	views     []view
 	dismissed map[*sim.Member]bool
-	removals  []removal
 	wipes     int
-	// A refilled leaver is unheard if the peer that held its announcement may have lost that too.
-	refilled, unheard map[*sim.Member]bool
-}
-
-// A removal is acknowledged from one disk, like any write. If that is lost, only force ends it.
-type removal struct {
-	of, at *sim.Member
-	lost   bool
 }
 
 type written struct {
@@ -122,7 +113,7 @@ func (l *losses) request(m *sim.Member) {
 	if len(l.views) > 0 && l.IntN(3) > 0 {
 		v = l.views[l.IntN(len(l.views))]
 	}
-	w := &written{at: m, key: v.key, saw: v.values, mayBeLost: l.unheard[m]}
+	w := &written{at: m, key: v.key, saw: v.values}
 	if l.IntN(4) > 0 {
 		w.value = fmt.Sprint("v", len(l.writes))
 	}
@@ -183,17 +174,9 @@ func (l *losses) logEnd(m *sim.Member) (path string, end int) {
 	return path, len(bytes.TrimRight(data, "\x00"))
 }
 
-// wipe may lose what the member wrote, and the one other copy that a drain waits for.
+// wipe may lose what the member wrote, and nothing else.
 func (l *losses) wipe(m *sim.Member) {
-	l.excuse(func(w *written) bool { return w.at == m || l.dismissed[w.at] })
-	for leaver := range l.dismissed {
-		only := m.Clock().OfMember(leaver.ID).Beyond(l.Members[0].Clock())
-		l.unheard[leaver] = leaver != m && (l.unheard[leaver] || l.refilled[leaver] && len(only) > 0)
-	}
-	l.refilled[m] = true
-	for i, r := range l.removals {
-		l.removals[i].lost = r.lost || r.at == m && !l.Members[0].Node().Replica().Roster().Removed(r.of.ID)
-	}
+	l.excuse(func(w *written) bool { return w.at == m })
 	l.wipes++
 	m.Wipe()
 	m.Start()
@@ -238,21 +221,17 @@ func (l *losses) dismiss(m, via *sim.Member) {
 	l.dismissed[m] = true
 	removed, err := via.Node().RemoveMember(l.T.Context(), m.Name, false)
 	l.Note("ask %s to remove %s: %t, %v", via, m, removed, err)
-	if removed && via != m {
-		l.removals = append(l.removals, removal{of: m, at: via})
-	}
 }
 
 // settle heals the network, and does as an operator would until nothing more is to come.
 func (l *losses) settle() {
 	l.Heal()
 	staying := slices.DeleteFunc(slices.Clone(l.Members), func(m *sim.Member) bool { return l.dismissed[m] })
-	began, calmSince := time.Now(), time.Now()
+	calmSince := time.Now()
 	l.Await("the removals, salvage and trimming to end", 120, func() bool {
 		calm := l.Level(staying...)
 		for m := range l.dismissed {
-			force := time.Since(began) > 3*sim.ConvergeRounds*l.Config.Round && slices.ContainsFunc(l.removals, func(r removal) bool { return r.of == m && r.lost })
-			removed, _ := l.Members[0].Node().RemoveMember(l.T.Context(), m.Name, force)
+			removed, _ := l.Members[0].Node().RemoveMember(l.T.Context(), m.Name, false)
 			calm = calm && removed
 		}
 		for _, m := range staying {

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 
 	"depotledger.example/depot/internal/node"
@@ -301,6 +302,95 @@ func TestALeaverThatWasRefilledAndTookWritesAgainIsDrainedAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leaver's own disk is whole in each, and nobody else holds its write or any sign of it.
+func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testing.T) {
+	t.Parallel()
+	forgetting := func(acceptStale bool) func(*sim.Cluster) {
+		return func(c *sim.Cluster) {
+			a, _, leaving := abc(c)
+			leaving.PowerCut()
+			beforeTheDrain := leaving.Disk.Image()
+			leaving.Start()
+			c.Await("the removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+			c.Partition(leaving)
+			if acceptStale {
+				leaving.Wipe()
+				leaving.Options.AcceptStaleData = true
+			} else {
+				leaving.RollBack(beforeTheDrain)
+			}
+			leaving.Start()
+			leaving.Put(wagon, "taken after the drain", nil)
+		}
+	}
+	for name, strand := range map[string]func(*sim.Cluster){
+		"the announcement is lost": func(c *sim.Cluster) {
+			_, unaware, _ := refilledInIgnorance(c, true)
+			unaware.Wipe()
+			unaware.Start()
+		},
+		"rolled back unnoticed":     forgetting(false),
+		"told to accept stale data": forgetting(true),
+	} {
+		for _, force := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/force=", force), func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+					a, b, leaving := abc(c)
+					seen := a.Put("deleted", "x", nil)
+					c.Converge()
+					strand(c)
+					c.Net.Mend(a, b)
+					a.Delete("deleted", seen)
+					a.Put("secret", "x", nil)
+					settle(c, a, b)
+					c.Heal()
+					c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") && has(b, "removal_incomplete") })
+
+					// So far it could be a thief.
+					edits := a.Clock().Total()
+					c.Rounds(sim.ConvergeRounds)
+					a.Want(wagon)
+					leaving.Want("secret")
+					check(c, a.Status().Members == 2 && a.Clock().Total() <= edits+1, "its word alone has changed something")
+
+					c.Await("the second removal", sim.ConvergeRounds, remove(c, a, leaving, force))
+					c.Rounds(sim.ConvergeRounds)
+					settle(c, a, b)
+					check(c, remove(c, b, leaving, false)() && b.Status().Members == 2 && !has(b, "removal_incomplete"), "it is not over")
+					b.Want("deleted")
+					if force {
+						b.Want(wagon)
+						leaving.Want("secret")
+					} else {
+						b.Want(wagon, "taken after the drain")
+					}
+				})
+			})
+		}
+	}
+}
+
+// The lost disk also had the one other copy of what the leaver handed over.
+func TestARemovalThatWasLostWithItsDiskCanBeRepeatedWithoutForce(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, asked, leaving := abc(c)
+		c.Converge()
+		c.Partition(a)
+		leaving.Put(wagon, "x", nil)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, asked, leaving, false))
+		c.Rounds(sim.ConvergeRounds)
+		check(c, has(leaving, "member_removed"), "it has not been told")
+		asked.Wipe()
+		asked.Start()
+		c.Heal()
+		c.Await("the second removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+		settle(c, a, asked)
+		asked.Want(wagon, "x")
+	})
 }
 
 // Whoever was refilled may be a thief.
