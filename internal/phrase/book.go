@@ -10,6 +10,7 @@ package phrase
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"unique"
 
@@ -24,6 +25,9 @@ const (
 	// A phrase and its length are moved in one instruction.
 	phraseBytes = 16
 	lengthMax   = phraseBytes - 1
+	// A text of warmFromBytes needs much of the book. On a busy host little of that is still in
+	// the cache, and fetching all its lines in order is quicker than missing them one by one.
+	warmFromBytes, lineBytes = 4 << 10, 64
 )
 
 // A phrase is its bytes, then zeros, and last its length.
@@ -59,6 +63,13 @@ func ReadBook(r *codec.Reader) Book {
 // Decode appends to b the text that the book's Encoder was given. Any bytes decode to something.
 func (k Book) Decode(b, encoded []byte) []byte {
 	phrases := k.phrases.Value()[:codes*phraseBytes]
+	if len(encoded) >= warmFromBytes/3 {
+		var sum byte
+		for at := 0; at < len(phrases); at += lineBytes {
+			sum += phrases[at]
+		}
+		runtime.KeepAlive(sum)
+	}
 	// put moves a whole phrase, and leaves what is too much to be overwritten.
 	put := func(b []byte, code uint) []byte {
 		p := phrases[code%codes*phraseBytes:][:phraseBytes]

@@ -2,6 +2,7 @@ package phrase
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -145,6 +146,9 @@ func (e *Encoder) advance(parts *[lanes]lane, text []byte, found []match) (moved
 func (e *Encoder) Encode(b, text []byte) []byte {
 	p := parsers.Get().(*parser)
 	defer parsers.Put(p)
+	if len(text) >= warmFromBytes {
+		e.warm()
+	}
 	found := p.parse(e, text)
 	for ; len(found) >= 2; found = found[2:] {
 		two := found[0].code() | found[1].code()<<codeBits
@@ -154,6 +158,18 @@ func (e *Encoder) Encode(b, text []byte) []byte {
 		b = binary.LittleEndian.AppendUint16(b, uint16(found[0].code()))
 	}
 	return b
+}
+
+// warm leaves out the short phrases, since a text uses few of their places.
+func (e *Encoder) warm() {
+	var sum match
+	for i := 0; i < len(e.phrases); i += lineBytes / phraseBytes {
+		sum += match(e.phrases[i][0])
+	}
+	for i := 0; i < len(e.long); i += lineBytes / 2 {
+		sum += e.middling[i] + e.long[i]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // AppendBook appends what is needed to decode, which is about 30 KiB.
