@@ -26,8 +26,10 @@ Touching the heap alone changed nothing. So these two are the whole tail at that
 | Stacks do not shrink; the sockets are looked at each millisecond of a sweep; garbage grows the heap by 1 MiB a second, not 4 | `e860c91` | no gap in 30 s was the collector's; 38 remained, nearly all of them page faults |
 | A hot record's ancestors are gathered on the stack | `a572384` | 5,230 bytes an edit under Zipf became 4,470; no gain in CPU that we could see |
 
-**The price.** A request's strings, all but its path, now point into a buffer that the next request overwrites, so a handler that keeps one must copy it.
-`depot serve` adds `gcshrinkstackoff=1` to `GODEBUG` when it restarts itself; the largest of 30 members in `wide` was 56.7 MiB, against 56.2. And we lean on when Go runs finalizers and cleanups, for speed only.
+**One part was taken back.** `368e387` also made a request's strings point into a buffer that the next request overwrote. That saved a fifth of the garbage, but tokens and sessions are remembered by their text, and one
+missing copy would give one client another's rights. The figures here were taken with it.
+
+**The price.** `depot serve` adds `gcshrinkstackoff=1` to `GODEBUG` when it restarts itself; the largest of 30 members in `wide` was 56.7 MiB, against 56.2. And we lean on when Go runs finalizers and cleanups, for speed only.
 
 ## Before and after
 

@@ -9,14 +9,12 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"unsafe"
 )
 
 // A parser reads requests. It knows only the plainest spelling of HTTP/1.1, with
 // no query, and makes from that what [http.ReadRequest] would, in storage that
 // it uses again. It refuses nothing: all else is left, unread, to net/http.
 type parser struct {
-	lines   []byte // that the request's strings point into
 	request http.Request
 	address url.URL
 	header  http.Header
@@ -27,13 +25,11 @@ type parser struct {
 // fieldsMax is more header lines than a browser sends.
 const fieldsMax = 24
 
-// read returns the next request, which lasts until the one after. So do its
-// strings, all but URL.Path: they were a fifth of what a busy member allocated.
+// read returns the next request, which lasts until the one after.
 func (p *parser) read(in *bufio.Reader) (*http.Request, error) {
 	arrived, _ := in.Peek(in.Buffered())
 	end := bytes.Index(arrived, []byte("\n\r\n")) + 1
-	p.lines = append(p.lines[:0], arrived[:end]...)
-	if end == 0 || !p.parse(unsafe.String(&p.lines[0], end)) {
+	if end == 0 || !p.parse(string(arrived[:end])) {
 		return http.ReadRequest(in)
 	}
 	in.Discard(end + len("\r\n"))
@@ -54,7 +50,7 @@ func (p *parser) parse(lines string) bool {
 	}
 	path, err := url.PathUnescape(target)
 	if path == target {
-		path = strings.Clone(path) // a key may be kept
+		path = strings.Clone(path) // a key that is kept must not keep all the lines
 	}
 	clear(p.header)
 	p.address = url.URL{Path: path, RawPath: target}

@@ -35,8 +35,7 @@ const (
 // speak HTTP/2, so that bounding connections also bounds requests.
 //
 // The loop is ours, because [http.Server] starts a goroutine and a context for each
-// request. A handler must not keep its request, nor any string of it but URL.Path.
-// See journal/http-loop.md.
+// request. A handler must not keep its request. See journal/http-loop.md.
 type Server struct {
 	Handler      http.Handler
 	TLS          *tls.Config // nil for plain HTTP
