@@ -13,9 +13,10 @@ import (
 
 // However full a core is, this much of it goes to a repair.
 const (
-	passShareMin   = 1.0 / 20 // a state delta only has to end
+	passShareMin   = 1.0 / 10 // a state delta only has to end
 	replayShareMin = 1.0 / 6  // with less, a replay would not gain on a full load
 	takeShareMin   = 1.0 / 3  // for the member that is catching up
+	ownShareMin    = 1.0      // for its own backlog, which nobody else has, and which the asker paces
 )
 
 // giveWay is called after each piece of a repair has been taken in. Without it this

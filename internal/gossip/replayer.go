@@ -27,7 +27,7 @@ func (g *Gossip) serveReplay(conn *mesh.Conn, payload []byte) error {
 		return err
 	}
 	g.mu.Lock()
-	expired, refused := g.tracker.View(conn.Peer).Expired, g.state.resync
+	expired, refused, returning := g.tracker.View(conn.Peer).Expired, g.state.resync, g.state.joining
 	g.mu.Unlock()
 	// One who follows is part-way through a transfer, which is always allowed.
 	if !q.follow && (expired || !q.has.CoversAll(g.Replica.Watermark())) {
@@ -51,6 +51,9 @@ func (g *Gossip) serveReplay(conn *mesh.Conn, payload []byte) error {
 	}
 	cursor, missing := g.Replica.Log().Seek(nextDots(q.has, clock), 0)
 	e := errand{g: g, conn: conn, shareMin: replayShareMin}
+	if returning && 2*q.has.Lacks(clock.OfMember(g.self)) > q.has.Lacks(clock) {
+		e.shareMin = ownShareMin
+	}
 	if q.follow {
 		if len(missing) > 0 {
 			return conn.Send(kindDone, nil)
