@@ -78,6 +78,7 @@ func (g *Gossip) keepLinks() {
 	every := g.Round / looksPerRound
 	for look, due := 0, time.Now(); ; look++ {
 		g.mu.Lock()
+		g.ticks.share(g.starvedNeighbours())
 		g.judgeLinks()
 		g.borrow()
 		if look%looksPerRound == 0 && g.callsIn(look/looksPerRound) {
@@ -91,6 +92,15 @@ func (g *Gossip) keepLinks() {
 			return
 		}
 	}
+}
+
+func (g *Gossip) starvedNeighbours() (n int) {
+	for _, l := range g.links {
+		if l.mood&moodStarved != 0 {
+			n++
+		}
+	}
+	return n
 }
 
 // dialMissing dials the neighbours that have no live link. It also tries members

@@ -14,6 +14,8 @@ const (
 	lateNormal = 2 * time.Millisecond
 	// stretchFactor turns lateness beyond that into linger.
 	stretchFactor = 50
+	// sharedStretch is the least linger of a member that has starvedMin starved neighbours.
+	sharedStretch, starvedMin = 100 * time.Millisecond, 2
 	// readsTake is how long a tick's writes wait for its reads, to relay them at once.
 	readsTake = 4 * time.Millisecond
 	// sendsPerTick bounds a link's frames while the linger is stretched.
@@ -50,6 +52,14 @@ func (t *ticks) adapt() {
 		linger = t.stretch
 	}
 	t.linger.Store(int64(linger))
+}
+
+// share stretches the linger for the sake of starved neighbours. Several at once probably
+// share this machine, where one member's ticks can be on time at the others' cost.
+func (t *ticks) share(starved int) {
+	if starved >= starvedMin {
+		t.stretch = max(t.stretch, sharedStretch)
+	}
 }
 
 func (t *ticks) lateness() time.Duration { return time.Duration(t.late.Load()) }

@@ -45,3 +45,18 @@ func TestAMemberAtFullLoadNeverStretches(t *testing.T) {
 		t.Errorf("the linger is %s, and starved is %t", got, ticks.starved())
 	}
 }
+
+func TestAMemberStretchesForSeveralStarvedNeighboursButNotUnderAHeavyLoad(t *testing.T) {
+	for _, c := range []struct {
+		starved int
+		longest time.Duration
+		want    bool
+	}{{1, stretchMax, false}, {2, stretchMax, true}, {8, 18 * time.Millisecond, false}} {
+		var ticks ticks
+		ticks.choose(lingerMin, c.longest)
+		ticks.share(c.starved)
+		if ticks.adapt(); ticks.stretched() != c.want || ticks.starved() {
+			t.Errorf("%+v: it lingers %s, and starved is %t", c, time.Duration(ticks.linger.Load()), ticks.starved())
+		}
+	}
+}
