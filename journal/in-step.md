@@ -59,8 +59,7 @@ It was 17.6 kB/s after 10,000 restarts, and 0.59 before. One cost is a passing o
 edit, and names every origin that is not yet stable. But by then all name the same clock. A report's clock is now sent as its difference from the one before it on that link (`9623e3b`).
 With 200 members and 4,000 restarts, 0.38 kB/s had become 2.06 at `13ccf64`, and now becomes 0.47. Under load no two reports are alike, and nothing is saved.
 
-**That was not all of it.** At 600 members and 10,000 restarts, `9b468cb` still sent 10.7 kB/s, against 0.50 before them. We took the small run for proof, and had no time to look again. One suspect is
-that a new link exchanges whole clocks, about 100 kB with that many origins, and that cutting six members off makes new links. That would be a lasting cost of each new link. Another is the watermark's last rises, which go over every link.
+**That was not all of it.** At 600 members and 10,000 restarts, `9b468cb` still sent 10.7 kB/s, against 0.50 before them. We took the small run for proof. [Counting](past-runs.md) found the rest.
 
 ## Wrong guesses
 
