@@ -36,7 +36,7 @@ type Conn struct {
 }
 
 func newConn(peer causal.MemberID, w *wire, secured io.ReadWriter, p *packer) *Conn {
-	return &Conn{Peer: peer, wire: w, packer: p, out: secured, in: bufio.NewReaderSize(secured, packBytesMin)}
+	return &Conn{Peer: peer, wire: w, packer: p, out: secured, in: bufio.NewReaderSize(secured, packBytesMin), phrasing: phrasing{triedAt: time.Now()}}
 }
 
 // Queue adds a frame to what the next Flush sends. The last kind, 255, is taken.

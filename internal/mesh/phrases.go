@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"time"
+
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/phrase"
 )
@@ -20,13 +22,17 @@ const (
 	// After each trialBytes, which would pay for sending a book, a frame is packed
 	// both ways. Phrases are then used if they take under phrasedPercent of the bytes.
 	trialBytes, phrasedPercent = 1 << 20, 115
+	// Only a connection that carries trialBytes in busyTime repays the time and memory that learning takes.
+	busyTime = 5 * time.Second
 )
 
 // phrasing is the sender's choice of how to pack records.
 type phrasing struct {
 	book       *phrase.Encoder // the one that the peer has
 	sinceTrial int             // bytes
-	ratioMax   float64         // of phrased bytes to plain ones, or zero if phrases lost the last trial
+	triedAt    time.Time
+	busy       bool
+	ratioMax   float64 // of phrased bytes to plain ones, or zero if phrases lost the last trial
 }
 
 // QueueRecords is Queue for a payload that is mostly keys and values.
@@ -36,7 +42,7 @@ func (c *Conn) QueueRecords(kind byte, payload []byte) {
 		c.Queue(kind, payload)
 		return
 	}
-	if !c.Hurried { // learning is an investment
+	if p.busy && !c.Hurried {
 		c.packer.learner.Show(payload)
 	}
 	if p.sinceTrial += len(payload); p.sinceTrial >= trialBytes {
@@ -55,6 +61,7 @@ func (c *Conn) QueueRecords(kind byte, payload []byte) {
 // try decides whether to use phrases until the next trial, and sends a better book if one is due.
 func (c *Conn) try(payload []byte) {
 	p, book := &c.phrasing, c.packer.learner.Best()
+	p.busy, p.triedAt = time.Since(p.triedAt) < busyTime, time.Now()
 	if p.sinceTrial, p.ratioMax = 0, 0; book == nil {
 		return
 	}

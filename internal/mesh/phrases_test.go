@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"depotledger.example/depot/internal/phrase"
 )
@@ -42,68 +44,90 @@ func carry(t *testing.T, c *Conn, stream *bytes.Buffer, frames int, next func() 
 }
 
 func TestRecordsShrinkOnceABookIsLearnedAndOtherDataDoesNotSuffer(t *testing.T) {
-	var stream bytes.Buffer
-	c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
-	unlearned, _ := carry(t, c, &stream, 100, records)
-	carry(t, c, &stream, 6000, records)
-	if learned, _ := carry(t, c, &stream, 100, records); learned > unlearned*2/3 {
-		t.Errorf("a hundred frames took %d bytes at first, and %d with a book", unlearned, learned)
-	}
-	random := rand.NewChaCha8([32]byte{})
-	noise := func() []byte {
-		frame := make([]byte, 2000)
-		_, _ = random.Read(frame)
-		return frame
-	}
-	if wire, plain := carry(t, c, &stream, 200, noise); wire > plain*101/100 {
-		t.Errorf("%d bytes of noise took %d", plain, wire)
-	}
-	if other, _ := carry(t, c, &stream, 100, workshop(2)); other > unlearned*11/10 {
-		t.Errorf("records that the book does not suit took %d bytes, and %d without one", other, unlearned)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var stream bytes.Buffer
+		c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
+		unlearned, _ := carry(t, c, &stream, 100, records)
+		carry(t, c, &stream, 7000, records)
+		if learned, _ := carry(t, c, &stream, 100, records); learned > unlearned*2/3 {
+			t.Errorf("a hundred frames took %d bytes at first, and %d with a book", unlearned, learned)
+		}
+		random := rand.NewChaCha8([32]byte{})
+		noise := func() []byte {
+			frame := make([]byte, 2000)
+			_, _ = random.Read(frame)
+			return frame
+		}
+		if wire, plain := carry(t, c, &stream, 200, noise); wire > plain*101/100 {
+			t.Errorf("%d bytes of noise took %d", plain, wire)
+		}
+		if other, _ := carry(t, c, &stream, 100, workshop(2)); other > unlearned*11/10 {
+			t.Errorf("records that the book does not suit took %d bytes, and %d without one", other, unlearned)
+		}
+	})
 }
 
 func TestAPeerIsGivenEachNewBookBeforeItNeedsIt(t *testing.T) {
-	var stream bytes.Buffer
-	c := newConn(1, nil, &stream, newPacker())
-	books := map[phrase.Book]bool{{}: true}
-	for seed := range uint64(3) {
-		c.packer = newPacker()
-		carry(t, c, &stream, 6000, workshop(seed))
-		if books[c.heardBook] {
-			t.Errorf("vocabulary %d brought no new book", seed)
+	synctest.Test(t, func(t *testing.T) {
+		var stream bytes.Buffer
+		c := newConn(1, nil, &stream, newPacker())
+		books := map[phrase.Book]bool{{}: true}
+		for seed := range uint64(3) {
+			c.packer = newPacker()
+			carry(t, c, &stream, 7000, workshop(seed))
+			if books[c.heardBook] {
+				t.Errorf("vocabulary %d brought no new book", seed)
+			}
+			books[c.heardBook] = true
 		}
-		books[c.heardBook] = true
-	}
+	})
 }
 
 func TestAPhrasedFrameNeedsABookAndTheLengthThatItClaims(t *testing.T) {
-	var stream bytes.Buffer
-	c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
-	carry(t, c, &stream, 6000, records)
-	c.QueueRecords(1, records())
-	frame := bytes.Clone(c.queued)
-	if _, got, err := bufferConn(bytes.NewBuffer(frame)).Receive(1 << 20); err == nil {
-		t.Errorf("without a book it came as %d bytes", len(got))
-	}
-	frame[1]-- // the low bits of its length
-	stream.Write(frame)
-	if _, got, err := c.Receive(1 << 20); err == nil {
-		t.Errorf("with a wrong length it came as %d bytes", len(got))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var stream bytes.Buffer
+		c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
+		carry(t, c, &stream, 7000, records)
+		c.QueueRecords(1, records())
+		frame := bytes.Clone(c.queued)
+		if _, got, err := bufferConn(bytes.NewBuffer(frame)).Receive(1 << 20); err == nil {
+			t.Errorf("without a book it came as %d bytes", len(got))
+		}
+		frame[1]-- // the low bits of its length
+		stream.Write(frame)
+		if _, got, err := c.Receive(1 << 20); err == nil {
+			t.Errorf("with a wrong length it came as %d bytes", len(got))
+		}
+	})
 }
 
 func TestALongFrameIsPhrasedOnlyInAHurry(t *testing.T) {
-	var stream bytes.Buffer
-	c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
-	carry(t, c, &stream, 6000, records)
-	var long []byte
-	for len(long) <= shortBytesMax {
-		long = append(long, records()...)
-	}
-	for _, c.Hurried = range []bool{false, true} {
-		if carry(t, c, &stream, 1, func() []byte { return long }); (c.arrived[:1][0] == packedPhrases) != c.Hurried {
-			t.Errorf("hurried %t: it began with %q", c.Hurried, c.arrived[:1])
+	synctest.Test(t, func(t *testing.T) {
+		var stream bytes.Buffer
+		c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
+		carry(t, c, &stream, 7000, records)
+		var long []byte
+		for len(long) <= shortBytesMax {
+			long = append(long, records()...)
 		}
-	}
+		for _, c.Hurried = range []bool{false, true} {
+			if carry(t, c, &stream, 1, func() []byte { return long }); (c.arrived[:1][0] == packedPhrases) != c.Hurried {
+				t.Errorf("hurried %t: it began with %q", c.Hurried, c.arrived[:1])
+			}
+		}
+	})
+}
+
+func TestAQuietConnectionTeachesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stream bytes.Buffer
+		c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
+		carry(t, c, &stream, 7000, func() []byte {
+			time.Sleep(20 * time.Millisecond)
+			return records()
+		})
+		if c.packer.learner.Best() != nil {
+			t.Error("a book was learned at 90 kB a second")
+		}
+	})
 }
