@@ -19,7 +19,7 @@ a second were all *made* at the sender of a state delta, or at a member that had
 share demands.
 
 - **Repair goes before compaction,** since a depot is waiting for it, and putting off compaction costs only disk.
-- **Nothing stops.** A state delta keeps a twentieth of the core, a replay a sixth, and a member that is catching up a third. Compaction keeps 3%, rising steadily to a half as the tree goes past its
+- **Nothing stops.** A state delta keeps a tenth of the core (a twentieth in the runs below), a replay a sixth, and a member that is catching up a third. Compaction keeps 3%, rising steadily to a half as the tree goes past its
   bounds. So a core that is always full settles at a larger store: 13% larger in the test, and 29% without the rise.
 - **Members say how much they have to spare,** counting what compaction would give up, and an asker prefers the peer with most. Our machines differed by up to two times, so the best of eight is much better than any one.
 - **A sender that is short of core, and not of link,** packs [by the book](link-compression.md#a-book-of-phrases).
