@@ -28,6 +28,13 @@ since the slowest of the 200 matched the median of the 300. We should have timed
 **Since then** one real member has been fed 25,000 edits a second by stand-ins for a whole cluster (`BenchmarkMembers`, three runs each, at `4032750`). An edit cost 8.9 to 9.5 µs with 60 members,
 9.7 to 10.2 with 200, 9.1 to 9.4 with 300, and 9.3 to 11.2 with 600. It has no clients, loss or changes of route, but it leaves the machines as the likely cause.
 
+**It is not the steady cost of more members.** In `BenchmarkMembers` (`4032750`) one real process takes 25,000 edits a second from eight neighbours that stand in for the rest, and relays them, with parking, clocks and reports.
+It has no clients, no loss and no change of route. Three runs of 20 s each, on a shared machine:
+
+| members | 60 | 200 | 300 | 600 |
+| --- | --- | --- | --- | --- |
+| µs an edit | 8.9 to 9.5 | 9.7 to 10.2 | 9.1 to 9.4 | 9.3 to 11.2 |
+
 ## What to try next
 
 The first two of these became [one rule for all chores](slack.md).
