@@ -1,5 +1,7 @@
 # A leaver that forgets its drain
 
+Announcements were built in `f84e91c`, and [later removed](#why-announcements-went).
+
 **The problem.** A leaver drains, loses its disk, and is refilled by a peer that has not heard. It takes writes again, and the removal strands
 them. That can happen after the removal is complete, too. `TestALeaverThatWasRefilledAndTookWritesAgainIsDrainedAgain` failed in all three of its orders.
 
@@ -11,7 +13,7 @@ From outside, such a member cannot be told from a thief with its certificate. On
 | a refilled member takes no writes until every member has said that it is not leaving | one depot away would stop every new or repaired one, for up to a week |
 | the leaver drains only once all have heard that it is leaving | the shortest. But some depot is always away, so operators would learn to use `--force` |
 | a drained member's edits are accepted for ever | so are those of whoever finds its old disk |
-| **a refill is a roster record, and a drain that missed one is void** | chosen |
+| **a refill is a roster record, and a drain that missed one is void** | chosen at first |
 
 The record must be at a peer before the member answers, or a cut just after the refill would hide it. That costs up to a round more of
 `syncing`, one small record and one clock entry for each refill. It has an origin of its own, so a peer's clock shows that it has it, and no frame changed.
@@ -29,3 +31,19 @@ A forced removal has a record of its own, which nothing reopens or overwrites.
 
 `TestSchedulesOfSalvageAndRemovals` is new. With the announcement switched off, 16 of 200 seeds failed; with copies neither widened nor swept, about half of the salvage seeds.
 On the real code two seeds failed, in about 3,400, and **at first the test was changed for both.** That was wrong, and [has been undone](edits-of-the-removed.md).
+
+## Why announcements went
+
+They never covered a rollback, or a refiller that was lost too, so `6b63a56` added [the leaver's own claim](edits-of-the-removed.md). That covers a refill as well.
+Announcements had needed three fixes (`3bfbfb3`, `ff71104`, `7acc01b`), cost every refill of any member a record and a clock entry for good, and let a certificate
+back in unasked. They also kept a copied disk `syncing` while its only peer was full (`TestACopiedDiskBecomesReadyThoughItsOnlyPeerIsFull`).
+
+**What was given up.** An announcement warned the operator even while the leaver was off. Now the leaver must run and reach a member. Its writes could not leave it
+before that anyway, but its disk could be wiped in ignorance. So the runbook, and the command, say to go by the leaver's own status. That holds after a rollback too.
+
+Two gaps in the claim had to be closed first. Each has a story, which failed:
+
+- A removed member whose store was damaged had its writes in a log set aside, and not in its clock. It claimed nothing, so no removal could be reopened. It now claims while it has such a log.
+- One that had only read of its removal in the roster told its operator to stop it, though no peer had said what it held.
+
+The stories of a refilled leaver now wait for `removal_incomplete`, within the usual bound, and check the same writes. A roster that holds announcements ignores them.

@@ -46,6 +46,8 @@ type Options struct {
 	// Idle, if not nil, says what share of the cores has lately stood idle. It is told
 	// whether this member is sending a catch-up.
 	Idle func(repairing bool) float64
+	// Salvaging reports whether own edits are waiting in a log that was set aside.
+	Salvaging func() bool
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
 }
@@ -142,7 +144,7 @@ func (g *Gossip) answer(conn *mesh.Conn) {
 	switch {
 	case err != nil:
 	case g.Replica.Roster().Removed(conn.Peer):
-		err = g.refuseRemoved(g.ctx, conn)
+		err = g.refuseRemoved(conn)
 	case g.removed() && !g.servesRetired(conn.Peer, kind):
 		err = refusedRetired.send(conn)
 	default:

@@ -171,7 +171,6 @@ func (g *Gossip) hearRoutes(l *link, n news) error {
 
 // hearClocks compares the peer's clock and watermark with this member's clock.
 func (g *Gossip) hearClocks(l *link, n news) {
-	g.hearAnnounced(n.clock)
 	stable := g.Replica.Watermark()
 	for _, d := range n.watermark {
 		if !stable.Covers(d) {

@@ -28,7 +28,6 @@ type state struct {
 	landed       causal.Clock // by a transfer, and not yet told to the neighbours
 	landedAt     time.Time
 	caughtUp     bool // has been stale in this run, and no longer is
-	announcement announcement
 	catchUp      *CatchUp
 	noRoom       error // why the last transfer was not started, if it would not fit
 
@@ -106,10 +105,9 @@ func (g *Gossip) Distrust(run causal.Origin) {
 	g.saveStanding()
 }
 
-// noteResumed is for proof that this very process has made more than it remembers. It needs mu.
+// noteResumed is for proof that this very process has made more than it remembers.
 func (g *Gossip) noteResumed(witness string) {
 	g.Replica.RenewOrigin()
-	g.state.announcement = announcement{} // it may have forgotten a drain too
 	g.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone; if it has taken writes since, replicas may differ",
 		"witness", witness, "action", "stop any clone, and run depot verify against the other members")
 }
@@ -140,7 +138,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 		level = level || l.readyClock != nil && clock.CoversAll(l.readyClock)
 	}
 	// A member that is the whole cluster has nobody to wait for, unless it has nothing.
-	if !g.state.resync && (alone || level && g.announced()) {
+	if (level || alone) && !g.state.resync {
 		g.Standing.Change(func(disk *standing.Standing) {
 			disk.Stale = ""
 			// Whatever was lost of earlier runs has now been made good, so their

@@ -123,15 +123,15 @@ func departing(f Facts) *Condition {
 	switch {
 	case f.Removed && f.Owes:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster, and may hold edits that it has not handed over",
-			"it takes no writes, and those edits are nowhere else",
-			"keep it running and in reach of the others; if they say removal_incomplete or removal_reopened, remove it again"}
+			"it takes no writes, and those edits may be nowhere else",
+			"keep it running and in reach of the others; if they say removal_incomplete, remove it again"}
 	case f.Removed:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster",
 			"it takes no writes, and its records are no longer kept up to date",
 			"stop the node; to bring the depot back, add it as a new member"}
 	case f.Leaving:
 		return &Condition{"member_leaving", Info, "this member is being removed", "it takes no more writes",
-			"keep it running until depot member remove says that it is done"}
+			"keep it running until it says member_removed"}
 	}
 	return nil
 }

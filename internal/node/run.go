@@ -57,7 +57,7 @@ func (n *Node) open(acceptStale bool) error {
 	current.gossip = gossip.Start(gossip.Options{
 		Replica: r, Endpoint: n.endpoint, Standing: n.standing, Counters: &n.counters, Logger: n.opts.Logger,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger,
-		RepairRate: n.opts.RepairRate, Idle: n.opts.Idle, WallClock: n.opts.WallClock,
+		RepairRate: n.opts.RepairRate, Idle: n.opts.Idle, WallClock: n.opts.WallClock, Salvaging: current.salvage.unfinished.Load,
 	}, ln)
 	n.run.Store(current)
 	return nil

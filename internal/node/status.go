@@ -113,7 +113,8 @@ func (n *Node) facts(current *run, view gossip.View) health.Facts {
 		Now: time.Now(), Retention: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
 		Stale: disk.Stale, Refused: view.Refused, Isolated: view.Links == 0 && len(view.Peers) > 0,
-		Leaving: members.Leaving(self), Removed: members.Removed(self) || disk.Removed, Owes: disk.Owes,
+		Leaving: members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
+		Owes:  disk.Owes || !disk.Removed && !members.Forced(self), // only a refusal says what the others hold
 		Owing: members.Owing(view.Clock), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}

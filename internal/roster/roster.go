@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -38,10 +39,7 @@ type Fact struct {
 	Drained  causal.MemberID `json:"drained,omitempty"`
 	Removed  causal.MemberID `json:"removed,omitempty"`
 	Revoked  string          `json:"revoked,omitempty"`
-	// Returned is this record's own origin, whose member has caught up from an old or empty disk.
-	// It may have forgotten that it had drained, so a drain that does not name the origin is void.
-	Returned causal.Origin `json:"returned,omitempty"`
-	Copies   *Copies       `json:"copies,omitempty"`
+	Copies   *Copies         `json:"copies,omitempty"`
 	// Owing is a member that was drained and removed, and has since said that it holds more Edits.
 	Owing causal.MemberID `json:"owing,omitempty"`
 	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
@@ -49,7 +47,7 @@ type Fact struct {
 	Attempt uint64 `json:"attempt,omitempty"`
 	// Edits is the encoded clock of what a Drained member hands over: all its own
 	// edits, and those that it holds of others who are leaving or have left. A removal
-	// repeats the member's own part, unless it is forced.
+	// repeats the member's own part, which is what tells it from a forced one.
 	Edits []byte `json:"edits,omitempty"`
 }
 
@@ -71,8 +69,6 @@ func (f Fact) Record() (key string, value []byte) {
 		key = fmt.Sprint("owing/", f.Owing)
 	case f.Copies != nil:
 		key = fmt.Sprint("copies/", f.Copies.Origin)
-	case f.Returned != 0:
-		key = fmt.Sprint("returned/", f.Returned)
 	default:
 		key = "revoked/" + f.Revoked
 	}
@@ -84,18 +80,16 @@ func Reserved(key string) bool { return strings.HasPrefix(key, Prefix) }
 
 // A Roster is the membership as one replica knows it. It never changes.
 type Roster struct {
-	all      map[causal.MemberID]Member
-	leaving  map[causal.MemberID]bool
-	drained  map[causal.MemberID]causal.Clock
-	left     map[causal.MemberID]causal.Clock // what each removal after a drain had waited for
-	owing    map[causal.MemberID]causal.Clock
-	attempt  map[causal.MemberID]uint64
-	forced   map[causal.MemberID]bool
-	removed  map[causal.MemberID]bool
-	revoked  map[string]bool
-	returned []causal.Origin
-	copies   map[causal.Origin]Copies
-	members  []Member
+	all     map[causal.MemberID]Member
+	leaving map[causal.MemberID]bool
+	drained map[causal.MemberID]causal.Clock
+	owing   map[causal.MemberID]causal.Clock
+	attempt map[causal.MemberID]uint64
+	forced  map[causal.MemberID]bool
+	removed map[causal.MemberID]bool
+	revoked map[string]bool
+	copies  map[causal.Origin]Copies
+	members []Member
 }
 
 // New returns the roster made by the founders and the values of the roster's
@@ -105,7 +99,6 @@ func New(founders []Member, values [][]byte) *Roster {
 		all:     map[causal.MemberID]Member{},
 		leaving: map[causal.MemberID]bool{},
 		drained: map[causal.MemberID]causal.Clock{},
-		left:    map[causal.MemberID]causal.Clock{},
 		owing:   map[causal.MemberID]causal.Clock{},
 		attempt: map[causal.MemberID]uint64{},
 		forced:  map[causal.MemberID]bool{},
@@ -126,15 +119,6 @@ func New(founders []Member, values [][]byte) *Roster {
 	for _, f := range facts {
 		r.learn(f)
 	}
-	for _, origin := range r.returned {
-		m := origin.Member()
-		if r.drained[m][origin] == 0 {
-			delete(r.drained, m)
-		}
-		if r.left[m][origin] == 0 && !r.forced[m] {
-			delete(r.removed, m)
-		}
-	}
 	r.members = slices.DeleteFunc(r.All(), func(m Member) bool { return r.removed[m.ID] })
 	return r
 }
@@ -142,7 +126,7 @@ func New(founders []Member, values [][]byte) *Roster {
 // learn must be given the facts in the order of their attempts.
 func (r *Roster) learn(f Fact) {
 	if m := cmp.Or(f.Leaving, f.Drained, f.Removed, f.Owing); f.Attempt > r.attempt[m] {
-		r.attempt[m], r.leaving[m], r.removed[m], r.left[m] = f.Attempt, true, r.forced[m], causal.Clock{}
+		r.attempt[m], r.leaving[m], r.removed[m] = f.Attempt, true, r.forced[m]
 		delete(r.drained, m)
 		delete(r.owing, m)
 	}
@@ -154,13 +138,11 @@ func (r *Roster) learn(f Fact) {
 	case f.Drained != 0:
 		r.drained[f.Drained] = f.editsAnd(r.drained[f.Drained])
 	case f.Removed != 0 && f.Edits != nil:
-		r.leaving[f.Removed], r.removed[f.Removed], r.left[f.Removed] = true, true, f.editsAnd(r.left[f.Removed])
+		r.leaving[f.Removed], r.removed[f.Removed] = true, true
 	case f.Removed != 0:
 		r.removed[f.Removed], r.forced[f.Removed] = true, true
 	case f.Owing != 0:
 		r.owing[f.Owing] = f.editsAnd(r.owing[f.Owing])
-	case f.Returned != 0:
-		r.returned = append(r.returned, f.Returned)
 	case f.Copies != nil && f.Copies.Swept >= r.copies[f.Copies.Origin].Swept:
 		r.copies[f.Copies.Origin] = *f.Copies
 	case f.Revoked != "":
@@ -196,7 +178,7 @@ func (r *Roster) Member(id causal.MemberID) (Member, bool) {
 // then one whose removal was reopened. NAME@ID finds any other that has had the name.
 func (r *Roster) Named(name string) (found Member, ok bool) {
 	for _, m := range r.All() {
-		better := !ok || r.removed[found.ID] || r.left[found.ID] != nil && !r.removed[m.ID]
+		better := !ok || r.removed[found.ID] || r.attempt[found.ID] > 0 && !r.removed[m.ID]
 		if m.Name == name && better || m.exactName() == name {
 			found, ok = m, true
 		}
@@ -239,17 +221,17 @@ func (r *Roster) Owes(id causal.MemberID, clock causal.Clock) bool {
 
 // Owing names the members that Owes is true of.
 func (r *Roster) Owing(clock causal.Clock) []string {
-	return r.namesForRemoval(r.owing, func(id causal.MemberID) bool { return r.Owes(id, clock) })
+	return r.namesForRemoval(maps.Keys(r.owing), func(id causal.MemberID) bool { return r.Owes(id, clock) })
 }
 
 // Reopened names the members that are leaving once more, since their removal missed some edits.
 func (r *Roster) Reopened() []string {
-	return r.namesForRemoval(r.left, func(id causal.MemberID) bool { return !r.removed[id] })
+	return r.namesForRemoval(maps.Keys(r.attempt), func(id causal.MemberID) bool { return !r.removed[id] })
 }
 
 // namesForRemoval returns names by which Named finds the chosen members, and no namesake.
-func (r *Roster) namesForRemoval(among map[causal.MemberID]causal.Clock, chosen func(causal.MemberID) bool) (names []string) {
-	for _, id := range slices.Sorted(maps.Keys(among)) {
+func (r *Roster) namesForRemoval(among iter.Seq[causal.MemberID], chosen func(causal.MemberID) bool) (names []string) {
+	for _, id := range slices.Sorted(among) {
 		if !chosen(id) {
 			continue
 		}

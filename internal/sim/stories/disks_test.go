@@ -360,3 +360,20 @@ func TestTwoEmptyDisksAreRefilledFromOneSender(t *testing.T) {
 		c.Await("both to be ready", 68, every(emptied, func(m *sim.Member) bool { return m.Node().Ready() }))
 	})
 }
+
+func TestACopiedDiskBecomesReadyThoughItsOnlyPeerIsFull(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		moved, full := c.Members[0], c.Members[1]
+		moved.Put(wagon, "x", nil)
+		c.Converge()
+		full.Disk.SetCapacity(full.Disk.Used())
+		wantError(c, "the first write to fail", fillUntilRefused(c, full), replica.ErrDiskFull)
+		c.Rounds(5)
+		moved.PowerCut()
+		moved.RollBack(moved.Disk.Image().Copied())
+		moved.Start()
+		c.Await("it to be ready", sim.ConvergeRounds, moved.Node().Ready)
+		moved.Want(wagon, "x")
+	})
+}

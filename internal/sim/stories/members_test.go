@@ -2,10 +2,15 @@ package stories
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/health"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -293,12 +298,12 @@ func TestALeaverThatWasRefilledAndTookWritesAgainIsDrainedAgain(t *testing.T) {
 				c.Net.Mend(a, unaware)
 				c.Converge(a, unaware)
 				c.Heal()
-				c.Await("the operator to be told", 1, func() bool { return has(a, "removal_reopened") })
+				c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") })
 				c.Await("the second removal", sim.ConvergeRounds, remove(c, a, leaving, false))
 				leaving.Wipe()
 				settle(c, a, unaware)
 				unaware.Want(wagon, "taken after the drain")
-				check(c, unaware.Status().Members == 2 && !has(a, "removal_reopened"), "it still counts")
+				check(c, unaware.Status().Members == 2 && !has(a, "removal_incomplete") && !has(a, "removal_reopened"), "it still counts")
 			})
 		})
 	}
@@ -326,7 +331,7 @@ func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testi
 		}
 	}
 	for name, strand := range map[string]func(*sim.Cluster){
-		"the announcement is lost": func(c *sim.Cluster) {
+		"its refiller is lost too": func(c *sim.Cluster) {
 			_, unaware, _ := refilledInIgnorance(c, true)
 			unaware.Wipe()
 			unaware.Start()
@@ -371,6 +376,67 @@ func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testi
 			})
 		}
 	}
+}
+
+// The edit replaces another member's, so it cannot be put back until the store has been refilled.
+func TestARemovedMemberSaysThatItHoldsWritesInALogSetAside(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, leaving := abc(c)
+		fill(b, 0, 1000)
+		seen := b.Put(wagon, "replaced", nil)
+		settle(c)
+		c.Rounds(10)
+		leaving.PowerCut()
+		beforeTheDrain := leaving.Disk.Image()
+		leaving.Start()
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+		c.Partition(leaving)
+		leaving.RollBack(beforeTheDrain)
+		leaving.Start()
+		leaving.Put(wagon, "taken after the drain", seen)
+		leaving.PowerCut()
+		damageStore(c, leaving)
+		leaving.Start()
+		_, _, err := leaving.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
+		wantError(c, "a scan over the damage", err, node.ErrSyncing)
+		c.Rounds(3)
+
+		c.Heal()
+		c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") })
+		c.Await("the second removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+		c.Rounds(sim.ConvergeRounds)
+		settle(c, a, b)
+		b.Want(wagon, "taken after the drain")
+		check(c, !has(a, "removal_incomplete") && handedOver(leaving), "it is not over")
+	})
+}
+
+// handedOver reports whether a member's own status says that its disk may go.
+func handedOver(m *sim.Member) bool {
+	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool {
+		return c.Code == "member_removed" && !strings.Contains(c.Problem, "not handed over")
+	})
+}
+
+// The record may reach it by a peer that has yet to act on it. Here it is put there.
+func TestAMemberThatOnlyReadsOfItsRemovalDoesNotSayThatItsDiskMayGo(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, unaware, leaving := refilledInIgnorance(c, true)
+		check(c, !handedOver(leaving), "it has not even heard")
+		c.Must(leaving.Node().Replica().Declare(c.T.Context(), roster.Fact{Removed: leaving.ID, Edits: causal.Clock{}.Append(nil)}))
+		check(c, has(leaving, "member_removed") && !handedOver(leaving), "it says %v", leaving.Status().Conditions)
+
+		c.Heal()
+		c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") })
+		check(c, !handedOver(leaving), "its write is nowhere else")
+		c.Await("the second removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+		c.Await("it to say so", sim.ConvergeRounds, func() bool { return handedOver(leaving) })
+		leaving.Wipe()
+		settle(c, a, unaware)
+		unaware.Want(wagon, "taken after the drain")
+	})
 }
 
 // The lost disk also had the one other copy of what the leaver handed over.
@@ -439,7 +505,6 @@ func TestAnEmptyDiskIsNotMadeReadyByARemovedMemberWithStrandedEdits(t *testing.T
 	})
 }
 
-// It takes no more writes, so it has nothing to announce.
 func TestAnEmptiedMemberThatWasToldOfItsRemovalDoesNotReopenIt(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
@@ -469,7 +534,12 @@ func TestFinishingAReopenedRemovalSparesANewMemberOfTheSameName(t *testing.T) {
 		heir.Name = leaving.Name
 		c.Must(a.Node().AddMember(c.T.Context(), heir))
 		c.Net.Mend(a, unaware)
-		c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_reopened") })
+		c.Net.Mend(a, leaving)
+		c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") })
+		c.Partition(leaving)
+		_, err := a.Node().RemoveMember(c.T.Context(), a.Node().Replica().Roster().Owing(a.Clock())[0], false)
+		c.Must(err)
+		check(c, has(a, "removal_reopened"), "it was not let in")
 		advised := a.Node().Replica().Roster().Reopened()[0]
 		for range 2 {
 			_, err := a.Node().RemoveMember(c.T.Context(), advised, true)

@@ -80,7 +80,7 @@ func TestAClockThatKeepsJumpingStopsNothingAndAddsFewOrigins(t *testing.T) {
 }
 
 // The twin's edits are made up, since one address has only one node here.
-func TestATwinLeftRunningAddsOneAnnouncementAndNotOneForEachEdit(t *testing.T) {
+func TestATwinLeftRunningAddsNoOriginButItsOwn(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
@@ -91,6 +91,6 @@ func TestATwinLeftRunningAddsOneAnnouncementAndNotOneForEachEdit(t *testing.T) {
 			c.Must(err)
 			c.Converge()
 		}
-		check(c, len(b.Clock()) == 2, "every clock now has %d entries", len(b.Clock()))
+		check(c, len(b.Clock()) == 1, "every clock now has %d entries", len(b.Clock()))
 	})
 }
