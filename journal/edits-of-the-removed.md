@@ -23,6 +23,6 @@ A leaver fell silent so that no empty disk would believe it. Now its call says w
 **The cost.** The edits wait for a person, who must judge who is calling. A removed member that is left running calls its neighbours every eighth round.
 An older binary ignores the new records and declines the new call, so finish an upgrade before reopening a removal.
 
-**Left.** A removed member claims only its own edits, and not an earlier leaver's.
+**Left.** A removed member claims nothing while it is off. [Three gaps](forgotten-drains.md#why-announcements-went) in its claim were closed later.
 
 Seeds 1 to 6,000 of these schedules pass with this change, and so do 3,000 ordinary ones.

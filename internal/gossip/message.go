@@ -37,7 +37,7 @@ const (
 	kindValues
 	kindResync      // a transfer that will ask for every record
 	kindRetiredLink // a link whose caller has been told that it is removed
-	kindOwed        // its answer to being refused: one edit of its own that the peer lacks
+	kindOwed        // its answer to being refused: one edit that it holds and the peer lacks
 )
 
 const (

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -38,11 +39,11 @@ func (g *Gossip) turnAway(conn *mesh.Conn) {
 func (g *Gossip) noteOwed(ctx context.Context, peer causal.MemberID, payload []byte) {
 	r := codec.NewReader(payload)
 	owed, clock := causal.ReadDot(r), g.Replica.Clock()
-	if r.Done() != nil || owed.Origin.Member() != peer || clock.Covers(owed) || !g.Ready() || g.removed() {
+	if r.Done() != nil || clock.Covers(owed) || !g.Ready() || g.removed() {
 		return
 	}
 	members, err := g.Replica.CurrentRoster(ctx)
-	if err != nil || !members.Removed(peer) || members.Owes(peer, clock) || members.Leaving(g.self) {
+	if err != nil || !members.Removed(peer) || !members.Removed(owed.Origin.Member()) || members.Owes(peer, clock) || members.Leaving(g.self) {
 		return
 	}
 	fact := roster.Fact{Owing: peer, Attempt: members.Attempt(peer), Edits: causal.Clock{owed.Origin: owed.Counter}.Append(nil)}
@@ -51,26 +52,27 @@ func (g *Gossip) noteOwed(ctx context.Context, peer causal.MemberID, payload []b
 	}
 }
 
-// refuseRemoved also tells a member that was drained which of its edits are here.
+// refuseRemoved also tells a member that was drained which edits of removed members are here.
 func (g *Gossip) refuseRemoved(conn *mesh.Conn) error {
-	if g.Replica.Roster().Forced(conn.Peer) {
+	members := g.Replica.Roster()
+	if members.Forced(conn.Peer) {
 		return refusedRemoved.send(conn)
 	}
-	held := g.Replica.ClockOf(func(m causal.MemberID) bool { return m == conn.Peer })
-	return refusedRemoved.sendWith(conn, held.Append(nil))
+	return refusedRemoved.sendWith(conn, g.Replica.ClockOf(members.Removed).Append(nil))
 }
 
-// hearRemoved stops this member's writes for good, and tells the peer if it lacks some of them.
+// hearRemoved stops this member's writes for good, and tells the peer if it lacks some of
+// them, or some that an earlier leaver may have handed to this member alone.
 func (g *Gossip) hearRemoved(conn *mesh.Conn, detail []byte) {
 	forced := len(detail) == 0
 	var owed []causal.Dot
 	if !forced {
-		salvaging := g.Salvaging()
-		own := g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self })
+		salvaging, members := g.Salvaging(), g.Replica.Roster()
+		held := g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self || members.Removed(m) })
 		if salvaging { // the clock does not show those, so it names its next edit, which no peer has
-			own[g.Replica.Origin()]++
+			held[g.Replica.Origin()]++
 		}
-		owed = own.Beyond(causal.ReadClock(codec.NewReader(detail))).Dots()
+		owed = held.Beyond(causal.ReadClock(codec.NewReader(detail))).Dots()
 	}
 	disk := g.Standing.Get()
 	owes := len(owed) > 0
@@ -82,7 +84,8 @@ func (g *Gossip) hearRemoved(conn *mesh.Conn, detail []byte) {
 		g.saveStanding()
 	}
 	if len(owed) > 0 {
-		_ = conn.Send(kindOwed, owed[0].Append(nil)) // the next call says it again
+		// The peer ignores an edit of a member that it does not know to be removed, so each call picks afresh.
+		_ = conn.Send(kindOwed, owed[rand.N(len(owed))].Append(nil))
 	}
 }
 

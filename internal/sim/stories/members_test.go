@@ -412,6 +412,40 @@ func TestARemovedMemberSaysThatItHoldsWritesInALogSetAside(t *testing.T) {
 	})
 }
 
+// Its drain is from before it lost its disk, so it names nothing of the first leaver's.
+func TestARemovedMemberSaysThatItHoldsAnEarlierLeaversWrites(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, RepairRate: 8 << 10}, func(c *sim.Cluster) {
+		staying, second, first := abc(c)
+		c.Converge()
+		c.Partition(first)
+		remove(c, staying, second, false)()
+		c.Await("it to drain", 10, func() bool { _, drained := staying.Node().Replica().Roster().Drained(second.ID); return drained })
+		second.Wipe()
+		c.Partition(staying)
+		c.Net.Mend(first, second)
+		second.Start()
+		c.Await("it to be ready", sim.ConvergeRounds, second.Node().Ready)
+		for i := range 400 {
+			fill(first, i, 1)
+		}
+		c.Await("the first removal", 200, remove(c, second, first, false))
+		c.Must(first.Stop())
+		c.Heal()
+		c.Await("its own edits to arrive", 200, func() bool { return staying.Clock().CoversAll(second.Clock().OfMember(second.ID)) })
+		c.Await("the second removal", 200, remove(c, staying, second, false))
+		check(c, len(staying.Items()) < 400, "nothing is left to hand over")
+
+		c.Await("the operator to be told", sim.ConvergeRounds, func() bool {
+			check(c, !handedOver(second), "it says that its disk may go")
+			return has(staying, "removal_incomplete")
+		})
+		c.Await("it to be removed again", 200, remove(c, staying, second, false))
+		c.Await("it to say so", sim.ConvergeRounds, func() bool { return handedOver(second) })
+		check(c, len(staying.Items()) == 400, "%d records of 400 are left", len(staying.Items()))
+	})
+}
+
 // handedOver reports whether a member's own status says that its disk may go.
 func handedOver(m *sim.Member) bool {
 	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool {
