@@ -41,10 +41,13 @@ back in unasked. They also kept a copied disk `syncing` while its only peer was 
 **What was given up.** An announcement warned the operator even while the leaver was off. Now the leaver must run and reach a member. Its writes could not leave it
 before that anyway, but its disk could be wiped in ignorance. So the runbook, and the command, say to go by the leaver's own status. That holds after a rollback too.
 
-Three gaps in the claim had to be closed first. Each has a story, which failed:
+Three gaps in the claim had to be closed first. Each has a story, which failed (the second in six runs of ten):
 
 - A removed member whose store was damaged had its writes in a log set aside, and not in its clock. It claimed nothing, so no removal could be reopened. It now claims while it has such a log.
 - One whose drain was older than its refill claimed nothing of what an earlier leaver had since handed to it alone. It now claims for every removed member.
 - One that had only read of its removal in the roster told its operator to stop it, though no peer had said what it held.
+
+**What removing them broke.** Seeds 650, 1134, 1874 and 3444, of 5,000, then failed: a removal never ended. A drain named edits that were lost with the leaver's disk, and the
+announcement had happened to void it. Now a leaver that lacks what its drain names drains again (`TestADrainThatNamesEditsWhichWereThenLostIsMadeAgain`).
 
 The stories of a refilled leaver now wait for `removal_incomplete`, within the usual bound, and check the same writes. A roster that holds announcements ignores them.

@@ -115,7 +115,11 @@ func (n *Node) departing() bool {
 // drain is the leaving member's part in its removal.
 func (n *Node) drain(ctx context.Context, current *run) {
 	members, self := current.replica.Roster(), n.Self().ID
-	if _, drained := members.Drained(self); drained || !members.Leaving(self) || !current.mayRetire() {
+	if !members.Leaving(self) || !current.mayRetire() {
+		return
+	}
+	// A drain made on an earlier disk may name edits that were lost with it, and would be waited for in vain.
+	if named, drained := members.Drained(self); drained && current.replica.Clock().CoversAll(named) {
 		return
 	}
 	err := current.replica.Retire(ctx)

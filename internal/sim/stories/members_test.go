@@ -127,6 +127,24 @@ func TestTwoRemovalsInARowLoseNothingThatTheFirstHandedOver(t *testing.T) {
 	})
 }
 
+// A drain's record seldom outruns the edits that it names, so here it is put there.
+func TestADrainThatNamesEditsWhichWereThenLostIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, _, leaving := abc(c)
+		c.Converge()
+		c.Partition(leaving)
+		leaving.Put(wagon, "lost with its disk", nil)
+		remove(c, a, leaving, false)()
+		c.Must(a.Node().Replica().Declare(c.T.Context(), roster.Fact{Drained: leaving.ID, Edits: leaving.Clock().Append(nil)}))
+		check(c, !remove(c, a, leaving, false)(), "it was not waited for")
+		leaving.Wipe()
+		leaving.Start()
+		c.Heal()
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+	})
+}
+
 func TestAForcedRemovalFreesTrimmingAndStrandsOnlyWhatNobodyHeld(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
