@@ -15,9 +15,7 @@ const (
 	kindBook = 0xff
 	// packedPhrases comes before codes in the last book. No zstd frame starts with it.
 	packedPhrases = 'p'
-	// A longer frame is part of a backlog, which zstd makes a little smaller.
-	shortBytesMax = 32 << 10
-	// A longer one still has a large value, which gains more from its own repeats.
+	// A longer frame has a large value, which gains more from its own repeats.
 	phrasedBytesMax = 256 << 10
 	// After each trialBytes, which would pay for sending a book, a frame is packed
 	// both ways. Phrases are then used if they take under phrasedPercent of the bytes.
@@ -38,11 +36,13 @@ type phrasing struct {
 // QueueRecords is Queue for a payload that is mostly keys and values.
 func (c *Conn) QueueRecords(kind byte, payload []byte) {
 	p := &c.phrasing
-	if len(payload) > phrasedBytesMax || len(payload) > shortBytesMax && !c.Hurried {
+	// Phrases stand in only for zstd. In a hurry, S2 is cheaper still for a short
+	// frame; otherwise a long one is part of a backlog, which zstd makes a little smaller.
+	if short := len(payload) <= hurriedBytesMax; short == c.Hurried || len(payload) > phrasedBytesMax {
 		c.Queue(kind, payload)
 		return
 	}
-	if p.busy && !c.Hurried {
+	if p.busy {
 		c.packer.learner.Show(payload)
 	}
 	if p.sinceTrial += len(payload); p.sinceTrial >= trialBytes {

@@ -101,18 +101,22 @@ func TestAPhrasedFrameNeedsABookAndTheLengthThatItClaims(t *testing.T) {
 	})
 }
 
-func TestALongFrameIsPhrasedOnlyInAHurry(t *testing.T) {
+func TestAHurryDecidesWhichFramesArePhrased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stream bytes.Buffer
 		c, records := newConn(1, nil, &stream, newPacker()), workshop(1)
 		carry(t, c, &stream, 7000, records)
 		var long []byte
-		for len(long) <= shortBytesMax {
+		for len(long) <= hurriedBytesMax {
 			long = append(long, records()...)
 		}
-		for _, c.Hurried = range []bool{false, true} {
-			if carry(t, c, &stream, 1, func() []byte { return long }); (c.arrived[:1][0] == packedPhrases) != c.Hurried {
-				t.Errorf("hurried %t: it began with %q", c.Hurried, c.arrived[:1])
+		for _, frame := range []struct {
+			payload          []byte
+			hurried, phrased bool
+		}{{records(), false, true}, {records(), true, false}, {long, false, false}, {long, true, true}} {
+			c.Hurried = frame.hurried
+			if carry(t, c, &stream, 1, func() []byte { return frame.payload }); (c.arrived[:1][0] == packedPhrases) != frame.phrased {
+				t.Errorf("%d bytes, hurried %t, began with %q", len(frame.payload), frame.hurried, c.arrived[:1])
 			}
 		}
 	})
