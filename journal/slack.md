@@ -52,3 +52,20 @@ machines, whose floor of an eighth was too much for it, and which was then one o
 
 **The floors were not floors.** All of a member's repairs queued for their rests together, each charged at its own floor. So beside a state delta a replay got a twenty-sixth of a full core, not a sixth, and with a
 catch-up too all three got 3.5%. A test on a made-up clock showed it; no run on machines did. Since `c5c2049` each floor has its own queue, and a chore rests for the shorter of that and the shared one.
+
+## Twenty slower machines
+
+The same run on another twenty, where three or four had almost no idle time before any chore began. One run each, in this order. About 31,000 edits in each failed at the killed members.
+
+| | p99 | edits that failed | member CPU | the state delta took | the long absence, in all |
+| --- | --- | --- | --- | --- | --- |
+| `094335d` | 3,827 ms | 31,259 | 50.5% | 270 s | 447 s |
+| `6de30d3` | 6,854 | 43,752 | 53.1 | 111 | 310 |
+| `0d241dc` | **10,469** | 70,916 | 50.1 | 187 | 365 |
+
+**All three miss, and they do not show that the new code is better.** In the old one the tail began with the catch-up, as on the 300. In the new ones it was the saves of a few members with 1,100 to 1,500 edits a second of their own,
+from the first minute, and no sharing of slack helps a core that has none. The hosts were slowing too. But the runs found two faults of ours:
+
+- **A returning depot's own edits hardly left while it caught up,** for nearly three minutes in the first row. Sending them drew on the same allowance as taking in the state delta. They are now held back by nothing (`0d241dc`).
+- **Live work on a full core had become about 4% dearer.** A hurried link had used S2, and now used phrases, which with cold caches cost twice as much. `1e15533` goes back to S2 there. Flushes are dearer too, by a point or two
+  of the core. That stays, since smaller flushes mean fewer compactions.
