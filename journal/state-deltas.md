@@ -110,3 +110,13 @@ While one of the best peers is only busy, an asker does not go on to worse ones:
 `TestAnEmptyDiskWaitsForASenderOfItsOwn` failed ten times of ten with the first design. With the second, the same command and seed passed at `f567190` and `9b468cb`, in 38 and 37 rounds at most.
 
 Of the other shapes, one (seed 8103, a retention of 20 s and phases as long) kept every promise but was judged to show too little, since nobody had time to expire.
+
+## A small gap in a large store
+
+An outside check gave two members 40 million records, a log of 64 KiB and a gap of 5,000 edits. They agreed after 22 rounds, where we had promised 20 and the time on the link, since the sender read every record.
+
+Each table now remembers the clock under which it first appeared. A table whose clock the asker covers can hold nothing that it lacks. So the sender walks the keys of the other tables, and seeks to each in the whole
+store. If the others are over a quarter of the store, it makes the plain pass, which would cost little more. A property test demands the same bytes from both.
+
+**This does not cure every case, so the written bound has gained a term.** The clocks are kept only in memory, so after a restart all tables have the latest. Keeping them would put a clock for each flush in the manifest, which is rewritten
+at every flush. And under the full load, compaction has rewritten a quarter of the store within ten minutes, but by then a third of the records have changed.

@@ -1,9 +1,13 @@
 package gossip
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/signal"
 )
 
 func TestRepairGivesWayToLiveTrafficButNeverStops(t *testing.T) {
@@ -20,4 +24,29 @@ func TestRepairGivesWayToLiveTrafficButNeverStops(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnAFullCoreEachRepairHasItsLeastShareAndNoMore(t *testing.T) {
+	g := &Gossip{ctx: context.Background()}
+	send := func(share float64) func(time.Time) {
+		e := &errand{g: g, shareMin: share}
+		return func(time.Time) { e.rest(g.ctx, 0) }
+	}
+	for want, rest := range map[time.Duration]func(began time.Time){
+		10 * time.Second: send(passShareMin), 6 * time.Second: send(replayShareMin), 3 * time.Second: g.giveWay,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g.Replica = new(replica.Replica)
+			g.Replica.Slack().Review(0, time.Second)
+			began := time.Now()
+			for range time.Second / signal.Slice {
+				slice := time.Now()
+				time.Sleep(signal.Slice)
+				rest(slice)
+			}
+			if took := time.Since(began); (took - want).Abs() > want/50 {
+				t.Errorf("a second's work took %s of fake time, want %s", took, want)
+			}
+		})
+	}
 }

@@ -50,9 +50,9 @@ type Part struct {
 // too, until it is dropped.
 type Snapshot struct {
 	store.Progress
-	name    string
-	store   *store.Store
-	pending map[string][]causal.Dot
+	name          string
+	store, source *store.Store
+	pending       map[string][]causal.Dot
 }
 
 // TakeSnapshot makes a snapshot that covers the current clock, and returns its folder.
@@ -105,7 +105,7 @@ func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{Progress: db.Progress(), name: name, store: db}
+	s := &Snapshot{Progress: db.Progress(), name: name, store: db, source: r.store}
 	history := causal.NewHistory()
 	if history.Pending, err = db.Pending(); err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -149,10 +149,13 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 	}
 }
 
-// Send passes once over the keys after the given one, and calls send with each
-// part of the state delta (R6). A part's bytes last until send returns.
+// Send passes once over the keys after the given one, and calls send with each part of the state
+// delta (R6). A part's bytes last until send returns. It skips what is only in tables older than the gap.
 func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
 	records := s.store.Records(keyAfter(after))
+	if !full {
+		records.Ignore(s.source.TablesCoveredBy(ask.Clock))
+	}
 	// These keys are sent whatever their records hold, even if they have none.
 	named := slices.AppendSeq(slices.Clone(ask.Listed), maps.Keys(s.pending))
 	named = slices.DeleteFunc(named, func(key string) bool { return key <= after })
@@ -162,7 +165,7 @@ func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error)
 	var part Part
 	deltas := causal.ColumnWriter{Origins: s.Clock.Origins()}
 	var err error
-	for err == nil && (records.Valid() || len(named) > 0) {
+	for records.SkipOld(named); err == nil && (records.Valid() || len(named) > 0); records.SkipOld(named) {
 		var record causal.Record
 		stored := records.Valid()
 		if stored {

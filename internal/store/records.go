@@ -39,6 +39,7 @@ func (s *Store) Get(key string) (causal.Record, error) {
 type Records struct {
 	store  *Store
 	it     *tree.Walk
+	news   *tree.Walk // the keys that are not ignored, if any are
 	key    []byte
 	parser causal.Parser
 	err    error
@@ -98,6 +99,9 @@ func (w *Records) parse(parser *causal.Parser, value []byte) causal.Record {
 
 // Close ends the walk.
 func (w *Records) Close() error {
+	if w.news != nil {
+		_ = w.news.Close() // SkipOld has seen any error that mattered
+	}
 	if err := w.it.Close(); w.err == nil {
 		w.err = err
 	}

@@ -35,6 +35,7 @@ func (s span) within(other span) span {
 type file struct {
 	*table.Table
 	id       uint64
+	note     []byte // of the first version that had it
 	versions atomic.Int32
 }
 
@@ -108,7 +109,9 @@ func (t *Tree) newVersion(partitions []partition, note []byte) *version {
 		for _, piece := range p.pieces {
 			if f := piece.file; v.files[f.id] == nil {
 				v.files[f.id], v.fileBytes = f, v.fileBytes+f.Size()
-				f.versions.Add(1)
+				if f.versions.Add(1) == 1 {
+					f.note = note
+				}
 			}
 		}
 	}

@@ -47,7 +47,7 @@ func TestAReplayCostsTheGapAndNotTheStore(t *testing.T) {
 	}
 }
 
-// The sender does read its whole store for a state delta: docs/promises.md says so.
+// A sender that has restarted since the gap began cannot tell which of its tables are older.
 func TestAStateDeltaSendsTheGapAndReadsTheStoreOnce(t *testing.T) {
 	t.Parallel()
 	small, large := costOfRepair(t, tinyLog, 1000, 500), costOfRepair(t, tinyLog, 8000, 500)

@@ -316,7 +316,7 @@ func TestALeaverThatWasRefilledAndTookWritesAgainIsDrainedAgain(t *testing.T) {
 				c.Net.Mend(a, unaware)
 				c.Converge(a, unaware)
 				c.Heal()
-				c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") })
+				c.Await("the operator to be told", 2, func() bool { return has(a, "removal_incomplete") })
 				c.Await("the second removal", sim.ConvergeRounds, remove(c, a, leaving, false))
 				leaving.Wipe()
 				settle(c, a, unaware)
