@@ -99,7 +99,7 @@ At `1f8ca60` the writers' saves queued for 5 s late in a replay on disk, and not
 - **The catch-up is a small part of that.** By a profile it takes 0.26 of a core at the sender, of which 0.15 is zstd, where the load and the writers take 7.7. The same queues formed during the cut, with no repair at all, whenever we ran tests on those cores.
 - **But it did not give way,** because only machines of one or two cores looked at their idle time. Since `08d583a` any machine does while it sends a catch-up. That can free only 1.5% of those nine cores.
 
-It was not enough: at `f567190` the run [missed again](../docs/performance.md#outage-one-member-cut-off), at 55.6 times, on a busier machine. The queue began before the heal, and so did the one in the 36-minute outage. In both the nine cores were still 7 to 9% idle.
+It was not enough: at `f567190` the run missed again, at 55.6 times, on a busier machine. (With fifteen cores, `1e15533` [met it](../docs/performance.md#outage-one-member-cut-off).) The queue began before the heal, and so did the one in the 36-minute outage. In both the nine cores were still 7 to 9% idle.
 In a shorter overload, stack dumps showed up to 207 of a writer's 256 requests waiting for the replica's turn. So we suspect a convoy when its holder loses the core, but have not shown it, and [a benchmark](the-tail-of-saves.md#what-lost) could not make one.
 
 Reading the log in larger pieces would save a tenth of the replay's CPU, by the same profile, and was not built.

@@ -45,7 +45,7 @@ One run each, in this order. With so few members, each one's own edits are 5% of
 **The first attempt was worse.** The asker chose its sender from the links that it had just after the heal, and kept that choice through nine seconds of searching logs. It got one of the slowest
 machines, whose floor of an eighth was too much for it, and which was then one of the two that were killed. So the choice is now made again just before the transfer, and the floor is lower.
 
-**The price is a catch-up about twice as long** on machines as full as these, and the gain in this table is within what one run differs from another. [The performance page](../docs/performance.md) has later runs, on more machines.
+**The price is a catch-up about twice as long** on machines as full as these, and the gain in this table is within what one run differs from another.
 
 **Wrong guess.** We reckoned an eighth of a core enough for a replay to gain on a full load. But a chore measures its slices by the clock, and on a full core half of that is spent waiting. One replay ran at 13,000 to
 31,000 edits a second for a minute. Its floor is now a sixth, and it is cheaper.
@@ -69,3 +69,8 @@ from the first minute, and no sharing of slack helps a core that has none. The h
 - **A returning depot's own edits hardly left while it caught up,** for nearly three minutes in the first row. Sending them drew on the same allowance as taking in the state delta. They are now held back by nothing (`0d241dc`).
 - **Live work on a full core had become about 4% dearer.** A hurried link had used S2, and now used phrases, which with cold caches cost twice as much. `1e15533` goes back to S2 there. Flushes are dearer too, by a point or two
   of the core. That stays, since smaller flushes mean fewer compactions.
+
+## Forty machines, at full size
+
+With half as many clients each, members were more like the 300's: 44% busy, and 28% idle. There [the old code missed](../docs/performance.md#on-40-before-and-after) with a p99 of 6.6 s, from the heal onwards, and `1e15533` gave 0.93.
+In the old run the slow edits came from the state delta's sender and two others; in the new, from the busiest depot alone. That is one run each, and of all the changes together, so we cannot say how much is this rule and how much the cheaper store.
