@@ -60,7 +60,7 @@ New is `6de30d3` with the change of `7af7fcd`.
 | read p99, ms | 6.2; 5.7 | 3.9; 4.3 |
 | resident, MiB | 422; 419 | 420; 420 |
 
-**The aim of 10 µs is still missed,** and these runs say nothing of the full size.
+**The aim of 10 µs is still missed,** and at the full size, on a busier machine, [no gain in CPU showed](../docs/performance.md#deep-one-depot-at-full-size-for-30-minutes).
 
 ## What it costs
 
