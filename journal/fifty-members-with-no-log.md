@@ -22,6 +22,7 @@ which has 11 members at most, had met all that at once. The command was the same
 | 12 | `f567190` | 14 | **passed**: 1,855,036 operations; 12 rounds |
 | 13 | `9b468cb` | 14 | **passed**: 1,884,742 operations; 10 rounds |
 | 14 | `1e15533` | 14 | **passed**: 1,838,778 operations; 9 rounds |
+| 15 | `e1e3b1d` | 14 | **passed**: 1,832,000 operations; 10 rounds |
 
 The third run had more cores than the second, as well as the fixes. The fourth and later were on another machine, an Intel one; on it the
 unfixed code took 3 to 5 rounds in its first ten healings and the fixed code 2 to 4, and we did not let the unfixed code run to the
