@@ -68,7 +68,7 @@ Four were the client's:
 - One run for the log stopped before it had done any damage, since compression had split the value that it looked for. Its search was widened.
 - At `1e15533` a run on 1.1 GB waited in vain for a state delta, since the gap fitted in the log. The log went from 16 MiB to 2, and a second reader agreed.
 - At `e1e3b1d` the import was said to differ at both members. The client had since been changed to scan one prefix, and the import writes another. Both disks, read apart, held exactly the 60,000 values.
-  The client of `9b468cb`, which scans everything, then passed.
+  The client of `9b468cb`, which scans everything, then passed. A second reader agreed that it is as strict.
 
 ## Tests that were changed
 
