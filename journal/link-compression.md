@@ -68,5 +68,5 @@ Learning the first book took 11,000 edits and 60 ms. After each megabyte a link 
 packed as before. Long frames stay with zstd unless the core is short, since a catch-up is judged by its bytes; short ones then [stay with S2](slack.md#twenty-slower-machines). Only a link that carries 200 kB a second teaches the book: at first any did, and in `wide` that took 6% of the machine.
 
 **Cold caches ate most of the gain.** On real one-core machines, where other guests empty the cache between two frames, links cost only 17% less than with zstd, the store's flushes spent twice as long packing, and its reads a fifth longer
-unpacking (profiles of ten members each). A book is 64 kB to read and 256 to write, and is used at random. We first blamed the processor for making loads wait for stores, and rewrote both loops for nothing.
+unpacking (profiles of ten members each). A book is 64 kB to read and 256 to write, and is used at random. We first blamed the processor for making loads wait for stores, and rewrote both loops: packing got a sixth slower, and that was not committed.
 With 96 MB touched between frames, an edit took 3.7 µs to pack and 1.1 to unpack there, against zstd's 5.5 and 0.9. Reading the book through in order first makes that 2.3 and 0.3 (`5b42afa`, two runs each).

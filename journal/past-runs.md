@@ -49,3 +49,6 @@ In the second run the watermark kept up with the restarts, so no large rise fell
 An edit looks only at its own origins.
 
 **Wrong guess.** We had suspected new links. None was made while the lab counted.
+
+**A check went with the old encoding.** A receiver used to refuse a frame whose reports came to over 25,000 entries, since a few bytes could repeat a long clock. That check and its test were removed. A repeated clock now shares its blocks,
+but each report still costs a list of them, so a hostile member can cause work out of proportion to its bytes. We have not measured how much.

@@ -66,7 +66,7 @@ New is `6de30d3` with the change of `7af7fcd`.
 
 A flush is no cheaper, and perhaps a few percent dearer. The learner stops its writer for 3 to 4 ms to make a draft: eight times after a start, and then once in 130 MB.
 Flushes are smaller, so by arithmetic about a quarter more of them gather, each with its files and filter. The store's format is now 4, which older binaries refuse.
-All these figures are from one Intel machine. On real one-core machines, [whose caches are cold](link-compression.md#a-book-of-phrases), a flush spends about 1.7 times as long packing as with S2, and a read 0.4 times as long unpacking.
+All these figures are from one Intel machine. On real one-core machines, [whose caches are cold](link-compression.md#a-book-of-phrases), a flush spends about 1.7 times as long packing as with S2 (2.2 on the six fullest), and a read 0.4 times as long unpacking.
 Values that keep changing between wordy and self-repeating ones fool the trials: a reviewer's made tables 16 to 28% larger, and link traffic up to 43%.
 
 ## What lost

@@ -47,15 +47,16 @@ machines, whose floor of an eighth was too much for it, and which was then one o
 
 **The price is a catch-up about twice as long** on machines as full as these, and the gain in this table is within what one run differs from another.
 
-**Wrong guess.** We reckoned an eighth of a core enough for a replay to gain on a full load. But a chore measures its slices by the clock, and on a full core half of that is spent waiting. One replay ran at 13,000 to
-31,000 edits a second for a minute. Its floor is now a sixth, and it is cheaper.
+**Wrong guess.** We reckoned an eighth of a core enough for a replay to gain on a full load. But a chore measures its slices by the clock, and on a full core half of that is spent waiting. That is our explanation for one replay, which ran at 13,000 to
+31,000 edits a second in eight of ten spans of 6 s, and at 36,000 and 59,000 in the others. Its floor is now a sixth, and it is cheaper.
 
 **The floors were not floors.** All of a member's repairs queued for their rests together, each charged at its own floor. So beside a state delta a replay got a twenty-sixth of a full core, not a sixth, and with a
 catch-up too all three got 3.5%. A test on a made-up clock showed it; no run on machines did. Since `c5c2049` each floor has its own queue, and a chore rests for the shorter of that and the shared one.
 
 ## Twenty slower machines
 
-The same run on another twenty, where three or four had almost no idle time before any chore began. One run each, in this order. About 31,000 edits in each failed at the killed members.
+The same run on another twenty, where three or four had almost no idle time before any chore began. One run each, in this order. We reckon that about 31,000 edits in each failed at the killed members.
+During the second we ran small benchmarks on the member that was cut off.
 
 | | p99 | edits that failed | member CPU | the state delta took | the long absence, in all |
 | --- | --- | --- | --- | --- | --- |
@@ -73,4 +74,4 @@ from the first minute, and no sharing of slack helps a core that has none. The h
 ## Forty machines, at full size
 
 With half as many clients each, members were more like the 300's: 44% busy, and 28% idle. There [the old code missed](../docs/performance.md#on-40-before-and-after) with a p99 of 6.6 s, from the heal onwards, and `1e15533` gave 0.93.
-In the old run the slow edits came from the state delta's sender and two others; in the new, from the busiest depot alone. That is one run each, and of all the changes together, so we cannot say how much is this rule and how much the cheaper store.
+In the old run the slow edits came from the state delta's sender and two others; in the new, from one depot with 1,535 edits a second. That is one run each, and of all the changes together, so we cannot say how much is this rule and how much the cheaper store.

@@ -119,4 +119,4 @@ Each table now remembers the clock under which it first appeared. A table whose 
 store. If the others are over a quarter of the store, it makes the plain pass, which would cost little more. A property test demands the same bytes from both.
 
 **This does not cure every case, so the written bound has gained a term.** The clocks are kept only in memory, so after a restart all tables have the latest. Keeping them would put a clock for each flush in the manifest, which is rewritten
-at every flush. And under the full load, compaction has rewritten a quarter of the store within ten minutes, but by then a third of the records have changed.
+at every flush. And under the full load a quarter of the store is newer than the gap within ten minutes, by our estimate; by then a third of the records have changed.

@@ -175,6 +175,15 @@ func largest(c *sim.Cluster, m *sim.Member, folder, suffix string) (path string,
 func damageStore(c *sim.Cluster, m *sim.Member) { damage(c, m, replica.StoreDir, ".sst") }
 func damageLog(c *sim.Cluster, m *sim.Member)   { damage(c, m, replica.LogDir+"/window", ".log") }
 
+// startAndMeetDamage reads a damaged store, since only that finds the damage.
+func startAndMeetDamage(c *sim.Cluster, m *sim.Member) {
+	c.T.Helper()
+	m.Start()
+	_, _, err := m.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
+	wantError(c, "a scan over the damage", err, node.ErrSyncing)
+	c.Rounds(3)
+}
+
 // damage flips the middle of the largest such file.
 func damage(c *sim.Cluster, m *sim.Member, dir, suffix string) {
 	path, size := largest(c, m, dir, suffix)
@@ -194,10 +203,7 @@ func TestADamagedStoreIsRefilledAndKeepsItsOwnEdits(t *testing.T) {
 		a.PowerCut()
 		damageStore(c, a)
 
-		a.Start()
-		_, _, err := a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
-		wantError(c, "a scan over the damage", err, node.ErrSyncing)
-		c.Rounds(3)
+		startAndMeetDamage(c, a)
 		check(c, has(a, "stale_disk"), "it does not say so")
 
 		c.Heal()

@@ -415,10 +415,7 @@ func TestARemovedMemberSaysThatItHoldsWritesInALogSetAside(t *testing.T) {
 		leaving.Put(wagon, "taken after the drain", seen)
 		leaving.PowerCut()
 		damageStore(c, leaving)
-		leaving.Start()
-		_, _, err := leaving.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
-		wantError(c, "a scan over the damage", err, node.ErrSyncing)
-		c.Rounds(3)
+		startAndMeetDamage(c, leaving)
 
 		c.Heal()
 		c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") })

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/node"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -26,10 +24,7 @@ func damageAfterADelete(c *sim.Cluster, a, b *sim.Member, emptied ...*sim.Member
 	for _, m := range emptied {
 		m.Wipe()
 	}
-	a.Start()
-	_, _, err := a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: 1000})
-	wantError(c, "a scan over the damage", err, node.ErrSyncing)
-	c.Rounds(3)
+	startAndMeetDamage(c, a)
 }
 
 // healAfterADelete ends what damageAfterADelete began.
