@@ -121,3 +121,8 @@ None of these touched a value.
 - **The test of huge frames could not fail.** It wrapped them in a zstd stream, as links once did, so all were refused as noise.
   With the limit on frames taken out it still passed. Its replacement (`ee93cf8`) then fails, at 3,100 MiB resident.
 - An interrupted `depot restore` exited with 1, and an interrupted prompt of `depot resolve` with 4, in place of 130.
+
+## A read that lost a race with the damage it found
+
+A story about a damaged store failed once, on a busy machine under the race detector: its scan was told that the replica was closed, and not that the member was syncing. The node closes a damaged replica at once, and a call
+that came after that was not told why. Both answers are a 503, so no data was at stake. A closed replica now gives its failure too. The story is unchanged. This came after the last outside checks, whose long runs were not repeated.

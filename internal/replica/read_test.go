@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"depotledger.example/depot/internal/disk"
 	"depotledger.example/depot/internal/disk/disktest"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
@@ -340,4 +341,14 @@ func TestAWatchTakesFromItsGapWhatAnEditHasLostOnTheWay(t *testing.T) {
 			t.Errorf("one that was on time waited %s", got)
 		}
 	})
+}
+
+// The node closes a damaged replica at once, and a read may still be on its way in.
+func TestAReadAfterTheCloseIsToldOfTheDamage(t *testing.T) {
+	d := newDepot(t, 1)
+	d.fail(disk.ErrDamaged)
+	d.stop()
+	_, _, err := d.Get(t.Context(), "key")
+	wantError(t, "a read", err, disk.ErrDamaged)
+	wantError(t, "a read", err, ErrClosed)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 )
 
 // enter must succeed before the store is used, and be followed by leave.
@@ -9,7 +10,7 @@ func (r *Replica) enter() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
-		return ErrClosed
+		return errors.Join(ErrClosed, r.Failure()) // which may be why it was closed
 	}
 	r.users.Add(1)
 	return nil
