@@ -90,6 +90,49 @@ func TestSavingAgainAfterALostAnswerMakesOneVersion(t *testing.T) {
 	d.holds("k", "once")
 }
 
+// The next key would otherwise go to the record's title, and be lost.
+func TestARecordLeavesTheFocusWhereItsUserHasSincePutIt(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.add("k", "first")
+	writes := make(chan struct{}, 1)
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if r.Method == http.MethodPost {
+			select {
+			case <-writes:
+			case <-t.Context().Done():
+			}
+		}
+		depot.ServeHTTP(w, r)
+	})
+	wantFocus := func(story, shown, selector string) {
+		t.Helper()
+		b.await(`document.querySelector("textarea:enabled").value === %q`, shown)
+		if !evaluate[bool](b, `document.activeElement.matches(%q)`, selector) {
+			t.Errorf("%s, the focus is on %s, want %s", story, evaluate[string](b, "document.activeElement.tagName"), selector)
+		}
+	}
+	save := func(value string, meanwhile func()) {
+		b.replace("textarea", "", value)
+		b.press("Save")
+		meanwhile()
+		writes <- struct{}{}
+		b.see(".good", "Saved")
+	}
+	b.open(d.console("view=records"))
+	b.press("first")
+	wantFocus("on opening", "first", ".record h2")
+	save("second", func() {})
+	wantFocus("after a save", "second", ".record h2")
+	save("third", func() { b.focus("[name=prefix]", "") })
+	wantFocus("after moving on during a save", "third", "[name=prefix]")
+
+	b.press("Close")
+	b.see(".record", "Choose a record")
+	b.await(`!new MutationObserver((_, self) => (self.disconnect(), document.querySelector("[name=prefix]").focus())).observe(document.querySelector(".record"), {childList: true})`)
+	b.press("third")
+	wantFocus("after moving on the moment that it opened", "third", "[name=prefix]")
+}
+
 func TestAMergeKeepsEachChosenFieldAsItWasWritten(t *testing.T) {
 	b, d, _ := start(t, 1)
 	d.add("k",

@@ -1,6 +1,6 @@
 // One record. A write always carries the context of the siblings on the screen,
 // so it can never replace one that its user was not shown.
-import { html, link, Problem, useEffect, usePoll, useRef, useState } from "./ui.js";
+import { html, link, Problem, useEffect, useLayoutEffect, usePoll, useRef, useState } from "./ui.js";
 import { count, excerpt, moment } from "./format.js";
 import { Conflict } from "./conflict.js";
 import { Editor, useDraft } from "./editor.js";
@@ -20,8 +20,12 @@ export function Record({ api, route, onWritten }) {
   const hold = () => setHeld(shown);
   useEffect(() => void (item?.siblings.length > 1 && hold()), [shown]);
 
+  // A save takes away the control that had the focus, so the title gets it, unless the user has moved on.
+  // An ordinary effect would run after the paint, when they may have.
   const title = useRef();
-  useEffect(() => title.current.focus({ preventScroll: writes > 0 }), [writes]);
+  useLayoutEffect(() => {
+    if (writes === 0 || document.activeElement.matches("body, .record fieldset *")) title.current.focus({ preventScroll: writes > 0 });
+  }, [writes]);
 
   const write = async (value) => {
     hold();

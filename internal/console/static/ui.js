@@ -3,7 +3,7 @@ import { h } from "./lib/preact.mjs";
 import { useEffect, useState } from "./lib/hooks.mjs";
 import htm from "./lib/htm.mjs";
 
-export { useEffect, useMemo, useRef, useState } from "./lib/hooks.mjs";
+export { useEffect, useLayoutEffect, useMemo, useRef, useState } from "./lib/hooks.mjs";
 
 // Whatever is put into a template becomes a text node, never markup.
 export const html = htm.bind(h);
