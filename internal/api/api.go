@@ -15,6 +15,8 @@ import (
 	"net"
 	"net/http"
 
+	"golang.org/x/time/rate"
+
 	"depotledger.example/depot/internal/admission"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/identity"
@@ -65,7 +67,8 @@ type server struct {
 	metrics *metrics.Metrics
 	routes  map[string][]route // by path
 
-	deadlines deadlines
+	deadlines  deadlines
+	diskErrors rate.Sometimes
 
 	bytes    *admission.Budget // of large requests and answers
 	reads    *admission.Gate
@@ -94,6 +97,7 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 		Bytes: s.bytes, Watchers: s.watchers, ErrorCodes: problemCodes(),
 	})
 	s.routes = routeTable(s.metrics)
+	s.diskErrors.Interval = diskErrorsEvery
 	return s
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -77,6 +78,35 @@ func TestOnlyAKnownRefusalSaysThatAWriteWasNotMade(t *testing.T) {
 	} {
 		failure <- want.cause
 		d.do("PUT", "/v1/kv/k", "v").refused(want.status, want.code)
+	}
+}
+
+func TestADisksOwnWordsGoToTheLogOnceAndNeverToAClient(t *testing.T) {
+	var log strings.Builder
+	failure := make(chan error, 1)
+	d := found(t)
+	d.opts.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	d.wrap = func(n Node) Node { return meddler{n, func() error { return <-failure }} }
+	d.start()
+	const words = "read /srv/depot/store/17.table: input/output error"
+	failed := fmt.Errorf("%w: %s", replica.ErrDiskFailed, words)
+	for _, want := range []struct {
+		cause  error
+		status int
+		code   code
+		detail string
+	}{
+		{failed, 503, diskFailed, "the disk has failed"},
+		{errors.Join(replica.ErrClosed, failed), 503, overloaded, "the replica is closed"},
+		{fmt.Errorf("%w: %s", replica.ErrOutcomeUnknown, words), 500, outcomeUnknown, "the write may or may not be on the disk"},
+	} {
+		failure <- want.cause
+		if got := d.do("PUT", "/v1/kv/k", "v").refused(want.status, want.code).Detail; got != want.detail {
+			t.Errorf("a client was told %q, want %q", got, want.detail)
+		}
+	}
+	if d.stop(); strings.Count(log.String(), words) != 1 {
+		t.Errorf("the log is %q, want the disk's words once", &log)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -98,28 +100,37 @@ type problem struct {
 	Detail string `json:"detail"`
 }
 
+// problemOf gives a 5xx only the sentence of its cause. What is wrapped with
+// that is the member's own trouble, and may name its files.
 func problemOf(err error) (problem, bool) {
 	for _, p := range problems {
-		matches := errors.Is(err, p.code)
-		for _, cause := range p.causes {
-			matches = matches || errors.Is(err, cause)
+		i := slices.IndexFunc(p.causes, func(cause error) bool { return errors.Is(err, cause) })
+		if i < 0 && !errors.Is(err, p.code) {
+			continue
 		}
-		if matches {
-			return problem{p.status, p.code, http.StatusText(p.status), err.Error()}, true
+		if i >= 0 && p.status >= http.StatusInternalServerError {
+			err = p.causes[i]
 		}
+		return problem{p.status, p.code, http.StatusText(p.status), err.Error()}, true
 	}
 	return problem{}, false
 }
 
+// diskErrorsEvery spaces them out in the log, since a failed disk fails every request.
+const diskErrorsEvery = 10 * time.Minute
+
 // explain turns any error into a problem. One that the table does not know
 // gives no assurance that a write was not made, so it is never a 4xx or a 503.
 func (c *call) explain(err error) problem {
+	if errors.Is(err, replica.ErrDiskFailed) { // a read that fails raises no condition
+		c.diskErrors.Do(func() { c.logFailure(err) })
+	}
 	p, known := problemOf(err)
 	if known {
 		return p
 	}
 	if !errors.Is(err, context.Canceled) {
-		c.log.Error("a request failed", "method", c.r.Method, "path", c.r.URL.Path, "error", err)
+		c.logFailure(err)
 	}
 	if c.r.Method == http.MethodGet {
 		p, _ = problemOf(internalError.with("the read failed; the member's log says why"))
@@ -127,6 +138,10 @@ func (c *call) explain(err error) problem {
 		p, _ = problemOf(outcomeUnknown.with("the write may have been made; retry with the same Idempotency-Key"))
 	}
 	return p
+}
+
+func (c *call) logFailure(err error) {
+	c.log.Error("a request failed", "method", c.r.Method, "path", c.r.URL.Path, "error", err)
 }
 
 func (c *call) refuse(err error) {
