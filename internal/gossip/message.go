@@ -168,8 +168,23 @@ func parseNews(payload []byte, clocks *causal.Abridger) (news, error) {
 	n.subscribe = codec.ReadList(r, 3, func(r *codec.Reader) subscription {
 		return subscription{causal.ReadMember(r), stability.ReadStamp(r)}
 	})
-	n.reports = codec.ReadList(r, 4, func(r *codec.Reader) stability.Report { return stability.ReadReport(r, clocks) })
+	n.reports = readReports(r, clocks)
 	return n, r.Done()
+}
+
+// readReports holds the sender to the bounds of takeReports, since a few bytes
+// can make this member copy much of a long clock.
+func readReports(r *codec.Reader, clocks *causal.Abridger) (reports []stability.Report) {
+	count, entries := r.Count(4), 0
+	for range count {
+		if count > namedMax || entries > reportEntriesMax {
+			r.Fail()
+			return nil
+		}
+		report := stability.ReadReport(r, clocks)
+		reports, entries = append(reports, report), entries+report.Entries()
+	}
+	return reports
 }
 
 // A replayRequest asks for edits in the sender's delivery order.

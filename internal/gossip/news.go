@@ -13,7 +13,7 @@ import (
 const (
 	// reportEntriesMax bounds what one round's news sends of reports' clocks, but for the last. The rest wait.
 	reportEntriesMax = 25_000
-	// namedMax bounds the members that a peer can make this one keep track of.
+	// namedMax bounds the members that a peer can make this one keep track of, and so the reports in one news.
 	namedMax = 2 * roster.MembersMax
 )
 
