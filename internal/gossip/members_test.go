@@ -57,9 +57,9 @@ func BenchmarkMembers(b *testing.B) {
 	}
 }
 
-func must(b *testing.B, err error) {
-	if b.Helper(); err != nil {
-		b.Fatal(err)
+func must(t testing.TB, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
 	}
 }
 
