@@ -53,6 +53,9 @@ machines, whose floor of an eighth was too much for it, and which was then one o
 **The floors were not floors.** All of a member's repairs queued for their rests together, each charged at its own floor. So beside a state delta a replay got a twenty-sixth of a full core, not a sixth, and with a
 catch-up too all three got 3.5%. A test on a made-up clock showed it; no run on machines did. Since `c5c2049` each floor has its own queue, and a chore rests for the shorter of that and the shared one.
 
+Those queues were first keyed by the floor's value, and are now named (`signal.Kind`). The pacing is the same: on a made-up clock, old and new gave equal answers through five million random steps.
+That assumed that compaction takes each rest whole. It has lost its second queue, which could matter only just after a rest was cut short.
+
 ## Twenty slower machines
 
 The same run on another twenty, where three or four had almost no idle time before any chore began. One run each, in this order. We reckon that about 31,000 edits in each failed at the killed members.

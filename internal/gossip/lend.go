@@ -96,7 +96,7 @@ func makeOffer(conn *mesh.Conn, snapshot *replica.Snapshot, ask replica.Ask) (re
 // sendParts returns once the asker has staged them all.
 func (g *Gossip) sendParts(ctx context.Context, conn *mesh.Conn, snapshot *replica.Snapshot, ask replica.Ask, full bool, after string) error {
 	var frame []byte
-	e := errand{g: g, conn: conn, shareMin: passShareMin}
+	e := errand{g: g, conn: conn, kind: signal.SendingDelta}
 	err := snapshot.Send(ask, full, after, func(part replica.Part) error {
 		g.Counters.RecordsRead.Add(uint64(part.Read))
 		g.Counters.RecordsSent.Add(uint64(part.Sent))

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/mesh"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/stability"
 	"depotledger.example/depot/internal/standing"
 )
@@ -72,10 +74,10 @@ func twoMembers(t *testing.T) (asker, sender *Gossip) {
 
 // owe fills a member's core, and leaves one kind of repair owing a rest, which it returns.
 // Work takes no fake time, so only such a debt can show whether the next repair is paced, and as what.
-func owe(g *Gossip, kind float64) (rest time.Duration) {
+func owe(g *Gossip, kind signal.Kind) (rest time.Duration) {
 	g.Replica.Slack().Review(0, time.Second)
 	for range 5 {
-		rest = g.Replica.Slack().Repair.Spend(10*time.Millisecond, kind)
+		rest = g.Replica.Slack().Repair(kind, 10*time.Millisecond)
 	}
 	return rest
 }
@@ -83,15 +85,15 @@ func owe(g *Gossip, kind float64) (rest time.Duration) {
 func TestBothEndsOfAReplayRestAsTheirKindOfRepairMust(t *testing.T) {
 	for _, c := range []struct {
 		story              string
-		kind               float64
+		kind               signal.Kind
 		atAsker, returning bool
 		rests              bool
 	}{
-		{story: "the asker gives way to its own crews", kind: takeShareMin, atAsker: true, rests: true},
-		{story: "the sender gives way", kind: replayShareMin, rests: true},
-		{story: "a state delta does not hold a replay up", kind: passShareMin},
-		{story: "replays do not hold up a returning depot's own edits", kind: replayShareMin, returning: true},
-		{story: "those wait only for each other", kind: ownShareMin, returning: true, rests: true},
+		{story: "the asker gives way to its own crews", kind: signal.CatchingUp, atAsker: true, rests: true},
+		{story: "the sender gives way", kind: signal.SendingReplay, rests: true},
+		{story: "a state delta does not hold a replay up", kind: signal.SendingDelta},
+		{story: "replays do not hold up a returning depot's own edits", kind: signal.SendingReplay, returning: true},
+		{story: "those wait only for each other", kind: signal.SendingBacklog, returning: true, rests: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			asker, sender := twoMembers(t)
@@ -111,8 +113,26 @@ func TestBothEndsOfAReplayRestAsTheirKindOfRepairMust(t *testing.T) {
 	}
 }
 
+func TestAReplayThatFollowsLiveEditsIsHeldToNeitherTheCoreNorTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asker, sender := twoMembers(t)
+		sender.pace = newPacer(1)
+		owe(sender, signal.SendingReplay)
+		began, frames, enough := time.Now(), 0, errors.New("enough")
+		err := asker.fetch(t.Context(), sender.self, func() replayRequest { return replayRequest{follow: true} }, func([][]byte) error {
+			if frames++; frames == 2 {
+				return enough
+			}
+			return nil
+		})
+		if took, want := time.Since(began), sender.Round/10; !errors.Is(err, enough) || took != want {
+			t.Errorf("the second frame came after %s of fake time, want one look at the log, %s (%v)", took, want, err)
+		}
+	})
+}
+
 func TestBothEndsOfAStateDeltaRestAfterAPart(t *testing.T) {
-	for end, kind := range []float64{takeShareMin, passShareMin} {
+	for end, kind := range []signal.Kind{signal.CatchingUp, signal.SendingDelta} {
 		synctest.Test(t, func(t *testing.T) {
 			asker, sender := twoMembers(t)
 			in, err := asker.callLender(sender.self, kindTransfer, "")

@@ -11,26 +11,20 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
-// However full a core is, this much of it goes to a repair.
-const (
-	passShareMin   = 1.0 / 10 // a state delta only has to end
-	replayShareMin = 1.0 / 6  // with less, a replay would not gain on a full load
-	takeShareMin   = 1.0 / 3  // for the member that is catching up
-	ownShareMin    = 1.0      // for its own backlog, which nobody else has, and which the asker paces
-)
-
 // giveWay is called after each piece of a repair has been taken in. Without it this
 // depot's own crews would queue for as long as it was catching up, and for a while after.
 func (g *Gossip) giveWay(began time.Time) {
-	signal.Sleep(g.ctx, g.Replica.Slack().Repair.Spend(time.Since(began), takeShareMin))
+	signal.Sleep(g.ctx, g.Replica.Slack().Repair(signal.CatchingUp, time.Since(began)))
 }
 
 // An errand is the sending of one repair, within what live edits leave of the link and of the core.
 type errand struct {
-	g        *Gossip
-	conn     *mesh.Conn
-	shareMin float64
-	chore    signal.Chore
+	g     *Gossip
+	conn  *mesh.Conn
+	kind  signal.Kind
+	chore signal.Chore
+	// live says that it must keep up with live edits, so it is held to neither.
+	live bool
 }
 
 // queueRecords packs them more cheaply, and less well, when it is the core that is short.
@@ -45,7 +39,7 @@ func (e *errand) queueRecords(kind byte, records []byte) {
 // flush sends what is queued, and then waits out its share of both.
 func (e *errand) flush(ctx context.Context) error {
 	pace, before := e.g.pace, e.conn.Traffic().Sent.Load()
-	if err := e.conn.Flush(); err != nil {
+	if err := e.conn.Flush(); err != nil || e.live {
 		return err
 	}
 	sent := e.conn.Traffic().Sent.Load() - before
@@ -62,9 +56,18 @@ func (e *errand) flush(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// step rests if a rest is due.
+func (e *errand) step(ctx context.Context) {
+	if e.live {
+		e.chore.Step(ctx)
+	} else if e.chore.Tired() {
+		e.rest(ctx, 0)
+	}
+}
+
 // rest ends a slice of work, and waits for d at least.
 func (e *errand) rest(ctx context.Context, d time.Duration) {
-	owed := e.g.Replica.Slack().Repair.Spend(e.chore.Worked(), e.shareMin)
+	owed := e.g.Replica.Slack().Repair(e.kind, e.chore.Worked())
 	e.chore.Rest(ctx, max(d, owed, e.chore.FairRest()))
 }
 

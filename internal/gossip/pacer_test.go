@@ -28,12 +28,12 @@ func TestRepairGivesWayToLiveTrafficButNeverStops(t *testing.T) {
 
 func TestOnAFullCoreEachRepairHasItsLeastShareAndNoMore(t *testing.T) {
 	g := &Gossip{ctx: context.Background()}
-	send := func(share float64) func(time.Time) {
-		e := &errand{g: g, shareMin: share}
+	send := func(kind signal.Kind) func(time.Time) {
+		e := &errand{g: g, kind: kind}
 		return func(time.Time) { e.rest(g.ctx, 0) }
 	}
 	for want, rest := range map[time.Duration]func(began time.Time){
-		10 * time.Second: send(passShareMin), 6 * time.Second: send(replayShareMin), 3 * time.Second: g.giveWay,
+		10 * time.Second: send(signal.SendingDelta), 6 * time.Second: send(signal.SendingReplay), 3 * time.Second: g.giveWay,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g.Replica = new(replica.Replica)

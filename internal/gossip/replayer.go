@@ -50,9 +50,9 @@ func (g *Gossip) serveReplay(conn *mesh.Conn, payload []byte) error {
 		clock.Meet(q.until)
 	}
 	cursor, missing := g.Replica.Log().Seek(nextDots(q.has, clock), 0)
-	e := errand{g: g, conn: conn, shareMin: replayShareMin}
+	e := errand{g: g, conn: conn, kind: signal.SendingReplay, live: q.follow}
 	if returning && 2*q.has.Lacks(clock.OfMember(g.self)) > q.has.Lacks(clock) {
-		e.shareMin = ownShareMin
+		e.kind = signal.SendingBacklog
 	}
 	if q.follow {
 		if len(missing) > 0 {
@@ -108,7 +108,7 @@ func (r *replayer) wants(e *editlog.Entry) bool {
 func (r *replayer) stream(cursor *editlog.Cursor) error {
 	g, conn := r.g, r.conn
 	defer g.endFavour(r)
-	for r.sentAt = time.Now(); ; r.step() {
+	for r.sentAt = time.Now(); ; r.step(g.ctx) {
 		// The log may have rolled past the cursor. The asker sees what it still lacks.
 		entries, unreadable := cursor.Next()
 		if err := r.add(entries); err != nil {
@@ -128,15 +128,6 @@ func (r *replayer) stream(cursor *editlog.Cursor) error {
 		case len(entries) == 0 && !signal.Sleep(g.ctx, g.Round/10):
 			return g.ctx.Err()
 		}
-	}
-}
-
-// step rests if a rest is due. One that follows must keep up with live edits, so it is not held to the slack.
-func (r *replayer) step() {
-	if r.follows() {
-		r.chore.Step(r.g.ctx)
-	} else if r.chore.Tired() {
-		r.rest(r.g.ctx, 0)
 	}
 }
 
@@ -162,15 +153,12 @@ func (r *replayer) add(entries []editlog.Entry) error {
 }
 
 // sendFrame sends the frame, once its own edits are on this disk (R5).
-func (r *replayer) sendFrame() (err error) {
+func (r *replayer) sendFrame() error {
 	if err := r.g.Replica.Log().Sync(r.g.ctx, r.lastOwn); err != nil {
 		return err
 	}
-	if r.queueRecords(kindEdits, frameOfEdits(r.frame)); r.follows() {
-		err = r.conn.Flush()
-	} else {
-		err = r.flush(r.g.ctx)
-	}
+	r.queueRecords(kindEdits, frameOfEdits(r.frame))
+	err := r.flush(r.g.ctx)
 	r.frame, r.sentAt = r.frame[:0], time.Now()
 	return err
 }

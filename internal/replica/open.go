@@ -103,7 +103,7 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 		Phase:         r.opts.Member.Phase(),
 		MustExist:     r.opts.Used,
 		BeforeFlushed: r.syncLogFirst,
-		Allowance:     &r.slack.Upkeep,
+		Slack:         &r.slack,
 		OnUntidy:      r.trimmer.tidySoon,
 		OnFailure:     func(err error) { r.fail(blameStore(err)) },
 	})

@@ -15,20 +15,20 @@ func shares(live float64, repairs int) (repair, upkeep float64) {
 	var mu sync.Mutex
 	var chores sync.WaitGroup
 	end := time.Now().Add(10*time.Second + Slice)
-	work := func(a *Allowance, least float64, got *float64) {
+	work := func(spend func() time.Duration, got *float64) {
 		for time.Now().Before(end) {
 			time.Sleep(Slice)
 			mu.Lock()
 			*got += Slice.Seconds()
 			mu.Unlock()
-			time.Sleep(max(a.Spend(Slice, least), Slice))
+			time.Sleep(max(spend(), Slice))
 		}
 	}
 	var repairing, keeping float64
 	for range repairs {
-		chores.Go(func() { work(&slack.Repair, 0.1, &repairing) })
+		chores.Go(func() { work(func() time.Duration { return slack.Repair(SendingDelta, Slice) }, &repairing) })
 	}
-	chores.Go(func() { work(&slack.Upkeep, 0.02, &keeping) })
+	chores.Go(func() { work(func() time.Duration { return slack.Upkeep(0.02) }, &keeping) })
 	for range 10 {
 		time.Sleep(time.Second)
 		mu.Lock()
@@ -70,12 +70,12 @@ func TestAChoreKeepsItsLeastShareBesideOneThatIsOwedLess(t *testing.T) {
 		slack.Review(0, time.Second)
 		var chores sync.WaitGroup
 		end := time.Now().Add(lasts)
-		for _, least := range []float64{1.0 / 20, 1.0 / 6, 1.0 / 3} {
+		for kind, least := range map[Kind]float64{SendingDelta: 1.0 / 10, SendingReplay: 1.0 / 6, CatchingUp: 1.0 / 3} {
 			chores.Go(func() {
 				var worked time.Duration
 				for ; time.Now().Before(end); worked += Slice {
 					time.Sleep(Slice)
-					time.Sleep(slack.Repair.Spend(Slice, least))
+					time.Sleep(slack.Repair(kind, Slice))
 				}
 				if got := float64(worked) / float64(lasts); math.Abs(got-least) > 0.01 {
 					t.Errorf("a chore that is owed %.3f of a full core got %.3f", least, got)

@@ -39,8 +39,8 @@ type Options struct {
 	BeforeFlushed func() error
 	// OnUntidy is told of a record that is worth rewriting whole.
 	OnUntidy func(key string)
-	// Allowance, if not nil, is the time that compaction may take while it is not behind.
-	Allowance *signal.Allowance
+	// Slack, if not nil, gives compaction its time while it is not behind.
+	Slack *signal.Slack
 	// OnFailure is told of errors in the background, and of damage.
 	OnFailure func(error)
 }
@@ -82,7 +82,7 @@ func (s *Store) open() (err error) {
 	s.tree, err = tree.Open(tree.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
-		BeforeFlushed: o.BeforeFlushed, Allowance: o.Allowance, OnFailure: o.OnFailure,
+		BeforeFlushed: o.BeforeFlushed, Slack: o.Slack, OnFailure: o.OnFailure,
 	})
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func (t *Tree) compactionRest(pieces []piece, lasts time.Duration) func(taken in
 		case t.excess(v, freshPercent) > t.intake.bytes || t.queued.Load() > 0:
 			rest = ifCramped(restMin)
 		}
-		return max(rest, t.opts.Allowance.Spend(signal.Slice, max(shareMin, shareMax*behind)))
+		return max(rest, t.opts.Slack.Upkeep(max(shareMin, shareMax*behind)))
 	}
 }
 

@@ -109,7 +109,7 @@ func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var slack signal.Slack
 			opts := options(vfs.NewMem())
-			opts.Allowance = &slack.Upkeep
+			opts.Slack = &slack
 			opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 				time.Sleep(foldTime)
 				return append(b, changes[len(changes)-1]...), nil

@@ -50,8 +50,8 @@ type Options struct {
 	Expired func(key []byte) bool
 	// BeforeFlushed is called before a flush becomes durable.
 	BeforeFlushed func() error
-	// Allowance, if not nil, is the time that compaction may take while it is not behind.
-	Allowance *signal.Allowance
+	// Slack, if not nil, gives compaction its time while it is not behind.
+	Slack *signal.Slack
 	// OnFailure is told of the error after which nothing more is flushed.
 	OnFailure func(error)
 }
@@ -97,8 +97,8 @@ type Tree struct {
 
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
-	if opts.Allowance == nil {
-		opts.Allowance = new(signal.Allowance)
+	if opts.Slack == nil {
+		opts.Slack = new(signal.Slack)
 	}
 	t := &Tree{
 		opts: opts, epoch: 1, compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
