@@ -51,6 +51,9 @@ less those of the batch before. Both ends do that in place. Outside a run nothin
 
 On frames of 50 made-up edits, putting all the values after all the heads saved one byte more for a copy at each end, and zstd's next level saved 0.3. Neither was built.
 
+With no lengths, a receiver walks each batch twice: to find its end, and to parse it. At `6a2452c` the first walk took 51 ns an edit and the second 227 (three runs, frames of 64), of the 9,240 that `BenchmarkMembers/600` took (one run).
+Half a percent is less than runs differ by. To save it the replica would have to trust its caller that a parsed batch and the bytes it logs agree, so both walks stay.
+
 ## A book of phrases
 
 We had turned down a dictionary as a second protocol, for no gain in time. Then the store got [a compressor that learns](phrase-books.md), as quick as S2. On a link it needs no distributing: each member learns from what it sends, and
