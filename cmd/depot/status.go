@@ -31,7 +31,7 @@ func (c *statusCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		return err
 	}
 	for _, condition := range s.Conditions {
-		t.printf("\n%s: %s\n  %s\n  %s\n", condition.Severity, condition.Problem, condition.Consequence, condition.Action)
+		t.printf("\n%s: %s (%s)\n  %s\n  %s\n", condition.Severity, condition.Problem, condition.Code, condition.Consequence, condition.Action)
 	}
 	return nil
 }
