@@ -121,6 +121,8 @@ None of these touched a value.
 - **The test of huge frames could not fail.** It wrapped them in a zstd stream, as links once did, so all were refused as noise.
   With the limit on frames taken out it still passed. Its replacement (`ee93cf8`) then fails, at 3,100 MiB resident.
 - An interrupted `depot restore` exited with 1, and an interrupted prompt of `depot resolve` with 4, in place of 130.
+- **The runbook sent operators to look for words that `depot status` never printed,** such as `member_removed` before a disk may go. Only `--json` had the conditions' codes. Now each line ends with its code.
+- **A 5xx gave the client the disk's own error,** with its paths. It now gives a fixed sentence. A failed read raises no condition, so the API logs the error, once in ten minutes at most.
 
 ## A read that lost a race with the damage it found
 

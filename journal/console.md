@@ -29,3 +29,7 @@ one in all three rounds, probably because it stays open and so reads all of the 
 **Merging as text.** `JSON.parse` reads 9007199254740993 as 9007199254740992 and moves a field named `"2"` to the front.
 Two siblings that differ in such a serial number would look equal, and a merge would damage it. So `json.js` compares
 and joins the values' own tokens.
+
+**A lost key press.** The test of the tour failed once: Enter on "Heal leeds's link" did nothing. We suspected a button that moved or was replaced. It was the focus. After a save the record gave it to its title,
+in an effect that ran some time after the tour's next button appeared, and wherever the user had gone meanwhile. Twelve runs on one core did not show it. With that effect 35 ms late and 60 ms between focus and key, Enter went to the title
+in four runs of four. Now the focus moves in the same step as the page, and after a save only if it has nowhere else to be (`838bf9b`); ten such runs passed.
