@@ -156,6 +156,8 @@ func (r *rig) confine(members []*cluster.Member) error {
 	if err != nil {
 		return err
 	}
+	// The core that serves every member's disk is not a whole one, so the load gets it.
+	process.SortByDiskInterrupts(cores)
 	spare := len(cores) - len(members)
 	pinned := r.Pin && spare >= spareCores
 	for i, m := range members {

@@ -1,9 +1,11 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +35,19 @@ func MachineCPU() (time.Duration, error) {
 	stat, err := fs.Stat()
 	c := stat.CPUTotal
 	return time.Duration((c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal) * float64(time.Second)), err
+}
+
+// SortByDiskInterrupts puts first the cores that have served most, if the kernel says.
+func SortByDiskInterrupts(cores []int) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return
+	}
+	served, err := fs.Softirqs()
+	if err != nil || slices.Max(cores) >= len(served.Block) {
+		return
+	}
+	slices.SortStableFunc(cores, func(a, b int) int { return cmp.Compare(served.Block[b], served.Block[a]) })
 }
 
 // PinSelf moves every thread of this process to the given cores. Children that
