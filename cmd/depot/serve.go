@@ -77,9 +77,9 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	if err := c.servePprof(ctx, &background); err != nil {
 		return err
 	}
-	heaplimit.UseHugePages(int64(c.Memory))
+	heap := heaplimit.New(int64(c.Memory))
 	background.Go(func() error {
-		heaplimit.Keep(ctx, int64(c.Memory))
+		heap.Keep(ctx)
 		return nil
 	})
 	background.Go(func() error {
@@ -92,6 +92,7 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}
+	heap.Warm(n.Status().StoreBytes)
 	err = c.serveClients(ctx, n, id, log)
 	return errors.Join(err, n.Close())
 }

@@ -12,12 +12,17 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 const (
 	// runtimeBytes is for what no budget counts: stacks, TLS and the runtime's own tables.
 	runtimeBytes = 10 << 20
+	// liveBytesMin is the least heap to which Go applies GOGC.
+	liveBytesMin = 4 << 20
 	// roomyPercent is the highest GOGC.
 	roomyPercent = 400
 	// Past roomBytesMin, garbage may grow the heap by only growthBytes at each review. On a virtual
@@ -26,33 +31,44 @@ const (
 	reviewEvery               = time.Second
 )
 
-// Keep holds the heap to budget until ctx ends. It does nothing if
-// the operator has set GOGC or GOMEMLIMIT.
-func Keep(ctx context.Context, budget int64) {
-	if operatorDecides() {
-		return
+// A Heap is this process's, under a budget. Its methods do nothing if the operator
+// has set GOGC or GOMEMLIMIT.
+type Heap struct {
+	budget, percentMax int64
+
+	mu             sync.Mutex
+	warm           int64 // has been touched, so garbage may always fill it
+	room           int64
+	limit, percent int64 // as the collector was last told
+}
+
+// New must be called before the heap has grown.
+func New(budget int64) *Heap {
+	useHugePages(budget)
+	return &Heap{budget: budget, percentMax: drawPercentMax(budget)}
+}
+
+// Keep holds the heap to its budget until ctx ends.
+func (h *Heap) Keep(ctx context.Context) {
+	for going := !operatorDecides(); going; going = signal.Sleep(ctx, reviewEvery) {
+		h.mu.Lock()
+		h.review()
+		h.mu.Unlock()
 	}
+}
+
+func (h *Heap) review() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	review := time.Tick(reviewEvery)
-	var room, currentLimit, currentPercent int64
-	percentMax := drawPercentMax(budget)
-	for {
-		metrics.Read(samples)
-		live := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-		room = widen(room, live)
-		if next := limit(budget, live); next != currentLimit {
-			debug.SetMemoryLimit(next)
-			currentLimit = next
-		}
-		if next := min(percent(room, live), percentMax); next != currentPercent {
-			debug.SetGCPercent(int(next))
-			currentPercent = next
-		}
-		select {
-		case <-review:
-		case <-ctx.Done():
-			return
-		}
+	metrics.Read(samples)
+	live := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+	h.room = widen(max(h.room, h.warm), live)
+	if next := limit(h.budget, live); next != h.limit {
+		debug.SetMemoryLimit(next)
+		h.limit = next
+	}
+	if next := max(min(percent(h.room, live), h.percentMax), percent(h.warm, live)); next != h.percent {
+		debug.SetGCPercent(int(next))
+		h.percent = next
 	}
 }
 
@@ -77,4 +93,4 @@ func widen(room, live int64) int64 {
 }
 
 // percent returns the GOGC at which garbage fills the room.
-func percent(room, live int64) int64 { return min(100*(room-live)/max(live, 1), roomyPercent) }
+func percent(room, live int64) int64 { return 100 * (room - live) / max(live, liveBytesMin) }

@@ -34,7 +34,7 @@ func TestGarbageGrowsTheHeapSlowly(t *testing.T) {
 		for range c.reviews {
 			room = widen(room, c.live*mib)
 		}
-		if got := c.live * (100 + percent(room, c.live*mib)) / 100; got != c.want {
+		if got := c.live * (100 + min(percent(room, c.live*mib), roomyPercent)) / 100; got != c.want {
 			t.Errorf("%s: collected at %d MiB, want %d", c.name, got, c.want)
 		}
 	}

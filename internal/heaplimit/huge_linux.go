@@ -13,11 +13,11 @@ const (
 	hugePiece = 8 << 20
 )
 
-// UseHugePages asks for huge pages at the addresses that the heap will grow into,
+// useHugePages asks for huge pages at the addresses that the heap will grow into,
 // where the kernel gives them only on request. Go has no setting for that, but
 // the advice outlives an allocation that is never touched, and Go uses its
 // addresses again. Call it before the heap has grown. See journal/heap-limit.md.
-func UseHugePages(budget int64) {
+func useHugePages(budget int64) {
 	if budget < hugeBytesMin || operatorDecides() {
 		return
 	}

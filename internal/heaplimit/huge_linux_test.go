@@ -34,7 +34,7 @@ func TestTheHeapGrowsIntoHugePagesThatCostNothingUntilThen(t *testing.T) {
 		t.Skip("no huge pages here")
 	}
 	const budget = 1 << 30
-	UseHugePages(budget)
+	useHugePages(budget)
 	self, _ := procfs.Self()
 	if status, err := self.NewStatus(); err != nil || status.VmHWM > budget/4 {
 		t.Errorf("%d bytes were resident: %v", status.VmHWM, err)

@@ -2,5 +2,5 @@
 
 package heaplimit
 
-// UseHugePages does nothing on this system.
-func UseHugePages(int64) {}
+// useHugePages does nothing on this system.
+func useHugePages(int64) {}

@@ -1,0 +1,51 @@
+package heaplimit
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+)
+
+const (
+	// A member under load soon uses warmPercent of its budget: two memtables, and room for garbage.
+	warmPercent = 60
+	// A store that is small for its budget says nothing of the load to come.
+	warmPerStoreByte = 4
+	warmBytesMax     = 2 << 30
+	warmPiece        = 8 << 20
+)
+
+// Warm touches the memory that a member with so large a store is going to use. A virtual
+// machine's host supplies each huge page at its first touch, which stops a busy member
+// for milliseconds, hundreds of times; now nobody is waiting. If no load comes, Go gives
+// the memory back within minutes. See journal/warm-memory.md.
+func (h *Heap) Warm(storeBytes int64) {
+	warm := warmBytes(h.budget, storeBytes)
+	if warm == 0 || operatorDecides() {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	// With the collector off, each piece is at a new address.
+	debug.SetGCPercent(-1)
+	for range warm / warmPiece {
+		touch(make([]byte, warmPiece))
+	}
+	h.warm, h.percent = warm, -1
+	h.review() // first, since Go returns to the kernel what is beyond its goal
+	runtime.GC()
+	h.review()
+}
+
+func warmBytes(budget, storeBytes int64) int64 {
+	if warm := min(budget*warmPercent/100, storeBytes*warmPerStoreByte, warmBytesMax); warm >= roomBytesMin {
+		return warm
+	}
+	return 0
+}
+
+func touch(memory []byte) {
+	for i := 0; i < len(memory); i += os.Getpagesize() {
+		memory[i] = 1
+	}
+}
