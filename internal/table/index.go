@@ -2,6 +2,8 @@ package table
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"sort"
 
 	"depotledger.example/depot/internal/codec"
@@ -16,6 +18,9 @@ type index struct {
 	encoded []byte
 	starts  []uint32 // of every stride-th entry
 	end     []byte   // the last key
+	// Most steps of a search compare only a number: the eight bytes after what all keys share.
+	shared []byte
+	ranks  []uint64 // of each start
 }
 
 // An extent is where a block is in its file.
@@ -50,12 +55,40 @@ func parseIndex(encoded []byte, dataBytes int64) (x index, ok bool) {
 		offset += block.length
 	}
 	x.end = e.Key
+	x.rankStarts()
 	return x, offset == dataBytes
+}
+
+func (x *index) rankStarts() {
+	var e entries
+	x.ranks = make([]uint64, len(x.starts))
+	for i, start := range x.starts {
+		e.start(x.encoded[start:])
+		if e.next(); i == 0 {
+			x.shared = x.end[:sharedBytes(e.Key, x.end)]
+		}
+		x.ranks[i] = x.rank(e.Key)
+	}
+}
+
+// rank never falls as keys rise.
+func (x *index) rank(key []byte) uint64 {
+	var next [8]byte
+	if rest, ok := bytes.CutPrefix(key, x.shared); ok {
+		copy(next[:], rest)
+	} else if bytes.Compare(key, x.shared) > 0 {
+		return math.MaxUint64
+	}
+	return binary.BigEndian.Uint64(next[:])
 }
 
 // seek stands e at the block that would hold key, unless key is past them all.
 func (x *index) seek(e *entries, key []byte) bool {
+	rank := x.rank(key)
 	above := sort.Search(len(x.starts), func(i int) bool {
+		if x.ranks[i] != rank {
+			return x.ranks[i] > rank
+		}
 		e.start(x.encoded[x.starts[i]:])
 		return e.next() && bytes.Compare(e.Key, key) > 0
 	})
