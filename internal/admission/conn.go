@@ -20,6 +20,9 @@ import (
 // follows closing a socket with unread bytes in it.
 const linger = 500 * time.Millisecond
 
+// bufferBytes holds the headers of a write to a hot record, which the quick parser needs whole.
+const bufferBytes = 6 << 10
+
 // A conn serves one client's requests in turn, all on one goroutine.
 type conn struct {
 	server   *Server
@@ -58,7 +61,7 @@ func (s *Server) newConn(l *listener, raw net.Conn) *conn {
 	if c.stream = c.socket; s.TLS != nil {
 		c.stream = tls.Server(c.socket, s.TLS)
 	}
-	c.in = bufio.NewReader(c.stream)
+	c.in = bufio.NewReaderSize(c.stream, bufferBytes)
 	return c
 }
 
