@@ -44,6 +44,10 @@ func NewReader(b []byte) *Reader { return &Reader{rest: b} }
 
 // Uint reads what AppendUint wrote.
 func (r *Reader) Uint() uint64 {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 { // as most counts, lengths and flags are
+		r.rest = rest[1:]
+		return uint64(rest[0])
+	}
 	n, size := binary.Uvarint(r.rest)
 	if size <= 0 {
 		r.Fail()
