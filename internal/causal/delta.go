@@ -11,8 +11,8 @@ type Delta struct {
 	Pending []Dot // the sender's pending removals for this key
 }
 
-// NewDelta describes a record to an asker whose clock is asked.
-func NewDelta(key string, r Record, pending []Dot, asked Clock) Delta {
+// NewDelta describes a record to an asker that has at least asked.
+func NewDelta(key string, r Record, pending []Dot, asked Cover) Delta {
 	d := Delta{Key: key, Pending: pending}
 	for _, v := range r.Versions {
 		if asked.Covers(v.Dot) {
@@ -27,7 +27,7 @@ func NewDelta(key string, r Record, pending []Dot, asked Clock) Delta {
 // Join returns the change that brings the asker's record up to the sender's
 // (R7). It adds what the asker's clock lacks, and removes what the sender's
 // clock covers and its record no longer holds.
-func (d Delta) Join(held Record, asker, sender Clock) Change {
+func (d Delta) Join(held Record, asker, sender Cover) Change {
 	var c Change
 	for _, v := range d.Lacked {
 		if !asker.Covers(v.Dot) {

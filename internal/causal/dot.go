@@ -9,7 +9,7 @@
 //	and that no covered edit replaced.
 //
 // So equal clocks mean equal sibling sets. The rules that comments cite as
-// R1 to R11 are stated in docs/protocol.md.
+// R1 to R12 are stated in docs/protocol.md.
 package causal
 
 import (

@@ -17,8 +17,8 @@ type Edit struct {
 // Replaced is a version that an edit removes.
 type Replaced struct {
 	Dot Dot
-	// Unseen is set if the edit's origin had not delivered Dot. Nobody waits
-	// for such a dot (R4); every other one is a dependency (R3).
+	// Unseen is set if the edit's origin had not delivered Dot, or only as a copy.
+	// Nobody waits for such a dot (R4); every other one is a dependency (R3).
 	Unseen bool
 	// Tombstone is set if Dot is known to be one, so that it can leave the
 	// trimming queue without the record being read.
@@ -32,6 +32,19 @@ type Batch struct {
 	First Dot
 	Time  int64 // Unix milliseconds at the origin; decides nothing
 	Edits []Edit
+	// Of is set in a copy, to the dot that its first edit was made as (R12).
+	Of Dot
+}
+
+// IsCopy reports whether b only carries edits that were made under other dots.
+func (b Batch) IsCopy() bool { return b.Of.Counter > 0 }
+
+// Original returns the dot that the i-th edit was made as, which records and contexts know it by.
+func (b Batch) Original(i int) Dot {
+	if b.IsCopy() {
+		return Dot{b.Of.Origin, b.Of.Counter + uint64(i)}
+	}
+	return b.Dot(i)
 }
 
 // Dot returns the dot of the i-th edit.
@@ -56,7 +69,7 @@ func Replacing(ctx Context, held Record, clock Clock) []Replaced {
 	}
 	for _, v := range held.Versions {
 		if v.Tombstone {
-			replaces = append(replaces, Replaced{Dot: v.Dot, Tombstone: true})
+			replaces = append(replaces, Replaced{Dot: v.Dot, Unseen: !clock.Covers(v.Dot), Tombstone: true})
 		}
 	}
 	slices.SortStableFunc(replaces, func(a, b Replaced) int {
@@ -117,7 +130,20 @@ func readEdit(r *codec.Reader) Edit {
 
 // Append appends the batch's encoding to buf.
 func (b Batch) Append(buf []byte) []byte {
-	return codec.AppendList(codec.AppendUint(b.First.Append(buf), b.Time), b.Edits, Edit.append)
+	buf = codec.AppendUint(b.First.Append(buf), b.Time)
+	if b.IsCopy() {
+		buf = b.Of.Append(append(buf, 0)) // no batch has that few edits
+	}
+	return codec.AppendList(buf, b.Edits, Edit.append)
+}
+
+// readOf reads what a copy has before its number of edits.
+func readOf(r *codec.Reader) Dot {
+	if rest := r.Rest(); len(rest) == 0 || rest[0] != 0 {
+		return Dot{}
+	}
+	r.Uint()
+	return ReadDot(r)
 }
 
 // editBytes is the least that an encoded edit takes.
@@ -126,7 +152,7 @@ const editBytes = 5
 // ParseBatch reads what Batch.Append wrote. The values alias data.
 func ParseBatch(data []byte) (Batch, error) {
 	r := codec.NewReader(data)
-	b := Batch{First: ReadDot(r), Time: int64(r.Uint()), Edits: codec.ReadList(r, editBytes, readEdit)}
+	b := Batch{First: ReadDot(r), Time: int64(r.Uint()), Of: readOf(r), Edits: codec.ReadList(r, editBytes, readEdit)}
 	if len(b.Edits) == 0 {
 		r.Fail()
 	}
@@ -136,8 +162,7 @@ func ParseBatch(data []byte) (Batch, error) {
 // BatchSpan reads only the first dot and the number of edits of an encoded batch.
 func BatchSpan(data []byte) (first Dot, edits int, err error) {
 	r := codec.NewReader(data)
-	first = ReadDot(r)
-	r.Uint()
+	first, _, _ = ReadDot(r), r.Uint(), readOf(r)
 	if edits = r.Count(1); edits == 0 {
 		return Dot{}, 0, codec.ErrMalformed
 	}
@@ -147,7 +172,7 @@ func BatchSpan(data []byte) (first Dot, edits int, err error) {
 // CutBatch returns the encoded batch that data starts with, and what follows it.
 func CutBatch(data []byte) (batch, rest []byte, err error) {
 	r := codec.NewReader(data)
-	_, _, edits := ReadDot(r), r.Uint(), r.Count(editBytes)
+	_, _, _, edits := ReadDot(r), r.Uint(), readOf(r), r.Count(editBytes)
 	for range edits {
 		for range r.Count(dotBytes + 1) {
 			readReplaced(r)

@@ -38,9 +38,13 @@ var (
 	someVersion = causal.Version{Dot: someDots[1], Time: 5, Value: []byte("pad replaced"), Ancestors: someDots[:1]}
 )
 
-func FuzzBatch(f *testing.F) {
+func FuzzBatch(f *testing.F) { fuzzBatch(f, causal.Dot{}) }
+
+func FuzzCopiedBatch(f *testing.F) { fuzzBatch(f, someDots[0]) }
+
+func fuzzBatch(f *testing.F, of causal.Dot) {
 	edit := causal.Edit{Key: wagon, Value: []byte("x"), Replaces: []causal.Replaced{{Dot: someDots[0], Unseen: true, Tombstone: true}}}
-	fuzzFormat(f, causal.Batch{First: someDots[1], Time: 5, Edits: []causal.Edit{edit, {Key: "k", Tombstone: true}}}, func(data []byte) (causal.Batch, error) {
+	fuzzFormat(f, causal.Batch{First: someDots[1], Of: of, Time: 5, Edits: []causal.Edit{edit, {Key: "k", Tombstone: true}}}, func(data []byte) (causal.Batch, error) {
 		b, err := causal.ParseBatch(data)
 		if first, edits, spanErr := causal.BatchSpan(data); err == nil && (spanErr != nil || first != b.First || edits != len(b.Edits)) {
 			panic("BatchSpan disagrees with ParseBatch")

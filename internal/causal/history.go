@@ -4,13 +4,13 @@ import "slices"
 
 // A History is what a replica knows apart from its records.
 type History struct {
-	Clock Clock
+	Cover
 	// Pending holds the key of each dot that was replaced before it arrived (R4).
 	Pending map[Dot]string
 }
 
 // NewHistory returns the history of a replica that has delivered nothing.
-func NewHistory() History { return History{Clock: Clock{}, Pending: map[Dot]string{}} }
+func NewHistory() History { return History{Cover: Cover{Clock: Clock{}}, Pending: map[Dot]string{}} }
 
 // A Readiness says whether a batch can be delivered now.
 type Readiness int
@@ -53,15 +53,21 @@ type Effect struct {
 	Change Change
 	// Pends lists the dots that have become pending removals.
 	Pends []Dot
-	// Preempted is set if the edit's own dot was a pending removal, and no longer is.
+	// Preempted is set if the edit's original dot was a pending removal, and no longer is.
 	Preempted bool
 }
 
 // Deliver advances h over the i-th edit of a Ready batch, and returns what
 // that does to the edit's record. The edits must be delivered in order.
-func (h History) Deliver(b Batch, i int) Effect {
-	e, dot := b.Edits[i], b.Dot(i)
-	var effect Effect
+func (h *History) Deliver(b Batch, i int) (effect Effect) {
+	e, carrier, dot := &b.Edits[i], b.Dot(i), b.Original(i)
+	if b.IsCopy() && carrier.Counter == 1 {
+		h.Copies = h.Copies.With(Stretch{carrier.Origin, dot})
+	}
+	if len(h.Copies) > 0 && h.Covers(dot) { // it has come already, by another carrier (R12)
+		h.Clock[carrier.Origin] = carrier.Counter
+		return effect
+	}
 	var line lineage
 	var older []Dot
 	version := Version{Dot: dot, Time: b.Time, Tombstone: e.Tombstone, Value: e.Value}
@@ -74,7 +80,7 @@ func (h History) Deliver(b Batch, i int) Effect {
 		} else {
 			line.addParent(p.Dot, p.Tombstone)
 		}
-		if h.Clock.Covers(p.Dot) {
+		if h.Covers(p.Dot) {
 			effect.Change.Removes = append(effect.Change.Removes, p.Dot)
 		} else {
 			h.Pending[p.Dot] = e.Key
@@ -88,12 +94,12 @@ func (h History) Deliver(b Batch, i int) Effect {
 	} else {
 		effect.Change.Adds = []Version{version}
 	}
-	h.Clock[dot.Origin] = dot.Counter
+	h.Clock[carrier.Origin] = carrier.Counter
 	return effect
 }
 
 // PendingByKey groups the pending removals by their keys.
-func (h History) PendingByKey() map[string][]Dot {
+func (h *History) PendingByKey() map[string][]Dot {
 	byKey := map[string][]Dot{}
 	for d, key := range h.Pending {
 		byKey[key] = append(byKey[key], d)

@@ -135,7 +135,8 @@ func TestAWriteRemembersItsParentsBeforeTheirAncestors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	elsewhere := causal.NewHistory().Deliver(sent, 0).Change.Adds[0].Ancestors
+	h := causal.NewHistory()
+	elsewhere := h.Deliver(sent, 0).Change.Adds[0].Ancestors
 	for where, line := range map[string][]causal.Dot{"where it was made": ctx.Lineage(), "elsewhere": elsewhere} {
 		for _, parent := range ctx {
 			if len(line) != causal.AncestorsMax || !slices.Contains(line, parent.Dot) {

@@ -49,20 +49,21 @@ func (d *depot) join(sender *depot, keys []string) {
 	full := !d.Clock.CoversAll(sender.watermark)
 	listed, pending := d.PendingByKey(), sender.PendingByKey()
 	for _, key := range keys {
-		delta := causal.NewDelta(key, sender.records[key], pending[key], d.Clock)
+		delta := causal.NewDelta(key, sender.records[key], pending[key], causal.Cover{Clock: d.Clock, Copies: sender.Copies})
 		if !full && len(delta.Lacked)+len(delta.Pending)+len(listed[key]) == 0 {
 			continue
 		}
 		delta = sent(delta, sender.Clock.Origins())
-		d.change(key, delta.Join(d.records[key], d.Clock, sender.Clock))
+		d.change(key, delta.Join(d.records[key], d.Cover, sender.Cover))
 		for _, dot := range delta.Pending {
 			d.Pending[dot] = key
 		}
 	}
 	d.Clock.Join(sender.Clock)
+	d.Copies = d.Copies.With(sender.Copies...)
 	d.watermark.Join(sender.watermark)
 	for dot, key := range d.Pending {
-		if d.Clock.Covers(dot) {
+		if d.Covers(dot) {
 			d.change(key, causal.Change{Removes: []causal.Dot{dot}})
 			delete(d.Pending, dot)
 		}
@@ -138,6 +139,8 @@ func (w *world) Deliver(t *rapid.T) {
 	}
 }
 
+func (w *world) Copy(t *rapid.T) { w.model = w.model.WithCopies(t) }
+
 func (w *world) Transfer(t *rapid.T) { w.depot(t).join(w.depot(t), keys) }
 
 // Trim waits for only one other depot, as if the rest had expired.
@@ -148,6 +151,11 @@ func (w *world) Trim(t *rapid.T) {
 	d.watermark.Join(stable)
 	for key, r := range d.records {
 		d.records[key] = r.Trim(d.watermark)
+		for _, v := range d.records[key].Versions {
+			if v.Tombstone && (causal.Cover{Clock: d.watermark, Copies: d.Copies}).Covers(v.Dot) {
+				d.change(key, causal.Change{Removes: []causal.Dot{v.Dot}})
+			}
+		}
 	}
 }
 
@@ -194,7 +202,7 @@ func (w *world) heal(t *rapid.T) {
 func (w *world) unseen(key string) (values []string) {
 	for _, b := range w.model {
 		seen := slices.ContainsFunc(w.model, func(later causal.Batch) bool { return w.past[later.First][b.First] })
-		if e := b.Edits[0]; e.Key == key && !e.Tombstone && !seen {
+		if e := b.Edits[0]; e.Key == key && !e.Tombstone && !seen && !b.IsCopy() {
 			values = append(values, string(e.Value))
 		}
 	}

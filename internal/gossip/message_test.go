@@ -44,7 +44,7 @@ func samples() map[byte][]byte {
 		kindNews:   n.append(nil, new(causal.Abridger)),
 		kindReplay: replayRequest{has: lower, until: clock, follow: true}.append(nil),
 		kindAsk:    appendAsk(nil, replica.Ask{Clock: clock, Listed: []string{"k"}, Full: true}, "after"),
-		kindOffer:  appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
+		kindOffer:  appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Copies: causal.Copies{{Origin: 7, Of: causal.Dot{Origin: 8, Counter: 9}}}, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
 		kindPart:   appendPart(nil, replica.Part{Deltas: causal.Columns{Shapes: []byte("shapes"), Numbers: []byte("numbers")}, Through: "k", Last: true, Read: 2, Sent: 1}),
 		kindEdits:  batch.Append(nil),
 	}

@@ -16,7 +16,7 @@ import (
 
 // Protocol names this version of everything sent between members, and must change
 // when any of that does. It is agreed in the TLS handshake, where a later version can offer both.
-const Protocol = "depot/3"
+const Protocol = "depot/4"
 
 // ErrOtherProtocol says that a peer is of a release that this one cannot talk to.
 var ErrOtherProtocol = errors.New("the peer does not speak " + Protocol)

@@ -84,7 +84,6 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 	if err != nil {
 		return nil, replica.Session{}, err
 	}
-	req.Ops = widen(n.roster(), req.Ops)
 	results, session, err := r.Write(ctx, req)
 	return results, session, syncingIfDamaged(err)
 }

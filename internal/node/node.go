@@ -99,7 +99,6 @@ func (n *Node) keep(ctx context.Context) {
 			}
 		} else if current.gossip.Ready() {
 			n.putBackSalvage(ctx, current)
-			n.sweepCopies(ctx, current)
 			n.noteDeclared(current)
 			n.drain(ctx, current)
 		}

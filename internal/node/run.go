@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/disk"
 	"depotledger.example/depot/internal/gossip"
 	"depotledger.example/depot/internal/replica"
@@ -17,7 +16,6 @@ type run struct {
 	replica *replica.Replica
 	gossip  *gossip.Gossip
 	salvage salvage
-	swept   map[causal.Dot]bool // copies that the keeper knows to be gone
 	closed  atomic.Bool
 }
 
@@ -50,7 +48,7 @@ func (n *Node) open(acceptStale bool) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("listen for peers: %w", err), r.Close())
 	}
-	current := &run{replica: r, swept: map[causal.Dot]bool{}}
+	current := &run{replica: r}
 	if len(n.salvagedLogs()) > 0 {
 		current.salvage.begin(n.standing.Get().Stale != "")
 	}

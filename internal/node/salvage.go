@@ -13,7 +13,6 @@ import (
 	"depotledger.example/depot/internal/disk"
 	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/standing"
 )
 
@@ -79,7 +78,7 @@ func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 	if !s.unfinished.Load() || s.failed {
 		return
 	}
-	// An original that has spread may have been deleted since, and its copy would be shown until it was swept.
+	// An original that has spread may have been deleted since, and its copy would be shown until the delete came.
 	pass := salvager{ctx: ctx, replica: current.replica, remake: current.gossip.NoneHoldOwn(n.standing.Get().Declared)}
 	if s.blocked == nil || pass.remake || slices.ContainsFunc(s.blocked, pass.fits) {
 		err := n.readSalvage(&pass)
@@ -121,9 +120,7 @@ type salvager struct {
 	blocked []causal.Batch
 
 	// The stretch of copies being made.
-	copies  roster.Copies
-	next    causal.Dot // the original that would continue it
-	pending map[causal.Dot]string
+	nextCopy, nextOriginal causal.Dot
 }
 
 func (s *salvager) covers(d causal.Dot) (covered bool) {
@@ -143,65 +140,36 @@ func (s *salvager) fits(b causal.Batch) bool {
 }
 
 // putBack delivers a batch as itself if it can. One that follows a lost edit
-// never can be (R2), so a copy is delivered in its place.
+// never can be (R2), so a copy is delivered in its place (R12).
 func (s *salvager) putBack(b causal.Batch) error {
-	members, err := s.replica.CurrentRoster(s.ctx)
-	if err != nil {
+	if has, err := s.replica.Has(s.ctx, b.Original(0)); has || err != nil {
 		return err
 	}
 	switch readiness := s.readiness(b); {
-	case slices.ContainsFunc(members.Names(b.First), s.covers):
-		return nil
 	case readiness != causal.Ready && !s.remake:
 		if !slices.ContainsFunc(s.blocked, func(first causal.Batch) bool { return first.First.Origin == b.First.Origin }) {
 			s.blocked = append(s.blocked, b)
 		}
 		return nil
 	case readiness == causal.Early:
-		if b, err = s.copyOf(b); err != nil {
-			return err
-		}
+		b = s.copyOf(b)
 	}
 	for _, e := range b.Edits {
 		for i, p := range e.Replaces {
 			e.Replaces[i].Unseen = p.Unseen || !s.covers(p.Dot) // it may be lost for good, so nobody may wait for it (R4)
 		}
 	}
-	_, err = s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
+	_, err := s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
 	return err
 }
 
-// copyOf returns the copy of a batch. Each unbroken stretch of copies has an origin
-// of its own, which no other pass takes up (R1), so one record names them all.
-func (s *salvager) copyOf(b causal.Batch) (_ causal.Batch, err error) {
-	if b.First != s.next {
-		s.copies = roster.Copies{Origin: replica.DrawOrigin(b.First.Origin.Member()), Of: b.First}
-		if err := s.replica.DeclareAs(s.ctx, s.copies.Origin, roster.Fact{Copies: &s.copies}); err != nil {
-			return b, err
-		}
-		if s.pending, err = s.replica.Pending(s.ctx); err != nil {
-			return b, err
-		}
+// copyOf returns the copy of a batch, which may itself be one. Each unbroken
+// stretch of copies has an origin of its own, which no other pass takes up (R1).
+func (s *salvager) copyOf(b causal.Batch) causal.Batch {
+	if b.Original(0) != s.nextOriginal {
+		s.nextCopy = causal.Dot{Origin: replica.DrawOrigin(b.First.Origin.Member()), Counter: 1}
 	}
-	members, err := s.replica.CurrentRoster(s.ctx)
-	if err != nil {
-		return b, err
-	}
-	for i := range b.Edits {
-		e := &b.Edits[i]
-		// One that a client has replaced since must still remove what it did, but not be shown.
-		if slices.ContainsFunc(members.Names(b.Dot(i)), func(d causal.Dot) bool { return s.pending[d] != "" }) {
-			e.Tombstone, e.Value = true, nil
-		}
-		for _, p := range e.Replaces {
-			for _, p.Dot = range members.Names(p.Dot)[1:] {
-				if !slices.ContainsFunc(e.Replaces, func(known causal.Replaced) bool { return known.Dot == p.Dot }) {
-					e.Replaces = append(e.Replaces, p)
-				}
-			}
-		}
-	}
-	s.next = b.Dot(len(b.Edits))
-	b.First, _ = s.copies.Copy(b.First)
-	return b, nil
+	b.First, b.Of = s.nextCopy, b.Original(0)
+	s.nextCopy, s.nextOriginal = b.Dot(len(b.Edits)), b.Original(len(b.Edits))
+	return b
 }

@@ -48,30 +48,33 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 			g.r.receipts.add(g.r.receipts.era, receipt.id)
 		}
 	}
-	for i, e := range b.Edits {
+	for i := range b.Edits {
 		effect := g.r.history.Deliver(b, i)
-		if receipt != nil && !effect.Preempted {
+		if receipt != nil && len(effect.Change.Adds) > 0 {
 			// The accepting replica knows more of the lineage than the edit carries.
 			effect.Change.Adds[0].Ancestors = receipt.written[i].Ancestors
 		}
-		g.record(b.Dot(i), e, effect)
+		g.record(b.Dot(i), b.Original(i), &b.Edits[i], &effect)
+	}
+	if b.IsCopy() && b.First.Counter == 1 {
+		g.writes.NoteCopies(g.r.history.Copies)
 	}
 	g.writes.RaiseClock(b.Last())
 	g.entries = append(g.entries, entry)
 	g.bytes += len(encoded)
 }
 
-func (g *group) record(dot causal.Dot, e causal.Edit, effect causal.Effect) {
+func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.Effect) {
 	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
 	for _, d := range effect.Pends {
 		g.writes.Pend(d, e.Key)
 	}
 	if effect.Preempted {
-		g.writes.Unpend(dot)
+		g.writes.Unpend(original)
 	}
-	if e.Tombstone && !effect.Preempted {
-		g.writes.Enqueue(dot, e.Key)
+	if e.Tombstone && len(effect.Change.Adds) > 0 {
+		g.writes.Enqueue(dot, e.Key) // a copy will be stable, though its original may never be
 		g.r.tombstones.stale.Store(true)
 	}
 	for _, p := range e.Replaces {

@@ -105,7 +105,8 @@ func (r *Replica) land(tables []string, s StageState) error {
 		pending[p.Dot] = p.Key
 	}
 	r.landings.Add(1)
-	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "progress.sst"), store.Progress{Clock: s.Offer.Clock, Watermark: s.Offer.Watermark}, pending)
+	progress := store.Progress{Clock: s.Offer.Clock, Copies: s.Offer.Copies, Watermark: s.Offer.Watermark}
+	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "progress.sst"), progress, pending)
 	if err == nil {
 		err = r.takeLanded(s.Offer, pending)
 	}
@@ -121,6 +122,7 @@ func (r *Replica) land(tables []string, s StageState) error {
 // takeLanded brings what is in memory up to an ingest.
 func (r *Replica) takeLanded(offer Offer, pending map[causal.Dot]string) error {
 	r.history.Clock.Join(offer.Clock)
+	r.history.Copies = r.history.Copies.With(offer.Copies...)
 	for d, key := range pending {
 		r.history.Pending[d] = key
 	}
@@ -138,7 +140,7 @@ func (r *Replica) takeLanded(offer Offer, pending map[causal.Dot]string) error {
 func (r *Replica) settlePending() {
 	b := r.store.NewBatch()
 	for d, key := range r.history.Pending {
-		if r.history.Clock.Covers(d) {
+		if r.history.Covers(d) {
 			b.Change(key, causal.Change{Removes: []causal.Dot{d}})
 			b.Unpend(d)
 			delete(r.history.Pending, d)

@@ -51,6 +51,8 @@ func (w *world) Deliver(t *rapid.T) {
 	}
 }
 
+func (w *world) Copy(t *rapid.T) { w.model = w.model.WithCopies(t) }
+
 // Transfer either begins a state delta or lands it, so that much can come between.
 func (w *world) Transfer(t *rapid.T) {
 	i := w.draw(t)

@@ -112,6 +112,7 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 	}
 	progress = r.store.Progress()
 	r.history.Clock, r.clock, r.runs = progress.Clock, causal.Clock{}, map[causal.MemberID][]causal.Origin{}
+	r.history.Copies = progress.Copies
 	r.joinClock(progress.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)

@@ -48,9 +48,7 @@ func (r *Replica) item(key string, record causal.Record) Item {
 	if slices.ContainsFunc(record.Versions, func(v causal.Version) bool { return len(v.Ancestors) > ancestorsTidy && stable.Covers(v.Dot) }) {
 		r.trimmer.tidySoon(key)
 	}
-	seen := record.Context(stable)
-	r.Roster().NameOriginals(seen)
-	return Item{Key: key, Siblings: record.Siblings(), Context: seen}
+	return Item{Key: key, Siblings: record.Siblings(), Context: record.Context(stable)}
 }
 
 func (i Item) size() int {

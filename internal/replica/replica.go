@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,13 +165,13 @@ func (r *Replica) Watermark() causal.Clock { return *r.watermark.Load() }
 // PendingRemovals counts the replaced dots that have yet to arrive.
 func (r *Replica) PendingRemovals() int { return int(r.pending.Load()) }
 
-// Pending returns those dots, and their keys.
-func (r *Replica) Pending(ctx context.Context) (map[causal.Dot]string, error) {
+// Has reports whether the edit that was made as d has been delivered, as itself or as a copy.
+func (r *Replica) Has(ctx context.Context, d causal.Dot) (bool, error) {
 	if err := r.takeTurn(ctx); err != nil {
-		return nil, err
+		return false, err
 	}
 	defer r.endTurn()
-	return maps.Clone(r.history.Pending), nil
+	return r.history.Covers(d), nil
 }
 
 // StoreBytes returns the disk that the records take.

@@ -2,9 +2,7 @@ package replica
 
 import (
 	"context"
-	"time"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -66,15 +64,6 @@ func (r *Replica) Declare(ctx context.Context, fact roster.Fact) error {
 		return err
 	}
 	_, err = r.CurrentRoster(ctx)
-	return err
-}
-
-// DeclareAs writes a fact as the first edit of a fresh origin of this member, so that
-// whoever has that origin's later edits has the fact too (R2). It is not synced.
-func (r *Replica) DeclareAs(ctx context.Context, origin causal.Origin, fact roster.Fact) error {
-	key, value := fact.Record()
-	b := causal.Batch{First: causal.Dot{Origin: origin, Counter: 1}, Time: max(0, time.Now().UnixMilli()), Edits: []causal.Edit{{Key: key, Value: value}}}
-	_, err := r.Deliver(ctx, [][]byte{b.Append(nil)})
 	return err
 }
 

@@ -30,6 +30,7 @@ type Ask struct {
 type Offer struct {
 	Snapshot  string
 	Clock     causal.Clock
+	Copies    causal.Copies
 	Watermark causal.Clock
 	Full      bool
 	Records   uint64 // about how many the pass reads
@@ -142,6 +143,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 	return Offer{
 		Snapshot:  s.name,
 		Clock:     s.Clock,
+		Copies:    s.Copies,
 		Watermark: s.Watermark,
 		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark),
 		Records:   records,
@@ -162,6 +164,8 @@ func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error)
 	slices.Sort(named)
 	named = slices.Compact(named)
 
+	// The asker may know of more copies, and then ignores some values.
+	asked := causal.Cover{Clock: ask.Clock, Copies: s.Copies}
 	var part Part
 	deltas := causal.ColumnWriter{Origins: s.Clock.Origins()}
 	var err error
@@ -183,7 +187,7 @@ func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error)
 		if err = records.Err(); err != nil {
 			break
 		}
-		if d := causal.NewDelta(part.Through, record, s.pending[part.Through], ask.Clock); wanted || len(d.Lacked) > 0 {
+		if d := causal.NewDelta(part.Through, record, s.pending[part.Through], asked); wanted || len(d.Lacked) > 0 {
 			deltas.Add(d)
 			part.Sent++
 		}

@@ -123,20 +123,20 @@ func (s *Stage) Add(part Part) error {
 	if err := s.openChunk(); err != nil {
 		return err
 	}
-	clock := s.r.Clock()
+	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies()}
 	err := part.Deltas.Each(s.Offer.Clock.Origins(), func(d causal.Delta) error {
 		if d.Key <= s.Through {
 			return codec.ErrMalformed
 		}
-		if err := s.passOver(func(key string) bool { return key < d.Key }, clock); err != nil {
+		if err := s.passOver(func(key string) bool { return key < d.Key }, own); err != nil {
 			return err
 		}
-		return s.join(d, clock)
+		return s.join(d, own)
 	})
 	if err != nil {
 		return err
 	}
-	if err := s.passOver(func(key string) bool { return part.Last || key <= part.Through }, clock); err != nil {
+	if err := s.passOver(func(key string) bool { return part.Last || key <= part.Through }, own); err != nil {
 		return err
 	}
 	s.Through, s.Complete = max(s.Through, part.Through), part.Last
@@ -150,9 +150,9 @@ func (s *Stage) Add(part Part) error {
 
 // passOver handles the keys that the sender skipped. In a full resync it has
 // none of them, and each counts as sent empty.
-func (s *Stage) passOver(skipped func(key string) bool, clock causal.Clock) error {
+func (s *Stage) passOver(skipped func(key string) bool, own causal.Cover) error {
 	for s.Offer.Full && s.held.Valid() && skipped(s.held.Key()) {
-		if err := s.join(causal.Delta{Key: s.held.Key()}, clock); err != nil {
+		if err := s.join(causal.Delta{Key: s.held.Key()}, own); err != nil {
 			return err
 		}
 	}
@@ -160,7 +160,7 @@ func (s *Stage) passOver(skipped func(key string) bool, clock causal.Clock) erro
 }
 
 // join stages what one key's delta does to the record held here (R7).
-func (s *Stage) join(d causal.Delta, clock causal.Clock) error {
+func (s *Stage) join(d causal.Delta, own causal.Cover) error {
 	var held causal.Record
 	s.held.SkipTo(d.Key)
 	found := s.held.Valid() && s.held.Key() == d.Key
@@ -170,7 +170,8 @@ func (s *Stage) join(d causal.Delta, clock causal.Clock) error {
 	if err := s.held.Err(); err != nil {
 		return err
 	}
-	change := d.Join(held, clock, s.Offer.Clock)
+	offered := causal.Cover{Clock: s.Offer.Clock, Copies: s.Offer.Copies}
+	change := d.Join(held, own, offered)
 	if found {
 		s.held.Next()
 	}
@@ -180,7 +181,8 @@ func (s *Stage) join(d causal.Delta, clock causal.Clock) error {
 	}
 	for _, v := range change.Adds {
 		if v.Tombstone {
-			s.enqueue(v.Dot, d.Key)
+			carrier, _ := offered.Carrier(v.Dot)
+			s.enqueue(carrier, d.Key)
 		}
 	}
 	if len(change.Adds) == 0 && len(change.Removes) == 0 {

@@ -152,7 +152,7 @@ func (r *Replica) dropTombstones(queued []store.Queued) (done bool) {
 	}
 	b := r.store.NewBatch()
 	for _, q := range queued {
-		b.Change(q.Key, causal.Change{Removes: []causal.Dot{q.Dot}})
+		b.Change(q.Key, causal.Change{Removes: []causal.Dot{r.history.Copies.Original(q.Dot)}})
 		b.Dequeue(q.Dot)
 	}
 	r.trimmer.removed.Add(uint64(len(queued)))

@@ -1,7 +1,7 @@
 // Package roster says who belongs to the cluster.
 //
-// Admissions, removals, revoked tokens and the names of salvaged edits are
-// permanent records under a reserved prefix, replicated like any others.
+// Admissions, removals and revoked tokens are permanent records under a
+// reserved prefix, replicated like any others.
 // Records are only ever added, so every replica that has the same ones has the
 // same roster, with no consensus.
 package roster
@@ -39,7 +39,6 @@ type Fact struct {
 	Drained  causal.MemberID `json:"drained,omitempty"`
 	Removed  causal.MemberID `json:"removed,omitempty"`
 	Revoked  string          `json:"revoked,omitempty"`
-	Copies   *Copies         `json:"copies,omitempty"`
 	// Owing is a member that was drained and removed, and has since said that it holds more Edits.
 	Owing causal.MemberID `json:"owing,omitempty"`
 	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
@@ -67,8 +66,6 @@ func (f Fact) Record() (key string, value []byte) {
 		key = fmt.Sprint("removed/", f.Removed)
 	case f.Owing != 0:
 		key = fmt.Sprint("owing/", f.Owing)
-	case f.Copies != nil:
-		key = fmt.Sprint("copies/", f.Copies.Origin)
 	default:
 		key = "revoked/" + f.Revoked
 	}
@@ -88,7 +85,6 @@ type Roster struct {
 	forced  map[causal.MemberID]bool
 	removed map[causal.MemberID]bool
 	revoked map[string]bool
-	copies  map[causal.Origin]Copies
 	members []Member
 }
 
@@ -104,7 +100,6 @@ func New(founders []Member, values [][]byte) *Roster {
 		forced:  map[causal.MemberID]bool{},
 		removed: map[causal.MemberID]bool{},
 		revoked: map[string]bool{},
-		copies:  map[causal.Origin]Copies{},
 	}
 	for _, m := range founders {
 		r.all[m.ID] = m
@@ -143,8 +138,6 @@ func (r *Roster) learn(f Fact) {
 		r.removed[f.Removed], r.forced[f.Removed] = true, true
 	case f.Owing != 0:
 		r.owing[f.Owing] = f.editsAnd(r.owing[f.Owing])
-	case f.Copies != nil && f.Copies.Swept >= r.copies[f.Copies.Origin].Swept:
-		r.copies[f.Copies.Origin] = *f.Copies
 	case f.Revoked != "":
 		r.revoked[f.Revoked] = true
 	}

@@ -12,6 +12,7 @@ type Batch struct {
 	entries          []table.Entry
 	bytes            []byte // of the records' keys and values
 	clock, watermark []causal.Dot
+	copies           causal.Copies
 	store            *Store
 }
 
@@ -75,6 +76,9 @@ func (b *Batch) RaiseClock(d causal.Dot) {
 	b.clock = append(b.clock, d)
 }
 
+// NoteCopies makes the stored copies include c.
+func (b *Batch) NoteCopies(c causal.Copies) { b.copies = c }
+
 // RaiseWatermark makes the stored watermark cover w.
 func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermark, w.Dots()...) }
 
@@ -83,7 +87,7 @@ func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermar
 func (b *Batch) Commit(position uint64) {
 	s := b.store
 	s.mu.Lock()
-	s.progress.raise(position, b.clock, b.watermark)
+	s.progress.raise(position, b.clock, b.watermark, b.copies)
 	if s.tree.Apply(b.entries) >= s.flushAt {
 		s.tree.Freeze(s.progress.append(nil))
 		s.flushAt = s.memtableBytes

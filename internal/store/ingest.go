@@ -35,7 +35,7 @@ func (t *Table) Change(key string, c causal.Change) error {
 // Close finishes and syncs the table.
 func (t *Table) Close() error { return t.writer.Close() }
 
-// Ingest links tables into the store, raises its clock and watermark to p's,
+// Ingest links tables into the store, raises its progress to p,
 // and adds pending removals, all in one durable step (R9). The tables must not
 // overlap, and scratch is a free path beside them. No batch may be committed
 // meanwhile.
@@ -58,7 +58,7 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 			return err
 		}
 		raised := s.Progress()
-		raised.raise(p.Position, p.Clock.Entries(), p.Watermark.Entries())
+		raised.raise(p.Position, p.Clock.Entries(), p.Watermark.Entries(), p.Copies)
 		if err := s.tree.Ingest(append(slices.Clip(tables), scratch), raised.append(nil)); err != nil {
 			return err
 		}

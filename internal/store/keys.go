@@ -21,7 +21,8 @@ const (
 
 // format is the version of the layout above. The first was kept in Pebble. The next
 // two differ only in their tables, which have no books, and in the second no stamps.
-const format, formatMin = 4, 2
+// The fifth adds copies: to the progress, and to the log that goes with the store.
+const format, formatWithCopies, formatMin = 5, 5, 2
 
 func wrongFormat(found uint64) error {
 	return fmt.Errorf("it has format %d, and this version reads only %d to %d", found, formatMin, format)

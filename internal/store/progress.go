@@ -12,10 +12,11 @@ type Progress struct {
 	Position  uint64 // in the edit log
 	Clock     causal.Clock
 	Watermark causal.Clock
+	Copies    causal.Copies
 }
 
-func (p *Progress) raise(position uint64, clock, watermark []causal.Dot) {
-	p.Position = max(p.Position, position)
+func (p *Progress) raise(position uint64, clock, watermark []causal.Dot, copies causal.Copies) {
+	p.Position, p.Copies = max(p.Position, position), p.Copies.With(copies...)
 	for _, d := range clock {
 		p.Clock.Raise(d)
 	}
@@ -26,7 +27,8 @@ func (p *Progress) raise(position uint64, clock, watermark []causal.Dot) {
 
 // append appends the note that the tree keeps with a flush.
 func (p *Progress) append(b []byte) []byte {
-	return p.Watermark.Append(p.Clock.Append(codec.AppendUint(codec.AppendUint(b, format), p.Position)))
+	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
+	return p.Copies.Append(p.Watermark.Append(p.Clock.Append(b)))
 }
 
 func parseProgress(note []byte) (Progress, error) {
@@ -34,10 +36,14 @@ func parseProgress(note []byte) (Progress, error) {
 		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}}, nil
 	}
 	r := codec.NewReader(note)
-	if found := r.Uint(); found < formatMin || found > format {
+	found := r.Uint()
+	if found < formatMin || found > format {
 		return Progress{}, wrongFormat(found)
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
+	if found >= formatWithCopies {
+		p.Copies = causal.ReadCopies(r)
+	}
 	return p, damaged("clock", r.Done())
 }
 
@@ -45,7 +51,14 @@ func parseProgress(note []byte) (Progress, error) {
 func (s *Store) Progress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Progress{s.progress.Position, s.progress.Clock.Clone(), s.progress.Watermark.Clone()}
+	return Progress{s.progress.Position, s.progress.Clock.Clone(), s.progress.Watermark.Clone(), s.progress.Copies}
+}
+
+// Copies returns that part of the progress.
+func (s *Store) Copies() causal.Copies {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress.Copies
 }
 
 // Stored returns the log position up to which the store would survive a crash.

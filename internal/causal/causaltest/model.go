@@ -5,11 +5,38 @@ package causaltest
 import (
 	"slices"
 
+	"pgregory.net/rapid"
+
 	"depotledger.example/depot/internal/causal"
 )
 
 // A Model is every batch that any replica has made, in the order they were made.
 type Model []causal.Batch
+
+// WithCopies adds a stretch of copies, as salvage would. They may be of copies, and overlap others.
+func (m Model) WithCopies(t *rapid.T) Model {
+	if len(m) == 0 {
+		t.Skip()
+	}
+	const salvager = 99
+	next := causal.Dot{Origin: causal.NewOrigin(salvager, uint64(len(m))), Counter: 1}
+	of, left := rapid.SampledFrom(m).Draw(t, "first copied").Original(0), rapid.IntRange(1, 3).Draw(t, "copies")
+	for _, b := range m {
+		if b.Original(0) != of || left == 0 {
+			continue
+		}
+		b.First, b.Of, b.Edits = next, of, slices.Clone(b.Edits)
+		for i := range b.Edits {
+			replaces := slices.Clone(b.Edits[i].Replaces)
+			for j := range replaces {
+				replaces[j].Unseen = replaces[j].Unseen || rapid.Bool().Draw(t, "lost")
+			}
+			b.Edits[i].Replaces = replaces
+		}
+		m, next, of, left = append(m, b), b.Dot(len(b.Edits)), b.Original(len(b.Edits)), left-1
+	}
+	return m
+}
 
 // Siblings returns the puts of key that clock covers and no covered edit replaced.
 func (m Model) Siblings(clock causal.Clock, key string) []string {
@@ -24,16 +51,16 @@ func (m Model) Siblings(clock causal.Clock, key string) []string {
 				replaced[p.Dot] = true
 			}
 			if !e.Tombstone {
-				puts = append(puts, causal.Version{Dot: b.Dot(i), Value: e.Value})
+				puts = append(puts, causal.Version{Dot: b.Original(i), Value: e.Value})
 			}
 		}
 	}
 	puts = slices.DeleteFunc(puts, func(v causal.Version) bool { return replaced[v.Dot] })
 	slices.SortFunc(puts, func(a, b causal.Version) int { return a.Dot.Compare(b.Dot) })
-	return Describe(puts)
+	return slices.Compact(Describe(puts))
 }
 
-// Pending counts the dots that a covered edit replaced and clock does not cover.
+// Pending counts the dots that a covered edit replaced, and that clock covers under no name.
 func (m Model) Pending(clock causal.Clock) int {
 	pending := map[causal.Dot]bool{}
 	for _, b := range m {
@@ -42,6 +69,13 @@ func (m Model) Pending(clock causal.Clock) int {
 				if clock.Covers(b.First) && !clock.Covers(p.Dot) {
 					pending[p.Dot] = true
 				}
+			}
+		}
+	}
+	for _, b := range m {
+		for i := range b.Edits {
+			if clock.Covers(b.Dot(i)) {
+				delete(pending, b.Original(i))
 			}
 		}
 	}

@@ -20,8 +20,8 @@ import (
 	"depotledger.example/depot/internal/sim"
 )
 
-// The oracle knows each edit by the dot that it was given, which salvage may change. So
-// these schedules know a write by its value, and judge what is left once all is stable.
+// The oracle expects to be told of every edit, and salvage makes copies unasked. So these schedules
+// know a write by its value. They judge what each read shows, and what is left once all is stable.
 func TestSchedulesOfSalvageAndRemovals(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*schedules+4)/5; seed++ {
 		t.Run(fmt.Sprint("seed/", seed), func(t *testing.T) {
@@ -101,8 +101,10 @@ func (l *losses) request(m *sim.Member) {
 	defer cancel()
 	v := view{key: fmt.Sprint("k", l.IntN(40))}
 	if l.IntN(3) == 0 {
+		clock := m.Clock()
 		if item, _, err := m.Node().Get(ctx, replica.Session{}, v.key); err == nil {
 			for _, sibling := range item.Siblings {
+				l.judge(m, clock, sibling)
 				v.values = append(v.values, string(sibling.Value))
 			}
 			v.context = item.Context
@@ -126,6 +128,17 @@ func (l *losses) request(m *sim.Member) {
 	w.dot = results[0].Dot
 	l.Note("%s writes %s=%q as %s, over %v", m, w.key, w.value, w.dot, w.saw)
 	l.writes, l.views = append(l.writes, w), append(l.views, view{w.key, results[0].Context, []string{w.value}})
+}
+
+// judge holds a value that m shows to its first dot, and to every write that m had before.
+func (l *losses) judge(m *sim.Member, clock causal.Clock, shown causal.Version) {
+	for _, w := range l.writes {
+		if value := string(shown.Value); slices.Contains(w.saw, value) && clock.Covers(w.dot) {
+			l.T.Fatalf("%s shows %s=%s, though it has %s, which replaced that", m, w.key, value, w.dot)
+		} else if w.value == value && w.dot != shown.Dot {
+			l.T.Fatalf("%s shows %s=%s as %s, which was acknowledged as %s", m, w.key, value, shown.Dot, w.dot)
+		}
+	}
 }
 
 // damage flips a byte among some fresh edits, which have seldom spread far. Only that block's may be lost.

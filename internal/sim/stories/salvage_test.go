@@ -1,7 +1,9 @@
 package stories
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
@@ -245,7 +247,7 @@ func TestASalvagedEditKeepsItsDotUnlessItFollowsALostOne(t *testing.T) {
 		a.Start()
 		b.Start()
 		c.Await("the salvage", sim.ConvergeRounds, func() bool { return len(other.Values(key(49))) > 0 })
-		check(c, other.Get(key(49)).Siblings[0].Dot == written[0].Dot, "it was copied")
+		check(c, other.Get(key(49)).Siblings[0].Dot == written[0].Dot && other.Clock().Covers(written[0].Dot), "it was copied")
 	})
 }
 
@@ -268,5 +270,114 @@ func TestAContextThatSawTheCopyRemovesTheOriginalWhereTheCopyIsUnknown(t *testin
 		c.Rounds(sim.ConvergeRounds)
 		settle(c)
 		wantOnlyTheLaterWrites(c, other)
+	})
+}
+
+// always looks a hundred times a round at each member that answers.
+func always(c *sim.Cluster, rounds int, look func(*sim.Member)) {
+	for end := time.Now().Add(time.Duration(rounds) * c.Config.Round); time.Now().Before(end); c.Sleep(c.Config.Round / 100) {
+		for _, m := range c.Up() {
+			if m.Node().Ready() {
+				look(m)
+			}
+		}
+	}
+}
+
+// neverAfter checks that no member shows x once it has the write that replaced it.
+func neverAfter(c *sim.Cluster, replacers map[string]causal.Context) {
+	always(c, sim.ConvergeRounds, func(m *sim.Member) {
+		for key, replacer := range replacers {
+			check(c, !m.Clock().Covers(replacer[0].Dot) || !slices.Contains(m.Values(key), "x"), "%s shows %s as it was before it was replaced", m, key)
+		}
+	})
+	settle(c)
+	wantOnlyTheLaterWrites(c, c.Members[0])
+}
+
+// copyBehindTheBackOf has a's edits reach only holder, which then expires, so that a copies them.
+func copyBehindTheBackOf(c *sim.Cluster, holder, a, other *sim.Member) (deleted, overwritten causal.Context) {
+	c.Partition(other)
+	deleted, overwritten = strandTwo(c, a, func() { c.Converge(a, holder) })
+	c.Partition(holder)
+	c.Net.Mend(a, other)
+	a.Start()
+	c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+	c.Converge(a, other)
+	return deleted, overwritten
+}
+
+func TestASalvagedValueThatWasReplacedIsNotShownForAMoment(t *testing.T) {
+	t.Parallel()
+	config := sim.Config{Members: 3, Retention: shortRetention}
+	replace := func(m *sim.Member, deleted, overwritten causal.Context) map[string]causal.Context {
+		return map[string]causal.Context{wagon: m.Delete(wagon, deleted), "overwritten": m.Put("overwritten", "y", overwritten)}
+	}
+	t.Run("where neither the original nor the copy was", func(t *testing.T) {
+		sim.Run(t, config, func(c *sim.Cluster) {
+			a, b, other := abc(c)
+			c.Partition(a)
+			deleted, overwritten := strandTwo(c, a, func() {})
+			c.Heal()
+			c.Partition(b)
+			a.Start()
+			c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+			replacers := replace(b, deleted, overwritten)
+			c.Heal()
+			neverAfter(c, replacers)
+		})
+	})
+	for name, at := range map[string]int{"where only the original was": 1, "where only the copy was": 2} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, config, func(c *sim.Cluster) {
+				a, holder, other := abc(c)
+				deleted, overwritten := copyBehindTheBackOf(c, holder, a, other)
+				replacers := replace(c.Members[at], deleted, overwritten)
+				c.Rounds(10) // so that the copy's tombstone is trimmed
+				c.Heal()
+				neverAfter(c, replacers)
+			})
+		})
+	}
+}
+
+func TestAnOriginalThatTurnsUpIsNotShownTwiceAndCostsNoEdit(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, holder, other := abc(c)
+		copyBehindTheBackOf(c, holder, a, other)
+		made := a.Clock()
+		made.Join(holder.Clock())
+		c.Heal()
+		always(c, sim.ConvergeRounds, func(m *sim.Member) { m.Want("kept", "x") })
+		settle(c)
+		check(c, made.CoversAll(a.Clock()), "edits were made to tidy up")
+	})
+}
+
+// Past 4,096 pending removals, every state delta would be a full resync.
+func TestOverwrittenCopiesLeaveNoPendingRemovals(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: 256 << 20}, func(c *sim.Cluster) { // so that only the log has the edits
+		a, b, _ := abc(c)
+		c.Partition(a)
+		fill(a, 10_000, 7000) // the damage is among these
+		fill(a, 0, 5000)
+		fill(a, 0, 100) // so copies replace copies too
+		erase(a, 100, 100)
+		a.Put("kept", "x", nil)
+		a.PowerCut()
+		damageLog(c, a)
+		c.Heal()
+		a.Start()
+		c.Await("the salvage", 100, func() bool { return len(b.Values("kept")) > 0 })
+		check(c, len(b.Items()) < 11_901, "nothing was lost, so nothing was copied")
+		settle(c) // which waits for the copied tombstones to go
+		fill(b, 0, 5000)
+		settle(c)
+		for _, m := range c.Members {
+			pending := m.Node().Replica().PendingRemovals()
+			check(c, pending == 0, "%s has %d pending removals", m, pending)
+		}
 	})
 }

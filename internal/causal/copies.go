@@ -1,0 +1,75 @@
+package causal
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Stretch says that an origin's edits are copies, one for one, of another's from some
+// dot on. Salvage makes them, for edits that follow a lost one and so can never be delivered.
+type Stretch struct {
+	Origin Origin
+	Of     Dot // what its first edit copies
+}
+
+// Copies has the Stretch of each origin of copies in a clock. Most clusters never
+// have one. It is never changed in place, so it may be shared.
+type Copies []Stretch
+
+// With returns c, and those of others that it lacks.
+func (c Copies) With(others ...Stretch) Copies {
+	for _, s := range others {
+		if !slices.Contains(c, s) {
+			c = append(slices.Clip(c), s)
+		}
+	}
+	return c
+}
+
+// Original returns the dot that d is a copy of, or else d.
+func (c Copies) Original(d Dot) Dot {
+	for _, s := range c {
+		if s.Origin == d.Origin {
+			return Dot{s.Of.Origin, s.Of.Counter + d.Counter - 1}
+		}
+	}
+	return d
+}
+
+// Append appends c's encoding to b.
+func (c Copies) Append(b []byte) []byte {
+	return codec.AppendList(b, c, func(s Stretch, b []byte) []byte { return s.Of.Append(codec.AppendFixed(b, uint64(s.Origin))) })
+}
+
+// ReadCopies reads what Copies.Append wrote.
+func ReadCopies(r *codec.Reader) Copies {
+	return codec.ReadList(r, 8+dotBytes, func(r *codec.Reader) Stretch { return Stretch{Origin(r.Fixed()), ReadDot(r)} })
+}
+
+// A Cover is the edits that a replica has had, as themselves or as copies (R12).
+type Cover struct {
+	Clock  Clock
+	Copies Copies
+}
+
+// Covers reports whether the edit that was made as d is among them.
+func (c Cover) Covers(d Dot) bool {
+	_, covered := c.Carrier(d)
+	return covered
+}
+
+// Carrier returns a dot of the clock's that brought the edit d: d itself, or a copy.
+func (c Cover) Carrier(d Dot) (_ Dot, covered bool) {
+	if c.Clock.Covers(d) {
+		return d, true
+	}
+	for _, s := range c.Copies {
+		if s.Of.Origin == d.Origin && s.Of.Counter <= d.Counter {
+			if carrier := (Dot{s.Origin, d.Counter - s.Of.Counter + 1}); c.Clock.Covers(carrier) {
+				return carrier, true
+			}
+		}
+	}
+	return d, false
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// copyOf returns the first batch of an origin of copies, whose original no clock covers.
+func copyOf(edits ...causal.Edit) []byte {
+	first, of := causal.Dot{Origin: causal.NewOrigin(9, 2), Counter: 1}, causal.Dot{Origin: causal.NewOrigin(9, 1), Counter: 50}
+	return causal.Batch{First: first, Of: of, Edits: edits}.Append(nil)
+}
+
+func TestACopiedTombstoneGoesOnceTheCopyIsStable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pushed, landed := newDepot(t, 1), newDepot(t, 2)
+		pushed.deliver(copyOf(causal.Edit{Key: wagon, Tombstone: true}))
+		landed.transfer(pushed)
+		for _, d := range []*depot{pushed.crash(), landed.crash()} {
+			before := d.records()
+			if d.stabilise(); before != 1 || d.records() != 0 || d.Tombstones() != 0 {
+				t.Fatalf("member %d had %d records, and has %d with %d tombstones", d.opts.Member, before, d.records(), d.Tombstones())
+			}
+		}
+	})
+}
+
+func TestAWriteOverACopiedTombstoneDoesNotWaitForTheOriginal(t *testing.T) {
+	writer, d := newDepot(t, 1), newDepot(t, 2)
+	writer.deliver(copyOf(causal.Edit{Key: wagon, Tombstone: true}))
+	writer.put(wagon, "x", nil)
+	d.replay(writer)
+	d.want(wagon, "x")
+}
+
+func TestAStateDeltaLeavesOutTheCopiesThatTheAskerHas(t *testing.T) {
+	sender, d := newDepot(t, 1), newDepot(t, 2)
+	sender.deliver(copyOf(causal.Edit{Key: wagon, Value: []byte("x")}))
+	d.replay(sender)
+	sender.put("news", "y", nil)
+	sender = sender.crash() // so that it cannot skip old tables
+	if _, parts := d.ask(sender); parts[0].Read != 2 || parts[0].Sent != 1 {
+		t.Errorf("%d records were read and %d sent, want 2 and 1", parts[0].Read, parts[0].Sent)
+	}
+}
