@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -19,22 +21,34 @@ const (
 // machine's host supplies each huge page at its first touch, which stops a busy member
 // for milliseconds, hundreds of times; now nobody is waiting. If no load comes, Go gives
 // the memory back within minutes. See journal/warm-memory.md.
-func (h *Heap) Warm(storeBytes int64) {
-	warm := warmBytes(h.budget, storeBytes)
-	if warm == 0 || operatorDecides() {
+func (h *Heap) Warm(storeBytes int64) { h.warmWhile(plentyAvailable, storeBytes) }
+
+func (h *Heap) warmWhile(plenty func() bool, storeBytes int64) {
+	want := warmBytes(h.budget, storeBytes)
+	if want == 0 || operatorDecides() {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	// With the collector off, each piece is at a new address.
-	debug.SetGCPercent(-1)
-	for range warm / warmPiece {
+	h.percent = -1
+	debug.SetGCPercent(-1) // so that each piece is at a new address
+	for ; h.warm < want && plenty(); h.warm += warmPiece {
 		touch(make([]byte, warmPiece))
 	}
-	h.warm, h.percent = warm, -1
 	h.review() // first, since Go returns to the kernel what is beyond its goal
 	runtime.GC()
 	h.review()
+}
+
+// plentyAvailable is asked before each piece, since members that share a machine start
+// together, and their budgets may add up to more than it has.
+func plentyAvailable() bool {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return false
+	}
+	m, err := fs.Meminfo()
+	return err == nil && m.MemAvailable != nil && m.MemTotal != nil && *m.MemAvailable > *m.MemTotal/2
 }
 
 func warmBytes(budget, storeBytes int64) int64 {

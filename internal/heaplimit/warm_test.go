@@ -22,7 +22,7 @@ func TestOnlyALargeStoreWithALargeBudgetIsWarmed(t *testing.T) {
 	}
 }
 
-func TestWarmMemoryIsFreeAndIsKeptForTheHeapToGrowInto(t *testing.T) {
+func TestWhatTheMachineCanSpareIsWarmedAndKeptForTheHeapToGrowInto(t *testing.T) {
 	if operatorDecides() {
 		t.Skip("the collector is set from outside")
 	}
@@ -34,13 +34,14 @@ func TestWarmMemoryIsFreeAndIsKeptForTheHeapToGrowInto(t *testing.T) {
 		}
 		return
 	}
-	const budget = 500 << 20
-	(&Heap{budget: budget, percentMax: roomyPercent}).Warm(budget)
+	const budget, available = 1 << 30, 200 << 20
+	h := &Heap{budget: budget, percentMax: roomyPercent}
+	h.warmWhile(func() bool { return h.warm < available }, budget)
 
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(samples)
 	for _, s := range samples {
-		if got, want := int64(s.Value.Uint64()), warmBytes(budget, budget); got < want*9/10 || got > want*11/10 {
+		if got, want := int64(s.Value.Uint64()), int64(available); got < want*9/10 || got > want*11/10 {
 			t.Errorf("%s is %d, want about %d", s.Name, got, want)
 		}
 	}
