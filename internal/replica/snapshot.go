@@ -51,9 +51,9 @@ type Part struct {
 // too, until it is dropped.
 type Snapshot struct {
 	store.Progress
-	name          string
-	store, source *store.Store
-	pending       map[string][]causal.Dot
+	name    string
+	store   *store.Store
+	pending map[string][]causal.Dot
 }
 
 // TakeSnapshot makes a snapshot that covers the current clock, and returns its folder.
@@ -106,7 +106,7 @@ func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{Progress: db.Progress(), name: name, store: db, source: r.store}
+	s := &Snapshot{Progress: db.Progress(), name: name, store: db}
 	history := causal.NewHistory()
 	if history.Pending, err = db.Pending(); err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -152,12 +152,17 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 }
 
 // Send passes once over the keys after the given one, and calls send with each part of the state
-// delta (R6). A part's bytes last until send returns. It skips what is only in tables older than the gap.
+// delta (R6). A part's bytes last until send returns. It skips what is only in blocks older than the gap.
 func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
 	records := s.store.Records(keyAfter(after))
 	if !full {
-		records.Ignore(s.source.TablesCoveredBy(ask.Clock))
+		records.Ignore(ask.Clock)
 	}
+	return s.pass(records, ask, full, after, send)
+}
+
+// pass closes records.
+func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string, send func(Part) error) error {
 	// These keys are sent whatever their records hold, even if they have none.
 	named := slices.AppendSeq(slices.Clone(ask.Listed), maps.Keys(s.pending))
 	named = slices.DeleteFunc(named, func(key string) bool { return key <= after })
@@ -169,7 +174,8 @@ func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error)
 	var part Part
 	deltas := causal.ColumnWriter{Origins: s.Clock.Origins()}
 	var err error
-	for records.SkipOld(named); err == nil && (records.Valid() || len(named) > 0); records.SkipOld(named) {
+	skip := func() { part.Read += records.SkipOld(named, partRecordsMax-1-part.Read) }
+	for skip(); err == nil && (records.Valid() || len(named) > 0); skip() {
 		var record causal.Record
 		stored := records.Valid()
 		if stored {

@@ -11,7 +11,6 @@ import (
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/store"
 )
 
 const shelfRecords = 3000
@@ -32,18 +31,22 @@ func stockedDepot(t testingT) *depot {
 	return d
 }
 
-// lend returns what a state delta sends, and how many records it reads. It asks source which tables are old.
-func (d *depot) lend(ask Ask, after string, source *store.Store) (sent causal.Columns, read int) {
+// lend returns what a state delta sends, and how many records it reads. A whole pass skips none.
+func (d *depot) lend(ask Ask, after string, whole bool) (sent causal.Columns, read int) {
 	_, err := d.TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
 	snapshot, err := d.OpenSnapshot("lent")
 	must(d.t, err)
-	snapshot.source = source
-	err = snapshot.Send(ask, false, after, func(p Part) error {
+	send := func(p Part) error {
 		sent.Shapes, sent.Numbers = append(sent.Shapes, p.Deltas.Shapes...), append(sent.Numbers, p.Deltas.Numbers...)
 		sent.Values, read = append(sent.Values, p.Deltas.Values...), read+p.Read
 		return nil
-	})
+	}
+	if whole {
+		err = snapshot.pass(snapshot.store.Records(keyAfter(after)), ask, false, after, send)
+	} else {
+		err = snapshot.Send(ask, false, after, send)
+	}
 	must(d.t, errors.Join(err, snapshot.Close(), d.DropSnapshot("lent")))
 	return sent, read
 }
@@ -54,20 +57,68 @@ func TestAStateDeltaReadsOnlyTheRecordsInTablesNewerThanTheGap(t *testing.T) {
 	for n := range 10 {
 		d.put(shelfKey(400*n), "changed", d.get(shelfKey(400*n)).Context)
 	}
-	if _, read := d.lend(ask, "", d.store); read != 11 {
+	if _, read := d.lend(ask, "", false); read != 11 {
 		t.Errorf("it read %d records for ten edits and a listed key", read)
 	}
 }
 
+func TestASmallGapIsFoundWithoutAPassAfterCrashesAndCompactions(t *testing.T) {
+	const edits, blockRecords = 6, 100 // at most, in a small store's block
+	d := stockedDepot(t)
+	ask := Ask{Clock: d.Clock()}
+	for n := range edits {
+		d.put(shelfKey(1000*n), "changed", d.get(shelfKey(1000*n)).Context)
+		d = d.crash()
+	}
+	want, all := d.lend(ask, "", true)
+	if got, read := d.lend(ask, "", false); read != edits || !reflect.DeepEqual(got, want) {
+		t.Errorf("after crashes it read %d records of %d for %d edits, and sent %v", read, all, edits, got)
+	}
+	must(t, d.store.Compact(d.ctx))
+	d = d.crash()
+	want, _ = d.lend(ask, "", true)
+	if got, read := d.lend(ask, "", false); read > edits*blockRecords || !reflect.DeepEqual(got, want) {
+		t.Errorf("after a compaction it read %d records of %d for %d edits, and sent %v", read, all, edits, got)
+	}
+}
+
+// Parts pace the sender, and tell the asker that it is alive.
+func TestRecordsThatAreReadAndSkippedStillEndParts(t *testing.T) {
+	const records = 3 * partRecordsMax
+	d := newDepot(t, 1, func(o *Options) { o.Memory = 64 << 20 })
+	for from := 0; from < records; from += 512 {
+		var ops []Op
+		for n := range 512 {
+			ops = append(ops, Op{Key: shelfKey(from + n), Value: []byte("old")})
+		}
+		d.write(ops...)
+	}
+	ask := Ask{Clock: d.Clock()}
+	d.put(shelfKey(records), "new, in the same flush", nil)
+	_, err := d.TakeSnapshot(d.ctx, "lent")
+	must(t, err)
+	snapshot, err := d.OpenSnapshot("lent")
+	must(t, err)
+	defer snapshot.Close()
+	var reads []int
+	sent := 0
+	must(t, snapshot.Send(ask, false, "", func(p Part) error {
+		reads, sent = append(reads, p.Read), sent+p.Sent
+		return nil
+	}))
+	if !slices.Equal(reads, []int{partRecordsMax, partRecordsMax, partRecordsMax, 1}) || sent != 1 {
+		t.Errorf("its parts read %v records, and sent %d", reads, sent)
+	}
+}
+
 func TestSkippingOldTablesChangesNothingThatIsSent(t *testing.T) {
-	stranger := newDepot(t, 2) // to which no table is old
 	rapid.Check(t, func(t *rapid.T) {
 		d := stockedDepot(t)
-		defer d.stop()
+		defer func() { d.stop() }()
 		key := rapid.Map(rapid.OneOf(rapid.IntRange(0, 8), rapid.IntRange(0, 2*shelfRecords+2)), shelfKey)
 		clocks := []causal.Clock{d.Clock()}
 		for range rapid.IntRange(0, 30).Draw(t, "steps") {
-			switch k := key.Draw(t, "key"); rapid.IntRange(0, 20).Draw(t, "step") {
+			switch k := key.Draw(t, "key"); rapid.IntRange(0, 22).Draw(t, "step") {
 			case 0, 1, 2, 3, 4, 5:
 				must(t, d.store.Flush(d.ctx))
 			case 6, 7, 8:
@@ -78,6 +129,8 @@ func TestSkippingOldTablesChangesNothingThatIsSent(t *testing.T) {
 				}
 			case 12:
 				must(t, d.store.Compact(d.ctx))
+			case 21, 22:
+				d = d.crash()
 			default:
 				d.put(k, "over", d.get(k).Context)
 			}
@@ -85,8 +138,8 @@ func TestSkippingOldTablesChangesNothingThatIsSent(t *testing.T) {
 		}
 		ask := Ask{Clock: rapid.SampledFrom(clocks).Draw(t, "clock"), Listed: rapid.SliceOfN(key, 0, 4).Draw(t, "listed")}
 		after := rapid.OneOf(rapid.Just(""), key).Draw(t, "after")
-		got, _ := d.lend(ask, after, d.store)
-		if want, _ := d.lend(ask, after, stranger.store); !reflect.DeepEqual(got, want) {
+		got, _ := d.lend(ask, after, false)
+		if want, _ := d.lend(ask, after, true); !reflect.DeepEqual(got, want) {
 			t.Fatalf("it sent %v, and a whole pass %v", got, want)
 		}
 	})

@@ -16,10 +16,7 @@ var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}
 type folder struct{ stable causal.Clock }
 
 // foldUnder goes by a note's watermark, since a crash may lose any later one (R10).
-func foldUnder(note []byte) tree.Fold {
-	p, _ := parseProgress(note) // Open reports a bad one
-	return folder{p.Watermark}.fold
-}
+func foldUnder(note []byte) tree.Fold { return folder{progressOf(note).Watermark}.fold }
 
 // fold is a tree.Fold. Only records have changes: all else is set whole.
 func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {

@@ -2,50 +2,60 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/tree"
 )
 
-// TablesCoveredBy returns tables that are known to hold no version which clock lacks.
-func (s *Store) TablesCoveredBy(clock causal.Clock) tree.Tables {
-	return s.tree.TablesNoted(func(note []byte) bool {
-		p, err := parseProgress(note)
-		return err == nil && len(note) > 0 && clock.CoversAll(p.Clock)
-	})
-}
+// Looking for the news first is wasted if they are over 1/newsShare of the store's
+// bytes, and the gap over 1/gapShare of its entries: nearly every block is then read twice.
+const newsShare, gapShare = 4, 64
 
-// Ignore lets SkipOld pass the records that lie wholly in old tables. The store must be read-only.
-func (w *Records) Ignore(old tree.Tables) {
-	if !w.Valid() {
+// Ignore lets SkipOld pass records that hold no version which known lacks. The store must be read-only.
+func (w *Records) Ignore(known causal.Clock) {
+	t := w.store.tree
+	note, past := t.Past()
+	then := progressOf(note).Clock
+	gap := known.Lacks(then)
+	for _, s := range parsePast(past, then) {
+		if !known.CoversAll(then) {
+			s.undo(then)
+		}
+	}
+	if !w.Valid() || !known.CoversAll(then) || gap > t.Entries()/gapShare && t.SizeSince(then.Total()) > t.Size()/newsShare {
 		return
 	}
-	if w.news = w.store.tree.KeysOutside(old); w.news != nil {
-		w.news.Seek(w.it.Key(), afterRecords)
-	}
+	w.news, w.known = t.WalkSince(then.Total()), known
+	w.news.Seek(w.it.Key(), afterRecords)
 }
 
-// SkipOld moves forward past records that are ignored, but not past any of the sorted keys in stops.
-func (w *Records) SkipOld(stops []string) {
+// SkipOld moves forward past records that are ignored, but not past any of the sorted keys in
+// stops. It returns how many of them it had to read, which is no more than readMax.
+func (w *Records) SkipOld(stops []string, readMax int) (read int) {
 	if w.news == nil || !w.Valid() {
-		return
+		return 0
+	}
+	next := afterRecords
+	if len(stops) > 0 {
+		w.key = appendRecordKey(w.key[:0], stops[0])
+		next = w.key
 	}
 	if w.news.Valid() && bytes.Compare(w.news.Key(), w.it.Key()) < 0 {
 		w.news.Seek(w.it.Key(), afterRecords)
 	}
-	if w.err = w.news.Err(); w.err != nil {
-		return
-	}
-	next := afterRecords
-	if w.news.Valid() {
-		next = w.news.Key()
-	}
-	if len(stops) > 0 {
-		if w.key = appendRecordKey(w.key[:0], stops[0]); bytes.Compare(w.key, next) < 0 {
-			next = w.key
+	lacked := func(v causal.Version) bool { return !w.known.Covers(v.Dot) }
+	for ; w.err == nil && w.news.Valid() && bytes.Compare(w.news.Key(), next) < 0; w.news.Next() {
+		if read >= readMax || slices.ContainsFunc(w.parse(&w.parser, w.news.Value()).Versions, lacked) {
+			next = w.news.Key()
+			break
 		}
+		read++
 	}
-	if bytes.Compare(w.it.Key(), next) < 0 {
+	if w.err == nil {
+		w.err = w.news.Err()
+	}
+	if w.err == nil && bytes.Compare(w.it.Key(), next) < 0 {
 		w.it.Seek(next, afterRecords)
 	}
+	return read
 }

@@ -47,6 +47,11 @@ func parseProgress(note []byte) (Progress, error) {
 	return p, damaged("clock", r.Done())
 }
 
+func progressOf(note []byte) Progress {
+	p, _ := parseProgress(note) // Open reports a bad one
+	return p
+}
+
 // Progress returns a copy of how far the store has come.
 func (s *Store) Progress() Progress {
 	s.mu.Lock()

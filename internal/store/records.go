@@ -39,7 +39,8 @@ func (s *Store) Get(key string) (causal.Record, error) {
 type Records struct {
 	store  *Store
 	it     *tree.Walk
-	news   *tree.Walk // the keys that are not ignored, if any are
+	news   *tree.Walk // what was flushed after known was reached, if anything is ignored
+	known  causal.Clock
 	key    []byte
 	parser causal.Parser
 	err    error

@@ -83,6 +83,7 @@ func (s *Store) open() (err error) {
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, Slack: o.Slack, OnFailure: o.OnFailure,
+		Tally: tally, Remember: remember,
 	})
 	if err != nil {
 		return err

@@ -25,6 +25,9 @@ const (
 type Entry struct {
 	Key, Value []byte
 	Whole      bool
+	// Age is how much older the entry is than its table, by any measure. A block keeps
+	// only the least of its entries' ages, so one may read younger than it was written.
+	Age uint64
 }
 
 // appendEntry leaves out the start of the key, as far as it is the previous one's.

@@ -7,6 +7,9 @@ const readAheadMax = 64 << 10
 
 // A Cursor moves forward through a table. The zero value needs Reset.
 type Cursor struct {
+	// SkipAge, unless it is zero, hides the blocks of that age or more from Seek and Next.
+	SkipAge uint64
+
 	table        *Table
 	index, block entries
 	valid        bool
@@ -32,7 +35,7 @@ func (c *Cursor) Seek(key []byte) bool {
 	case c.valid && bytes.Compare(c.block.Key, key) >= 0:
 		return true
 	case c.valid && bytes.Compare(key, c.index.Key) < 0:
-	case c.err != nil || !c.table.index.seek(&c.index, key) || !c.load():
+	case c.err != nil || !c.table.index.seek(&c.index, key) || !c.skipOld() || !c.load():
 		c.valid = false
 		return false
 	}
@@ -56,12 +59,22 @@ func (c *Cursor) Find(t *Table, key []byte) (*Entry, error) {
 }
 
 func (c *Cursor) nextBlock() bool {
-	for c.sound() && c.index.next() && c.load() {
+	for c.sound() && c.index.next() && c.skipOld() && c.load() {
 		if c.block.next() {
 			return true
 		}
 	}
 	return false
+}
+
+// skipOld moves the index on to a block that is not hidden, if there is one.
+func (c *Cursor) skipOld() bool {
+	for c.SkipAge > 0 && parseAge(c.index.Value) >= c.SkipAge {
+		if !c.index.next() {
+			return false
+		}
+	}
+	return true
 }
 
 // sound reports whether the entries so far were well formed.
@@ -90,5 +103,6 @@ func (c *Cursor) load() bool {
 		c.err = c.table.damagedAt(x.offset)
 	}
 	c.block.start(c.plain)
+	c.block.Age = parseAge(c.index.Value)
 	return intact
 }

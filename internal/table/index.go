@@ -13,7 +13,8 @@ import (
 const stride = 16
 
 // An index has an entry for each block. Its key is above all of the block's and
-// no higher than the next block's first, and its value is an extent.
+// no higher than the next block's first, and its value is an extent and then the
+// block's age, unless that is zero. Binaries that know no ages read past it.
 type index struct {
 	encoded []byte
 	starts  []uint32 // of every stride-th entry
@@ -33,6 +34,15 @@ func (x extent) append(b []byte) []byte {
 func parseExtent(b []byte) extent {
 	r := codec.NewReader(b)
 	return extent{int64(r.Uint()), int64(r.Uint())}
+}
+
+func parseAge(b []byte) uint64 {
+	r := codec.NewReader(b)
+	r.Uint() // the extent
+	if r.Uint(); !r.More() {
+		return 0
+	}
+	return r.Uint()
 }
 
 // parseIndex checks that the blocks follow each other and fill dataBytes.

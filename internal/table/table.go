@@ -130,3 +130,14 @@ func (t *Table) BytesBefore(key []byte) int64 {
 	}
 	return parseExtent(e.Value).offset
 }
+
+// BytesYounger returns the bytes in the blocks of less than that age. It reads no block.
+func (t *Table) BytesYounger(age uint64) (n int64) {
+	var e entries
+	for e.start(t.index.encoded); e.next(); {
+		if parseAge(e.Value) < age {
+			n += parseExtent(e.Value).length
+		}
+	}
+	return n
+}

@@ -56,7 +56,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 		var entries []Entry
 		for range rapid.IntRange(0, 200).Draw(t, "entries") {
 			key, size := aKey.Draw(t, "key"), rapid.SampledFrom([]int{0, 1, 100, blockBytes / 2, 3 * blockBytes}).Draw(t, "size")
-			entries = append(entries, Entry{key, bytes.Repeat(key, size)[:size], rapid.Bool().Draw(t, "whole")})
+			entries = append(entries, Entry{Key: key, Value: bytes.Repeat(key, size)[:size], Whole: rapid.Bool().Draw(t, "whole")})
 		}
 		slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Key, b.Key) })
 		entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) })
@@ -85,6 +85,29 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 			t.Fatalf("the cursor went wrong at entry %d of %d", at, len(entries))
 		}
 	})
+}
+
+func TestACursorSkipsOnlyBlocksWhoseEntriesAreAllOld(t *testing.T) {
+	const perBlock, old = 4, 1000
+	entries := numbered(25*perBlock, blockBytes/perBlock-10)
+	for i := range entries {
+		entries[i].Age = old + uint64(i%perBlock)
+	}
+	entries[5].Age, entries[50].Age, entries[51].Age = 0, old-1, 7
+	table, err := Open(write(t, filtered, entries), path)
+	must(t, err)
+	c := Cursor{SkipAge: old}
+	c.Reset(table)
+	var got []string
+	for ok := c.Seek(nil); ok; ok = c.Next() {
+		got = append(got, fmt.Sprint(c.Entry().Value[0], ":", c.Entry().Age))
+	}
+	if must(t, c.Err()); fmt.Sprint(got) != "[4:0 5:0 6:0 7:0 48:7 49:7 50:7 51:7]" {
+		t.Errorf("it found %v", got)
+	}
+	if young := table.BytesYounger(old); young == 0 || young > table.dataBytes/10 || table.BytesYounger(old+1) != table.dataBytes {
+		t.Errorf("%d bytes of %d are young", young, table.dataBytes)
+	}
 }
 
 func TestAFilterPassesFewKeysThatItLacks(t *testing.T) {

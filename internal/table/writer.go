@@ -41,6 +41,7 @@ type Writer struct {
 
 	packer         packer
 	plain          []byte // the block being filled
+	age            uint64 // its least
 	unwritten      []byte
 	size           int64 // of the blocks made so far
 	first, last    []byte
@@ -74,6 +75,9 @@ func (w *Writer) Add(e Entry) error {
 		w.endBlock(e.Key[:sharedBytes(w.last, e.Key)+1])
 		previous = nil
 	}
+	if len(w.plain) == 0 || e.Age < w.age {
+		w.age = e.Age
+	}
 	w.plain = appendEntry(w.plain, previous, e)
 	w.last = append(w.last[:0], e.Key...)
 	if w.style.Filtered {
@@ -84,12 +88,15 @@ func (w *Writer) Add(e Entry) error {
 
 // endBlock needs a key that is above all of the block's.
 func (w *Writer) endBlock(above []byte) {
-	var encoded [2 * binary.MaxVarintLen64]byte
-	block := w.seal(w.packer.append(w.unwritten, w.plain))
+	var encoded [3 * binary.MaxVarintLen64]byte
+	block := w.seal(w.packer.append(w.unwritten, w.plain)).append(encoded[:0])
+	if w.age > 0 {
+		block = codec.AppendUint(block, w.age)
+	}
 	if w.blocks%stride == 0 {
 		w.indexed = w.indexed[:0]
 	}
-	w.index = appendEntry(w.index, w.indexed, Entry{Key: above, Value: block.append(encoded[:0])})
+	w.index = appendEntry(w.index, w.indexed, Entry{Key: above, Value: block})
 	w.plain, w.indexed, w.blocks = w.plain[:0], append(w.indexed[:0], above...), w.blocks+1
 	if len(w.unwritten) >= writeBytes {
 		w.write()

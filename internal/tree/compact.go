@@ -206,7 +206,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
 	out := &output{tree: t, ctx: ctx, style: t.freshStyle(p.freshBytes), rest: t.compactionRest(p.pieces[first:], j.lasts)}
-	out.fold = t.foldUnder(t.Note())
+	out.fold, out.tally = t.foldUnder(t.Note()), newestTally(p.pieces[first:])
 	if first == 0 {
 		out.style, out.bytesMax = t.BaseStyle(0), max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
 	}

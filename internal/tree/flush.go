@@ -52,7 +52,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	view, v := t.frozen[0].view(&t.mu), t.use()
 	t.mu.Unlock()
 	out := &output{tree: t, ctx: t.ctx, style: t.freshStyle(view.memtable.bytes / int64(len(v.partitions))), rest: t.flushRest(view.memtable)}
-	out.fold = t.foldUnder(view.memtable.note)
+	out.fold, out.tally = t.foldUnder(view.memtable.note), t.tally(view.memtable.note)
 	err = t.writeMemtable(view, v, out)
 	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
@@ -97,7 +97,7 @@ func (t *Tree) writeFolded(m *merge, complete, alone bool, out *output) error {
 	}
 	whole := m.stack.whole || complete || alone
 	if len(value) > 0 || whole && !alone { // an empty one hides what is older
-		if err := out.add(table.Entry{Key: m.key, Value: value, Whole: whole}); err != nil {
+		if err := out.add(table.Entry{Key: m.key, Value: value, Whole: whole, Age: less(out.tally, m.stack.tally)}); err != nil {
 			return err
 		}
 	}

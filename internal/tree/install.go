@@ -23,10 +23,7 @@ func (t *Tree) install(c change) error {
 	t.installing <- struct{}{}
 	defer func() { <-t.installing }()
 	old := t.current
-	if c.note == nil {
-		c.note = old.note
-	}
-	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), c.note)
+	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), t.annalsAfter(old.annals, c.note))
 	err := context.Cause(t.ctx)
 	if err == nil {
 		err = next.save(t.opts.FS, t.opts.Dir)
@@ -79,7 +76,7 @@ func over(pieces []piece) func([]partition) []partition {
 // durable step. The tables are linked, and so must be on the tree's file system.
 // The memtables must be empty, and stay so meanwhile.
 func (t *Tree) Ingest(paths []string, note []byte) error {
-	out := output{tree: t}
+	out := output{tree: t, tally: t.tally(note)}
 	for _, path := range paths {
 		id := out.newID()
 		err := vfs.LinkOrCopy(t.opts.FS, path, t.path(tableName(id)))

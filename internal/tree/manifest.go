@@ -24,7 +24,9 @@ const (
 // A manifest is a version on the disk. Replacing it is the only way in which
 // the durable tree changes, so a crash leaves some version, whole.
 type manifest struct {
-	Note       []byte
+	Note []byte
+	// Past and the pieces' ages only save reading. An older binary drops them, and all then seems new.
+	Past       []byte `json:",omitempty"`
 	Partitions []savedPartition
 }
 
@@ -37,6 +39,7 @@ type savedPartition struct {
 type savedPiece struct {
 	Table    uint64
 	Stamp    table.Stamp
+	Age      uint64 `json:",omitempty"` // the note's tally, less the table's
 	From, To []byte `json:",omitempty"`
 }
 
@@ -46,11 +49,11 @@ func (t *Tree) path(name string) string { return t.opts.FS.PathJoin(t.opts.Dir, 
 
 // save makes v what dir holds. Its tables must be there, and synced.
 func (v *version) save(files vfs.FS, dir string) error {
-	m := manifest{Note: v.note}
+	m := manifest{Note: v.note, Past: v.past}
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
 		for _, piece := range p.pieces {
-			s, whole := savedPiece{Table: piece.file.id, Stamp: piece.file.Stamp()}, piece.file.span()
+			s, whole := savedPiece{Table: piece.file.id, Stamp: piece.file.Stamp(), Age: less(v.tally, piece.file.tally)}, piece.file.span()
 			if !bytes.Equal(piece.from, whole.from) || !bytes.Equal(piece.to, whole.to) {
 				s.From, s.To = piece.from, piece.to
 			}
@@ -77,7 +80,7 @@ func (t *Tree) load() (*version, error) {
 	if len(m.Partitions) == 0 || !slices.IsSortedFunc(m.Partitions, func(p, q savedPartition) int { return cmp.Or(bytes.Compare(p.From, q.From), -1) }) {
 		return nil, fmt.Errorf("%s lists no partitions in rising order: %w", t.path(manifestName), disk.ErrDamaged)
 	}
-	files := map[uint64]*file{}
+	files, a := map[uint64]*file{}, annals{m.Note, m.Past, t.tally(m.Note)}
 	partitions := make([]partition, len(m.Partitions))
 	for i, saved := range m.Partitions {
 		p := &partitions[i]
@@ -94,13 +97,13 @@ func (t *Tree) load() (*version, error) {
 					}
 					return nil, err
 				}
-				files[s.Table] = f
+				files[s.Table], f.tally = f, less(a.tally, s.Age)
 			}
 			pieces = append(pieces, newPiece(files[s.Table], files[s.Table].span().within(span{s.From, s.To})))
 		}
 		*p = p.with(pieces...)
 	}
-	return t.newVersion(partitions, m.Note), nil
+	return t.newVersion(partitions, a), nil
 }
 
 func (t *Tree) create(missing error) (*version, error) {
@@ -115,7 +118,7 @@ func (t *Tree) create(missing error) (*version, error) {
 	for i, fence := range t.opts.Fences {
 		partitions[i].to, partitions[i+1].from = fence, fence
 	}
-	v := t.newVersion(partitions, nil)
+	v := t.newVersion(partitions, annals{})
 	return v, v.save(t.opts.FS, t.opts.Dir)
 }
 

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 
@@ -12,12 +13,13 @@ import (
 type stack struct {
 	values         [][]byte
 	whole          bool
+	tally          uint64 // in a merge, no less than that of the newest
 	copies, folded []byte
 }
 
 func (s *stack) reset() {
 	clear(s.values) // they would keep a memtable alive
-	s.values, s.whole, s.copies = s.values[:0], false, s.copies[:0]
+	s.values, s.whole, s.tally, s.copies = s.values[:0], false, 0, s.copies[:0]
 }
 
 func (s *stack) push(value []byte, whole bool) { s.values, s.whole = append(s.values, value), whole }
@@ -57,10 +59,11 @@ type source interface {
 type pieceSource struct {
 	cursor table.Cursor
 	to     []byte
+	tally  uint64
 }
 
-func newPieceSource(p piece) *pieceSource {
-	s := &pieceSource{to: p.to}
+func newPieceSource(p piece, skipAge uint64) *pieceSource {
+	s := &pieceSource{cursor: table.Cursor{SkipAge: skipAge}, to: p.to, tally: p.file.tally}
 	s.cursor.Reset(p.file.Table)
 	return s
 }
@@ -75,8 +78,9 @@ func (p *pieceSource) key(found bool) ([]byte, error) {
 func (p *pieceSource) seek(key []byte) ([]byte, error) { return p.key(p.cursor.Seek(key)) }
 
 func (p *pieceSource) take(s *stack) ([]byte, error) {
-	if !s.whole {
-		s.pushCopy(p.cursor.Entry())
+	if e := p.cursor.Entry(); !s.whole {
+		s.pushCopy(e)
+		s.tally = max(s.tally, less(p.tally, e.Age))
 	}
 	return p.key(p.cursor.Next())
 }
@@ -127,11 +131,14 @@ func (s *strandSource) take(into *stack) ([]byte, error) {
 	}
 	s.memtable.gather(s.rest[0], nowhere, s.upTo, into)
 	s.mu.RUnlock()
+	into.tally = math.MaxUint64
 	return s.skip(1)
 }
 
 // A merge reads several sources as one.
 type merge struct {
+	since *uint64 // if not nil, blocks of that tally or less are left out
+
 	heads []head // a heap: the least key first, and of equal keys the newest
 	key   []byte
 	stack stack
@@ -162,8 +169,12 @@ func (m *merge) start(from []byte, memtables []*memView, pieces []piece) {
 		}
 	}
 	for _, p := range slices.Backward(pieces) {
-		if bytes.Compare(p.to, from) > 0 {
-			m.add(newPieceSource(p), p.from)
+		switch {
+		case bytes.Compare(p.to, from) <= 0:
+		case m.since == nil:
+			m.add(newPieceSource(p, 0), p.from)
+		case p.file.tally > *m.since:
+			m.add(newPieceSource(p, p.file.tally-*m.since), p.from)
 		}
 	}
 	for i := len(m.heads)/2 - 1; i >= 0; i-- {

@@ -21,6 +21,7 @@ type output struct {
 	ctx      context.Context
 	style    table.Style
 	fold     Fold
+	tally    uint64                        // of the newest that it may hold
 	bytesMax int64                         // of a table, if not zero
 	rest     func(taken int) time.Duration // after a slice of work
 
@@ -86,6 +87,7 @@ func (o *output) open(id uint64) error {
 		_ = f.Close()
 		return o.tree.opts.FS.Remove(o.tree.path(tableName(id)))
 	}
+	f.tally = o.tally
 	o.pieces = append(o.pieces, newPiece(f, f.span()))
 	return nil
 }

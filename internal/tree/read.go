@@ -77,8 +77,7 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 // A Walk goes forward through the keys that have a value, as they were when it
 // was made. It must be closed.
 type Walk struct {
-	fold      Fold // nil if only keys are wanted
-	skipped   Tables
+	fold      Fold
 	version   *version
 	memtables []*memView
 	partition *partition // that merge reads
@@ -113,7 +112,7 @@ func (w *Walk) Seek(from, to []byte) bool {
 
 func (w *Walk) enter(from []byte) {
 	w.partition = w.version.partitionOf(from)
-	w.merge.start(from, w.memtables, w.skipped.without(w.partition.pieces))
+	w.merge.start(from, w.memtables, w.partition.pieces)
 }
 
 // Next moves to the next key, and reports whether there is one.
@@ -122,10 +121,8 @@ func (w *Walk) Next() bool {
 		end := w.partition.to
 		switch last := end == nil || !isBelow(end, w.to); {
 		case last && w.merge.next(w.to), !last && w.merge.next(end):
-			if w.valid = w.fold == nil; !w.valid {
-				w.value, w.err = w.merge.stack.fold(w.fold, true)
-				w.valid = len(w.value) > 0 && w.err == nil
-			}
+			w.value, w.err = w.merge.stack.fold(w.fold, true)
+			w.valid = len(w.value) > 0 && w.err == nil
 		case last:
 			return false
 		default:

@@ -1,64 +1,66 @@
 package tree
 
-import (
-	"slices"
+// An entry's tally is that of the note with which it was flushed or ingested. The manifest keeps one
+// for each table, and a table one for each block, which a compaction carries over. Each is
+// rounded up, so an entry may seem newer than it is, but never older.
 
-	"depotledger.example/depot/internal/table"
-)
-
-// Tables is a set of tables. It means the same in a tree and in its checkpoints.
-type Tables map[tableKey]bool
-
-// An id alone might be given out again, after the tree had been made anew.
-type tableKey struct {
-	id    uint64
-	stamp table.Stamp
+// annals are a version's note, and what follows from that and the notes before it.
+type annals struct {
+	note, past []byte
+	tally      uint64
 }
 
-func (f *file) key() tableKey { return tableKey{f.id, f.Stamp()} }
+func (t *Tree) annalsAfter(earlier annals, note []byte) annals {
+	if note == nil {
+		return earlier
+	}
+	a := annals{note: note, tally: t.tally(note)}
+	if t.opts.Remember != nil {
+		a.past = t.opts.Remember(earlier.past, earlier.note, note)
+	}
+	return a
+}
 
-// TablesNoted returns the tables that were already there under a note that is chosen. They
-// hold nothing that was applied after it. For tables of an earlier run, that is the note at Open.
-func (t *Tree) TablesNoted(chosen func(note []byte) bool) Tables {
+func (t *Tree) tally(note []byte) uint64 {
+	if t.opts.Tally == nil {
+		return 0
+	}
+	return t.opts.Tally(note)
+}
+
+func newestTally(pieces []piece) (tally uint64) {
+	for _, p := range pieces {
+		tally = max(tally, p.file.tally)
+	}
+	return tally
+}
+
+// less subtracts, but stops at zero.
+func less(a, b uint64) uint64 { return a - min(a, b) }
+
+// Past returns the durable note, and what Remember kept with it, which may have been lost.
+func (t *Tree) Past() (note, past []byte) {
 	t.mu.RLock()
-	v := t.current // no table is read, so it need not be held open
-	t.mu.RUnlock()
-	tables, verdicts := Tables{}, map[string]bool{}
-	for _, f := range v.files {
-		verdict, known := verdicts[string(f.note)]
-		if !known {
-			verdict = chosen(f.note)
-			verdicts[string(f.note)] = verdict
-		}
-		if verdict {
-			tables[f.key()] = true
-		}
-	}
-	return tables
+	defer t.mu.RUnlock()
+	return t.current.note, t.current.past
 }
 
-// KeysOutside returns a walk, with no values, of the keys that have an entry anywhere but
-// in old. It is nil if so much is outside that a walk of everything costs little more.
-func (t *Tree) KeysOutside(old Tables) *Walk {
-	const shareMax = 4
+// WalkSince returns a walk of the entries above a tally, and of their neighbours in a block.
+// A key's value is folded from those alone.
+func (t *Tree) WalkSince(tally uint64) *Walk {
 	w := t.Walk()
-	outside := w.version.fileBytes
-	for _, f := range w.version.files {
-		if old[f.key()] {
-			outside -= f.Size()
-		}
-	}
-	if outside > w.version.fileBytes/shareMax {
-		_ = w.Close() // it has read nothing
-		return nil
-	}
-	w.fold, w.skipped = nil, old
+	w.merge.since = &tally
 	return w
 }
 
-func (ts Tables) without(pieces []piece) []piece {
-	if len(ts) == 0 {
-		return pieces
+// SizeSince returns the bytes that WalkSince would read from tables.
+func (t *Tree) SizeSince(tally uint64) (bytes int64) {
+	v := t.useCurrent()
+	defer v.release()
+	for _, f := range v.files {
+		if f.tally > tally {
+			bytes += f.BytesYounger(f.tally - tally)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return ts[p.file.key()] })
+	return bytes
 }

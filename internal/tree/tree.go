@@ -46,6 +46,10 @@ type Options struct {
 	// FoldUnder gives the Fold for a flush or a compaction, whose tables will never
 	// be durable with an earlier note than this one.
 	FoldUnder func(note []byte) Fold
+	// Tally measures how far a note has come, for WalkSince. It must never fall.
+	Tally func(note []byte) uint64
+	// Remember returns what Past should give when note replaces earlier, whose past is given.
+	Remember func(past, earlier, note []byte) []byte
 	// Expired says that a compaction may drop a key. All that lie between two such keys are such too.
 	Expired func(key []byte) bool
 	// BeforeFlushed is called before a flush becomes durable.

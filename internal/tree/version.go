@@ -35,7 +35,7 @@ func (s span) within(other span) span {
 type file struct {
 	*table.Table
 	id       uint64
-	note     []byte // of the first version that had it
+	tally    uint64 // its blocks' ages count back from this
 	versions atomic.Int32
 }
 
@@ -92,26 +92,24 @@ func (p *partition) bytes() int64 { return p.baseBytes + p.freshBytes }
 type version struct {
 	tree       *Tree
 	partitions []partition // in order, and spanning every key
-	note       []byte
-	files      map[uint64]*file
-	users      atomic.Int32
+	annals
+	files map[uint64]*file
+	users atomic.Int32
 
 	fileBytes, baseBytes, freshBytes int64
 	depth                            int // the most pieces in a partition
 }
 
 // newVersion returns a version with one user.
-func (t *Tree) newVersion(partitions []partition, note []byte) *version {
-	v := &version{tree: t, partitions: partitions, note: note, files: map[uint64]*file{}}
+func (t *Tree) newVersion(partitions []partition, a annals) *version {
+	v := &version{tree: t, partitions: partitions, annals: a, files: map[uint64]*file{}}
 	v.users.Store(1)
 	for _, p := range partitions {
 		v.baseBytes, v.freshBytes, v.depth = v.baseBytes+p.baseBytes, v.freshBytes+p.freshBytes, max(v.depth, len(p.pieces))
 		for _, piece := range p.pieces {
 			if f := piece.file; v.files[f.id] == nil {
 				v.files[f.id], v.fileBytes = f, v.fileBytes+f.Size()
-				if f.versions.Add(1) == 1 {
-					f.note = note
-				}
+				f.versions.Add(1)
 			}
 		}
 	}

@@ -47,12 +47,12 @@ func TestAReplayCostsTheGapAndNotTheStore(t *testing.T) {
 	}
 }
 
-// A sender that has restarted since the gap began cannot tell which of its tables are older.
-func TestAStateDeltaSendsTheGapAndReadsTheStoreOnce(t *testing.T) {
+// The sender has restarted since the gap began. It also reads what shared a flush with the gap's start.
+func TestAStateDeltaCostsTheGapAndNotTheStore(t *testing.T) {
 	t.Parallel()
 	small, large := costOfRepair(t, tinyLog, 1000, 500), costOfRepair(t, tinyLog, 8000, 500)
-	if large.Bytes > small.Bytes*11/10 || large.RecordsSent != 500 || large.RecordsRead != 8000 {
-		t.Error("the same gap costs more bytes in a store 8 times the size, or more than one pass")
+	if large.Bytes > small.Bytes*11/10 || large.RecordsSent != 500 || large.RecordsRead < 500 || large.RecordsRead > 2*500 {
+		t.Error("the same gap costs more bytes in a store 8 times the size, or reads what is older than the gap")
 	}
 }
 

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// A diary is the notes of a store's flushes, without the store.
+type diary struct {
+	Progress
+	note, past []byte
+	totals     []uint64 // of each flush
+}
+
+func newDiary() *diary { return &diary{Progress: progressOf(nil), totals: []uint64{0}} }
+
+func (d *diary) flush() {
+	note := d.append(nil)
+	d.note, d.past, d.totals = note, remember(d.past, d.note, note), append(d.totals, d.Clock.Total())
+}
+
+// recalled returns the clocks that the past holds, newest first.
+func (d *diary) recalled() []causal.Clock {
+	clocks := []causal.Clock{d.Clock}
+	for _, s := range parsePast(d.past, d.Clock) {
+		clocks = append(clocks, clocks[len(clocks)-1].Clone())
+		s.undo(clocks[len(clocks)-1])
+	}
+	return clocks
+}
+
+func TestThePastHoldsTrueClocksAndAtMostDoublesAGap(t *testing.T) {
+	d, random := newDiary(), rand.New(rand.NewPCG(1, 1))
+	flushed := map[uint64]causal.Clock{0: {}}
+	for range 500 {
+		for range random.IntN(4) {
+			d.Clock[causal.Origin(1+random.IntN(len(d.totals)))] += 1 << random.IntN(12)
+		}
+		d.flush()
+		now, clocks := d.Clock.Total(), d.recalled()
+		flushed[now] = d.Clock.Clone()
+		for _, c := range clocks {
+			if want, ok := flushed[c.Total()]; !ok || !maps.Equal(c, want) {
+				t.Fatalf("it recalls %v, which no flush had", c)
+			}
+		}
+		for _, total := range d.totals {
+			i := slices.IndexFunc(clocks, func(c causal.Clock) bool { return c.Total() <= total })
+			if i < 0 || now-clocks[i].Total() > 2*(now-total) {
+				t.Fatalf("at %d edits, the flush at %d has no clock near it among %d", now, total, len(clocks))
+			}
+		}
+	}
+}
+
+func TestThePastStaysSmallAmongAThousandMembers(t *testing.T) {
+	const members, pastRuns = 1000, 5
+	d := newDiary()
+	write := func(run uint64) {
+		for m := range causal.MemberID(members) {
+			d.Clock[causal.NewOrigin(m+1, run)] += 750
+		}
+		d.flush()
+	}
+	for run := range uint64(pastRuns) {
+		write(run)
+	}
+	d.Watermark = d.Clock.Clone()
+	if write(pastRuns); len(d.past) > 4*members {
+		t.Errorf("with a watermark one flush behind, it takes %d bytes", len(d.past))
+	}
+	for range 300 {
+		write(pastRuns)
+	}
+	if clocks := d.recalled(); len(d.past) > pastBytesMax/2 || !maps.Equal(clocks[len(clocks)-1], d.Watermark) {
+		t.Errorf("with a stalled watermark, %d clocks take %d bytes, or the oldest is not that", len(clocks), len(d.past))
+	}
+	for run := range uint64(50) {
+		if write(pastRuns + 1 + run); len(d.past) > pastBytesMax || len(d.recalled()) < 2 {
+			t.Fatalf("after %d restarts of every member, %d clocks take %d bytes", run, len(d.recalled()), len(d.past))
+		}
+	}
+}
+
+func TestAPastThatCannotBeTrustedIsEmpty(t *testing.T) {
+	d := newDiary()
+	for n := range uint64(5) {
+		d.Clock[causal.Origin(1+n%3)] += 100 >> n
+		d.flush()
+	}
+	if len(parsePast(d.past, d.Clock)) < 2 {
+		t.Fatal("nothing was remembered")
+	}
+	later := append([]byte{pastFormat + 1}, d.past[1:len(d.past)-pastCheckBytes]...)
+	bad := [][]byte{codec.AppendFixed(later, pastCheck(later, d.Clock))}
+	for i := range 8 * len(d.past) {
+		flipped := slices.Clone(d.past)
+		flipped[i/8] ^= 1 << (i % 8)
+		bad = append(bad, flipped, d.past[:i/8])
+	}
+	for _, past := range bad {
+		if steps := parsePast(past, d.Clock); steps != nil {
+			t.Errorf("%x reads as %v", past, steps)
+		}
+	}
+	if d.Clock[1]++; parsePast(d.past, d.Clock) != nil {
+		t.Error("it was read with another clock")
+	}
+}
