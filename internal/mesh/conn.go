@@ -36,46 +36,45 @@ type Conn struct {
 }
 
 func newConn(peer causal.MemberID, w *wire, secured io.ReadWriter, p *packer) *Conn {
-	return &Conn{Peer: peer, wire: w, packer: p, out: secured, in: bufio.NewReaderSize(secured, packBytesMin), phrasing: phrasing{triedAt: time.Now()}}
+	return &Conn{Peer: peer, wire: w, packer: p, out: secured, in: bufio.NewReaderSize(secured, packBytesMin), phrasing: newPhrasing(&p.learner)}
 }
 
 // Queue adds a frame to what the next Flush sends. The last kind, 255, is taken.
-func (c *Conn) Queue(kind byte, payload []byte) {
-	c.pack(payload)
-	c.queuePacked(kind, payload)
-}
+func (c *Conn) Queue(kind byte, payload []byte) { c.queuePacked(kind, payload, c.pack(payload)) }
 
-func (c *Conn) pack(payload []byte) {
+// pack returns payload's compressed form, which lasts until the next call, or a short payload itself.
+func (c *Conn) pack(payload []byte) []byte {
 	switch {
 	case len(payload) < packBytesMin:
-		c.packed = append(c.packed[:0], payload...)
+		return payload
 	case c.Hurried && len(payload) <= hurriedBytesMax:
 		c.packed = packLightly(payload, c.packed[:0])
 	default:
 		c.packed = c.packer.encoder.EncodeAll(payload, c.packed[:0])
 	}
+	return c.packed
 }
 
 // QueueShared is Queue for a payload that other connections are about to send too.
 func (c *Conn) QueueShared(kind byte, payload []byte) {
 	c.packed = c.packer.packShared(payload, c.packed[:0])
-	c.queuePacked(kind, payload)
+	c.queuePacked(kind, payload, c.packed)
 }
 
-// queuePacked queues c.packed in the payload's place, if it is shorter.
-func (c *Conn) queuePacked(kind byte, payload []byte) {
+// queuePacked queues packed in the payload's place, if it is shorter.
+func (c *Conn) queuePacked(kind byte, payload, packed []byte) {
 	c.queued = binary.AppendUvarint(append(c.queued, kind), uint64(len(payload)))
-	if len(c.packed) >= len(payload) {
+	if len(packed) >= len(payload) {
 		c.queued = append(append(c.queued, 0), payload...)
 	} else {
-		c.queued = append(binary.AppendUvarint(c.queued, uint64(len(c.packed))), c.packed...)
+		c.queued = append(binary.AppendUvarint(c.queued, uint64(len(packed))), packed...)
 	}
 }
 
 // Flush sends the queued frames.
 func (c *Conn) Flush() error {
 	_, err := c.out.Write(c.queued)
-	c.queued, c.packed = reusable(c.queued), reusable(c.packed)
+	c.queued, c.packed, c.phrasing.codes = reusable(c.queued), reusable(c.packed), reusable(c.phrasing.codes)
 	return err
 }
 

@@ -17,7 +17,7 @@ const (
 	packedPhrases = 'p'
 	// A longer frame has a large value, which gains more from its own repeats.
 	phrasedBytesMax = 256 << 10
-	// After each trialBytes, which would pay for sending a book, a frame is packed
+	// After about each trialBytes, which would pay for sending a book, a frame is packed
 	// both ways. Phrases are then used if they take under phrasedPercent of the bytes.
 	trialBytes, phrasedPercent = 1 << 20, 115
 	// Only a connection that carries trialBytes in busyTime repays the time and memory that learning takes.
@@ -26,11 +26,18 @@ const (
 
 // phrasing is the sender's choice of how to pack records.
 type phrasing struct {
-	book       *phrase.Encoder // the one that the peer has
-	sinceTrial int             // bytes
-	triedAt    time.Time
-	busy       bool
-	ratioMax   float64 // of phrased bytes to plain ones, or zero if phrases lost the last trial
+	chooser *phrase.Chooser
+	given   *phrase.Encoder // the book that the peer has
+	codes   []byte
+
+	busy      bool
+	carried   int // bytes since countedAt
+	countedAt time.Time
+}
+
+func newPhrasing(l *phrase.Learner) phrasing {
+	terms := phrase.Terms{Percent: phrasedPercent, FirstBytes: trialBytes, TrialBytes: trialBytes}
+	return phrasing{chooser: phrase.NewChooser(l, terms), countedAt: time.Now()}
 }
 
 // QueueRecords is Queue for a payload that is mostly keys and values.
@@ -45,37 +52,23 @@ func (c *Conn) QueueRecords(kind byte, payload []byte) {
 	if p.busy {
 		c.packer.learner.Show(payload)
 	}
-	if p.sinceTrial += len(payload); p.sinceTrial >= trialBytes {
-		c.try(payload)
+	if p.carried += len(payload); p.carried >= trialBytes {
+		p.busy, p.carried, p.countedAt = time.Since(p.countedAt) < busyTime, 0, time.Now()
 	}
-	if p.ratioMax > 0 {
-		c.packed = p.book.Encode(append(c.packed[:0], packedPhrases), payload)
-		if float64(len(c.packed)) <= p.ratioMax*float64(len(payload)) {
-			c.queuePacked(kind, payload)
-			return
-		}
+	var packed []byte
+	var phrased bool
+	p.codes, phrased = p.chooser.Pack(append(p.codes[:0], packedPhrases), payload, func() int {
+		packed = c.pack(payload)
+		return len(packed)
+	})
+	if phrased {
+		packed = p.codes
 	}
-	c.Queue(kind, payload)
-}
-
-// try decides whether to use phrases until the next trial, and sends a better book if one is due.
-func (c *Conn) try(payload []byte) {
-	p, book := &c.phrasing, c.packer.learner.Best()
-	p.busy, p.triedAt = time.Since(p.triedAt) < busyTime, time.Now()
-	if p.sinceTrial, p.ratioMax = 0, 0; book == nil {
-		return
-	}
-	c.pack(payload)
-	allowed := len(c.packed) * phrasedPercent / 100
-	if c.packed = book.Encode(c.packed[:0], payload); len(c.packed) >= min(allowed, len(payload)) {
-		return
-	}
-	// Frames differ, and one that is a little worse than this is not worth packing twice.
-	p.ratioMax = float64(len(c.packed)) / float64(len(payload)) * 5 / 4
-	if book != p.book {
-		p.book = book
+	if book := p.chooser.Used(); phrased && book != p.given {
+		p.given = book
 		c.Queue(kindBook, book.AppendBook(nil))
 	}
+	c.queuePacked(kind, payload, packed)
 }
 
 func (c *Conn) hearBook(payload []byte) error {

@@ -67,6 +67,30 @@ func TestRecordsShrinkOnceABookIsLearnedAndOtherDataDoesNotSuffer(t *testing.T) 
 	})
 }
 
+// A book packs both kinds at one ratio, so only zstd shows that half of them deserve better.
+func TestFramesThatAlternateInKindDoNotFoolTheTrials(t *testing.T) {
+	for _, run := range []int{1, 30, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			var stream bytes.Buffer
+			c, records, made := newConn(1, nil, &stream, newPacker()), workshop(1), 0
+			carry(t, c, &stream, 7000, records)
+			bookless, without := newConn(1, nil, &stream, c.packer), 0
+			with, _ := carry(t, c, &stream, 20_000, func() []byte {
+				frame := records()
+				if made++; made/run%2 == 1 {
+					frame = bytes.Repeat(frame[:18], 100)
+				}
+				bookless.Queue(1, frame)
+				without, bookless.queued = without+len(bookless.queued), bookless.queued[:0]
+				return frame
+			})
+			if with > without*4/5 {
+				t.Errorf("runs of %d frames take %d bytes with a book, and %d without", run, with, without)
+			}
+		})
+	}
+}
+
 func TestAPeerIsGivenEachNewBookBeforeItNeedsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stream bytes.Buffer
@@ -74,6 +98,7 @@ func TestAPeerIsGivenEachNewBookBeforeItNeedsIt(t *testing.T) {
 		books := map[phrase.Book]bool{{}: true}
 		for seed := range uint64(3) {
 			c.packer = newPacker()
+			c.phrasing.chooser = newPhrasing(&c.packer.learner).chooser
 			carry(t, c, &stream, 7000, workshop(seed))
 			if books[c.heardBook] {
 				t.Errorf("vocabulary %d brought no new book", seed)

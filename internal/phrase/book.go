@@ -4,7 +4,7 @@
 // A general compressor learns the names and words of small records afresh in
 // every block. A book has learned them once, and so is both quicker and denser.
 // It does badly on data that repeats itself only nearby, and it enlarges noise,
-// so callers must compare. The idea is FSST's (Boncz, Neumann and Leis, 2020),
+// so a Chooser compares. The idea is FSST's (Boncz, Neumann and Leis, 2020),
 // and journal/phrase-books.md has the figures.
 package phrase
 

@@ -30,9 +30,8 @@ const (
 	blockBytesMax = 1 << 30
 	// A longer block holds a large value, which gains more from its own repeats than from a book.
 	phrasedBytesMax = 64 << 10
-	// Every trialBlocks a block is packed both ways. A table that ends before the
-	// first trial would not repay the space of a book.
-	firstTrial, trialBlocks = 2, 32
+	// About every trialBlocks a block is packed both ways.
+	trialBlocks = 32
 	// phrasedPercent is how large a phrased block may be, against the other packing.
 	phrasedPercent = 105
 )
@@ -50,43 +49,46 @@ func (s Stamp) checksum(b []byte, offset int64) uint32 {
 	return crc32.Update(uint32(offset)^uint32(s), castagnoli, b)
 }
 
-// A packer makes one table's blocks. It uses phrases for as long as they do about
-// as well as the style's own packing did at the last trial.
+// A packer makes one table's blocks.
 type packer struct {
-	style Style
-	dense *zstd.Encoder
-	spare []byte
+	style   Style
+	dense   *zstd.Encoder
+	chooser *phrase.Chooser // nil without a learner
+	usual   []byte
+}
 
-	blocks   int
-	book     *phrase.Encoder // never changes once it is used
-	used     bool
-	ratioMax float64 // of a phrased block to its plain bytes, or zero if phrases lost the trial
+func newPacker(style Style) packer {
+	p := packer{style: style}
+	if style.Learner != nil {
+		// The first trial is of the second block: a table of one would not repay the space of a book.
+		p.chooser = phrase.NewChooser(style.Learner, phrase.Terms{
+			Percent: phrasedPercent, FirstBytes: style.BlockBytes * 3 / 2, TrialBytes: style.BlockBytes * trialBlocks, OneBook: true,
+		})
+	}
+	return p
+}
+
+// book returns the one that the blocks need, or nil.
+func (p *packer) book() *phrase.Encoder {
+	if p.chooser == nil {
+		return nil
+	}
+	return p.chooser.Used()
 }
 
 // append appends plain's packing and payload.
 func (p *packer) append(b, plain []byte) []byte {
-	if p.style.Learner == nil || len(plain) > phrasedBytesMax {
+	if p.chooser == nil || len(plain) > phrasedBytesMax {
 		return p.appendUsual(b, plain)
 	}
 	p.style.Learner.Show(plain)
-	p.blocks++
-	trial := p.blocks%trialBlocks == firstTrial
-	if trial && !p.used {
-		p.book = p.style.Learner.Best()
+	b, won := p.chooser.Pack(append(b, byte(phrased)), plain, func() int {
+		p.usual = p.appendUsual(p.usual[:0], plain)
+		return len(p.usual)
+	})
+	if !won {
+		b = append(b[:len(b)-1], p.usual...)
 	}
-	if p.book == nil || !trial && p.ratioMax == 0 {
-		return p.appendUsual(b, plain)
-	}
-	start := len(b)
-	b = p.book.Encode(append(b, byte(phrased)), plain)
-	if ratio := float64(len(b)-start) / float64(len(plain)); trial || ratio > p.ratioMax {
-		p.spare = p.appendUsual(p.spare[:0], plain)
-		if p.ratioMax = float64(len(p.spare)) / float64(len(plain)) * phrasedPercent / 100; ratio > p.ratioMax {
-			p.ratioMax = 0
-			return append(b[:start], p.spare...)
-		}
-	}
-	p.used = true
 	return b
 }
 

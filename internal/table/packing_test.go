@@ -41,13 +41,15 @@ func appendMade(entries []Entry, n int, value func(*rand.Rand) []byte) []Entry {
 	return entries
 }
 
-var wordyLearner = sync.OnceValue(func() *phrase.Learner {
+var wordyLearner = sync.OnceValue(newWordyLearner)
+
+func newWordyLearner() *phrase.Learner {
 	l, r := new(phrase.Learner), rand.New(rand.NewPCG(1, 1))
 	for l.Best() == nil {
 		l.Show(wordy(r))
 	}
 	return l
-})
+}
 
 // sizeOf writes entries, checks that they read back, and returns the bytes in their blocks.
 func sizeOf(t *testing.T, style Style, entries []Entry) float64 {
@@ -100,5 +102,23 @@ func TestDamageToABookOrItsVersionIsNoticed(t *testing.T) {
 	must(t, disk.WriteFile(files, path, slices.Concat(sound[:len(sound)-len(magic)], []byte(booklessMagic))))
 	if !errors.Is(readThrough(files), disk.ErrDamaged) {
 		t.Errorf("the older version gave %v", readThrough(files))
+	}
+}
+
+// A book packs both kinds at one ratio, so only the other packing shows that half of them deserve better.
+func TestValuesThatAlternateInKindDoNotFoolTheTrials(t *testing.T) {
+	for _, runBlocks := range []int{1, 4, 16, 50} {
+		var entries []Entry
+		for range 2000 / runBlocks {
+			entries = appendMade(appendMade(entries, runBlocks*blockBytes/190, wordy), runBlocks*blockBytes/550, echoing)
+		}
+		for _, packing := range []Packing{Quick, Dense} {
+			style := Style{Packing: packing, BlockBytes: blockBytes}
+			without := sizeOf(t, style, entries)
+			style.Learner = newWordyLearner() // that is not yet wary
+			if with := sizeOf(t, style, entries); with > without {
+				t.Errorf("runs of %d blocks take %v bytes with a book, and %v with packing %c alone", runBlocks, with, without, packing)
+			}
+		}
 	}
 }

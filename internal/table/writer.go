@@ -57,7 +57,7 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 		return nil, err
 	}
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
-	return &Writer{file: f, style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32), packer: packer{style: style}}, nil
+	return &Writer{file: f, style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32), packer: newPacker(style)}, nil
 }
 
 // Add appends an entry. Keys must come in increasing order, and none is empty.
@@ -130,8 +130,8 @@ func (w *Writer) Close() error {
 	summary := codec.AppendUint(codec.AppendBytes(append(w.unwritten, byte(unpacked)), w.first), w.count)
 	summary = codec.AppendBytes(codec.AppendBytes(summary, w.index), newFilter(w.hashes))
 	version := booklessMagic
-	if w.packer.used {
-		summary, version = w.packer.book.AppendBook(summary), magic
+	if book := w.packer.book(); book != nil {
+		summary, version = book.AppendBook(summary), magic
 	}
 	length := w.seal(summary).length
 	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.stamp))

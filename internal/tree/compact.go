@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -47,7 +48,7 @@ const (
 // BaseStyle returns how to write tables that will be the bulk of a tree, which
 // they will make larger by about that many bytes.
 func (t *Tree) BaseStyle(added int64) table.Style {
-	if t.Size()+added >= denseFrom {
+	if t.Size()+added >= cmp.Or(t.opts.denseFrom, denseFrom) {
 		return table.Style{Packing: table.Dense, BlockBytes: largeBlockBytes, Learner: &t.learner}
 	}
 	return table.Style{Packing: table.Quick, BlockBytes: smallBlockBytes}

@@ -58,6 +58,8 @@ type Options struct {
 	Slack *signal.Slack
 	// OnFailure is told of the error after which nothing more is flushed.
 	OnFailure func(error)
+
+	denseFrom int64 // a test's, in place of the usual
 }
 
 // usualKeys guesses how many keys fill a memtable, for when the last was not full.
