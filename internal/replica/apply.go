@@ -44,8 +44,10 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 	if receipt != nil {
 		entry.Note = receipt.note
 		if len(receipt.id) > 0 {
-			g.writes.SaveReceipt(g.r.receipts.era, receipt.id, entry.Note)
-			g.r.receipts.add(g.r.receipts.era, receipt.id)
+			index := g.r.receipts.Load()
+			g.writes.SaveReceipt(index.era, receipt.id, entry.Note)
+			index.filters[0].add(receipt.id)
+			g.slots = append(g.slots, g.r.slot(string(receipt.id)))
 		}
 	}
 	for i := range b.Edits {

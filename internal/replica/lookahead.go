@@ -10,7 +10,7 @@ func (r *Replica) unchangedSince(key string, then moment) bool {
 	return r.slot(key).Load() <= then.applied && r.landings.Load() == then.landings && then.landings%2 == 0
 }
 
-// A lookahead holds records that were read before taking the turn, so that a
+// A lookahead holds records, or receipts, that were read before taking the turn, so that a
 // slow disk read holds up nobody else.
 type lookahead[R any] struct {
 	at      moment

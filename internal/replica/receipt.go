@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -62,70 +63,91 @@ func parseReceipt(data []byte) (*receipt, error) {
 	return c, r.Done()
 }
 
-// earlierReceipt returns the receipt of the write that c's is a retry of, if any.
-func (r *Replica) earlierReceipt(c *receipt) (*receipt, error) {
-	if len(c.id) == 0 || !r.receipts.mayHold(c.id) {
+// keys returns what c is looked for by. An ID has a slot, as a record's key does.
+func (c *receipt) keys() []string {
+	if len(c.id) == 0 {
+		return nil
+	}
+	return []string{string(c.id)}
+}
+
+// first returns the receipt of the write that c's is a retry of, if any, given what was found for its keys.
+func (c *receipt) first(found []*receipt) (*receipt, error) {
+	if len(found) == 0 || found[0] == nil {
 		return nil, nil
 	}
-	data, err := r.store.Receipt(r.receipts.era, c.id)
-	if err != nil {
-		return nil, r.explain(err)
-	} else if data == nil {
-		return nil, nil
-	}
-	first, err := parseReceipt(data)
-	if err != nil {
-		return nil, r.explain(err)
-	}
-	if !bytes.Equal(first.fingerprint, c.fingerprint) {
+	if !bytes.Equal(found[0].fingerprint, c.fingerprint) {
 		return nil, ErrIdempotencyMismatch
 	}
-	return first, nil
+	return found[0], nil
+}
+
+// readReceipt returns the receipt with that ID, or nil.
+func (r *Replica) readReceipt(key string) (*receipt, error) {
+	id, index := []byte(key), r.receipts.Load()
+	for age, filter := range index.filters {
+		if !filter.mayHold(id) {
+			continue
+		}
+		if data, err := r.store.Receipt(index.era-uint64(age), id); err != nil {
+			return nil, err
+		} else if data != nil {
+			return parseReceipt(data)
+		}
+	}
+	return nil, nil
+}
+
+// A receiptIndex is a filter for each live era, so that a write that is not a
+// retry, which is nearly all of them, need not look in the store.
+type receiptIndex struct {
+	era     uint64
+	filters [2]receiptFilter // of that era, and of the one before
+}
+
+func (r *Replica) loadReceipts() error {
+	index := &receiptIndex{r.store.ReceiptEra(), [2]receiptFilter{r.newReceiptFilter(), r.newReceiptFilter()}}
+	r.receipts.Store(index)
+	return r.store.EachReceipt(func(era uint64, id []byte) { index.filters[min(index.era-era, 1)].add(id) })
 }
 
 func (r *Replica) beginEra() {
+	last := r.receipts.Load()
+	next := &receiptIndex{last.era + 1, [2]receiptFilter{r.newReceiptFilter(), last.filters[0]}}
 	if r.takeTurn(r.ctx) != nil {
 		return
 	}
 	defer r.endTurn()
-	r.receipts.era++
-	clear(r.receipts.filters[r.receipts.era%2])
-	r.store.BeginReceiptEra(r.receipts.era)
+	r.store.BeginReceiptEra(next.era)
+	r.receipts.Store(next)
 }
 
-// A receiptIndex is a Bloom filter for each live era, so that a write that is
-// not a retry, which is nearly all of them, need not look in the store.
-type receiptIndex struct {
-	era     uint64
-	filters [2][]byte
+// A receiptFilter is a Bloom filter that keeps all of an ID's bits in one word,
+// so that it can be asked without the turn, for one cache miss.
+type receiptFilter []atomic.Uint64
+
+// With receiptFilterShare of 1 GiB, an era of 12,500 writes a second makes a filter
+// wrong once in 300 times. See journal/receipts.md.
+const receiptFilterShare, receiptFilterBits = 64, 6
+
+func (r *Replica) newReceiptFilter() receiptFilter {
+	return make(receiptFilter, r.opts.Memory/receiptFilterShare/8)
 }
 
-func (r *Replica) loadReceipts() error {
-	for i := range r.receipts.filters {
-		r.receipts.filters[i] = make([]byte, r.opts.Memory/256)
+// place needs no hash, since an ID is one.
+func (f receiptFilter) place(id []byte) (word *atomic.Uint64, bits uint64) {
+	for _, b := range id[8:][:receiptFilterBits] {
+		bits |= 1 << (b % 64)
 	}
-	r.receipts.era = r.store.ReceiptEra()
-	return r.store.EachReceipt(r.receipts.add)
+	return &f[binary.BigEndian.Uint64(id)%uint64(len(f))], bits
 }
 
-// bits returns the places of an ID, which is a hash already, in a filter.
-func (x *receiptIndex) bits(id []byte) [2]uint64 {
-	size := 8 * uint64(len(x.filters[0]))
-	return [2]uint64{binary.BigEndian.Uint64(id) % size, binary.BigEndian.Uint64(id[8:]) % size}
+func (f receiptFilter) add(id []byte) {
+	word, bits := f.place(id)
+	word.Or(bits)
 }
 
-func (x *receiptIndex) add(era uint64, id []byte) {
-	for _, bit := range x.bits(id) {
-		x.filters[era%2][bit/8] |= 1 << (bit % 8)
-	}
-}
-
-func (x *receiptIndex) mayHold(id []byte) bool {
-	bits := x.bits(id)
-	for _, filter := range x.filters {
-		if filter[bits[0]/8]&(1<<(bits[0]%8)) != 0 && filter[bits[1]/8]&(1<<(bits[1]%8)) != 0 {
-			return true
-		}
-	}
-	return false
+func (f receiptFilter) mayHold(id []byte) bool {
+	word, bits := f.place(id)
+	return word.Load()&bits == bits
 }

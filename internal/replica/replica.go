@@ -73,7 +73,6 @@ type Replica struct {
 	parked   parking
 	removals recentRemovals
 	group    group
-	receipts receiptIndex
 	retired  bool
 	jumps    jumpWatch
 	// uncheckedBytes have come since the disk was last found to have room.
@@ -86,6 +85,7 @@ type Replica struct {
 	touched     [touchedSlots]atomic.Uint64
 	lastMade    [roster.MembersMax]atomic.Int64 // see LastMade
 	recent      recentReads
+	receipts    atomic.Pointer[receiptIndex] // replaced, and added to, only with the turn
 	bulky       *bulkyReads
 	scans       chan struct{} // holds one for each page being read
 	seed        maphash.Seed

@@ -59,13 +59,20 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if err != nil {
 		return nil, 0, r.explain(err)
 	}
+	receipt := newReceipt(req)
+	earlier, err := lookAhead(r, receipt.keys(), r.readReceipt)
+	if err != nil {
+		return nil, 0, r.explain(err)
+	}
 
 	if err := r.takeTurn(ctx); err != nil {
 		return nil, 0, err
 	}
 	defer r.endTurn()
-	receipt := newReceipt(req)
-	if first, err := r.earlierReceipt(receipt); first != nil || err != nil {
+	if err := earlier.refresh(r); err != nil {
+		return nil, 0, r.explain(err)
+	}
+	if first, err := receipt.first(earlier.records); first != nil || err != nil {
 		return first, r.applied.Load(), err
 	}
 	if err := r.refusal(keys[0]); err != nil {

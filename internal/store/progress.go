@@ -120,14 +120,8 @@ func (s *Store) expired(key []byte) bool {
 
 func receiptKey(era uint64, id []byte) []byte { return append(numberKey(tableReceipts, era), id...) }
 
-// Receipt returns what was saved under id in that era or the one before, or nil.
-func (s *Store) Receipt(era uint64, id []byte) ([]byte, error) {
-	receipt, err := s.get(receiptKey(era, id))
-	if receipt != nil || err != nil || era == 0 {
-		return receipt, err
-	}
-	return s.get(receiptKey(era-1, id))
-}
+// Receipt returns what was saved under id in that era, or nil.
+func (s *Store) Receipt(era uint64, id []byte) ([]byte, error) { return s.get(receiptKey(era, id)) }
 
 // EachReceipt calls visit with the era and the ID of every receipt.
 func (s *Store) EachReceipt(visit func(era uint64, id []byte)) error {

@@ -261,7 +261,7 @@ func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 	b.Commit(0)
 	s.BeginReceiptEra(2)
 	must(t, s.Compact(t.Context()))
-	if kept, _ := s.Receipt(2, []byte{1}); kept == nil || s.Entries() != 3 {
+	if kept, _ := s.Receipt(1, []byte{1}); kept == nil || s.Entries() != 3 {
 		t.Errorf("%d entries are left, want the era and two receipts", s.Entries())
 	}
 }

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"depotledger.example/depot/internal/disk"
+)
+
+func named(name, key string) Request {
+	return Request{Ops: []Op{{Key: key, Value: []byte("x")}}, IdempotencyKey: name}
+}
+
+func (d *depot) send(req Request) []Result {
+	results, _, err := d.Write(d.ctx, req)
+	if err != nil {
+		d.t.Error(err)
+	}
+	return results
+}
+
+func isTableRead(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, disk.TableSuffix)
+}
+
+func TestASlowReadOfAReceiptHoldsUpNoOtherWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		d.send(named("once", wagon))
+		must(t, d.store.Flush(d.ctx))
+		d.get(wagon) // so that only the receipt is read from the disk
+
+		var retry, other sync.WaitGroup
+		var stuck, saved atomic.Bool
+		answer := make(chan struct{})
+		d.files.Before(func(op errorfs.Op) error {
+			if isTableRead(op) && !stuck.Swap(true) {
+				<-answer
+			}
+			return nil
+		})
+		retry.Go(func() { d.send(named("once", wagon)) })
+		if synctest.Wait(); !stuck.Load() {
+			t.Fatal("the retry read no table")
+		}
+		other.Go(func() { saved.Store(d.send(named("another", "wagon/8")) != nil) })
+		if synctest.Wait(); !saved.Load() {
+			t.Error("a write is waiting for another's receipt to be read")
+		}
+		close(answer)
+		retry.Wait()
+		other.Wait()
+		d.want(wagon, "x")
+	})
+}
+
+func TestARetryThatOverlapsItsFirstAttemptMakesNoSecondVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		must(t, d.takeTurn(d.ctx))
+		var attempts sync.WaitGroup
+		var answers [2][]Result
+		for i := range answers {
+			attempts.Go(func() { answers[i] = d.send(named("once", wagon)) })
+		}
+		synctest.Wait() // each has looked for a receipt, and found none
+		d.endTurn()
+		if attempts.Wait(); !reflect.DeepEqual(answers[0], answers[1]) {
+			t.Errorf("one attempt got %v, and the other %v", answers[0], answers[1])
+		}
+		d.want(wagon, "x")
+	})
+}
+
+func TestABusyMemberSeldomLooksForAReceiptThatItLacks(t *testing.T) {
+	const writesPerSecondPerGiB, asked = 12_500, 100_000
+	d := newDepot(t, 1)
+	id := func(name string, n int) []byte { return newReceipt(named(fmt.Sprint(name, n), wagon)).id }
+	filter := d.newReceiptFilter()
+	for n := range int(receiptLife.Seconds() * writesPerSecondPerGiB * float64(d.opts.Memory) / (1 << 30)) {
+		if filter.add(id("made", n)); !filter.mayHold(id("made", n)) {
+			t.Fatalf("receipt %d would not be looked for", n)
+		}
+	}
+	wrong := 0
+	for n := range asked {
+		if filter.mayHold(id("new", n)) {
+			wrong++
+		}
+	}
+	if t.Logf("%d of %d", wrong, asked); wrong > asked/200 {
+		t.Errorf("after a full era, %d of %d new writes would read the store", wrong, asked)
+	}
+}
