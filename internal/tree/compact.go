@@ -27,6 +27,9 @@ const (
 	// depthMax bounds the pieces in a partition: a read asks the filter of each,
 	// and a walk reads a block of each.
 	depthMax = 112
+	// Where flushes are small, all of a large tree's partitions would meet that bound together. So
+	// they begin in time to be rewritten over roundFlushes, and if late take half of that at least.
+	roundFlushes, hurriedPace = depthMax * 3 / 4, 0.5
 	// partitionsMin is how finely a large tree is cut. A compaction needs that
 	// part of the tree's size as spare room, and a flush makes a file for each.
 	partitionsMin = 16
@@ -91,36 +94,71 @@ type job struct {
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
 func (t *Tree) pick(v *version) job {
 	share := func(p *partition) float64 { return float64(p.freshBytes) / float64(p.baseBytes+1) }
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	in, large := &t.intake, v.baseBytes >= largeMemtables*t.opts.MemtableBytes
+	paced := func(p *partition, first int, pace float64) job {
+		if !large || first > 0 {
+			return job{partition: p, first: first}
+		}
+		return job{partition: p, lasts: time.Duration(float64(in.took) * v.flushesFor(p) * pace)}
+	}
 	freshest := &v.partitions[0]
 	for i := range v.partitions {
 		switch p := &v.partitions[i]; {
 		case len(p.pieces) > depthMax && len(p.pieces) == v.depth:
-			return job{partition: p, first: p.newestTier()}
+			return paced(p, p.newestTier(), hurriedPace)
 		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
-			return job{partition: p}
+			return paced(p, 0, hurriedPace)
 		case t.mostlyExpired(p): // nothing may ever be written there again
-			return job{partition: p}
+			return paced(p, 0, hurriedPace)
 		case share(p) > share(freshest):
 			freshest = p
 		}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	in, gathers := &t.intake, freshest.baseBytes*gatherPercent/100
+	gathers := freshest.baseBytes * gatherPercent / 100
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
-	switch {
+	switch deepest, pace := v.paceForDepth(); {
 	case t.excess(v, freshPercent) > 0:
 		if freshest.isBulkOf(v) {
 			t.fellDue.Store(true)
 		}
 		in.credit = min(in.credit, 0)
 		return job{partition: freshest, lasts: in.timeFor(freshest.freshBytes * 2 / 3)}
-	case in.credit > 0 && t.excess(v, earlyPercent) > 0 && v.baseBytes >= largeMemtables*t.opts.MemtableBytes:
+	case large && pace < 1:
+		in.credit = min(in.credit, 0) - min(deepest.baseBytes*gatherPercent/100, deepest.freshBytes)
+		return paced(deepest, 0, max(pace, hurriedPace))
+	case large && in.credit > 0 && t.excess(v, earlyPercent) > 0:
 		in.credit -= gathers
 		return job{partition: freshest, lasts: in.timeFor(gathers * 9 / 10)}
 	}
 	return job{}
 }
+
+// flushesFor returns p's part of roundFlushes.
+func (v *version) flushesFor(p *partition) float64 {
+	return roundFlushes * float64(max(p.baseBytes, p.freshBytes)) / float64(max(v.baseBytes, v.freshBytes, 1))
+}
+
+// paceForDepth returns the deepest partition that is worth rewriting, and the share of its usual time
+// that each such can take if all are to be done within depthMax. At 1 there is no need to begin.
+func (v *version) paceForDepth() (deepest *partition, pace float64) {
+	var waiting []*partition
+	for i := range v.partitions {
+		if p := &v.partitions[i]; p.worthRewriting() {
+			waiting = append(waiting, p)
+		}
+	}
+	slices.SortStableFunc(waiting, func(p, q *partition) int { return len(q.pieces) - len(p.pieces) })
+	pace, flushes := 1.0, 0.0
+	for _, p := range waiting {
+		flushes += v.flushesFor(p)
+		deepest, pace = waiting[0], min(pace, float64(depthMax-len(p.pieces))/flushes)
+	}
+	return deepest, pace
+}
+
+func (p *partition) worthRewriting() bool { return p.freshBytes > 0 && p.freshBytes >= p.baseBytes/8 }
 
 func (p *partition) churns() bool {
 	return p.freshPieces >= churnPieces && p.freshBytes > p.baseBytes*churnPercent/100
@@ -143,7 +181,7 @@ func (t *Tree) mostlyExpired(p *partition) bool {
 // newestTier returns the first piece to merge in a partition that is too deep.
 // Small flushes over a large base are merged with each other, and not with it.
 func (p *partition) newestTier() (first int) {
-	if p.freshBytes >= p.baseBytes/8 {
+	if p.worthRewriting() {
 		return 0
 	}
 	var merged int64

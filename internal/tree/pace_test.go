@@ -33,6 +33,29 @@ func TestALargeTreeCompactsAtOneRateFromEarlyOn(t *testing.T) {
 	})
 }
 
+// Flushes can be so small that the partitions grow too deep before their bytes fall due.
+func TestALargeTreeDoesNotMeetItsBoundOnDepthAllAtOnce(t *testing.T) {
+	for _, flushesPerBase := range []int{300, 150, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			var sizes []int64
+			churn(t, depthMax*3/2, churnKeys/flushesPerBase, func(s *subject) {
+				if sizes = append(sizes, s.opts.FS.(*meter).written.Load()); s.current.depth > depthMax {
+					t.Errorf("a partition has %d pieces", s.current.depth)
+				}
+			})
+			const window = depthMax / 8
+			var most int64
+			for i := range sizes[window:] {
+				most = max(most, sizes[i+window]-sizes[i]-int64(window*churnKeys/flushesPerBase*churnValueBytes))
+			}
+			share := float64(most) / (churnKeys * churnValueBytes)
+			if share > 0.3 {
+				t.Errorf("with flushes of 1/%d of the tree, %.2f of it was rewritten within %d of them", flushesPerBase, share, window)
+			}
+		})
+	}
+}
+
 // Members take the same edits. A queue beside the records once used up the head start that sets them apart.
 func TestSmallTreesThatTakeTheSameEditsCompactAtDifferentFlushes(t *testing.T) {
 	const records, phases = 1000, 8
