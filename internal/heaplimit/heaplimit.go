@@ -66,7 +66,7 @@ func (h *Heap) review() {
 		debug.SetMemoryLimit(next)
 		h.limit = next
 	}
-	if next := max(min(percent(h.room, live), h.percentMax), percent(h.warm, live)); next != h.percent {
+	if next := h.gcPercent(live); next != h.percent {
 		debug.SetGCPercent(int(next))
 		h.percent = next
 	}
@@ -90,6 +90,11 @@ func limit(budget, live int64) int64 { return runtimeBytes + max(budget, live+li
 func widen(room, live int64) int64 {
 	roomy := live + live*roomyPercent/100
 	return max(room, roomBytesMin, live+live/2, min(room+growthBytes, roomy))
+}
+
+// gcPercent returns the GOGC for now. Only what is warm takes it past percentMax.
+func (h *Heap) gcPercent(live int64) int64 {
+	return max(min(percent(h.room, live), h.percentMax), percent(h.warm, live))
 }
 
 // percent returns the GOGC at which garbage fills the room.

@@ -19,7 +19,7 @@ func TestLimit(t *testing.T) {
 
 func TestGarbageGrowsTheHeapSlowly(t *testing.T) {
 	const mib = 1 << 20
-	var room int64
+	h := Heap{percentMax: roomyPercent}
 	for _, c := range []struct {
 		name                string
 		live, reviews, want int64
@@ -30,11 +30,12 @@ func TestGarbageGrowsTheHeapSlowly(t *testing.T) {
 		{name: "what is live gets room at once", live: 400, reviews: 1, want: 600},
 		{name: "and garbage has it afterwards", live: 200, reviews: 2, want: 602},
 		{name: "in the end only GOGC holds it", live: 200, reviews: 1000, want: 1000},
+		{name: "even before a review has narrowed the room", live: 100, reviews: 0, want: 500},
 	} {
 		for range c.reviews {
-			room = widen(room, c.live*mib)
+			h.room = widen(h.room, c.live*mib)
 		}
-		if got := c.live * (100 + min(percent(room, c.live*mib), roomyPercent)) / 100; got != c.want {
+		if got := c.live * (100 + h.gcPercent(c.live*mib)) / 100; got != c.want {
 			t.Errorf("%s: collected at %d MiB, want %d", c.name, got, c.want)
 		}
 	}
