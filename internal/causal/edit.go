@@ -153,7 +153,7 @@ const editBytes = 5
 func ParseBatch(data []byte) (Batch, error) {
 	r := codec.NewReader(data)
 	b := Batch{First: ReadDot(r), Time: int64(r.Uint()), Of: readOf(r), Edits: codec.ReadList(r, editBytes, readEdit)}
-	if len(b.Edits) == 0 {
+	if len(b.Edits) == 0 || !b.Original(len(b.Edits)-1).valid() { // no record could hold that dot
 		r.Fail()
 	}
 	return b, r.Done()

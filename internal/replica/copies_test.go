@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 )
 
 // copyOf returns the first batch of an origin of copies, whose original no clock covers.
@@ -44,4 +45,15 @@ func TestAStateDeltaLeavesOutTheCopiesThatTheAskerHas(t *testing.T) {
 	if _, parts := d.ask(sender); parts[0].Read != 2 || parts[0].Sent != 1 {
 		t.Errorf("%d records were read and %d sent, want 2 and 1", parts[0].Read, parts[0].Sent)
 	}
+}
+
+// A record with such a dot could not be read back, and every member would take its store for damaged.
+func TestACopyOfDotsThatCannotExistIsRefused(t *testing.T) {
+	d := newDepot(t, 1)
+	b, err := causal.ParseBatch(copyOf(causal.Edit{Key: "first", Value: []byte("x")}, causal.Edit{Key: wagon, Value: []byte("x")}))
+	must(t, err)
+	b.Of.Counter = 1 << 62 // the highest
+	_, err = d.Deliver(d.ctx, [][]byte{b.Append(nil)})
+	d.want(wagon)
+	wantError(t, "the delivery", err, codec.ErrMalformed)
 }
