@@ -37,6 +37,11 @@ func (c Copies) Original(d Dot) Dot {
 	return d
 }
 
+// Carry reports whether any are copies of o's edits.
+func (c Copies) Carry(o Origin) bool {
+	return slices.ContainsFunc(c, func(s Stretch) bool { return s.Of.Origin == o })
+}
+
 // Append appends c's encoding to b.
 func (c Copies) Append(b []byte) []byte {
 	return codec.AppendList(b, c, func(s Stretch, b []byte) []byte { return s.Of.Append(codec.AppendFixed(b, uint64(s.Origin))) })

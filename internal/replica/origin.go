@@ -66,7 +66,8 @@ func (w *jumpWatch) jumped(now time.Time, unseen time.Duration) bool {
 
 // nextDot returns the dot for an edit that is made now. It needs the turn.
 func (r *Replica) nextDot(now time.Time) causal.Dot {
-	if r.jumps.jumped(now, r.unseen()) {
+	// Only a run that has ended is salvaged, so a copy of this one's edit is a sign too.
+	if r.jumps.jumped(now, r.unseen()) || r.history.Copies.Carry(r.Origin()) {
 		r.RenewOrigin()
 	}
 	origin := r.Origin()

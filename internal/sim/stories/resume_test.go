@@ -55,6 +55,28 @@ func TestAResumedMemberThatIsGivenAnySignReusesNoDot(t *testing.T) {
 	}
 }
 
+// What it has forgotten was damaged and salvaged meanwhile, so no peer's clock is ahead on its run.
+func TestAResumedMemberReusesNoDotThatACopyCarries(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		afterTheDamage := a.Put("first", "x", nil)[0].Dot
+		afterTheDamage.Counter += 2
+		copied := causal.Batch{
+			First: causal.Dot{Origin: replica.DrawOrigin(a.ID), Counter: 1}, Of: afterTheDamage,
+			Edits: []causal.Edit{{Key: wagon, Value: []byte("before")}},
+		}
+		_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{copied.Append(nil)})
+		c.Must(err)
+		c.Converge()
+		seen := a.Put(wagon, "soon replaced", nil)
+		a.Put(wagon, "after", seen)
+		a.Want(wagon, "before", "after")
+		c.Converge()
+		b.Want(wagon, "before", "after")
+	})
+}
+
 func TestAClockThatKeepsJumpingStopsNothingAndAddsFewOrigins(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {

@@ -381,3 +381,30 @@ func TestOverwrittenCopiesLeaveNoPendingRemovals(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupKnowsWhatItsCopiesCarry(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		c.Partition(a)
+		deleted, overwritten := strandTwo(c, a, func() {})
+		c.Heal()
+		a.Start()
+		c.Await("the salvage", 100, func() bool { return len(b.Values("kept")) > 0 })
+		check(c, !b.Clock().Covers(deleted[0].Dot), "it was not copied")
+		backup := b.Backup()
+		for _, m := range c.Members {
+			m.Wipe()
+		}
+		b.Restore(backup)
+		b.Options.AcceptStaleData = true
+		for _, m := range c.Members {
+			m.Start()
+		}
+		c.Converge()
+		other.Delete(wagon, deleted)
+		other.Put("overwritten", "y", overwritten)
+		settle(c)
+		wantOnlyTheLaterWrites(c, b)
+	})
+}
