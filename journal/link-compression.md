@@ -67,7 +67,7 @@ A throwaway program packed the lab's edits, each with a dot that it replaces, fr
 | 10 | 151, 3.4 | 193, 0.8 | 116, 0.8 | 1.5 |
 | 56 | 117, 2.1 | 162, 0.8 | 115, 0.7 | 0.9 |
 
-Learning the first book took 11,000 edits and 60 ms. After each megabyte a link packs one frame both ways, and uses phrases only if they take under 115% of the bytes, so other kinds of data are
+Learning the first book took 11,000 edits and 60 ms. After about each megabyte a link packs one frame both ways, and uses phrases only if they take under 115% of the bytes, so other kinds of data are
 packed as before. Long frames stay with zstd unless the core is short, since a catch-up is judged by its bytes; short ones then [stay with S2](slack.md#twenty-slower-machines). Only a link that carries 200 kB a second teaches the book: at first any did, and in `wide` that took 6% of the machine.
 
 **Cold caches ate most of the gain.** On real one-core machines, where other guests empty the cache between two frames, links cost only 17% less than with zstd, the store's flushes spent twice as long packing, and its reads a fifth longer

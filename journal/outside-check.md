@@ -60,7 +60,8 @@ Two were the system's fault:
 
 - At `f567190`, the start that found a damaged store ignored `--accept-stale-data`, and stayed `syncing`. That was fixed in `2d5a6ee`.
 - **At `1e15533` the bound was broken:** 22 rounds against 20, since a state delta read 40,005,000 records to send 5,000. At `e1e3b1d` the same run, unchanged, read 5,000 and took one round.
-  [The cure is partial](state-deltas.md#a-small-gap-in-a-large-store): with the sender killed halfway through the gap, it read them all again and took 21. That would fail the old bound, and the written one was widened for it.
+  [The cure was partial](state-deltas.md#a-small-gap-in-a-large-store): with the sender killed halfway through the gap, it read them all again and took 21. That would fail the old bound, and the written one was widened for it.
+  At `f2a3290` that run too, unchanged, [read 5,000 and took one round](state-deltas.md#keeping-the-ages). It was made by the author of the change.
 
 Four were the client's:
 

@@ -26,7 +26,7 @@ The idea is FSST's, with wider codes and longer phrases. A short search found no
 - **A learner reads about one block in 250.** Each draft keeps the phrases, and pairs of phrases, that covered the most bytes. It becomes the book if it does 3% better on text that it has not seen.
   The first is ready after some 3 MB, so a restart just learns again.
 - **Each table carries its book,** about 30 KiB, so there is none to keep or retire. Equal books are one in memory.
-- **A book has to win.** Every 32nd block is also packed the old way, and so is any that comes out larger than that trial allows. If phrases are over 5% worse, the old way is used until the next trial.
+- **A book has to win.** About every 32nd block is also packed the old way, and so is any whose codes are a quarter longer than at that trial. If phrases are over 5% worse at a trial, the old way is used until the next.
   Blocks over 64 KiB, and flushes of under 512 KiB a table, never use a book.
 
 ## Figures
@@ -67,7 +67,25 @@ New is `6de30d3` with the change of `7af7fcd`.
 A flush is no cheaper, and perhaps a few percent dearer. The learner stops its writer for 3 to 4 ms to make a draft: eight times after a start, and then once in 130 MB.
 Flushes are smaller, so by arithmetic about a quarter more of them gather, each with its files and filter. The store's format is now 4, which older binaries refuse.
 All these figures are from one Intel machine. On real one-core machines, [whose caches are cold](link-compression.md#a-book-of-phrases), a flush spends about 1.7 times as long packing as with S2 (2.2 on the six fullest), and a read 0.4 times as long unpacking.
-Values that keep changing between wordy and self-repeating ones fool the trials: a reviewer's made tables 16 to 28% larger, and link traffic up to 43%.
+
+## One chooser
+
+Tables and links each had their own trials. Values that kept changing between wordy and self-repeating ones fooled both: a reviewer's made tables 16 to 28% larger, and link traffic up to 43%.
+A book packs the two kinds at one ratio, so only the other packing can tell them apart. Packing everything both ways would give back the time that the book saves.
+
+Since `f2a3290` both use `phrase.Chooser`. Its trials come at uneven intervals. If one finds that a text which would have passed loses by over 15%, everything is packed both ways until 64 trials have gone by without another.
+That wariness is the learner's, since a small table ends after a trial or two. Bytes against no book, in the tests' data (not the reviewer's):
+
+| | before | after |
+| --- | --- | --- |
+| zstd tables, in runs of 1, 4, 16 and 50 blocks | 1.05, 1.12, 1.14, 1.01 | 0.96, 0.88, 0.86, 0.84 |
+| S2 tables, likewise | 0.80, 0.89, 0.91, 0.78 | 0.74, 0.74, 0.77, 0.67 |
+| a link, every other frame | 0.83 | 0.73 |
+
+Such data now pays for both packings. The workload's records made it wary once, in some 130 million that a store packed, and never in 8 million edits on a link. There, frames of 1 to 4 edits took 3% fewer bytes, and larger ones the same.
+The times were within the noise of a shared machine, though the smallest frames were slower in both runs: 1.01 and 1.11 µs an edit, against 0.99 and 0.77.
+
+Stores in tests are far under 1 GiB, so `TestTablesWithBooksOutliveCrashes` lowers that threshold. The simulation still never makes a book in a store.
 
 ## What lost
 
