@@ -82,8 +82,8 @@ That wariness is the learner's, since a small table ends after a trial or two. B
 | S2 tables, likewise | 0.80, 0.89, 0.91, 0.78 | 0.74, 0.74, 0.77, 0.67 |
 | a link, every other frame | 0.83 | 0.73 |
 
-Such data now pays for both packings. The workload's records made it wary once, in some 130 million that a store packed, and never in 8 million edits on a link. There, frames of 1 to 4 edits took 3% fewer bytes, and larger ones the same.
-The times were within the noise of a shared machine, though the smallest frames were slower in both runs: 1.01 and 1.11 µs an edit, against 0.99 and 0.77.
+Such data now pays for both packings. The workload's records made it wary once, in over 100 million that a store packed, and never in 8 million edits on a link. There, frames of 1 to 4 edits took 3% fewer bytes, and larger ones the same.
+All took the same time. The smallest were slower in the first five runs (medians of 1.01 µs an edit and 0.78), but in eight more pairs on one core both had 0.78.
 
 Stores in tests are far under 1 GiB, so `TestTablesWithBooksOutliveCrashes` lowers that threshold. The simulation still never makes a book in a store.
 
