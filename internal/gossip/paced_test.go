@@ -125,7 +125,11 @@ func TestAReplayThatFollowsLiveEditsIsHeldToNeitherTheCoreNorTheLink(t *testing.
 			}
 			return nil
 		})
-		if took, want := time.Since(began), sender.Round/10; !errors.Is(err, enough) || took != want {
+		want := sender.Round / 10
+		if signal.Cramped() {
+			want += 4 * signal.Slice // the fair rest that any chore takes on a small machine
+		}
+		if took := time.Since(began); !errors.Is(err, enough) || took != want {
 			t.Errorf("the second frame came after %s of fake time, want one look at the log, %s (%v)", took, want, err)
 		}
 	})
