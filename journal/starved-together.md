@@ -3,7 +3,7 @@
 **The problem.** With 1,000 members on 32 cores, p99 was 1.1 to 1.6 s, where 1 s is allowed. An edit waited up to 150 ms at each of five hops, and then up to 220 ms for a watch's sync.
 
 **The outcome.** The median fell from about 840 to 630 ms on a good host, and from 660 to 520 at 600 members. **At 1,000 p99 is still missed.** Most spans of 2 s now have a worst edit under 0.8 s, but two or three
-in a run reach 1.1 to 1.5 s. We have not found what sets those off.
+in a run reach 1.1 to 1.5 s. [Two causes were found later](where-wide-waits.md).
 
 ## What was kept
 
