@@ -57,3 +57,17 @@ func TestACopyOfDotsThatCannotExistIsRefused(t *testing.T) {
 	d.want(wagon)
 	wantError(t, "the delivery", err, codec.ErrMalformed)
 }
+
+func TestAStateDeltaDoesNotBringBackAnOriginalWhoseCopyWasReplaced(t *testing.T) {
+	author, d := newDepot(t, 1), newDepot(t, 2)
+	author.put("lost", "x", nil)
+	author.put(wagon, "x", nil)
+	b, err := causal.ParseBatch(author.batches(1)[1])
+	must(t, err)
+	b.First, b.Of = causal.Dot{Origin: DrawOrigin(1), Counter: 1}, b.First
+	d.deliver(b.Append(nil))
+	d.put(wagon, "y", d.get(wagon).Context)
+	d.transfer(author) // which has not heard of the copy
+	d.want("lost", "x")
+	d.want(wagon, "y")
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -93,6 +94,18 @@ func TestARetryGetsTheFirstAnswerForTenMinutesAndAcrossACrash(t *testing.T) {
 		retry()
 		d.want(wagon, "x", "x") // receipts are not kept for ever
 	})
+}
+
+func TestAStartFindsTheReceiptsOfTheEraBefore(t *testing.T) {
+	d := newDepot(t, 1)
+	request := Request{Ops: []Op{{Key: wagon, Value: []byte("x")}}, IdempotencyKey: "once"}
+	_, _, err := d.Write(t.Context(), request)
+	d.beginEra()
+	must(t, errors.Join(err, d.store.Flush(d.ctx)))
+	d = d.crash()
+	_, _, err = d.Write(t.Context(), request)
+	must(t, err)
+	d.want(wagon, "x")
 }
 
 func TestEveryStartTakesAFreshOrigin(t *testing.T) {
