@@ -74,7 +74,9 @@ func try(m mutation) (caught string, err error) {
 	}
 	for _, suite := range suites {
 		args := append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=10m"}, suite...)
-		if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+		test := exec.Command("go", args...)
+		test.Env = append(os.Environ(), "RAPID_NOFAILFILE=true") // a later run would replay the file, and so seem surer than it is
+		if output, err := test.CombinedOutput(); err != nil {
 			return culprit(string(output))
 		}
 	}
