@@ -31,17 +31,21 @@ func stockedDepot(t testingT) *depot {
 	return d
 }
 
+func collect(sent *causal.Columns, read *int) func(Part) error {
+	return func(p Part) error {
+		sent.Shapes, sent.Numbers = append(sent.Shapes, p.Deltas.Shapes...), append(sent.Numbers, p.Deltas.Numbers...)
+		sent.Values, *read = append(sent.Values, p.Deltas.Values...), *read+p.Read
+		return nil
+	}
+}
+
 // lend returns what a state delta sends, and how many records it reads. A whole pass skips none.
 func (d *depot) lend(ask Ask, after string, whole bool) (sent causal.Columns, read int) {
 	_, err := d.TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
 	snapshot, err := d.OpenSnapshot("lent")
 	must(d.t, err)
-	send := func(p Part) error {
-		sent.Shapes, sent.Numbers = append(sent.Shapes, p.Deltas.Shapes...), append(sent.Numbers, p.Deltas.Numbers...)
-		sent.Values, read = append(sent.Values, p.Deltas.Values...), read+p.Read
-		return nil
-	}
+	send := collect(&sent, &read)
 	if whole {
 		err = snapshot.pass(snapshot.store.Records(keyAfter(after)), ask, false, after, send)
 	} else {
@@ -142,5 +146,58 @@ func TestSkippingOldTablesChangesNothingThatIsSent(t *testing.T) {
 		if want, _ := d.lend(ask, after, true); !reflect.DeepEqual(got, want) {
 			t.Fatalf("it sent %v, and a whole pass %v", got, want)
 		}
+	})
+}
+
+// A stockedWorld is a world whose edits are lost among old records, so that senders skip blocks.
+type stockedWorld struct {
+	*world
+	asks []Ask
+}
+
+func (w *stockedWorld) Flush(t *rapid.T) {
+	d := w.depots[w.draw(t)]
+	must(t, d.store.Flush(d.ctx))
+}
+
+func (w *stockedWorld) Compact(t *rapid.T) {
+	d := w.depots[w.draw(t)]
+	must(t, d.store.Compact(d.ctx))
+}
+
+func (w *stockedWorld) Tidy(t *rapid.T) {
+	must(t, w.depots[w.draw(t)].tidy(rapid.SampledFrom(worldKeys).Draw(t, "key")))
+}
+
+func (w *stockedWorld) Lend(t *rapid.T) {
+	d := w.depots[w.draw(t)]
+	for _, ask := range rapid.SliceOfN(rapid.SampledFrom(w.asks), 3, 3).Draw(t, "asks") {
+		_, err := d.TakeSnapshot(d.ctx, "compared") // both passes read one, since trimming goes on meanwhile
+		must(t, err)
+		s, err := d.OpenSnapshot("compared")
+		must(t, err)
+		var got, want causal.Columns
+		must(t, s.Send(ask, false, "", collect(&got, new(int))))
+		must(t, s.pass(s.store.Records(""), ask, false, "", collect(&want, new(int))))
+		if must(t, errors.Join(s.Close(), d.DropSnapshot("compared"))); !reflect.DeepEqual(got, want) {
+			t.Fatalf("to %v it sent %v, and a whole pass %v", ask.Clock, got, want)
+		}
+	}
+}
+
+func (w *stockedWorld) Check(t *rapid.T) {
+	for _, d := range w.depots {
+		w.asks = append(w.asks, Ask{Clock: d.Clock()})
+	}
+	w.world.Check(t)
+}
+
+func TestSkippingOldBlocksHidesNoEditThatWasDeliveredLandedOrCopied(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		w := &stockedWorld{world: &world{contexts: map[string][]causal.Context{}, sending: map[int][]Part{}}}
+		w.depots = []*depot{stockedDepot(t), newDepot(t, 2)}
+		w.depots[1].transfer(w.depots[0])
+		t.Repeat(rapid.StateMachineActions(w))
 	})
 }
