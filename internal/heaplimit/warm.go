@@ -11,10 +11,10 @@ import (
 const (
 	// A member under load soon uses warmPercent of its budget: two memtables, and room for garbage.
 	warmPercent = 60
-	// A store that is small for its budget says nothing of the load to come.
-	warmPerStoreByte = 4
-	warmBytesMax     = 2 << 30
-	warmPiece        = 8 << 20
+	// A store that is small for its budget says little of the load to come, but any load uses warmBytesMin.
+	warmPerStoreByte           = 4
+	warmBytesMin, warmBytesMax = 24 << 20, 2 << 30
+	warmPiece                  = 4 << 20
 )
 
 // Warm touches the memory that a member with so large a store is going to use. A virtual
@@ -24,15 +24,14 @@ const (
 func (h *Heap) Warm(storeBytes int64) { h.warmWhile(plentyAvailable, storeBytes) }
 
 func (h *Heap) warmWhile(plenty func() bool, storeBytes int64) {
-	want := warmBytes(h.budget, storeBytes)
-	if want == 0 || operatorDecides() {
+	if operatorDecides() {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.percent = -1
 	debug.SetGCPercent(-1) // so that each piece is at a new address
-	for ; h.warm < want && plenty(); h.warm += warmPiece {
+	for want := warmBytes(h.budget, storeBytes); h.warm < want && plenty(); h.warm += warmPiece {
 		touch(make([]byte, warmPiece))
 	}
 	h.review() // first, since Go returns to the kernel what is beyond its goal
@@ -52,10 +51,7 @@ func plentyAvailable() bool {
 }
 
 func warmBytes(budget, storeBytes int64) int64 {
-	if warm := min(budget*warmPercent/100, storeBytes*warmPerStoreByte, warmBytesMax); warm >= roomBytesMin {
-		return warm
-	}
-	return 0
+	return min(budget*warmPercent/100, max(storeBytes*warmPerStoreByte, warmBytesMin), warmBytesMax)
 }
 
 func touch(memory []byte) {

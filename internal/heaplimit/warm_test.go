@@ -7,13 +7,13 @@ import (
 	"testing"
 )
 
-func TestOnlyALargeStoreWithALargeBudgetIsWarmed(t *testing.T) {
+func TestWarmingFollowsTheStoreWithinTheBudget(t *testing.T) {
 	const mib = 1 << 20
 	for _, c := range []struct{ budget, store, want int64 }{
-		{budget: 1000, store: 10, want: 0},
+		{budget: 1000, store: 1, want: 24},
 		{budget: 1000, store: 100, want: 400},
 		{budget: 1000, store: 5000, want: 600},
-		{budget: 32, store: 5000, want: 0},
+		{budget: 32, store: 5000, want: 19},
 		{budget: 64000, store: 5000, want: 2048},
 	} {
 		if got := warmBytes(c.budget*mib, c.store*mib) / mib; got != c.want {
