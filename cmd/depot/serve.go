@@ -92,7 +92,7 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}
-	heap.Warm(n.Status().StoreBytes)
+	heap.Warm(ctx, n.Status().StoreBytes)
 	err = c.serveClients(ctx, n, id, log)
 	return errors.Join(err, n.Close())
 }

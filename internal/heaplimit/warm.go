@@ -1,11 +1,10 @@
 package heaplimit
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
-
-	"github.com/prometheus/procfs"
 )
 
 const (
@@ -21,7 +20,12 @@ const (
 // machine's host supplies each huge page at its first touch, which stops a busy member
 // for milliseconds, hundreds of times; now nobody is waiting. If no load comes, Go gives
 // the memory back within minutes. See journal/warm-memory.md.
-func (h *Heap) Warm(storeBytes int64) { h.warmWhile(plentyAvailable, storeBytes) }
+func (h *Heap) Warm(ctx context.Context, storeBytes int64) {
+	// Under a container's limit that is too low for the budget, this would get a member killed at every start.
+	if h.budget <= groupLimit(os.DirFS("/")) {
+		h.warmWhile(func() bool { return ctx.Err() == nil && plentyAvailable() }, storeBytes)
+	}
+}
 
 func (h *Heap) warmWhile(plenty func() bool, storeBytes int64) {
 	if operatorDecides() {
@@ -37,17 +41,6 @@ func (h *Heap) warmWhile(plenty func() bool, storeBytes int64) {
 	h.review() // first, since Go returns to the kernel what is beyond its goal
 	runtime.GC()
 	h.review()
-}
-
-// plentyAvailable is asked before each piece, since members that share a machine start
-// together, and their budgets may add up to more than it has.
-func plentyAvailable() bool {
-	fs, err := procfs.NewDefaultFS()
-	if err != nil {
-		return false
-	}
-	m, err := fs.Meminfo()
-	return err == nil && m.MemAvailable != nil && m.MemTotal != nil && *m.MemAvailable > *m.MemTotal/2
 }
 
 func warmBytes(budget, storeBytes int64) int64 {
