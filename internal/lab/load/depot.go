@@ -55,10 +55,21 @@ func Open(ctx context.Context, plan Plan, site Site) (*Depot, error) {
 	}
 	d := &Depot{plan: plan, site: site, crews: crews, probe: probe, read: NewHistogram(), save: NewHistogram()}
 	d.result = Result{Plan: plan, Member: site.Member, Machine: process.Machine()}
+	d.reserve()
 	ctx, d.cancel = context.WithCancel(ctx)
 	d.owned.Go(func() { d.watch(ctx) })
 	d.owned.Go(func() { d.monitor(ctx) })
 	return d, nil
+}
+
+// reserve makes room for the whole run's ledger. Go cannot interrupt the copying of a slice that
+// has outgrown its place, and late in a long run that stopped the load and the links for half a second.
+func (d *Depot) reserve() {
+	const margin, readPerEdit = 1.02, 1.1
+	p := d.plan
+	edits := margin * (p.Rate + p.StormRate) * p.shares()[d.site.Member] * p.End().Seconds()
+	d.keys = make([]records.Key, 0, int(edits))
+	d.result.Ledger = Ledger{Fates: make([]Fate, 0, int(edits)), Replaced: make([]records.ID, 0, int(edits*readPerEdit))}
 }
 
 // Close stops watching, and returns the record. Work must have returned.
