@@ -50,4 +50,6 @@ So a member reaches the same size as before, but in about three minutes. Since `
 | the same under `storm-zipf`: page faults | 13.3% | 2.2% |
 | and other keys' p99, over normal | 10.4 | 1.15 |
 
+A member now also [touches its memory at the start](warm-memory.md).
+
 **It helps only where memory is cold.** On a host that leaves a machine its pages, faults took 17% of a member in the first run and 0.5% in later ones. There the change is a small loss for those first minutes.

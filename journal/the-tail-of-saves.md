@@ -59,6 +59,6 @@ missing copy would give one client another's rights. The figures here were taken
 ## What is left
 
 Page faults, while the first memtables fill: the second's hash table alone stops the member for 35 ms. Touching that memory at the start would make idle members large.
-A thread of low priority could touch it in idle time, but on a crowded machine it could be kept waiting while it holds Go's one processor. Neither was built.
+A thread of low priority could touch it in idle time, but on a crowded machine it could be kept waiting while it holds Go's one processor. Neither was built then; [the first has been since](warm-memory.md).
 
 At saturation the kernel's socket calls take 27% of the core and reading the tree 14%. The rest of a request is in parts of a few points each.
