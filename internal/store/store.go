@@ -84,14 +84,15 @@ func (s *Store) open() (err error) {
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, Slack: o.Slack, OnFailure: o.OnFailure,
 		Tally: tally, Remember: remember,
+		Check: func(note []byte) (err error) {
+			s.progress, err = parseProgress(note)
+			return err
+		},
 	})
 	if err != nil {
 		return err
 	}
-	var era uint64
-	if s.progress, err = parseProgress(s.tree.Note()); err == nil {
-		era, err = s.getNumber([]byte{tableEra})
-	}
+	era, err := s.getNumber([]byte{tableEra})
 	if s.era.Store(era); err != nil {
 		s.tree.Close()
 	}

@@ -225,8 +225,13 @@ func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
 	s, err := Open(Options{FS: files, Dir: storeDir})
 	must(t, err)
 	must(t, errors.Join(s.tree.Await(t.Context(), s.tree.Freeze([]byte{format + 1})), s.Close()))
+	unlisted := files.PathJoin(storeDir, "000999.sst")
+	must(t, disk.WriteFile(files, unlisted, nil))
 	if _, err := Open(Options{FS: files, Dir: storeDir}); err == nil || errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("opening a later version's store, which must not be refilled: %v", err)
+	}
+	if !disk.Exists(files, unlisted) {
+		t.Error("a later version's store was tidied, by rules that may not be its own")
 	}
 	must(t, errors.Join(disk.MakeDir(files, "/first"), disk.WriteFile(files, "/first/MANIFEST-000001", nil)))
 	if _, err := Open(Options{FS: files, Dir: "/first", MustExist: true}); err == nil || errors.Is(err, disk.ErrDamaged) {

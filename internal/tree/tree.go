@@ -52,6 +52,8 @@ type Options struct {
 	Remember func(past, earlier, note []byte) []byte
 	// Expired says that a compaction may drop a key. All that lie between two such keys are such too.
 	Expired func(key []byte) bool
+	// Check, if not nil, may refuse the tree by its note, before any file is changed.
+	Check func(note []byte) error
 	// BeforeFlushed is called before a flush becomes durable.
 	BeforeFlushed func() error
 	// Slack, if not nil, gives compaction its time while it is not behind.
@@ -114,12 +116,18 @@ func Open(opts Options) (_ *Tree, err error) {
 		return nil, err
 	}
 	t.ctx, t.stop = context.WithCancelCause(context.Background())
-	if opts.ReadOnly {
-		return t, nil
+	if opts.Check != nil {
+		err = opts.Check(t.Note())
 	}
-	if err := t.sweep(); err != nil {
+	if err == nil && !opts.ReadOnly {
+		err = t.sweep()
+	}
+	if err != nil {
 		t.Close()
 		return nil, err
+	}
+	if opts.ReadOnly {
+		return t, nil
 	}
 	t.toCompact.Send()
 	t.workers.Go(func() { t.work(t.toFlush, t.flushOldest) })
