@@ -11,7 +11,7 @@ We ran `deep` at `6a2452c` on 12 cores, with each process's CPU every 5 s, a pro
   The time follows from the memtable's size and the rate, which is why it was the same twice. We had [met this before](even-compaction.md#wrong-guess), and had only raised the limit.
 - **Writers read [receipts](receipts.md) while they held the turn,** for up to 16% of the time.
 - **The lab stopped itself.** Its ledger is slices of over 100 MB by then, and Go cannot interrupt the copy when one grows. Its collections took 313 to 694 ms five times in two runs, and 3 ms as a rule.
-  They were in the minutes with the worst p99, all but one. The links are in the same process. `39392f1` reserves the room first, and has not been run at the full size.
+  They were in the minutes with the worst p99, all but one. The links are in the same process. `39392f1` reserves the room first.
 
 It was not the disk, from which a member read under 1 MB a second, nor the members' collectors, nor trimming.
 
@@ -46,6 +46,11 @@ One run each. The commits between the first two also hold other work.
 | the measured member's µs, and bytes written, an edit | 14.4, 392 | **17.5, 631** |
 
 The old run ended in the middle of its burst, and before its measured member had paid for one. But the new code is no better here. The work has to be done, and nine cores have no room for it.
+
+A longer pair, `10dab8a` and `d138683` side by side for 360 s on 15 cores each of a busy host, says the same. Both were overloaded, and gave up 6% of their edits. The newer took 22.8 µs an edit against 21.4,
+and wrote 667 bytes against 558, for a store of 1.47 times its compressed size against 1.71. We kept it for the standard size, where the bytes are unchanged and the burst is gone.
+
+**The longest outage** has since [met its musts](../docs/performance.md#outage-one-member-cut-off) at `39392f1`, on 16 cores. No 98 s of its cut had a p99 over 53 ms.
 
 ## What lost
 

@@ -21,6 +21,9 @@ It stops when half of the machine's memory is in use, since members that share o
 | the busiest member, % of its core | 97.5; 97.1; 96.5 | 96.9; 95.4; 94.7 |
 | the largest member, MiB | 545 to 553 | 707 to 710 |
 
+**Two later sets were less kind.** On a very busy host it missed three times, with 1,267 to 3,121 ms. And against `6a2452c` it gave 149, 161 and 841 where that gave 331, 156 and 320.
+[The performance page](../docs/performance.md#rate-16-one-core-members-2-million-records) has them all. It removes one cause of stops, and gives no slack against the others.
+
 `wide --members 1000 --rate 500`, each the first run on a new machine. The hosts were busy and all three missed, so only the shape of the first seconds says anything.
 
 | | host's wait, s | p99 of each 2 s, from 4 s to 24 s | the whole run |
