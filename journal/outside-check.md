@@ -56,12 +56,13 @@ One path is thinly covered: no run resumed more than three transfers.
 
 ## What failed with the second client
 
-Two were the system's fault:
+Three were the system's fault:
 
 - At `f567190`, the start that found a damaged store ignored `--accept-stale-data`, and stayed `syncing`. That was fixed in `2d5a6ee`.
 - **At `1e15533` the bound was broken:** 22 rounds against 20, since a state delta read 40,005,000 records to send 5,000. At `e1e3b1d` the same run, unchanged, read 5,000 and took one round.
   [The cure was partial](state-deltas.md#a-small-gap-in-a-large-store): with the sender killed halfway through the gap, it read them all again and took 21. That would fail the old bound, and the written one was widened for it.
-  At `f2a3290` that run too, unchanged, [read 5,000 and took one round](state-deltas.md#keeping-the-ages). It was made by the author of the change.
+  At `f2a3290` that run too, unchanged, [read 5,000 and took one round](state-deltas.md#keeping-the-ages). It was made by the author of the change, and an outsider's at `698eb23` gave the same.
+- At `698eb23` an old binary [changed a store that it refused](#a-refused-store-was-tidied).
 
 Four were the client's:
 
@@ -70,6 +71,22 @@ Four were the client's:
 - At `1e15533` a run on 1.1 GB waited in vain for a state delta, since the gap fitted in the log. The log went from 16 MiB to 2, and a second reader agreed.
 - At `e1e3b1d` the import was said to differ at both members. The client had since been changed to scan one prefix, and the import writes another. Both disks, read apart, held exactly the 60,000 values.
   The client of `9b468cb`, which scans everything, then passed. A second reader agreed that it is as strict.
+
+## A refused store was tidied
+
+The runbook said that a binary from before format 5 refuses such a store and leaves it as it is. At `698eb23` the upgrade run with seed 5 killed an upgraded member and started `6a2452c` on its disk.
+That refused the store, but first deleted one table. Nothing was lost, and the rest of the run passed.
+
+**The demand was right, and the system was wrong.** That is the judgement of a second reader, who wrote neither the run nor the fix. The run asked for what the runbook said. A store was swept before its
+format was read, and `698eb23` did the same to a later one. That does no harm between formats 4 and 5, which share a manifest, but a later format might keep tables that this manifest does not list.
+
+`3777c45` reads the format first. The old binary cannot be mended, so **that promise was withdrawn for it, not kept**: the runbook now says what it does. The first run was not repeated, and would still fail whenever a kill leaves a table.
+
+Its replacement has the same load, faults and seed. It is weaker in one way: the old binary may delete tables that the manifest did not list. It is stricter in another: any other change in the member's whole folder fails, where the first
+judged only the store. It passed, and met the same case, one unlisted table deleted. So did a run of 12 refusals by the old binary, which deleted 30 such tables and nothing else.
+
+This release gets the first demand, with no exception. Two builds with a higher number, for the store alone or for its manifest too, served under load and were killed, and half a table was planted every other time.
+`3777c45` changed nothing in 24 refusals, 23 of them with unlisted tables there. `698eb23` fails that run. Those builds differ only in their numbers, so a real later format has not been tried.
 
 ## Tests that were changed
 
