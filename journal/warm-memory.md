@@ -32,6 +32,8 @@ It stops when half of the machine's memory is in use, since members that share o
 | with `68b07b0` | 339 | 761 to 2,331 | 2,186 |
 | with `68b07b0` | 38 | 649 to 1,085 | 1,380 |
 
+A fourth first run, at `3777c45`, gave 1,441 ms. So this ends the slow start, and does not make that row reliable.
+
 **The price.** The cost is moved, not saved, and **a member that has run for some minutes gains nothing.** A start takes 1.1 s longer where the memory is cold, or 3 to 11 s for 1,000 members on one machine, and a busy member reaches its full size sooner.
 
 ## A fault of the lab's
