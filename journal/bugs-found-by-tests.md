@@ -128,3 +128,9 @@ None of these touched a value.
 
 A story about a damaged store failed once, on a busy machine under the race detector: its scan was told that the replica was closed, and not that the member was syncing. The node closes a damaged replica at once, and a call
 that came after that was not told why. Both answers are a 503, so no data was at stake. A closed replica now gives its failure too. The story is unchanged. This came after the last outside checks, whose long runs were not repeated.
+
+## A story whose premise sometimes failed
+
+`TestAMemberThatOnlyReadsOfItsRemovalDoesNotSayThatItsDiskMayGo` failed once on two cores, and then in 23 runs of 400, and 17 of 400 at `6a2452c`. It healed every link at once and expected the leaver's write to be stranded.
+But a member that had not heard of the removal sometimes took the write first, so there was rightly nothing to report. Our first mend loosened one demand; a second reader refused it, as most failures were at another.
+As that reader proposed, the story now lets the news spread before the leaver is reconnected, and both demands are unchanged.

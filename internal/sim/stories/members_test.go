@@ -477,6 +477,8 @@ func TestAMemberThatOnlyReadsOfItsRemovalDoesNotSayThatItsDiskMayGo(t *testing.T
 		c.Must(leaving.Node().Replica().Declare(c.T.Context(), roster.Fact{Removed: leaving.ID, Edits: causal.Clock{}.Append(nil)}))
 		check(c, has(leaving, "member_removed") && !handedOver(leaving), "it says %v", leaving.Status().Conditions)
 
+		c.Net.Mend(a, unaware) // first, or the unaware one may simply take the write
+		c.Converge(a, unaware)
 		c.Heal()
 		c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") })
 		check(c, !handedOver(leaving), "its write is nowhere else")
