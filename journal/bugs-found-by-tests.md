@@ -133,4 +133,5 @@ that came after that was not told why. Both answers are a 503, so no data was at
 
 `TestAMemberThatOnlyReadsOfItsRemovalDoesNotSayThatItsDiskMayGo` failed once on two cores, and then in 23 runs of 400, and 17 of 400 at `6a2452c`. It healed every link at once and expected the leaver's write to be stranded.
 But a member that had not heard of the removal sometimes took the write first, so there was rightly nothing to report. Our first mend loosened one demand; a second reader refused it, as most failures were at another.
-As that reader proposed, the story now lets the news spread before the leaver is reconnected, and both demands are unchanged.
+As that reader proposed, the story now lets the news spread before the leaver is reconnected, and both demands are unchanged. It passed 600 runs of 600.
+That changes the order of its faults, so it no longer meets the case in which the unaware member takes the write.

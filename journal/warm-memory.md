@@ -32,7 +32,7 @@ It stops when half of the machine's memory is in use, since members that share o
 | with `68b07b0` | 339 | 761 to 2,331 | 2,186 |
 | with `68b07b0` | 38 | 649 to 1,085 | 1,380 |
 
-A fourth first run, at `3777c45`, gave 1,441 ms. So this ends the slow start, and does not make that row reliable.
+A fourth first run, at `3777c45`, gave 1,441 ms. So this seems to shorten the slow start, on few runs and unequal hosts, and does not make that row reliable.
 
 **The price.** The cost is moved, not saved, and **a member that has run for some minutes gains nothing.** A start takes 1.1 s longer where the memory is cold, or 3 to 11 s for 1,000 members on one machine, and a busy member reaches its full size sooner.
 
@@ -57,4 +57,4 @@ Shares are of the busiest of four members, by `perf`, on a shared Intel machine.
 
 The three that were not kept were a constant or a few lines each, and were never committed.
 
-**What is left.** Save p99 is still missed. At 6,000 edits a second of its own, a member's was 6 to 11 ms in 44 of 48 cases, which is within the target; at 8,000 it has no slack.
+**What is left.** Save p99 is still missed. At 6,000 edits a second of its own, a member's was 6 to 11 ms in 44 of 48 runs of 7 s, and 15 to 18 in the rest. We did not keep a bare sync's from those; in other runs it was 3 to 4 ms. At 8,000 it has no slack.
