@@ -48,16 +48,16 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // layers lists the server's packages from the kernel out. Each may import only
 // those of earlier layers.
 var layers = [][]string{
-	{"codec", "signal", "health", "token"},
-	{"causal", "disk", "admission", "phrase"},
-	{"table"},
-	{"tree"},
-	{"roster", "stability", "editlog", "store", "seal"},
-	{"replica", "standing", "identity"},
-	{"mesh"},
-	{"gossip"},
+	{"codec", "signal", "node/health", "auth/token"},
+	{"causal", "storage/disk", "api/admission", "storage/dict"},
+	{"storage/sstable"},
+	{"storage/lsm"},
+	{"roster", "replication/stability", "storage/wal", "storage/store", "auth/seal"},
+	{"replica", "replication/standing", "auth/identity"},
+	{"replication/transport"},
+	{"replication"},
 	{"node"},
-	{"metrics"},
+	{"api/metrics"},
 	{"api"},
 }
 
@@ -91,7 +91,7 @@ func forTests(name string) bool {
 func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
 	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "strconv", "strings"}
 	all := packages(t)
-	for name, also := range map[string]string{"internal/codec": "", "internal/causal": "", "internal/stability": "time"} {
+	for name, also := range map[string]string{"internal/codec": "", "internal/causal": "", "internal/replication/stability": "time"} {
 		for _, imported := range all[name].Imports {
 			if !slices.Contains(pure, imported) && imported != also && !strings.HasPrefix(imported, module+"internal/causal") && imported != module+"internal/codec" {
 				t.Errorf("%s imports %s", name, imported)

@@ -4,7 +4,7 @@
 Pebble's caches are outside that heap. In a static binary they are inside it, and are doubled with the rest.
 
 **Options.** A fixed `GOMEMLIMIT` was rejected without a trial: once the live heap passes it, the collector takes up to
-half the processor and frees nothing, and a depot has one core. Instead `internal/heaplimit` sets GOGC to 400, under a
+half the processor and frees nothing, and a depot has one core. Instead `internal/budget/heaplimit` sets GOGC to 400, under a
 limit of 10 MiB (16 when the figures below were taken) plus half the budget (plus the whole budget, without cgo). Each second it raises that limit if it is
 less than 1.5 times what is live.
 

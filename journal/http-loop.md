@@ -4,7 +4,7 @@
 For each request, `http.Server` starts a goroutine to listen for the client leaving, and wakes it again to stop it. It also
 makes a context, moves deadlines several times, and copies the answer's headers.
 
-**What was chosen** (`3b8b230`). `internal/admission` runs the loop, on one goroutine for each connection. Requests were still parsed
+**What was chosen** (`3b8b230`). `internal/api/admission` runs the loop, on one goroutine for each connection. Requests were still parsed
 by `net/http`, and handlers are still `http.Handler`s. Only a watch, a backup or a digest listens for its client leaving.
 Deadlines move at most once a second, and the calls of one second share one timeout.
 

@@ -12,7 +12,7 @@ and no state deltas.
 
 ## The design
 
-`internal/tree` and `internal/table`, landed in `d5138e8`. Pebble's last commit is its parent. We still use Pebble's `vfs`.
+`internal/storage/lsm` and `internal/storage/sstable`, landed in `d5138e8`. Pebble's last commit is its parent. We still use Pebble's `vfs`.
 
 - **The memtable is a hash table,** whose keys are sorted 4,096 at a time. A flush or a scan merges those strands.
 - **The keys are cut into 16 to 32 partitions,** each a base under a stack of flushes. A partition is rewritten only when the stacks of all

@@ -21,7 +21,7 @@ The idea is FSST's, with wider codes and longer phrases. A short search found no
 
 ## The design
 
-`internal/phrase` and `table/packing.go`, landed in `7af7fcd`. Only stores of 1 GiB or more use it.
+`internal/storage/dict` and `table/packing.go`, landed in `7af7fcd`. Only stores of 1 GiB or more use it.
 
 - **A learner reads about one block in 250.** Each draft keeps the phrases, and pairs of phrases, that covered the most bytes. It becomes the book if it does 3% better on text that it has not seen.
   The first is ready after some 3 MB, so a restart just learns again.

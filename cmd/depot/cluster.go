@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/identity"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
 )

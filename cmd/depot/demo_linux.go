@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	"depotledger.example/depot/internal/demo"
+	"depotledger.example/depot/internal/cli/demo"
 )
 
 func (c *demoCmd) Run(ctx context.Context, t *terminal) error {

@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/bulk"
+	"depotledger.example/depot/internal/cli/bulk"
 )
 
 type exportCmd struct {

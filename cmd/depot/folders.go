@@ -3,7 +3,7 @@ package main
 import (
 	"path/filepath"
 
-	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/auth/identity"
 )
 
 // A memberDir is DIR/NAME: all that one member has.

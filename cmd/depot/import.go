@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/bulk"
+	"depotledger.example/depot/internal/cli/bulk"
 )
 
 // importPatience lets a long import ride out a restart of its member.

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/identity"
 	"depotledger.example/depot/internal/roster"
 )
 

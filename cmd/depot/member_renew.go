@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/auth/identity"
 )
 
 type memberRenewCmd struct {

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/api"
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/console"
-	"depotledger.example/depot/internal/heaplimit"
-	"depotledger.example/depot/internal/identity"
 	"depotledger.example/depot/internal/node"
 )
 

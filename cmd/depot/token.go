@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/token"
+	"depotledger.example/depot/internal/auth/token"
 )
 
 type tokenCmd struct {

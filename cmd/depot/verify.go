@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/compare"
+	"depotledger.example/depot/internal/cli/compare"
 )
 
 type verifyCmd struct {

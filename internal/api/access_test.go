@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/node"
-	"depotledger.example/depot/internal/token"
 )
 
 func TestEveryCallNeedsAGoodTokenAndItsRight(t *testing.T) {

@@ -3,10 +3,10 @@ package api
 import (
 	"net/http"
 
-	"depotledger.example/depot/internal/admission"
-	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/roster"
-	"depotledger.example/depot/internal/token"
 )
 
 var tarType = []string{"application/x-tar"}

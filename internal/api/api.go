@@ -17,15 +17,15 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"depotledger.example/depot/internal/admission"
+	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/api/metrics"
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/identity"
-	"depotledger.example/depot/internal/metrics"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
-	"depotledger.example/depot/internal/seal"
-	"depotledger.example/depot/internal/token"
 )
 
 // A Node is what the API needs of a [node.Node].

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"depotledger.example/depot/internal/token"
+	"depotledger.example/depot/internal/auth/token"
 )
 
 func TestEachUseOfTheAdminRightIsLoggedWithWhoAndNoSecret(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"depotledger.example/depot/internal/admission"
+	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/token"
 )
 
 const (

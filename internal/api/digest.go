@@ -8,7 +8,7 @@ import (
 	"hash"
 	"net/http"
 
-	"depotledger.example/depot/internal/admission"
+	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/replica"
 )
 

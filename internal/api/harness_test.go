@@ -16,10 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
-	"depotledger.example/depot/internal/token"
 )
 
 const patience = 30 * time.Second

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"depotledger.example/depot/internal/admission"
+	"depotledger.example/depot/internal/api/admission"
 )
 
 // The limits of the public interface.

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/seal"
-	"depotledger.example/depot/internal/token"
 )
 
 // A code is the stable name of one kind of error.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"depotledger.example/depot/internal/admission"
-	"depotledger.example/depot/internal/metrics"
-	"depotledger.example/depot/internal/token"
+	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/api/metrics"
+	"depotledger.example/depot/internal/auth/token"
 )
 
 // A route is one method on one path. A path that ends in a slash is followed

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"depotledger.example/depot/internal/admission"
+	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/replica"
 )
 

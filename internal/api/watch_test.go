@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/token"
 )
 
 type events struct {

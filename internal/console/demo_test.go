@@ -5,7 +5,7 @@ package console_test
 import (
 	"testing"
 
-	"depotledger.example/depot/internal/demo"
+	"depotledger.example/depot/internal/cli/demo"
 )
 
 func TestTheTourMakesAConflictAndResolvesIt(t *testing.T) {

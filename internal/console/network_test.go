@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/gossip"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replication"
 )
 
 func TestSixHundredMembersFitOnOneScreen(t *testing.T) {
@@ -48,7 +48,7 @@ func TestTroubledMembersAreListedMostUrgentFirst(t *testing.T) {
 		"/v1/status": map[string]any{
 			"name": "d000", "state": "ready", "members": 599, "waiting_for": []string{"d204", "d333", "d017"}, "conditions": []any{},
 			"neighbours": 8, "tombstones": 0, "store_bytes": 0, "log_bytes": 0, "disk_free_bytes": 0, "uptime_seconds": 0,
-			"catch_up": gossip.CatchUp{Kind: "state_delta", Peer: "d042", Done: 3, Total: 8},
+			"catch_up": replication.CatchUp{Kind: "state_delta", Peer: "d042", Done: 3, Total: 8},
 		},
 	}
 	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {

@@ -13,11 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/standing"
-	"depotledger.example/depot/internal/store"
+	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // A backup is the store's files between two empty entries.

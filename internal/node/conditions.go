@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"depotledger.example/depot/internal/health"
+	"depotledger.example/depot/internal/node/health"
 )
 
 // conditionRounds is how often conditions are logged, and so about how long one

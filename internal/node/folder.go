@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"depotledger.example/depot/internal/disk"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/standing"
+	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"depotledger.example/depot/internal/disk"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // admit returns the replica, if it may answer a client whose last answer came

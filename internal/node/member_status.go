@@ -2,7 +2,7 @@ package node
 
 import (
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/gossip"
+	"depotledger.example/depot/internal/replication"
 )
 
 // MemberStatus is one member as this node sees it.
@@ -21,7 +21,7 @@ type MemberStatus struct {
 // Members returns every member, past ones too, in the order of their IDs.
 func (n *Node) Members() []MemberStatus {
 	members, view := n.roster(), n.run.Load().gossip.View()
-	peers := map[causal.MemberID]gossip.Peer{}
+	peers := map[causal.MemberID]replication.Peer{}
 	for _, p := range view.Peers {
 		peers[p.ID] = p
 	}

@@ -14,13 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/gossip"
-	"depotledger.example/depot/internal/mesh"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication"
+	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
-	"depotledger.example/depot/internal/standing"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // What a client can be told, beside the replica's errors.
@@ -39,8 +39,8 @@ type Node struct {
 	started  time.Time
 	lock     io.Closer
 	standing *standing.File
-	endpoint *mesh.Endpoint
-	counters gossip.Counters
+	endpoint *transport.Endpoint
+	counters replication.Counters
 	written  atomic.Uint64
 
 	// run is replaced if the replica is found damaged. A closed one stays until
@@ -58,7 +58,7 @@ func Start(opts Options) (*Node, error) {
 	}
 	opts = opts.withDefaults()
 	n := &Node{opts: opts, started: time.Now(), failure: signal.NewNudge()}
-	n.endpoint = &mesh.Endpoint{
+	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,
 		ConnectTimeout: max(2*opts.GossipInterval, 500*time.Millisecond),
 		AnswerTimeout:  max(5*opts.GossipInterval, time.Second),

@@ -14,8 +14,8 @@ import (
 
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/standing"
 )
 
 // Most of the node's tests are the stories in internal/sim. These are the

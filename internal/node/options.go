@@ -9,9 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"depotledger.example/depot/internal/editlog"
-	"depotledger.example/depot/internal/identity"
-	"depotledger.example/depot/internal/mesh"
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
@@ -27,7 +27,7 @@ type Options struct {
 	Linger                    time.Duration // zero chooses by cluster size
 	LogLimit, Memory          int64
 	RepairRate                int64                        // bytes a second; zero means DefaultRepairRate
-	Idle                      func(repairing bool) float64 // as in gossip.Options
+	Idle                      func(repairing bool) float64 // as in replication.Options
 	MaxSiblings               int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	AcceptStaleData bool
@@ -40,7 +40,7 @@ type Options struct {
 	// FS, Network and WallClock are the real ones unless set.
 	WallClock func() time.Time
 	FS        vfs.FS
-	Network   mesh.Network
+	Network   transport.Network
 }
 
 // Check returns an error if a setting is out of range.
@@ -50,8 +50,8 @@ func (o Options) Check() error {
 		return errors.New("the gossip interval must be at least 1ms")
 	case o.Retention < 3*o.GossipInterval:
 		return errors.New("the retention must be at least three gossip intervals")
-	case o.LogLimit < editlog.LimitMin:
-		return fmt.Errorf("the log limit must be at least %d KiB", editlog.LimitMin>>10)
+	case o.LogLimit < wal.LimitMin:
+		return fmt.Errorf("the log limit must be at least %d KiB", wal.LimitMin>>10)
 	case o.Memory < 1<<20:
 		return errors.New("the memory budget must be at least 1 MiB")
 	case o.MaxSiblings < 1:
@@ -69,7 +69,7 @@ func (o Options) withDefaults() Options {
 		o.FS = vfs.Default
 	}
 	if o.Network == nil {
-		o.Network = &mesh.TCP{Address: cmp.Or(o.PeerListen, o.Identity.Self().Address), Source: o.PeerListen}
+		o.Network = &transport.TCP{Address: cmp.Or(o.PeerListen, o.Identity.Self().Address), Source: o.PeerListen}
 	}
 	if o.WallClock == nil {
 		o.WallClock = time.Now

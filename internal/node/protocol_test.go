@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/identity"
-	"depotledger.example/depot/internal/mesh"
+	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 )
 
 // A socket is a network whose listener is open already.
 type socket struct {
-	*mesh.TCP
+	*transport.TCP
 	listener net.Listener
 }
 
@@ -55,7 +55,7 @@ func TestAMemberOfAnotherProtocolIsRefusedAndNamedInTheLog(t *testing.T) {
 	data := filepath.Join(dir, "york", "data")
 	must(node.Found(data))
 	n, err := node.Start(node.Options{
-		Dir: data, Identity: newer, Network: socket{&mesh.TCP{}, york}, Logger: slog.New(slog.NewTextHandler(log, nil)),
+		Dir: data, Identity: newer, Network: socket{&transport.TCP{}, york}, Logger: slog.New(slog.NewTextHandler(log, nil)),
 		GossipInterval: 20 * time.Millisecond, Retention: time.Hour, LogLimit: 1 << 20, Memory: 4 << 20, MaxSiblings: 1,
 	})
 	must(err)

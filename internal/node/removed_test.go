@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/identity"
-	"depotledger.example/depot/internal/mesh"
+	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -29,14 +29,14 @@ func TestARemovedMemberCannotKeepACallOpenByNeverSayingWhatItWants(t *testing.T)
 	data := filepath.Join(dir, "york", "data")
 	must(t, node.Found(data))
 	n, err := node.Start(node.Options{
-		Dir: data, Identity: own, Network: socket{&mesh.TCP{}, ln}, Logger: slog.New(slog.DiscardHandler),
+		Dir: data, Identity: own, Network: socket{&transport.TCP{}, ln}, Logger: slog.New(slog.DiscardHandler),
 		GossipInterval: 20 * time.Millisecond, Retention: time.Hour, LogLimit: 1 << 20, Memory: 4 << 20, MaxSiblings: 1,
 	})
 	must(t, err)
 	defer n.Close()
 
 	const patience = 20 * time.Second
-	thief := &mesh.Endpoint{Identity: stolen, Network: &mesh.TCP{}, ConnectTimeout: patience, AnswerTimeout: patience, Timeout: patience}
+	thief := &transport.Endpoint{Identity: stolen, Network: &transport.TCP{}, ConnectTimeout: patience, AnswerTimeout: patience, Timeout: patience}
 	before, err := thief.Dial(t.Context(), york)
 	must(t, err)
 	defer before.Close()
@@ -48,8 +48,8 @@ func TestARemovedMemberCannotKeepACallOpenByNeverSayingWhatItWants(t *testing.T)
 	defer after.Close()
 
 	giveUp := time.Now().Add(patience)
-	for stillOpen := []*mesh.Conn{before, after}; len(stillOpen) > 0; time.Sleep(10 * time.Millisecond) {
-		stillOpen = slices.DeleteFunc(stillOpen, func(conn *mesh.Conn) bool { return conn.Send(ping, nil) != nil })
+	for stillOpen := []*transport.Conn{before, after}; len(stillOpen) > 0; time.Sleep(10 * time.Millisecond) {
+		stillOpen = slices.DeleteFunc(stillOpen, func(conn *transport.Conn) bool { return conn.Send(ping, nil) != nil })
 		if time.Now().After(giveUp) {
 			t.Fatalf("%d of its 2 calls are still open", len(stillOpen))
 		}

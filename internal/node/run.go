@@ -5,16 +5,16 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/gossip"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/standing"
+	"depotledger.example/depot/internal/replication"
+	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // A run is a replica and its gossip, from opening to closing.
 type run struct {
 	replica *replica.Replica
-	gossip  *gossip.Gossip
+	gossip  *replication.Gossip
 	salvage salvage
 	closed  atomic.Bool
 }
@@ -52,7 +52,7 @@ func (n *Node) open(acceptStale bool) error {
 	if len(n.salvagedLogs()) > 0 {
 		current.salvage.begin(n.standing.Get().Stale != "")
 	}
-	current.gossip = gossip.Start(gossip.Options{
+	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, Standing: n.standing, Counters: &n.counters, Logger: n.opts.Logger,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger,
 		RepairRate: n.opts.RepairRate, Idle: n.opts.Idle, WallClock: n.opts.WallClock, Salvaging: current.salvage.unfinished.Load,

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/standing"
+	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 const salvagePrefix = "salvage-"
@@ -97,7 +97,7 @@ func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 // readSalvage makes one pass over the logs, and removes those that it has finished with.
 func (n *Node) readSalvage(s *salvager) error {
 	for _, name := range n.salvagedLogs() {
-		if err := editlog.Salvage(n.opts.FS, n.path(name), n.Self().ID, s.putBack); err != nil {
+		if err := wal.Salvage(n.opts.FS, n.path(name), n.Self().ID, s.putBack); err != nil {
 			return err
 		}
 		if _, err := s.replica.DurableClock(s.ctx); err != nil {

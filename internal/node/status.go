@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"depotledger.example/depot/internal/gossip"
-	"depotledger.example/depot/internal/health"
-	"depotledger.example/depot/internal/mesh"
+	"depotledger.example/depot/internal/node/health"
+	"depotledger.example/depot/internal/replication"
+	"depotledger.example/depot/internal/replication/transport"
 )
 
 // Status is a node's account of itself. Counts are since this start.
@@ -39,10 +39,10 @@ type Status struct {
 	StoreBytes          int64    `json:"store_bytes"`
 	DiskFreeBytes       uint64   `json:"disk_free_bytes"`
 
-	FullResyncs uint64             `json:"full_resyncs"`
-	Repair      Repair             `json:"repair"`
-	CatchUp     *gossip.CatchUp    `json:"catch_up"`
-	Conditions  []health.Condition `json:"conditions"`
+	FullResyncs uint64               `json:"full_resyncs"`
+	Repair      Repair               `json:"repair"`
+	CatchUp     *replication.CatchUp `json:"catch_up"`
+	Conditions  []health.Condition   `json:"conditions"`
 }
 
 // Repair counts the work of closing gaps: this node's own, and others' from here.
@@ -105,9 +105,11 @@ func (n *Node) Status() Status {
 
 // holdsBack reports whether trimming is waiting for a peer for longer than
 // reports normally take.
-func holdsBack(p gossip.Peer) bool { return !p.Expired && (p.Hops == 0 || p.Stalled || p.Behind > 0) }
+func holdsBack(p replication.Peer) bool {
+	return !p.Expired && (p.Hops == 0 || p.Stalled || p.Behind > 0)
+}
 
-func (n *Node) facts(current *run, view gossip.View) health.Facts {
+func (n *Node) facts(current *run, view replication.View) health.Facts {
 	members, self, disk := current.replica.Roster(), n.Self().ID, n.standing.Get()
 	f := health.Facts{
 		Now: time.Now(), Retention: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
@@ -121,10 +123,10 @@ func (n *Node) facts(current *run, view gossip.View) health.Facts {
 	if s := &current.salvage; s.unfinished.Load() && !s.urgent.Load() {
 		f.Salvaging, f.MayHoldOwn = true, current.gossip.MayHoldOwn()
 	}
-	if tcp, ok := n.opts.Network.(*mesh.TCP); ok {
+	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 	}
-	var holding []gossip.Peer
+	var holding []replication.Peer
 	for _, p := range view.Peers {
 		if p.Expired {
 			f.Expired = append(f.Expired, p.Name)
@@ -132,7 +134,7 @@ func (n *Node) facts(current *run, view gossip.View) health.Facts {
 			holding = append(holding, p)
 		}
 	}
-	slices.SortStableFunc(holding, func(a, b gossip.Peer) int { return cmp.Compare(b.Held, a.Held) })
+	slices.SortStableFunc(holding, func(a, b replication.Peer) int { return cmp.Compare(b.Held, a.Held) })
 	for _, p := range holding {
 		f.Holding, f.HeldFor = append(f.Holding, p.Name), max(f.HeldFor, p.Held)
 	}

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/roster"
-	"depotledger.example/depot/internal/store"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // A group is batches that are applied together, within one turn. Local writes,
@@ -18,7 +18,7 @@ import (
 type group struct {
 	r       *Replica
 	writes  *store.Batch
-	entries []editlog.Entry
+	entries []wal.Entry
 	slots   []*atomic.Uint64
 	bytes   int
 	roster  bool
@@ -40,7 +40,7 @@ func (r *Replica) slot(key string) *atomic.Uint64 {
 
 // add delivers a Ready batch. Only this replica's own writes have a receipt.
 func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
-	entry := editlog.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
+	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
 	if receipt != nil {
 		entry.Note = receipt.note
 		if len(receipt.id) > 0 {
@@ -90,7 +90,7 @@ func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.
 }
 
 // replay adds an entry that is already in the log.
-func (g *group) replay(e editlog.Entry) error {
+func (g *group) replay(e wal.Entry) error {
 	if e.Hole() {
 		return nil
 	}

@@ -6,9 +6,9 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/editlog"
-	"depotledger.example/depot/internal/store"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // Land makes a complete stage part of the replica in one atomic, durable step
@@ -152,7 +152,7 @@ func (r *Replica) settlePending() {
 
 // markHole gives a landing a position of its own, for sessions and watches.
 func (r *Replica) markHole() error {
-	position := r.log.Append(editlog.Entry{})
+	position := r.log.Append(wal.Entry{})
 	r.newGroup().apply(position)
 	return r.log.Sync(r.ctx, position)
 }

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/signal"
-	"depotledger.example/depot/internal/store"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // Shares of the memory budget. The rest is for links, requests and garbage.
@@ -138,10 +138,10 @@ func (r *Replica) syncLogFirst() error {
 }
 
 func (r *Replica) openLog(stored uint64) (err error) {
-	if r.opts.Used && !editlog.Exists(r.volume, r.path(LogDir)) {
+	if r.opts.Used && !wal.Exists(r.volume, r.path(LogDir)) {
 		return fmt.Errorf("the log is missing: %w", disk.ErrDamaged)
 	}
-	r.log, err = editlog.Open(editlog.Options{
+	r.log, err = wal.Open(wal.Options{
 		FS:        r.volume,
 		Dir:       r.path(LogDir),
 		Member:    r.opts.Member,
@@ -174,7 +174,7 @@ func (r *Replica) stored(flush bool) (uint64, error) {
 func (r *Replica) replayLog() error {
 	for cursor := r.log.From(r.applied.Load() + 1); ; {
 		entries, err := cursor.Next()
-		if errors.Is(err, editlog.ErrDropped) {
+		if errors.Is(err, wal.ErrDropped) {
 			return fmt.Errorf("the store is older than the log: %w", disk.ErrDamaged)
 		} else if err != nil || len(entries) == 0 {
 			return err

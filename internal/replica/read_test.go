@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/disk/disktest"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
 )
 
 func (d *depot) holds(s Session) bool {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"depotledger.example/depot/internal/disk"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 func named(name, key string) Request {

@@ -18,11 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
-	"depotledger.example/depot/internal/store"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // The folders of a replica, inside its own.
@@ -63,7 +63,7 @@ type Replica struct {
 	run    causal.Origin
 	origin atomic.Uint64 // run, until it is renewed
 	volume *disk.Volume
-	log    *editlog.Log
+	log    *wal.Log
 	store  *store.Store
 
 	// turn is held to change the records. It is a channel so that waiting for
@@ -154,7 +154,7 @@ func (r *Replica) SetWatchGap(gap time.Duration) { r.watchGap.Store(int64(gap)) 
 func (r *Replica) gap() time.Duration { return time.Duration(r.watchGap.Load()) }
 
 // Log returns the edit log, for reading.
-func (r *Replica) Log() *editlog.Log { return r.log }
+func (r *Replica) Log() *wal.Log { return r.log }
 
 // Volume returns the disk that the replica is on.
 func (r *Replica) Volume() *disk.Volume { return r.volume }

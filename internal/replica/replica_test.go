@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/disk/disktest"
+	"depotledger.example/depot/internal/storage/disk/disktest"
 )
 
 const wagon = "wagon/7"

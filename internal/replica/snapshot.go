@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/store"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
-	"depotledger.example/depot/internal/store"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 const (

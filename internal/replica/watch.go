@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 const (
@@ -36,7 +36,7 @@ type Change struct {
 type Watcher struct {
 	r      *Replica
 	prefix string
-	cursor *editlog.Cursor
+	cursor *wal.Cursor
 	reset  bool
 	keys   []string // changed before the cursor, and not yet returned
 	done   uint64   // every change up to here has been returned
@@ -98,7 +98,7 @@ func (w *Watcher) advance(ctx context.Context) error {
 	for seen := map[string]bool{}; w.cursor.Position() <= until && !w.reset && len(w.keys) < watchKeysMax; {
 		from := w.cursor.Position()
 		entries, err := w.cursor.Next()
-		if w.reset = errors.Is(err, editlog.ErrDropped); err != nil && !w.reset {
+		if w.reset = errors.Is(err, wal.ErrDropped); err != nil && !w.reset {
 			w.keys, w.cursor = nil, w.r.log.From(w.done+1)
 			return w.r.explain(err)
 		} else if len(entries) == 0 {
@@ -113,7 +113,7 @@ func (w *Watcher) advance(ctx context.Context) error {
 }
 
 // note adds the watched keys that entries change, unless they have been seen.
-func (w *Watcher) note(entries []editlog.Entry, seen map[string]bool) {
+func (w *Watcher) note(entries []wal.Entry, seen map[string]bool) {
 	prefix := []byte(w.prefix)
 	for i := range entries {
 		if w.reset = w.reset || entries[i].Hole(); !bytes.Contains(entries[i].Batch, prefix) {

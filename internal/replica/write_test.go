@@ -17,11 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/disk/disktest"
-	"depotledger.example/depot/internal/editlog"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
-func smallLog(o *Options) { o.LogLimit = editlog.LimitMin }
+func smallLog(o *Options) { o.LogLimit = wal.LimitMin }
 
 func noise(bytes int) []byte {
 	b := make([]byte, bytes)
@@ -221,8 +221,8 @@ func TestTheLogLimitCountsReceipts(t *testing.T) {
 			}
 		}
 		d.write(ops...)
-		if synctest.Wait(); peak.Load() > editlog.LimitMin {
-			t.Errorf("the log reached %d bytes, past its limit of %d", peak.Load(), editlog.LimitMin)
+		if synctest.Wait(); peak.Load() > wal.LimitMin {
+			t.Errorf("the log reached %d bytes, past its limit of %d", peak.Load(), wal.LimitMin)
 		}
 	})
 }

@@ -27,7 +27,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/node"
 )
 

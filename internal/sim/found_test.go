@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // Each test here is a bug that a random schedule found: see
@@ -116,7 +116,7 @@ func TestACallUnderWayWhenAMemberIsRemovedMakesNoLink(t *testing.T) {
 }
 
 func TestAnAuthorThatCannotFinishItsResyncHoldsUpNobodyElse(t *testing.T) {
-	sim.Run(t, sim.Config{Members: 3, LogLimit: editlog.LimitMin}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, LogLimit: wal.LimitMin}, func(c *sim.Cluster) {
 		a, author, other := c.Member("a"), c.Member("b"), c.Member("c")
 		c.Partition(a)
 		for i := range 2000 { // more than a log holds, on disk or in memory

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/identity"
 	"depotledger.example/depot/internal/roster"
 )
 

@@ -118,7 +118,7 @@ func (n *Network) Total() (bytes int64) {
 	return bytes
 }
 
-// A port is one run of one member's hold on the network: its mesh.Network.
+// A port is one run of one member's hold on the network: its transport.Network.
 type port struct {
 	network  *Network
 	member   *Member

@@ -20,7 +20,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/store"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 const (

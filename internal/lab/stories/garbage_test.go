@@ -16,9 +16,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"depotledger.example/depot/internal/identity"
+	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/lab/process"
-	"depotledger.example/depot/internal/mesh"
+	"depotledger.example/depot/internal/replication/transport"
 )
 
 const (
@@ -71,7 +71,7 @@ func (s *stage) dialAs(caller, to depot) net.Conn {
 	callee, err := identity.Load(filepath.Join(to.Dir, "identity"))
 	s.must(err)
 	config := own.PeerClientTLS(callee.Self().ID)
-	config.NextProtos = []string{mesh.Protocol}
+	config.NextProtos = []string{transport.Protocol}
 	conn := tls.Client(s.dial(to), config)
 	s.must(conn.HandshakeContext(s.ctx))
 	return conn
@@ -89,7 +89,7 @@ func (s *stage) wantHangUp(what string, conn net.Conn, send func(io.Writer)) {
 	}
 }
 
-// sendFrame frames a payload as mesh.Conn does. If packed is not zero, that many bytes are sent.
+// sendFrame frames a payload as transport.Conn does. If packed is not zero, that many bytes are sent.
 func sendFrame(w io.Writer, kind byte, length, packed uint64, payload io.Reader) {
 	w.Write(binary.AppendUvarint(binary.AppendUvarint([]byte{kind}, length), packed))
 	io.CopyN(w, payload, int64(cmp.Or(packed, length)))

@@ -22,8 +22,8 @@ import (
 // of any rule's mechanism, and judge only what clients could see.
 var suites = [][]string{
 	{"./internal/sim/schedule", "-run", "Schedules", "-schedules", "300"},
-	{"./internal/causal", "./internal/editlog", "./internal/tree", "./internal/store", "./internal/replica", "./internal/stability",
-		"./internal/gossip", "./internal/sim", "./internal/sim/stories"},
+	{"./internal/causal", "./internal/storage/wal", "./internal/storage/lsm", "./internal/storage/store", "./internal/replica", "./internal/replication/stability",
+		"./internal/replication", "./internal/sim", "./internal/sim/stories"},
 }
 
 func main() {

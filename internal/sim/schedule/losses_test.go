@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/disk"
-	"depotledger.example/depot/internal/disk/disktest"
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // The oracle expects to be told of every edit, and salvage makes copies unasked. So these schedules
@@ -159,7 +159,7 @@ func (l *losses) damage(m *sim.Member) {
 		return
 	}
 	readable := func() (batches []causal.Batch) {
-		l.Must(editlog.Salvage(m.Disk.FS(), logDir, m.ID, func(b causal.Batch) error { batches = append(batches, b); return nil }))
+		l.Must(wal.Salvage(m.Disk.FS(), logDir, m.ID, func(b causal.Batch) error { batches = append(batches, b); return nil }))
 		return batches
 	}
 	before := readable()

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // A Schedule is a cluster, a workload, and what goes wrong when.
@@ -48,7 +48,7 @@ func Random(seed uint64) *Schedule {
 			Members:     oneOf(p.Rand, 2, 3, 3, 3, 4, 4, 5),
 			Round:       time.Second,
 			Retention:   oneOf(p.Rand, 6*time.Second, 12*time.Second, 168*time.Hour, 168*time.Hour),
-			LogLimit:    oneOf[int64](p.Rand, editlog.LimitMin, editlog.LimitMin, 64<<10, 64<<20),
+			LogLimit:    oneOf[int64](p.Rand, wal.LimitMin, wal.LimitMin, 64<<10, 64<<20),
 			Memory:      oneOf[int64](p.Rand, 1<<20, 4<<20),
 			RepairRate:  oneOf[int64](p.Rand, 16<<10, 128<<10, 0),
 			MaxSiblings: oneOf(p.Rand, 4, 0, 0),
@@ -74,7 +74,7 @@ func SlowTransfers(seed uint64) *Schedule {
 		Seed: seed,
 		Config: sim.Config{
 			Members: oneOf(p.Rand, 3, 3, 4), Round: time.Second, Retention: oneOf(p.Rand, 12*time.Second, 168*time.Hour),
-			LogLimit: editlog.LimitMin, Memory: 4 << 20, RepairRate: 12 << 10,
+			LogLimit: wal.LimitMin, Memory: 4 << 20, RepairRate: 12 << 10,
 		},
 		Load:   Load{Pause: 60 * time.Millisecond, Keys: 30, Noise: 600, Padding: 8 << 10},
 		Length: 40 * time.Second,

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/editlog"
 	"depotledger.example/depot/internal/sim/schedule"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // enoughToReachAll is how many schedules must between them take every rare path.
@@ -88,7 +88,7 @@ func TestARosterRecordIsNotTakenForAWriteInFlight(t *testing.T) {
 
 func TestTwelveHoursAwayNeedNoResync(t *testing.T) {
 	t.Parallel()
-	got := schedule.Outage(12*time.Hour, 15*time.Second, 4*editlog.LimitMin).Play(t)
+	got := schedule.Outage(12*time.Hour, 15*time.Second, 4*wal.LimitMin).Play(t)
 	if got[schedule.Expiry] > 0 || got[schedule.FullResync] > 0 || got[schedule.StateDelta] == 0 {
 		t.Errorf("want a state delta, and no expiry or full resync:\n%s", got)
 	}

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/disk/disktest"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk/disktest"
 )
 
 func TestANormalRestartServesAtOnceWithNoLink(t *testing.T) {

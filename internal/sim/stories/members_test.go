@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/health"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"

@@ -1,0 +1,121 @@
+// Package standing keeps the little that a node must remember about itself
+// apart from its data: above all, whether that data can be trusted.
+package standing
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+// FileName is the file's name in the data folder.
+const FileName = "standing.json"
+
+// lostRunsMax bounds LostRuns. Forgetting one costs a wait for a peer.
+const lostRunsMax = 256
+
+// Why a disk is stale.
+const (
+	Empty      = "the data folder was empty"
+	Restored   = "it was restored from a backup"
+	Copied     = "the data folder is a copy"
+	Damaged    = "its data was damaged"
+	PeerAhead  = "a peer holds edits made here that this disk lacks"
+	ClientSeen = "a client has seen more here than this disk holds"
+)
+
+// Standing is the content of the file.
+type Standing struct {
+	// Stale says why this disk may lack what the node once showed. The node is
+	// then syncing, until it has caught up with a ready peer.
+	Stale string `json:"stale,omitempty"`
+	// Declared is the most members that the roster has named, removed ones included.
+	// An emptied store knows only the founders.
+	Declared int `json:"declared,omitempty"`
+	// Refill says that the records are gone, and need a full resync.
+	Refill bool `json:"refill,omitempty"`
+	// Used says that the log and the store have been made.
+	Used bool `json:"used,omitempty"`
+	// Clear names folders that must be removed before the replica is opened.
+	Clear []string `json:"clear,omitempty"`
+	// Cluster is the one that the folder was first served in.
+	Cluster string `json:"cluster,omitempty"`
+	// Marker identifies the file made at the first start, which no copy shares.
+	Marker string `json:"marker,omitempty"`
+	// Removed says that a peer has refused this member as removed, Forced that this is
+	// final, and Owes that the last to refuse it may have lacked some of its edits.
+	Removed bool `json:"removed,omitempty"`
+	Forced  bool `json:"forced,omitempty"`
+	Owes    bool `json:"owes,omitempty"`
+	// LostRuns are runs that this disk is known to hold only in part, or not at
+	// all. A session of theirs that is ahead of it is no news.
+	LostRuns  []causal.Origin  `json:"lost_runs,omitempty"`
+	Stability stability.Memory `json:"stability"`
+}
+
+// Lose notes that this disk may not hold all of a run.
+func (s *Standing) Lose(run causal.Origin) {
+	if !slices.Contains(s.LostRuns, run) {
+		s.LostRuns = append(slices.Clone(s.LostRuns[max(0, len(s.LostRuns)-lostRunsMax+1):]), run)
+	}
+}
+
+// A File is a Standing and its place on the disk. It is safe for concurrent use.
+type File struct {
+	files  vfs.FS
+	path   string
+	saving chan struct{}
+
+	mu             sync.Mutex
+	standing       Standing
+	changes, saved uint64
+}
+
+// New returns the file in dir, with the given content, not yet saved.
+func New(files vfs.FS, dir string, s Standing) *File {
+	return &File{files: files, path: files.PathJoin(dir, FileName), saving: make(chan struct{}, 1), standing: s, changes: 1}
+}
+
+// Load reads the file in dir.
+func Load(files vfs.FS, dir string) (*File, error) {
+	f := New(files, dir, Standing{})
+	f.saved = f.changes
+	return f, disk.Load(files, f.path, &f.standing)
+}
+
+// Get returns the standing. Its slices and maps must not be changed.
+func (f *File) Get() Standing {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.standing
+}
+
+// Change alters the standing at once. It reaches the disk at the next Save.
+func (f *File) Change(change func(*Standing)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change(&f.standing)
+	f.changes++
+}
+
+// Save makes every change so far durable. It does nothing if they are.
+func (f *File) Save() error {
+	f.saving <- struct{}{}
+	defer func() { <-f.saving }()
+	f.mu.Lock()
+	standing, changes := f.standing, f.changes
+	f.mu.Unlock()
+	if changes == f.saved {
+		return nil
+	}
+	if err := disk.Save(f.files, f.path, standing); err != nil {
+		return err
+	}
+	f.saved = changes
+	return nil
+}

@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
+)
+
+// Protocol names this version of everything sent between members, and must change
+// when any of that does. It is agreed in the TLS handshake, where a later version can offer both.
+const Protocol = "depot/4"
+
+// ErrOtherProtocol says that a peer is of a release that this one cannot talk to.
+var ErrOtherProtocol = errors.New("the peer does not speak " + Protocol)
+
+const (
+	// answeringMax bounds what strangers can make a node hold.
+	answeringMax = 256
+	// callingMax bounds a cut-off member's search, if something takes its calls and
+	// says nothing. Each handshake holds about 60 kB, most of it stack.
+	callingMax = 128
+)
+
+// A Network makes sockets. Tests supply their own.
+type Network interface {
+	Listen() (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// An Endpoint makes and takes authenticated connections for one member.
+type Endpoint struct {
+	Identity *identity.Identity
+	Network  Network
+	// ConnectTimeout bounds reaching a peer, and AnswerTimeout the handshake that
+	// follows: a proxy may take a call and pass nothing on. Timeout bounds a
+	// caller's handshake, and the silence on a connection.
+	ConnectTimeout, AnswerTimeout, Timeout time.Duration
+	Traffic                                Traffic
+
+	packing sync.Once
+	packer  *packer
+
+	answering, calling handshakes
+}
+
+// Dial connects to a member, and to nobody else who may be at its address.
+func (e *Endpoint) Dial(ctx context.Context, to roster.Member) (*Conn, error) {
+	connecting, cancel := context.WithTimeout(ctx, e.ConnectTimeout)
+	defer cancel()
+	socket, err := e.Network.Dial(connecting, to.Address)
+	if err != nil {
+		return nil, err
+	}
+	e.calling.begin(socket, callingMax)
+	defer e.calling.end(socket)
+	answering, cancel := context.WithTimeout(ctx, e.AnswerTimeout)
+	defer cancel()
+	return e.secure(answering, socket, tls.Client, e.Identity.PeerClientTLS(to.ID))
+}
+
+// Serve calls handle, in a goroutine of its own, with each member that
+// connects. When ctx ends it closes ln, and waits for the handlers.
+func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn)) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
+	for {
+		socket, err := ln.Accept()
+		if err != nil {
+			if errors.Is(err, net.ErrClosed) || !signal.Sleep(ctx, 50*time.Millisecond) {
+				return
+			}
+			continue // probably out of file descriptors
+		}
+		e.answering.begin(socket, answeringMax)
+		handlers.Go(func() {
+			conn, err := e.secure(ctx, socket, tls.Server, e.Identity.PeerServerTLS())
+			if e.answering.end(socket); err == nil {
+				handle(conn)
+			}
+		})
+	}
+}
+
+func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+	defer cancel()
+	config = config.Clone()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{Protocol}, true
+	w := &wire{Conn: socket, total: &e.Traffic, timeout: e.Timeout, opened: time.Now()}
+	secured := side(w, config)
+	var peer causal.MemberID
+	err := secured.HandshakeContext(ctx)
+	if err == nil {
+		peer, err = identity.PeerID(secured.ConnectionState())
+	}
+	if err == nil && secured.ConnectionState().NegotiatedProtocol != Protocol || refusedProtocol(err) {
+		err = ErrOtherProtocol
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	e.packing.Do(func() { e.packer = newPacker() })
+	return newConn(peer, w, secured, e.packer), nil
+}
+
+// refusedProtocol compares texts, since the type of an alert that was received is not exported.
+func refusedProtocol(err error) bool {
+	const noApplicationProtocol = tls.AlertError(120)
+	remote, ok := errors.AsType[*net.OpError](err)
+	return ok && remote.Err.Error() == noApplicationProtocol.Error()
+}

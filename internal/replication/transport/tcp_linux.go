@@ -1,0 +1,16 @@
+package transport
+
+import "golang.org/x/sys/unix"
+
+// unsentBytesMax keeps a slow peer's backlog in the log and not in the kernel,
+// where gossip would have to queue behind it.
+const unsentBytesMax = 128 << 10
+
+func tune(fd int) (bbr bool) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytesMax)
+	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") == nil
+}
+
+// wakeAt makes a waiting reader sleep until that many bytes have arrived. A read
+// that does not wait still returns fewer.
+func wakeAt(fd, bytes int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) }

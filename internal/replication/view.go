@@ -1,0 +1,84 @@
+package replication
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+	"depotledger.example/depot/internal/roster"
+)
+
+// A View is the cluster as this member sees it now.
+type View struct {
+	Peers []Peer // every other member
+	Links int
+	// OtherProtocol names the members, with no route to them, that refused this one's protocol.
+	OtherProtocol []string
+	// Refused says that this member needs a full resync (R11).
+	Refused bool
+	CatchUp *CatchUp
+	// NoRoom is why a needed transfer was not started, if it would not fit.
+	NoRoom error
+	// Clock is the durable clock as of the last round.
+	Clock causal.Clock
+	// WatermarkAge is how long unstable edits have waited for it to move.
+	WatermarkAge time.Duration
+	// Lag is the longest that a pushed edit took in the last round, by wall clocks.
+	Lag time.Duration
+}
+
+// A Peer is another member as seen from here.
+type Peer struct {
+	roster.Member
+	stability.View
+	Linked bool
+	Hops   int // zero if there is no route to it
+}
+
+// View returns the cluster as this member sees it now.
+func (g *Gossip) View() View {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	v := View{
+		Links: len(g.links), Refused: g.state.resync, CatchUp: g.state.catchUp, NoRoom: g.state.noRoom,
+		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag,
+	}
+	members := g.Replica.Roster().Members()
+	v.Peers = make([]Peer, 0, len(members))
+	for _, m := range members {
+		route, reachable := g.routes.To(m.ID)
+		if !reachable && g.dialer.otherProtocol[m.ID] {
+			v.OtherProtocol = append(v.OtherProtocol, m.Name)
+		}
+		if m.ID != g.self {
+			v.Peers = append(v.Peers, Peer{Member: m, View: g.tracker.View(m.ID), Linked: g.links[m.ID] != nil, Hops: route.Hops})
+		}
+	}
+	return v
+}
+
+// MayHoldOwn names the members that could hold edits of this one that it lacks.
+func (g *Gossip) MayHoldOwn() (names []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, id := range g.tracker.MayHoldOwn(g.rounds.clock) {
+		names = append(names, g.roster.Name(id))
+	}
+	return names
+}
+
+// NoneHoldOwn reports whether every member, of at least so many ever declared, is
+// known to lack the own edits that this one lacks.
+func (g *Gossip) NoneHoldOwn(declared int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// A report leaves out what is stable, which only a refused member can lack.
+	return g.roster.Declared() >= declared && !g.state.resync && len(g.tracker.MayHoldOwn(g.rounds.clock)) == 0
+}
+
+// Declared counts the members that gossip knows of, removed ones included.
+func (g *Gossip) Declared() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.roster.Declared()
+}

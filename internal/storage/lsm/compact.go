@@ -1,0 +1,279 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+const (
+	// freshPercent bounds the fresh bytes of all partitions, as a share of their
+	// base. The one with the highest share is compacted, so they soon take turns,
+	// and each is rewritten only when it has gathered about twice this.
+	freshPercent = 66
+	// A large tree does not wait for that, since all its partitions would fall due
+	// together. From earlyPercent on, it rewrites one whenever flushes have brought
+	// gatherPercent of its size, which is the rate at which they settle just under the bound.
+	earlyPercent, gatherPercent = 25, 115
+	// largeMemtables is the least base of a large tree. A smaller one settles within a few flushes.
+	largeMemtables = 8
+	// A partition that has churnPieces fresh pieces, and churnPercent of its base
+	// in them, does not wait for that. Queues are like this.
+	churnPieces, churnPercent = 4, 200
+	// depthMax bounds the pieces in a partition: a read asks the filter of each,
+	// and a walk reads a block of each.
+	depthMax = 112
+	// Where flushes are small, all of a large tree's partitions would meet that bound together. So
+	// they begin in time to be rewritten over roundFlushes, and if late take half of that at least.
+	roundFlushes, hurriedPace = depthMax * 3 / 4, 0.5
+	// partitionsMin is how finely a large tree is cut. A compaction needs that
+	// part of the tree's size as spare room, and a flush makes a file for each.
+	partitionsMin = 16
+	// tablesPerPartition, at the largest, gives a partition places to be split.
+	// A small one has fewer, since each table costs a sync to make and more to remove.
+	tablesPerPartition, tableBytesMin = 8, 4 << 20
+	// smallSlackBytes is too little disk to be worth a compaction, or a partition.
+	smallSlackBytes = 8 << 20
+	// denseFrom is the size past which the page cache is worth more than the
+	// time that dense blocks take, and the memory that learning phrases does.
+	denseFrom = 1 << 30
+	// A small tree's blocks are quick to read. A large one's take less disk, and so
+	// more edits can gather before each compaction.
+	smallBlockBytes, largeBlockBytes = 4 << 10, 16 << 10
+	// bookFrom is the size at which a table repays the space of a book of phrases.
+	bookFrom = 512 << 10
+)
+
+// BaseStyle returns how to write tables that will be the bulk of a tree, which
+// they will make larger by about that many bytes.
+func (t *Tree) BaseStyle(added int64) sstable.Style {
+	if t.Size()+added >= cmp.Or(t.opts.denseFrom, denseFrom) {
+		return sstable.Style{Packing: sstable.Dense, BlockBytes: largeBlockBytes, Learner: &t.learner}
+	}
+	return sstable.Style{Packing: sstable.Quick, BlockBytes: smallBlockBytes}
+}
+
+// freshStyle returns how to write tables of about that many bytes over others.
+func (t *Tree) freshStyle(bytes int64) sstable.Style {
+	style := t.BaseStyle(0)
+	if style.Packing, style.Filtered = sstable.Quick, true; bytes < bookFrom {
+		style.Learner = nil
+	}
+	return style
+}
+
+func (t *Tree) partitionBytesMax(v *version) int64 {
+	return max(t.opts.MemtableBytes/2, t.smallSlack(), max(v.baseBytes, v.freshBytes)/partitionsMin)
+}
+
+func (t *Tree) smallSlack() int64 { return min(t.opts.MemtableBytes*3/2, smallSlackBytes) }
+
+// excess returns the fresh bytes that v has beyond a share of its base.
+func (t *Tree) excess(v *version, percent int64) int64 {
+	// A tree no larger than its memtable would otherwise be rewritten after every flush.
+	slack := t.smallSlack()
+	if !t.fellDue.Load() {
+		slack -= int64(t.opts.Phase * float64(slack))
+	}
+	slack = max(slack, t.opts.MemtableBytes/8)
+	// After a split, a table takes its whole size until both halves have been compacted.
+	return min(v.fileBytes-v.baseBytes, 2*v.freshBytes) - v.baseBytes*percent/100 - slack
+}
+
+// A job is a compaction that is due.
+type job struct {
+	*partition
+	first int           // of the pieces to merge
+	lasts time.Duration // if there is no hurry
+}
+
+// pick returns the job that is most due, if any is, and charges it to the intake's credit.
+func (t *Tree) pick(v *version) job {
+	share := func(p *partition) float64 { return float64(p.freshBytes) / float64(p.baseBytes+1) }
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	in, large := &t.intake, v.baseBytes >= largeMemtables*t.opts.MemtableBytes
+	paced := func(p *partition, first int, pace float64) job {
+		if !large || first > 0 {
+			return job{partition: p, first: first}
+		}
+		return job{partition: p, lasts: time.Duration(float64(in.took) * v.flushesFor(p) * pace)}
+	}
+	freshest := &v.partitions[0]
+	for i := range v.partitions {
+		switch p := &v.partitions[i]; {
+		case len(p.pieces) > depthMax && len(p.pieces) == v.depth:
+			return paced(p, p.newestTier(), hurriedPace)
+		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
+			return paced(p, 0, hurriedPace)
+		case t.mostlyExpired(p): // nothing may ever be written there again
+			return paced(p, 0, hurriedPace)
+		case share(p) > share(freshest):
+			freshest = p
+		}
+	}
+	gathers := freshest.baseBytes * gatherPercent / 100
+	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
+	switch deepest, pace := v.paceForDepth(); {
+	case t.excess(v, freshPercent) > 0:
+		if freshest.isBulkOf(v) {
+			t.fellDue.Store(true)
+		}
+		in.credit = min(in.credit, 0)
+		return job{partition: freshest, lasts: in.timeFor(freshest.freshBytes * 2 / 3)}
+	case large && pace < 1:
+		in.credit = min(in.credit, 0) - min(deepest.baseBytes*gatherPercent/100, deepest.freshBytes)
+		return paced(deepest, 0, max(pace, hurriedPace))
+	case large && in.credit > 0 && t.excess(v, earlyPercent) > 0:
+		in.credit -= gathers
+		return job{partition: freshest, lasts: in.timeFor(gathers * 9 / 10)}
+	}
+	return job{}
+}
+
+// flushesFor returns p's part of roundFlushes.
+func (v *version) flushesFor(p *partition) float64 {
+	return roundFlushes * float64(max(p.baseBytes, p.freshBytes)) / float64(max(v.baseBytes, v.freshBytes, 1))
+}
+
+// paceForDepth returns the deepest partition that is worth rewriting, and the share of its usual time
+// that each such can take if all are to be done within depthMax. At 1 there is no need to begin.
+func (v *version) paceForDepth() (deepest *partition, pace float64) {
+	var waiting []*partition
+	for i := range v.partitions {
+		if p := &v.partitions[i]; p.worthRewriting() {
+			waiting = append(waiting, p)
+		}
+	}
+	slices.SortStableFunc(waiting, func(p, q *partition) int { return len(q.pieces) - len(p.pieces) })
+	pace, flushes := 1.0, 0.0
+	for _, p := range waiting {
+		flushes += v.flushesFor(p)
+		deepest, pace = waiting[0], min(pace, float64(depthMax-len(p.pieces))/flushes)
+	}
+	return deepest, pace
+}
+
+func (p *partition) worthRewriting() bool { return p.freshBytes > 0 && p.freshBytes >= p.baseBytes/8 }
+
+func (p *partition) churns() bool {
+	return p.freshPieces >= churnPieces && p.freshBytes > p.baseBytes*churnPercent/100
+}
+
+// isBulkOf reports whether p is a small tree's records. A count of flushes must not
+// say when those are compacted, since every member would reach it together.
+func (p *partition) isBulkOf(v *version) bool { return p.bytes() > v.fileBytes/3 }
+
+func (t *Tree) mostlyExpired(p *partition) bool {
+	var expired int64
+	for _, piece := range p.pieces {
+		if t.opts.Expired != nil && t.opts.Expired(piece.from) && t.opts.Expired(piece.to) {
+			expired += piece.bytes
+		}
+	}
+	return expired > p.bytes()/2
+}
+
+// newestTier returns the first piece to merge in a partition that is too deep.
+// Small flushes over a large base are merged with each other, and not with it.
+func (p *partition) newestTier() (first int) {
+	if p.worthRewriting() {
+		return 0
+	}
+	var merged int64
+	for first = len(p.pieces); first > 0; first-- {
+		next := p.pieces[first-1].bytes
+		if len(p.pieces)-first >= depthMax/4 && next > merged {
+			break
+		}
+		merged += next
+	}
+	return first
+}
+
+// compactOnce does the one thing that is most due, if any is.
+func (t *Tree) compactOnce() (worked bool, err error) {
+	t.compacting <- struct{}{}
+	defer func() { <-t.compacting }()
+	v := t.useCurrent()
+	bytesMax := t.partitionBytesMax(v)
+	reshaped := !slices.EqualFunc(v.partitions, t.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
+	var due job
+	if !reshaped {
+		due = t.pick(v)
+	}
+	v.release() // only a compaction takes pieces away
+	switch {
+	case reshaped:
+		return true, t.install(change{partitions: func(current []partition) []partition { return t.reshape(current, bytesMax) }})
+	case due.partition != nil:
+		return true, t.compact(t.ctx, due, bytesMax)
+	}
+	return false, nil
+}
+
+// Compact rewrites every partition, giving back the space of all that is dead.
+func (t *Tree) Compact(ctx context.Context) error {
+	t.queued.Add(1)
+	defer t.queued.Add(-1)
+	for from := []byte{}; from != nil; {
+		select {
+		case t.compacting <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		v := t.useCurrent()
+		p, bytesMax := v.partitionOf(from), t.partitionBytesMax(v)
+		v.release()
+		var err error
+		if len(p.pieces) > 0 {
+			err = t.compact(ctx, job{partition: p}, bytesMax)
+		}
+		if <-t.compacting; err != nil {
+			return err
+		}
+		from = p.to
+	}
+	return nil
+}
+
+// compact needs t.compacting.
+func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
+	p, first := j.partition, j.first
+	out := &output{tree: t, ctx: ctx, style: t.freshStyle(p.freshBytes), rest: t.compactionRest(p.pieces[first:], j.lasts)}
+	out.fold, out.tally = t.foldUnder(t.Note()), newestTally(p.pieces[first:])
+	if first == 0 {
+		out.style, out.bytesMax = t.BaseStyle(0), max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
+	}
+	if err := t.writeMerged(p.pieces[first:], first == 0, out); err != nil {
+		out.discard()
+		return err
+	}
+	return t.install(change{partitions: func(current []partition) []partition {
+		now := &current[slices.IndexFunc(current, func(q partition) bool { return bytes.Equal(q.from, p.from) })]
+		*now = partition{span: p.span}.with(slices.Concat(p.pieces[:first], out.pieces, now.pieces[len(p.pieces):])...)
+		return current
+	}})
+}
+
+func (t *Tree) writeMerged(pieces []piece, alone bool, out *output) (err error) {
+	var m merge
+	for m.start(nil, nil, pieces); m.next(nil); {
+		if alone && t.opts.Expired != nil && t.opts.Expired(m.key) {
+			err = out.pace(&m, nil)
+		} else {
+			err = t.writeFolded(&m, false, alone, out)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if m.err != nil {
+		return m.err
+	}
+	return out.cut()
+}

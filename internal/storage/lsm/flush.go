@@ -1,0 +1,105 @@
+package lsm
+
+import (
+	"context"
+	"time"
+
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// hotEntries in one memtable make a key hot. It would be in every table, and a
+// read would have to visit them all, so a flush writes it whole.
+const hotEntries = 8
+
+// A Flush is a memtable on its way to the disk. The zero Flush is long done.
+type Flush uint64
+
+// Freeze begins to flush all that has been applied. The note becomes durable
+// with it, in one step. Each call queues a memtable, so callers must bound them.
+func (t *Tree) Freeze(note []byte) Flush {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	keys := max(len(t.active.newest), t.opts.usualKeys())
+	t.active.filledIn = time.Since(t.active.began)
+	t.active.note, t.frozen = note, append(t.frozen, t.active)
+	t.active = newMemtable(t.opts.Fences, keys+keys/16)
+	t.epoch++
+	t.toFlush.Send()
+	return t.flushed + Flush(len(t.frozen))
+}
+
+// Await waits until f is durable. Flushes do not rest meanwhile.
+func (t *Tree) Await(ctx context.Context, f Flush) error {
+	t.awaited.Add(1)
+	defer t.awaited.Add(-1)
+	return t.installed.Until(ctx, func() (bool, error) {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		if t.flushed >= f {
+			return true, nil
+		}
+		return false, context.Cause(t.ctx)
+	})
+}
+
+// flushOldest writes a table for each partition that the oldest frozen memtable touches.
+func (t *Tree) flushOldest() (flushed bool, err error) {
+	t.mu.Lock()
+	if len(t.frozen) == 0 {
+		t.mu.Unlock()
+		return false, nil
+	}
+	view, v := t.frozen[0].view(&t.mu), t.use()
+	t.mu.Unlock()
+	out := &output{tree: t, ctx: t.ctx, style: t.freshStyle(view.memtable.bytes / int64(len(v.partitions))), rest: t.flushRest(view.memtable)}
+	out.fold, out.tally = t.foldUnder(view.memtable.note), t.tally(view.memtable.note)
+	err = t.writeMemtable(view, v, out)
+	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
+		err = t.opts.BeforeFlushed()
+	}
+	if err != nil {
+		out.discard()
+		return false, err
+	}
+	t.tookIn(out.pieces, view.memtable.filledIn)
+	return true, t.install(change{partitions: over(out.pieces), note: view.memtable.note, flushed: true})
+}
+
+func (t *Tree) writeMemtable(view *memView, older *version, out *output) error {
+	var m merge
+	var cursor sstable.Cursor
+	m.start(nil, []*memView{view}, nil)
+	for _, p := range older.partitions {
+		for m.next(p.to) {
+			hot := len(m.stack.values) >= hotEntries
+			if hot {
+				if err := older.find(m.key, &m.stack, &cursor); err != nil {
+					return err
+				}
+			}
+			if err := t.writeFolded(&m, hot, len(p.pieces) == 0, out); err != nil {
+				return err
+			}
+		}
+		if err := out.cut(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeFolded writes the merge's current key. It is complete if the stack has
+// all of the key's entries, and alone if no older table will be left under it.
+func (t *Tree) writeFolded(m *merge, complete, alone bool, out *output) error {
+	value, err := m.stack.fold(out.fold, complete || alone)
+	if err != nil {
+		return err
+	}
+	whole := m.stack.whole || complete || alone
+	if len(value) > 0 || whole && !alone { // an empty one hides what is older
+		if err := out.add(sstable.Entry{Key: m.key, Value: value, Whole: whole, Age: less(out.tally, m.stack.tally)}); err != nil {
+			return err
+		}
+	}
+	return out.pace(m, value)
+}

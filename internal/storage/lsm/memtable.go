@@ -1,0 +1,306 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+const (
+	// strandKeys is how many keys are sorted at once, while they are still in
+	// the processor's cache. It takes under a millisecond.
+	strandKeys = 4096
+	// keyBytes is about what a key takes in a memtable beside its own bytes.
+	keyBytes                     = 40
+	chunkBytesMin, chunkBytesMax = 4 << 10, 256 << 10
+	// warmAhead is about how many cache misses a processor can wait for at once.
+	warmAhead = 16
+	// The processor fetches a line at a time, and past warmBytesMax sees for itself what comes next.
+	lineBytes, warmBytesMax = 64, 512
+	slotsMin                = 64
+)
+
+// A memtable holds recent entries. It is a hash table, so adding one costs a
+// single cache miss, where a skip list costs twenty. For key order it sorts its
+// keys a strand at a time, and whoever needs them in order merges the strands.
+// It holds few pointers, so the collector has little to look at.
+type memtable struct {
+	seed   maphash.Seed
+	slots  []uint64 // half of a key's hash, and its ID plus one
+	keys   keyList
+	newest []place // of each key's entries
+	values arena   // each entry is the place of the one before, 1 if it is whole, and its value
+	fences [][]byte
+	orders []order // of the keys between each two fences
+	bytes  int64
+	warmed byte // keeps the compiler from dropping reads whose point is the cache
+
+	began time.Time
+
+	// These are set when it is frozen.
+	note     []byte
+	filledIn time.Duration
+}
+
+type keyID = uint32
+
+// newMemtable makes room for that many keys, since growing would hold up a write.
+func newMemtable(fences [][]byte, keys int) *memtable {
+	slots := slotsMin
+	for slots*3/4 < keys {
+		slots *= 2
+	}
+	return &memtable{
+		seed: maphash.MakeSeed(), slots: make([]uint64, slots), newest: make([]place, 0, keys),
+		keys: keyList{places: make([]place, 0, keys)}, fences: fences, orders: make([]order, len(fences)+1),
+		began: time.Now(),
+	}
+}
+
+func (m *memtable) hash(key []byte) uint64 { return maphash.Bytes(m.seed, key) >> 32 }
+
+// slot returns the slot that holds key, or the empty one that would.
+func (m *memtable) slot(key []byte, hash uint64) *uint64 {
+	for i := hash; ; i++ {
+		slot := &m.slots[i&uint64(len(m.slots)-1)]
+		if *slot == 0 || *slot>>32 == hash && bytes.Equal(m.keys.at(keyID(*slot)-1), key) {
+			return slot
+		}
+	}
+}
+
+// addAll first reads the slots of several entries, so that their cache misses overlap.
+func (m *memtable) addAll(entries []sstable.Entry) {
+	var hashes [warmAhead]uint64
+	for some := range slices.Chunk(entries, warmAhead) {
+		for i := range some {
+			hashes[i] = m.hash(some[i].Key)
+		}
+		for _, hash := range hashes[:len(some)] {
+			m.warmed += byte(m.slots[hash&uint64(len(m.slots)-1)])
+		}
+		for i, e := range some {
+			m.add(e, hashes[i])
+		}
+	}
+}
+
+func (m *memtable) add(e sstable.Entry, hash uint64) {
+	if len(m.newest) >= len(m.slots)*3/4 {
+		m.grow()
+	}
+	slot := m.slot(e.Key, hash)
+	if *slot == 0 {
+		*slot = hash<<32 | uint64(m.addKey(e.Key)+1)
+	}
+	newest := &m.newest[keyID(*slot)-1]
+	at, b := m.values.reserve(placeBytes + 1 + len(e.Value))
+	binary.LittleEndian.PutUint64(b, uint64(*newest))
+	if e.Whole {
+		b[placeBytes] = 1
+	}
+	copy(b[placeBytes+1:], e.Value)
+	*newest = at
+	m.bytes += int64(lengthBytes + len(b))
+}
+
+func (m *memtable) addKey(key []byte) keyID {
+	id := m.keys.add(key)
+	m.newest = append(m.newest, nowhere)
+	m.bytes += int64(keyBytes + len(key))
+	region := 0
+	for region < len(m.fences) && bytes.Compare(key, m.fences[region]) >= 0 {
+		region++
+	}
+	m.orders[region].add(id, &m.keys)
+	return id
+}
+
+func (m *memtable) grow() {
+	old := m.slots
+	m.slots = make([]uint64, 2*len(old))
+	mask := uint64(len(m.slots) - 1)
+	for _, slot := range old {
+		if slot != 0 {
+			i := slot >> 32
+			for m.slots[i&mask] != 0 {
+				i++
+			}
+			m.slots[i&mask] = slot
+		}
+	}
+}
+
+// find adds to s those of key's entries that were added later than after.
+func (m *memtable) find(key []byte, after place, s *stack) {
+	if slot := m.slot(key, m.hash(key)); *slot != 0 {
+		m.gather(keyID(*slot)-1, after, m.values.last, s)
+	}
+}
+
+// warm reads some keys and their newest entries, so that their cache misses
+// overlap. It returns a sum, which keeps the compiler from dropping the reads.
+func (m *memtable) warm(ids []keyID) (sum byte) {
+	var places [warmAhead]place
+	for i, id := range ids {
+		places[i] = m.newest[id]
+		sum += byte(m.keys.places[id])
+	}
+	for i, id := range ids {
+		sum += m.values.first(places[i]) + m.keys.arena.first(m.keys.places[id])
+	}
+	for _, at := range places[:len(ids)] {
+		b := m.values.at(at)
+		for i := min(len(b), warmBytesMax) - 1; i > 0; i -= lineBytes {
+			sum += b[i]
+		}
+	}
+	return sum
+}
+
+// gather adds to s those of a key's entries that were added later than after, and no later than upTo.
+func (m *memtable) gather(id keyID, after, upTo place, s *stack) {
+	for at := m.newest[id]; at > after && !s.whole; {
+		b := m.values.at(at)
+		if at <= upTo {
+			s.push(b[placeBytes+1:], b[placeBytes] == 1)
+		}
+		at = place(binary.LittleEndian.Uint64(b))
+	}
+}
+
+// An order is keys in sorted strands. A strand is replaced, and never changed.
+type order struct {
+	full     [][]keyID
+	partial  []keyID
+	unsorted []keyID
+}
+
+func (o *order) add(id keyID, keys *keyList) {
+	if o.unsorted = append(o.unsorted, id); len(o.partial)+len(o.unsorted) == strandKeys {
+		o.sort(keys)
+		o.full, o.partial = append(o.full, o.partial), nil
+	}
+}
+
+// sort moves the unsorted keys into the partial strand.
+func (o *order) sort(keys *keyList) {
+	if len(o.unsorted) == 0 {
+		return
+	}
+	keys.sort(o.unsorted)
+	merged := make([]keyID, 0, len(o.partial)+len(o.unsorted))
+	for _, id := range o.unsorted {
+		below := keys.below(o.partial, keys.at(id))
+		merged, o.partial = append(append(merged, o.partial[:below]...), id), o.partial[below:]
+	}
+	o.partial, o.unsorted = append(merged, o.partial...), o.unsorted[:0]
+}
+
+// A keyList gives each key an ID. A copy of one can be read while it grows.
+type keyList struct {
+	arena  arena
+	places []place
+}
+
+func (k *keyList) add(key []byte) keyID {
+	at, b := k.arena.reserve(len(key))
+	copy(b, key)
+	k.places = append(k.places, at)
+	return keyID(len(k.places) - 1)
+}
+
+func (k *keyList) at(id keyID) []byte { return k.arena.at(k.places[id]) }
+
+// sort puts some keys in order. It compares the eight bytes that follow what
+// they all share as a number, and looks at the keys again only if those are equal.
+func (k *keyList) sort(ids []keyID) {
+	shared := k.at(ids[0])
+	for _, id := range ids {
+		for key := k.at(id); !bytes.HasPrefix(key, shared); {
+			shared = shared[:len(shared)-1]
+		}
+	}
+	type ranked struct {
+		rank uint64
+		id   keyID
+	}
+	list := make([]ranked, len(ids))
+	for i, id := range ids {
+		var next [8]byte
+		copy(next[:], k.at(id)[len(shared):])
+		list[i] = ranked{binary.BigEndian.Uint64(next[:]), id}
+	}
+	slices.SortFunc(list, func(a, b ranked) int {
+		if a.rank != b.rank {
+			return cmp.Compare(a.rank, b.rank)
+		}
+		return bytes.Compare(k.at(a.id), k.at(b.id))
+	})
+	for i, r := range list {
+		ids[i] = r.id
+	}
+}
+
+// below counts the keys of a strand that are below key.
+func (k *keyList) below(strand []keyID, key []byte) int {
+	n, _ := slices.BinarySearchFunc(strand, key, func(id keyID, key []byte) int { return bytes.Compare(k.at(id), key) })
+	return n
+}
+
+// An arena holds strings of bytes, which never move.
+type arena struct {
+	chunks [][]byte
+	used   int // of the last chunk
+	last   place
+	spare  []byte // what a large string left unused of an earlier chunk
+}
+
+// A place is a chunk's number, from 1, and an offset. Later places are greater.
+type place uint64
+
+const (
+	nowhere                 place = 0
+	placeBytes, lengthBytes       = 8, 4
+)
+
+// reserve returns n bytes of zeros for the caller to fill.
+func (a *arena) reserve(n int) (place, []byte) {
+	if len(a.chunks) == 0 || a.used+lengthBytes+n > len(a.chunks[len(a.chunks)-1]) {
+		a.chunks, a.used = append(a.chunks, a.newChunk(lengthBytes+n)), 0
+	}
+	a.last = place(len(a.chunks))<<32 | place(a.used)
+	b := a.chunks[len(a.chunks)-1][a.used:]
+	binary.LittleEndian.PutUint32(b, uint32(n))
+	a.used += lengthBytes + n
+	return a.last, b[lengthBytes:][:n]
+}
+
+// newChunk returns at least n bytes. A large string gets a chunk of its own.
+func (a *arena) newChunk(n int) (chunk []byte) {
+	size := min(chunkBytesMin*(1+len(a.chunks)), chunkBytesMax)
+	switch last := len(a.chunks) - 1; {
+	case n > size/8:
+		if last >= 0 && len(a.chunks[last])-a.used > len(a.spare) {
+			a.spare = a.chunks[last][a.used:]
+		}
+		return make([]byte, n)
+	case n <= len(a.spare):
+		chunk, a.spare = a.spare, nil
+		return chunk
+	}
+	return make([]byte, size)
+}
+
+func (a *arena) at(p place) []byte {
+	b := a.chunks[p>>32-1][uint32(p):]
+	end := lengthBytes + binary.LittleEndian.Uint32(b)
+	return b[lengthBytes:end:end]
+}
+
+func (a *arena) first(p place) byte { return a.chunks[p>>32-1][uint32(p)] }

@@ -1,0 +1,60 @@
+package lsm
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+func TestKeysSortAsTheirBytesDo(t *testing.T) {
+	text := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 0, 0, 1, 0xff}), 0, 12) // zeros look like a short key's padding
+	rapid.Check(t, func(t *rapid.T) {
+		var keys keyList
+		var ids []keyID
+		shared := text.Draw(t, "shared")
+		for _, rest := range rapid.SliceOfN(text, 1, 40).Draw(t, "rests") {
+			ids = append(ids, keys.add(slices.Concat(shared, rest)))
+		}
+		want := slices.SortedFunc(slices.Values(ids), func(a, b keyID) int { return bytes.Compare(keys.at(a), keys.at(b)) })
+		if keys.sort(ids); !slices.EqualFunc(ids, want, func(a, b keyID) bool { return bytes.Equal(keys.at(a), keys.at(b)) }) {
+			t.Fatalf("got %v, want %v", ids, want)
+		}
+	})
+}
+
+// One iteration is a memtable of the usual size.
+func BenchmarkMemtable(b *testing.B) {
+	const keys, frameEdits = 400_000, 50
+	entries := make([]sstable.Entry, keys)
+	for i := range entries {
+		entries[i] = sstable.Entry{Key: fmt.Appendf(nil, "wagon/%08d/part/%04d", rand.N(keys), rand.N(10)), Value: make([]byte, 300)}
+	}
+	fill := func() *memtable {
+		m := newMemtable(nil, keys)
+		for frame := range slices.Chunk(entries, frameEdits) {
+			m.addAll(frame)
+		}
+		return m
+	}
+	b.Run("fill", func(b *testing.B) {
+		for b.Loop() {
+			fill()
+		}
+	})
+	b.Run("merge", func(b *testing.B) {
+		view := fill().view(new(sync.RWMutex))
+		for b.Loop() {
+			var m merge
+			for m.start(nil, []*memView{view}, nil); m.next(nil); {
+				m.stack.copies = append(m.stack.copies, m.stack.values[0]...)
+			}
+		}
+	})
+}

@@ -1,0 +1,246 @@
+package lsm
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// A stack is one key's entries, newest first, down to the first that is whole.
+type stack struct {
+	values         [][]byte
+	whole          bool
+	tally          uint64 // in a merge, no less than that of the newest
+	copies, folded []byte
+}
+
+func (s *stack) reset() {
+	clear(s.values) // they would keep a memtable alive
+	s.values, s.whole, s.tally, s.copies = s.values[:0], false, 0, s.copies[:0]
+}
+
+func (s *stack) push(value []byte, whole bool) { s.values, s.whole = append(s.values, value), whole }
+
+func (s *stack) pushCopy(e *sstable.Entry) {
+	s.copies = append(s.copies, e.Value...)
+	s.push(s.copies[len(s.copies)-len(e.Value):], e.Whole)
+}
+
+// fold returns the one value that does what the stack does. It is whole if the
+// stack is, or if the caller knows that there is nothing older.
+func (s *stack) fold(fold Fold, nothingOlder bool) (value []byte, err error) {
+	switch {
+	case len(s.values) == 0:
+		return nil, nil
+	case len(s.values) == 1 && (s.whole || !nothingOlder):
+		return s.values[0], nil
+	}
+	slices.Reverse(s.values)
+	changes := s.values
+	if len(changes[0]) == 0 {
+		changes = changes[1:]
+	}
+	s.folded, err = fold(s.folded[:0], changes, s.whole || nothingOlder)
+	return s.folded, err
+}
+
+// A source is entries in key order. Both ways of moving return the key at which
+// it then stands, or nil at its end.
+type source interface {
+	seek(key []byte) ([]byte, error)
+	// take adds the current key's entries to s, and moves on.
+	take(s *stack) ([]byte, error)
+}
+
+// A pieceSource reads a piece of a table.
+type pieceSource struct {
+	cursor sstable.Cursor
+	to     []byte
+	tally  uint64
+}
+
+func newPieceSource(p piece, skipAge uint64) *pieceSource {
+	s := &pieceSource{cursor: sstable.Cursor{SkipAge: skipAge}, to: p.to, tally: p.file.tally}
+	s.cursor.Reset(p.file.Table)
+	return s
+}
+
+func (p *pieceSource) key(found bool) ([]byte, error) {
+	if key := p.cursor.Entry().Key; found && bytes.Compare(key, p.to) < 0 {
+		return key, nil
+	}
+	return nil, p.cursor.Err()
+}
+
+func (p *pieceSource) seek(key []byte) ([]byte, error) { return p.key(p.cursor.Seek(key)) }
+
+func (p *pieceSource) take(s *stack) ([]byte, error) {
+	if e := p.cursor.Entry(); !s.whole {
+		s.pushCopy(e)
+		s.tally = max(s.tally, less(p.tally, e.Age))
+	}
+	return p.key(p.cursor.Next())
+}
+
+// A memView is a memtable as it was at one moment.
+type memView struct {
+	memtable *memtable
+	mu       *sync.RWMutex // guards memtable
+	keys     keyList
+	upTo     place
+	strands  [][]keyID
+}
+
+// view needs mu to be held for writing.
+func (m *memtable) view(mu *sync.RWMutex) *memView {
+	v := &memView{memtable: m, mu: mu, keys: m.keys, upTo: m.values.last}
+	for i := range m.orders {
+		o := &m.orders[i]
+		if o.sort(&m.keys); len(o.partial) > 0 {
+			v.strands = append(v.strands, o.partial)
+		}
+		v.strands = append(v.strands, o.full...)
+	}
+	return v
+}
+
+// A strandSource reads one strand of a memtable.
+type strandSource struct {
+	*memView
+	rest   []keyID
+	taken  int
+	warmed byte
+}
+
+func (s *strandSource) skip(n int) ([]byte, error) {
+	if s.rest = s.rest[n:]; len(s.rest) == 0 {
+		return nil, nil
+	}
+	return s.keys.at(s.rest[0]), nil
+}
+
+func (s *strandSource) seek(key []byte) ([]byte, error) { return s.skip(s.keys.below(s.rest, key)) }
+
+func (s *strandSource) take(into *stack) ([]byte, error) {
+	s.mu.RLock()
+	if s.taken++; s.taken%warmAhead == 0 {
+		s.warmed += s.memtable.warm(s.rest[1:min(len(s.rest), 1+warmAhead)])
+	}
+	s.memtable.gather(s.rest[0], nowhere, s.upTo, into)
+	s.mu.RUnlock()
+	into.tally = math.MaxUint64
+	return s.skip(1)
+}
+
+// A merge reads several sources as one.
+type merge struct {
+	since *uint64 // if not nil, blocks of that tally or less are left out
+
+	heads []head // a heap: the least key first, and of equal keys the newest
+	key   []byte
+	stack stack
+	taken int // keys so far, counted once for each source
+	err   error
+}
+
+type head struct {
+	key    []byte
+	age    int32
+	placed bool
+	source source
+}
+
+func (h *head) before(other *head) bool {
+	order := bytes.Compare(h.key, other.key)
+	return order < 0 || order == 0 && h.age < other.age
+}
+
+// start begins at from. Memtables and pieces are both oldest first.
+func (m *merge) start(from []byte, memtables []*memView, pieces []piece) {
+	m.heads = m.heads[:0]
+	for _, v := range slices.Backward(memtables) {
+		for _, strand := range v.strands {
+			if bytes.Compare(v.keys.at(strand[len(strand)-1]), from) >= 0 {
+				m.add(&strandSource{memView: v, rest: strand}, v.keys.at(strand[0]))
+			}
+		}
+	}
+	for _, p := range slices.Backward(pieces) {
+		switch {
+		case bytes.Compare(p.to, from) <= 0:
+		case m.since == nil:
+			m.add(newPieceSource(p, 0), p.from)
+		case p.file.tally > *m.since:
+			m.add(newPieceSource(p, p.file.tally-*m.since), p.from)
+		}
+	}
+	for i := len(m.heads)/2 - 1; i >= 0; i-- {
+		m.sink(i)
+	}
+	m.seek(from)
+}
+
+// add needs a key that is no higher than the source's first.
+func (m *merge) add(s source, key []byte) {
+	m.heads = append(m.heads, head{key: key, age: int32(len(m.heads)), source: s})
+}
+
+// place makes sure that the top of the heap stands at its key. A source is not
+// read until the merge gets as far as its lower bound.
+func (m *merge) place() {
+	for len(m.heads) > 0 && !m.heads[0].placed {
+		m.moved(m.heads[0].source.seek(m.heads[0].key))
+	}
+}
+
+// seek skips the keys below key.
+func (m *merge) seek(key []byte) {
+	for len(m.heads) > 0 && bytes.Compare(m.heads[0].key, key) < 0 {
+		m.moved(m.heads[0].source.seek(key))
+	}
+}
+
+// next gathers the entries of the next key, unless that is at or above to.
+func (m *merge) next(to []byte) bool {
+	if m.place(); len(m.heads) == 0 || !isBelow(m.heads[0].key, to) {
+		return false
+	}
+	m.key = append(m.key[:0], m.heads[0].key...)
+	m.stack.reset()
+	for same := true; same; same = len(m.heads) > 0 && bytes.Equal(m.heads[0].key, m.key) {
+		m.moved(m.heads[0].source.take(&m.stack))
+		m.place()
+		m.taken++
+	}
+	return m.err == nil
+}
+
+// moved restores the heap after its top has moved to key. An error empties it.
+func (m *merge) moved(key []byte, err error) {
+	switch last := len(m.heads) - 1; {
+	case err != nil:
+		m.heads, m.err = nil, err
+	case key == nil:
+		m.heads[0], m.heads[last] = m.heads[last], head{}
+		m.heads = m.heads[:last]
+	default:
+		m.heads[0].key, m.heads[0].placed = key, true
+	}
+	m.sink(0)
+}
+
+func (m *merge) sink(i int) {
+	for h := m.heads; 2*i+1 < len(h); {
+		child := 2*i + 1
+		if child+1 < len(h) && h[child+1].before(&h[child]) {
+			child++
+		}
+		if !h[child].before(&h[i]) {
+			return
+		}
+		h[i], h[child], i = h[child], h[i], child
+	}
+}

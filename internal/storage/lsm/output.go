@@ -1,0 +1,106 @@
+package lsm
+
+import (
+	"context"
+	"time"
+
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+const (
+	// lookBytes is how much work is done between looks at the time.
+	lookBytes = 16 << 10
+	// entryWork is what handling an entry costs, in bytes.
+	entryWork = 64
+)
+
+// An output is the new tables of one flush, compaction or ingest.
+type output struct {
+	tree     *Tree
+	ctx      context.Context
+	style    sstable.Style
+	fold     Fold
+	tally    uint64                        // of the newest that it may hold
+	bytesMax int64                         // of a table, if not zero
+	rest     func(taken int) time.Duration // after a slice of work
+
+	writer *sstable.Writer
+	ids    []uint64
+	pieces []piece
+	work   int
+	chore  signal.Chore
+}
+
+func (o *output) newID() uint64 {
+	o.ids = append(o.ids, o.tree.lastID.Add(1))
+	return o.ids[len(o.ids)-1]
+}
+
+func (o *output) add(e sstable.Entry) (err error) {
+	if o.writer == nil {
+		if o.writer, err = sstable.Create(o.tree.opts.FS, o.tree.path(tableName(o.newID())), o.style); err != nil {
+			return err
+		}
+	}
+	if err := o.writer.Add(e); err != nil {
+		return err
+	}
+	if o.bytesMax > 0 && o.writer.Size() >= o.bytesMax {
+		return o.cut()
+	}
+	return nil
+}
+
+// pace is told of each value that has been handled, whether or not it was added.
+func (o *output) pace(m *merge, value []byte) error {
+	if o.work += entryWork + len(value); o.work < lookBytes {
+		return nil
+	}
+	if o.work = 0; o.chore.Tired() {
+		o.chore.Rest(o.ctx, o.rest(m.taken))
+	}
+	if err := context.Cause(o.tree.ctx); err != nil {
+		return err
+	}
+	return context.Cause(o.ctx)
+}
+
+// cut finishes the table being written, if there is one.
+func (o *output) cut() error {
+	writer := o.writer
+	if o.writer = nil; writer == nil {
+		return nil
+	}
+	if err := writer.Close(); err != nil {
+		return err
+	}
+	return o.open(o.ids[len(o.ids)-1])
+}
+
+func (o *output) open(id uint64) error {
+	f, err := o.tree.openFile(id)
+	if err != nil {
+		return err
+	}
+	if f.Count() == 0 {
+		_ = f.Close()
+		return o.tree.opts.FS.Remove(o.tree.path(tableName(id)))
+	}
+	f.tally = o.tally
+	o.pieces = append(o.pieces, newPiece(f, f.span()))
+	return nil
+}
+
+// discard undoes an output that no manifest names. What it fails to remove, the next Open does.
+func (o *output) discard() {
+	if o.writer != nil {
+		o.writer.Abandon()
+	}
+	for _, p := range o.pieces {
+		_ = p.file.Close()
+	}
+	for _, id := range o.ids {
+		_ = o.tree.opts.FS.Remove(o.tree.path(tableName(id)))
+	}
+}

@@ -1,0 +1,109 @@
+package lsm
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/signal"
+)
+
+// Flushes and compactions are spread over the time in which their work builds up
+// again, so that a steady load costs the same in every second. See journal/even-compaction.md.
+const (
+	// On a small machine they rest for at least restMin after a slice, unless they are behind.
+	restMin = 2 * signal.Slice
+	// restMax sees that they end soon although edits come slowly, or have stopped.
+	restMax = 16 * signal.Slice
+	// However full the core, compaction has shareMin of it, and up to shareMax as it falls behind.
+	shareMin, shareMax = 0.03, 0.5
+)
+
+// An intake is how fast flushes bring bytes. Tree.mu guards it.
+type intake struct {
+	bytes int64         // in the last flush
+	took  time.Duration // for its memtable to fill
+	// credit is the flushed bytes that no compaction has yet been set against.
+	credit int64
+}
+
+func (t *Tree) tookIn(flushed []piece, took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.intake.bytes, t.intake.took = 0, took
+	for _, p := range flushed {
+		t.intake.bytes += p.bytes
+	}
+	t.intake.credit += t.intake.bytes
+}
+
+// timeFor returns how long that many more bytes will take to come.
+func (i intake) timeFor(bytes int64) time.Duration {
+	return time.Duration(min(float64(i.took)*float64(bytes)/float64(i.bytes+1), float64(time.Hour)))
+}
+
+// A timetable spreads a merge of about so many entries over some time.
+type timetable struct {
+	began   time.Time
+	lasts   time.Duration
+	entries float64
+}
+
+// rest returns how long a merge that has taken some of its entries can wait.
+func (tt timetable) rest(taken int) time.Duration {
+	due := tt.began.Add(time.Duration(float64(tt.lasts) * min(1, float64(taken)/(tt.entries+1))))
+	return min(max(time.Until(due), ifCramped(restMin)), restMax)
+}
+
+func ifCramped(rest time.Duration) time.Duration {
+	if signal.Cramped() {
+		return rest
+	}
+	return 0
+}
+
+// flushRest gives a flush most of the time that the next memtable should take to fill,
+// and hurries it if that fills sooner.
+func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
+	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.newest))}
+	return func(taken int) time.Duration {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		switch {
+		case t.awaited.Load() > 0 || len(t.frozen) > 1:
+			return 0
+		case t.active.bytes > t.opts.MemtableBytes*7/8:
+			return ifCramped(restMin)
+		}
+		return tt.rest(taken)
+	}
+}
+
+// compactionRest shortens as compactions fall behind, and is none well before
+// the tree is Crowded.
+func (t *Tree) compactionRest(pieces []piece, lasts time.Duration) func(taken int) time.Duration {
+	tt := timetable{began: time.Now(), lasts: lasts}
+	for _, p := range pieces {
+		tt.entries += float64(p.file.Count()) * float64(p.bytes) / float64(p.file.Size())
+	}
+	return func(taken int) time.Duration {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		v, rest := t.current, tt.rest(taken)
+		behind := t.behind(v)
+		switch {
+		case behind >= 1:
+			return 0
+		case t.excess(v, freshPercent*3/2) > t.intake.bytes:
+			rest = ifCramped(restMin / 4)
+		case t.excess(v, freshPercent) > t.intake.bytes || t.queued.Load() > 0:
+			rest = ifCramped(restMin)
+		}
+		return max(rest, t.opts.Slack.Upkeep(max(shareMin, shareMax*behind)))
+	}
+}
+
+// behind is 0 while the tree is within its bounds, and 1 when live edits are no reason to wait any longer.
+func (t *Tree) behind(v *version) float64 {
+	deep := float64(v.depth-depthMax) / (depthMax * 3 / 4)
+	over := t.excess(v, freshPercent)
+	return max(deep, float64(over)/float64(over-t.excess(v, 3*freshPercent)+1), 0)
+}

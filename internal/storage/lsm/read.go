@@ -1,0 +1,159 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// A search is what one Get works in.
+type search struct {
+	stack  stack
+	cursor sstable.Cursor
+}
+
+var searches = sync.Pool{New: func() any { return new(search) }}
+
+// reusedBytesMax keeps the buffers of a few large values from being held for all.
+const reusedBytesMax = 1 << 20
+
+// A Mark is the moment of a Reading. The zero Mark is before everything.
+type Mark struct {
+	epoch uint64
+	upTo  place // in the active memtable
+}
+
+// A Reading is a copy of a key's value or, unless it is whole, of the change to it since some Mark.
+type Reading struct {
+	Value   []byte // nil for none
+	Whole   bool
+	Entries int // that were folded into it
+	At      Mark
+}
+
+// Get returns a copy of key's value, or nil.
+func (t *Tree) Get(key []byte) ([]byte, error) {
+	r, err := t.GetSince(key, Mark{})
+	return r.Value, err
+}
+
+// GetSince reads only what has been applied to key since an earlier Reading of it,
+// if that is all that has happened to the tree. Otherwise it reads the whole value.
+func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
+	s := searches.Get().(*search)
+	defer func() {
+		if s.stack.reset(); cap(s.stack.copies)+cap(s.stack.folded) <= reusedBytesMax {
+			searches.Put(s)
+		}
+	}()
+	t.mu.RLock()
+	r.At = Mark{t.epoch, t.active.values.last}
+	if since.epoch == t.epoch {
+		t.active.find(key, since.upTo, &s.stack)
+		t.mu.RUnlock()
+		r.Whole = s.stack.whole
+	} else {
+		t.active.find(key, nowhere, &s.stack)
+		for _, m := range slices.Backward(t.frozen) {
+			m.find(key, nowhere, &s.stack)
+		}
+		v := t.use()
+		t.mu.RUnlock()
+		defer v.release()
+		if err := v.find(key, &s.stack, &s.cursor); err != nil {
+			return Reading{}, err
+		}
+		r.Whole = true
+	}
+	value, err := s.stack.fold(t.opts.Fold, r.Whole)
+	if err == nil && len(value) > 0 {
+		r.Value, r.Entries = bytes.Clone(value), len(s.stack.values)
+	}
+	return r, err
+}
+
+// A Walk goes forward through the keys that have a value, as they were when it
+// was made. It must be closed.
+type Walk struct {
+	fold      Fold
+	version   *version
+	memtables []*memView
+	partition *partition // that merge reads
+	merge     merge
+	to, value []byte
+	valid     bool
+	err       error
+}
+
+// Walk returns a walk that stands nowhere until Seek.
+func (t *Tree) Walk() *Walk {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	w := &Walk{fold: t.opts.Fold, version: t.use()}
+	for _, m := range t.frozen {
+		w.memtables = append(w.memtables, m.view(&t.mu))
+	}
+	w.memtables = append(w.memtables, t.active.view(&t.mu))
+	return w
+}
+
+// Seek moves to the first key at or after from, which must be above every key
+// that the walk has stood at or passed. The walk then ends before to, unless that is nil.
+func (w *Walk) Seek(from, to []byte) bool {
+	if w.to = to; w.partition != nil && isBelow(from, w.partition.to) {
+		w.merge.seek(from)
+	} else {
+		w.enter(from)
+	}
+	return w.Next()
+}
+
+func (w *Walk) enter(from []byte) {
+	w.partition = w.version.partitionOf(from)
+	w.merge.start(from, w.memtables, w.partition.pieces)
+}
+
+// Next moves to the next key, and reports whether there is one.
+func (w *Walk) Next() bool {
+	for w.valid = false; !w.valid && w.Err() == nil; {
+		end := w.partition.to
+		switch last := end == nil || !isBelow(end, w.to); {
+		case last && w.merge.next(w.to), !last && w.merge.next(end):
+			w.value, w.err = w.merge.stack.fold(w.fold, true)
+			w.valid = len(w.value) > 0 && w.err == nil
+		case last:
+			return false
+		default:
+			w.enter(end)
+		}
+	}
+	return w.valid
+}
+
+// Valid reports whether the walk stands at a key.
+func (w *Walk) Valid() bool { return w.valid }
+
+// Key returns the current key, which lasts until the walk moves.
+func (w *Walk) Key() []byte { return w.merge.key }
+
+// Value returns the current value, which lasts until the walk moves.
+func (w *Walk) Value() []byte { return w.value }
+
+// Err returns the error that ended the walk early, if one did.
+func (w *Walk) Err() error {
+	if w.err != nil {
+		return w.err
+	}
+	return w.merge.err
+}
+
+// Close ends the walk, and returns Err.
+func (w *Walk) Close() error {
+	if w.version != nil {
+		w.version.release()
+	}
+	w.version, w.valid = nil, false
+	return w.Err()
+}

@@ -1,0 +1,55 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+)
+
+// reshape splits large partitions and joins small ones. It rewrites no table.
+func (t *Tree) reshape(partitions []partition, bytesMax int64) (reshaped []partition) {
+	for _, p := range partitions {
+		last := len(reshaped) - 1
+		if last >= 0 && t.joinable(&reshaped[last], &p, bytesMax) {
+			reshaped[last] = partition{span: span{reshaped[last].from, p.to}}.with(slices.Concat(reshaped[last].pieces, p.pieces)...)
+		} else {
+			reshaped = p.appendSplit(reshaped, bytesMax)
+		}
+	}
+	return reshaped
+}
+
+func (t *Tree) joinable(low, high *partition, bytesMax int64) bool {
+	return low.bytes()+high.bytes() < bytesMax/4 &&
+		!slices.ContainsFunc(t.opts.Fences, func(fence []byte) bool { return bytes.Equal(fence, high.from) })
+}
+
+// appendSplit splits only where a piece begins, so that little of a base table is
+// kept for one half after the other has been compacted.
+func (p partition) appendSplit(partitions []partition, bytesMax int64) []partition {
+	if max(p.baseBytes, p.freshBytes) <= bytesMax { // their sum swings with each compaction
+		return append(partitions, p)
+	}
+	var at []byte
+	smaller := p.bytes() / 4 // the least that a half may have
+	for _, candidate := range p.pieces {
+		if below := p.bytesBelow(candidate.from); min(below, p.bytes()-below) > smaller {
+			at, smaller = candidate.from, min(below, p.bytes()-below)
+		}
+	}
+	if at == nil {
+		return append(partitions, p)
+	}
+	partitions = partition{span: span{p.from, at}}.with(p.pieces...).appendSplit(partitions, bytesMax)
+	return partition{span: span{at, p.to}}.with(p.pieces...).appendSplit(partitions, bytesMax)
+}
+
+func (p *partition) bytesBelow(key []byte) (n int64) {
+	for _, piece := range p.pieces {
+		if !isBelow(key, piece.to) {
+			n += piece.bytes
+		} else if isBelow(piece.from, key) {
+			n += newPiece(piece.file, span{piece.from, key}).bytes
+		}
+	}
+	return n
+}

@@ -1,0 +1,97 @@
+package lsm
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+func tallied(files vfs.FS) Options {
+	opts := options(files)
+	opts.Tally = func(note []byte) uint64 {
+		n, _ := strconv.Atoi(string(note))
+		return uint64(n)
+	}
+	return opts
+}
+
+// wantSince checks that a walk since a note finds each change made after it, and returns how many keys it found.
+func (s *subject) wantSince(note int) (keys int) {
+	s.t.Helper()
+	w, got := s.WalkSince(uint64(note)), map[string]string{}
+	for w.Seek(nil, nil); w.Valid(); w.Next() {
+		got[string(w.Key())] = string(w.Value())
+	}
+	must(s.t, w.Close())
+	for key, value := range s.want {
+		if added := strings.TrimPrefix(value, s.notes[note][key]); !strings.HasSuffix(got[key], added) {
+			s.t.Fatalf("key %s gained %q since note %d, and the walk found %q", key, added, note, got[key])
+		}
+	}
+	return len(got)
+}
+
+// forgetAges rewrites the manifest as a binary that knows no ages would.
+func (s *subject) forgetAges() {
+	s.flush()
+	s.Close()
+	var m manifest
+	must(s.t, disk.LoadUpTo(s.opts.FS, s.path(manifestName), manifestFormat, &m))
+	for _, p := range m.Partitions {
+		for i := range p.Pieces {
+			p.Pieces[i].Age = 0
+		}
+	}
+	must(s.t, disk.SaveAs(s.opts.FS, s.path(manifestName), manifestFormat, m))
+	s.open(s.opts)
+}
+
+func TestNoEntrySeemsOlderThanItIs(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSubject(t, tallied(vfs.NewMem()), seed)
+			var durable []int // a restart loses other notes
+			for range 150 {
+				if s.step(12_000); s.random.IntN(50) == 0 {
+					s.forgetAges()
+				}
+				durable = append(durable, noted(s.Tree))
+				s.wantSince(durable[max(0, len(durable)-1-s.random.IntN(20))])
+			}
+		})
+	}
+}
+
+func TestOldEntriesStayOldThroughCompactionsAndRestarts(t *testing.T) {
+	const keys, edits, blockKeys = 20_000, 5, smallBlockBytes / 20
+	s := newSubject(t, tallied(vfs.NewMem()), 1)
+	set := func(n int) {
+		s.want[string(key(n))] = fmt.Sprintf("%016x", s.random.Uint64())
+		s.Apply([]sstable.Entry{{Key: key(n), Value: []byte(s.want[string(key(n))]), Whole: true}})
+	}
+	for n := range keys {
+		set(n)
+	}
+	s.flush()
+	for n := range edits {
+		set(n * keys / edits)
+		s.flush()
+	}
+	must(t, s.Compact(t.Context()))
+	s.Close()
+	s.open(s.opts)
+	// Each compaction may spread a block's age over one more, and the tree makes some of its own.
+	if found := s.wantSince(1); found > 3*edits*blockKeys || s.SizeSince(1) > s.Size()/6 {
+		t.Errorf("%d edits made %d keys new, and %d bytes of %d", edits, found, s.SizeSince(1), s.Size())
+	}
+	if found := s.wantSince(1 + edits); found > 0 {
+		t.Errorf("%d keys are newer than the last flush", found)
+	}
+}

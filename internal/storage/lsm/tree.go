@@ -1,0 +1,241 @@
+// Package lsm is a sorted map on a disk, for values that are changed far more
+// often than they are read. A change is stored as it comes, and is folded into
+// what is older only by a read or a compaction.
+//
+// Entries go into a memtable. The keys are cut into a few dozen partitions, and
+// a flush lays one table over each. A partition is rewritten only when those
+// tables are about as large as its base, so an entry is written about
+// twice. Reads stay cheap, as every filter and index is in memory.
+// journal/storage-layout.md says why this is not a library's.
+//
+// The tree has no log. What survives a crash is some flush, and its note says which.
+package lsm
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/dict"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// A Fold appends to b the one change that does all the given ones, which are
+// oldest first and not empty. It must be associative. If whole is set nothing
+// is older, and the result is the key's value; it may then be empty, for none.
+type Fold func(b []byte, changes [][]byte, whole bool) ([]byte, error)
+
+// Options says where a tree is and how it behaves. Of the functions, only Fold is needed.
+type Options struct {
+	FS            vfs.FS
+	Dir           string
+	MemtableBytes int64
+	// Phase, from 0 to 1, brings a small tree's first compaction forward, and so all later ones.
+	Phase float64
+	// MustExist makes a missing tree an error that wraps disk.ErrDamaged.
+	MustExist bool
+	ReadOnly  bool
+	// Fences, in order, part keys that are used so differently that they should
+	// never share a table.
+	Fences [][]byte
+	Fold   Fold
+	// FoldUnder gives the Fold for a flush or a compaction, whose tables will never
+	// be durable with an earlier note than this one.
+	FoldUnder func(note []byte) Fold
+	// Tally measures how far a note has come, for WalkSince. It must never fall.
+	Tally func(note []byte) uint64
+	// Remember returns what Past should give when note replaces earlier, whose past is given.
+	Remember func(past, earlier, note []byte) []byte
+	// Expired says that a compaction may drop a key. All that lie between two such keys are such too.
+	Expired func(key []byte) bool
+	// Check, if not nil, may refuse the tree by its note, before any file is changed.
+	Check func(note []byte) error
+	// BeforeFlushed is called before a flush becomes durable.
+	BeforeFlushed func() error
+	// Slack, if not nil, gives compaction its time while it is not behind.
+	Slack *signal.Slack
+	// OnFailure is told of the error after which nothing more is flushed.
+	OnFailure func(error)
+
+	denseFrom int64 // a test's, in place of the usual
+}
+
+// usualKeys guesses how many keys fill a memtable, for when the last was not full.
+func (o Options) usualKeys() int {
+	const entryBytes = 320
+	if o.ReadOnly {
+		return 0
+	}
+	return int(o.MemtableBytes / entryBytes)
+}
+
+var errClosed = errors.New("the tree is closed")
+
+// A Tree is safe for concurrent use.
+type Tree struct {
+	opts    Options
+	learner dict.Learner // of a large tree's blocks
+
+	// These are held across I/O, and are channels so that a wait can be given up.
+	compacting chan struct{} // to take pieces away or change partitions' bounds
+	installing chan struct{} // to change current
+
+	mu      sync.RWMutex
+	active  *memtable
+	frozen  []*memtable // oldest first
+	flushed Flush
+	current *version
+	intake  intake
+	epoch   uint64 // from 1, and raised whenever active or current is replaced
+
+	lastID             atomic.Uint64
+	awaited, queued    atomic.Int32 // calls to Await and to Compact
+	fellDue            atomic.Bool  // for its fresh bytes, in this run
+	toFlush, toCompact signal.Nudge
+	installed          signal.Broadcast
+	ctx                context.Context // ends when the tree closes or fails
+	stop               context.CancelCauseFunc
+	workers, closers   sync.WaitGroup
+	closing            sync.Once
+}
+
+// Open opens or makes the tree in opts.Dir.
+func Open(opts Options) (_ *Tree, err error) {
+	if opts.Slack == nil {
+		opts.Slack = new(signal.Slack)
+	}
+	t := &Tree{
+		opts: opts, epoch: 1, compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
+		active: newMemtable(opts.Fences, opts.usualKeys()), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
+	}
+	if t.current, err = t.load(); err != nil {
+		return nil, err
+	}
+	t.ctx, t.stop = context.WithCancelCause(context.Background())
+	if opts.Check != nil {
+		err = opts.Check(t.Note())
+	}
+	if err == nil && !opts.ReadOnly {
+		err = t.sweep()
+	}
+	if err != nil {
+		t.Close()
+		return nil, err
+	}
+	if opts.ReadOnly {
+		return t, nil
+	}
+	t.toCompact.Send()
+	t.workers.Go(func() { t.work(t.toFlush, t.flushOldest) })
+	t.workers.Go(func() { t.work(t.toCompact, t.compactOnce) })
+	return t, nil
+}
+
+// work repeats step after each nudge, for as long as it finds something to do.
+func (t *Tree) work(nudge signal.Nudge, step func() (bool, error)) {
+	for t.ctx.Err() == nil {
+		select {
+		case <-t.ctx.Done():
+		case <-nudge:
+			if worked, err := step(); err != nil {
+				_ = t.fail(err)
+			} else if worked {
+				nudge.Send()
+			}
+		}
+	}
+}
+
+// fail stops the tree for good: a failed sync is never tried again. It returns err.
+func (t *Tree) fail(err error) error {
+	if t.ctx.Err() == nil && t.opts.OnFailure != nil {
+		t.opts.OnFailure(err)
+	}
+	t.stop(err)
+	t.installed.Send()
+	return err
+}
+
+// Close drops what has not been flushed. Every other call must have returned.
+func (t *Tree) Close() {
+	t.closing.Do(func() {
+		t.stop(errClosed)
+		t.workers.Wait()
+		t.current.release()
+		t.closers.Wait()
+	})
+}
+
+func (t *Tree) foldUnder(note []byte) Fold {
+	if t.opts.FoldUnder == nil {
+		return t.opts.Fold
+	}
+	return t.opts.FoldUnder(note)
+}
+
+// use returns the current version, which must be released. It needs mu.
+func (t *Tree) use() *version {
+	t.current.users.Add(1)
+	return t.current
+}
+
+func (t *Tree) useCurrent() *version {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.use()
+}
+
+// Apply adds entries, which readers see all at once, and returns the size of the
+// memtable. A whole entry with no value deletes its key. Apply never waits:
+// callers must Freeze a memtable that is full, and heed Crowded.
+func (t *Tree) Apply(entries []sstable.Entry) (memtableBytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.active.addAll(entries)
+	return t.active.bytes
+}
+
+// Crowded reports whether flushes or compactions must catch up before more is
+// applied. If so, eased is closed when it is worth asking again.
+func (t *Tree) Crowded() (eased <-chan struct{}, crowded bool) {
+	eased = t.installed.Next()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	held := t.active.bytes
+	for _, m := range t.frozen {
+		held += m.bytes
+	}
+	return eased, len(t.frozen) > 0 && held > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
+}
+
+// Note returns the note of the last flush or ingest that is durable.
+func (t *Tree) Note() []byte {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.current.note
+}
+
+// Size returns the bytes in the tree's tables.
+func (t *Tree) Size() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.current.fileBytes
+}
+
+// Entries estimates how many entries a walk through the tree would read.
+func (t *Tree) Entries() uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n := uint64(len(t.active.newest))
+	for _, m := range t.frozen {
+		n += uint64(len(m.newest))
+	}
+	for _, f := range t.current.files {
+		n += f.Count()
+	}
+	return n
+}

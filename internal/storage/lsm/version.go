@@ -1,0 +1,164 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// A span is the keys from one up to but not including another. A nil to has no end.
+type span struct{ from, to []byte }
+
+func isBelow(key, to []byte) bool { return to == nil || bytes.Compare(key, to) < 0 }
+
+func (s span) holds(key []byte) bool { return bytes.Compare(key, s.from) >= 0 && isBelow(key, s.to) }
+
+func (s span) overlaps(other span) bool {
+	return isBelow(s.from, other.to) && isBelow(other.from, s.to)
+}
+
+func (s span) within(other span) span {
+	if bytes.Compare(other.from, s.from) > 0 {
+		s.from = other.from
+	}
+	if other.to != nil && isBelow(other.to, s.to) {
+		s.to = other.to
+	}
+	return s
+}
+
+// A file is a table of the tree's. It is closed when no version has it.
+type file struct {
+	*sstable.Table
+	id       uint64
+	tally    uint64 // its blocks' ages count back from this
+	versions atomic.Int32
+}
+
+func (f *file) span() span {
+	from, to := f.Bounds()
+	return span{from, to}
+}
+
+// A piece is the part of a table that one partition uses. It is the whole table
+// unless the partition's bounds have changed since that was begun.
+type piece struct {
+	file *file
+	span
+	bytes int64
+}
+
+func newPiece(f *file, s span) piece {
+	return piece{f, s, max(1, f.BytesBefore(s.to)-f.BytesBefore(s.from))}
+}
+
+// A partition is a span of keys that is compacted on its own. It never changes.
+type partition struct {
+	span
+	pieces []piece // oldest first
+	// A piece is fresh if it lies over an older one, or has a filter, which takes
+	// memory. The others are the base.
+	baseBytes, freshBytes int64
+	freshPieces           int
+}
+
+// with returns p with whatever it spans of some newer pieces.
+func (p partition) with(pieces ...piece) partition {
+	p.pieces = slices.Clip(p.pieces)
+	for _, added := range pieces {
+		if !added.overlaps(p.span) {
+			continue
+		}
+		if s := added.within(p.span); !bytes.Equal(s.from, added.from) || !bytes.Equal(s.to, added.to) {
+			added = newPiece(added.file, s)
+		}
+		if added.file.Filtered() || slices.ContainsFunc(p.pieces, func(older piece) bool { return older.overlaps(added.span) }) {
+			p.freshBytes, p.freshPieces = p.freshBytes+added.bytes, p.freshPieces+1
+		} else {
+			p.baseBytes += added.bytes
+		}
+		p.pieces = append(p.pieces, added)
+	}
+	return p
+}
+
+func (p *partition) bytes() int64 { return p.baseBytes + p.freshBytes }
+
+// A version is the tables at one moment, and the note that describes them.
+type version struct {
+	tree       *Tree
+	partitions []partition // in order, and spanning every key
+	annals
+	files map[uint64]*file
+	users atomic.Int32
+
+	fileBytes, baseBytes, freshBytes int64
+	depth                            int // the most pieces in a partition
+}
+
+// newVersion returns a version with one user.
+func (t *Tree) newVersion(partitions []partition, a annals) *version {
+	v := &version{tree: t, partitions: partitions, annals: a, files: map[uint64]*file{}}
+	v.users.Store(1)
+	for _, p := range partitions {
+		v.baseBytes, v.freshBytes, v.depth = v.baseBytes+p.baseBytes, v.freshBytes+p.freshBytes, max(v.depth, len(p.pieces))
+		for _, piece := range p.pieces {
+			if f := piece.file; v.files[f.id] == nil {
+				v.files[f.id], v.fileBytes = f, v.fileBytes+f.Size()
+				f.versions.Add(1)
+			}
+		}
+	}
+	return v
+}
+
+// release leaves the closing of tables to the background. Closing one that has been
+// removed frees its pages and blocks, which takes milliseconds, and there may be a hundred.
+func (v *version) release() {
+	if v.users.Add(-1) > 0 {
+		return
+	}
+	var unused []*file
+	for _, f := range v.files {
+		if f.versions.Add(-1) == 0 {
+			unused = append(unused, f)
+		}
+	}
+	if len(unused) > 0 {
+		v.tree.closers.Go(func() { v.tree.closeAll(unused) })
+	}
+}
+
+func (t *Tree) closeAll(files []*file) {
+	var chore signal.Chore
+	for _, f := range files {
+		if chore.Tired() {
+			chore.Rest(t.ctx, restMax) // the log's syncs wait for the file system too
+		}
+		_ = f.Close() // it was only read
+	}
+}
+
+func (v *version) partitionOf(key []byte) *partition {
+	return &v.partitions[sort.Search(len(v.partitions), func(i int) bool { return isBelow(key, v.partitions[i].to) })]
+}
+
+// find adds key's entries to s.
+func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor) error {
+	hash, pieces := sstable.HashOf(key), v.partitionOf(key).pieces
+	for i := len(pieces) - 1; i >= 0 && !s.whole; i-- {
+		if p := &pieces[i]; p.file.MayHold(hash) && p.holds(key) {
+			e, err := cursor.Find(p.file.Table, key)
+			if err != nil {
+				return err
+			} else if e != nil {
+				s.pushCopy(e)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+// Package sstable writes and reads files of sorted entries, which never change
+// once written.
+//
+// A file is a run of data blocks, a summary block, and four bytes each of the
+// table's Stamp, the summary's size and magic. The summary holds the first key, the number of
+// entries, an index of the blocks, a filter of the keys and perhaps a book of phrases.
+// It stays in memory, so finding a key takes one read, and not finding one
+// usually takes none.
+package sstable
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+const (
+	// The last byte of magic is the format's version. A table with no book keeps the second.
+	magic, booklessMagic = "DST\x03", "DST\x02"
+	footerBytes          = 12
+	// The first format had no stamp. It is read as if that were zero.
+	unstampedMagic, stampBytes = "DST\x01", 4
+)
+
+// An Entry is a key's value, or a change to whatever older tables hold for it.
+type Entry struct {
+	Key, Value []byte
+	Whole      bool
+	// Age is how much older the entry is than its table, by any measure. A block keeps
+	// only the least of its entries' ages, so one may read younger than it was written.
+	Age uint64
+}
+
+// appendEntry leaves out the start of the key, as far as it is the previous one's.
+func appendEntry(b, previous []byte, e Entry) []byte {
+	shared, sized := sharedBytes(previous, e.Key), uint64(len(e.Value))<<1
+	if e.Whole {
+		sized |= 1
+	}
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(shared)), uint64(len(e.Key)-shared))
+	return append(append(binary.AppendUvarint(b, sized), e.Key[shared:]...), e.Value...)
+}
+
+func sharedBytes(a, b []byte) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// entries steps through what appendEntry wrote.
+type entries struct {
+	Entry
+	rest []byte
+	bad  bool
+}
+
+func (e *entries) start(b []byte) { e.Key, e.rest, e.bad = e.Key[:0], b, false }
+
+func (e *entries) number() uint64 {
+	n, size := binary.Uvarint(e.rest)
+	e.rest, e.bad = e.rest[max(size, 0):], e.bad || size <= 0
+	return n
+}
+
+func (e *entries) next() bool {
+	if len(e.rest) == 0 {
+		return false
+	}
+	shared, unshared, sized := e.number(), e.number(), e.number()
+	if left := uint64(len(e.rest)); e.bad || shared > uint64(len(e.Key)) || unshared > left || sized>>1 > left-unshared {
+		e.rest, e.bad = nil, true
+		return false
+	}
+	end := unshared + sized>>1
+	e.Key = append(e.Key[:shared], e.rest[:unshared]...)
+	e.Value, e.Whole, e.rest = e.rest[unshared:end:end], sized&1 == 1, e.rest[end:]
+	return true
+}
+
+// nextFrom moves on to the first entry at or after key.
+func (e *entries) nextFrom(key []byte) bool {
+	for e.next() {
+		if bytes.Compare(e.Key, key) >= 0 {
+			return true
+		}
+	}
+	return false
+}

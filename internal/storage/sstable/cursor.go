@@ -1,0 +1,108 @@
+package sstable
+
+import "bytes"
+
+// readAheadMax bounds what a cursor reads at once. A merge may have a hundred.
+const readAheadMax = 64 << 10
+
+// A Cursor moves forward through a table. The zero value needs Reset.
+type Cursor struct {
+	// SkipAge, unless it is zero, hides the blocks of that age or more from Seek and Next.
+	SkipAge uint64
+
+	table        *Table
+	index, block entries
+	valid        bool
+	err          error
+
+	plain  []byte
+	window []byte // of the file
+	offset int64  // of the window
+}
+
+// Reset stands c before the start of t, and keeps its buffers.
+func (c *Cursor) Reset(t *Table) { c.table, c.valid, c.err, c.window = t, false, nil, c.window[:0] }
+
+// Entry returns the current entry, which lasts until the cursor moves.
+func (c *Cursor) Entry() *Entry { return &c.block.Entry }
+
+// Err returns the error that stopped the cursor, if one did.
+func (c *Cursor) Err() error { return c.err }
+
+// Seek moves on to the first entry at or after key, and reports whether there is one.
+func (c *Cursor) Seek(key []byte) bool {
+	switch {
+	case c.valid && bytes.Compare(c.block.Key, key) >= 0:
+		return true
+	case c.valid && bytes.Compare(key, c.index.Key) < 0:
+	case c.err != nil || !c.table.index.seek(&c.index, key) || !c.skipOld() || !c.load():
+		c.valid = false
+		return false
+	}
+	c.valid = c.block.nextFrom(key) || c.nextBlock()
+	return c.valid
+}
+
+// Next moves to the next entry, and reports whether there is one.
+func (c *Cursor) Next() bool {
+	c.valid = c.valid && (c.block.next() || c.nextBlock())
+	return c.valid
+}
+
+// Find returns key's entry in t, or nil. It is Reset and Seek, but never reads a second block.
+func (c *Cursor) Find(t *Table, key []byte) (*Entry, error) {
+	if c.Reset(t); t.index.seek(&c.index, key) && c.load() && c.block.nextFrom(key) && bytes.Equal(c.block.Key, key) {
+		return c.Entry(), nil
+	}
+	c.sound()
+	return nil, c.err
+}
+
+func (c *Cursor) nextBlock() bool {
+	for c.sound() && c.index.next() && c.skipOld() && c.load() {
+		if c.block.next() {
+			return true
+		}
+	}
+	return false
+}
+
+// skipOld moves the index on to a block that is not hidden, if there is one.
+func (c *Cursor) skipOld() bool {
+	for c.SkipAge > 0 && parseAge(c.index.Value) >= c.SkipAge {
+		if !c.index.next() {
+			return false
+		}
+	}
+	return true
+}
+
+// sound reports whether the entries so far were well formed.
+func (c *Cursor) sound() bool {
+	if c.block.bad {
+		c.err, c.block.bad = c.table.damagedAt(parseExtent(c.index.Value).offset), false
+	}
+	return c.err == nil
+}
+
+// load unpacks the block at which the index stands.
+func (c *Cursor) load() bool {
+	x := parseExtent(c.index.Value)
+	if end := c.offset + int64(len(c.window)); x.offset < c.offset || x.offset+x.length > end {
+		ahead := x
+		if x.offset <= end && x.offset > c.offset { // it is reading straight on
+			ahead.length = max(x.length, min(4*int64(len(c.window)), readAheadMax, c.table.dataBytes-x.offset))
+		}
+		if c.window, c.err = c.table.read(c.window, ahead); c.err != nil {
+			return false
+		}
+		c.offset = x.offset
+	}
+	var intact bool
+	if c.plain, intact = c.table.unpack(c.plain, c.window[x.offset-c.offset:][:x.length], x.offset); !intact {
+		c.err = c.table.damagedAt(x.offset)
+	}
+	c.block.start(c.plain)
+	c.block.Age = parseAge(c.index.Value)
+	return intact
+}

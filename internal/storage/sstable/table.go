@@ -1,0 +1,143 @@
+package sstable
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/dict"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+// A Table is an open file of entries. It is safe for concurrent use.
+type Table struct {
+	filter          filter
+	index           index
+	first           []byte
+	book            dict.Book
+	file            vfs.File
+	path            string
+	size, dataBytes int64
+	count           uint64
+	stamp           Stamp
+}
+
+// Open reads the summary of the table at path. If the table is missing or
+// is not what was written, the error wraps disk.ErrDamaged, as those of reads do.
+func Open(files vfs.FS, path string) (*Table, error) {
+	f, err := files.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+	} else if err != nil {
+		return nil, err
+	}
+	t := &Table{file: f, path: path}
+	if err := t.readSummary(); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return t, nil
+}
+
+func (t *Table) readSummary() error {
+	info, err := t.file.Stat()
+	if err != nil {
+		return err
+	}
+	t.size = info.Size()
+	footer, err := t.read(nil, extent{t.size - footerBytes, footerBytes})
+	if err != nil {
+		return err
+	}
+	length, version := int64(binary.BigEndian.Uint32(footer[4:])), string(footer[8:])
+	switch t.dataBytes = t.size - footerBytes - length; version {
+	case magic, booklessMagic:
+		t.stamp = Stamp(binary.BigEndian.Uint32(footer))
+	case unstampedMagic:
+		t.dataBytes += stampBytes
+	default:
+		return t.damagedAt(t.size - footerBytes)
+	}
+	block, err := t.read(nil, extent{t.dataBytes, length})
+	if err != nil {
+		return err
+	}
+	summary, intact := t.unpack(block, block, t.dataBytes)
+	r := codec.NewReader(summary)
+	t.first, t.count = bytes.Clone(r.Bytes()), r.Uint()
+	index, indexed := parseIndex(r.Bytes(), t.dataBytes)
+	t.index, t.filter = index, bytes.Clone(r.Bytes())
+	if version == magic {
+		t.book = dict.ReadBook(r)
+	}
+	if !intact || !indexed || r.Done() != nil || len(t.filter)%bucketBytes != 0 {
+		return t.damagedAt(t.dataBytes)
+	}
+	return nil
+}
+
+// read returns bytes that must be there, in buf if that is large enough.
+func (t *Table) read(buf []byte, x extent) ([]byte, error) {
+	if x.offset < 0 {
+		return nil, t.damagedAt(0)
+	}
+	buf = slices.Grow(buf[:0], int(x.length))[:x.length]
+	switch n, err := t.file.ReadAt(buf, x.offset); {
+	case n == len(buf):
+		return buf, nil
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	}
+	return nil, t.damagedAt(x.offset)
+}
+
+func (t *Table) damagedAt(offset int64) error {
+	return fmt.Errorf("%s at byte %d: %w", t.path, offset, disk.ErrDamaged)
+}
+
+// Close releases the file.
+func (t *Table) Close() error { return t.file.Close() }
+
+// Size returns the bytes in the file.
+func (t *Table) Size() int64 { return t.size }
+
+// Stamp returns what tells this table from others.
+func (t *Table) Stamp() Stamp { return t.stamp }
+
+// Count returns the number of entries.
+func (t *Table) Count() uint64 { return t.count }
+
+// Bounds returns the first key, and the least that is above the last.
+func (t *Table) Bounds() (from, to []byte) { return t.first, t.index.end }
+
+// Filtered reports whether the table has a filter.
+func (t *Table) Filtered() bool { return len(t.filter) > 0 }
+
+// MayHold is false only if the table has no key with that hash.
+func (t *Table) MayHold(h Hash) bool { return t.filter.mayHold(h) }
+
+// BytesBefore returns about how much of the file holds keys below key.
+func (t *Table) BytesBefore(key []byte) int64 {
+	var e entries
+	if !t.index.seek(&e, key) {
+		return t.size
+	}
+	return parseExtent(e.Value).offset
+}
+
+// BytesYounger returns the bytes in the blocks of less than that age. It reads no block.
+func (t *Table) BytesYounger(age uint64) (n int64) {
+	var e entries
+	for e.start(t.index.encoded); e.next(); {
+		if parseAge(e.Value) < age {
+			n += parseExtent(e.Value).length
+		}
+	}
+	return n
+}

@@ -1,0 +1,212 @@
+package sstable
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+)
+
+const path, blockBytes = "/1.sst", 8 << 10
+
+var filtered = Style{Packing: Quick, BlockBytes: blockBytes, Filtered: true}
+
+func must(t rapid.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func write(t rapid.TB, style Style, entries []Entry) vfs.FS {
+	files := vfs.NewMem()
+	w, err := Create(files, path, style)
+	must(t, err)
+	for _, e := range entries {
+		must(t, w.Add(e))
+	}
+	must(t, w.Close())
+	return files
+}
+
+func numbered(n, valueBytes int) (entries []Entry) {
+	for i := range n {
+		entries = append(entries, Entry{Key: fmt.Appendf(nil, "%07d", i), Value: bytes.Repeat([]byte{byte(i)}, valueBytes)})
+	}
+	return entries
+}
+
+func same(a *Entry, b Entry) bool {
+	return a != nil && bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Whole == b.Whole
+}
+
+func TestATableGivesBackWhatWasWritten(t *testing.T) {
+	// Few letters make keys that are each other's prefixes, and equal to the index's.
+	aKey := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 1, 6)
+	rapid.Check(t, func(t *rapid.T) {
+		var entries []Entry
+		for range rapid.IntRange(0, 200).Draw(t, "entries") {
+			key, size := aKey.Draw(t, "key"), rapid.SampledFrom([]int{0, 1, 100, blockBytes / 2, 3 * blockBytes}).Draw(t, "size")
+			entries = append(entries, Entry{Key: key, Value: bytes.Repeat(key, size)[:size], Whole: rapid.Bool().Draw(t, "whole")})
+		}
+		slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Key, b.Key) })
+		entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) })
+		style := Style{Packing: rapid.SampledFrom([]Packing{Quick, Dense}).Draw(t, "packing"), BlockBytes: blockBytes, Filtered: rapid.Bool().Draw(t, "filtered")}
+		table, err := Open(write(t, style, entries), path)
+		must(t, err)
+		defer table.Close()
+
+		var finder, walker Cursor
+		walker.Reset(table)
+		at, valid := 0, walker.Seek(nil)
+		for valid && at < len(entries) && same(walker.Entry(), entries[at]) {
+			key := aKey.Draw(t, "sought")
+			i, held := slices.BinarySearchFunc(entries, key, func(e Entry, key []byte) int { return bytes.Compare(e.Key, key) })
+			found, err := finder.Find(table, key)
+			if must(t, err); held != (found != nil) || held && !(same(found, entries[i]) && table.MayHold(HashOf(key))) {
+				t.Fatalf("looking for %v found %v", key, found)
+			}
+			if rapid.IntRange(0, 9).Draw(t, "move") == 9 {
+				at, valid = max(at, i), walker.Seek(key)
+			} else {
+				at, valid = at+1, walker.Next()
+			}
+		}
+		if must(t, walker.Err()); valid || at != len(entries) {
+			t.Fatalf("the cursor went wrong at entry %d of %d", at, len(entries))
+		}
+	})
+}
+
+func TestACursorSkipsOnlyBlocksWhoseEntriesAreAllOld(t *testing.T) {
+	const perBlock, old = 4, 1000
+	entries := numbered(25*perBlock, blockBytes/perBlock-10)
+	for i := range entries {
+		entries[i].Age = old + uint64(i%perBlock)
+	}
+	entries[5].Age, entries[50].Age, entries[51].Age = 0, old-1, 7
+	table, err := Open(write(t, filtered, entries), path)
+	must(t, err)
+	c := Cursor{SkipAge: old}
+	c.Reset(table)
+	var got []string
+	for ok := c.Seek(nil); ok; ok = c.Next() {
+		got = append(got, fmt.Sprint(c.Entry().Value[0], ":", c.Entry().Age))
+	}
+	if must(t, c.Err()); fmt.Sprint(got) != "[4:0 5:0 6:0 7:0 48:7 49:7 50:7 51:7]" {
+		t.Errorf("it found %v", got)
+	}
+	if young := table.BytesYounger(old); young == 0 || young > table.dataBytes/10 || table.BytesYounger(old+1) != table.dataBytes {
+		t.Errorf("%d bytes of %d are young", young, table.dataBytes)
+	}
+}
+
+func TestAFilterPassesFewKeysThatItLacks(t *testing.T) {
+	const n = 100_000
+	table, err := Open(write(t, filtered, numbered(n, 0)), path)
+	must(t, err)
+	passed := 0
+	for i := range n {
+		if table.MayHold(HashOf(fmt.Appendf(nil, "%07d", n+i))) {
+			passed++
+		}
+	}
+	if passed > n/500 {
+		t.Errorf("%d of %d", passed, n)
+	}
+}
+
+func TestKeysOutOfOrderAreRefused(t *testing.T) {
+	w, err := Create(vfs.NewMem(), path, Style{Packing: Quick, BlockBytes: blockBytes})
+	must(t, errors.Join(err, w.Add(Entry{Key: []byte("b")})))
+	if w.Add(Entry{Key: []byte("b")}) == nil || w.Close() == nil {
+		t.Error("a key was taken twice")
+	}
+}
+
+func readThrough(files vfs.FS) error {
+	table, err := Open(files, path)
+	if err != nil {
+		return err
+	}
+	defer table.Close()
+	var c Cursor
+	c.Reset(table)
+	for ok := c.Seek(nil); ok; ok = c.Next() {
+		table.MayHold(HashOf(c.Entry().Key))
+	}
+	return c.Err()
+}
+
+func TestDamageToAnyByteIsNoticed(t *testing.T) {
+	files := write(t, filtered, numbered(20, 1000))
+	sound, err := disk.ReadFile(files, path)
+	must(t, errors.Join(err, readThrough(files)))
+	for i := range sound {
+		must(t, disk.WriteFile(files, path, slices.Clone(sound)))
+		if disktest.Flip(t, files, path, i); !errors.Is(readThrough(files), disk.ErrDamaged) {
+			t.Fatalf("a flip of byte %d gave %v", i, readThrough(files))
+		}
+		if must(t, disk.WriteFile(files, path, slices.Clone(sound[:i]))); !errors.Is(readThrough(files), disk.ErrDamaged) {
+			t.Fatalf("a cut at byte %d gave %v", i, readThrough(files))
+		}
+	}
+}
+
+func TestAnotherTablesBlockIsNoticed(t *testing.T) {
+	entries := numbered(20, 1000)
+	files, other := write(t, filtered, entries), write(t, filtered, entries)
+	table, err := Open(files, path)
+	must(t, err)
+	own, err := disk.ReadFile(files, path)
+	must(t, err)
+	stray, err := disk.ReadFile(other, path)
+	must(t, err)
+	copy(own, stray[:table.dataBytes])
+	if must(t, disk.WriteFile(files, path, own)); !errors.Is(readThrough(files), disk.ErrDamaged) {
+		t.Errorf("reading gave %v", readThrough(files))
+	}
+}
+
+// The checksums are right, so that the bytes reach the decoders.
+func FuzzBlocks(f *testing.F) {
+	f.Add(appendEntry(nil, nil, Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
+	f.Fuzz(func(t *testing.T, block, moreIndex []byte) {
+		files := vfs.NewMem()
+		w, err := Create(files, path, Style{Packing: Quick, BlockBytes: blockBytes})
+		must(t, errors.Join(err, w.Add(Entry{Key: []byte("k")})))
+		w.plain, w.index = slices.Clone(block), slices.Clone(moreIndex)
+		must(t, w.Close())
+		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {
+			t.Fatal(err)
+		}
+	})
+}
+
+func FuzzSummary(f *testing.F) {
+	p := packer{style: Style{Packing: Dense}}
+	block := p.append(nil, appendEntry(nil, nil, Entry{Key: []byte("k")}))
+	index := appendEntry(nil, nil, Entry{Key: []byte("l"), Value: extent{0, int64(len(block) + checksumBytes)}.append(nil)})
+	summary := codec.AppendBytes(codec.AppendUint(codec.AppendBytes(nil, "k"), 1), index)
+	f.Add(block, codec.AppendBytes(summary, newFilter([]Hash{1})))
+	f.Fuzz(func(t *testing.T, packed, summary []byte) {
+		b := binary.BigEndian.AppendUint32(slices.Clone(packed), Stamp(0).checksum(packed, 0))
+		dataBytes := len(b)
+		b = append(append(b, byte(unpacked)), summary...)
+		b = binary.BigEndian.AppendUint32(b, Stamp(0).checksum(b[dataBytes:], int64(dataBytes)))
+		files := vfs.NewMem()
+		must(t, disk.WriteFile(files, path, append(binary.BigEndian.AppendUint32(b, uint32(len(b)-dataBytes)), unstampedMagic...)))
+		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {
+			t.Fatal(err)
+		}
+	})
+}

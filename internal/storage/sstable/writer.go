@@ -1,0 +1,146 @@
+package sstable
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/dict"
+)
+
+const (
+	writeBytes = 128 << 10
+	// Starting to sync as a table grows keeps the log's syncs from queueing behind it.
+	syncBytes = 512 << 10
+)
+
+// A Style is how a table is written.
+type Style struct {
+	Packing Packing
+	// BlockBytes is about what a read must unpack. Half as much takes a tenth more disk.
+	BlockBytes int
+	// Filtered is for a table that will be asked for many keys that it lacks.
+	Filtered bool
+	// Learner, unless it is nil, is shown the blocks, and its book packs those that it suits.
+	Learner *dict.Learner
+}
+
+// A Writer makes a table. It remembers its first error, and Close returns it.
+type Writer struct {
+	file  vfs.File
+	style Style
+	stamp Stamp
+	err   error
+
+	packer         packer
+	plain          []byte // the block being filled
+	age            uint64 // its least
+	unwritten      []byte
+	size           int64 // of the blocks made so far
+	first, last    []byte
+	index, indexed []byte // and its last key
+	blocks, count  int
+	hashes         []Hash
+}
+
+// Create starts a table at path.
+func Create(files vfs.FS, path string, style Style) (*Writer, error) {
+	f, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
+	return &Writer{file: f, style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32), packer: newPacker(style)}, nil
+}
+
+// Add appends an entry. Keys must come in increasing order, and none is empty.
+func (w *Writer) Add(e Entry) error {
+	if bytes.Compare(e.Key, w.last) <= 0 {
+		w.err = cmp.Or(w.err, fmt.Errorf("add %q to a table after %q", e.Key, w.last))
+	}
+	if w.err != nil {
+		return w.err
+	}
+	previous := w.last
+	if w.count++; w.count == 1 {
+		w.first = bytes.Clone(e.Key)
+	} else if len(w.plain)+len(e.Value)/2 >= w.style.BlockBytes {
+		w.endBlock(e.Key[:sharedBytes(w.last, e.Key)+1])
+		previous = nil
+	}
+	if len(w.plain) == 0 || e.Age < w.age {
+		w.age = e.Age
+	}
+	w.plain = appendEntry(w.plain, previous, e)
+	w.last = append(w.last[:0], e.Key...)
+	if w.style.Filtered {
+		w.hashes = append(w.hashes, HashOf(e.Key))
+	}
+	return w.err
+}
+
+// endBlock needs a key that is above all of the block's.
+func (w *Writer) endBlock(above []byte) {
+	var encoded [3 * binary.MaxVarintLen64]byte
+	block := w.seal(w.packer.append(w.unwritten, w.plain)).append(encoded[:0])
+	if w.age > 0 {
+		block = codec.AppendUint(block, w.age)
+	}
+	if w.blocks%stride == 0 {
+		w.indexed = w.indexed[:0]
+	}
+	w.index = appendEntry(w.index, w.indexed, Entry{Key: above, Value: block})
+	w.plain, w.indexed, w.blocks = w.plain[:0], append(w.indexed[:0], above...), w.blocks+1
+	if len(w.unwritten) >= writeBytes {
+		w.write()
+	}
+}
+
+// seal adds a checksum to b, which is w.unwritten and then a packing and a payload.
+func (w *Writer) seal(b []byte) extent {
+	before := len(w.unwritten)
+	w.unwritten = binary.BigEndian.AppendUint32(b, w.stamp.checksum(b[before:], w.size))
+	block := extent{w.size, int64(len(w.unwritten) - before)}
+	w.size += block.length
+	return block
+}
+
+func (w *Writer) write() {
+	if w.err == nil {
+		_, w.err = w.file.Write(w.unwritten)
+	}
+	w.unwritten = w.unwritten[:0]
+}
+
+// Size returns about how large the table is so far.
+func (w *Writer) Size() int64 { return w.size }
+
+// Close finishes and syncs the table, but not its folder.
+func (w *Writer) Close() error {
+	if w.count > 0 {
+		w.endBlock(append(w.last, 0))
+	}
+	summary := codec.AppendUint(codec.AppendBytes(append(w.unwritten, byte(unpacked)), w.first), w.count)
+	summary = codec.AppendBytes(codec.AppendBytes(summary, w.index), newFilter(w.hashes))
+	version := booklessMagic
+	if book := w.packer.book(); book != nil {
+		summary, version = book.AppendBook(summary), magic
+	}
+	length := w.seal(summary).length
+	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.stamp))
+	w.unwritten = append(binary.BigEndian.AppendUint32(w.unwritten, uint32(length)), version...)
+	if w.write(); w.err == nil {
+		w.err = w.file.Sync()
+	}
+	return errors.Join(w.err, w.file.Close())
+}
+
+// Abandon releases the file without finishing it.
+func (w *Writer) Abandon() { _ = w.file.Close() }

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"sync"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// A Batch is a set of writes that readers see all at once.
+type Batch struct {
+	entries          []sstable.Entry
+	bytes            []byte // of the records' keys and values
+	clock, watermark []causal.Dot
+	copies           causal.Copies
+	store            *Store
+}
+
+var batches = sync.Pool{New: func() any { return new(Batch) }}
+
+// reusedBytesMax keeps one large batch from being held for ever.
+const reusedBytesMax = 1 << 20
+
+// NewBatch returns an empty batch.
+func (s *Store) NewBatch() *Batch {
+	b := batches.Get().(*Batch)
+	b.store = s
+	return b
+}
+
+func (b *Batch) set(key, value []byte) {
+	b.entries = append(b.entries, sstable.Entry{Key: key, Value: value, Whole: true})
+}
+
+func (b *Batch) delete(key []byte) { b.set(key, nil) }
+
+func (b *Batch) record(key string, c causal.Change, whole bool) {
+	start := len(b.bytes)
+	b.bytes = appendRecordKey(b.bytes, key)
+	middle := len(b.bytes)
+	if len(c.Adds) > 0 || !whole {
+		b.bytes = c.Append(b.bytes)
+	}
+	b.entries = append(b.entries, sstable.Entry{Key: b.bytes[start:middle], Value: b.bytes[middle:], Whole: whole})
+}
+
+// Change applies c to a record without reading it. A record that is left empty is gone.
+func (b *Batch) Change(key string, c causal.Change) { b.record(key, c, false) }
+
+// Put replaces a record whole. No change may come between the read that r is
+// from and the commit.
+func (b *Batch) Put(key string, r causal.Record) {
+	b.record(key, causal.Change{Adds: r.Versions}, true)
+}
+
+// Enqueue notes that d is a tombstone of key's, to be trimmed once it is stable.
+func (b *Batch) Enqueue(d causal.Dot, key string) { b.set(dotKey(tableQueue, d), []byte(key)) }
+
+// Dequeue undoes Enqueue.
+func (b *Batch) Dequeue(d causal.Dot) { b.delete(dotKey(tableQueue, d)) }
+
+// Pend notes a pending removal.
+func (b *Batch) Pend(d causal.Dot, key string) { b.set(dotKey(tablePending, d), []byte(key)) }
+
+// Unpend undoes Pend.
+func (b *Batch) Unpend(d causal.Dot) { b.delete(dotKey(tablePending, d)) }
+
+// SaveReceipt keeps the answer to an idempotent write.
+func (b *Batch) SaveReceipt(era uint64, id, receipt []byte) { b.set(receiptKey(era, id), receipt) }
+
+// RaiseClock makes the stored clock cover d.
+func (b *Batch) RaiseClock(d causal.Dot) {
+	if last := len(b.clock) - 1; last >= 0 && b.clock[last].Origin == d.Origin {
+		b.clock = b.clock[:last]
+	}
+	b.clock = append(b.clock, d)
+}
+
+// NoteCopies makes the stored copies include c.
+func (b *Batch) NoteCopies(c causal.Copies) { b.copies = c }
+
+// RaiseWatermark makes the stored watermark cover w.
+func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermark, w.Dots()...) }
+
+// Commit applies the batch, which brings the store up to the given position in
+// the edit log, or zero if it has no entry there. The batch is then spent.
+func (b *Batch) Commit(position uint64) {
+	s := b.store
+	s.mu.Lock()
+	s.progress.raise(position, b.clock, b.watermark, b.copies)
+	if s.tree.Apply(b.entries) >= s.flushAt {
+		s.tree.Freeze(s.progress.append(nil))
+		s.flushAt = s.memtableBytes
+	}
+	s.mu.Unlock()
+	if cap(b.bytes) <= reusedBytesMax {
+		clear(b.entries)
+		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], clock: b.clock[:0]}
+		batches.Put(b)
+	}
+}

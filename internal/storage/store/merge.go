@@ -1,0 +1,57 @@
+package store
+
+import (
+	"sync"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/lsm"
+)
+
+// chainMax is how many changes a record may gather before it is worth rewriting whole.
+const chainMax = 32
+
+var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}
+
+// A folder folds changes, and drops the ancestors of what is stable.
+type folder struct{ stable causal.Clock }
+
+// foldUnder goes by a note's watermark, since a crash may lose any later one (R10).
+func foldUnder(note []byte) lsm.Fold { return folder{progressOf(note).Watermark}.fold }
+
+// fold is a lsm.Fold. Only records have changes: all else is set whole.
+func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+	if len(changes) == 1 && causal.OnlyAdds(changes[0]) { // as most of a transfer does
+		return append(b, changes[0]...), nil
+	}
+	parser := parsers.Get().(*causal.Parser)
+	defer parsers.Put(parser)
+	defer parser.Reset()
+	var folded causal.Change
+	for i, encoded := range changes {
+		change, err := parser.Change(encoded)
+		if err != nil {
+			return nil, damaged("record", err)
+		}
+		if i == 0 {
+			folded = change
+		} else {
+			folded = folded.Then(change)
+		}
+		if whole {
+			// Concurrent edits remove the same dot, and only one of them finds it.
+			folded.Removes = folded.Removes[:0]
+		}
+	}
+	if whole {
+		// Nobody needs a stable version's ancestors (R10), and they are a tenth of the disk.
+		for i := range folded.Adds {
+			if v := &folded.Adds[i]; len(v.Ancestors) > 0 && f.stable.Covers(v.Dot) {
+				v.Ancestors = nil
+			}
+		}
+	}
+	if len(folded.Adds) == 0 && len(folded.Removes) == 0 {
+		return b, nil
+	}
+	return folded.Append(b), nil
+}

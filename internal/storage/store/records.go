@@ -1,0 +1,163 @@
+package store
+
+import (
+	"bytes"
+	"context"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/lsm"
+)
+
+func parseRecord(parser *causal.Parser, value []byte) (causal.Record, error) {
+	change, err := parser.Change(value)
+	return causal.Record{Versions: change.Adds}, damaged("record", err)
+}
+
+// Get returns a key's record, which is empty if there is none. Other callers may
+// be given the same memory, so it must not be changed.
+func (s *Store) Get(key string) (causal.Record, error) {
+	last := s.hot.get(key)
+	reading, err := s.tree.GetSince(appendRecordKey(make([]byte, 0, 1+len(key)), key), last.at)
+	if err != nil {
+		return causal.Record{}, s.checked(err)
+	}
+	now, err := last.then(reading)
+	if err != nil {
+		return causal.Record{}, s.checked(err)
+	}
+	if (reading.Whole || reading.Value != nil) && max(now.entries, last.entries) >= hotEntries {
+		s.hot.put(key, now)
+	}
+	if now.entries/chainMax > (now.entries-reading.Entries)/chainMax && s.opts.OnUntidy != nil {
+		s.opts.OnUntidy(key)
+	}
+	return now.record, nil
+}
+
+// Records walks the records in key order, as they were when it was made.
+type Records struct {
+	store  *Store
+	it     *lsm.Walk
+	news   *lsm.Walk // what was flushed after known was reached, if anything is ignored
+	known  causal.Clock
+	key    []byte
+	parser causal.Parser
+	err    error
+}
+
+// Records returns a walk that stands at the first key at or after from. It
+// must be closed, and only then says whether it met an error.
+func (s *Store) Records(from string) *Records {
+	w := &Records{store: s, it: s.tree.Walk()}
+	w.it.Seek(appendRecordKey(nil, from), afterRecords)
+	return w
+}
+
+var afterRecords = []byte{tableRecords + 1}
+
+// Valid reports whether the walk stands at a record.
+func (w *Records) Valid() bool { return w.it.Valid() && w.err == nil }
+
+// Err returns the error that ended the walk early, if one did.
+func (w *Records) Err() error {
+	if w.err != nil {
+		return w.err
+	}
+	return w.it.Err()
+}
+
+// Next moves to the next record.
+func (w *Records) Next() { w.it.Next() }
+
+// SkipTo moves forward to the first key at or after key.
+func (w *Records) SkipTo(key string) {
+	if w.key = appendRecordKey(w.key[:0], key); w.Valid() && bytes.Compare(w.it.Key(), w.key) < 0 {
+		w.it.Seek(w.key, afterRecords)
+	}
+}
+
+// Key returns the current key.
+func (w *Records) Key() string { return string(w.it.Key()[1:]) }
+
+// Peek returns the current record, which lasts only until the walk moves.
+func (w *Records) Peek() causal.Record { return w.parse(&w.parser, w.it.Value()) }
+
+// Record returns a copy of the current record.
+func (w *Records) Record() causal.Record {
+	return w.parse(new(causal.Parser), bytes.Clone(w.it.Value()))
+}
+
+func (w *Records) parse(parser *causal.Parser, value []byte) causal.Record {
+	parser.Reset()
+	r, err := parseRecord(parser, value)
+	if err != nil {
+		w.err = err
+		return causal.Record{}
+	}
+	return r
+}
+
+// Close ends the walk.
+func (w *Records) Close() error {
+	if w.news != nil {
+		_ = w.news.Close() // SkipOld has seen any error that mattered
+	}
+	if err := w.it.Close(); w.err == nil {
+		w.err = err
+	}
+	return w.store.checked(w.err)
+}
+
+// A Queued tombstone is trimmed once its dot is stable.
+type Queued struct {
+	Dot causal.Dot
+	Key string
+}
+
+// Queue returns up to limit entries whose dots are covered by upTo and not by
+// after, in dot order.
+func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
+	it := s.tree.Walk()
+	var queued []Queued
+	for _, last := range upTo.Beyond(after).Dots() {
+		first, end := last, last
+		first.Counter, end.Counter = after[last.Origin]+1, last.Counter+1
+		for ok := it.Seek(dotKey(tableQueue, first), dotKey(tableQueue, end)); ok && len(queued) < limit; ok = it.Next() {
+			queued = append(queued, Queued{parseDotKey(it.Key()), string(it.Value())})
+		}
+		if len(queued) == limit || it.Err() != nil {
+			break
+		}
+	}
+	return queued, s.checked(it.Close())
+}
+
+// QueuedBeyond visits the queued dots that clock does not cover, and seeks past the rest.
+func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) error {
+	it, end := s.tree.Walk(), []byte{tableQueue + 1}
+	for ok := it.Seek([]byte{tableQueue}, end); ok; {
+		if d := parseDotKey(it.Key()); clock.Covers(d) {
+			d.Counter = clock[d.Origin] + 1
+			ok = it.Seek(dotKey(tableQueue, d), end)
+		} else if err := visit(d); err != nil {
+			_ = it.Close() // the first error is the one that explains
+			return err
+		} else {
+			ok = it.Next()
+		}
+	}
+	return s.checked(it.Close())
+}
+
+// QueueLength counts the queue by reading it. A long outage can queue millions.
+func (s *Store) QueueLength() (n int, err error) {
+	const stepEntries = 256
+	var chore signal.Chore
+	err = s.each([]byte{tableQueue}, func(_, _ []byte) {
+		if n++; n%stepEntries == 0 {
+			chore.Step(context.Background())
+		}
+	})
+	return n, err
+}

@@ -1,0 +1,168 @@
+// Package store keeps a replica's records in a tree.
+//
+// An edit is applied without reading its record: it is written as a change,
+// and the tree folds changes when it reads or compacts. The tree has no log.
+// Instead every flush carries the log position and the clock that it brings, so
+// whatever survives a crash describes itself, and the edit log supplies the rest.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+)
+
+// Options says where a store is and whom it tells about trouble. The functions
+// may be nil, and must not block on the store.
+type Options struct {
+	FS     vfs.FS
+	Dir    string
+	Memory int64 // bytes for the memtables, indexes and filters
+	// Phase, from 0 to 1, shifts the flushes by that part of a memtable. Every member
+	// takes the same edits, so all would otherwise flush at the same moments.
+	Phase float64
+	// MustExist makes a missing store an error that wraps disk.ErrDamaged.
+	MustExist bool
+	ReadOnly  bool
+	// BeforeFlushed is called before a flush becomes durable. It must sync the
+	// edit log, so that the store is never durable ahead of it.
+	BeforeFlushed func() error
+	// OnUntidy is told of a record that is worth rewriting whole.
+	OnUntidy func(key string)
+	// Slack, if not nil, gives compaction its time while it is not behind.
+	Slack *signal.Slack
+	// OnFailure is told of errors in the background, and of damage.
+	OnFailure func(error)
+}
+
+// A Store is safe for concurrent use.
+type Store struct {
+	tree          *lsm.Tree
+	hot           *hotRecords
+	opts          Options
+	memtableBytes int64
+	lastFlush     chan lsm.Flush // holds one, unless a flush is being begun or tables ingested
+	era           atomic.Uint64  // of receipts
+
+	mu       sync.Mutex // keeps progress in step with the memtable
+	progress Progress
+	flushAt  int64 // the size at which this memtable is full
+}
+
+const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
+
+// Open opens or makes the store in opts.Dir.
+func Open(opts Options) (*Store, error) {
+	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1)}
+	s.lastFlush <- 0
+	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
+	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
+	if err := s.open(); err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	return s, nil
+}
+
+func (s *Store) open() (err error) {
+	o := s.opts
+	names, _ := o.FS.List(o.Dir) // the tree meets the same trouble, and reports it
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }) {
+		return wrongFormat(1)
+	}
+	s.tree, err = lsm.Open(lsm.Options{
+		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
+		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
+		BeforeFlushed: o.BeforeFlushed, Slack: o.Slack, OnFailure: o.OnFailure,
+		Tally: tally, Remember: remember,
+		Check: func(note []byte) (err error) {
+			s.progress, err = parseProgress(note)
+			return err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	era, err := s.getNumber([]byte{tableEra})
+	if s.era.Store(era); err != nil {
+		s.tree.Close()
+	}
+	return err
+}
+
+// checked reports damage that a read found, and returns the read's error.
+func (s *Store) checked(err error) error {
+	if errors.Is(err, disk.ErrDamaged) && s.opts.OnFailure != nil {
+		s.opts.OnFailure(err)
+	}
+	return err
+}
+
+// Close releases the store. What was not flushed is left to the edit log.
+func (s *Store) Close() error {
+	s.tree.Close()
+	return nil
+}
+
+// Crowded reports whether flushes or compactions must catch up before more is
+// committed. If so, eased is closed when it is worth asking again.
+func (s *Store) Crowded() (eased <-chan struct{}, crowded bool) { return s.tree.Crowded() }
+
+// Flush waits until every committed batch is durable without the edit log.
+func (s *Store) Flush(ctx context.Context) error {
+	f, err := s.beginFlush(ctx, func(lsm.Flush) error { return nil })
+	if err != nil {
+		return err
+	}
+	return s.tree.Await(ctx, f)
+}
+
+// beginFlush first waits for the flush before it, since each one queues a memtable
+// whether or not its caller gives up. No other begins until meanwhile returns.
+func (s *Store) beginFlush(ctx context.Context, meanwhile func(lsm.Flush) error) (f lsm.Flush, err error) {
+	select {
+	case f = <-s.lastFlush:
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+	defer func() { s.lastFlush <- f }()
+	if err := s.tree.Await(ctx, f); err != nil {
+		return f, err
+	}
+	s.mu.Lock()
+	f = s.tree.Freeze(s.progress.append(nil))
+	s.mu.Unlock()
+	return f, meanwhile(f)
+}
+
+// Checkpoint makes dir a store that holds at least every batch committed so
+// far. Its tables are links, so it is quick, and it outlives a restart.
+func (s *Store) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
+	if err := s.Flush(ctx); err != nil {
+		return err
+	}
+	return s.tree.Checkpoint(ctx, files, dir)
+}
+
+// Compact rewrites the whole store, giving back the space of removed records.
+func (s *Store) Compact(ctx context.Context) error {
+	if err := s.Flush(ctx); err != nil {
+		return err
+	}
+	return s.tree.Compact(ctx)
+}
+
+// Size returns the bytes in the store's tables.
+func (s *Store) Size() int64 { return s.tree.Size() }
+
+// Entries estimates how many entries a pass over the store would read.
+func (s *Store) Entries() uint64 { return s.tree.Entries() }

@@ -1,0 +1,181 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// ErrDropped says that a cursor's next entry is no longer in the log.
+var ErrDropped = errors.New("the log no longer holds those entries")
+
+// readEntriesMax bounds what one call to Next returns from memory.
+const readEntriesMax = 1024
+
+// A Cursor reads the log in delivery order. It holds no entries and no files,
+// so a slow reader costs nothing and needs no closing.
+type Cursor struct {
+	log      *Log
+	position uint64
+	window   reader
+	// kept reads own edits that have left the window, before position is reached.
+	kept *reader
+}
+
+// From returns a cursor whose first entry is the one at position.
+func (l *Log) From(position uint64) *Cursor {
+	return &Cursor{log: l, position: position, window: reader{stream: l.window}}
+}
+
+// Position returns the position of the next entry in the window.
+func (c *Cursor) Position() uint64 { return c.position }
+
+// Next returns the next few entries, or none at the end of the log. They are
+// shared, and must not be changed. Own edits that have left the window have
+// no position.
+func (c *Cursor) Next() ([]Entry, error) {
+	entries, err := c.next()
+	c.log.checkDamage(err)
+	return entries, err
+}
+
+func (c *Cursor) next() ([]Entry, error) {
+	if c.kept != nil {
+		entries, err := c.kept.read(c.kept.position)
+		for i := range entries {
+			entries[i].Position = 0
+		}
+		if len(entries) > 0 || err != nil {
+			return entries, err
+		}
+		// A segment that leaves the window just now is missed. The caller sees
+		// the gap in the counters, and asks again.
+		oldest, _ := c.log.window.oldest()
+		c.kept, c.position = nil, oldest.first
+	}
+	entries, inMemory := c.log.recent(c.position)
+	if !inMemory {
+		var err error
+		if entries, err = c.window.read(c.position); err != nil {
+			return nil, err
+		}
+	}
+	c.position += uint64(len(entries))
+	return entries, nil
+}
+
+// Seek returns a cursor at or before the entries that hold the wanted dots,
+// and those of the dots that the log does not hold. If reach is not zero, it
+// looks back only about that many entries.
+func (l *Log) Seek(wanted []causal.Dot, reach uint64) (c *Cursor, missing []causal.Dot) {
+	position, wanted := l.seekRecent(wanted)
+	var floor uint64
+	if head := l.Head(); reach != 0 && head > reach {
+		floor = head - reach
+	}
+	var kept *reader
+	for _, d := range wanted {
+		if at, found := l.window.locate(d, floor); found {
+			position = min(position, at)
+		} else if at, found := l.kept.locate(d, 0); !found || reach != 0 {
+			missing = append(missing, d)
+		} else if kept == nil || at < kept.position {
+			kept = &reader{stream: l.kept, position: at}
+		}
+	}
+	c = l.From(position)
+	c.kept = kept
+	return c, missing
+}
+
+// seekRecent finds wanted dots in memory, and returns those that are not there.
+func (l *Log) seekRecent(wanted []causal.Dot) (position uint64, rest []causal.Dot) {
+	l.mu.Lock()
+	chunks, position := slices.Clone(l.tail.chunks), l.head+1
+	l.mu.Unlock()
+	sought := make(map[causal.Origin]uint64, len(wanted))
+	for _, d := range wanted {
+		sought[d.Origin] = d.Counter
+	}
+	for e := range newestFirst(chunks) {
+		if len(sought) == 0 {
+			break
+		}
+		if counter, ok := sought[e.First.Origin]; ok && e.First.Counter <= counter {
+			delete(sought, e.First.Origin)
+			if counter <= e.Last().Counter {
+				position = e.Position
+			} else {
+				rest = append(rest, causal.Dot{Origin: e.First.Origin, Counter: counter})
+			}
+		}
+	}
+	for o, counter := range sought {
+		rest = append(rest, causal.Dot{Origin: o, Counter: counter})
+	}
+	return position, slices.Clip(rest)
+}
+
+// A reader walks one stream's files, remembering where the next block starts.
+type reader struct {
+	stream   *stream
+	position uint64 // of the block at offset
+	segment  uint64
+	offset   int64
+}
+
+// read returns the rest of the block that holds position.
+func (r *reader) read(position uint64) ([]Entry, error) {
+	first, next, err := r.stream.containing(position)
+	if err != nil || position >= next {
+		return nil, err
+	}
+	if r.segment != first || r.position > position {
+		r.segment, r.position, r.offset = first, first, 0
+	}
+	f, err := r.stream.files.Open(r.stream.path(first))
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, _, err = r.stream.containing(position); err == nil {
+			err = damagedAt(position)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	for {
+		start, err := readAt(f, r.offset, headerBytes, r.position)
+		if err != nil {
+			return nil, err
+		}
+		h, ok := parseHeader(start)
+		if !ok || h.first != r.position || h.entries == 0 {
+			return nil, damagedAt(r.position)
+		}
+		var entries []Entry
+		if position < h.first+uint64(h.entries) {
+			block, err := readAt(f, r.offset, headerBytes+h.length, h.first)
+			if err != nil {
+				return nil, err
+			}
+			if entries, err = r.unpack(block, h.first); err != nil {
+				return nil, err
+			}
+		}
+		r.position += uint64(h.entries)
+		r.offset += int64(headerBytes + h.length)
+		if entries != nil {
+			return entries[position-h.first:], nil
+		}
+	}
+}
+
+func (r *reader) unpack(block []byte, first uint64) ([]Entry, error) {
+	h, payload, ok := parseBlock(block)
+	if !ok {
+		return nil, damagedAt(first)
+	}
+	return r.stream.packer.unpack(h, payload)
+}

@@ -1,0 +1,162 @@
+package wal
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
+)
+
+// Reserve waits until entries of the given size can be appended within the
+// log's bounds on memory and disk. What is larger than the whole limit is let
+// into an empty log.
+func (l *Log) Reserve(ctx context.Context, size int) error {
+	return l.progressed.Until(ctx, func() (bool, error) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		used := l.Size() + l.unwritten
+		// Two segments are left for own edits on their way out of the window.
+		fits := used == 0 || used+int64(size) <= l.opts.Limit-2*l.window.segmentBytes
+		if fits && l.unwritten < unwrittenBytesMax {
+			l.roomWanted = 0
+			return true, l.err
+		}
+		l.roomWanted = int64(size)
+		l.toShed.Send()
+		if l.unwritten > 0 { // an idle write would only wake this again
+			l.toWrite.Send()
+		}
+		return false, l.err
+	})
+}
+
+// crowded reports whether entries must go whether or not they are stable. It
+// is true well before Reserve has to wait.
+func (l *Log) crowded(roomWanted int64) bool {
+	return l.Size()+roomWanted > l.opts.Limit-4*l.window.segmentBytes
+}
+
+// Trim lets the log drop what stable covers, once the store holds it durably
+// (R10). With flush set, it makes the store do so now. The log keeps stable.
+func (l *Log) Trim(stable causal.Clock, flush bool) {
+	l.mu.Lock()
+	l.stable, l.flushToTrim = stable, flush
+	l.mu.Unlock()
+	l.toShed.Send()
+}
+
+func (l *Log) shed() error {
+	for chore := new(signal.Chore); ; chore.Step(context.Background()) {
+		dropped, err := l.shedSegment()
+		if err != nil {
+			return fmt.Errorf("drop old log entries: %w", err)
+		}
+		if !dropped {
+			return nil
+		}
+		l.progressed.Send()
+	}
+}
+
+func anyMember(causal.MemberID) bool { return true }
+
+// shedSegment drops the one segment that is least needed, if any should go.
+func (l *Log) shedSegment() (dropped bool, err error) {
+	l.mu.Lock()
+	stable, flush, crowded, err := l.stable, l.flushToTrim, l.crowded(l.roomWanted), l.err
+	l.mu.Unlock()
+	if err != nil {
+		return false, err
+	}
+	kept, _ := l.kept.oldest()
+	oldest, sealed := l.window.oldest()
+	switch {
+	case !kept.empty() && !kept.beyond(stable, anyMember):
+		return true, l.dropKept()
+	case !oldest.empty() && !oldest.beyond(stable, anyMember) && (sealed || flush || crowded):
+		return l.dropFromWindow(stable, flush || crowded)
+	case !crowded:
+		return false, nil
+	case !kept.empty() && l.window.size() <= l.opts.Limit/8:
+		return true, l.dropKept() // own edits go last: a smaller window would flush the store too often
+	case !oldest.empty():
+		return l.dropFromWindow(stable, true)
+	}
+	return false, nil
+}
+
+func (l *Log) dropKept() error {
+	if _, sealed := l.kept.oldest(); !sealed {
+		if err := l.kept.roll(); err != nil {
+			return err
+		}
+	}
+	return l.kept.dropOldest()
+}
+
+func (l *Log) dropFromWindow(stable causal.Clock, flush bool) (dropped bool, err error) {
+	if _, sealed := l.window.oldest(); !sealed {
+		return true, l.rollWindow() // and look again: it may have grown meanwhile
+	}
+	oldest, _ := l.window.oldest()
+	stored, err := l.opts.Stored(false)
+	if err == nil && flush && stored < oldest.next-1 {
+		stored, err = l.opts.Stored(true)
+	}
+	if err != nil || stored < oldest.next-1 {
+		return false, err
+	}
+	if oldest.beyond(stable, func(m causal.MemberID) bool { return m == l.opts.Member }) {
+		if err := l.keepOwn(oldest, stable); err != nil {
+			return false, err
+		}
+	}
+	return true, l.window.dropOldest()
+}
+
+func (l *Log) rollWindow() error {
+	l.writing <- struct{}{}
+	defer func() { <-l.writing }()
+	l.mu.Lock()
+	err := l.err
+	l.mu.Unlock()
+	if err == nil {
+		err = l.window.roll()
+	}
+	if err != nil && l.halt(err) { // before the writer can touch the file again
+		l.opts.OnFailure(err)
+	}
+	return err
+}
+
+// keepOwn copies this member's unstable edits out of a segment of the window.
+func (l *Log) keepOwn(seg segment, stable causal.Clock) error {
+	var own []Entry
+	var ownBytes int64
+	r := reader{stream: l.window}
+	var chore signal.Chore
+	for position := seg.first; position < seg.next; chore.Step(context.Background()) {
+		entries, err := r.read(position)
+		if err != nil {
+			return err
+		}
+		position += uint64(len(entries))
+		for _, e := range entries {
+			// keptClock skips what was copied just before a crash.
+			if !e.Hole() && e.First.Origin.Member() == l.opts.Member && !stable.Covers(e.Last()) && !l.keptClock.Covers(e.Last()) {
+				own = append(own, Entry{First: e.First, Edits: e.Edits, Batch: bytes.Clone(e.Batch)})
+				ownBytes += e.size()
+				l.keptClock.Raise(e.Last())
+			}
+		}
+		if ownBytes >= blockBytes || position == seg.next {
+			if err := l.kept.append(own); err != nil {
+				return err
+			}
+			own, ownBytes = own[:0], 0
+		}
+	}
+	return l.kept.sync()
+}

@@ -1,0 +1,126 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+)
+
+func bytesOnDisk(t *testing.T, files *disktest.Disk) (bytes int64) {
+	for _, stream := range []string{windowDir, keptDir} {
+		names, err := files.List(files.PathJoin(logDir, stream))
+		must(t, err)
+		for _, name := range names {
+			if info, err := files.Stat(files.PathJoin(logDir, stream, name)); err == nil {
+				bytes += info.Size()
+			}
+		}
+	}
+	return bytes
+}
+
+func holds(l *Log, origin causal.Origin, counter uint64) bool {
+	_, missing := l.Seek([]causal.Dot{{Origin: origin, Counter: counter}}, 0)
+	return len(missing) == 0
+}
+
+func TestTheLimitHoldsAndOwnEditsYieldToItLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 64 << 10
+		files := disktest.New()
+		l := open(t, options(files, limit))
+		fill := func(first, last uint64) {
+			for n := first; n <= last; n++ {
+				add(t, l, own, n, n)
+				add(t, l, other, 10*n-9, 10*n)
+				if used := bytesOnDisk(t, files); used > limit {
+					t.Fatalf("the log takes %d bytes", used)
+				}
+			}
+			synctest.Wait()
+		}
+
+		fill(1, 120) // four times the limit, and own edits are 40% of it
+		c, _ := l.Seek([]causal.Dot{{Origin: own, Counter: 1}}, 0)
+		if got := counters(t, c)[own]; !slices.Equal(got, span1(120)) || holds(l, other, 1) {
+			t.Fatalf("own edits held: %v; the other's first: %v", got, holds(l, other, 1))
+		}
+		if _, err := l.From(1).Next(); !errors.Is(err, ErrDropped) {
+			t.Errorf("a cursor behind the window read on: %v", err)
+		}
+
+		fill(121, 400)
+		if holds(l, own, 1) || !holds(l, own, 280) {
+			t.Error("own edits did not give way oldest first")
+		}
+	})
+}
+
+func TestStableEntriesGoOnceTheStoreHoldsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		opts := options(files, 64<<10)
+		var stored atomic.Uint64
+		opts.Stored = func(flush bool) (uint64, error) {
+			if flush {
+				stored.Store(100)
+			}
+			return stored.Load(), nil
+		}
+		l := open(t, opts)
+		add(t, l, own, 1, 100)
+		trim := func(stable uint64, flush bool) {
+			l.Trim(causal.Clock{own: stable}, flush)
+			synctest.Wait()
+		}
+
+		if trim(60, false); !holds(l, own, 1) {
+			t.Fatal("entries went that the store would lose in a crash")
+		}
+		if trim(60, true); holds(l, own, 1) || !holds(l, own, 61) {
+			t.Fatal("trimming did not stop at the watermark")
+		}
+		if trim(100, true); l.Size() != 0 || bytesOnDisk(t, files) != 0 {
+			t.Fatalf("a log that is all stable takes %d bytes", bytesOnDisk(t, files))
+		}
+		if head := open(t, options(files.Crash(0, 0), 64<<10)).Head(); head != 100 {
+			t.Errorf("an emptied log restarts at position %d", head)
+		}
+	})
+}
+
+// Time in the bubble moves only when every goroutine is blocked, so a writer
+// that spins never reaches its deadline.
+func TestAWriterSleepsWhileTheStoreIsSlowToMakeRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opts := options(disktest.New(), LimitMin)
+		flushed, stored := make(chan struct{}), opts.Stored
+		opts.Stored = func(flush bool) (uint64, error) { <-flushed; return stored(flush) }
+		l := open(t, opts)
+		add(t, l, other, 1, 40)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := l.Reserve(ctx, LimitMin/2); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("reserve in a full log: %v", err)
+		}
+		close(flushed)
+		must(t, l.Reserve(t.Context(), LimitMin/2))
+	})
+}
+
+func TestAnEntryLargerThanTheLimitGetsTheLogToItself(t *testing.T) {
+	l := open(t, options(disktest.New(), LimitMin))
+	add(t, l, own, 1, 20)
+	must(t, l.Reserve(t.Context(), 4*LimitMin))
+	if l.Size() != 0 {
+		t.Errorf("%d bytes are left beside it", l.Size())
+	}
+}

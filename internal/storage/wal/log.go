@@ -1,0 +1,231 @@
+// Package wal keeps the edits that a replica has delivered, in the order
+// it delivered them. It is the store's write-ahead log, the source of every
+// push and replay, and the feed behind every watch.
+//
+// Recent edits of every member are in a window that rolls. When a segment
+// leaves the window, this member's own unstable edits in it move to a second
+// stream, where they are kept until they are stable. So unstable history is
+// held once in the network, at its origin. Both streams share one size limit.
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+const (
+	// LimitMin is the smallest size limit that leaves room for a few segments.
+	LimitMin = 16 << 10
+	// segmentBytesMax bounds what a seek must read past, and a restart rewrite.
+	segmentBytesMax = 8 << 20
+	// unwrittenBytesMax bounds the entries that wait for the disk.
+	unwrittenBytesMax = 4 << 20
+	// entryBytes is roughly what an Entry takes in memory beside its bytes.
+	entryBytes = 80
+
+	windowDir, keptDir = "window", "own"
+)
+
+// ErrClosed is returned once the log has been closed.
+var ErrClosed = errors.New("the log is closed")
+
+// An Entry is one delivered batch, or a hole.
+type Entry struct {
+	Position uint64
+	First    causal.Dot
+	Edits    int
+	Batch    []byte // an encoded causal.Batch
+	Note     []byte // for this replica alone; never sent
+}
+
+// Hole reports whether e marks where a transfer landed edits that the log lacks.
+func (e *Entry) Hole() bool { return e.Edits == 0 }
+
+// Last returns the dot of the batch's last edit.
+func (e *Entry) Last() causal.Dot {
+	return causal.Dot{Origin: e.First.Origin, Counter: e.First.Counter + uint64(e.Edits) - 1}
+}
+
+func (e *Entry) size() int64 { return int64(entryBytes + len(e.Batch) + len(e.Note)) }
+
+// Options says where a log is and how it behaves.
+type Options struct {
+	FS     vfs.FS
+	Dir    string
+	Member causal.MemberID
+	Limit  int64 // bytes on disk
+	Memory int64 // bytes of recent entries
+	// First is the first position of a new log.
+	First uint64
+	// Stored returns the position up to which the store is durable without the
+	// log. If flush is set it first makes that as high as it can.
+	Stored func(flush bool) (uint64, error)
+	// OnFailure is told when the log stops taking entries, or finds damage.
+	OnFailure func(error)
+}
+
+// A Log is safe for concurrent use, but Reserve and Append need one caller at a time.
+type Log struct {
+	opts         Options
+	window, kept *stream
+	keptClock    causal.Clock  // owned by shed
+	writing      chan struct{} // held to write to the window
+
+	toWrite, toShed      signal.Nudge
+	appended, progressed signal.Broadcast
+	stop                 context.CancelFunc
+	workers              sync.WaitGroup
+
+	mu                    sync.Mutex
+	tail                  tail // ends at head, and has every unwritten entry
+	unwritten             int64
+	head, written, synced uint64
+	syncing, syncWanted   uint64            // how far the last sync to begin goes, and the next must
+	thisSync, nextSync    *signal.Broadcast // of the ends of those two
+	rest                  rest
+	syncCallers           int // since the last sync began
+	roomWanted            int64
+	stable                causal.Clock
+	flushToTrim           bool
+	err                   error
+}
+
+// Exists reports whether dir holds a log.
+func Exists(files vfs.FS, dir string) bool {
+	firsts, _ := listSegments(files, files.PathJoin(dir, windowDir))
+	return len(firsts) > 0
+}
+
+// Open recovers the log in opts.Dir, or makes one. A torn tail is dropped. Any
+// other damage is an error that wraps disk.ErrDamaged.
+func Open(opts Options) (*Log, error) {
+	newStream := func(name string, packing byte) *stream {
+		dir := opts.FS.PathJoin(opts.Dir, name)
+		return &stream{files: opts.FS, dir: dir, packer: newPacker(packing), segmentBytes: min(opts.Limit/16, segmentBytesMax)}
+	}
+	l := &Log{
+		opts: opts, window: newStream(windowDir, packedFast), kept: newStream(keptDir, packedSmall),
+		writing: make(chan struct{}, 1), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
+		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
+	}
+	if err := errors.Join(l.kept.open(1), l.window.open(opts.First)); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
+	}
+	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
+	l.keptClock = l.kept.clock()
+	l.head = l.window.last().next - 1
+	l.written, l.synced = l.head, l.head
+
+	ctx, stop := context.WithCancel(context.Background())
+	l.stop = stop
+	l.workers.Go(func() { l.work(ctx, l.toWrite, l.writeAndGather) })
+	l.workers.Go(func() { l.work(ctx, l.toShed, l.shed) })
+	return l, nil
+}
+
+// work runs step after each nudge. An error stops the log for good: a failed
+// sync is never tried again (R5).
+func (l *Log) work(ctx context.Context, nudge signal.Nudge, step func() error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-nudge:
+		}
+		if err := step(); err != nil {
+			if l.halt(err) {
+				l.opts.OnFailure(err)
+			}
+			return
+		}
+	}
+}
+
+func (l *Log) halt(err error) (first bool) {
+	l.mu.Lock()
+	if first = l.err == nil; first {
+		l.err = err
+	}
+	l.thisSync.Send()
+	l.nextSync.Send()
+	l.mu.Unlock()
+	l.progressed.Send()
+	return first
+}
+
+func (l *Log) checkDamage(err error) {
+	if errors.Is(err, disk.ErrDamaged) {
+		l.opts.OnFailure(err)
+	}
+}
+
+// Close stops the log. Entries that were not synced may be lost.
+func (l *Log) Close() error {
+	l.halt(ErrClosed)
+	l.stop()
+	l.workers.Wait()
+	return l.closeFiles()
+}
+
+func (l *Log) closeFiles() error { return errors.Join(l.window.close(), l.kept.close()) }
+
+// Append adds entries and returns the last one's position. They can be read at
+// once, and are durable after Sync. The log keeps their bytes.
+func (l *Log) Append(entries ...Entry) uint64 {
+	l.mu.Lock()
+	for _, e := range entries {
+		l.head++
+		e.Position = l.head
+		l.tail.add(e)
+		l.unwritten += e.size()
+	}
+	head, blockFull := l.head, l.unwritten >= 2*blockBytes
+	l.mu.Unlock()
+	if blockFull {
+		l.toWrite.Send()
+	}
+	l.appended.Send()
+	return head
+}
+
+// recent returns entries from position on, if they are still in memory.
+func (l *Log) recent(position uint64) (entries []Entry, inMemory bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if position > l.head {
+		return nil, true
+	}
+	entries = l.tail.from(position)
+	return entries[:min(len(entries), readEntriesMax)], len(entries) > 0
+}
+
+// Appended returns a channel that is closed by the next Append.
+func (l *Log) Appended() <-chan struct{} { return l.appended.Next() }
+
+// Progressed returns a channel that is closed when more may have been synced.
+func (l *Log) Progressed() <-chan struct{} { return l.progressed.Next() }
+
+// Head returns the position of the last entry.
+func (l *Log) Head() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.head
+}
+
+// Synced returns the position of the last durable entry.
+func (l *Log) Synced() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.synced
+}
+
+// Size returns the bytes that the log takes on disk.
+func (l *Log) Size() int64 { return l.window.size() + l.kept.size() }

@@ -1,0 +1,103 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// Sync waits until the entries up to position are on the disk. Callers that
+// wait at the same time share one sync.
+func (l *Log) Sync(ctx context.Context, position uint64) error {
+	for {
+		ended, err := l.wantSync(position)
+		if ended == nil {
+			return err
+		}
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// wantSync returns a channel that is closed when the sync that will cover position
+// ends, so that no earlier one wakes the caller. It is nil if there is nothing to wait for.
+func (l *Log) wantSync(position uint64) (ended <-chan struct{}, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.synced >= position:
+		return nil, nil
+	case l.err != nil:
+		return nil, l.err
+	case l.syncing >= position:
+		return l.thisSync.Next(), nil
+	}
+	if position > l.syncWanted {
+		l.syncWanted = position
+		l.syncCallers++
+		l.toWrite.Send()
+	}
+	return l.nextSync.Next(), nil
+}
+
+// writeAndGather lets more callers gather for the next sync, if there were many
+// for this one. A sync costs as much CPU as several writes, and a lone writer
+// never waits.
+func (l *Log) writeAndGather() error {
+	const crowd, gather = 3, 2 * time.Millisecond
+	l.mu.Lock()
+	callers := l.syncCallers
+	l.syncCallers = 0
+	l.mu.Unlock()
+	began := time.Now()
+	err := l.write()
+	if callers >= crowd && err == nil {
+		time.Sleep(gather - time.Since(began))
+	}
+	return err
+}
+
+// write puts the unwritten entries in the window, and syncs it if anyone waits.
+func (l *Log) write() error {
+	l.writing <- struct{}{}
+	defer func() { <-l.writing }()
+
+	l.mu.Lock()
+	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
+	entries, began := l.tail.allFrom(l.written+1), time.Now()
+	if sync {
+		l.syncing, l.rest.began = head, began
+		l.thisSync, l.nextSync = l.nextSync, l.thisSync
+	}
+	l.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := l.window.append(entries); err != nil {
+		return fmt.Errorf("write the log: %w", err)
+	}
+	if sync {
+		if err := l.window.sync(); err != nil {
+			return fmt.Errorf("sync the log: %w", err)
+		}
+	}
+
+	l.mu.Lock()
+	l.written, l.unwritten = head, l.unwritten-bytes
+	if sync {
+		l.synced = head
+		l.thisSync.Send()
+		l.rest.note(time.Since(began))
+	}
+	l.tail.shrink(l.opts.Memory, head)
+	crowded := l.crowded(l.roomWanted)
+	l.mu.Unlock()
+	if crowded {
+		l.toShed.Send()
+	}
+	l.progressed.Send()
+	return nil
+}
