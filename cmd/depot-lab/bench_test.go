@@ -33,18 +33,25 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	standIn, err := cluster.BuildStandIn(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
 	const small = " --members 4 --records 500 --rate 100 --sample 100 --warmup 0s --duration 3s --round 200ms --round-trip 10ms" +
 		" --memory 32MiB --no-pin --patience 2m"
+	const cast = small + " --own-rate 20"
 	// The runs mostly wait, so more go at once than there may be cores.
 	var runs errgroup.Group
 	runs.SetLimit(5)
 	defer runs.Wait()
 	for line, figures := range map[string]string{
-		"rate" + small: "wire_bytes received_twice save_p99_over_fsync",
-		"wide" + small + " --away 1 --idle 500ms --restarts 6": "resident_max idle_traffic idle_traffic_after_restarts",
-		"deep" + small: "cpu_per_edit store_over_compressed ready_after_kill",
-		"outage" + small + " --duration 1s --cut 1s --after 2s":       "bytes_moved_over_compressed own_edits_leave",
-		"outage --every-record" + small + " --duration 1s --after 2s": "bytes_moved_over_compressed catch_up",
+		"depot" + cast:                  "cpu_per_edit wire_bytes_per_edit relayed_over_received save_p99_over_fsync data_folder ready_after_kill",
+		"small --values random" + small: "resident_at_start resident_max",
+		"aged --runs 1000 --idle 1s" + small + " --duration 1s":                       "idle_cpu_new idle_cpu_aged resident_over_new",
+		"wide" + small + " --away 1 --idle 500ms --restarts 6":                        "resident_max idle_traffic idle_traffic_after_restarts",
+		"outage" + cast + " --duration 1s --cut 1s --after 2s":                        "bytes_moved_over_compressed own_edits_leave sender_save_p99_normal",
+		"outage --kill --no-one-sender" + cast + " --duration 1s --cut 1s --after 2s": "catch_up",
+		"outage --every-record" + cast + " --duration 1s --after 2s":                  "bytes_moved_over_compressed catch_up",
 		"storm" + small:      "siblings_max resolved_context other_keys_p99",
 		"storm-zipf" + small: "other_keys_p99",
 		"split" + small:      "identical_after rounds_beyond_transfer",
@@ -54,7 +61,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		name, _, _ := strings.Cut(line, small)
 		runs.Go(func() error {
 			t.Run(name, func(t *testing.T) {
-				out, err := lab(t, "bench "+line, "--depot", binary, "--dir", t.TempDir())
+				out, err := lab(t, "bench "+line, "--depot", binary, "--stand-in", standIn, "--dir", t.TempDir())
 				if err != nil {
 					t.Fatalf("%v\n%s", err, out)
 				}

@@ -19,5 +19,5 @@ func (c seedCmd) Run(ctx context.Context) error {
 	if c.Records < 1 || c.Records > records.MaxRecords {
 		return fmt.Errorf("--records must be from 1 to %d", records.MaxRecords)
 	}
-	return seed.Write(ctx, filepath.Join(c.Dir, "data"), records.Catalog{Seed: c.Seed, Records: c.Records})
+	return seed.Write(ctx, filepath.Join(c.Dir, "data"), records.Catalog{Seed: c.Seed, Records: c.Records}, seed.Past{})
 }

@@ -64,13 +64,16 @@ func (w *jumpWatch) jumped(now time.Time, unseen time.Duration) bool {
 	return true
 }
 
+// writeAs returns the origin that a write is made under. Only the benchmarks' stand-ins change it (standin.go).
+var writeAs = func(own causal.Origin) causal.Origin { return own }
+
 // nextDot returns the dot for an edit that is made now. It needs the turn.
 func (r *Replica) nextDot(now time.Time) causal.Dot {
 	// Only a run that has ended is salvaged, so a copy of this one's edit is a sign too.
 	if r.jumps.jumped(now, r.unseen()) || r.history.Copies.Carry(r.Origin()) {
 		r.RenewOrigin()
 	}
-	origin := r.Origin()
+	origin := writeAs(r.Origin())
 	return causal.Dot{Origin: origin, Counter: r.history.Clock[origin] + 1}
 }
 

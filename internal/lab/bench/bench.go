@@ -27,6 +27,7 @@ type Size struct {
 	Warmup   time.Duration `default:"${warmup=5s}" help:"Load before the timing starts."`
 	Duration time.Duration `default:"${duration}" help:"Timed load."`
 	Skew     float64       `default:"10" help:"The busiest depot's edits over the median's."`
+	Values   string        `default:"generated" placeholder:"generated|random|FILE" help:"The workload's JSON, random bytes, or the objects in a file of JSON lines."`
 	Sample   float64       `default:"${sample=250}" help:"Follow at most this many edits a second to every replica."`
 }
 
@@ -40,6 +41,7 @@ type Setting struct {
 	Loss      float64       `default:"${loss=0}" group:"Links" help:"Percent of packets lost."`
 
 	Depot    string        `type:"existingfile" group:"Members" help:"The depot program (default: build it from this checkout)."`
+	StandIn  string        `type:"existingfile" group:"Members" help:"The same, built with -tags standin."`
 	Memory   string        `default:"${memory=1GiB}" group:"Members" help:"Each member's --memory."`
 	LogLimit string        `default:"${log_limit=8GiB}" group:"Members" help:"Each member's --log-limit."`
 	Round    time.Duration `default:"1s" group:"Members" help:"Each member's --gossip-interval."`

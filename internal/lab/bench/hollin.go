@@ -27,7 +27,7 @@ func (b Hollin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	if b.Members < 4 {
 		return nil, fmt.Errorf("with two of %d members away, too few are left to measure", b.Members)
 	}
-	return b.measure(ctx, log, b.Members, func(r *rig) (*report.Sheet, error) {
+	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
 		r.excuses.OwnWord = true
 		r.schedule()
 		ctx, cancel := context.WithDeadline(ctx, r.plan.Start.Add(r.plan.End()+r.Patience))
@@ -53,7 +53,7 @@ func (b Hollin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 }
 
 // SetHollinTargets marks the figures of a run across machines.
-func SetHollinTargets(s *report.Sheet) { s.Get("everywhere_p99").Targets(2000, 500) }
+func SetHollinTargets(s *report.Sheet) { s.Get("everywhere_p99").Targets(412, 200) }
 
 func (b Hollin) part(ctx context.Context, r *rig, m *cluster.Member) (*load.Result, error) {
 	site := r.site(m)

@@ -18,14 +18,27 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
-// Outage is Deep with the measured member cut off for a while. Duration is the
-// normal load before the cut.
+// Outage is a real member on one core, which is cut off for a while and then
+// catches up. Duration is the normal load before the cut.
 type Outage struct {
 	Setting     `embed:""`
-	Cut         time.Duration `default:"10s" help:"How long the member is cut off."`
-	EveryRecord bool          `help:"Cut it off until every record has changed, instead. Set --log-limit so that the logs roll."`
-	After       time.Duration `default:"30s" help:"Load after the link is back."`
-	OneCoreEach bool          `help:"Give every member one core, and not only the cut one. Add members, so that each can take its share."`
+	Crews       `embed:""`
+	Cut         time.Duration `default:"10s" help:"How long the member is away."`
+	EveryRecord bool          `help:"Keep it away until every record has changed, instead. Set --log-limit so that the logs roll."`
+	Kill        bool          `help:"Kill it, instead of cutting its links."`
+	After       time.Duration `default:"30s" help:"Load after it is back. It should outlast the catch-up."`
+	OneSender   bool          `default:"true" negatable:"" help:"Its only neighbour is another real member on one core. Otherwise it is linked to every stand-in."`
+}
+
+func (b Outage) layout() layout {
+	if !b.OneSender {
+		return layout{oneCore: 1, cast: load.Cast{Real: 1, RealRate: b.OwnRate}, origins: b.Depots}
+	}
+	last := b.Members - 1
+	return layout{
+		oneCore: 2, cast: load.Cast{Real: 2, RealRate: b.OwnRate}, origins: b.Depots,
+		apart: func(first, second int) bool { return second == last && first != last-1 },
+	}
 }
 
 // moment is the whole cluster at one time. The cut member is the last.
@@ -48,18 +61,14 @@ func (b Outage) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	if b.Members < 3 {
 		return nil, errors.New("an outage needs at least 3 members, so that two go on without the third")
 	}
-	oneCore := 1
-	if b.OneCoreEach {
-		oneCore = b.Members
-	}
-	return b.measure(ctx, log, oneCore, func(r *rig) (*report.Sheet, error) {
-		r.plan.LightLast, r.plan.PatternAt = true, r.plan.End()
+	return b.measureOn(ctx, log, b.layout(), func(r *rig) (*report.Sheet, error) {
+		r.plan.PatternAt = r.plan.End()
 		if b.EveryRecord {
 			r.plan.Pattern, b.Cut = load.Sweep, r.plan.SweepTime()
 		}
 		r.plan.Duration += b.Cut + b.After
 		var story outage
-		if err := r.drive(ctx, func(ctx context.Context) error { return story.play(ctx, r, b.Cut) }); err != nil {
+		if err := r.drive(ctx, func(ctx context.Context) error { return story.play(ctx, r, b) }); err != nil {
 			return nil, err
 		}
 		o, err := r.conclude(ctx)
@@ -68,24 +77,36 @@ func (b Outage) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		}
 		b.addRepair(o, story)
 		addBystanders(o, story)
+		if b.OneSender {
+			addSender(o, story)
+		}
 		return o.Sheet, nil
 	})
 }
 
-func (s *outage) play(ctx context.Context, r *rig, length time.Duration) (err error) {
+func (s *outage) play(ctx context.Context, r *rig, b Outage) (err error) {
 	last := len(r.members) - 1
 	if s.cut, err = r.momentAt(ctx, r.plan.PatternAt); err != nil {
 		return err
 	}
-	r.say("cutting off %s for %s", r.members[last].Name, length.Round(time.Second))
+	r.say("%s goes away for %s", r.members[last].Name, b.Cut.Round(time.Second))
 	r.Network.Isolate(shaper.BlackHole, last)
 	if err := r.overwrite(ctx, last, outageKey, []byte("made while cut off")); err != nil {
 		return err
 	}
-	if s.healed, err = r.momentAt(ctx, s.cut.at+length); err != nil {
+	if b.Kill {
+		r.members[last].Kill()
+		r.heal()
+	}
+	if s.healed, err = r.momentAt(ctx, s.cut.at+b.Cut); err != nil {
 		return err
 	}
-	r.Network.Heal()
+	if r.heal(); b.Kill {
+		s.healed.statuses[last].EditsTotal = s.cut.cutMember().EditsTotal
+		if err := r.members[last].Start(ctx); err != nil {
+			return err
+		}
+	}
 	r.excuse(last, report.Period{From: s.cut.at, To: s.healed.at})
 
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
@@ -131,7 +152,9 @@ func (r *rig) momentAt(ctx context.Context, t time.Duration) (m moment, err erro
 	}
 	m.statuses = make([]client.Status, len(r.members))
 	err = r.each(ctx, func(ctx context.Context, i int) (err error) {
-		m.statuses[i], err = r.clients[i].Status(ctx)
+		if r.members[i].Running() {
+			m.statuses[i], err = r.clients[i].Status(ctx)
+		}
 		return err
 	})
 	m.at = r.plan.Now()
@@ -150,7 +173,7 @@ func (b Outage) addRepair(o outcome, s outage) {
 	if b.EveryRecord {
 		_, recordBytes := o.Plan.Sizes(true)
 		owed = float64(o.Results[0].Final.Keys)*recordBytes + meanwhile*editBytes
-		catchUp.Targets(0, 600)
+		catchUp.Targets(600, 480)
 	}
 	moved := float64(s.caughtUp.received - s.healed.received)
 	o.Add("cut_for", (s.healed.at - s.cut.at).Seconds(), "s")
@@ -187,4 +210,14 @@ func addBystanders(o outcome, s outage) {
 		o.Add("other_log"+when, float64(m.statuses[0].LogBytes)/(1<<20), "MiB")
 		o.Add("other_tombstones"+when, float64(m.statuses[0].Tombstones), "")
 	}
+}
+
+// addSender tells what serving the catch-up cost the sender's own crews.
+func addSender(o outcome, s outage) {
+	sender := o.Results[len(o.Results)-2]
+	catchUp := report.Period{From: s.healed.at, To: s.caughtUp.at + load.ReadingInterval}
+	normal := report.SaveTimes(sender, report.Period{To: s.healed.at}).Millis(0.99)
+	o.Add("sender_cpu_during_catch_up", 100*report.RatesOf(sender, catchUp).Cores, "% of a core")
+	o.Add("sender_save_p99_normal", normal, "ms")
+	o.Add("sender_save_p99_during_catch_up", report.SaveTimes(sender, catchUp).Millis(0.99)/normal, "x normal").Targets(2, 0)
 }

@@ -32,6 +32,7 @@ const ballastBytes = 512 << 20
 type rig struct {
 	Setting
 	*cluster.Cluster
+	layout
 	plan    load.Plan
 	members []*cluster.Member
 	clients []*client.Client
@@ -47,17 +48,33 @@ type rig struct {
 // Plan returns the standard workload at this size, with no start time.
 func (s Size) Plan(seed uint64) load.Plan {
 	return load.Plan{
-		Catalog: records.Catalog{Seed: seed, Records: s.Records}, Members: s.Members,
+		Catalog: records.Catalog{Seed: seed, Records: s.Records, Values: records.Values(s.Values)}, Members: s.Members,
 		Rate: s.Rate, Skew: s.Skew, Sample: load.SampleFor(s.Rate, s.Sample), Warmup: s.Warmup, Duration: s.Duration,
 	}
 }
 
-// measure sets up a rig whose last oneCore members have one core each, and runs body on it.
-func (s Setting) measure(ctx context.Context, log io.Writer, oneCore int, body func(*rig) (*report.Sheet, error)) (*report.Sheet, error) {
+// layout is how a benchmark's cluster departs from equal members that can all reach each other.
+type layout struct {
+	oneCore  int // how many of the last members have one core each
+	cast     load.Cast
+	origins  int                 // that the cast writes as
+	apart    func(a, b int) bool // whether two members, a before b, have no path between them
+	absent   int                 // members that are declared too, and never start
+	pastRuns int
+}
+
+// measure sets up a rig whose members have one core each, and runs body on it.
+func (s Setting) measure(ctx context.Context, log io.Writer, body func(*rig) (*report.Sheet, error)) (*report.Sheet, error) {
+	return s.measureOn(ctx, log, layout{oneCore: s.Members}, body)
+}
+
+// measureOn is measure for any layout.
+func (s Setting) measureOn(ctx context.Context, log io.Writer, l layout, body func(*rig) (*report.Sheet, error)) (*report.Sheet, error) {
 	if s.Seed == 0 {
 		s.Seed = rand.Uint64N(1e9) + 1
 	}
-	r := &rig{Setting: s, plan: s.Plan(s.Seed), log: log, began: time.Now()}
+	r := &rig{Setting: s, layout: l, plan: s.Plan(s.Seed), log: log, began: time.Now()}
+	r.plan.Cast = l.cast
 	r.excuses.Named = map[string][]report.Period{}
 	if err := r.plan.Check(); err != nil {
 		return nil, err
@@ -71,7 +88,13 @@ func (s Setting) measure(ctx context.Context, log io.Writer, oneCore int, body f
 	if err := r.fill(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.confine(r.members[s.Members-oneCore:]); err != nil {
+	if err := r.castStandIns(ctx); err != nil {
+		return nil, err
+	}
+	if l.apart != nil {
+		r.heal()
+	}
+	if err := r.confine(r.members[s.Members-l.oneCore:]); err != nil {
 		return nil, err
 	}
 	if err := r.start(ctx); err != nil {
@@ -98,14 +121,14 @@ func (r *rig) found(ctx context.Context) error {
 	}
 	flags := []string{"--memory", r.Memory, "--log-limit", r.LogLimit, "--gossip-interval", r.Round.String()}
 	r.Cluster, err = cluster.Found(ctx, cluster.Config{
-		Binary: binary, Dir: filepath.Join(dir, "cluster"), Members: r.plan.Members, Flags: append(flags, r.Serve...),
+		Binary: binary, Dir: filepath.Join(dir, "cluster"), Members: r.plan.Members + r.absent, Flags: append(flags, r.Serve...),
 		Links: &shaper.Links{RoundTrip: r.RoundTrip, BitsPerSecond: int64(r.Mbit * 1e6), Loss: r.Loss / 100},
 	})
 	if err != nil {
 		return err
 	}
 	r.undo = append(r.undo, r.Cluster.Close)
-	r.members = r.Cluster.Members()
+	r.members = r.Cluster.Members()[:r.plan.Members]
 	for _, m := range r.members {
 		c, err := r.Client(m)
 		if err != nil {
@@ -121,9 +144,11 @@ func (r *rig) found(ctx context.Context) error {
 
 func (r *rig) fill(ctx context.Context) error {
 	r.say("giving %d members %d records each", len(r.members), r.Records)
-	return r.each(ctx, func(ctx context.Context, i int) error {
-		return seed.Write(ctx, r.members[i].DataDir(), r.plan.Catalog)
-	})
+	first := r.members[0].DataDir()
+	if err := seed.Write(ctx, first, r.plan.Catalog, seed.Past{Runs: r.pastRuns, Members: r.plan.Members}); err != nil {
+		return err
+	}
+	return r.each(ctx, func(_ context.Context, i int) error { return seed.Share(first, r.members[i].DataDir()) })
 }
 
 // start starts the members, and waits until each has a neighbour.
@@ -131,7 +156,7 @@ func (r *rig) start(ctx context.Context) error {
 	r.say("starting them")
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
-	if err := r.Start(ctx); err != nil {
+	if err := cluster.StartAll(ctx, r.members); err != nil {
 		return err
 	}
 	return r.each(ctx, func(ctx context.Context, i int) error {

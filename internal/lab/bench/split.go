@@ -19,7 +19,7 @@ type Split struct {
 
 // Measure runs the benchmark.
 func (b Split) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
-	return b.measure(ctx, log, b.Members, func(r *rig) (*report.Sheet, error) {
+	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
 		stay, leave := indexes(0, (b.Members+1)/2), indexes((b.Members+1)/2, b.Members)
 		err := r.drive(ctx, func(ctx context.Context) error {
 			err := r.until(ctx, r.plan.Warmup)
@@ -32,7 +32,7 @@ func (b Split) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 		for _, i := range leave {
 			r.excuse(i, report.Period{From: r.plan.Warmup, To: r.plan.Now()})
 		}
-		merge, err := r.heal(ctx)
+		merge, err := r.merge(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -45,8 +45,8 @@ func (b Split) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 	})
 }
 
-// heal opens every link, and measures how the replicas become identical.
-func (r *rig) heal(ctx context.Context) (*report.Sheet, error) {
+// merge opens every link, and measures how the replicas become identical.
+func (r *rig) merge(ctx context.Context) (*report.Sheet, error) {
 	before, err := r.Statuses(ctx, r.members)
 	if err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (b Kill) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	if victims > b.Members-2 {
 		return nil, fmt.Errorf("killing %d of %d members leaves too few to measure", victims, b.Members)
 	}
-	return b.measure(ctx, log, b.Members, func(r *rig) (*report.Sheet, error) {
+	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
 		var killed time.Duration
 		err := r.drive(ctx, func(ctx context.Context) error {
 			if err := r.until(ctx, r.plan.Warmup+r.plan.Duration/2); err != nil {

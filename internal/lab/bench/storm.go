@@ -20,7 +20,7 @@ type Storm struct {
 
 // Measure runs the benchmark.
 func (b Storm) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
-	return b.measure(ctx, log, b.Members, func(r *rig) (*report.Sheet, error) {
+	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
 		r.plan.StormRate = b.StormRate
 		o, err := r.contend(ctx, load.Storm)
 		if err != nil {
@@ -38,7 +38,7 @@ type Zipf struct {
 
 // Measure runs the benchmark.
 func (b Zipf) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
-	return b.measure(ctx, log, b.Members, func(r *rig) (*report.Sheet, error) {
+	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
 		o, err := r.contend(ctx, load.Zipf)
 		return o.Sheet, err
 	})

@@ -24,7 +24,7 @@ func (b Wide) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	if b.Away < 0 || b.Away > b.Members-2 {
 		return nil, fmt.Errorf("%d of %d members cannot be away", b.Away, b.Members)
 	}
-	return b.measure(ctx, log, b.Members, func(r *rig) (*report.Sheet, error) {
+	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
 		b.cutOff(r)
 		if err := r.drive(ctx); err != nil {
 			return nil, err
@@ -40,7 +40,6 @@ func (b Wide) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 		if err != nil {
 			return nil, err
 		}
-		o.Get("everywhere_p99").Targets(1000, 400)
 		o.Get("resident_max").Targets(80, 0)
 		o.Get("uplink_max_over_mean").Targets(2, 0)
 		if b.Idle > 0 {
@@ -58,7 +57,7 @@ func (b Wide) cutOff(r *rig) {
 
 func (b Wide) addIdle(ctx context.Context, r *rig, sheet *report.Sheet) error {
 	fresh, err := b.idleTraffic(ctx, r)
-	sheet.Add("idle_traffic", fresh, "kB/s sent by each member").Targets(5, 1)
+	sheet.Add("idle_traffic", fresh, "kB/s sent by each member").Targets(5, 0)
 	if err != nil || b.Restarts == 0 {
 		return err
 	}
@@ -67,7 +66,7 @@ func (b Wide) addIdle(ctx context.Context, r *rig, sheet *report.Sheet) error {
 	}
 	aged, err := b.idleTraffic(ctx, r)
 	sheet.Add("restarts", float64(b.Restarts), "")
-	sheet.Add("idle_traffic_after_restarts", aged, "kB/s sent by each member").Targets(5, 1)
+	sheet.Add("idle_traffic_after_restarts", aged, "kB/s sent by each member").Targets(5, 0)
 	return err
 }
 

@@ -12,6 +12,20 @@ import (
 // DataDir returns the folder that holds all that the member stores.
 func (m *Member) DataDir() string { return filepath.Join(m.Dir, "data") }
 
+// DataBytes returns the size of all the files in the member's data folder.
+func (m *Member) DataBytes() (size int64) {
+	_ = filepath.WalkDir(m.DataDir(), func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return nil // a running member removes files as they are listed
+		}
+		if info, err := entry.Info(); err == nil {
+			size += info.Size()
+		}
+		return nil
+	})
+	return size
+}
+
 // Wipe kills the member, and destroys its disk.
 func (m *Member) Wipe() error {
 	m.Kill()

@@ -66,6 +66,11 @@ func newMember(config Config, b *block, index int) (*Member, error) {
 	return m, nil
 }
 
+// StandIn makes the member write as that many origins from its next start. The program must come from BuildStandIn.
+func (m *Member) StandIn(program string, origins int) {
+	m.binary, m.Env = program, append(m.Env, fmt.Sprint("STAND_IN_ORIGINS=", origins))
+}
+
 // Start runs the member, and waits until its API answers. It may still be syncing.
 func (m *Member) Start(ctx context.Context) error {
 	if m.Running() {

@@ -150,6 +150,9 @@ func (d *Depot) record(e Edit, readAt time.Duration, err error) {
 		// An edit's calls are given up long before the histograms' range ends.
 		_ = d.read.RecordValue((readAt - e.Due).Microseconds())
 		_ = d.save.RecordValue((now - e.Due).Microseconds())
+		if d.plan.IsReal(d.site.Member) {
+			r.Saves = append(r.Saves, Timing{e.Due, now - e.Due})
+		}
 	default:
 		if r.Failed++; r.Failure == "" {
 			r.Failure = err.Error()

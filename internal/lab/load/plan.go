@@ -17,17 +17,14 @@ import (
 	"depotledger.example/depot/internal/lab/records"
 )
 
-// fullNetwork is the number of depots among which a real network's edits are shared.
-const fullNetwork = 600
-
 // Plan is what all the depots of a run agree on. Its times count from Start.
 type Plan struct {
 	records.Catalog
-	Members   int
-	Rate      float64 // edits a second, at all members together
-	Skew      float64 // the busiest depot's edits over the median's
-	LightLast bool    // the last member has one of 600 depots' share, and the others split the rest evenly
-	Sample    records.Sample
+	Members int
+	Rate    float64 // edits a second, at all members together
+	Skew    float64 // the busiest depot's edits over the median's
+	Sample  records.Sample
+	Cast    Cast // if set, it shares out the edits instead of Skew
 
 	Start    time.Time
 	Warmup   time.Duration // edits due before this are checked, but not timed
@@ -37,6 +34,20 @@ type Plan struct {
 	PatternAt time.Duration // the standard mix holds until then
 	StormRate float64       // edits a second that Storm adds
 }
+
+// Cast shares out the edits of a run in which a few members stand in for hundreds.
+// The first Idle members make none, each of the last Real makes RealRate a second,
+// and the stand-ins between them split the rest evenly.
+type Cast struct {
+	Idle, Real int
+	RealRate   float64
+}
+
+// StandIns returns how many members are neither idle nor real.
+func (p Plan) StandIns() int { return p.Members - p.Cast.Idle - p.Cast.Real }
+
+// IsReal reports whether a member is one of the Cast's real ones.
+func (p Plan) IsReal(member int) bool { return member >= p.Members-p.Cast.Real }
 
 // Pattern is a departure from the standard mix of edits.
 type Pattern int
@@ -63,8 +74,12 @@ func (p Plan) Check() error {
 		return errors.New("a run needs a rate and a duration above zero")
 	case p.Skew < 1:
 		return errors.New("the skew must be at least 1")
+	case p.StandIns() < 1:
+		return fmt.Errorf("this run needs at least %d members", p.Cast.Idle+p.Cast.Real+1)
+	case p.Cast.RealRate < 0 || p.Cast.RealRate*float64(p.Cast.Real) >= p.Rate:
+		return errors.New("the real members' own edits must be a part of the whole rate")
 	}
-	return nil
+	return p.Values.Check()
 }
 
 // End returns when the last edit falls due.
@@ -97,11 +112,12 @@ func SampleFor(rate, limit float64) records.Sample {
 // distribution, dealt out by the seed.
 func (p Plan) shares() []float64 {
 	shares := make([]float64, p.Members)
-	if p.LightLast {
-		for i := range shares {
-			shares[i] = (1 - 1.0/fullNetwork) / float64(p.Members-1)
+	if c := p.Cast; c != (Cast{}) {
+		for i := c.Idle; i < p.Members; i++ {
+			if shares[i] = c.RealRate / p.Rate; !p.IsReal(i) {
+				shares[i] = (1 - float64(c.Real)*shares[i]) / float64(p.StandIns())
+			}
 		}
-		shares[p.Members-1] = 1.0 / fullNetwork
 		return shares
 	}
 	quantile := func(rank int) float64 { return math.Erfinv((2*float64(rank)+1)/float64(p.Members) - 1) }

@@ -23,6 +23,7 @@ type Result struct {
 
 	// Microseconds from when an edit was due until its read, and its write, was answered.
 	Read, Save *hdrhistogram.Snapshot
+	Saves      []Timing // of each of those edits, at a Cast's real member
 
 	Edits     []Edit // this depot's edits of the sample, and of the storm's record
 	Sightings []Sighting
@@ -32,6 +33,9 @@ type Result struct {
 	PeakResident int64
 	Final        Final
 }
+
+// Timing is when an edit was due, and how long it took from then.
+type Timing struct{ Due, Took time.Duration }
 
 // Fate is what is known of one write.
 type Fate uint8

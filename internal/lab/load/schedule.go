@@ -49,7 +49,7 @@ func newSchedule(plan Plan, member int) *schedule {
 func (s *schedule) jobs() iter.Seq[job] {
 	return func(yield func(job) bool) {
 		rate := s.Rate + s.StormRate
-		for due := time.Duration(0); ; {
+		for due := time.Duration(0); s.share > 0; {
 			due += time.Duration(s.random.ExpFloat64() / (rate * s.share) * float64(time.Second))
 			if due >= s.End() {
 				return

@@ -54,7 +54,7 @@ func TestTheStandardMix(t *testing.T) {
 
 func TestASweepChangesEveryRecord(t *testing.T) {
 	plan := testPlan()
-	plan.Members, plan.LightLast, plan.Pattern = 3, true, Sweep
+	plan.Members, plan.Cast, plan.Pattern = 3, Cast{Real: 1, RealRate: plan.Rate / 600}, Sweep
 	plan.Duration = plan.SweepTime()
 	counts, _, _ := editsByKey(plan)
 	for i := range plan.Records {

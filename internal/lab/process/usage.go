@@ -11,6 +11,7 @@ import (
 // Usage is what a process has cost since it started.
 type Usage struct {
 	CPU          time.Duration // user and system
+	Resident     int64         // bytes
 	PeakResident int64         // bytes
 	DiskWritten  int64         // bytes
 }
@@ -29,6 +30,7 @@ func UsageOf(pid int) (Usage, error) {
 	}
 	return Usage{
 		CPU:          time.Duration(stat.CPUTime() * float64(time.Second)),
+		Resident:     int64(status.VmRSS),
 		PeakResident: int64(status.VmHWM),
 		DiskWritten:  int64(io.WriteBytes),
 	}, nil

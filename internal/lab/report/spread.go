@@ -66,6 +66,17 @@ func (spreads Spreads) Everywhere(p Period) Times {
 	return times
 }
 
+// SaveTimes returns the sorted times of a real member's saves that were due in p.
+func SaveTimes(r *load.Result, p Period) (times Times) {
+	for _, save := range r.Saves {
+		if p.Holds(save.Due) {
+			times = append(times, save.Took)
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
 // Times is durations in rising order.
 type Times []time.Duration
 

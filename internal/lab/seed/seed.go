@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -30,8 +31,21 @@ const (
 	writtenAt    = 1_798_761_600_000 // the start of 2027, in Unix milliseconds
 )
 
+// Past is the runs of members that ended before a benchmark begins. Each made one
+// edit, which has been replaced since.
+type Past struct{ Runs, Members int }
+
+// clock returns the entries that the past runs left, the same for every founder.
+func (p Past) clock(seed uint64) causal.Clock {
+	clock, random := causal.Clock{}, rand.New(rand.NewPCG(seed, 0))
+	for i := range p.Runs {
+		clock[causal.NewOrigin(causal.MemberID(1+i%p.Members), random.Uint64())] = 1
+	}
+	return clock
+}
+
 // Write fills the data folder of a founder that has never run.
-func Write(ctx context.Context, dataDir string, catalog records.Catalog) (err error) {
+func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Past) (err error) {
 	scratch, err := os.MkdirTemp(dataDir, "seed-")
 	if err != nil {
 		return fmt.Errorf("%s is not a founder's data folder: %w", dataDir, err)
@@ -58,7 +72,8 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog) (err er
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("seed %s: %w", dataDir, err)
 	}
-	all := causal.Clock{origin: uint64(catalog.Records)}
+	all := past.clock(catalog.Seed)
+	all[origin] = uint64(catalog.Records)
 	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all}, nil)
 }
 
