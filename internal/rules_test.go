@@ -7,6 +7,7 @@ import (
 	"go/build"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -48,7 +49,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // layers lists the server's packages from the kernel out. Each may import only
 // those of earlier layers.
 var layers = [][]string{
-	{"codec", "signal", "node/health", "auth/token"},
+	{"codec", "signal", "node/health", "auth/token", "storage/vfs"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"storage/sstable"},
 	{"storage/lsm"},
@@ -81,6 +82,14 @@ func TestImportsPointOneWay(t *testing.T) {
 				t.Errorf("%s imports %s, and must judge the server from outside", name, imported)
 			}
 		}
+	}
+}
+
+// Pebble's file systems serve the tests, and would bring a crash reporter and protobuf with them.
+func TestTheProgramDoesNotLinkPebble(t *testing.T) {
+	linked, err := exec.Command("go", "list", "-deps", "../cmd/depot").Output()
+	if err != nil || bytes.Contains(linked, []byte("github.com/cockroachdb/")) {
+		t.Errorf("%v: depot links\n%s", err, linked)
 	}
 }
 

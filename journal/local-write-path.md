@@ -28,7 +28,7 @@ Two members at 5,000 edits a second each, on a shared machine with 22 to 26 core
 
 The last two rows show how noisy the machine was, and one run cannot rank the two remedies. The second needed no
 code, but made 4,600 context switches a second against 2,700, and overrides the operator's setting. The third is
-`internal/storage/disk/yield_linux.go`. Its price is two `go:linkname` lines, to functions that Go has promised to leave alone.
+`internal/storage/vfs/yield_linux.go`. Its price is two `go:linkname` lines, to functions that Go has promised to leave alone.
 
 Two smaller changes went with it. Writes that share a sync share one `statfs`, which fell from 2.3% of the
 profile to 0.1%. And a busy member [compresses its own edits once](link-compression.md).

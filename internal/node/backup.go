@@ -11,13 +11,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // A backup is the store's files between two empty entries.

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
@@ -19,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 // Each process has its own cluster, and refuses another's backups at the first
@@ -46,7 +45,7 @@ func FuzzRestore(f *testing.F) {
 
 // restored describes the store that a backup gives, or returns its refusal.
 func restored(t testing.TB, id *identity.Identity, backup []byte) (contents string, refusal error) {
-	files := vfs.NewMem()
+	files := vfstest.NewMem()
 	dir := files.PathJoin("data", replica.StoreDir)
 	if refusal = node.RestoreOn(files, "data", id, bytes.NewReader(backup)); refusal != nil {
 		if disk.Exists(files, dir) {
@@ -69,7 +68,7 @@ func restored(t testing.TB, id *identity.Identity, backup []byte) (contents stri
 
 // sampleBackup has values, tombstones, receipts and pending removals.
 func sampleBackup(t testing.TB) (*identity.Identity, []byte) {
-	dir, files := t.TempDir(), vfs.NewMem()
+	dir, files := t.TempDir(), vfstest.NewMem()
 	must(t, identity.Found(dir, []roster.Member{{ID: 1, Name: "a", Address: "a:1"}, {ID: 2, Name: "b", Address: "b:1"}}))
 	id, err := identity.Load(filepath.Join(dir, "a", identity.MemberDir))
 	must(t, errors.Join(err, node.FoundOn(files, "data")))

@@ -6,11 +6,10 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 const (
@@ -116,7 +115,7 @@ type Identifier interface {
 func identify(files vfs.FS, path string) (string, error) {
 	if i, ok := files.(Identifier); ok {
 		return i.Identify(path)
-	} else if vfs.Root(files) != vfs.Default {
+	} else if files != vfs.Default {
 		return "unknown", nil
 	}
 	return identifyFile(path)

@@ -7,10 +7,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/wal"
 )
 

@@ -15,13 +15,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/wal"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // BenchmarkWriters has 256 clients at once, each editing new keys on the real disk.

@@ -10,8 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -20,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 // pipes is a network with one address.
@@ -51,7 +50,7 @@ func twoMembers(t *testing.T) (asker, sender *Gossip) {
 		id, err := identity.Load(filepath.Join(dir, m.Name, identity.MemberDir))
 		must(t, err)
 		r, err := replica.Open(replica.Options{
-			FS: vfs.NewMem(), Dir: "/data", Member: m.ID, Founders: founders,
+			FS: vfstest.NewMem(), Dir: "/data", Member: m.ID, Founders: founders,
 			LogLimit: 8 << 20, Memory: 2 << 20, MaxSiblings: 8, Round: time.Second, OnFailure: func(error) {},
 		})
 		must(t, err)

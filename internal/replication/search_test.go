@@ -5,16 +5,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 func TestOtherLogsAreNotSearchedJustAfterALanding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, err := replica.Open(replica.Options{FS: vfs.NewMem(), Dir: "/data", Member: 1, LogLimit: 1 << 20, Memory: 1 << 20, Round: time.Second})
+		r, err := replica.Open(replica.Options{FS: vfstest.NewMem(), Dir: "/data", Member: 1, LogLimit: 1 << 20, Memory: 1 << 20, Round: time.Second})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -9,7 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // A Disk is one member's storage. A power cut loses what was not synced.
 type Disk struct {
 	mu       sync.Mutex
-	files    *vfs.MemFS
+	files    *vfstest.MemFS
 	serial   string // stands for the inodes, which a copy does not share
 	capacity int64
 	syncTime time.Duration
@@ -62,7 +63,7 @@ type trap struct {
 }
 
 func newDisk() *Disk {
-	return &Disk{files: vfs.NewCrashableMem(), serial: rand.Text(), capacity: Roomy, syncTime: SyncTime}
+	return &Disk{files: vfstest.NewCrashableMem(), serial: rand.Text(), capacity: Roomy, syncTime: SyncTime}
 }
 
 // FS returns the files as they are now, beneath any fault.
@@ -130,7 +131,7 @@ func used(files vfs.FS, dir string) (bytes int64) {
 
 // An Image is a disk at one moment, as a power cut would have left it.
 type Image struct {
-	files  *vfs.MemFS
+	files  *vfstest.MemFS
 	serial string
 }
 
@@ -151,14 +152,14 @@ func (d *Disk) load(i Image) {
 	d.files, d.serial = afterCut(i.files, 0), i.serial
 }
 
-func afterCut(files *vfs.MemFS, keepPercent int) *vfs.MemFS {
-	return files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0))})
+func afterCut(files *vfstest.MemFS, keepPercent int) *vfstest.MemFS {
+	return files.Crash(keepPercent, mathrand.Uint64())
 }
 
 // A mount is one run of one member's hold on its disk. After a power cut the run
 // carries on for a moment with files that nobody will see again.
 type mount struct {
-	*vfs.MemFS
+	*vfstest.MemFS
 	disk  *Disk
 	onCut func()
 }
@@ -209,7 +210,7 @@ func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	m.disk.mu.Lock()
 	defer m.disk.mu.Unlock()
 	total, free := uint64(m.disk.capacity), uint64(m.free())
-	return vfs.DiskUsage{TotalBytes: total, AvailBytes: free, UsedBytes: total - min(total, free)}, nil
+	return vfs.DiskUsage{TotalBytes: total, AvailBytes: free}, nil
 }
 
 // Identify implements node.Identifier.

@@ -5,9 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // Every call that changes a disk goes through mount.do.
@@ -19,12 +18,12 @@ func (m *mount) open(name string, open func() (vfs.File, error)) (f vfs.File, er
 	return file{f, m, name}, nil
 }
 
-func (m *mount) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return m.open(name, func() (vfs.File, error) { return m.MemFS.Create(name, category) })
+func (m *mount) Create(name string) (vfs.File, error) {
+	return m.open(name, func() (vfs.File, error) { return m.MemFS.Create(name) })
 }
 
-func (m *mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	return m.open(name, func() (vfs.File, error) { return m.MemFS.OpenReadWrite(name, category) })
+func (m *mount) OpenReadWrite(name string) (vfs.File, error) {
+	return m.open(name, func() (vfs.File, error) { return m.MemFS.OpenReadWrite(name) })
 }
 
 func (m *mount) OpenDir(name string) (vfs.File, error) {

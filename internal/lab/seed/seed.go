@@ -14,13 +14,13 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 const (

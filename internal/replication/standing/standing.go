@@ -6,11 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // FileName is the file's name in the data folder.

@@ -9,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 const dir, path = "/a/b", "/a/b/state.json"
@@ -121,7 +121,7 @@ func TestATableLeavesTheLastOfTheDiskToTheLog(t *testing.T) {
 		files := smallDisk{saved(t, 0), dir + "/1" + disk.TableSuffix, new(atomic.Int64)}
 		files.capacity.Store(1 << 20)
 		volume := disk.NewVolume(t.Context(), files, dir)
-		table, err := volume.Create(files.path, vfs.WriteCategoryUnspecified)
+		table, err := volume.Create(files.path)
 		done := make(chan error, 1)
 		go func() {
 			for i := 0; i < 512 && err == nil; i++ {

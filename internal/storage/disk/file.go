@@ -11,9 +11,8 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // ErrDamaged marks stored bytes that are not the ones that were written.
@@ -90,7 +89,7 @@ func ReadFile(files vfs.FS, path string) ([]byte, error) {
 
 // Replace gives path what fill writes. A crash leaves the old file or the new.
 func Replace(files vfs.FS, path string, fill func(io.Writer) error) error {
-	f, err := files.Create(path+TempSuffix, vfs.WriteCategoryUnspecified)
+	f, err := files.Create(path + TempSuffix)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@ package disk
 import (
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // TableSuffix ends the name of one of the store's tables.

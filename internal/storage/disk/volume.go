@@ -10,9 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 const (
@@ -84,7 +83,7 @@ func (v *Volume) KeepBallast() {
 	if v.ballasted.Load() || v.Room() < ballastBytes {
 		return
 	}
-	if f, err := v.FS.Create(v.PathJoin(v.dir, ballastName), vfs.WriteCategoryUnspecified); err == nil {
+	if f, err := v.FS.Create(v.PathJoin(v.dir, ballastName)); err == nil {
 		v.ballasted.Store(errors.Join(f.Preallocate(0, ballastBytes), f.Close()) == nil)
 	}
 }
@@ -112,13 +111,13 @@ func (v *Volume) open(open func() (vfs.File, error)) (f vfs.File, err error) {
 	if err := v.patiently(func() error { f, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return patientFile{yielding(v.FS, f), v}, nil
+	return patientFile{f, v}, nil
 }
 
 // Create implements vfs.FS.
-func (v *Volume) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (v *Volume) Create(name string) (vfs.File, error) {
 	return v.open(func() (vfs.File, error) {
-		f, err := v.FS.Create(name, category)
+		f, err := v.FS.Create(name)
 		if err == nil && strings.HasSuffix(name, TableSuffix) {
 			f = &tableFile{File: f, volume: v}
 		}
@@ -127,26 +126,8 @@ func (v *Volume) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 }
 
 // OpenReadWrite implements vfs.FS.
-func (v *Volume) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	return v.open(func() (vfs.File, error) { return v.FS.OpenReadWrite(name, category, opts...) })
-}
-
-// Open implements vfs.FS.
-func (v *Volume) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	f, err := v.FS.Open(name, opts...)
-	if err != nil {
-		return nil, err
-	}
-	return yielding(v.FS, f), nil
-}
-
-// OpenDir implements vfs.FS.
-func (v *Volume) OpenDir(name string) (vfs.File, error) {
-	dir, err := v.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
-	}
-	return yielding(v.FS, dir), nil
+func (v *Volume) OpenReadWrite(name string) (vfs.File, error) {
+	return v.open(func() (vfs.File, error) { return v.FS.OpenReadWrite(name) })
 }
 
 // MkdirAll implements vfs.FS.
@@ -154,7 +135,7 @@ func (v *Volume) MkdirAll(dir string, perm fs.FileMode) error {
 	return v.patiently(func() error { return v.FS.MkdirAll(dir, perm) })
 }
 
-// Unwrap implements vfs.FS.
+// Unwrap returns the file system beneath, on which a write that finds no space fails.
 func (v *Volume) Unwrap() vfs.FS { return v.FS }
 
 // A patientFile waits out a lack of space on writes, but never on a sync: what

@@ -7,11 +7,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // booksIn counts the tables that have a book, of those that were flushed and of the others.

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 // The checksum is right, as in a backup that someone has made by hand.
 func FuzzManifest(f *testing.F) {
-	files := vfs.NewMem()
+	files := vfstest.NewMem()
 	s := newSubject(f, options(files), 1)
 	for range 2 {
 		for n := 900; n < 1100; n++ {

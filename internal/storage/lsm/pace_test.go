@@ -8,10 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 // Every partition starts with nothing fresh, as after an import, and so all would fall due together.
@@ -62,7 +61,7 @@ func TestSmallTreesThatTakeTheSameEditsCompactAtDifferentFlushes(t *testing.T) {
 	together := map[int]int{}
 	for phase := range phases {
 		synctest.Test(t, func(t *testing.T) {
-			opts := options(vfs.NewMem())
+			opts := options(vfstest.NewMem())
 			opts.MemtableBytes, opts.Phase = 160<<10, float64(phase)/phases
 			s, noise := newSubject(t, opts, 1), rand.NewChaCha8([32]byte{})
 			set := func(n int) {
@@ -101,7 +100,7 @@ func TestAFlushIsSpreadOverTimeUnlessItIsAwaited(t *testing.T) {
 	const keys, fillTime, foldTime = 20_000, 4 * time.Second, 10 * time.Microsecond
 	for _, awaited := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			opts := options(vfs.NewMem())
+			opts := options(vfstest.NewMem())
 			opts.MemtableBytes = 64 << 20
 			opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 				time.Sleep(foldTime)
@@ -131,7 +130,7 @@ func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
 	peakWith := func(idle float64) (peak int64) {
 		synctest.Test(t, func(t *testing.T) {
 			var slack signal.Slack
-			opts := options(vfs.NewMem())
+			opts := options(vfstest.NewMem())
 			opts.Slack = &slack
 			opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 				time.Sleep(foldTime)

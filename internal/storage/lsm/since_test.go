@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 func tallied(files vfs.FS) Options {
@@ -56,7 +56,7 @@ func TestNoEntrySeemsOlderThanItIs(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSubject(t, tallied(vfs.NewMem()), seed)
+			s := newSubject(t, tallied(vfstest.NewMem()), seed)
 			var durable []int // a restart loses other notes
 			for range 150 {
 				if s.step(12_000); s.random.IntN(50) == 0 {
@@ -71,7 +71,7 @@ func TestNoEntrySeemsOlderThanItIs(t *testing.T) {
 
 func TestOldEntriesStayOldThroughCompactionsAndRestarts(t *testing.T) {
 	const keys, edits, blockKeys = 20_000, 5, smallBlockBytes / 20
-	s := newSubject(t, tallied(vfs.NewMem()), 1)
+	s := newSubject(t, tallied(vfstest.NewMem()), 1)
 	set := func(n int) {
 		s.want[string(key(n))] = fmt.Sprintf("%016x", s.random.Uint64())
 		s.Apply([]sstable.Entry{{Key: key(n), Value: []byte(s.want[string(key(n))]), Whole: true}})

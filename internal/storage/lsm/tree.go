@@ -17,11 +17,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/dict"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // A Fold appends to b the one change that does all the given ones, which are

@@ -15,12 +15,13 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 const dir = "/tree"
@@ -161,7 +162,7 @@ func TestATreeBehavesAsAMap(t *testing.T) {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				s := newSubject(t, options(vfs.NewMem()), seed)
+				s := newSubject(t, options(vfstest.NewMem()), seed)
 				old, oldWant, partitions := s.Walk(), map[string]string{}, 2
 				for range 200 {
 					s.step(keys)
@@ -340,7 +341,7 @@ func TestALostTableOrManifestIsDamageAndAStrayTableIsRemoved(t *testing.T) {
 }
 
 func TestATableUnderAnothersNameIsDamage(t *testing.T) {
-	files := vfs.NewMem()
+	files := vfstest.NewMem()
 	s := newSubject(t, options(files), 1)
 	for n := range 2 {
 		s.Apply([]sstable.Entry{{Key: key(1), Value: key(n)}})
@@ -354,7 +355,7 @@ func TestATableUnderAnothersNameIsDamage(t *testing.T) {
 }
 
 func TestReadersSeeEachBatchWhole(t *testing.T) {
-	s := newSubject(t, options(vfs.NewMem()), 1)
+	s := newSubject(t, options(vfstest.NewMem()), 1)
 	var readers sync.WaitGroup
 	var done atomic.Bool
 	for range 2 {
@@ -395,15 +396,15 @@ type meteredFile struct {
 	meter *meter
 }
 
-func (m *meter) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := m.FS.Create(name, category)
+func (m *meter) Create(name string) (vfs.File, error) {
+	f, err := m.FS.Create(name)
 	if isTable(name) {
 		f = meteredFile{f, m}
 	}
 	return f, err
 }
 
-func (m *meter) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+func (m *meter) Open(name string) (vfs.File, error) {
 	f, err := m.FS.Open(name)
 	return meteredFile{f, m}, err
 }
@@ -422,7 +423,7 @@ const churnKeys, churnValueBytes = 40_000, 100
 
 // churn fills a tree, and then replaces values at random, letting it rest after each flush.
 func churn(t *testing.T, flushes, perFlush int, rested func(*subject)) (s *subject, amplification float64) {
-	files := &meter{FS: vfs.NewMem()}
+	files := &meter{FS: vfstest.NewMem()}
 	s = newSubject(t, options(files), 1)
 	noise := rand.NewChaCha8([32]byte{})
 	set := func(n int) {
@@ -499,7 +500,7 @@ func TestAReadVisitsOneBlockUnlessItsKeyHasChanged(t *testing.T) {
 
 func TestKeysThatComeInOrderDoNotKeepTheirFilters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newSubject(t, options(vfs.NewMem()), 1)
+		s := newSubject(t, options(vfstest.NewMem()), 1)
 		for n := range churnKeys {
 			if s.Apply([]sstable.Entry{{Key: key(n), Value: fmt.Append(nil, s.random.Uint64())}}); n%500 == 0 {
 				s.flush()
@@ -522,7 +523,7 @@ func TestExpiredKeysGoAlthoughNothingIsWrittenNearThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const window = 4000
 		var oldest atomic.Int64
-		opts := options(vfs.NewMem())
+		opts := options(vfstest.NewMem())
 		opts.Expired = func(k []byte) bool { return bytes.Compare(k, key(int(oldest.Load()))) < 0 }
 		s := newSubject(t, opts, 1)
 		var sizes []int64
@@ -566,7 +567,7 @@ func TestLargeValuesAmongSmallWasteNoMemory(t *testing.T) {
 // Binaries that know only the first format load it in this way. If they got as far as a
 // stamped table they would take it for damage, and throw the store away.
 func TestAnOlderBinaryRefusesTheManifest(t *testing.T) {
-	files := vfs.NewMem()
+	files := vfstest.NewMem()
 	s := newSubject(t, options(files), 1)
 	s.Apply([]sstable.Entry{{Key: key(1), Value: key(1)}})
 	s.flush()

@@ -9,11 +9,10 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/dict"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // A Table is an open file of entries. It is safe for concurrent use.

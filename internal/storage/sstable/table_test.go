@@ -8,12 +8,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 const path, blockBytes = "/1.sst", 8 << 10
@@ -28,7 +29,7 @@ func must(t rapid.TB, err error) {
 }
 
 func write(t rapid.TB, style Style, entries []Entry) vfs.FS {
-	files := vfs.NewMem()
+	files := vfstest.NewMem()
 	w, err := Create(files, path, style)
 	must(t, err)
 	for _, e := range entries {
@@ -126,7 +127,7 @@ func TestAFilterPassesFewKeysThatItLacks(t *testing.T) {
 }
 
 func TestKeysOutOfOrderAreRefused(t *testing.T) {
-	w, err := Create(vfs.NewMem(), path, Style{Packing: Quick, BlockBytes: blockBytes})
+	w, err := Create(vfstest.NewMem(), path, Style{Packing: Quick, BlockBytes: blockBytes})
 	must(t, errors.Join(err, w.Add(Entry{Key: []byte("b")})))
 	if w.Add(Entry{Key: []byte("b")}) == nil || w.Close() == nil {
 		t.Error("a key was taken twice")
@@ -181,7 +182,7 @@ func TestAnotherTablesBlockIsNoticed(t *testing.T) {
 func FuzzBlocks(f *testing.F) {
 	f.Add(appendEntry(nil, nil, Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
 	f.Fuzz(func(t *testing.T, block, moreIndex []byte) {
-		files := vfs.NewMem()
+		files := vfstest.NewMem()
 		w, err := Create(files, path, Style{Packing: Quick, BlockBytes: blockBytes})
 		must(t, errors.Join(err, w.Add(Entry{Key: []byte("k")})))
 		w.plain, w.index = slices.Clone(block), slices.Clone(moreIndex)
@@ -203,7 +204,7 @@ func FuzzSummary(f *testing.F) {
 		dataBytes := len(b)
 		b = append(append(b, byte(unpacked)), summary...)
 		b = binary.BigEndian.AppendUint32(b, Stamp(0).checksum(b[dataBytes:], int64(dataBytes)))
-		files := vfs.NewMem()
+		files := vfstest.NewMem()
 		must(t, disk.WriteFile(files, path, append(binary.BigEndian.AppendUint32(b, uint32(len(b)-dataBytes)), unstampedMagic...)))
 		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatal(err)

@@ -9,10 +9,9 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/dict"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 const (
@@ -52,12 +51,11 @@ type Writer struct {
 
 // Create starts a table at path.
 func Create(files vfs.FS, path string, style Style) (*Writer, error) {
-	f, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	f, err := files.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
-	return &Writer{file: f, style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32), packer: newPacker(style)}, nil
+	return &Writer{file: vfs.WriteBehind(f, syncBytes), style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32), packer: newPacker(style)}, nil
 }
 
 // Add appends an entry. Keys must come in increasing order, and none is empty.
@@ -137,7 +135,7 @@ func (w *Writer) Close() error {
 	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.stamp))
 	w.unwritten = append(binary.BigEndian.AppendUint32(w.unwritten, uint32(length)), version...)
 	if w.write(); w.err == nil {
-		w.err = w.file.Sync()
+		w.err = w.file.SyncData()
 	}
 	return errors.Join(w.err, w.file.Close())
 }

@@ -6,9 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 // heat gives key that many siblings, from the position first on, and reads it.
@@ -22,7 +21,7 @@ func heat(t *testing.T, s *Store, key string, first, siblings uint64) causal.Rec
 }
 
 func TestAHotRecordIsNotParsedAgainNorChangedUnderItsReader(t *testing.T) {
-	s := open(t, vfs.NewMem())
+	s := open(t, vfstest.NewMem())
 	first := heat(t, s, "k", 1, hotEntries)
 	before := slices.Clone(first.Versions)
 	apply(s, "k", 9, 1)
@@ -40,7 +39,7 @@ func TestAHotRecordIsNotParsedAgainNorChangedUnderItsReader(t *testing.T) {
 }
 
 func TestAnIngestReachesAHotRecord(t *testing.T) {
-	s := open(t, vfs.NewMem())
+	s := open(t, vfstest.NewMem())
 	heat(t, s, "k", 1, hotEntries)
 	must(t, s.Flush(t.Context()))
 	held(t, s, "k") // so that only the ingest comes between two reads
@@ -56,7 +55,7 @@ func TestAnIngestReachesAHotRecord(t *testing.T) {
 
 func TestHotRecordsStayWithinTheirMemory(t *testing.T) {
 	const keys = 200
-	s := open(t, vfs.NewMem())
+	s := open(t, vfstest.NewMem())
 	for i := range uint64(keys) {
 		heat(t, s, fmt.Sprint(i/2), 1+i*hotEntries, hotEntries)
 	}
@@ -71,7 +70,7 @@ func TestHotRecordsStayWithinTheirMemory(t *testing.T) {
 }
 
 func TestALongChainIsReportedOnceAndNotAtEveryRead(t *testing.T) {
-	s, reports := open(t, vfs.NewMem()), 0
+	s, reports := open(t, vfstest.NewMem()), 0
 	s.hot.sizeMax, s.opts.OnUntidy = 1<<20, func(string) { reports++ }
 	for position := uint64(1); position < 2*chainMax; position++ {
 		apply(s, "k", position)

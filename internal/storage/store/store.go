@@ -15,11 +15,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // Options says where a store is and whom it tells about trouble. The functions

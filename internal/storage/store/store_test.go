@@ -9,12 +9,13 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 const storeDir, origin = "/store", causal.Origin(7)
@@ -65,7 +66,7 @@ func held(t rapid.TB, s *Store, key string) (counters []uint64) {
 
 func TestBlindChangesReadTheSameHoweverTheyAreFolded(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s, err := Open(Options{FS: vfs.NewMem(), Dir: storeDir, Memory: 1 << 20})
+		s, err := Open(Options{FS: vfstest.NewMem(), Dir: storeDir, Memory: 1 << 20})
 		must(t, err)
 		defer s.Close()
 		want, position := map[uint64]bool{}, uint64(0)
@@ -162,7 +163,7 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 }
 
 func TestTheQueueGivesOnlyWhatHasBecomeStable(t *testing.T) {
-	s := open(t, vfs.NewMem())
+	s := open(t, vfstest.NewMem())
 	b := s.NewBatch()
 	for counter := range uint64(300) {
 		b.Enqueue(dot(counter+1), fmt.Sprint(counter+1))
@@ -180,7 +181,7 @@ func TestTheQueueGivesOnlyWhatHasBecomeStable(t *testing.T) {
 }
 
 func TestTheQueueIsFoundAmongOriginsThatHaveNoneInIt(t *testing.T) {
-	s := open(t, vfs.NewMem())
+	s := open(t, vfstest.NewMem())
 	upTo, b := causal.Clock{}, s.NewBatch()
 	for i := range causal.Origin(100) {
 		upTo[origin+i] = 5
@@ -196,7 +197,7 @@ func TestTheQueueIsFoundAmongOriginsThatHaveNoneInIt(t *testing.T) {
 }
 
 func TestADamagedTableIsReportedAndNeverRead(t *testing.T) {
-	files := vfs.NewMem()
+	files := vfstest.NewMem()
 	s, err := Open(Options{FS: files, Dir: storeDir})
 	must(t, err)
 	apply(s, "k", 1)
@@ -218,7 +219,7 @@ func TestADamagedTableIsReportedAndNeverRead(t *testing.T) {
 }
 
 func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
-	files := vfs.NewMem()
+	files := vfstest.NewMem()
 	if _, err := Open(Options{FS: files, Dir: storeDir, MustExist: true}); !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("opening a missing store: %v", err)
 	}
@@ -241,9 +242,13 @@ func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
 
 // The code of 7343b53 wrote it.
 func TestAStoreOfTheSecondFormatIsReadAndWrittenTo(t *testing.T) {
-	files := vfs.NewMem()
-	_, err := vfs.Clone(vfs.Default, files, "testdata/format2", storeDir)
-	must(t, err)
+	files := vfstest.NewMem()
+	names, err := vfs.Default.List("testdata/format2")
+	must(t, errors.Join(err, files.MkdirAll(storeDir, 0o700)))
+	for _, name := range names {
+		data, err := disk.ReadFile(vfs.Default, "testdata/format2/"+name)
+		must(t, errors.Join(err, disk.WriteFile(files, files.PathJoin(storeDir, name), data)))
+	}
 	s := open(t, files)
 	apply(s, "b", 4)
 	must(t, errors.Join(s.Flush(t.Context()), s.Close()))
@@ -254,7 +259,7 @@ func TestAStoreOfTheSecondFormatIsReadAndWrittenTo(t *testing.T) {
 }
 
 func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
-	s := open(t, vfs.NewMem())
+	s := open(t, vfstest.NewMem())
 	apply(s, "k", 1)
 	must(t, s.Flush(t.Context()))
 	b := s.NewBatch()
@@ -272,7 +277,7 @@ func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 }
 
 func TestAVersionKeepsItsAncestorsUntilItIsStable(t *testing.T) {
-	s := open(t, vfs.NewMem())
+	s := open(t, vfstest.NewMem())
 	b := s.NewBatch()
 	for counter := uint64(2); counter <= 3; counter++ {
 		c := change(counter)

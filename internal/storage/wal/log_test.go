@@ -13,11 +13,12 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 const logDir = "/log"
@@ -204,7 +205,7 @@ func TestMembersThatLogTheSameEditsRollAtDifferentOnes(t *testing.T) {
 	const members = 5
 	rolledAt := map[uint64]bool{}
 	for member := range causal.MemberID(members) {
-		opts := options(vfs.NewMem(), 256<<10)
+		opts := options(vfstest.NewMem(), 256<<10)
 		opts.Member = member + 1
 		l := open(t, opts)
 		add(t, l, other, 1, 100)

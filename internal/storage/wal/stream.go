@@ -7,10 +7,9 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // aheadBytes bounds the disk that a stream holds beyond its size.
@@ -88,7 +87,7 @@ func (s *stream) start(first uint64) error {
 	if err := disk.WriteFile(s.files, s.path(first), nil); err != nil {
 		return err
 	}
-	file, err := s.files.OpenReadWrite(s.path(first), vfs.WriteCategoryUnspecified)
+	file, err := s.files.OpenReadWrite(s.path(first))
 	if err != nil {
 		return err
 	}

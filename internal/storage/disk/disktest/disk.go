@@ -8,10 +8,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	pebble "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 // A Disk is a vfs.FS that loses unsynced writes in a Crash.
@@ -24,7 +26,7 @@ type Disk struct {
 // A memory keeps links and crashes apart. A MemFS takes its read lock twice to
 // make a link, and deadlocks if it is cloned in between.
 type memory struct {
-	*vfs.MemFS
+	*pebble.MemFS
 	linking sync.Mutex
 }
 
@@ -35,16 +37,16 @@ func (m *memory) Link(oldname, newname string) error {
 }
 
 // New returns an empty disk.
-func New() *Disk { return wrap(vfs.NewCrashableMem()) }
+func New() *Disk { return wrap(pebble.NewCrashableMem()) }
 
-func wrap(mem *vfs.MemFS) *Disk {
+func wrap(mem *pebble.MemFS) *Disk {
 	d := &Disk{mem: &memory{MemFS: mem}}
-	d.FS = errorfs.Wrap(d.mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d.FS = vfstest.Adapt(errorfs.Wrap(d.mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if hook := d.hook.Load(); hook != nil && *hook != nil {
 			return (*hook)(op)
 		}
 		return nil
-	}))
+	})))
 	return d
 }
 
@@ -61,7 +63,7 @@ func IsSync(op errorfs.Op) bool {
 func (d *Disk) Crash(unsyncedPercent int, seed uint64) *Disk {
 	d.mem.linking.Lock()
 	defer d.mem.linking.Unlock()
-	return wrap(d.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))}))
+	return wrap(d.mem.CrashClone(pebble.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))}))
 }
 
 // A Cut is a disk after a power cut, and what had been promised by then.

@@ -1,6 +1,6 @@
 //go:build linux && (amd64 || arm64)
 
-package disk
+package vfs
 
 import (
 	"os"
@@ -8,7 +8,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -77,20 +76,9 @@ func blockingRead(fd uintptr, p []byte, offset int64) (int, syscall.Errno) {
 	return int(n), errno
 }
 
-// A yieldingFile is a real file that lets other goroutines run while it waits for the disk.
-type yieldingFile struct{ vfs.File }
-
-// yielding wraps a file that was opened in files, if that is the real disk.
-func yielding(files vfs.FS, f vfs.File) vfs.File {
-	if files != vfs.Default || f.Fd() == vfs.InvalidFd {
-		return f
-	}
-	return yieldingFile{f}
-}
-
 // ReadAt hands the processor on only for what is not in the page cache, since
 // that costs more than a read which is.
-func (f yieldingFile) ReadAt(p []byte, offset int64) (int, error) {
+func (f osFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := unix.Preadv2(int(f.Fd()), [][]byte{p}, offset, unix.RWF_NOWAIT)
 	if n = max(n, 0); n < len(p) && (err == nil || err == unix.EAGAIN) {
 		if more, errno := blockingRead(f.Fd(), p[n:], offset+int64(n)); errno == 0 {
@@ -105,10 +93,10 @@ func (f yieldingFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n + more, err
 }
 
-func (f yieldingFile) Sync() error     { return f.sync("fsync", unix.SYS_FSYNC) }
-func (f yieldingFile) SyncData() error { return f.sync("fdatasync", unix.SYS_FDATASYNC) }
+func (f osFile) Sync() error     { return f.sync("fsync", unix.SYS_FSYNC) }
+func (f osFile) SyncData() error { return f.sync("fdatasync", unix.SYS_FDATASYNC) }
 
-func (f yieldingFile) sync(name string, trap uintptr) error {
+func (f osFile) sync(name string, trap uintptr) error {
 	for {
 		switch errno := eagerCall(trap, f.Fd()); errno {
 		case 0:
@@ -120,13 +108,12 @@ func (f yieldingFile) sync(name string, trap uintptr) error {
 	}
 }
 
-// SyncTo only starts the writing, and promises nothing.
-func (f yieldingFile) SyncTo(length int64) (fullSync bool, err error) {
+func (f osFile) StartSync(length int64) error {
 	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
 	switch errno := blockingCall(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), flags); errno {
 	case 0, unix.ENOSYS, unix.EINTR:
-		return false, nil
+		return nil
 	default: // the kernel reports a failed write once, so this must not be dropped
-		return false, os.NewSyscallError("sync_file_range", errno)
+		return os.NewSyscallError("sync_file_range", errno)
 	}
 }

@@ -1,4 +1,4 @@
-package disk_test
+package vfs_test
 
 import (
 	"bytes"
@@ -10,10 +10,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 func TestARealFileReadsTheSameWhateverIsCached(t *testing.T) {
@@ -31,7 +31,7 @@ func TestARealFileReadsTheSameWhateverIsCached(t *testing.T) {
 	defer f.Close()
 	for _, cached := range []int64{size, size / 2, 0} {
 		for _, beyond := range []int{0, 1} {
-			_ = unix.Fadvise(int(f.Fd()), cached, 0, unix.FADV_DONTNEED)
+			_ = unix.Fadvise(int(f.(interface{ Fd() uintptr }).Fd()), cached, 0, unix.FADV_DONTNEED)
 			got := make([]byte, size-7+beyond)
 			if n, err := f.ReadAt(got, 7); !bytes.Equal(got[:n], want[7:]) || errors.Is(err, io.EOF) != (beyond > 0) {
 				t.Errorf("with %d bytes cached, it read %d of %d: %v", cached, n, len(got), err)

@@ -1,0 +1,13 @@
+package vfs
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func blockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Frsize) }
+
+func (f osFile) Preallocate(offset, length int64) error {
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length))
+}
