@@ -6,9 +6,11 @@ import (
 	mathrand "math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
@@ -30,6 +32,11 @@ type Disk struct {
 	capacity int64
 	syncTime time.Duration
 	traps    []*trap
+	strays   []stray
+	hangs    []*hang
+	unhung   signal.Broadcast
+
+	hasBadSectors atomic.Bool
 }
 
 // An Op is a change that is about to be made to a disk.
@@ -102,11 +109,13 @@ func (d *Disk) SetCapacity(bytes int64) {
 	d.capacity = bytes
 }
 
-// Mend makes the disk roomy and quick again, and disarms FailAt and CutPowerAt.
+// Mend makes the disk roomy and quick again, and disarms the faults that have
+// yet to strike. What has been damaged stays so.
 func (d *Disk) Mend() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.capacity, d.syncTime, d.traps = Roomy, SyncTime, nil
+	d.capacity, d.syncTime, d.traps, d.strays, d.hangs = Roomy, SyncTime, nil, nil, nil
+	d.unhung.Send()
 }
 
 // Used returns the bytes in the disk's files.
@@ -117,14 +126,8 @@ func (d *Disk) Used() int64 {
 }
 
 func used(files vfs.FS, dir string) (bytes int64) {
-	names, _ := files.List(dir)
-	for _, name := range names {
-		path := files.PathJoin(dir, name)
-		if info, err := files.Stat(path); err == nil && info.IsDir() {
-			bytes += used(files, path)
-		} else if err == nil {
-			bytes += info.Size()
-		}
+	for _, f := range filesIn(files, dir) {
+		bytes += f.Size
 	}
 	return bytes
 }
@@ -175,6 +178,7 @@ func (m *mount) cutPower(keepPercent int) {
 	if m.disk.files == m.MemFS {
 		m.onCut() // first, so that nothing is sent or acknowledged that the disk lacks
 		m.disk.files = afterCut(m.MemFS, keepPercent)
+		m.disk.unhung.Send()
 	}
 }
 

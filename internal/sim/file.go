@@ -15,7 +15,7 @@ func (m *mount) open(name string, open func() (vfs.File, error)) (f vfs.File, er
 	if err := m.do(Op{"create", name}, 0, func() error { f, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return file{f, m, name}, nil
+	return &file{File: f, mount: m, path: name}, nil
 }
 
 func (m *mount) Create(name string) (vfs.File, error) {
@@ -26,12 +26,20 @@ func (m *mount) OpenReadWrite(name string) (vfs.File, error) {
 	return m.open(name, func() (vfs.File, error) { return m.MemFS.OpenReadWrite(name) })
 }
 
+func (m *mount) Open(name string) (vfs.File, error) {
+	f, err := m.MemFS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: f, mount: m, path: name}, nil
+}
+
 func (m *mount) OpenDir(name string) (vfs.File, error) {
 	f, err := m.MemFS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	return file{f, m, name}, nil
+	return &file{File: f, mount: m, path: name}, nil
 }
 
 func (m *mount) Link(from, to string) error {
@@ -58,22 +66,25 @@ type file struct {
 	vfs.File
 	mount *mount
 	path  string
+	read  int64 // where Read goes on
 }
 
-func (f file) Write(p []byte) (n int, err error) {
-	err = f.mount.do(Op{"write", f.path}, len(p), func() error { n, err = f.File.Write(p); return err })
+func (f *file) Write(p []byte) (n int, err error) {
+	op := Op{"write", f.path}
+	err = f.mount.do(op, len(p), func() error { n, err = f.File.Write(f.mount.divert(op, p)); return err })
 	return n, err
 }
 
 // Only the edit log's syncs take time.
-func (f file) Sync() error {
+func (f *file) Sync() error {
 	if d := f.mount.disk; strings.HasPrefix(f.path, DataDir+"/"+replica.LogDir+"/") && strings.HasSuffix(f.path, ".log") {
 		d.mu.Lock()
 		syncTime := d.syncTime
 		d.mu.Unlock()
 		time.Sleep(syncTime)
 	}
+	f.mount.awaitHangs(f.path)
 	return f.mount.do(Op{"sync", f.path}, 0, f.File.Sync)
 }
 
-func (f file) SyncData() error { return f.Sync() }
+func (f *file) SyncData() error { return f.Sync() }
