@@ -8,7 +8,6 @@ import (
 	"hash"
 	"net/http"
 
-	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -33,11 +32,9 @@ func (c *call) digest() error {
 	if err = cmp.Or(q.err, err); err != nil {
 		return err
 	}
-	ctx, cancel := admission.WhileConnected(c.r)
-	defer cancel()
 	for more := true; more; more = d.addPage(page) {
 		page, at, err = c.readPage(at, replica.Query{Prefix: c.grant.Prefix, After: page.Next, Limit: d.pageSize()})
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err = cmp.Or(err, c.r.Context().Err()); err != nil {
 			return err
 		}
 	}

@@ -131,7 +131,7 @@ func TestEveryExchangeIsFramedAsNetHTTPWould(t *testing.T) {
 		"a body cut short":               "PUT /echo" + head + "Content-Length: 999\r\n\r\n",
 		"a spare line end":               "POST /echo" + head + sized("x") + "\r\n",
 		"an unread body":                 "PUT /" + head + sized(smuggled),
-		"a large unread body":            "PUT /" + head + sized(strings.Repeat("x", skipBytesMax+1)+smuggled),
+		"a large unread body":            "PUT /" + head + sized(strings.Repeat("x", 256<<10+1)+smuggled),
 		"chunks and a trailer":           "PUT /echo" + head + chunked + "\r\n1\r\nx\r\n2\r\nyz\r\n0\r\nSum: 1\r\n\r\n",
 		"unread chunks":                  "PUT /" + head + chunked + "\r\n1\r\nx\r\n0\r\n\r\n",
 		"a bad chunk":                    "PUT /echo" + head + chunked + "\r\nzz\r\n" + smuggled,

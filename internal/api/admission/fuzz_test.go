@@ -24,11 +24,14 @@ func (r recital) Write(p []byte) (int, error) { return len(p), nil }
 func (r recital) Close() error                { r.closed(); return nil }
 
 // heard returns the requests that a server finds in text.
-func heard(text string, serve func(net.Conn, http.Handler)) (requests []string) {
+func heard(text string, serve func(net.Listener, http.Handler)) (requests []string) {
 	open, closed := context.WithCancel(context.Background())
 	unused, _ := net.Pipe()
 	defer unused.Close()
-	serve(recital{unused, strings.NewReader(text), closed}, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	ln := &pipes{conns: make(chan net.Conn, 1), closed: make(chan struct{})}
+	defer ln.Close()
+	ln.conns <- recital{unused, strings.NewReader(text), closed}
+	go serve(ln, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		request := fmt.Sprintf("%s %q", r.Method, r.URL.Path)
 		if r.URL.Path == "/echo" {
 			body, err := io.ReadAll(r.Body)
@@ -55,18 +58,11 @@ func FuzzWhereRequestsEnd(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		var logged strings.Builder
-		got := heard(text, func(raw net.Conn, h http.Handler) {
-			l := newListener(t.Context(), 1, 1)
-			c := (&Server{Handler: h, Logger: slog.New(slog.NewTextHandler(&logged, nil))}).newConn(l, raw)
-			l.admit(c)
-			c.socket.closed() // so that it does not linger
-			c.serve()
+		got := heard(text, func(ln net.Listener, h http.Handler) {
+			Server{Handler: h, Connections: 1, LargeHeaders: 1, Logger: slog.New(slog.NewTextHandler(&logged, nil))}.Serve(t.Context(), ln)
 		})
-		ln := &pipes{conns: make(chan net.Conn, 1), closed: make(chan struct{})}
-		defer ln.Close()
-		want := heard(text, func(raw net.Conn, h http.Handler) {
-			ln.conns <- raw
-			go (&http.Server{Handler: h, DisableGeneralOptionsHandler: true}).Serve(ln)
+		want := heard(text, func(ln net.Listener, h http.Handler) {
+			(&http.Server{Handler: h, DisableGeneralOptionsHandler: true}).Serve(ln)
 		})
 		if both := min(len(got), len(want)); !slices.Equal(got[:both], want[:both]) || logged.Len() > 0 {
 			t.Errorf("got  %q\nwant %q\n%s", got, want, &logged)

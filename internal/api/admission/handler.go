@@ -25,33 +25,14 @@ func Vouch(r *http.Request) {
 	}
 }
 
-// WhileConnected returns a context that ends if the client goes away, which the
-// request's own does not: to listen for that costs more than a short call does.
-// The handler must have done with the body, and must cancel before it returns.
-func WhileConnected(r *http.Request) (context.Context, context.CancelFunc) {
+// UntilStop returns the request's context, ended also when the server begins to
+// stop. It is for streams. Other requests get time to finish.
+func UntilStop(r *http.Request) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(r.Context())
 	c, ok := ctx.Value(connKey{}).(*conn)
 	if !ok {
 		return ctx, cancel
 	}
-	c.body.skip()
-	stop := c.socket.readAside(func() {
-		if _, err := c.in.Peek(1); err != nil {
-			cancel()
-		}
-	})
-	return ctx, func() { stop(); cancel() }
-}
-
-// UntilStop is WhileConnected, ended also when the server begins to stop. It is
-// for streams. Other requests get time to finish.
-func UntilStop(r *http.Request) (context.Context, context.CancelFunc) {
-	ctx, release := WhileConnected(r)
-	c, ok := ctx.Value(connKey{}).(*conn)
-	if !ok {
-		return ctx, release
-	}
-	ctx, cancel := context.WithCancel(ctx)
 	detach := context.AfterFunc(c.listener.running, cancel)
-	return ctx, func() { detach(); cancel(); release() }
+	return ctx, func() { detach(); cancel() }
 }

@@ -3,6 +3,8 @@ package admission
 import (
 	"container/list"
 	"context"
+	"crypto/tls"
+	"net"
 	"sync"
 	"time"
 
@@ -19,7 +21,9 @@ const quietEnough = time.Second
 // does. If all are busy, the newcomer is let in to hear a refusal. If there is no
 // room even for that, it waits in the kernel.
 type listener struct {
+	net.Listener
 	running      context.Context
+	tls          *tls.Config
 	limit        int
 	largeHeaders chan struct{}
 	freed        signal.Nudge
@@ -29,26 +33,34 @@ type listener struct {
 	crowded int       // of those
 }
 
-func newListener(running context.Context, limit, largeHeaders int) *listener {
+func newListener(running context.Context, ln net.Listener, s Server) *listener {
 	return &listener{
+		Listener:     ln,
 		running:      running,
-		limit:        limit,
-		largeHeaders: make(chan struct{}, largeHeaders),
+		tls:          s.TLS,
+		limit:        s.Connections,
+		largeHeaders: make(chan struct{}, s.LargeHeaders),
 		freed:        signal.NewNudge(),
 	}
 }
 
-// admit waits until c has a place. It gives up only when the server stops.
-func (l *listener) admit(c *conn) bool {
+// Accept returns the next connection, once it has a place.
+func (l *listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := newConn(l, raw)
 	for !l.place(c) {
 		select {
 		case <-l.freed:
 		case <-time.After(quietEnough):
 		case <-l.running.Done():
-			return false
+			c.socket.Close()
+			return nil, net.ErrClosed
 		}
 	}
-	return true
+	return c, nil
 }
 
 func (l *listener) place(c *conn) bool {
@@ -79,18 +91,18 @@ func (l *listener) quietest() *conn {
 	return nil
 }
 
-// setQuiet notes whether c is between requests, and reports whether it is to go on.
-func (l *listener) setQuiet(c *conn, quiet bool) bool {
+// setQuiet notes whether c is between requests. Once the server is stopping, it closes c instead.
+func (l *listener) setQuiet(c *conn, quiet bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.place == nil || l.running.Err() != nil {
-		return false
+		l.evict(c)
+		return
 	}
 	if c.busy = !quiet; quiet && c.vouched {
 		c.quietSince = time.Now()
 		l.conns.MoveToBack(c.place)
 	}
-	return true
 }
 
 func (l *listener) remove(c *conn) {

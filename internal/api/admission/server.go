@@ -3,13 +3,10 @@ package admission
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
-
-	"depotledger.example/depot/internal/signal"
 )
 
 const (
@@ -27,15 +24,10 @@ const (
 	idleLimit = 2 * time.Minute
 	// grace is how long a stop waits for answers in progress.
 	grace = 5 * time.Second
-	// acceptPause follows a failure to accept.
-	acceptPause = 50 * time.Millisecond
 )
 
-// A Server serves HTTP/1.1 over a bounded number of connections. It does not
+// A Server is an [http.Server] over a bounded number of connections. It does not
 // speak HTTP/2, so that bounding connections also bounds requests.
-//
-// The loop is ours, because [http.Server] starts a goroutine and a context for each
-// request. A handler must not keep its request. See journal/http-loop.md.
 type Server struct {
 	Handler      http.Handler
 	TLS          *tls.Config // nil for plain HTTP
@@ -47,27 +39,35 @@ type Server struct {
 // Serve serves ln until ctx ends, and closes it. It returns nil after a clean stop.
 func (s Server) Serve(ctx context.Context, ln net.Listener) error {
 	running, stop := context.WithCancel(ctx)
-	l := newListener(running, s.Connections, s.LargeHeaders)
-	context.AfterFunc(running, func() { ln.Close() })
-	defer l.drain(grace)
-	defer ln.Close()
-	defer stop()
-	for {
-		raw, err := ln.Accept()
-		switch {
-		case err == nil:
-			if c := s.newConn(l, raw); l.admit(c) {
-				go c.serve()
-			} else {
-				c.socket.Close()
-			}
-		case running.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default: // out of descriptors, most likely
-			s.Logger.Debug("a connection could not be accepted", "error", err)
-			signal.Sleep(running, acceptPause)
-		}
+	l := newListener(running, ln, s)
+	server := &http.Server{
+		Handler:                      http.HandlerFunc(s.serve),
+		ReadHeaderTimeout:            Stall,
+		IdleTimeout:                  idleLimit,
+		MaxHeaderBytes:               HeaderBytesMax,
+		DisableGeneralOptionsHandler: true,
+		ErrorLog:                     slog.NewLogLogger(s.Logger.Handler(), slog.LevelError),
+		ConnState:                    func(c net.Conn, state http.ConnState) { c.(*conn).enter(state) },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, c)
+		},
 	}
+	context.AfterFunc(running, func() { ln.Close() })
+	err := server.Serve(l)
+	if running.Err() != nil {
+		err = nil
+	}
+	stop()
+	l.evictAll(false)                  // first, or net/http would close them, and wait for TLS to say goodbye
+	server.SetKeepAlivesEnabled(false) // the answers in progress say that they are the last
+	l.drain(grace)
+	return err
+}
+
+func (s Server) serve(w http.ResponseWriter, r *http.Request) {
+	c := r.Context().Value(connKey{}).(*conn)
+	if c.socket.open.Err() != nil { // it was displaced, or the server is stopping
+		panic(http.ErrAbortHandler)
+	}
+	s.Handler.ServeHTTP(w, paced(r, c.socket))
 }

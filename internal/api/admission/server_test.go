@@ -68,16 +68,13 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		defer cancel()
 		<-ctx.Done()
 	case r.URL.Path == "/patient":
-		ctx, cancel := WhileConnected(r)
-		defer cancel()
 		select {
 		case <-s.proceed:
-		case <-ctx.Done():
+		case <-r.Context().Done():
 			s.abandoned.Add(1)
 		}
 	case r.URL.Path == "/late":
-		_, cancel := WhileConnected(r)
-		cancel()
+		time.Sleep(Stall / 2)
 		fallthrough
 	case r.URL.Path == "/upload":
 		if _, err := io.Copy(io.Discard, r.Body); err != nil {
@@ -224,7 +221,7 @@ func TestAnIdleConnectionIsKeptForAWhile(t *testing.T) {
 		if time.Sleep(idleLimit - time.Second); v.isClosed() {
 			t.Error("it was closed early")
 		}
-		if time.Sleep(2*time.Second + slack); !v.isClosed() {
+		if time.Sleep(2 * time.Second); !v.isClosed() {
 			t.Error("it is still open")
 		}
 	})
@@ -337,6 +334,21 @@ func TestLargeHeadersTakeTurns(t *testing.T) {
 		}
 		if got := s.send(request("/", 2*HeaderBytesMax)).status(); got != 431 {
 			t.Errorf("headers over the limit got %d, want 431", got)
+		}
+	})
+}
+
+// A line of four bytes costs net/http a hundred, so a bound on bytes alone bounds too little.
+func TestHeadersAreBoundedInLinesToo(t *testing.T) {
+	lines := func(n int) string { return "GET / HTTP/1.1\r\nHost: a\r\n" + strings.Repeat("a:\n", n-1) + "\r\n" }
+	withSite(t, func(t *testing.T, s *site) {
+		withBody := "PUT /upload HTTP/1.1\r\nHost: a\r\nContent-Length: 999\r\n\r\n" + strings.Repeat("\n", 999)
+		// All in one piece, so that the later requests are read ahead with the first.
+		v := s.send(lines(headerLinesMax) + withBody + lines(headerLinesMax) + lines(2*headerLinesMax))
+		for i, want := range []int{200, 200, 200, 400} {
+			if got := v.status(); got != want {
+				t.Errorf("request %d got %d, want %d", i, got, want)
+			}
 		}
 	})
 }
