@@ -67,6 +67,9 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err != nil {
 		return report(stderr, usageFailure(err))
 	}
+	if err := checkSettings(parser.Model); err != nil {
+		return report(stderr, err)
+	}
 	return report(stderr, command.Run(&terminal{in: stdin, out: stdout, err: stderr}))
 }
 

@@ -42,7 +42,7 @@ func (c *tokenCreateCmd) Run(t *terminal) error {
 	if err != nil {
 		return err
 	}
-	grant := token.NewGrant(c.Rights...)
+	grant := authority.NewGrant(c.Rights...)
 	grant.Prefix = c.Prefix
 	if c.Lifetime > 0 {
 		grant.Expires = time.Now().Add(c.Lifetime).UTC().Truncate(time.Second)
@@ -77,15 +77,18 @@ func (*tokenRevokeCmd) Help() string {
 }
 
 func (c *tokenRevokeCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	const try = "the whole token, or the id that depot token create printed"
 	id := strings.TrimSpace(c.ID)
-	if !token.IsID(id) { // Revoking a damaged token or a file's name as if it were an id would revoke nothing.
+	if strings.Contains(id, ".") { // no id has one. The member checks the id, whichever way it came.
 		grant, err := token.Inspect(id)
 		if err != nil {
-			return fail(exitUsage, "the whole token, or the id that depot token create printed", "not an id, and %w", err)
+			return fail(exitUsage, try, "not an id, and %w", err)
 		}
 		id = grant.ID
 	}
-	if err := depot.RevokeToken(ctx, id); err != nil {
+	if err := depot.RevokeToken(ctx, id); errors.Is(err, client.ErrBadRequest) {
+		return &failure{err: err, code: exitUsage, try: try}
+	} else if err != nil {
 		return err
 	}
 	if c.JSON {

@@ -20,11 +20,11 @@ import (
 
 func TestEveryCallNeedsAGoodTokenAndItsRight(t *testing.T) {
 	d := running(t)
-	expired, revoked := token.NewGrant(token.Admin), token.NewGrant(token.Admin)
+	expired, revoked := d.authority.NewGrant(token.Admin), d.authority.NewGrant(token.Admin)
 	expired.Expires = time.Now().Add(-time.Minute)
 	d.as(d.sign(revoked)).do("POST", "/v1/revocations", `{"id":"`+revoked.ID+`"}`).is(200)
 	bad := []string{"", "nonsense", d.sign(expired), d.sign(revoked), found(t).token}
-	reader, writer := d.as(d.sign(token.NewGrant(token.Read))), d.as(d.sign(token.NewGrant(token.Write)))
+	reader, writer := d.as(d.sign(d.authority.NewGrant(token.Read))), d.as(d.sign(d.authority.NewGrant(token.Write)))
 
 	for call, lacking := range map[string][]*depot{
 		"GET /v1/kv/k": {writer}, "GET /v1/kv": {writer}, "GET /v1/watch": {writer}, "GET /v1/digest": {writer},
@@ -52,7 +52,7 @@ func TestEveryCallNeedsAGoodTokenAndItsRight(t *testing.T) {
 
 func TestATokenSeesNothingOutsideItsPrefix(t *testing.T) {
 	d := running(t)
-	grant := token.NewGrant(token.Read, token.Write)
+	grant := d.authority.NewGrant(token.Read, token.Write)
 	grant.Prefix = "w/"
 	crew := d.as(d.sign(grant))
 	crew.put("w/1", "v")
@@ -115,7 +115,7 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 // A body may take half an hour, so a thief could have writes under way in advance.
 func TestAWriteIsRefusedIfItsTokenWasRevokedWhileItsBodyCame(t *testing.T) {
 	d := running(t)
-	stolen := token.NewGrant(token.Write)
+	stolen := d.authority.NewGrant(token.Write)
 	conn, err := net.Dial("tcp", d.address)
 	d.must(err)
 	defer conn.Close()

@@ -5,7 +5,6 @@ import (
 
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -57,8 +56,8 @@ func (c *call) revoke() error {
 	if err := c.readJSON(adminBytesMax, &revocation); err != nil {
 		return err
 	}
-	if revocation.ID == "" || len(revocation.ID) > token.MaxIDBytes {
-		return badRequest.with("id must be a token's id, of 1 to %d bytes, and not the token itself", token.MaxIDBytes)
+	if !c.tokens.IsID(revocation.ID) {
+		return badRequest.with("no token of this cluster has that id: it is mistyped, or another cluster's, or the token itself")
 	}
 	if err := c.node.Revoke(c.deadlines.next(), revocation.ID); err != nil {
 		return err

@@ -60,7 +60,9 @@ func BenchmarkHandler(b *testing.B) {
 			r := httptest.NewRequest(call[0], call[1], body)
 			r.Header.Set("Authorization", "Bearer "+d.token)
 			r.Header.Set(sessionHeader, d.id.Sealer().Session(dot.Origin, 1))
-			r.Header.Set(contextHeader, string(d.id.Sealer().AppendContext(nil, key, n.item.Context)))
+			if call[0] == "PUT" {
+				r.Header.Set(contextHeader, string(d.id.Sealer().AppendContext(nil, key, n.item.Context)))
+			}
 			r.Header.Set(idempotencyHeader, "once")
 			b.ReportAllocs()
 			for b.Loop() {

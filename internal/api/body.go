@@ -18,6 +18,9 @@ func (c *call) readBody(most int) ([]byte, error) {
 	if c.r.ContentLength > int64(most) {
 		return nil, bodyTooLarge(most)
 	}
+	if c.r.ContentLength == 0 && !c.r.ProtoAtLeast(1, 1) { // net/http hides its chunks, so they look like this
+		return nil, badRequest.with("HTTP/1.0 has no chunks: state a Content-Length above 0, or use HTTP/1.1")
+	}
 	room := most + 1 // the spare byte finds the end, or the excess
 	if c.r.ContentLength >= 0 {
 		room = int(c.r.ContentLength) + 1

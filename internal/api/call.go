@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -23,12 +24,13 @@ const (
 // has not begun the answer.
 type call struct {
 	*server
-	w        http.ResponseWriter
-	r        *http.Request
-	subject  string       // the key or the member's name in the path
-	grant    *token.Grant // nil outside /v1
-	held     int64        // taken from the server's bytes
-	bodyRead bool
+	w          http.ResponseWriter
+	r          *http.Request
+	subject    string // the key or the member's name in the path
+	parameters url.Values
+	grant      *token.Grant // nil outside /v1
+	held       int64        // taken from the server's bytes
+	bodyRead   bool
 
 	// These are here to be used again, so that a usual call makes no garbage.
 	answer  answer

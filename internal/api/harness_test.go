@@ -58,7 +58,7 @@ func found(t testing.TB) *depot {
 	d.must(err)
 	d.id, err = identity.Load(filepath.Join(d.dir, "a", identity.MemberDir))
 	d.must(err)
-	d.token = d.sign(token.NewGrant(token.Admin))
+	d.token = d.sign(d.authority.NewGrant(token.Admin))
 	t.Cleanup(func() { d.stop() })
 	return d
 }

@@ -169,7 +169,7 @@ func TestScansPageThroughKeysWithValues(t *testing.T) {
 		d.put(key, "v")
 	}
 	d.do("DELETE", "/v1/kv/w/0", "", contextHeader, d.put("w/0", "v").Context).is(200)
-	d.do("POST", "/v1/revocations", `{"id":"a record of the roster"}`).is(200)
+	d.do("POST", "/v1/revocations", `{"id":"`+d.authority.NewGrant().ID+`"}`).is(200) // a record of the roster
 
 	d.do("GET", "/v1/kv", "").lists("v", "w/1", "w/2", "w/3", "x")
 	d.do("GET", "/v1/kv?prefix=none", "").lists()

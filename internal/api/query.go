@@ -11,16 +11,7 @@ type query struct {
 	err    error
 }
 
-// query is stricter than [url.URL.Query], which would drop a damaged prefix
-// and so turn a narrow scan into a scan of everything.
-func (c *call) query() *query {
-	var q query
-	var err error
-	if q.values, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
-		q.fail(badRequest.with("bad query: %v", err))
-	}
-	return &q
-}
+func (c *call) query() *query { return &query{values: c.parameters} }
 
 func (q *query) fail(err error) {
 	if q.err == nil {

@@ -13,11 +13,12 @@ import (
 // A route is one method on one path. A path that ends in a slash is followed
 // by a key or a name.
 type route struct {
-	method, path string
-	right        token.Right // empty if any token will do; outside /v1 none is needed
-	name         string      // in the latency metric; empty for streams and probes
-	handle       func(*call) error
-	latency      metrics.Observer
+	method, path   string
+	right          token.Right // empty if any token will do; outside /v1 none is needed
+	query, headers terms       // that it understands
+	name           string      // in the latency metric; empty for streams and probes
+	handle         func(*call) error
+	latency        metrics.Observer
 }
 
 const (
@@ -27,16 +28,16 @@ const (
 
 var routes = []route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get},
-	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: (*call).put},
-	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: (*call).delete},
+	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: (*call).put, headers: terms{contextHeader}},
+	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: (*call).delete, headers: terms{contextHeader}},
 	{method: "POST", path: "/v1/batch", right: token.Write, name: "batch", handle: (*call).batch},
-	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: (*call).scan},
-	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest},
-	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch},
+	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: (*call).scan, query: terms{"prefix", "after", "limit", "conflicts"}},
+	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit"}},
+	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix"}},
 	{method: "GET", path: "/v1/status", handle: (*call).status},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: (*call).addMember},
-	{method: "DELETE", path: memberPath, right: token.Admin, handle: (*call).removeMember},
+	{method: "DELETE", path: memberPath, right: token.Admin, handle: (*call).removeMember, query: terms{"force"}},
 	{method: "POST", path: "/v1/revocations", right: token.Admin, handle: (*call).revoke},
 	{method: "GET", path: "/v1/backup", right: token.Admin, handle: (*call).backup},
 	{method: "GET", path: "/healthz", handle: (*call).healthz},
@@ -75,11 +76,15 @@ func (c *call) dispatch() error {
 			return overloaded.with("too many connections")
 		}
 	}
+	guarded := strings.HasPrefix(path, "/v1/")
+	if !guarded && c.r.ContentLength != 0 { // or net/http would read the body first, and keep a stranger's trailers
+		c.w.Header().Set("Connection", "close")
+	}
 	if c.console != nil && (path == "/" || path == "/console" || strings.HasPrefix(path, "/console/")) {
 		c.console.ServeHTTP(c.w, c.r)
 		return nil
 	}
-	if strings.HasPrefix(path, "/v1/") {
+	if guarded {
 		if err := c.authenticate(); err != nil {
 			return err
 		}
@@ -90,6 +95,9 @@ func (c *call) dispatch() error {
 	}
 	if rt.right != "" && !c.grant.Allows(rt.right) {
 		return forbidden.with("the token lacks the %s right", rt.right)
+	}
+	if err := c.checkTerms(rt); err != nil {
+		return err
 	}
 	start := time.Now()
 	if err = rt.handle(c); err == nil && rt.latency != nil {

@@ -119,7 +119,7 @@ func TestAWatchThatCannotResumeSaysReset(t *testing.T) {
 
 func TestAWatchEndsWithItsToken(t *testing.T) {
 	d := running(t)
-	revoked, brief := token.NewGrant(token.Read), token.NewGrant(token.Read)
+	revoked, brief := d.authority.NewGrant(token.Read), d.authority.NewGrant(token.Read)
 	busy, silent := d.as(d.sign(revoked)).watch(""), d.as(d.sign(revoked)).watch("prefix=none")
 	d.do("POST", "/v1/revocations", `{"id":"`+revoked.ID+`"}`).is(200)
 	d.put("secret", "v")

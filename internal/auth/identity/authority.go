@@ -80,7 +80,7 @@ func (a *Authority) save(dir string) error {
 	key, keyErr := encodeKey(a.key)
 	tokenKey, tokenKeyErr := encodeKey(a.tokenKey)
 	list, listErr := a.cluster.encode()
-	admin, adminErr := a.Token(token.NewGrant(token.Read, token.Write, token.Admin))
+	admin, adminErr := a.Token(a.NewGrant(token.Read, token.Write, token.Admin))
 	if err := errors.Join(keyErr, tokenKeyErr, listErr, adminErr); err != nil {
 		return err
 	}
@@ -109,6 +109,11 @@ func LoadAuthority(dir string) (*Authority, error) {
 		return nil, fmt.Errorf("load the cluster's authority: %w", err)
 	}
 	return &a, nil
+}
+
+// NewGrant returns a grant of the given rights, under a fresh id that this cluster can revoke.
+func (a *Authority) NewGrant(rights ...token.Right) token.Grant {
+	return token.NewGrant(a.tokenKey.Public().(ed25519.PublicKey), rights...)
 }
 
 // Token returns a bearer token for the grant, valid at every member.

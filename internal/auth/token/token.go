@@ -7,7 +7,6 @@ package token
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,9 +26,6 @@ const (
 	Admin Right = "admin"
 )
 
-// MaxIDBytes bounds a token's id, which a revocation stores for ever.
-const MaxIDBytes = 128
-
 // maxPrefixBytes is the length of the longest key.
 const maxPrefixBytes = 1024
 
@@ -41,15 +37,9 @@ type Grant struct {
 	Expires time.Time // zero for never
 }
 
-// NewGrant returns a grant of the given rights under a fresh random id.
-func NewGrant(rights ...Right) Grant {
-	return Grant{ID: strings.ToLower(rand.Text()), Rights: rights}
-}
-
-// IsID reports whether text could be the id of a grant from NewGrant.
-func IsID(text string) bool {
-	const length, alphabet = 26, "abcdefghijklmnopqrstuvwxyz234567"
-	return len(text) >= length && strings.Trim(text, alphabet) == ""
+// NewGrant returns a grant of the given rights, under a fresh id of the cluster that has that token key.
+func NewGrant(key ed25519.PublicKey, rights ...Right) Grant {
+	return Grant{ID: newID(key), Rights: rights}
 }
 
 // Allows reports whether the grant includes the right.
@@ -67,8 +57,8 @@ func (g *Grant) Expired(now time.Time) bool {
 
 func (g *Grant) validate() error {
 	switch {
-	case g.ID == "" || len(g.ID) > MaxIDBytes:
-		return fmt.Errorf("a token's id must be 1 to %d bytes", MaxIDBytes)
+	case g.ID == "":
+		return errors.New("a token needs an id")
 	case len(g.Rights) == 0:
 		return errors.New("a token needs at least one of the rights read, write and admin")
 	case len(g.Prefix) > maxPrefixBytes:

@@ -45,7 +45,7 @@ func TestOnlyAdminIncludesOtherRights(t *testing.T) {
 	all := []Right{Read, Write, Admin}
 	for _, has := range all {
 		for _, asked := range all {
-			if g := NewGrant(has); g.Allows(asked) != (has == asked || has == Admin) {
+			if g := NewGrant(public, has); g.Allows(asked) != (has == asked || has == Admin) {
 				t.Errorf("%s allows %s: %v", has, asked, g.Allows(asked))
 			}
 		}
@@ -56,7 +56,7 @@ func TestForgeriesAreRefusedAndNotRemembered(t *testing.T) {
 	admin := claims{RegisteredClaims: jwt.RegisteredClaims{ID: "x"}, Rights: []Right{Admin}}
 	unsigned, _ := jwt.NewWithClaims(jwt.SigningMethodNone, admin).SignedString(jwt.UnsafeAllowNoneSignatureType)
 	confused, _ := jwt.NewWithClaims(jwt.SigningMethodHS256, admin).SignedString([]byte(public))
-	reader := strings.Split(sign(t, key, NewGrant(Read)), ".")
+	reader := strings.Split(sign(t, key, NewGrant(public, Read)), ".")
 	reader[1] = strings.Split(unsigned, ".")[1]
 	_, foreign, _ := ed25519.GenerateKey(nil)
 
@@ -66,7 +66,7 @@ func TestForgeriesAreRefusedAndNotRemembered(t *testing.T) {
 		"unsigned":                   unsigned,
 		"the public key as a secret": confused,
 		"claims swapped":             strings.Join(reader, "."),
-		"another cluster's":          sign(t, foreign, NewGrant(Admin)),
+		"another cluster's":          sign(t, foreign, NewGrant(public, Admin)),
 	} {
 		if _, err := v.Verify(text, now); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: %v, want ErrInvalid", name, err)
@@ -90,6 +90,21 @@ func TestSenselessGrantsAreNotSigned(t *testing.T) {
 	}
 }
 
+func TestAnIDWithAWrongLetterOrOfAnotherClusterIsNone(t *testing.T) {
+	v, id := NewVerifier(public), NewGrant(public, Read).ID
+	foreign, _, _ := ed25519.GenerateKey(nil)
+	if !v.IsID(id) || v.IsID(id[1:]) || v.IsID(id+"a") || v.IsID(NewGrant(foreign, Read).ID) {
+		t.Errorf("%s is not told apart from a shorter id, a longer one, or another cluster's", id)
+	}
+	for i := range id {
+		for letter := 'a'; letter <= 'z'; letter++ {
+			if wrong := id[:i] + string(letter) + id[i+1:]; wrong != id && v.IsID(wrong) {
+				t.Errorf("%s passes for %s", wrong, id)
+			}
+		}
+	}
+}
+
 func FuzzVerify(f *testing.F) {
 	genuine := sign(f, key, Grant{ID: "x", Rights: []Right{Read}, Prefix: "wagon/"})
 	for _, seed := range []string{genuine, genuine + "\n", genuine + "=", genuine[:len(genuine)-1], ".."} {
@@ -104,7 +119,7 @@ func FuzzVerify(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	text, v := sign(b, key, NewGrant(Read)), NewVerifier(public)
+	text, v := sign(b, key, NewGrant(public, Read)), NewVerifier(public)
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
 			v.parse(text)
