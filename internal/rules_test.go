@@ -51,7 +51,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 var layers = [][]string{
 	{"codec", "signal", "node/health", "auth/token", "storage/vfs"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
-	{"storage/sstable"},
+	{"storage/sstable", "storage/envelope"},
 	{"storage/lsm"},
 	{"roster", "replication/stability", "storage/wal", "storage/store", "auth/seal"},
 	{"replica", "replication/standing", "auth/identity"},

@@ -9,7 +9,7 @@ import (
 // Columns are Deltas in key order, encoded so that like lies with like. Values
 // compress far better alone than mixed with the rest: see journal/state-deltas.md.
 type Columns struct {
-	Shapes  []byte // keys, counts and origins
+	Shapes  []byte // keys, counts, origins and authors
 	Numbers []byte // counters, times and lengths
 	Values  []byte
 }
@@ -57,7 +57,7 @@ func (w *ColumnWriter) Add(d Delta) {
 		step := v.Time - w.time
 		w.Numbers, w.time = codec.AppendUint(w.Numbers, uint64(step<<1^step>>63)), v.Time // the sign goes last
 		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
-		w.Shapes, w.Values = codec.AppendBool(w.Shapes, v.Tombstone), append(w.Values, v.Value...)
+		w.Shapes, w.Values = codec.AppendBytes(codec.AppendBool(w.Shapes, v.Tombstone), v.Author), append(w.Values, v.Value...)
 	}
 	w.dots(d.Shared)
 	w.dots(d.Pending)
@@ -125,7 +125,7 @@ func (r *columnReader) delta() (d Delta) {
 func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Failed() }
 
 func (r *columnReader) version() Version {
-	v := Version{Dot: r.dot(), Ancestors: r.dots(), Tombstone: r.shapes.Bool()}
+	v := Version{Dot: r.dot(), Ancestors: r.dots(), Tombstone: r.shapes.Bool(), Author: readAuthor(r.shapes)}
 	step, length := r.numbers.Uint(), r.numbers.Uint()
 	if r.time += int64(step>>1) ^ -int64(step&1); length > uint64(len(r.values)) {
 		r.shapes.Fail()

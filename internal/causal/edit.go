@@ -9,7 +9,7 @@ import (
 // An Edit gives one key a value or a tombstone, in place of some versions.
 type Edit struct {
 	Key       string
-	Value     []byte
+	Value     []byte // as it is stored, which only a read looks into
 	Tombstone bool
 	Replaces  []Replaced
 }
@@ -34,7 +34,14 @@ type Batch struct {
 	Edits []Edit
 	// Of is set in a copy, to the dot that its first edit was made as (R12).
 	Of Dot
+	// Needs, unless it is zero, is the edit that declared the dictionary of these values.
+	// It is a dependency (R3, R18).
+	Needs  Dot
+	Author []byte // who made the edits; decides nothing
 }
+
+// AuthorBytesMax bounds an author's name, which is stored with every version.
+const AuthorBytesMax = 64
 
 // IsCopy reports whether b only carries edits that were made under other dots.
 func (b Batch) IsCopy() bool { return b.Of.Counter > 0 }
@@ -131,19 +138,39 @@ func readEdit(r *codec.Reader) Edit {
 // Append appends the batch's encoding to buf.
 func (b Batch) Append(buf []byte) []byte {
 	buf = codec.AppendUint(b.First.Append(buf), b.Time)
-	if b.IsCopy() {
-		buf = b.Of.Append(append(buf, 0)) // no batch has that few edits
-	}
+	buf = codec.AppendBytes(appendOptional(appendOptional(buf, b.Of), b.Needs), b.Author)
 	return codec.AppendList(buf, b.Edits, Edit.append)
 }
 
-// readOf reads what a copy has before its number of edits.
-func readOf(r *codec.Reader) Dot {
-	if rest := r.Rest(); len(rest) == 0 || rest[0] != 0 {
+// readHeader reads all of a batch that comes before its number of edits.
+func readHeader(r *codec.Reader) Batch {
+	return Batch{First: ReadDot(r), Time: int64(r.Uint()), Of: readOptional(r), Needs: readOptional(r), Author: readAuthor(r)}
+}
+
+// appendOptional appends a dot that may be zero.
+func appendOptional(b []byte, d Dot) []byte {
+	if b = codec.AppendBool(b, d.Counter > 0); d.Counter > 0 {
+		b = d.Append(b)
+	}
+	return b
+}
+
+func readOptional(r *codec.Reader) Dot {
+	if !r.Bool() {
 		return Dot{}
 	}
-	r.Uint()
 	return ReadDot(r)
+}
+
+func readAuthor(r *codec.Reader) []byte {
+	author := r.Bytes()
+	if len(author) > AuthorBytesMax {
+		r.Fail()
+	}
+	if len(author) == 0 {
+		return nil
+	}
+	return author
 }
 
 // editBytes is the least that an encoded edit takes.
@@ -152,7 +179,8 @@ const editBytes = 5
 // ParseBatch reads what Batch.Append wrote. The values alias data.
 func ParseBatch(data []byte) (Batch, error) {
 	r := codec.NewReader(data)
-	b := Batch{First: ReadDot(r), Time: int64(r.Uint()), Of: readOf(r), Edits: codec.ReadList(r, editBytes, readEdit)}
+	b := readHeader(r)
+	b.Edits = codec.ReadList(r, editBytes, readEdit)
 	if len(b.Edits) == 0 || !b.Original(len(b.Edits)-1).valid() { // no record could hold that dot
 		r.Fail()
 	}
@@ -162,7 +190,7 @@ func ParseBatch(data []byte) (Batch, error) {
 // BatchSpan reads only the first dot and the number of edits of an encoded batch.
 func BatchSpan(data []byte) (first Dot, edits int, err error) {
 	r := codec.NewReader(data)
-	first, _, _ = ReadDot(r), r.Uint(), readOf(r)
+	first = readHeader(r).First
 	if edits = r.Count(1); edits == 0 {
 		return Dot{}, 0, codec.ErrMalformed
 	}
@@ -172,7 +200,7 @@ func BatchSpan(data []byte) (first Dot, edits int, err error) {
 // CutBatch returns the encoded batch that data starts with, and what follows it.
 func CutBatch(data []byte) (batch, rest []byte, err error) {
 	r := codec.NewReader(data)
-	_, _, _, edits := ReadDot(r), r.Uint(), readOf(r), r.Count(editBytes)
+	_, edits := readHeader(r), r.Count(editBytes)
 	for range edits {
 		for range r.Count(dotBytes + 1) {
 			readReplaced(r)

@@ -19,7 +19,7 @@ const (
 	Ready     Readiness = iota
 	Duplicate           // already delivered, so it must be dropped (R2)
 	Early               // its origin's earlier edits come first (R2)
-	Dependent           // it replaces a dot that must come first (R3)
+	Dependent           // it replaces or needs a dot that must come first (R3)
 )
 
 // Readiness says whether a replica whose clock is c can deliver b.
@@ -38,6 +38,9 @@ func (c Clock) Readiness(b Batch) Readiness {
 
 // Dependency returns a dot that b must wait for, if c lacks any (R3).
 func (c Clock) Dependency(b Batch) (d Dot, lacks bool) {
+	if !c.Covers(b.Needs) {
+		return b.Needs, true
+	}
 	for _, e := range b.Edits {
 		for _, p := range e.Replaces {
 			if !p.Unseen && !c.Covers(p.Dot) {
@@ -70,7 +73,7 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 	}
 	var line lineage
 	var older []Dot
-	version := Version{Dot: dot, Time: b.Time, Tombstone: e.Tombstone, Value: e.Value}
+	version := Version{Dot: dot, Time: b.Time, Author: b.Author, Tombstone: e.Tombstone, Value: e.Value}
 	if n := len(e.Replaces); n > 1 {
 		effect.Change.Removes, line.values = make([]Dot, 0, n), make([]Dot, 0, min(n, AncestorsMax))
 	}

@@ -18,7 +18,8 @@ const (
 // A Version is what one edit left in a record.
 type Version struct {
 	Dot       Dot
-	Time      int64 // Unix milliseconds at the origin; decides nothing
+	Time      int64  // Unix milliseconds at the origin; decides nothing
+	Author    []byte // who made the edit; decides nothing
 	Tombstone bool
 	Value     []byte
 	Ancestors []Dot
@@ -122,10 +123,10 @@ func addAncestors(line []Dot, dots ...Dot) []Dot {
 	return line
 }
 
-const versionBytes = dotBytes + 4
+const versionBytes = dotBytes + 5
 
 func (v Version) append(b []byte) []byte {
-	b = codec.AppendBool(codec.AppendUint(v.Dot.Append(b), v.Time), v.Tombstone)
+	b = codec.AppendBool(codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), v.Time), v.Author), v.Tombstone)
 	return codec.AppendBytes(appendDots(b, v.Ancestors), v.Value)
 }
 
@@ -153,7 +154,7 @@ func (p *Parser) Change(data []byte) (Change, error) {
 	count := r.Count(versionBytes)
 	p.versions = slices.Grow(p.versions, count)
 	for range count {
-		p.versions = append(p.versions, Version{Dot: ReadDot(r), Time: int64(r.Uint()), Tombstone: r.Bool(), Ancestors: p.readDots(r), Value: r.Bytes()})
+		p.versions = append(p.versions, Version{Dot: ReadDot(r), Time: int64(r.Uint()), Author: readAuthor(r), Tombstone: r.Bool(), Ancestors: p.readDots(r), Value: r.Bytes()})
 	}
 	return Change{Removes: removes, Adds: tail(p.versions, first)}, r.Done()
 }
@@ -183,6 +184,6 @@ func tail[T any](items []T, first int) []T {
 func OnlyAdds(data []byte) bool {
 	r := codec.NewReader(data)
 	removes, adds := r.Uint(), r.Uint()
-	_, _, _, ancestors, _ := ReadDot(r), r.Uint(), r.Bool(), r.Uint(), r.Bytes()
+	_, _, _, _, ancestors, _ := ReadDot(r), r.Uint(), r.Bytes(), r.Bool(), r.Uint(), r.Bytes()
 	return removes == 0 && adds == 1 && ancestors == 0 && r.Done() == nil
 }

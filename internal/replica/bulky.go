@@ -39,7 +39,7 @@ func (b *bulkyReads) read(key string, get func(string) (causal.Record, error)) (
 	record, err := get(key)
 	bytes := 0
 	for _, v := range record.Versions {
-		bytes += len(v.Value)
+		bytes += plainBytes(v.Value)
 	}
 	if bytes >= bulkyBytes {
 		slot.Store(hash)

@@ -50,6 +50,9 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 	arrivals, size := make([]arrival, len(batches)), 0
 	for i, encoded := range batches {
 		b, err := causal.ParseBatch(encoded)
+		if err == nil {
+			err = checkLengths(b)
+		}
 		if err != nil {
 			return Tally{}, err
 		}

@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -30,6 +31,7 @@ func Open(opts Options) (*Replica, error) {
 		turn:   make(chan struct{}, 1),
 		opened: make(chan struct{}),
 		seed:   maphash.MakeSeed(),
+		values: values{envelope.NewCodec()},
 		bulky:  newBulkyReads(),
 		scans:  make(chan struct{}, scansMax(opts.Memory)),
 		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},

@@ -43,12 +43,13 @@ type Item struct {
 	Context  causal.Context
 }
 
-func (r *Replica) item(key string, record causal.Record) Item {
+func (r *Replica) item(key string, record causal.Record) (Item, error) {
 	stable := r.Watermark()
 	if slices.ContainsFunc(record.Versions, func(v causal.Version) bool { return len(v.Ancestors) > ancestorsTidy && stable.Covers(v.Dot) }) {
 		r.trimmer.tidySoon(key)
 	}
-	return Item{Key: key, Siblings: record.Siblings(), Context: record.Context(stable)}
+	siblings, err := r.values.decode(record.Siblings())
+	return Item{Key: key, Siblings: siblings, Context: record.Context(stable)}, err
 }
 
 func (i Item) size() int {
@@ -106,5 +107,6 @@ func (r *Replica) readItem(key string) (item Item, position uint64, err error) {
 	if err != nil {
 		return Item{}, 0, err
 	}
-	return r.item(key, record), r.slot(key).Load(), nil
+	item, err = r.item(key, record)
+	return item, r.slot(key).Load(), err
 }

@@ -41,7 +41,7 @@ func shapeOf(record causal.Record) (s shape) {
 		if v.Tombstone {
 			s.tombstones.Versions = append(s.tombstones.Versions, causal.Version{Dot: v.Dot, Tombstone: true})
 		} else {
-			s.siblings = append(s.siblings, siblingSize{v.Dot, len(v.Value)})
+			s.siblings = append(s.siblings, siblingSize{v.Dot, plainBytes(v.Value)})
 		}
 	}
 	return s

@@ -64,6 +64,7 @@ type Replica struct {
 	volume *disk.Volume
 	log    *wal.Log
 	store  *store.Store
+	values values
 
 	// turn is held to change the records. It is a channel so that waiting for
 	// it can be given up.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"strings"
 )
 
@@ -55,7 +56,10 @@ func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
 			break
 		}
 		if last, passed = key, passed+1; len(records.Peek().Siblings()) >= siblingsMin {
-			item := r.item(key, records.Record())
+			item, err := r.item(key, records.Record())
+			if err != nil {
+				return Page{}, 0, errors.Join(err, records.Close())
+			}
 			page.Items = append(page.Items, item)
 			bytes += item.size()
 		}

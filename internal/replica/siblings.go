@@ -28,6 +28,7 @@ func (r *Replica) overfills(e causal.Edit, held shape) bool {
 			kept, keptBytes = kept+1, keptBytes+v.bytes
 		}
 	}
+	bytes := plainBytes(e.Value)
 	return replaced == 0 && kept >= r.opts.MaxSiblings ||
-		kept > 0 && len(e.Value) > replacedBytes && int64(keptBytes+len(e.Value)) > siblingBytesMax(r.opts.Memory)
+		kept > 0 && bytes > replacedBytes && int64(keptBytes+bytes) > siblingBytesMax(r.opts.Memory)
 }

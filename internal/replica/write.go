@@ -20,6 +20,7 @@ type Op struct {
 // A Request is one or more ops on distinct keys, made all together or not at all.
 type Request struct {
 	Ops            []Op
+	Author         string // at most causal.AuthorBytesMax
 	IdempotencyKey string
 	// Fingerprint tells a retry from another request under the same key.
 	Fingerprint [16]byte
@@ -55,6 +56,10 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	for i, op := range req.Ops {
 		keys[i] = op.Key
 	}
+	batch, err := r.values.encode(req)
+	if err != nil {
+		return nil, 0, err
+	}
 	held, err := lookAhead(r, keys, r.readShape)
 	if err != nil {
 		return nil, 0, r.explain(err)
@@ -81,11 +86,10 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if err := held.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
 	}
-	batch, err := r.draft(req, held.records, receipt)
-	if err != nil {
+	if err := r.draft(&batch, req, held.records, receipt); err != nil {
 		return nil, 0, err
 	}
-	position, err := r.commitOwn(ctx, batch, sizeHint(req.Ops), receipt)
+	position, err := r.commitOwn(ctx, batch, sizeHint(batch), receipt)
 	return receipt, position, err
 }
 
@@ -128,32 +132,25 @@ func (r *Replica) fullForWrite() bool {
 	return r.volume.Full()
 }
 
-// draft turns a request into this origin's next edits, and fills in their receipt.
-func (r *Replica) draft(req Request, held []shape, receipt *receipt) (causal.Batch, error) {
+// draft makes a request's encoded batch this origin's next edits, and fills in their receipt.
+func (r *Replica) draft(b *causal.Batch, req Request, held []shape, receipt *receipt) error {
 	now := time.Now()
-	b := causal.Batch{
-		First: r.nextDot(now),
-		Time:  max(0, now.UnixMilli()),
-		Edits: make([]causal.Edit, len(req.Ops)),
-	}
+	b.First, b.Time = r.nextDot(now), max(0, now.UnixMilli())
 	for i, op := range req.Ops {
-		e := causal.Edit{Key: op.Key, Tombstone: op.Delete, Replaces: causal.Replacing(op.Context, held[i].tombstones, r.history.Clock)}
-		if !op.Delete {
-			e.Value = op.Value
-			if r.overfills(e, held[i]) {
-				return b, fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
-			}
+		e := &b.Edits[i]
+		e.Replaces = causal.Replacing(op.Context, held[i].tombstones, r.history.Clock)
+		if !op.Delete && r.overfills(*e, held[i]) {
+			return fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 		}
-		b.Edits[i] = e
 		receipt.written = append(receipt.written, causal.Seen{Dot: b.Dot(i), Tombstone: op.Delete, Ancestors: op.Context.Lineage()})
 	}
-	return b, nil
+	return nil
 }
 
-func sizeHint(ops []Op) int {
-	size := 24
-	for _, op := range ops {
-		size += len(op.Key) + len(op.Value) + 8 + 14*len(op.Context)
+func sizeHint(b causal.Batch) int {
+	size := 40 + len(b.Author)
+	for _, e := range b.Edits {
+		size += len(e.Key) + len(e.Value) + 8 + 14*len(e.Replaces)
 	}
 	return size
 }

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/envelope"
+)
+
+// values encodes what clients write, and decodes what they read. Between the two a value stays in its envelope.
+type values struct{ codec *envelope.Codec }
+
+// An encoder makes the envelopes of one batch.
+type encoder struct {
+	codec *envelope.Codec
+	Needs causal.Dot // for the batch
+}
+
+// Encoder returns the encoder to use now.
+func (v *values) Encoder() encoder { return encoder{codec: v.codec} }
+
+// Append appends a value's envelope to b.
+func (e encoder) Append(b, value []byte) []byte { return e.codec.Append(b, value) }
+
+// Decode returns the value in an envelope. It may share the envelope's memory.
+func (v *values) Decode(stored []byte) ([]byte, error) { return v.codec.Decode(stored) }
+
+// encode returns a request's batch, as far as that can be made without the turn.
+func (v *values) encode(req Request) (causal.Batch, error) {
+	if len(req.Author) > causal.AuthorBytesMax {
+		return causal.Batch{}, fmt.Errorf("an author's name may have %d bytes at most", causal.AuthorBytesMax)
+	}
+	enc := v.Encoder()
+	b := causal.Batch{Needs: enc.Needs, Author: []byte(req.Author), Edits: make([]causal.Edit, len(req.Ops))}
+	for i, op := range req.Ops {
+		switch b.Edits[i] = (causal.Edit{Key: op.Key, Tombstone: op.Delete}); {
+		case op.Delete:
+		case roster.Reserved(op.Key): // text, which must be readable before any dictionary is
+			b.Edits[i].Value = op.Value
+		default:
+			b.Edits[i].Value = enc.Append(nil, op.Value)
+		}
+	}
+	return b, checkLengths(b)
+}
+
+// decode returns siblings with their values as they were written.
+func (v *values) decode(siblings []causal.Version) (_ []causal.Version, err error) {
+	siblings = slices.Clone(siblings) // the store shares its own
+	for i := range siblings {
+		if siblings[i].Value, err = v.Decode(siblings[i].Value); err != nil {
+			return nil, err
+		}
+	}
+	return siblings, nil
+}
+
+// checkLengths keeps out of the log a batch whose values could exhaust the memory of whoever reads them.
+func checkLengths(b causal.Batch) error {
+	for i := range b.Edits {
+		if _, err := envelope.Length(b.Edits[i].Value); err != nil {
+			return fmt.Errorf("the value of %q: %w", b.Edits[i].Key, err)
+		}
+	}
+	return nil
+}
+
+// plainBytes returns the length of a value that has been through checkLengths.
+func plainBytes(stored []byte) int {
+	n, _ := envelope.Length(stored)
+	return n
+}

@@ -1,0 +1,112 @@
+// Package envelope is the form in which a value is stored and sent. A value is
+// encoded once, at its origin. Logs, links, tables and state deltas then carry
+// those bytes untouched, and only a read decodes them.
+//
+// The first byte of an envelope is a tag that no UTF-8 text starts with:
+//
+//	(none)  the value itself
+//	0xff    the value itself, which starts with a tag
+//	0xfe    the value's length, then a zstd frame
+package envelope
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// BytesMax is the longest value, and so bounds what decoding any envelope takes.
+const BytesMax = 1 << 20
+
+const (
+	tagMin     = 0xf8 // the tags below tagZstd are free
+	tagZstd    = 0xfe
+	tagEscaped = 0xff
+
+	// zstdBytesMin is about where a value repeats itself enough to repay zstd's headers.
+	zstdBytesMin    = 128
+	zstdWindowBytes = 128 << 10
+)
+
+// ErrUndecodable says that an envelope does not hold the value that it declares.
+var ErrUndecodable = errors.New("the value cannot be decoded")
+
+// A Codec makes and opens envelopes. It is safe for concurrent use.
+type Codec struct {
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+}
+
+// NewCodec returns a codec, which needs no closing.
+func NewCodec() *Codec {
+	// The constructors fail only on invalid options.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(BytesMax), zstd.WithDecodeAllCapLimit(true))
+	return &Codec{encoder: encoder, decoder: decoder}
+}
+
+// Append appends a value's envelope to b. It is at most one byte longer than the value.
+func (c *Codec) Append(b, value []byte) []byte {
+	start := len(b)
+	if len(value) >= zstdBytesMin {
+		if b = c.encoder.EncodeAll(value, codec.AppendUint(append(b, tagZstd), len(value))); len(b)-start < len(value) {
+			return b
+		}
+	}
+	if b = b[:start]; len(value) > 0 && value[0] >= tagMin {
+		b = append(b, tagEscaped)
+	}
+	return append(b, value...)
+}
+
+// An opened envelope has been read as far as its payload.
+type opened struct {
+	tag     byte
+	length  int
+	payload []byte
+}
+
+func open(stored []byte) (opened, error) {
+	o := opened{tag: tagEscaped, length: len(stored), payload: stored}
+	if len(stored) > 0 && stored[0] >= tagMin {
+		r := codec.NewReader(stored[1:])
+		switch o.tag = stored[0]; o.tag {
+		case tagEscaped:
+			o.length--
+		case tagZstd:
+			o.length = int(min(r.Uint(), BytesMax+1))
+		default:
+			r.Fail()
+		}
+		if o.payload = r.Rest(); r.Failed() {
+			return opened{}, codec.ErrMalformed
+		}
+	}
+	if o.length > BytesMax || len(o.payload) > o.length {
+		return opened{}, codec.ErrMalformed
+	}
+	return o, nil
+}
+
+// Length returns the length that an envelope declares for its value, without decoding it.
+func Length(stored []byte) (int, error) {
+	o, err := open(stored)
+	return o.length, err
+}
+
+// Decode returns the value in an envelope. It may share the envelope's memory.
+func (c *Codec) Decode(stored []byte) (value []byte, err error) {
+	o, err := open(stored)
+	if value = o.payload; o.tag == tagZstd {
+		const slack = 16 // lets the decoder copy in whole words
+		value, err = c.decoder.DecodeAll(o.payload, make([]byte, 0, o.length+slack))
+	}
+	if err != nil || len(value) != o.length {
+		return nil, ErrUndecodable
+	}
+	return slices.Clip(value), nil
+}
