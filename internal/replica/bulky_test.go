@@ -20,7 +20,7 @@ func TestOnlyTheReadsOfABulkyRecordTakeTurns(t *testing.T) {
 				go reads.read(key, func(string) (causal.Record, error) {
 					reading.Add(1)
 					<-finish
-					return causal.Record{Versions: []causal.Version{{Value: make([]byte, bytes)}}}, nil
+					return causal.Record{Versions: []causal.Version{{Value: make([]byte, bytes/2)}, {Value: make([]byte, bytes/2)}}}, nil
 				})
 			}
 			synctest.Wait()

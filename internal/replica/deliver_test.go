@@ -40,7 +40,7 @@ func TestParkingIsBoundedAndAReplayBringsWhatItDropped(t *testing.T) {
 	b.replay(a)
 	b.delete(wagon)
 	for i := range 100 {
-		b.write(Op{Key: fmt.Sprint(i), Value: make([]byte, 2000)})
+		b.write(Op{Key: fmt.Sprint(i), Value: noise(2000)})
 	}
 
 	if c.deliver(b.batches(2)...); c.parked.bytes == 0 || c.parked.bytes > c.parked.room {
@@ -53,7 +53,7 @@ func TestParkingIsBoundedAndAReplayBringsWhatItDropped(t *testing.T) {
 
 func TestAFewBatchesDoNotKeepALargeFrameAlive(t *testing.T) {
 	a, b, c := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
-	a.write(Op{Key: "large", Value: make([]byte, sharedBytesMax)})
+	a.write(Op{Key: "large", Value: noise(sharedBytesMax)})
 	c.replay(a)
 	a.put("delivered", "x", nil)
 	a.put(wagon, "x", nil)

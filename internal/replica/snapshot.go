@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A part of a state delta ends at whichever of these comes first.
+	// A part of a state delta ends at whichever of these comes first. Its values count as they were written.
 	partBytesMax   = 128 << 10
 	partRecordsMax = 4096
 	// listedMax bounds the keys in an Ask. Past it the asker wants every key.
@@ -172,6 +172,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	// The asker may know of more copies, and then ignores some values.
 	asked := causal.Cover{Clock: ask.Clock, Copies: s.Copies}
 	var part Part
+	var saved int // by the envelopes in it
 	deltas := causal.ColumnWriter{Origins: s.Clock.Origins()}
 	var err error
 	skip := func() { part.Read += records.SkipOld(named, partRecordsMax-1-part.Read) }
@@ -196,13 +197,16 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 		if d := causal.NewDelta(part.Through, record, s.pending[part.Through], asked); wanted || len(d.Lacked) > 0 {
 			deltas.Add(d)
 			part.Sent++
+			for _, v := range d.Lacked {
+				saved += plainBytes(v.Value) - len(v.Value)
+			}
 		}
 		if stored {
 			records.Next()
 		}
-		if deltas.Size() >= partBytesMax || part.Read >= partRecordsMax {
+		if deltas.Size()+saved >= partBytesMax || part.Read >= partRecordsMax {
 			part.Deltas = deltas.Columns
-			err, part = send(part), Part{}
+			err, part, saved = send(part), Part{}, 0
 			deltas.Reset()
 		}
 	}

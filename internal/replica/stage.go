@@ -19,7 +19,7 @@ const (
 	termsFile, progressFile = "stage.json", "progress.json"
 	// A chunk is what a restart can lose: a 32nd of the transfer, within these bounds.
 	// It takes five syncs to keep, so a small transfer has fewer than 32.
-	chunkBytesMin, chunkBytesFair, chunkBytesMax = 32 << 10, 4 << 20, 64 << 20
+	chunkBytesMin, chunkBytesFair, chunkBytesMax = 8 << 10, 4 << 20, 64 << 20
 )
 
 // ErrNoRoom says that a state delta would not fit on the disk.

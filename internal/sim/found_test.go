@@ -85,6 +85,7 @@ func TestAStoreThatCannotFlushRefusesWritesAndLetsTheNodeStop(t *testing.T) {
 		a := c.Member("a")
 		defer holdUpFlushes(c, a)()
 		request := replica.Request{Ops: []replica.Op{{Key: "scan/7", Value: make([]byte, 100<<10)}}}
+		_, _ = rand.Read(request.Ops[0].Value) // or it would be stored in a few bytes
 		err := replica.ErrOutcomeUnknown
 		for i := 0; i < 15 && errors.Is(err, replica.ErrOutcomeUnknown); i++ {
 			ctx, cancel := context.WithTimeout(c.T.Context(), time.Second)

@@ -19,13 +19,11 @@ const (
 	tableQueue    = 't' // dot -> key of a tombstone, to trim once it is stable
 )
 
-// format is the version of the layout above. The first was kept in Pebble. The next
-// two differ only in their tables, which have no books, and in the second no stamps.
-// The fifth adds copies: to the progress, and to the log that goes with the store.
-const format, formatWithCopies, formatMin = 5, 5, 2
+// format is the version of the layout above, and of the log that goes with the store.
+const format = 6
 
 func wrongFormat(found uint64) error {
-	return fmt.Errorf("it has format %d, and this version reads only %d to %d", found, formatMin, format)
+	return fmt.Errorf("it has format %d, and this version reads only %d", found, format)
 }
 
 func appendRecordKey(b []byte, key string) []byte { return append(append(b, tableRecords), key...) }

@@ -37,13 +37,10 @@ func parseProgress(note []byte) (Progress, error) {
 	}
 	r := codec.NewReader(note)
 	found := r.Uint()
-	if found < formatMin || found > format {
+	if found != format {
 		return Progress{}, wrongFormat(found)
 	}
-	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
-	if found >= formatWithCopies {
-		p.Copies = causal.ReadCopies(r)
-	}
+	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Copies: causal.ReadCopies(r)}
 	return p, damaged("clock", r.Done())
 }
 

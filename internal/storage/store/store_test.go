@@ -240,24 +240,6 @@ func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
 	}
 }
 
-// The code of 7343b53 wrote it.
-func TestAStoreOfTheSecondFormatIsReadAndWrittenTo(t *testing.T) {
-	files := vfstest.NewMem()
-	names, err := vfs.Default.List("testdata/format2")
-	must(t, errors.Join(err, files.MkdirAll(storeDir, 0o700)))
-	for _, name := range names {
-		data, err := disk.ReadFile(vfs.Default, "testdata/format2/"+name)
-		must(t, errors.Join(err, disk.WriteFile(files, files.PathJoin(storeDir, name), data)))
-	}
-	s := open(t, files)
-	apply(s, "b", 4)
-	must(t, errors.Join(s.Flush(t.Context()), s.Close()))
-	s = open(t, files)
-	if a, b := held(t, s, "a"), held(t, s, "b"); !slices.Equal(a, []uint64{3}) || !slices.Equal(b, []uint64{2, 4}) || s.Stored() != 4 {
-		t.Errorf("it holds %v and %v, up to position %d", a, b, s.Stored())
-	}
-}
-
 func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 	s := open(t, vfstest.NewMem())
 	apply(s, "k", 1)

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -82,7 +83,7 @@ func TestATornTailIsDroppedAndTheLogGoesOn(t *testing.T) {
 	path := segmentPaths(t, whole)[0]
 	data, err := disk.ReadFile(whole, path)
 	must(t, err)
-	for end := len(data) * 2 / 3; end < len(data); end += 7 {
+	for end := len(data) * 2 / 3; end < len(bytes.TrimRight(data, "\x00")); end += 7 {
 		for _, rest := range []int{0, 4096} { // a file may grow before its data arrives
 			files := whole.Crash(0, 0)
 			disktest.Rewrite(t, files, path, func(b []byte) []byte { return append(b[:end], make([]byte, rest)...) })
