@@ -50,6 +50,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // those of earlier layers.
 var layers = [][]string{
 	{"codec", "signal", "node/health", "auth/token", "storage/vfs"},
+	{"budget"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"storage/sstable", "storage/envelope"},
 	{"storage/lsm"},

@@ -16,6 +16,7 @@ import (
 
 	"depotledger.example/depot/internal/api"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/console"
 	"depotledger.example/depot/internal/node"
@@ -57,7 +58,7 @@ func (c *serveCmd) nodeOptions() node.Options {
 		LogLimit:        int64(c.LogLimit),
 		Memory:          int64(c.Memory),
 		RepairRate:      int64(c.RepairRate),
-		Idle:            idleMeter(),
+		Machine:         budget.ThisMachine(),
 		MaxSiblings:     c.MaxSiblings,
 		AcceptStaleData: c.AcceptStaleData,
 		Version:         version(),

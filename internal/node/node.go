@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/standing"
@@ -41,6 +42,7 @@ type Node struct {
 	standing *standing.File
 	endpoint *transport.Endpoint
 	counters replication.Counters
+	budget   budget.Budget
 	written  atomic.Uint64
 
 	// run is replaced if the replica is found damaged. A closed one stays until
@@ -57,7 +59,7 @@ func Start(opts Options) (*Node, error) {
 		return nil, err
 	}
 	opts = opts.withDefaults()
-	n := &Node{opts: opts, started: time.Now(), failure: signal.NewNudge()}
+	n := &Node{budget: budget.Budget{Cores: opts.Cores}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
 	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,
 		ConnectTimeout: max(2*opts.GossipInterval, 500*time.Millisecond),

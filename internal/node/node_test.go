@@ -155,7 +155,7 @@ func TestALinkWithALongLingerEndsWhenItsConnectionDoes(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Member("a"), c.Member("b")
 		c.Must(a.Stop())
-		a.Options.Linger = 100 * time.Millisecond // as a starved member's stretches to
+		a.Options.Linger = 100 * time.Millisecond
 		a.Start()
 		b.Put("wagon/7", "x", nil)
 		c.Converge()

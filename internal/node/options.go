@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/wal"
@@ -25,9 +26,9 @@ type Options struct {
 	GossipInterval, Retention time.Duration
 	Linger                    time.Duration // zero chooses by cluster size
 	LogLimit, Memory          int64
-	RepairRate                int64                        // bytes a second; zero means DefaultRepairRate
-	Idle                      func(repairing bool) float64 // as in replication.Options
-	MaxSiblings               int
+	RepairRate                int64 // bytes a second; zero means DefaultRepairRate
+	budget.Machine
+	MaxSiblings int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	AcceptStaleData bool
 

@@ -105,7 +105,7 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 		Phase:         r.opts.Member.Phase(),
 		MustExist:     r.opts.Used,
 		BeforeFlushed: r.syncLogFirst,
-		Slack:         &r.slack,
+		Budget:        r.opts.Budget,
 		OnUntidy:      r.trimmer.tidySoon,
 		OnFailure:     func(err error) { r.fail(blameStore(err)) },
 	})

@@ -295,54 +295,6 @@ func TestAWatchGetsThroughKeysThatNeverStopChanging(t *testing.T) {
 	})
 }
 
-func TestAWatchKeepsItsGapAfterASyncAndAReadDoesNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, peer := newDepot(t, 1), newDepot(t, 2)
-		d.SetWatchGap(time.Second)
-		w, _, err := d.Watch(t.Context(), "watched", Session{})
-		must(t, err)
-		d.put("own", "v", nil)
-		began := time.Now()
-		peer.put("read", "v", nil)
-		d.replay(peer)
-		d.want("read", "v")
-		peer.put("watched", "v", nil)
-		d.replay(peer)
-		if changes, err := w.Next(t.Context()); err != nil || len(changes) != 1 || time.Since(began) != time.Second {
-			t.Errorf("it showed %+v after %s, want one change after a second: %v", changes, time.Since(began), err)
-		}
-	})
-}
-
-func TestAWatchTakesFromItsGapWhatAnEditHasLostOnTheWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, peer := newDepot(t, 1), newDepot(t, 2)
-		d.SetWatchGap(time.Second)
-		w, _, err := d.Watch(t.Context(), "watched", Session{})
-		must(t, err)
-		wait := func(onTheWay time.Duration) time.Duration {
-			peer.put("watched", "v", nil)
-			time.Sleep(onTheWay)
-			d.put("own", "v", nil)
-			d.replay(peer)
-			came := time.Now()
-			_, err := w.Next(t.Context())
-			must(t, err)
-			return time.Since(came)
-		}
-		const usual = 300 * time.Millisecond
-		for range 20 {
-			wait(usual)
-		}
-		if got := wait(usual + 800*time.Millisecond); got < 200*time.Millisecond || got > 300*time.Millisecond {
-			t.Errorf("an edit that was 0.8 s late waited %s more", got)
-		}
-		if got := wait(usual); got != time.Second {
-			t.Errorf("one that was on time waited %s", got)
-		}
-	})
-}
-
 // The node closes a damaged replica at once, and a read may still be on its way in.
 func TestAReadAfterTheCloseIsToldOfTheDamage(t *testing.T) {
 	d := newDepot(t, 1)

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
@@ -51,6 +52,8 @@ type Options struct {
 	OnWrite func(edits int)
 	// Suspended, if set, is the time that only the wall clock has counted. Fake time has just one clock.
 	Suspended func() time.Duration
+	// Budget, if not nil, holds compaction and trimming to the time that is spare.
+	Budget *budget.Budget
 }
 
 // touchedSlots is enough that a read rarely waits for another key's sync.
@@ -96,9 +99,6 @@ type Replica struct {
 	pending     atomic.Int64
 	failure     atomic.Pointer[error]
 	opened      chan struct{} // closed once log is set
-	pressed     atomic.Bool
-	slack       signal.Slack
-	watchGap    atomic.Int64 // a duration
 	rechecking  atomic.Bool
 	trimmer     trimmer
 	tombstones  tombstoneCount
@@ -139,19 +139,6 @@ func (r *Replica) Close() error {
 	}
 	return errors.Join(errs...)
 }
-
-// SetPressed says whether edits are queueing for this replica. While they are,
-// trimming gives way to them.
-func (r *Replica) SetPressed(pressed bool) { r.pressed.Store(pressed) }
-
-// Slack returns the time that live work leaves, from which compaction takes its share.
-func (r *Replica) Slack() *signal.Slack { return &r.slack }
-
-// SetWatchGap says how long after the log's last sync a watch may ask for another.
-// It asks sooner for an edit that has come late.
-func (r *Replica) SetWatchGap(gap time.Duration) { r.watchGap.Store(int64(gap)) }
-
-func (r *Replica) gap() time.Duration { return time.Duration(r.watchGap.Load()) }
 
 // Log returns the edit log, for reading.
 func (r *Replica) Log() *wal.Log { return r.log }

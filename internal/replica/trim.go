@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
@@ -16,8 +17,6 @@ const (
 	trimBatch = 512
 	// trimRest is how long trimming rests for each unit of time that it works.
 	trimRest = 8
-	// pressedRest multiplies that while live edits are queueing.
-	pressedRest = 4
 	// passRest is the same between passes over the queue. A pass costs nearly as
 	// much for a second's tombstones as for ten, since each origin has its own place.
 	passRest, passRestMax = 2000, 5 * time.Second
@@ -131,9 +130,7 @@ func (r *Replica) trimSome() (rest time.Duration, err error) {
 	}
 	t.done.Raise(last)
 	t.stabler.Send()
-	if rest = trimRest * took; r.pressed.Load() {
-		rest *= pressedRest
-	}
+	rest = max(trimRest*took, r.opts.Budget.Charge(budget.Compaction, took))
 	return min(rest, r.opts.Round), nil
 }
 

@@ -40,7 +40,6 @@ type Watcher struct {
 	reset  bool
 	keys   []string // changed before the cursor, and not yet returned
 	done   uint64   // every change up to here has been returned
-	ages   ages
 }
 
 // Watch follows changes after from, or from now if that is zero.
@@ -84,7 +83,7 @@ func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
 // is behind by: on a busy core each call waits its turn, and then for a sync.
 func (w *Watcher) advance(ctx context.Context) error {
 	w.done = w.cursor.Position() - 1
-	if w.r.applied.Load() <= w.done && w.r.gap() == 0 { // with a gap, edits come only at ticks
+	if w.r.applied.Load() <= w.done {
 		signal.Sleep(ctx, watchPause)
 	}
 	if err := w.awaitApplied(ctx, w.done+1); err != nil {
@@ -124,7 +123,6 @@ func (w *Watcher) note(entries []wal.Entry, seen map[string]bool) {
 			if strings.HasPrefix(e.Key, w.prefix) && !roster.Reserved(e.Key) && !seen[e.Key] {
 				seen[e.Key] = true
 				w.keys = append(w.keys, e.Key)
-				w.ages.note(time.Since(time.UnixMilli(b.Time)))
 			}
 		}
 	}
@@ -148,8 +146,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	if err := w.awaitApplied(ctx, end); err != nil {
 		return nil, err
 	}
-	gap := w.ages.shorten(w.r.gap())
-	if _, err := w.r.view(ctx, func() (uint64, error) { return end, w.r.log.SyncSoon(ctx, end, gap) }); err != nil {
+	if _, err := w.r.view(ctx, func() (uint64, error) { return end, w.r.log.SyncSoon(ctx, end, 0) }); err != nil {
 		return nil, err
 	}
 	if w.reset {

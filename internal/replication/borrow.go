@@ -80,7 +80,7 @@ func (g *Gossip) reviewLoans() {
 // overloaded reports whether this member is late on every link, so that a second
 // copy of anything would only add to its load.
 func (g *Gossip) overloaded() bool {
-	return g.state.pressed || g.state.starved || time.Now().Before(g.state.patientUntil)
+	return g.state.pressed || time.Now().Before(g.state.patientUntil)
 }
 
 func (g *Gossip) borrowFrom(neighbour, member causal.MemberID, rounds time.Duration) {

@@ -78,7 +78,6 @@ func (g *Gossip) keepLinks() {
 	every := g.Round / looksPerRound
 	for look, due := 0, time.Now(); ; look++ {
 		g.mu.Lock()
-		g.ticks.share(g.starvedNeighbours())
 		g.judgeLinks()
 		g.borrow()
 		if look%looksPerRound == 0 && g.callsIn(look/looksPerRound) {
@@ -88,19 +87,10 @@ func (g *Gossip) keepLinks() {
 		if due = due.Add(every); time.Until(due) < every/2 { // missed looks are not made up
 			due = time.Now().Add(every)
 		}
-		if !signal.Sleep(g.ctx, time.Until(g.ticks.nearest(due))) {
+		if !signal.Sleep(g.ctx, time.Until(due)) {
 			return
 		}
 	}
-}
-
-func (g *Gossip) starvedNeighbours() (n int) {
-	for _, l := range g.links {
-		if l.mood&moodStarved != 0 {
-			n++
-		}
-	}
-	return n
 }
 
 // dialMissing dials the neighbours that have no live link. It also tries members

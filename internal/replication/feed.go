@@ -20,10 +20,8 @@ const (
 	// at full load. The link's other members wait while it catches up, so an
 	// older gap is left to a replay.
 	rewindEntriesMax = 200_000
-	// Every neighbour is sent the same own edits, so they go last, in a frame that
-	// is compressed once for all. That pays from sharedBytesMin: see
-	// journal/link-compression.md. More than heldBackMax are sent in their turn.
-	sharedBytesMin, heldBackMax = 8 << 10, 256
+	// heldBackMax is how many own edits gather before a feed looks whether they are synced.
+	heldBackMax = 256
 )
 
 // orders are a peer's changes to what it is pushed.
@@ -55,7 +53,6 @@ type feed struct {
 	// unsynced are own edits, which may not leave until they are on this disk
 	// (R5). Other members' edits go past them.
 	unsynced []wal.Entry
-	ownBytes int // at the end of the last frame
 }
 
 func newFeed(r *replica.Replica) *feed {
@@ -113,7 +110,7 @@ func nextDots(has, until causal.Clock) (next []causal.Dot) {
 // the log, and the peer needs a replay.
 func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 	log := f.replica.Log()
-	if f.ownBytes = 0; f.paused {
+	if f.paused {
 		f.cursor, f.unread = log.From(log.Head()+1), nil
 		return frame, false, nil
 	}
@@ -138,7 +135,7 @@ func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 				frame = f.appendSynced(frame)
 			}
 		} else {
-			frame, f.ownBytes = codec.AppendBytes(frame, e.Batch), 0
+			frame = codec.AppendBytes(frame, e.Batch)
 		}
 	}
 	return f.appendSynced(frame), true, nil
@@ -146,16 +143,7 @@ func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 
 // send sends the frame that next returned, and spoils it.
 func (f *feed) send(conn *transport.Conn, frame []byte) error {
-	relayed := len(frame)
-	if f.ownBytes >= sharedBytesMin {
-		relayed -= f.ownBytes
-	}
-	if relayed > 0 {
-		conn.QueueRecords(kindEdits, frameOfEdits(frame[:relayed]))
-	}
-	if relayed < len(frame) {
-		conn.QueueShared(kindEdits, frameOfEdits(frame[relayed:]))
-	}
+	conn.QueueRecords(kindEdits, frameOfEdits(frame))
 	return conn.Flush()
 }
 
@@ -163,11 +151,11 @@ func (f *feed) appendSynced(frame []byte) []byte {
 	if len(f.unsynced) == 0 {
 		return frame
 	}
-	synced, n, before := f.replica.Log().Synced(), 0, len(frame)
+	synced, n := f.replica.Log().Synced(), 0
 	for ; n < len(f.unsynced) && f.unsynced[n].Position <= synced && len(frame) < editsBytesMax; n++ {
 		frame = codec.AppendBytes(frame, f.unsynced[n].Batch)
 	}
-	f.unsynced, f.ownBytes = slices.Delete(f.unsynced, 0, n), f.ownBytes+len(frame)-before
+	f.unsynced = slices.Delete(f.unsynced, 0, n)
 	return frame
 }
 

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/stability"
@@ -43,9 +44,9 @@ type Options struct {
 	Linger time.Duration
 	// RepairRate bounds the bytes a second that go to replays and state deltas.
 	RepairRate int64
-	// Idle, if not nil, says what share of the cores has lately stood idle. It is told
-	// whether this member is sending a catch-up.
-	Idle func(repairing bool) float64
+	Budget     *budget.Budget
+	// Idle, if not nil, says what share of the cores has lately stood idle.
+	Idle func() float64
 	// Salvaging reports whether own edits are waiting in a log that was set aside.
 	Salvaging func() bool
 	// WallClock may jump. It stamps reports, and never measures a wait.

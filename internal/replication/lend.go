@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/signal"
@@ -96,12 +97,12 @@ func makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask
 // sendParts returns once the asker has staged them all.
 func (g *Gossip) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, full bool, after string) error {
 	var frame []byte
-	e := errand{g: g, conn: conn, kind: signal.SendingDelta}
+	e := errand{g: g, conn: conn, task: budget.Task{Budget: g.Budget}}
 	err := snapshot.Send(ask, full, after, func(part replica.Part) error {
 		g.Counters.RecordsRead.Add(uint64(part.Read))
 		g.Counters.RecordsSent.Add(uint64(part.Sent))
 		frame = appendPart(frame[:0], part)
-		e.queueRecords(kindValues, part.Deltas.Values)
+		conn.QueueRecords(kindValues, part.Deltas.Values)
 		conn.Queue(kindPart, frame)
 		return e.flush(ctx)
 	})

@@ -133,7 +133,6 @@ func (g *Gossip) runLink(l *link) error {
 }
 
 func (g *Gossip) readLink(l *link) error {
-	l.conn.Gather(g.ticks.next)
 	for {
 		kind, payload, err := receive(l.conn, frameBytesMax)
 		switch {

@@ -107,7 +107,6 @@ const (
 	moodPaused                    // it cannot deliver, so push it nothing
 	moodBusy                      // it promises a frame every quarter round
 	moodSwamped                   // edits are arriving faster than it can deliver them
-	moodStarved                   // it waits for a processor
 	moodShedding                  // it would rather neither relay nor replay
 )
 

@@ -109,7 +109,7 @@ func (g *Gossip) hearNews(l *link, payload []byte) error {
 	if g.links[l.peer] != l {
 		return errors.New("a newer link has taken its place")
 	}
-	l.queue.note(time.Since(l.opened), n.sentAt, g.ticks.held())
+	l.queue.note(time.Since(l.opened), n.sentAt)
 	if l.spare = n.spare; n.mood != l.mood {
 		l.mood = n.mood
 		l.toSend.Send()

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/signal"
 )
@@ -14,26 +15,16 @@ import (
 // giveWay is called after each piece of a repair has been taken in. Without it this
 // depot's own crews would queue for as long as it was catching up, and for a while after.
 func (g *Gossip) giveWay(began time.Time) {
-	signal.Sleep(g.ctx, g.Replica.Slack().Repair(signal.CatchingUp, time.Since(began)))
+	signal.Sleep(g.ctx, g.Budget.Charge(budget.Repair, time.Since(began)))
 }
 
 // An errand is the sending of one repair, within what live edits leave of the link and of the core.
 type errand struct {
-	g     *Gossip
-	conn  *transport.Conn
-	kind  signal.Kind
-	chore signal.Chore
+	g    *Gossip
+	conn *transport.Conn
+	task budget.Task
 	// live says that it must keep up with live edits, so it is held to neither.
 	live bool
-}
-
-// queueRecords packs them more cheaply, and less well, when it is the core that is short.
-func (e *errand) queueRecords(kind byte, records []byte) {
-	const idleShort = 0.2
-	e.g.mu.Lock()
-	e.conn.Hurried = e.g.state.idle < idleShort
-	e.g.mu.Unlock()
-	e.conn.QueueRecords(kind, records)
 }
 
 // flush sends what is queued, and then waits out its share of both.
@@ -46,7 +37,8 @@ func (e *errand) flush(ctx context.Context) error {
 	pace.sent.Add(sent)
 	// A long wait would look like a dead connection.
 	for owed := int(sent); owed > 0 && ctx.Err() == nil; owed -= pace.Burst() {
-		e.rest(ctx, pace.ReserveN(time.Now(), min(owed, pace.Burst())).Delay())
+		e.task.Yield(ctx)
+		e.task.Rest(ctx, pace.ReserveN(time.Now(), min(owed, pace.Burst())).Delay())
 		if owed > pace.Burst() {
 			if err := e.conn.Send(kindPing, nil); err != nil {
 				return err
@@ -54,21 +46,6 @@ func (e *errand) flush(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// step rests if a rest is due.
-func (e *errand) step(ctx context.Context) {
-	if e.live {
-		e.chore.Step(ctx)
-	} else if e.chore.Tired() {
-		e.rest(ctx, 0)
-	}
-}
-
-// rest ends a slice of work, and waits for d at least.
-func (e *errand) rest(ctx context.Context, d time.Duration) {
-	owed := e.g.Replica.Slack().Repair(e.kind, e.chore.Worked())
-	e.chore.Rest(ctx, max(d, owed, e.chore.FairRest()))
 }
 
 // A pacer spreads repair out to a rate, with a burst of a twentieth of a second.
@@ -104,7 +81,6 @@ func (g *Gossip) reviewPace() {
 	const (
 		windowMin   = time.Second / 2 // the kernel counts in hundredths of a second
 		spareRounds = 8               // that the mean is over, since flushes and collections come and go
-		catchUpMin  = 0.05            // seconds of the whole rate; less is only the mending of small gaps
 	)
 	since := time.Since(g.pace.reviewed)
 	if since < windowMin {
@@ -112,10 +88,10 @@ func (g *Gossip) reviewPace() {
 	}
 	idle := 1.0
 	if g.Idle != nil {
-		idle = g.Idle(float64(g.pace.sent.Load()) > g.pace.most*catchUpMin)
+		idle = g.Idle()
 	}
 	g.pace.review(g.Endpoint.Traffic.Sent.Load())
-	spare := g.Replica.Slack().Review(idle, since)
+	spare := g.Budget.Review(idle, since)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.state.idle = idle

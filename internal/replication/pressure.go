@@ -18,19 +18,12 @@ const (
 	// With less than idleMin of its cores idle a member is saturated. It takes up
 	// relaying again only when idleToRelay is.
 	idleMin, idleToRelay = 0.05, 0.15
-	// starvedRounds is the silence that a starved member excuses in a starved peer.
-	starvedRounds = 2
 	// patientRounds is how long after overload a lag is still put down to it.
 	patientRounds = 3
 
 	// frameEdits is how many edits make a frame worth its fixed cost.
 	frameEdits           = 56
 	lingerMin, lingerMax = 5 * time.Millisecond, 50 * time.Millisecond
-	// stretchMax still lets an edit make five hops in a second.
-	stretchMax = 150 * time.Millisecond
-	// While the linger is stretched a watch syncs only every few ticks. Members that
-	// share a machine share its disk too: see journal/syncs-on-a-busy-disk.md.
-	watchGapTicks, watchGapMax = 3, 220 * time.Millisecond
 	// These cap the linger in a small cluster, whose members have
 	// little to relay for each other.
 	lingerBase, lingerPerMember = 12 * time.Millisecond, time.Millisecond / 10
@@ -47,14 +40,13 @@ type queueDelay struct {
 	slowUntil    time.Time
 }
 
-// note takes in a frame that this member may have left unread for up to held.
-func (q *queueDelay) note(now, sentAt, held time.Duration) {
+func (q *queueDelay) note(now, sentAt time.Duration) {
 	const drift = 500 // clocks may run apart by one part in this many
 	trip := now - sentAt
 	if q.quickest += (now - q.at) / drift; !q.known || trip < q.quickest {
 		q.quickest = trip
 	}
-	q.known, q.at, q.latest = true, now, trip-q.quickest-held
+	q.known, q.at, q.latest = true, now, trip-q.quickest
 }
 
 // judgeLinks steers edits around trouble. One late link is slow, or dead, and is
@@ -62,13 +54,7 @@ func (q *queueDelay) note(now, sentAt, held time.Duration) {
 // repairs nothing, and sheds its relaying unless its neighbours are no better off.
 func (g *Gossip) judgeLinks() {
 	now, late, lagging, swampedPeers := time.Now(), 0, 0, 0
-	g.ticks.adapt()
-	g.Replica.SetWatchGap(min(watchGapTicks*g.ticks.held(), watchGapMax))
 	s := &g.state
-	s.starved = g.ticks.starved()
-	// Members that starve together share a machine, so no other route is better,
-	// and changing routes would take more of the CPU that they lack.
-	fellow := func(l *link) bool { return s.starved && l.mood&moodStarved != 0 }
 	for _, l := range g.links {
 		if l.queue.latest > max(g.Round/4, troubleMin/2) {
 			late++
@@ -76,20 +62,15 @@ func (g *Gossip) judgeLinks() {
 		if l.queue.latest > pressedDelay {
 			lagging++
 		}
-		if l.mood&moodSwamped != 0 || fellow(l) {
+		if l.mood&moodSwamped != 0 {
 			swampedPeers++
 		}
 	}
 	s.swamped = late > 1 && late > len(g.links)/2
 	s.pressed = lagging > len(g.links)/2
-	g.Replica.SetPressed(s.pressed || s.saturated())
 	crowded := swampedPeers > len(g.links)/4
 	for _, l := range g.links {
-		excuse := g.ticks.held()
-		if fellow(l) {
-			excuse += starvedRounds * g.Round
-		}
-		l.quiet = l.conn.Silence() > max(5*g.promise(l.mood)/2, troubleMin)+excuse
+		l.quiet = l.conn.Silence() > max(5*g.promise(l.mood)/2, troubleMin)
 		if l.queue.latest > max(g.Round, troubleMin) && !s.swamped && !crowded {
 			l.queue.slowUntil = now.Add(calmRounds * g.Round)
 		}
@@ -142,10 +123,10 @@ func (g *Gossip) judgeShedding(crowded bool) {
 // journal/linger-and-neighbours.md.
 func (g *Gossip) chooseLinger(edits uint64) {
 	if g.Linger > 0 {
-		g.ticks.choose(g.Linger, 0)
+		g.ticks.linger.Store(int64(g.Linger))
 		return
 	}
 	toFill := g.Round * frameEdits * time.Duration(len(g.links)) / time.Duration(edits+1)
 	longest := min(lingerBase+lingerPerMember*time.Duration(len(g.roster.Members())), lingerMax)
-	g.ticks.choose(min(max(min(toFill, longest), lingerMin), g.Round/4), min(toFill, stretchMax, g.Round/4))
+	g.ticks.linger.Store(int64(min(max(min(toFill, longest), lingerMin), g.Round/4)))
 }

@@ -50,9 +50,9 @@ func (g *Gossip) serveReplay(conn *transport.Conn, payload []byte) error {
 		clock.Meet(q.until)
 	}
 	cursor, missing := g.Replica.Log().Seek(nextDots(q.has, clock), 0)
-	e := errand{g: g, conn: conn, kind: signal.SendingReplay, live: q.follow}
-	if returning && 2*q.has.Lacks(clock.OfMember(g.self)) > q.has.Lacks(clock) {
-		e.kind = signal.SendingBacklog
+	e := errand{g: g, conn: conn, live: q.follow}
+	if backlog := returning && 2*q.has.Lacks(clock.OfMember(g.self)) > q.has.Lacks(clock); !backlog && !q.follow {
+		e.task.Budget = g.Budget
 	}
 	if q.follow {
 		if len(missing) > 0 {
@@ -108,7 +108,7 @@ func (r *replayer) wants(e *wal.Entry) bool {
 func (r *replayer) stream(cursor *wal.Cursor) error {
 	g, conn := r.g, r.conn
 	defer g.endFavour(r)
-	for r.sentAt = time.Now(); ; r.step(g.ctx) {
+	for r.sentAt = time.Now(); ; r.task.Yield(g.ctx) {
 		// The log may have rolled past the cursor. The asker sees what it still lacks.
 		entries, unreadable := cursor.Next()
 		if err := r.add(entries); err != nil {
@@ -157,7 +157,7 @@ func (r *replayer) sendFrame() error {
 	if err := r.g.Replica.Log().Sync(r.g.ctx, r.lastOwn); err != nil {
 		return err
 	}
-	r.queueRecords(kindEdits, frameOfEdits(r.frame))
+	r.conn.QueueRecords(kindEdits, frameOfEdits(r.frame))
 	err := r.flush(r.g.ctx)
 	r.frame, r.sentAt = r.frame[:0], time.Now()
 	return err

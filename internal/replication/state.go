@@ -21,7 +21,6 @@ type state struct {
 	idle         float64   // share of the cores, as of the last review of the pace
 	spare        float64   // share of a core that one more repair could lately have had
 	swamped      bool      // edits are arriving faster than it can deliver them
-	starved      bool      // of CPU, though it has few edits to deliver
 	shedding     bool      // and so it asks its neighbours to relay by others
 	patientUntil time.Time // it or its neighbours are swamped, so a replay would only add load
 	shedUntil    time.Time
@@ -58,9 +57,6 @@ func (g *Gossip) review() {
 	}
 	if s.swamped {
 		m |= moodSwamped
-	}
-	if s.starved {
-		m |= moodStarved
 	}
 	if s.shedding {
 		m |= moodShedding

@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"time"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 // A writer is the sending half of a link.
@@ -43,7 +45,6 @@ func (g *Gossip) writeLink(ctx context.Context, l *link) error {
 // there was any work, and whether more can be sent at once.
 func (w *writer) send() (busy, more bool, err error) {
 	conn := w.link.conn
-	conn.Hurried = w.g.ticks.hurried()
 	n, orders, owesNews := w.g.takeNews(w.link)
 	w.mood, n.tooFar = n.mood, w.feed.obey(orders) || n.tooFar
 	position := w.feed.cursor.Position()
@@ -69,12 +70,8 @@ func (w *writer) pingAt() time.Time { return w.sentAt.Add(w.g.promise(w.mood)) }
 
 // wait returns when there may be more to send, or false if ctx has ended.
 func (w *writer) wait(ctx context.Context, busy bool, appended, synced <-chan struct{}) bool {
-	ticks := &w.g.ticks
-	if ticks.stretched() {
-		return ticks.awaitWork(ctx, w.timer, w.sentAt, appended, synced)
-	}
 	if busy {
-		ticks.await(ctx, w.timer)
+		signal.Sleep(ctx, w.g.ticks.untilNext())
 	}
 	untilPing := time.Until(w.pingAt())
 	if untilPing <= 0 { // see package signal

@@ -3,11 +3,12 @@ package heaplimit
 import (
 	"io/fs"
 	"math"
-	"path"
 	"strconv"
 	"strings"
 
 	"github.com/prometheus/procfs"
+
+	"depotledger.example/depot/internal/budget"
 )
 
 // plentyAvailable is asked before each piece, since members that share a machine start
@@ -23,14 +24,9 @@ func plentyAvailable() bool {
 
 // groupLimit returns the lowest limit on memory among this process's control groups.
 func groupLimit(root fs.FS) int64 {
-	const groups = "sys/fs/cgroup"
-	files := []string{groups + "/memory/memory.limit_in_bytes"} // a container's, under the first version
-	own, _ := fs.ReadFile(root, "proc/self/cgroup")
-	if _, group, ok := strings.Cut("\n"+string(own), "\n0::"); ok {
-		group, _, _ = strings.Cut(group, "\n")
-		for dir := path.Join(groups, group); strings.HasPrefix(dir, groups); dir = path.Dir(dir) {
-			files = append(files, dir+"/memory.max")
-		}
+	files := []string{"sys/fs/cgroup/memory/memory.limit_in_bytes"} // a container's, under the first version
+	for _, dir := range budget.ControlGroups(root) {
+		files = append(files, dir+"/memory.max")
 	}
 	limit := int64(math.MaxInt64)
 	for _, file := range files {

@@ -158,10 +158,6 @@ func (c *Conn) Silence() time.Duration {
 	return 0
 }
 
-// Gather keeps small arrivals from waking Receive while nextLook says true: it
-// looks for them at the time given. Only the receiving goroutine may call it.
-func (c *Conn) Gather(nextLook func() (time.Time, bool)) { c.wire.nextLook = nextLook }
-
 // Traffic returns this connection's bytes on the wire so far.
 func (c *Conn) Traffic() *Traffic { return &c.wire.own }
 

@@ -10,7 +10,3 @@ func tune(fd int) (bbr bool) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytesMax)
 	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") == nil
 }
-
-// wakeAt makes a waiting reader sleep until that many bytes have arrived. A read
-// that does not wait still returns fewer.
-func wakeAt(fd, bytes int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) }

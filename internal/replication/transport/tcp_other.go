@@ -3,5 +3,3 @@
 package transport
 
 func tune(int) (bbr bool) { return false }
-
-func wakeAt(int, int) {}

@@ -195,7 +195,7 @@ func TestAMemberWhoseCoreIsFullLeavesRelayingToOthersUntilItHasRoom(t *testing.T
 		slow := c.Members[0]
 		var idlePercent atomic.Int64
 		c.Must(slow.Stop())
-		slow.Options.Idle = func(bool) float64 { return float64(idlePercent.Load()) / 100 }
+		slow.Options.Idle = func() float64 { return float64(idlePercent.Load()) / 100 }
 		slow.Start()
 		relayedAt := func(idle int64) uint64 {
 			idlePercent.Store(idle)
@@ -219,7 +219,7 @@ func TestAStateDeltaComesFromThePeerWithMostTimeToSpare(t *testing.T) {
 		var roomiest atomic.Int64
 		for i, m := range peers {
 			c.Must(m.Stop())
-			m.Options.Idle = func(bool) float64 {
+			m.Options.Idle = func() float64 {
 				if roomiest.Load() == int64(i) {
 					return 0.45
 				}

@@ -11,7 +11,7 @@ import (
 	"io"
 	"io/fs"
 
-	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -60,11 +60,11 @@ func RemoveAll(files vfs.FS, path string) error {
 // Once ctx has ended, it hurries.
 func RemoveGently(ctx context.Context, files vfs.FS, dir string) error {
 	const restSlices = 8
-	var chore signal.Chore
+	var task budget.Task
 	names, _ := files.List(dir) // RemoveAll meets the same troubles, and reports them
 	for _, name := range names {
-		if chore.Tired() {
-			chore.Rest(ctx, restSlices*signal.Slice)
+		if task.Due() {
+			task.Rest(ctx, restSlices*budget.Slice)
 		}
 		_ = files.Remove(files.PathJoin(dir, name))
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -29,7 +29,7 @@ type output struct {
 	ids    []uint64
 	pieces []piece
 	work   int
-	chore  signal.Chore
+	task   budget.Task
 }
 
 func (o *output) newID() uint64 {
@@ -57,8 +57,8 @@ func (o *output) pace(m *merge, value []byte) error {
 	if o.work += entryWork + len(value); o.work < lookBytes {
 		return nil
 	}
-	if o.work = 0; o.chore.Tired() {
-		o.chore.Rest(o.ctx, o.rest(m.taken))
+	if o.work = 0; o.task.Due() {
+		o.task.Rest(o.ctx, o.rest(m.taken))
 	}
 	if err := context.Cause(o.tree.ctx); err != nil {
 		return err

@@ -3,18 +3,18 @@ package lsm
 import (
 	"time"
 
-	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/budget"
 )
 
 // Flushes and compactions are spread over the time in which their work builds up
 // again, so that a steady load costs the same in every second. See journal/even-compaction.md.
 const (
 	// On a small machine they rest for at least restMin after a slice, unless they are behind.
-	restMin = 2 * signal.Slice
+	restMin = 2 * budget.Slice
 	// restMax sees that they end soon although edits come slowly, or have stopped.
-	restMax = 16 * signal.Slice
-	// However full the core, compaction has shareMin of it, and up to shareMax as it falls behind.
-	shareMin, shareMax = 0.03, 0.5
+	restMax = 16 * budget.Slice
+	// However full the core, compaction takes up to shareMax of it as it falls behind.
+	shareMax = 0.5
 )
 
 // An intake is how fast flushes bring bytes. Tree.mu guards it.
@@ -45,16 +45,17 @@ type timetable struct {
 	began   time.Time
 	lasts   time.Duration
 	entries float64
+	restMin time.Duration
 }
 
 // rest returns how long a merge that has taken some of its entries can wait.
 func (tt timetable) rest(taken int) time.Duration {
 	due := tt.began.Add(time.Duration(float64(tt.lasts) * min(1, float64(taken)/(tt.entries+1))))
-	return min(max(time.Until(due), ifCramped(restMin)), restMax)
+	return min(max(time.Until(due), tt.restMin), restMax)
 }
 
-func ifCramped(rest time.Duration) time.Duration {
-	if signal.Cramped() {
+func (t *Tree) ifShared(rest time.Duration) time.Duration {
+	if t.opts.Budget.Shared() {
 		return rest
 	}
 	return 0
@@ -63,7 +64,7 @@ func ifCramped(rest time.Duration) time.Duration {
 // flushRest gives a flush most of the time that the next memtable should take to fill,
 // and hurries it if that fills sooner.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
-	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.newest))}
+	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.newest)), t.ifShared(restMin)}
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()
@@ -71,7 +72,7 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 		case t.awaited.Load() > 0 || len(t.frozen) > 1:
 			return 0
 		case t.active.bytes > t.opts.MemtableBytes*7/8:
-			return ifCramped(restMin)
+			return t.ifShared(restMin)
 		}
 		return tt.rest(taken)
 	}
@@ -80,7 +81,7 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 // compactionRest shortens as compactions fall behind, and is none well before
 // the tree is Crowded.
 func (t *Tree) compactionRest(pieces []piece, lasts time.Duration) func(taken int) time.Duration {
-	tt := timetable{began: time.Now(), lasts: lasts}
+	tt := timetable{began: time.Now(), lasts: lasts, restMin: t.ifShared(restMin)}
 	for _, p := range pieces {
 		tt.entries += float64(p.file.Count()) * float64(p.bytes) / float64(p.file.Size())
 	}
@@ -93,11 +94,11 @@ func (t *Tree) compactionRest(pieces []piece, lasts time.Duration) func(taken in
 		case behind >= 1:
 			return 0
 		case t.excess(v, freshPercent*3/2) > t.intake.bytes:
-			rest = ifCramped(restMin / 4)
+			rest = t.ifShared(restMin / 4)
 		case t.excess(v, freshPercent) > t.intake.bytes || t.queued.Load() > 0:
-			rest = ifCramped(restMin)
+			rest = t.ifShared(restMin)
 		}
-		return max(rest, t.opts.Slack.Upkeep(max(shareMin, shareMax*behind)))
+		return max(rest, t.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, shareMax*behind))
 	}
 }
 

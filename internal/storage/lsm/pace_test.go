@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/storage/sstable"
 	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
@@ -129,9 +129,9 @@ func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
 	const keys, perFlush, flushTime, foldTime = 10_000, 500, 50 * time.Millisecond, 10 * time.Microsecond
 	peakWith := func(idle float64) (peak int64) {
 		synctest.Test(t, func(t *testing.T) {
-			var slack signal.Slack
+			var slack budget.Budget
 			opts := options(vfstest.NewMem())
-			opts.Slack = &slack
+			opts.Budget = &slack
 			opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 				time.Sleep(foldTime)
 				return append(b, changes[len(changes)-1]...), nil

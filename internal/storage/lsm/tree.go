@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/dict"
 	"depotledger.example/depot/internal/storage/sstable"
@@ -55,8 +56,8 @@ type Options struct {
 	Check func(note []byte) error
 	// BeforeFlushed is called before a flush becomes durable.
 	BeforeFlushed func() error
-	// Slack, if not nil, gives compaction its time while it is not behind.
-	Slack *signal.Slack
+	// Budget, if not nil, gives compaction its time while it is not behind.
+	Budget *budget.Budget
 	// OnFailure is told of the error after which nothing more is flushed.
 	OnFailure func(error)
 
@@ -104,9 +105,6 @@ type Tree struct {
 
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
-	if opts.Slack == nil {
-		opts.Slack = new(signal.Slack)
-	}
 	t := &Tree{
 		opts: opts, epoch: 1, compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
 		active: newMemtable(opts.Fences, opts.usualKeys()), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),

@@ -6,7 +6,7 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -134,10 +134,10 @@ func (v *version) release() {
 }
 
 func (t *Tree) closeAll(files []*file) {
-	var chore signal.Chore
+	var task budget.Task
 	for _, f := range files {
-		if chore.Tired() {
-			chore.Rest(t.ctx, restMax) // the log's syncs wait for the file system too
+		if task.Due() {
+			task.Rest(t.ctx, restMax) // the log's syncs wait for the file system too
 		}
 		_ = f.Close() // it was only read
 	}

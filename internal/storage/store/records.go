@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/lsm"
 )
 
@@ -153,10 +153,10 @@ func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) e
 // QueueLength counts the queue by reading it. A long outage can queue millions.
 func (s *Store) QueueLength() (n int, err error) {
 	const stepEntries = 256
-	var chore signal.Chore
+	var task budget.Task
 	err = s.each([]byte{tableQueue}, func(_, _ []byte) {
 		if n++; n%stepEntries == 0 {
-			chore.Step(context.Background())
+			task.Yield(context.Background())
 		}
 	})
 	return n, err

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -38,8 +38,8 @@ type Options struct {
 	BeforeFlushed func() error
 	// OnUntidy is told of a record that is worth rewriting whole.
 	OnUntidy func(key string)
-	// Slack, if not nil, gives compaction its time while it is not behind.
-	Slack *signal.Slack
+	// Budget, if not nil, gives compaction its time while it is not behind.
+	Budget *budget.Budget
 	// OnFailure is told of errors in the background, and of damage.
 	OnFailure func(error)
 }
@@ -81,7 +81,7 @@ func (s *Store) open() (err error) {
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
-		BeforeFlushed: o.BeforeFlushed, Slack: o.Slack, OnFailure: o.OnFailure,
+		BeforeFlushed: o.BeforeFlushed, Budget: o.Budget, OnFailure: o.OnFailure,
 		Tally: tally, Remember: remember,
 		Check: func(note []byte) (err error) {
 			s.progress, err = parseProgress(note)

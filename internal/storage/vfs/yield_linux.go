@@ -5,7 +5,6 @@ package vfs
 import (
 	"os"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,36 +29,6 @@ func exitsyscall()
 func blockingCall(trap, fd, a, b, c uintptr) syscall.Errno {
 	entersyscallblock()
 	_, _, errno := syscall.RawSyscall6(trap, fd, a, b, c, 0, 0)
-	exitsyscall()
-	return errno
-}
-
-// eagerSlice is the shortest turn on a core that a thread can ask for.
-const eagerSlice = 100 * time.Microsecond
-
-// eagerCall is blockingCall for a sync, which sleeps and wakes several times and
-// works for microseconds. A thread that asks for short turns is run as soon as
-// it wakes, where another would wait milliseconds each time, holding its place in
-// the disk's queue. It gets no more CPU, and kernels before 6.12 ignore it.
-// See journal/syncs-on-a-busy-disk.md.
-//
-//go:nosplit
-//go:noinline
-//go:norace
-func eagerCall(trap, fd uintptr) syscall.Errno {
-	var attr unix.SchedAttr
-	entersyscallblock() // from here on it stays on one thread
-	_, _, errno := syscall.RawSyscall6(unix.SYS_SCHED_GETATTR, 0, uintptr(unsafe.Pointer(&attr)), unix.SizeofSchedAttr, 0, 0, 0)
-	usual, eager := attr.Runtime, errno == 0 && attr.Policy == unix.SCHED_NORMAL && attr.Runtime > uint64(eagerSlice)
-	if eager {
-		attr.Runtime = uint64(eagerSlice)
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&attr)), 0, 0, 0, 0)
-	}
-	_, _, errno = syscall.RawSyscall6(trap, fd, 0, 0, 0, 0, 0)
-	if eager {
-		attr.Runtime = usual
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&attr)), 0, 0, 0, 0)
-	}
 	exitsyscall()
 	return errno
 }
@@ -98,7 +67,7 @@ func (f osFile) SyncData() error { return f.sync("fdatasync", unix.SYS_FDATASYNC
 
 func (f osFile) sync(name string, trap uintptr) error {
 	for {
-		switch errno := eagerCall(trap, f.Fd()); errno {
+		switch errno := blockingCall(trap, f.Fd(), 0, 0, 0); errno {
 		case 0:
 			return nil
 		case unix.EINTR: // a signal, and no verdict on the data

@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/signal"
 )
 
 // Reserve waits until entries of the given size can be appended within the
@@ -48,7 +48,7 @@ func (l *Log) Trim(stable causal.Clock, flush bool) {
 }
 
 func (l *Log) shed() error {
-	for chore := new(signal.Chore); ; chore.Step(context.Background()) {
+	for task := new(budget.Task); ; task.Yield(context.Background()) {
 		dropped, err := l.shedSegment()
 		if err != nil {
 			return fmt.Errorf("drop old log entries: %w", err)
@@ -136,8 +136,8 @@ func (l *Log) keepOwn(seg segment, stable causal.Clock) error {
 	var own []Entry
 	var ownBytes int64
 	r := reader{stream: l.window}
-	var chore signal.Chore
-	for position := seg.first; position < seg.next; chore.Step(context.Background()) {
+	var task budget.Task
+	for position := seg.first; position < seg.next; task.Yield(context.Background()) {
 		entries, err := r.read(position)
 		if err != nil {
 			return err

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package main
-
-func idleMeter() func(repairing bool) float64 { return nil }

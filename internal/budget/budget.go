@@ -1,0 +1,102 @@
+// Package budget shares out the processor time that live work leaves. Clients'
+// requests and pushed edits are live work, and are never held back. All else is
+// a background task with a priority, which works in short slices and rests
+// between them. See journal/slack.md.
+package budget
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+// A Priority says who has the first call on spare time.
+type Priority int
+
+// The priorities, from the highest. A depot is waiting for a repair, where putting
+// off compaction costs only disk.
+const (
+	Repair Priority = iota
+	Compaction
+	Scrubbing
+)
+
+// floors are the shares of a core that the tasks of each priority have between
+// them, however full it is.
+var floors = [...]float64{Repair: 0.2, Compaction: 0.03, Scrubbing: 0.01}
+
+const (
+	// idleKept is the share of the cores that tasks leave idle. With less, live work begins to queue.
+	idleKept = 0.15
+	// chargeMax bounds what one slice is charged. A longer one was waiting for something.
+	chargeMax = 20 * Slice
+	// restMax bounds a rest, however many tasks share an allowance.
+	restMax = 250 * Slice
+	// roomyCores is enough that a task can have one to itself.
+	roomyCores = 3
+)
+
+// A Budget holds an allowance for each priority. The zero value holds nothing back
+// until its first Review. It is safe for concurrent use.
+type Budget struct {
+	// Cores is how much processor the process may use. Zero means what Go uses.
+	Cores float64
+
+	mu         sync.Mutex
+	allowances [len(floors)]allowance
+}
+
+// An allowance is the share of a core that the tasks of one priority have between them.
+type allowance struct {
+	withheld float64
+	spent    time.Duration // since the last review
+	paidAt   time.Time     // when the rests that they owe will end
+}
+
+// Shared reports whether tasks must share a core with live work. b may be nil.
+func (b *Budget) Shared() bool {
+	if b == nil || b.Cores == 0 {
+		return runtime.GOMAXPROCS(0) < roomyCores
+	}
+	return b.Cores < roomyCores
+}
+
+// Review is told what share of the cores stood idle in the time since the last. Each
+// priority may then have that, what it had, and what those below it had. Review returns
+// the share that was idle, or that a repair could take from other tasks.
+func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	idle = min(max(idle, 0), 1) // one failed reading of the kernel's counts is off by the whole uptime
+	below := 0.0
+	for p := Scrubbing; p >= Repair; p-- {
+		a := &b.allowances[p]
+		spare = min(idle+below, 1)
+		below += min(float64(a.spent)/float64(since), 1) // slices overlap when they wait for the core
+		a.withheld, a.spent = 1-below-(idle-idleKept)/(1-idleKept), 0
+	}
+	return spare
+}
+
+// Charge counts some work against a priority, and returns how long its task must now rest.
+func (b *Budget) Charge(p Priority, worked time.Duration) time.Duration {
+	return b.ChargeUrgent(p, worked, 0)
+}
+
+// ChargeUrgent is Charge for a task that needs at least the given share of a core.
+func (b *Budget) ChargeUrgent(p Priority, worked time.Duration, least float64) (rest time.Duration) {
+	if b == nil {
+		return 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a, now := &b.allowances[p], time.Now()
+	worked = min(worked, chargeMax)
+	if a.spent += worked; a.withheld <= 0 {
+		return 0
+	}
+	share := max(1-a.withheld, floors[p], least)
+	rest = min(max(a.paidAt.Sub(now), -worked)+time.Duration(float64(worked)/share), restMax)
+	a.paidAt = now.Add(rest)
+	return rest
+}
