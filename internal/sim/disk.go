@@ -6,10 +6,13 @@ import (
 	mathrand "math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
 const (
@@ -24,11 +27,16 @@ const (
 // A Disk is one member's storage. A power cut loses what was not synced.
 type Disk struct {
 	mu       sync.Mutex
-	files    *vfs.MemFS
+	files    *vfstest.MemFS
 	serial   string // stands for the inodes, which a copy does not share
 	capacity int64
 	syncTime time.Duration
 	traps    []*trap
+	strays   []stray
+	hangs    []*hang
+	unhung   signal.Broadcast
+
+	hasBadSectors atomic.Bool
 }
 
 // An Op is a change that is about to be made to a disk.
@@ -62,7 +70,7 @@ type trap struct {
 }
 
 func newDisk() *Disk {
-	return &Disk{files: vfs.NewCrashableMem(), serial: rand.Text(), capacity: Roomy, syncTime: SyncTime}
+	return &Disk{files: vfstest.NewCrashableMem(), serial: rand.Text(), capacity: Roomy, syncTime: SyncTime}
 }
 
 // FS returns the files as they are now, beneath any fault.
@@ -101,11 +109,13 @@ func (d *Disk) SetCapacity(bytes int64) {
 	d.capacity = bytes
 }
 
-// Mend makes the disk roomy and quick again, and disarms FailAt and CutPowerAt.
+// Mend makes the disk roomy and quick again, and disarms the faults that have
+// yet to strike. What has been damaged stays so.
 func (d *Disk) Mend() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.capacity, d.syncTime, d.traps = Roomy, SyncTime, nil
+	d.capacity, d.syncTime, d.traps, d.strays, d.hangs = Roomy, SyncTime, nil, nil, nil
+	d.unhung.Send()
 }
 
 // Used returns the bytes in the disk's files.
@@ -116,21 +126,15 @@ func (d *Disk) Used() int64 {
 }
 
 func used(files vfs.FS, dir string) (bytes int64) {
-	names, _ := files.List(dir)
-	for _, name := range names {
-		path := files.PathJoin(dir, name)
-		if info, err := files.Stat(path); err == nil && info.IsDir() {
-			bytes += used(files, path)
-		} else if err == nil {
-			bytes += info.Size()
-		}
+	for _, f := range filesIn(files, dir) {
+		bytes += f.Size
 	}
 	return bytes
 }
 
 // An Image is a disk at one moment, as a power cut would have left it.
 type Image struct {
-	files  *vfs.MemFS
+	files  *vfstest.MemFS
 	serial string
 }
 
@@ -151,14 +155,14 @@ func (d *Disk) load(i Image) {
 	d.files, d.serial = afterCut(i.files, 0), i.serial
 }
 
-func afterCut(files *vfs.MemFS, keepPercent int) *vfs.MemFS {
-	return files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0))})
+func afterCut(files *vfstest.MemFS, keepPercent int) *vfstest.MemFS {
+	return files.Crash(keepPercent, mathrand.Uint64())
 }
 
 // A mount is one run of one member's hold on its disk. After a power cut the run
 // carries on for a moment with files that nobody will see again.
 type mount struct {
-	*vfs.MemFS
+	*vfstest.MemFS
 	disk  *Disk
 	onCut func()
 }
@@ -174,6 +178,7 @@ func (m *mount) cutPower(keepPercent int) {
 	if m.disk.files == m.MemFS {
 		m.onCut() // first, so that nothing is sent or acknowledged that the disk lacks
 		m.disk.files = afterCut(m.MemFS, keepPercent)
+		m.disk.unhung.Send()
 	}
 }
 
@@ -209,7 +214,7 @@ func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	m.disk.mu.Lock()
 	defer m.disk.mu.Unlock()
 	total, free := uint64(m.disk.capacity), uint64(m.free())
-	return vfs.DiskUsage{TotalBytes: total, AvailBytes: free, UsedBytes: total - min(total, free)}, nil
+	return vfs.DiskUsage{TotalBytes: total, AvailBytes: free}, nil
 }
 
 // Identify implements node.Identifier.

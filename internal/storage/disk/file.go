@@ -11,9 +11,8 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // ErrDamaged marks stored bytes that are not the ones that were written.
@@ -61,11 +60,11 @@ func RemoveAll(files vfs.FS, path string) error {
 // Once ctx has ended, it hurries.
 func RemoveGently(ctx context.Context, files vfs.FS, dir string) error {
 	const restSlices = 8
-	var chore signal.Chore
+	var task budget.Task
 	names, _ := files.List(dir) // RemoveAll meets the same troubles, and reports them
 	for _, name := range names {
-		if chore.Tired() {
-			chore.Rest(ctx, restSlices*signal.Slice)
+		if task.Due() {
+			task.Rest(ctx, restSlices*budget.Slice)
 		}
 		_ = files.Remove(files.PathJoin(dir, name))
 	}
@@ -90,7 +89,7 @@ func ReadFile(files vfs.FS, path string) ([]byte, error) {
 
 // Replace gives path what fill writes. A crash leaves the old file or the new.
 func Replace(files vfs.FS, path string, fill func(io.Writer) error) error {
-	f, err := files.Create(path+TempSuffix, vfs.WriteCategoryUnspecified)
+	f, err := files.Create(path + TempSuffix)
 	if err != nil {
 		return err
 	}

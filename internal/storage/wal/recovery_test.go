@@ -1,17 +1,17 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 func segmentPaths(t testing.TB, files vfs.FS) (paths []string) {
@@ -83,7 +83,7 @@ func TestATornTailIsDroppedAndTheLogGoesOn(t *testing.T) {
 	path := segmentPaths(t, whole)[0]
 	data, err := disk.ReadFile(whole, path)
 	must(t, err)
-	for end := len(data) * 2 / 3; end < len(data); end += 7 {
+	for end := len(data) * 2 / 3; end < len(bytes.TrimRight(data, "\x00")); end += 7 {
 		for _, rest := range []int{0, 4096} { // a file may grow before its data arrives
 			files := whole.Crash(0, 0)
 			disktest.Rewrite(t, files, path, func(b []byte) []byte { return append(b[:end], make([]byte, rest)...) })

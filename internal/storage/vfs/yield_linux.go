@@ -1,0 +1,88 @@
+//go:build linux && (amd64 || arm64)
+
+package vfs
+
+import (
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Go lets a system call keep its processor until a monitor notices, which takes
+// up to 20 ms. On one core, a sync or a read would stop every request and link for as long
+// as the disk took. These two calls, which Go keeps stable for gVisor and others
+// (go.dev/issue/67401), hand the processor on first. See journal/local-write-path.md.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
+
+// blockingCall must not grow the stack between its first line and its last.
+//
+//go:nosplit
+//go:noinline
+//go:norace
+func blockingCall(trap, fd, a, b, c uintptr) syscall.Errno {
+	entersyscallblock()
+	_, _, errno := syscall.RawSyscall6(trap, fd, a, b, c, 0, 0)
+	exitsyscall()
+	return errno
+}
+
+// blockingRead is blockingCall for pread.
+//
+//go:nosplit
+//go:noinline
+//go:norace
+func blockingRead(fd uintptr, p []byte, offset int64) (int, syscall.Errno) {
+	entersyscallblock()
+	n, _, errno := syscall.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), uintptr(offset), 0, 0)
+	exitsyscall()
+	return int(n), errno
+}
+
+// ReadAt hands the processor on only for what is not in the page cache, since
+// that costs more than a read which is.
+func (f osFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := unix.Preadv2(int(f.Fd()), [][]byte{p}, offset, unix.RWF_NOWAIT)
+	if n = max(n, 0); n < len(p) && (err == nil || err == unix.EAGAIN) {
+		if more, errno := blockingRead(f.Fd(), p[n:], offset+int64(n)); errno == 0 {
+			n += more
+		}
+	}
+	if n == len(p) {
+		return n, nil
+	}
+	// The end of the file, an error, or a file system that cannot say what is cached.
+	more, err := f.File.ReadAt(p[n:], offset+int64(n))
+	return n + more, err
+}
+
+func (f osFile) Sync() error     { return f.sync("fsync", unix.SYS_FSYNC) }
+func (f osFile) SyncData() error { return f.sync("fdatasync", unix.SYS_FDATASYNC) }
+
+func (f osFile) sync(name string, trap uintptr) error {
+	for {
+		switch errno := blockingCall(trap, f.Fd(), 0, 0, 0); errno {
+		case 0:
+			return nil
+		case unix.EINTR: // a signal, and no verdict on the data
+		default:
+			return os.NewSyscallError(name, errno)
+		}
+	}
+}
+
+func (f osFile) StartSync(length int64) error {
+	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
+	switch errno := blockingCall(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), flags); errno {
+	case 0, unix.ENOSYS, unix.EINTR:
+		return nil
+	default: // the kernel reports a failed write once, so this must not be dropped
+		return os.NewSyscallError("sync_file_range", errno)
+	}
+}
