@@ -57,10 +57,19 @@ func (w *ColumnWriter) Add(d Delta) {
 		step := v.Time - w.time
 		w.Numbers, w.time = codec.AppendUint(w.Numbers, uint64(step<<1^step>>63)), v.Time // the sign goes last
 		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
-		w.Shapes, w.Values = codec.AppendBytes(codec.AppendBool(w.Shapes, v.Tombstone), v.Author), append(w.Values, v.Value...)
+		w.Shapes, w.Values = codec.AppendBytes(v.appendState(w.Shapes), v.Author), append(w.Values, v.Value...)
 	}
 	w.dots(d.Shared)
-	w.dots(d.Pending)
+	w.removals(d.Cuts)
+	w.removals(d.Pending)
+}
+
+func (w *ColumnWriter) removals(removals []Removal) {
+	w.Shapes = codec.AppendUint(w.Shapes, len(removals))
+	for _, r := range removals {
+		w.dot(r.Dot)
+		w.Shapes = codec.AppendBytes(w.Shapes, r.Cut)
+	}
 }
 
 // dot gives an origin's place in the list, from 1, or else 0 and the origin.
@@ -115,7 +124,7 @@ func (r *columnReader) delta() (d Delta) {
 	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
 		d.Lacked = append(d.Lacked, r.version())
 	}
-	d.Shared, d.Pending = r.dots(), r.dots()
+	d.Shared, d.Cuts, d.Pending = r.dots(), r.removals(), r.removals()
 	if d.Key == "" || !slices.IsSortedFunc(d.Lacked, func(a, b Version) int { return a.Dot.Compare(b.Dot) }) {
 		r.shapes.Fail()
 	}
@@ -125,7 +134,9 @@ func (r *columnReader) delta() (d Delta) {
 func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Failed() }
 
 func (r *columnReader) version() Version {
-	v := Version{Dot: r.dot(), Ancestors: r.dots(), Tombstone: r.shapes.Bool(), Author: readAuthor(r.shapes)}
+	v := Version{Dot: r.dot(), Ancestors: r.dots()}
+	v.readState(r.shapes)
+	v.Author = readAuthor(r.shapes)
 	step, length := r.numbers.Uint(), r.numbers.Uint()
 	if r.time += int64(step>>1) ^ -int64(step&1); length > uint64(len(r.values)) {
 		r.shapes.Fail()
@@ -148,6 +159,13 @@ func (r *columnReader) dot() (d Dot) {
 		r.shapes.Fail()
 	}
 	return d
+}
+
+func (r *columnReader) removals() (removals []Removal) {
+	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
+		removals = append(removals, Removal{r.dot(), Cut(r.shapes.Bytes())})
+	}
+	return removals
 }
 
 func (r *columnReader) dots() (dots []Dot) {

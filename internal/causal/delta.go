@@ -7,16 +7,20 @@ import "slices"
 type Delta struct {
 	Key     string
 	Lacked  []Version
-	Shared  []Dot // the sender's other versions
-	Pending []Dot // the sender's pending removals for this key
+	Shared  []Dot     // the sender's other versions
+	Cuts    []Removal // what has been cut from those, in dot order
+	Pending []Removal // the sender's pending removals for this key
 }
 
 // NewDelta describes a record to an asker that has at least asked.
-func NewDelta(key string, r Record, pending []Dot, asked Cover) Delta {
+func NewDelta(key string, r Record, pending []Removal, asked Cover) Delta {
 	d := Delta{Key: key, Pending: pending}
 	for _, v := range r.Versions {
 		if asked.Covers(v.Dot) {
 			d.Shared = append(d.Shared, v.Dot)
+			if v.Cut != "" {
+				d.Cuts = append(d.Cuts, Removal{v.Dot, v.Cut})
+			}
 		} else {
 			d.Lacked = append(d.Lacked, v)
 		}
@@ -26,7 +30,7 @@ func NewDelta(key string, r Record, pending []Dot, asked Cover) Delta {
 
 // Join returns the change that brings the asker's record up to the sender's
 // (R7). It adds what the asker's clock lacks, and removes what the sender's
-// clock covers and its record no longer holds.
+// clock covers and its record no longer holds, be that a version or a part of one.
 func (d Delta) Join(held Record, asker, sender Cover) Change {
 	var c Change
 	for _, v := range d.Lacked {
@@ -37,9 +41,20 @@ func (d Delta) Join(held Record, asker, sender Cover) Change {
 	for _, v := range held.Versions {
 		if sender.Covers(v.Dot) && !d.holds(v.Dot) {
 			c.Removes = append(c.Removes, v.Dot)
+		} else if cut := d.cut(v.Dot); cut != "" && cut != v.Cut {
+			c.Cuts = append(c.Cuts, Removal{v.Dot, cut})
 		}
 	}
 	return c
+}
+
+func (d Delta) cut(dot Dot) Cut {
+	if i, found := findRemoval(d.Cuts, dot); found {
+		return d.Cuts[i].Cut
+	} else if i, found := findVersion(d.Lacked, dot); found { // the asker had it as a copy
+		return d.Lacked[i].Cut
+	}
+	return ""
 }
 
 func (d Delta) holds(dot Dot) bool {

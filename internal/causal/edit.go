@@ -14,9 +14,11 @@ type Edit struct {
 	Replaces  []Replaced
 }
 
-// Replaced is a version that an edit removes.
+// Replaced is a version that an edit removes, or removes a part of.
 type Replaced struct {
 	Dot Dot
+	// Cut, unless it is empty, names the only parts that are removed (R20).
+	Cut Cut
 	// Unseen is set if the edit's origin had not delivered Dot, or only as a copy.
 	// Nobody waits for such a dot (R4); every other one is a dependency (R3).
 	Unseen bool
@@ -95,7 +97,24 @@ const (
 	flagUnseen = 1 << iota
 	flagTombstone
 	flagInherited
+	flagCut // and a cut follows
 )
+
+func appendFlags(b []byte, flags byte, cut Cut) []byte {
+	if cut == "" {
+		return append(b, flags)
+	}
+	return codec.AppendBytes(append(b, flags|flagCut), cut)
+}
+
+func readFlags(r *codec.Reader) (flags uint64, cut Cut) {
+	if flags = r.Uint(); flags&flagCut != 0 {
+		if cut = Cut(r.Bytes()); cut == "" {
+			r.Fail()
+		}
+	}
+	return flags, cut
+}
 
 func (p Replaced) append(b []byte) []byte {
 	var flags byte
@@ -108,12 +127,13 @@ func (p Replaced) append(b []byte) []byte {
 	if p.Inherited {
 		flags |= flagInherited
 	}
-	return append(p.Dot.Append(b), flags)
+	return appendFlags(p.Dot.Append(b), flags, p.Cut)
 }
 
 func readReplaced(r *codec.Reader) Replaced {
-	dot, flags := ReadDot(r), r.Uint()
-	return Replaced{Dot: dot, Unseen: flags&flagUnseen != 0, Tombstone: flags&flagTombstone != 0, Inherited: flags&flagInherited != 0}
+	dot := ReadDot(r)
+	flags, cut := readFlags(r)
+	return Replaced{Dot: dot, Cut: cut, Unseen: flags&flagUnseen != 0, Tombstone: flags&flagTombstone != 0, Inherited: flags&flagInherited != 0}
 }
 
 func (e Edit) append(b []byte) []byte {

@@ -35,7 +35,8 @@ func fuzzFormat[T interface{ Append([]byte) []byte }](f *testing.F, seed T, pars
 
 var (
 	someDots    = []causal.Dot{{Origin: 1, Counter: 2}, {Origin: 3, Counter: 400}}
-	someVersion = causal.Version{Dot: someDots[1], Time: 5, Value: []byte("pad replaced"), Ancestors: someDots[:1]}
+	someVersion = causal.Version{Dot: someDots[1], Time: 5, Value: []byte("pad replaced"), Ancestors: someDots[:1], Cut: "\x06"}
+	someCuts    = []causal.Removal{{Dot: someDots[0], Cut: "\x02"}, {Dot: someDots[1], Cut: causal.CutDescribed("a")}}
 )
 
 func FuzzBatch(f *testing.F) { fuzzBatch(f, causal.Dot{}) }
@@ -43,7 +44,7 @@ func FuzzBatch(f *testing.F) { fuzzBatch(f, causal.Dot{}) }
 func FuzzCopiedBatch(f *testing.F) { fuzzBatch(f, someDots[0]) }
 
 func fuzzBatch(f *testing.F, of causal.Dot) {
-	edit := causal.Edit{Key: wagon, Value: []byte("x"), Replaces: []causal.Replaced{{Dot: someDots[0], Unseen: true, Tombstone: true}}}
+	edit := causal.Edit{Key: wagon, Value: []byte("x"), Replaces: []causal.Replaced{{Dot: someDots[0], Unseen: true, Tombstone: true}, {Dot: someDots[1], Cut: "\x02"}}}
 	fuzzFormat(f, causal.Batch{First: someDots[1], Of: of, Time: 5, Edits: []causal.Edit{edit, {Key: "k", Tombstone: true}}}, func(data []byte) (causal.Batch, error) {
 		b, err := causal.ParseBatch(data)
 		if first, edits, spanErr := causal.BatchSpan(data); err == nil && (spanErr != nil || first != b.First || edits != len(b.Edits)) {
@@ -58,7 +59,7 @@ func FuzzContext(f *testing.F) {
 }
 
 func FuzzChange(f *testing.F) {
-	fuzzFormat(f, causal.Change{Adds: []causal.Version{someVersion}, Removes: someDots}, func(data []byte) (causal.Change, error) {
+	fuzzFormat(f, causal.Change{Adds: []causal.Version{someVersion}, Removes: someDots, Cuts: someCuts}, func(data []byte) (causal.Change, error) {
 		return new(causal.Parser).Change(data)
 	})
 }
@@ -78,7 +79,7 @@ func FuzzColumns(f *testing.F) {
 	}
 	earlier := causal.Version{Dot: someDots[0], Time: someVersion.Time - 1000, Tombstone: true, Value: []byte{}}
 	seed := []causal.Delta{
-		{Key: wagon, Lacked: []causal.Version{someVersion}, Shared: someDots, Pending: someDots},
+		{Key: wagon, Lacked: []causal.Version{someVersion}, Shared: someDots, Cuts: someCuts, Pending: someCuts},
 		{Key: wagon + "/1", Lacked: []causal.Version{earlier}},
 	}
 	c := write(seed)

@@ -5,12 +5,27 @@ import "slices"
 // A History is what a replica knows apart from its records.
 type History struct {
 	Cover
-	// Pending holds the key of each dot that was replaced before it arrived (R4).
-	Pending map[Dot]string
+	// Pending holds each dot that was replaced, or cut from, before it arrived (R4).
+	Pending map[Dot]Pending
+}
+
+// A Pending removal waits for its dot.
+type Pending struct {
+	Key string
+	Removal
+}
+
+// Pend adds a pending removal, and returns all that now waits for its dot.
+func (h *History) Pend(p Pending) Pending {
+	if earlier, found := h.Pending[p.Dot]; found {
+		p.Removal = p.with(earlier.Cut)
+	}
+	h.Pending[p.Dot] = p
+	return p
 }
 
 // NewHistory returns the history of a replica that has delivered nothing.
-func NewHistory() History { return History{Cover: Cover{Clock: Clock{}}, Pending: map[Dot]string{}} }
+func NewHistory() History { return History{Cover: Cover{Clock: Clock{}}, Pending: map[Dot]Pending{}} }
 
 // A Readiness says whether a batch can be delivered now.
 type Readiness int
@@ -54,8 +69,8 @@ func (c Clock) Dependency(b Batch) (d Dot, lacks bool) {
 // An Effect is what delivering one edit does to a replica's stored state.
 type Effect struct {
 	Change Change
-	// Pends lists the dots that have become pending removals.
-	Pends []Dot
+	// Pends lists the pending removals that are new, or have grown.
+	Pends []Pending
 	// Preempted is set if the edit's original dot was a pending removal, and no longer is.
 	Preempted bool
 }
@@ -78,23 +93,28 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 		effect.Change.Removes, line.values = make([]Dot, 0, n), make([]Dot, 0, min(n, AncestorsMax))
 	}
 	for _, p := range e.Replaces {
-		if p.Inherited {
+		if p.Cut != "" && p.Unseen {
+			// No ancestor: whoever reads this version may never have seen the rest of that one.
+		} else if p.Inherited {
 			older = append(older, p.Dot)
 		} else {
 			line.addParent(p.Dot, p.Tombstone)
 		}
-		if h.Covers(p.Dot) {
+		if !h.Covers(p.Dot) {
+			effect.Pends = append(effect.Pends, h.Pend(Pending{e.Key, Removal{p.Dot, p.Cut}}))
+		} else if p.Cut == "" {
 			effect.Change.Removes = append(effect.Change.Removes, p.Dot)
 		} else {
-			h.Pending[p.Dot] = e.Key
-			effect.Pends = append(effect.Pends, p.Dot)
+			effect.Change.cut(Removal{p.Dot, p.Cut})
 		}
 	}
 	version.Ancestors = line.kept(older)
 	slices.SortFunc(effect.Change.Removes, Dot.Compare)
-	if _, effect.Preempted = h.Pending[dot]; effect.Preempted {
+	var waiting Pending
+	if waiting, effect.Preempted = h.Pending[dot]; effect.Preempted {
 		delete(h.Pending, dot)
-	} else {
+	}
+	if version.Cut = waiting.Cut; !effect.Preempted || version.Cut != "" {
 		effect.Change.Adds = []Version{version}
 	}
 	h.Clock[carrier.Origin] = carrier.Counter
@@ -102,10 +122,10 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 }
 
 // PendingByKey groups the pending removals by their keys.
-func (h *History) PendingByKey() map[string][]Dot {
-	byKey := map[string][]Dot{}
-	for d, key := range h.Pending {
-		byKey[key] = append(byKey[key], d)
+func (h *History) PendingByKey() map[string][]Removal {
+	byKey := map[string][]Removal{}
+	for _, p := range h.Pending {
+		byKey[p.Key] = append(byKey[p.Key], p.Removal)
 	}
 	return byKey
 }

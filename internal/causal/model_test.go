@@ -55,16 +55,16 @@ func (d *depot) join(sender *depot, keys []string) {
 		}
 		delta = sent(delta, sender.Clock.Origins())
 		d.change(key, delta.Join(d.records[key], d.Cover, sender.Cover))
-		for _, dot := range delta.Pending {
-			d.Pending[dot] = key
+		for _, removal := range delta.Pending {
+			d.Pend(causal.Pending{Key: key, Removal: removal})
 		}
 	}
 	d.Clock.Join(sender.Clock)
 	d.Copies = d.Copies.With(sender.Copies...)
 	d.watermark.Join(sender.watermark)
-	for dot, key := range d.Pending {
+	for dot, p := range d.Pending {
 		if d.Covers(dot) {
-			d.change(key, causal.Change{Removes: []causal.Dot{dot}})
+			d.change(p.Key, p.Change())
 			delete(d.Pending, dot)
 		}
 	}

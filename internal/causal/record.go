@@ -23,6 +23,7 @@ type Version struct {
 	Tombstone bool
 	Value     []byte
 	Ancestors []Dot
+	Cut       Cut // the parts of Value that have been replaced
 }
 
 // A Record is the versions of one key that nothing has replaced, in dot order.
@@ -80,7 +81,11 @@ func (r Record) Trim(stable Clock) Record {
 type Change struct {
 	Adds    []Version // in dot order
 	Removes []Dot     // in dot order
+	Cuts    []Removal // of parts only; in dot order
 }
+
+// Empty reports whether c does nothing.
+func (c Change) Empty() bool { return len(c.Adds)+len(c.Removes)+len(c.Cuts) == 0 }
 
 // Then returns the change that does c and then next. It is associative, so
 // the store may fold any run of changes at any time. It reuses their memory.
@@ -98,6 +103,12 @@ func (c Change) Then(next Change) Change {
 		} else if at, found := slices.BinarySearchFunc(c.Removes, d, Dot.Compare); !found {
 			c.Removes = slices.Insert(c.Removes, at, d)
 		}
+		if at, found := findRemoval(c.Cuts, d); found {
+			c.Cuts = slices.Delete(c.Cuts, at, at+1)
+		}
+	}
+	for _, r := range next.Cuts {
+		c.cut(r)
 	}
 	for _, v := range next.Adds {
 		if i, found := findVersion(c.Adds, v.Dot); !found {
@@ -126,41 +137,75 @@ func addAncestors(line []Dot, dots ...Dot) []Dot {
 const versionBytes = dotBytes + 5
 
 func (v Version) append(b []byte) []byte {
-	b = codec.AppendBool(codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), v.Time), v.Author), v.Tombstone)
+	b = codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), v.Time), v.Author)
+	b = v.appendState(b)
 	return codec.AppendBytes(appendDots(b, v.Ancestors), v.Value)
 }
 
-// Append appends c's encoding to b.
+// appendState appends whether v is a tombstone, and its cut.
+func (v Version) appendState(b []byte) []byte {
+	var flags byte
+	if v.Tombstone {
+		flags = flagTombstone
+	}
+	return appendFlags(b, flags, v.Cut)
+}
+
+func (v *Version) readState(r *codec.Reader) {
+	flags, cut := readFlags(r)
+	v.Tombstone, v.Cut = flags&flagTombstone != 0, cut
+}
+
+// Append appends c's encoding to b. Only a change that has cuts mentions them.
 func (c Change) Append(b []byte) []byte {
-	return codec.AppendList(appendDots(b, c.Removes), c.Adds, Version.append)
+	b = codec.AppendUint(b, len(c.Removes)<<1|min(len(c.Cuts), 1))
+	for _, d := range c.Removes {
+		b = d.Append(b)
+	}
+	if len(c.Cuts) > 0 {
+		b = codec.AppendList(b, c.Cuts, Removal.append)
+	}
+	return codec.AppendList(b, c.Adds, Version.append)
 }
 
 // A Parser reads changes into memory that it uses again. The zero value is ready.
 type Parser struct {
 	dots     []Dot
 	versions []Version
+	cuts     []Removal
 }
 
 // Reset takes back the memory of all that has been parsed.
 func (p *Parser) Reset() {
 	clear(p.versions)
-	p.dots, p.versions = p.dots[:0], p.versions[:0]
+	p.dots, p.versions, p.cuts = p.dots[:0], p.versions[:0], p.cuts[:0]
 }
 
 // Change reads what Change.Append wrote. It lasts until Reset, and its values alias data.
 func (p *Parser) Change(data []byte) (Change, error) {
 	r := codec.NewReader(data)
-	removes, first := p.readDots(r), len(p.versions)
+	shape, first, firstCut := r.Uint(), len(p.versions), len(p.cuts)
+	removes := p.readSoMany(r, r.Fitting(shape>>1, dotBytes))
+	if shape&1 != 0 {
+		for range r.Count(dotBytes + 2) {
+			p.cuts = append(p.cuts, readRemoval(r))
+		}
+	}
 	count := r.Count(versionBytes)
 	p.versions = slices.Grow(p.versions, count)
 	for range count {
-		p.versions = append(p.versions, Version{Dot: ReadDot(r), Time: int64(r.Uint()), Author: readAuthor(r), Tombstone: r.Bool(), Ancestors: p.readDots(r), Value: r.Bytes()})
+		v := Version{Dot: ReadDot(r), Time: int64(r.Uint()), Author: readAuthor(r)}
+		v.readState(r)
+		v.Ancestors, v.Value = p.readDots(r), r.Bytes()
+		p.versions = append(p.versions, v)
 	}
-	return Change{Removes: removes, Adds: tail(p.versions, first)}, r.Done()
+	return Change{Removes: removes, Cuts: tail(p.cuts, firstCut), Adds: tail(p.versions, first)}, r.Done()
 }
 
-func (p *Parser) readDots(r *codec.Reader) []Dot {
-	first, count := len(p.dots), r.Count(dotBytes)
+func (p *Parser) readDots(r *codec.Reader) []Dot { return p.readSoMany(r, r.Count(dotBytes)) }
+
+func (p *Parser) readSoMany(r *codec.Reader, count int) []Dot {
+	first := len(p.dots)
 	if count > cap(p.dots)-first {
 		// What has been read keeps the old memory, so nothing need be copied.
 		p.dots, first = make([]Dot, 0, max(count, 2*cap(p.dots))), 0
@@ -184,6 +229,8 @@ func tail[T any](items []T, first int) []T {
 func OnlyAdds(data []byte) bool {
 	r := codec.NewReader(data)
 	removes, adds := r.Uint(), r.Uint()
-	_, _, _, _, ancestors, _ := ReadDot(r), r.Uint(), r.Bytes(), r.Bool(), r.Uint(), r.Bytes()
+	_, _, _ = ReadDot(r), r.Uint(), r.Bytes()
+	readFlags(r)
+	ancestors, _ := r.Uint(), r.Bytes()
 	return removes == 0 && adds == 1 && ancestors == 0 && r.Done() == nil
 }

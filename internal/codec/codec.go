@@ -73,8 +73,10 @@ func (r *Reader) Bool() bool { return r.Uint() != 0 }
 
 // Count reads the length of a list whose items take at least itemBytes each,
 // and fails if the rest of the input is too short to hold them.
-func (r *Reader) Count(itemBytes int) int {
-	n := r.Uint()
+func (r *Reader) Count(itemBytes int) int { return r.Fitting(r.Uint(), itemBytes) }
+
+// Fitting is Count for a length that has been read already.
+func (r *Reader) Fitting(n uint64, itemBytes int) int {
 	if n > uint64(len(r.rest)/itemBytes) {
 		r.Fail()
 		return 0

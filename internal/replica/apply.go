@@ -69,8 +69,8 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.Effect) {
 	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
-	for _, d := range effect.Pends {
-		g.writes.Pend(d, e.Key)
+	for _, p := range effect.Pends {
+		g.writes.Pend(p)
 	}
 	if effect.Preempted {
 		g.writes.Unpend(original)

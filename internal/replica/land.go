@@ -100,15 +100,15 @@ func (r *Replica) dequeueUnlanded() error {
 // land needs the turn. Readers wait while it runs, and for good if it fails
 // midway, since the records could then show a value that has been replaced.
 func (r *Replica) land(tables []string, s StageState) error {
-	pending := map[causal.Dot]string{}
+	pending := map[causal.Dot]causal.Pending{}
 	for _, p := range s.Pending {
-		pending[p.Dot] = p.Key
+		pending[p.Dot] = r.history.Pend(p) // if the landing fails, so does the replica
 	}
 	r.landings.Add(1)
 	progress := store.Progress{Clock: s.Offer.Clock, Copies: s.Offer.Copies, Watermark: s.Offer.Watermark}
 	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "progress.sst"), progress, pending)
 	if err == nil {
-		err = r.takeLanded(s.Offer, pending)
+		err = r.takeLanded(s.Offer)
 	}
 	if err != nil {
 		r.fail(err)
@@ -120,12 +120,9 @@ func (r *Replica) land(tables []string, s StageState) error {
 }
 
 // takeLanded brings what is in memory up to an ingest.
-func (r *Replica) takeLanded(offer Offer, pending map[causal.Dot]string) error {
+func (r *Replica) takeLanded(offer Offer) error {
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
-	for d, key := range pending {
-		r.history.Pending[d] = key
-	}
 	r.settlePending()
 	r.rosterEdits.Add(1)
 	r.mu.Lock()
@@ -139,9 +136,9 @@ func (r *Replica) takeLanded(offer Offer, pending map[causal.Dot]string) error {
 // If a crash undoes it, the next start does it again before anything is read.
 func (r *Replica) settlePending() {
 	b := r.store.NewBatch()
-	for d, key := range r.history.Pending {
+	for d, p := range r.history.Pending {
 		if r.history.Covers(d) {
-			b.Change(key, causal.Change{Removes: []causal.Dot{d}})
+			b.Change(p.Key, p.Change())
 			b.Unpend(d)
 			delete(r.history.Pending, d)
 		}

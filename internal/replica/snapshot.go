@@ -53,7 +53,7 @@ type Snapshot struct {
 	store.Progress
 	name    string
 	store   *store.Store
-	pending map[string][]causal.Dot
+	pending map[string][]causal.Removal
 }
 
 // TakeSnapshot makes a snapshot that covers the current clock, and returns its folder.

@@ -61,7 +61,7 @@ type StageProgress struct {
 	Read     uint64 // of Offer.Records
 	Complete bool
 	Chunks   int
-	Pending  []store.Queued // the sender's pending removals
+	Pending  []causal.Pending // the sender's pending removals
 }
 
 // Stage returns the state delta on its way in, if there is one.
@@ -176,8 +176,8 @@ func (s *Stage) join(d causal.Delta, own causal.Cover) error {
 		s.held.Next()
 	}
 	s.Through = d.Key
-	for _, dot := range d.Pending {
-		s.Pending = append(s.Pending, store.Queued{Dot: dot, Key: d.Key})
+	for _, removal := range d.Pending {
+		s.Pending = append(s.Pending, causal.Pending{Key: d.Key, Removal: removal})
 	}
 	for _, v := range change.Adds {
 		if v.Tombstone {
@@ -185,7 +185,7 @@ func (s *Stage) join(d causal.Delta, own causal.Cover) error {
 			s.enqueue(carrier, d.Key)
 		}
 	}
-	if len(change.Adds) == 0 && len(change.Removes) == 0 {
+	if change.Empty() {
 		return nil
 	}
 	return s.table.Change(d.Key, change)

@@ -60,7 +60,7 @@ func (b *Batch) Enqueue(d causal.Dot, key string) { b.set(dotKey(tableQueue, d),
 func (b *Batch) Dequeue(d causal.Dot) { b.delete(dotKey(tableQueue, d)) }
 
 // Pend notes a pending removal.
-func (b *Batch) Pend(d causal.Dot, key string) { b.set(dotKey(tablePending, d), []byte(key)) }
+func (b *Batch) Pend(p causal.Pending) { b.set(dotKey(tablePending, p.Dot), pendingValue(p)) }
 
 // Unpend undoes Pend.
 func (b *Batch) Unpend(d causal.Dot) { b.delete(dotKey(tablePending, d)) }

@@ -39,14 +39,14 @@ func (t *Table) Close() error { return t.writer.Close() }
 // and adds pending removals, all in one durable step (R9). The tables must not
 // overlap, and scratch is a free path beside them. No batch may be committed
 // meanwhile.
-func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, pending map[causal.Dot]string) error {
+func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, pending map[causal.Dot]causal.Pending) error {
 	t, err := s.NewTable(scratch, 0)
 	if err != nil {
 		return err
 	}
 	// The writer remembers its first error, and Close returns it.
 	for _, d := range slices.SortedFunc(maps.Keys(pending), causal.Dot.Compare) {
-		_ = t.writer.Add(sstable.Entry{Key: dotKey(tablePending, d), Value: []byte(pending[d]), Whole: true})
+		_ = t.writer.Add(sstable.Entry{Key: dotKey(tablePending, d), Value: pendingValue(pending[d]), Whole: true})
 	}
 	if err := t.Close(); err != nil {
 		return err

@@ -13,7 +13,7 @@ const (
 	tableEra      = 'g' // -> the current era of receipts
 	tableReceipts = 'i' // era, idempotency key -> receipt
 	tableOrigin   = 'o' // -> the origin of the latest run
-	tablePending  = 'p' // dot -> key of a pending removal
+	tablePending  = 'p' // dot -> cut and key of a pending removal
 	tableRecords  = 'r' // key -> causal.Change, folded
 	tableRuns     = 's' // origin -> the position at which that run ended
 	tableQueue    = 't' // dot -> key of a tombstone, to trim once it is stable

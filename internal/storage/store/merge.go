@@ -39,7 +39,7 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 		}
 		if whole {
 			// Concurrent edits remove the same dot, and only one of them finds it.
-			folded.Removes = folded.Removes[:0]
+			folded.Removes, folded.Cuts = folded.Removes[:0], folded.Cuts[:0]
 		}
 	}
 	if whole {
@@ -50,7 +50,7 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 			}
 		}
 	}
-	if len(folded.Adds) == 0 && len(folded.Removes) == 0 {
+	if folded.Empty() {
 		return b, nil
 	}
 	return folded.Append(b), nil

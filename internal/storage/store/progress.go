@@ -70,11 +70,17 @@ func (s *Store) Stored() uint64 {
 	return r.Uint()
 }
 
-// Pending returns the key of each pending removal.
-func (s *Store) Pending() (map[causal.Dot]string, error) {
-	pending := map[causal.Dot]string{}
-	return pending, s.each([]byte{tablePending}, func(key, value []byte) { pending[parseDotKey(key)] = string(value) })
+// Pending returns the pending removals.
+func (s *Store) Pending() (map[causal.Dot]causal.Pending, error) {
+	pending := map[causal.Dot]causal.Pending{}
+	return pending, s.each([]byte{tablePending}, func(key, value []byte) {
+		r := codec.NewReader(value)
+		removal := causal.Removal{Dot: parseDotKey(key), Cut: causal.Cut(r.Bytes())}
+		pending[removal.Dot] = causal.Pending{Key: string(r.Rest()), Removal: removal}
+	})
 }
+
+func pendingValue(p causal.Pending) []byte { return append(codec.AppendBytes(nil, p.Cut), p.Key...) }
 
 // BeginRun durably notes that the previous run ended at position, and that
 // origin's begins.

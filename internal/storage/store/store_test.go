@@ -147,7 +147,7 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		var landed atomic.Uint64
 		for _, cut := range files.CutEverywhere(&landed, func() {
 			p := Progress{Clock: causal.Clock{origin: 2}, Watermark: causal.Clock{origin: 1}}
-			must(t, s.Ingest(t.Context(), []string{"/staged.sst"}, "/scratch.sst", p, map[causal.Dot]string{dot(9): "k"}))
+			must(t, s.Ingest(t.Context(), []string{"/staged.sst"}, "/scratch.sst", p, map[causal.Dot]causal.Pending{dot(9): {Key: "k", Removal: causal.Removal{Dot: dot(9)}}}))
 			landed.Store(1)
 		}) {
 			s := open(t, cut.Disk)
