@@ -34,7 +34,7 @@ type serveCmd struct {
 	Linger          time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
 	RepairRate      byteSize      `env:"DEPOT_REPAIR_RATE" default:"7600KiB" help:"Bytes a second that may go to peers that are catching up."`
 	InsecureHTTP    bool          `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
-	AcceptStaleData bool          `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old or empty disk without waiting for a peer: clients may see records go back in time."`
+	AcceptStaleData bool          `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
 	Pprof           string        `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
 	LogLevel        slog.Level    `env:"DEPOT_LOG_LEVEL" default:"info" help:"One of debug, info, warn, error."`
 }
@@ -94,6 +94,7 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}
 	heap.Warm(ctx, n.Status().StoreBytes)
+	n.AwaitGreeting()
 	err = c.serveClients(ctx, n, id, log)
 	return errors.Join(err, n.Close())
 }

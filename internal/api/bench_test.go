@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/auth/seal"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 )
@@ -59,7 +60,7 @@ func BenchmarkHandler(b *testing.B) {
 			body, w := strings.NewReader(call[2]), discard{http.Header{}}
 			r := httptest.NewRequest(call[0], call[1], body)
 			r.Header.Set("Authorization", "Bearer "+d.token)
-			r.Header.Set(sessionHeader, d.id.Sealer().Session(dot.Origin, 1))
+			r.Header.Set(sessionHeader, d.id.Sealer().Session(seal.Session{Origin: dot.Origin, Position: 1}))
 			if call[0] == "PUT" {
 				r.Header.Set(contextHeader, string(d.id.Sealer().AppendContext(nil, key, n.item.Context)))
 			}

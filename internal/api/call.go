@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/auth/seal"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/replica"
 )
@@ -140,15 +141,16 @@ func (c *call) session() (replica.Session, error) {
 	return c.openSession(c.header(sessionHeader))
 }
 
-func (c *call) openSession(text string) (s replica.Session, err error) {
-	if text != "" {
-		s.Origin, s.Position, err = c.sealer.OpenSession(text)
+func (c *call) openSession(text string) (replica.Session, error) {
+	if text == "" {
+		return replica.Session{}, nil
 	}
-	return s, err
+	s, err := c.sealer.OpenSession(text)
+	return replica.Session(s), err
 }
 
 func (c *call) setSession(s replica.Session) {
 	if s != (replica.Session{}) {
-		c.w.Header()[sessionHeader] = []string{c.sealer.Session(s.Origin, s.Position)}
+		c.w.Header()[sessionHeader] = []string{c.sealer.Session(seal.Session(s))}
 	}
 }

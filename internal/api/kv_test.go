@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/auth/seal"
 	"depotledger.example/depot/internal/causal"
 )
 
@@ -78,7 +79,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		d.do("DELETE", "/v1/kv/k", "", contextHeader, context).refused(400, badContext)
 	}
 	d.do("PUT", "/v1/kv/k", "v", contextHeader, own, contextHeader, own).refused(400, badContext)
-	for _, session := range []string{"nonsense", own, foreign.Session(1, 1)} {
+	for _, session := range []string{"nonsense", own, foreign.Session(seal.Session{Origin: 1, Position: 1})} {
 		d.do("PUT", "/v1/kv/k", "v", sessionHeader, session).refused(400, badRequest)
 		d.do("GET", "/v1/kv/k", "", sessionHeader, session).refused(400, badRequest)
 	}

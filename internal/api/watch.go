@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/auth/seal"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -117,6 +118,6 @@ func (s *stream) send(changes []replica.Change) bool {
 
 // event writes all of an event up to its data.
 func (s *stream) event(name string, at replica.Session) *answer {
-	id := s.sealer.Session(at.Origin, at.Position)
+	id := s.sealer.Session(seal.Session(at))
 	return s.raw("event: ").raw(name).raw("\nid: ").raw(id).raw("\ndata: ")
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/auth/seal"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/sim"
 )
@@ -109,7 +110,7 @@ func TestAWatchCutInsideABatchResumesWithTheRest(t *testing.T) {
 
 func TestAWatchThatCannotResumeSaysReset(t *testing.T) {
 	d := running(t)
-	for _, id := range []string{"nonsense", d.id.Sealer().Session(2<<40, 1)} {
+	for _, id := range []string{"nonsense", d.id.Sealer().Session(seal.Session{Origin: 2 << 40, Position: 1})} {
 		e := d.watch("", "Last-Event-ID", id)
 		e.expect("reset")
 		d.put(id, "v")
@@ -162,11 +163,11 @@ func TestAResumedWatchDoesNotSetTheSessionBack(t *testing.T) {
 	old, own := d.put("k", "1").session(), d.put("k", "2").session()
 	resp := d.open("GET", "/v1/watch", nil, "Last-Event-ID", old, sessionHeader, own)
 	defer resp.Body.Close()
-	_, want, err := d.server.sealer.OpenSession(own)
+	want, err := d.server.sealer.OpenSession(own)
 	d.must(err)
-	_, got, err := d.server.sealer.OpenSession(resp.Header.Get(sessionHeader))
-	if d.must(err); got < want {
-		t.Errorf("the client had seen position %d, and was given %d", want, got)
+	got, err := d.server.sealer.OpenSession(resp.Header.Get(sessionHeader))
+	if d.must(err); got.Position < want.Position {
+		t.Errorf("the client had seen position %d, and was given %d", want.Position, got.Position)
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,10 +13,7 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-const (
-	lockName   = "lock"
-	markerName = "marker"
-)
+const lockName = "lock"
 
 // Found makes the data folder of a founder, whose first start is ready at once.
 func Found(dataDir string) error { return FoundOn(vfs.Default, dataDir) }
@@ -61,14 +59,19 @@ func (n *Node) inspectFolder() (err error) {
 	if err := n.checkMarker(); err != nil {
 		return err
 	}
-	return n.standing.Save()
+	n.standing.Change(func(s *standing.Standing) { s.Begin(n.opts.WallClock()) })
+	if err := n.standing.Save(); err != nil {
+		return err
+	}
+	n.renewMarker()
+	return nil
 }
 
 // acceptStaleData ends a wait for a peer before it has begun.
 func (n *Node) acceptStaleData() {
-	if was := n.standing.Get().Stale; was != "" {
-		n.opts.Logger.Warn("answering from a disk that may lack what this member once showed, as asked", "because", was)
-		n.standing.Change(func(s *standing.Standing) { s.Stale, s.Refill = "", false })
+	if was := n.standing.Get(); !was.Whole() {
+		n.opts.Logger.Warn("answering from a disk that may be out of date, as asked", "because", cmp.Or(was.Stale, "it has not caught up"))
+		n.standing.Change(func(s *standing.Standing) { s.Accept(n.opts.Retention) })
 	}
 }
 
@@ -82,43 +85,6 @@ func (n *Node) checkCluster() error {
 		return fmt.Errorf("%s holds the data of cluster %q, and this member belongs to %q", n.opts.Dir, was, is)
 	}
 	return nil
-}
-
-// checkMarker compares the marker file with the one made at the first start. A
-// copy of the folder has another inode, or another birth time.
-func (n *Node) checkMarker() error {
-	files, path := n.opts.FS, n.path(markerName)
-	if !disk.Exists(files, path) {
-		if err := disk.WriteFile(files, path, nil); err != nil {
-			return err
-		}
-	}
-	marker, err := identify(files, path)
-	if err != nil || marker == n.standing.Get().Marker {
-		return err
-	}
-	n.standing.Change(func(s *standing.Standing) {
-		if s.Marker != "" && s.Stale == "" {
-			s.Stale = standing.Copied
-		}
-		s.Marker = marker
-	})
-	return nil
-}
-
-// An Identifier is a file system that can tell a file from a copy of it. The
-// real one needs no such method.
-type Identifier interface {
-	Identify(path string) (string, error)
-}
-
-func identify(files vfs.FS, path string) (string, error) {
-	if i, ok := files.(Identifier); ok {
-		return i.Identify(path)
-	} else if files != vfs.Default {
-		return "unknown", nil
-	}
-	return identifyFile(path)
 }
 
 func replicaFolders(withStore bool) []string {

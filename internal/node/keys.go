@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/disk"
@@ -13,7 +12,7 @@ import (
 // at the moment after.
 func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 	current := n.run.Load()
-	if !current.ready() {
+	if current.gossip.Greeting.Wait(); !current.ready() {
 		return nil, ErrSyncing
 	}
 	if after == (replica.Session{}) || after.Origin.Member() != n.Self().ID {
@@ -23,10 +22,7 @@ func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 		return current.replica, syncingIfDamaged(err)
 	}
 	// The client has seen more here than this disk holds, so the disk is old.
-	if !slices.Contains(n.standing.Get().LostRuns, after.Origin) && !n.opts.AcceptStaleData {
-		current.gossip.Distrust(after.Origin)
-	}
-	if !current.ready() {
+	if current.gossip.Distrust(after); !current.ready() {
 		return nil, ErrSyncing
 	}
 	return nil, replica.ErrSessionLost

@@ -103,7 +103,10 @@ func (n *Node) admitFact() (*replica.Replica, error) {
 	if n.departing() {
 		return nil, ErrRemoved
 	}
-	return n.admit(replica.Session{})
+	if current := n.run.Load(); current.ready() {
+		return current.replica, nil
+	}
+	return nil, ErrSyncing
 }
 
 // departing reports whether this member knows that it is leaving or removed.

@@ -62,7 +62,7 @@ func Start(opts Options) (*Node, error) {
 	n := &Node{budget: budget.Budget{Cores: opts.Cores}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
 	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,
-		ConnectTimeout: max(2*opts.GossipInterval, 500*time.Millisecond),
+		ConnectTimeout: max(opts.GossipInterval*19/10, 500*time.Millisecond), // it ends in time for the next round's calls
 		AnswerTimeout:  max(5*opts.GossipInterval, time.Second),
 		Timeout:        max(5*opts.GossipInterval, 3*time.Second),
 	}
@@ -87,13 +87,15 @@ func (n *Node) Close() error {
 	n.stop()
 	n.run.Load().replica.Interrupt()
 	n.keeper.Wait()
-	return errors.Join(n.run.Load().close(), n.lock.Close())
+	err := n.run.Load().close()
+	n.renewMarker()
+	return errors.Join(err, n.lock.Close())
 }
 
 // keep looks after the node until it closes.
 func (n *Node) keep(ctx context.Context) {
 	var log conditionLog
-	for {
+	for round := 1; ; round++ {
 		began, current := time.Now(), n.run.Load()
 		if failure := current.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
 			if err := n.reopen(current, failure); err != nil {
@@ -103,6 +105,9 @@ func (n *Node) keep(ctx context.Context) {
 			n.putBackSalvage(ctx, current)
 			n.noteDeclared(current)
 			n.drain(ctx, current)
+		}
+		if round%markerRounds == 0 {
+			n.renewMarker()
 		}
 		log.update(n)
 		if !n.failure.Await(ctx, n.opts.GossipInterval-time.Since(began)) {
@@ -119,4 +124,11 @@ func (n *Node) Self() roster.Member { return n.opts.Identity.Self() }
 func (n *Node) Replica() *replica.Replica { return n.run.Load().replica }
 
 // Ready reports whether the node answers about keys.
-func (n *Node) Ready() bool { return n.run.Load().ready() }
+func (n *Node) Ready() bool {
+	current := n.run.Load()
+	return current.gossip.Greeting.Over() && current.ready()
+}
+
+// AwaitGreeting returns once a start has asked the peers in reach about its disk, which
+// takes two seconds at most. Calls about keys wait for that too.
+func (n *Node) AwaitGreeting() { n.run.Load().gossip.Greeting.Wait() }

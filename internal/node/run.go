@@ -54,7 +54,7 @@ func (n *Node) open(acceptStale bool) error {
 	}
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, Standing: n.standing, Counters: &n.counters, Logger: n.opts.Logger,
-		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger,
+		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, AcceptStale: acceptStale,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, Salvaging: current.salvage.unfinished.Load,
 	}, ln)
 	n.run.Store(current)
@@ -65,7 +65,7 @@ func (n *Node) openReplica() (*replica.Replica, error) {
 	return replica.Open(replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.standing.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, Round: n.opts.GossipInterval,
-		Suspended: n.opts.Suspended, Budget: &n.budget,
+		Suspended: n.opts.Suspended, Began: n.standing.Get().Began, Budget: &n.budget,
 		OnFailure: func(error) { n.failure.Send() },
 		OnWrite:   func(edits int) { n.written.Add(uint64(edits)) },
 	})

@@ -71,7 +71,7 @@ func (n *Node) Status() Status {
 	ctx, cancel := context.WithTimeout(context.Background(), statusWait)
 	defer cancel()
 	state := "syncing"
-	if current.ready() { // before the clock, which a ready node's must be at least
+	if n.Ready() { // before the clock, which a ready node's must be at least
 		state = "ready"
 	}
 	clock, err := r.RoutineClock(ctx)
@@ -112,10 +112,11 @@ func holdsBack(p replication.Peer) bool {
 func (n *Node) facts(current *run, view replication.View) health.Facts {
 	members, self, disk := current.replica.Roster(), n.Self().ID, n.standing.Get()
 	f := health.Facts{
-		Now: time.Now(), Retention: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
+		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
-		Stale: disk.Stale, Refused: view.Refused, Isolated: view.Links == 0 && len(view.Peers) > 0,
-		Leaving: members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
+		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unvouched: view.Unvouched,
+		Isolated: view.Links == 0 && len(view.Peers) > 0,
+		Leaving:  members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
 		Owes:  disk.Owes || !disk.Removed && !members.Forced(self), // only a refusal says what the others hold
 		Owing: members.Owing(view.Clock), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,

@@ -14,10 +14,12 @@ const ancestorsTidy = 2
 type Session struct {
 	Origin   causal.Origin
 	Position uint64
+	// Began orders a member's runs, even those that were lost with a disk.
+	Began uint64
 }
 
 // session returns a moment no earlier than anything shown so far.
-func (r *Replica) session() Session { return Session{r.run, r.log.Synced()} }
+func (r *Replica) session() Session { return Session{r.run, r.log.Synced(), r.opts.Began} }
 
 // Holds reports whether this disk has been through the moment s. A crash loses
 // no such moment, since only synced positions are given out.

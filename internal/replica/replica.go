@@ -50,6 +50,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnWrite, if set, is told of the edits that clients make. A retry makes none.
 	OnWrite func(edits int)
+	// Began numbers this run in its sessions.
+	Began uint64
 	// Suspended, if set, is the time that only the wall clock has counted. Fake time has just one clock.
 	Suspended func() time.Duration
 	// Budget, if not nil, holds compaction and trimming to the time that is spare.

@@ -62,7 +62,7 @@ func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watc
 		}
 	}
 	w.cursor = r.log.From(w.done + 1)
-	return w, Session{r.run, w.done}, nil
+	return w, Session{r.run, w.done, r.opts.Began}, nil
 }
 
 // Next waits for changes. It can be called again after ctx's error.
@@ -151,7 +151,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	}
 	if w.reset {
 		w.reset, w.keys, w.cursor = false, nil, w.r.log.From(end+1)
-		return []Change{{Reset: true, At: Session{w.r.run, end}}}, nil
+		return []Change{{Reset: true, At: Session{w.r.run, end, w.r.opts.Began}}}, nil
 	}
 	// They share one sync. Keys that keep changing would otherwise each wait for their own.
 	_, err = w.r.view(ctx, func() (position uint64, err error) {
@@ -174,7 +174,7 @@ func (w *Watcher) read() (changes []Change, position uint64, err error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		changes = append(changes, Change{Item: item, At: Session{w.r.run, w.done}})
+		changes = append(changes, Change{Item: item, At: Session{w.r.run, w.done, w.r.opts.Began}})
 		position, bytes = max(position, touched), bytes+item.size()
 	}
 	return changes, position, nil

@@ -186,6 +186,10 @@ func (g *Gossip) dial(to causal.MemberID) bool {
 		g.mu.Lock()
 		delete(g.dialer.dialing, to)
 		g.dialer.otherProtocol[to] = errors.Is(err, transport.ErrOtherProtocol)
+		if err != nil {
+			g.Greeting.Heard(to)
+			g.review()
+		}
 		g.mu.Unlock()
 		if err == nil {
 			err = g.runLink(newLink(conn, g.self))

@@ -49,6 +49,8 @@ type Options struct {
 	Idle func() float64
 	// Salvaging reports whether own edits are waiting in a log that was set aside.
 	Salvaging func() bool
+	// AcceptStale says that no sign of an old disk stops this run from answering.
+	AcceptStale bool
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
 }
@@ -64,6 +66,9 @@ type Counters struct {
 // A Gossip is one member's part in replication.
 type Gossip struct {
 	Options
+	// Greeting is over when clients may be answered, if the member is Ready.
+	Greeting *standing.Greeting
+
 	self    causal.MemberID
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -114,9 +119,9 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.tracker = stability.NewTracker(g.self, opts.Round, opts.Retention, opts.Standing.Get().Stability)
 	g.lender.recover(g)
 	g.removeSpool() // which a crash may have left
-	stage := g.Replica.Stage()
-	g.state = state{joining: true, idle: 1, spare: 1, transferring: stage != nil, resync: stage != nil && stage.Offer.Full}
+	g.state = state{joining: true, idle: 1, spare: 1, transferring: g.Replica.Stage() != nil, blank: len(g.Replica.Clock()) == 0}
 	g.setRoster(g.Replica.Roster())
+	g.Greeting = standing.NewGreeting(g.ctx, g.dialer.neighbours)
 	g.chooseLinger(0)
 	g.review()
 

@@ -40,7 +40,6 @@ type link struct {
 	ahead, watermark causal.Clock
 	firstClock       causal.Clock // ahead, as of its first news
 	replayFailed     time.Time
-	readyClock       causal.Clock // what a stale disk must hold to be level with it, as it was when first heard ready
 	quiet, steady    bool
 	queue            queueDelay
 	lag              lag

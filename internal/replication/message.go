@@ -119,6 +119,7 @@ type news struct {
 	// round says that clock and watermark bring the peer's view up to date.
 	round            bool
 	clock, watermark []causal.Dot // in order, and shared between links
+	reported         uint64       // edits, by the last report that the sender has of the peer
 	distances        []distance
 	unsubscribe      []causal.MemberID
 	subscribe        []subscription
@@ -148,6 +149,7 @@ func appendMember(m causal.MemberID, b []byte) []byte { return codec.AppendUint(
 func (n *news) append(b []byte, clocks *causal.Abridger) []byte {
 	b = codec.AppendBool(codec.AppendBool(codec.AppendUint(b, n.mood), n.round), n.tooFar)
 	b = codec.AppendUint(codec.AppendUint(b, n.spare), n.sentAt.Milliseconds())
+	b = codec.AppendUint(b, n.reported)
 	b = clocks.Append(clocks.Append(clocks.Append(b, n.clock), n.watermark), n.has)
 	b = codec.AppendList(b, n.distances, func(d distance, b []byte) []byte { return codec.AppendUint(appendMember(d.member, b), d.hops) })
 	b = codec.AppendList(b, n.unsubscribe, appendMember)
@@ -158,7 +160,7 @@ func (n *news) append(b []byte, clocks *causal.Abridger) []byte {
 func parseNews(payload []byte, clocks *causal.Abridger) (news, error) {
 	r := codec.NewReader(payload)
 	n := news{mood: mood(r.Uint()), round: r.Bool(), tooFar: r.Bool()}
-	n.spare, n.sentAt = r.Uint(), time.Duration(r.Uint())*time.Millisecond
+	n.spare, n.sentAt, n.reported = r.Uint(), time.Duration(r.Uint())*time.Millisecond, r.Uint()
 	n.clock, n.watermark, n.has = clocks.Read(r), clocks.Read(r), clocks.Read(r)
 	n.distances = codec.ReadList(r, 2, func(r *codec.Reader) distance {
 		return distance{causal.ReadMember(r), int(min(r.Uint(), transport.Unreachable))}

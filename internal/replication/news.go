@@ -26,6 +26,9 @@ func (g *Gossip) takeNews(l *link) (n news, o orders, owed bool) {
 	o.paused = l.mood&moodPaused != 0 || g.refusesLocked(l.peer)
 	o.ownMax = max(backlogMin, backlogRounds*g.rounds.ownEdits)
 	n.mood, n.spare, n.sentAt = g.state.mood, uint64(100*g.state.spare), time.Since(l.opened)
+	if n.round {
+		n.reported = g.tracker.View(l.peer).Delivered
+	}
 	g.settleRoutes(l, &n)
 	if l.reportsReady {
 		g.takeReports(l, &n)
@@ -192,9 +195,10 @@ func (g *Gossip) hearClocks(l *link, n news) {
 			g.markStale(standing.PeerAhead)
 		}
 		if !clock.CoversAll(l.watermark) {
-			g.state.resync = true // R11
+			g.refuse(l.watermark.Beyond(clock)) // R11
 		}
 		if l.firstClock == nil {
+			g.greet(l, clock, n.reported)
 			l.firstClock = l.ahead.Clone()
 			// Pushes could bring it, but would fill the links just as routes are
 			// settling, and each change of route would send it all again.
@@ -204,10 +208,6 @@ func (g *Gossip) hearClocks(l *link, n news) {
 				g.toRepair.Send()
 			}
 			g.judgeJoining(clock)
-		}
-		if l.readyClock == nil && l.mood&moodReady != 0 && g.Standing.Get().Stale != "" {
-			l.readyClock = clock.Clone() // since some of it may not be synced yet
-			l.readyClock.Join(l.ahead)
 		}
 	})
 }

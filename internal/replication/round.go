@@ -56,7 +56,7 @@ func (g *Gossip) round() error {
 	g.mu.Lock()
 	g.setRoster(roster)
 	raised, reported := g.tracker.Step(stability.Round{
-		Now: time.Now(), Wall: g.WallClock(), Clock: clock, Claim: claim, Watermark: g.Replica.Watermark(), Ready: g.Ready() && !stopped,
+		Now: time.Now(), Wall: g.WallClock(), Clock: clock, Claim: claim, Watermark: g.Replica.Watermark(), Waiting: !g.Ready(), Stopped: stopped,
 	})
 	if reported {
 		g.passOn(g.self)

@@ -145,11 +145,15 @@ func (g *Gossip) landed(full bool) {
 		if full {
 			g.Counters.FullResyncs.Add(1)
 			g.tracker.Resynced(g.WallClock())
-			g.Standing.Change(func(disk *standing.Standing) { disk.Refill, disk.Stability = false, g.tracker.Memory() })
-			s.resync = false
+			g.Standing.Change(func(disk *standing.Standing) {
+				disk.Resynced()
+				disk.Stability = g.tracker.Memory()
+			})
 		}
 		for _, l := range g.links {
-			s.resync = s.resync || !clock.CoversAll(l.watermark)
+			if !clock.CoversAll(l.watermark) {
+				g.refuse(l.watermark.Beyond(clock))
+			}
 		}
 		s.landed, s.landedAt = clock, time.Now()
 	})

@@ -16,7 +16,11 @@ type View struct {
 	OtherProtocol []string
 	// Refused says that this member needs a full resync (R11).
 	Refused bool
-	CatchUp *CatchUp
+	// Unvouched names the members whose fresh reports this one lacks or does not cover, while it waits (R16).
+	Unvouched []string
+	// Retention is the one in force, which most members have been given.
+	Retention time.Duration
+	CatchUp   *CatchUp
 	// NoRoom is why a needed transfer was not started, if it would not fit.
 	NoRoom error
 	// Clock is the durable clock as of the last round.
@@ -41,7 +45,10 @@ func (g *Gossip) View() View {
 	defer g.mu.Unlock()
 	v := View{
 		Links: len(g.links), Refused: g.state.resync, CatchUp: g.state.catchUp, NoRoom: g.state.noRoom,
-		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag,
+		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
+	}
+	for _, id := range g.state.unvouched {
+		v.Unvouched = append(v.Unvouched, g.roster.Name(id))
 	}
 	members := g.Replica.Roster().Members()
 	v.Peers = make([]Peer, 0, len(members))

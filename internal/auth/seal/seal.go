@@ -36,7 +36,7 @@ const (
 
 const (
 	macBytes       = 16
-	sessionBytes   = 16 // origin and position
+	sessionBytes   = 24
 	recentSessions = 8
 )
 
@@ -51,10 +51,15 @@ type Sealer struct {
 	sealed atomic.Uint32 // how many; it says which is the latest
 }
 
+// A Session is a moment in one replica's history, as the replica describes it.
+type Session struct {
+	Origin          causal.Origin
+	Position, Began uint64
+}
+
 type session struct {
-	origin   causal.Origin
-	position uint64
-	text     string
+	Session
+	text string
 }
 
 // New returns a sealer for the cluster that has this secret.
@@ -88,35 +93,37 @@ func (s *Sealer) OpenContext(key, text string) (causal.Context, error) {
 }
 
 // Session seals a moment in one replica's history. The origin names the member.
-func (s *Sealer) Session(origin causal.Origin, position uint64) string {
-	if known := s.recent[s.sealed.Load()%recentSessions].Load(); known != nil && known.origin == origin && known.position == position {
+func (s *Sealer) Session(at Session) string {
+	if known := s.recent[s.sealed.Load()%recentSessions].Load(); known != nil && known.Session == at {
 		return known.text
 	}
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	m.message = append(m.message[:0], formatSession)
-	m.message = binary.BigEndian.AppendUint64(m.message, uint64(origin))
-	m.message = binary.BigEndian.AppendUint64(m.message, position)
+	m.message = binary.BigEndian.AppendUint64(m.message, uint64(at.Origin))
+	m.message = binary.BigEndian.AppendUint64(m.message, at.Position)
+	m.message = binary.BigEndian.AppendUint64(m.message, at.Began)
 	var buf [64]byte
 	text := string(m.appendSealed(buf[:0], ""))
-	s.recent[s.sealed.Add(1)%recentSessions].Store(&session{origin, position, text})
+	s.recent[s.sealed.Add(1)%recentSessions].Store(&session{at, text})
 	return text
 }
 
 // OpenSession returns the moment in text.
-func (s *Sealer) OpenSession(text string) (origin causal.Origin, position uint64, err error) {
+func (s *Sealer) OpenSession(text string) (Session, error) {
 	for age := range uint32(recentSessions) {
 		if known := s.recent[(s.sealed.Load()-age)%recentSessions].Load(); known != nil && known.text == text {
-			return known.origin, known.position, nil
+			return known.Session, nil
 		}
 	}
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	payload, ok := m.open(formatSession, "", text)
 	if !ok || len(payload) != sessionBytes {
-		return 0, 0, ErrBadSession
+		return Session{}, ErrBadSession
 	}
-	return causal.Origin(binary.BigEndian.Uint64(payload)), binary.BigEndian.Uint64(payload[8:]), nil
+	number := func(i int) uint64 { return binary.BigEndian.Uint64(payload[8*i:]) }
+	return Session{causal.Origin(number(0)), number(1), number(2)}, nil
 }
 
 // A mac is a keyed hash with buffers to reuse.

@@ -26,8 +26,8 @@ func TestWhatOneMemberSealsAnotherOpens(t *testing.T) {
 	if got, err := sealer().OpenContext("k", string(sealer().AppendContext(nil, "k", nil))); err != nil || len(got) != 0 {
 		t.Errorf("empty context = %v, %v", got, err)
 	}
-	if o, position, err := sealer().OpenSession(sealer().Session(origin, 42)); err != nil || o != origin || position != 42 {
-		t.Errorf("session = %v, %d, %v", o, position, err)
+	if at, err := sealer().OpenSession(sealer().Session(Session{origin, 42, 7})); err != nil || at != (Session{origin, 42, 7}) {
+		t.Errorf("session = %v, %v", at, err)
 	}
 }
 
@@ -36,17 +36,17 @@ func TestASealIsBoundToItsKeyClusterAndKind(t *testing.T) {
 	for name, text := range map[string]string{
 		"another key's":     string(s.AppendContext(nil, "wagon/8", seen)),
 		"another cluster's": string(foreign.AppendContext(nil, "wagon/7", seen)),
-		"a session":         s.Session(origin, 1),
+		"a session":         s.Session(Session{origin, 1, 1}),
 	} {
 		if _, err := s.OpenContext("wagon/7", text); !errors.Is(err, ErrBadContext) {
 			t.Errorf("%s as a context: %v", name, err)
 		}
 	}
 	for name, text := range map[string]string{
-		"another cluster's": foreign.Session(origin, 1),
+		"another cluster's": foreign.Session(Session{origin, 1, 1}),
 		"a context":         string(s.AppendContext(nil, "", seen)),
 	} {
-		if _, _, err := s.OpenSession(text); !errors.Is(err, ErrBadSession) {
+		if _, err := s.OpenSession(text); !errors.Is(err, ErrBadSession) {
 			t.Errorf("%s as a session: %v", name, err)
 		}
 	}
@@ -76,10 +76,10 @@ func FuzzOpenContext(f *testing.F) {
 
 func FuzzOpenSession(f *testing.F) {
 	s := sealer()
-	genuine := s.Session(origin, 42)
+	genuine := s.Session(Session{origin, 42, 1})
 	damage(f, genuine)
 	f.Fuzz(func(t *testing.T, text string) {
-		if _, _, err := s.OpenSession(text); (err == nil) != (text == genuine) {
+		if _, err := s.OpenSession(text); (err == nil) != (text == genuine) {
 			t.Errorf("OpenSession(%q) = %v", text, err)
 		}
 	})

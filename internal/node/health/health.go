@@ -30,15 +30,20 @@ type Condition struct {
 
 // Facts are what conditions are judged from.
 type Facts struct {
-	Now               time.Time
-	Retention         time.Duration
-	CertificateExpiry time.Time
+	Now time.Time
+	// Retention is the one in force, and RetentionSetting the one that this member was given.
+	Retention, RetentionSetting time.Duration
+	CertificateExpiry           time.Time
 
 	Failure, NoRoom   error
 	DiskFull          bool
 	Stale             string // why the disk is not trusted
 	Refused, Isolated bool
-	Leaving, Removed  bool
+	// Incomplete says that it must deliver some edits before it answers. Unvouched names
+	// the members that a stale disk has yet to catch up with.
+	Incomplete       bool
+	Unvouched        []string
+	Leaving, Removed bool
 	// Owes says that it was removed with edits that others may lack. Owing names other
 	// members that say so, and Reopened those that have been let in to drain again.
 	Owes            bool
@@ -62,7 +67,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, syncing, salvaging, noRoom, departing, owing, reopened, isolated, certificate, otherProtocol, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, syncing, salvaging, noRoom, departing, owing, reopened, isolated, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -87,13 +92,20 @@ func disk(f Facts) *Condition {
 func syncing(f Facts) *Condition {
 	switch {
 	case f.Stale != "":
-		return &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + f.Stale,
-			"the node answers 503 about keys until it has caught up with a ready peer",
-			"make sure that it can reach a peer, and that neither disk is full; if none is left, start it with --accept-stale-data"}
+		consequence := "the node answers 503 about keys until it has caught up with most of the other members"
+		if len(f.Unvouched) > 0 {
+			consequence += ", and it has yet to with " + list(f.Unvouched)
+		}
+		return &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + f.Stale, consequence,
+			"make sure that it can reach them, and that no disk is full; if it must answer without them, start it with --accept-stale-data"}
 	case f.Refused:
 		return &Condition{"resync_needed", Warning, "the others have stopped waiting for this member, and may have trimmed past it",
-			"it exchanges no edits, and answers 503 about keys while it has a peer, until a full resync lands; its own edits are kept",
-			"nothing, if the resync is making progress"}
+			"it exchanges no edits, and answers 503 about keys, until a full resync lands; its own edits are kept",
+			"nothing, if the resync is making progress; if it must answer with no link, start it with --accept-stale-data"}
+	case f.Incomplete:
+		return &Condition{"catching_up", Warning, "this member has heard of edits that it must have before it answers",
+			"the node answers 503 about keys until they have come",
+			"make sure that it can reach a current member; if it must answer without them, start it with --accept-stale-data"}
 	}
 	return nil
 }
@@ -181,6 +193,14 @@ func otherProtocol(f Facts) *Condition {
 	return &Condition{"protocol_mismatch", Warning, "another version of the peer protocol is spoken by " + list(f.OtherProtocol),
 		"no edits pass between this member and them; both sides go on taking writes, as in a partition",
 		"bring every member to the same release, well within the retention"}
+}
+
+func retention(f Facts) *Condition {
+	if (f.Retention - f.RetentionSetting).Abs() < time.Millisecond { // reports round it
+		return nil
+	}
+	return &Condition{"retention_differs", Warning, fmt.Sprintf("this member was given a retention of %s, and the cluster's is %s", f.RetentionSetting, f.Retention),
+		"the cluster's applies here too", "give every member the same --retention"}
 }
 
 func holding(f Facts) *Condition {

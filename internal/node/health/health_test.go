@@ -13,6 +13,7 @@ const day = 24 * time.Hour
 func judge(change func(*Facts)) []Condition {
 	f := Facts{Now: time.Unix(1e9, 0), Retention: 7 * day}
 	f.CertificateExpiry = f.Now.Add(365 * day)
+	f.RetentionSetting = f.Retention
 	change(&f)
 	return Judge(f)
 }
@@ -24,6 +25,8 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"disk_full critical":            func(f *Facts) { f.DiskFull = true },
 		"stale_disk warning":            func(f *Facts) { f.Stale, f.Refused = "it was empty", true },
 		"resync_needed warning":         func(f *Facts) { f.Refused = true },
+		"catching_up warning":           func(f *Facts) { f.Incomplete = true },
+		"retention_differs warning":     func(f *Facts) { f.RetentionSetting = day },
 		"transfer_too_large critical":   func(f *Facts) { f.NoRoom = errors.New("it would not fit") },
 		"member_leaving info":           func(f *Facts) { f.Leaving = true },
 		"member_removed critical":       func(f *Facts) { f.Leaving, f.Removed, f.Isolated = true, true, true },

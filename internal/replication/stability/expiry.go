@@ -12,6 +12,7 @@ import (
 // moments at which a majority was heard, close together. So a member that is
 // stopped, paused or cut off charges nobody.
 func (t *Tracker) expire(r Round, total uint64) {
+	t.agreeRetention()
 	heard, delivered := append(t.heard[:0], r.Now), append(t.delivered[:0], total)
 	for _, m := range t.members {
 		heard, delivered = append(heard, m.heardAt), append(delivered, m.claims.delivered)
@@ -22,7 +23,7 @@ func (t *Tracker) expire(r Round, total uint64) {
 	majority := (len(heard) - 1) / 2 // this one and those above it are over half
 	passed := heard[majority].Sub(t.quorumAt)
 	t.quorumAt, t.median = heard[majority], delivered[majority]
-	if !r.Ready || passed <= 0 || passed > t.patience() {
+	if r.Waiting || r.Stopped || passed <= 0 || passed > t.patience() {
 		return
 	}
 	for _, m := range t.members {
@@ -33,6 +34,22 @@ func (t *Tracker) expire(r Round, total uint64) {
 		}
 	}
 }
+
+// agreeRetention puts in force the shortest retention that satisfies over half of the
+// members heard from. Every member adopts any other's verdict, so one wrong setting would rule all.
+func (t *Tracker) agreeRetention() {
+	settings := append(t.settings[:0], t.setting)
+	for _, m := range t.members {
+		if m.claims.retention > 0 {
+			settings = append(settings, m.claims.retention)
+		}
+	}
+	slices.Sort(settings)
+	t.settings, t.retention = settings, settings[len(settings)/2]
+}
+
+// Retention returns the retention that is in force.
+func (t *Tracker) Retention() time.Duration { return t.retention }
 
 // Expired returns the members that are refused until they resync, in order.
 func (t *Tracker) Expired() []causal.MemberID {
@@ -49,6 +66,8 @@ func (t *Tracker) Expired() []causal.MemberID {
 // A View is how another member looks from here.
 type View struct {
 	Expired bool
+	// Waiting says that by its last report it does not answer clients (R16).
+	Waiting bool
 	// Stalled says that it has gone without advancing for longer than a healthy
 	// member does, and Held for how long.
 	Stalled bool
@@ -63,5 +82,5 @@ func (t *Tracker) View(id causal.MemberID) View {
 	if m == nil {
 		return View{}
 	}
-	return View{Expired: m.Expired, Stalled: m.Held > t.patience(), Held: m.Held, Delivered: m.claims.delivered, Behind: m.behind}
+	return View{Expired: m.Expired, Waiting: m.claims.waiting, Stalled: m.Held > t.patience(), Held: m.Held, Delivered: m.claims.delivered, Behind: m.behind}
 }

@@ -21,15 +21,19 @@ type Memory struct {
 	BeatLimit uint64                       `json:"beat_limit,omitempty"`
 	Resynced  uint64                       `json:"resynced,omitempty"`
 	Members   map[causal.MemberID]Standing `json:"members,omitempty"`
+	// Wary is how much longer this member must not believe that it is the whole cluster.
+	Wary time.Duration `json:"wary,omitempty"`
 }
 
 // Memory returns what to keep. Held times are rounded down, so that it changes
 // rarely and never hastens an expiry.
 func (t *Tracker) Memory() Memory {
 	memory := Memory{BeatLimit: t.beats.limit, Resynced: t.resynced, Members: map[causal.MemberID]Standing{}}
+	grain := max(t.setting/100, t.patience())
+	memory.Wary = (t.wary + grain - 1).Truncate(grain)
 	for id, m := range t.members {
 		standing := m.Standing
-		if standing.Held = standing.Held.Truncate(max(t.retention/100, t.patience())); standing != (Standing{}) {
+		if standing.Held = standing.Held.Truncate(grain); standing != (Standing{}) {
 			memory.Members[id] = standing
 		}
 	}
@@ -38,5 +42,5 @@ func (t *Tracker) Memory() Memory {
 
 // Equal reports whether nothing has changed between two memories.
 func (m Memory) Equal(other Memory) bool {
-	return m.BeatLimit == other.BeatLimit && m.Resynced == other.Resynced && maps.Equal(m.Members, other.Members)
+	return m.BeatLimit == other.BeatLimit && m.Resynced == other.Resynced && m.Wary == other.Wary && maps.Equal(m.Members, other.Members)
 }

@@ -9,6 +9,8 @@ package stability
 
 import (
 	"bytes"
+	"math"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -54,6 +56,8 @@ type summary struct {
 	delivered uint64 // edits in the author's clock
 	foreign   uint64 // those of them that other members made
 	resynced  uint64 // rises with each full resync
+	waiting   bool   // the author does not answer clients, and vouches for nobody (R16)
+	retention time.Duration
 	verdicts  []verdict
 }
 
@@ -102,13 +106,15 @@ func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 
 func (s summary) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.delivered), s.foreign), s.resynced)
+	b = codec.AppendUint(codec.AppendBool(b, s.waiting), s.retention.Milliseconds())
 	return codec.AppendList(b, s.verdicts, func(v verdict, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(b, v.member), v.resynced)
 	})
 }
 
 func readSummary(r *codec.Reader) summary {
-	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint()}
+	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint(), waiting: r.Bool()}
+	s.retention = time.Duration(min(r.Uint(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
 	s.verdicts = codec.ReadList(r, 2, func(r *codec.Reader) verdict { return verdict{causal.ReadMember(r), r.Uint()} })
 	return s
 }

@@ -17,8 +17,12 @@ const reviewedEachRound = 150
 // A Tracker holds the latest report of every member. It is not safe for
 // concurrent use.
 type Tracker struct {
-	self             causal.MemberID
-	round, retention time.Duration
+	self  causal.MemberID
+	round time.Duration
+	// retention is the one in force (expiry.go), and setting the one that this member was given.
+	retention, setting time.Duration
+	wary               time.Duration // as in Memory
+	waiting            bool          // as in Round
 
 	members map[causal.MemberID]*member // all but self
 	origins origins
@@ -38,6 +42,7 @@ type Tracker struct {
 	// These are only memory for each review to sort in.
 	heard     []time.Time
 	delivered []uint64
+	settings  []time.Duration
 }
 
 // A statement is a report as it is kept.
@@ -56,12 +61,14 @@ type member struct {
 	// clearedAt is when Held was last forgiven.
 	clearedAt time.Time
 	behind    uint64
+	ballot    ballot
 	Standing
 }
 
 // NewTracker returns the tracker of member self.
 func NewTracker(self causal.MemberID, round, retention time.Duration, memory Memory) *Tracker {
-	t := &Tracker{self: self, round: round, retention: retention, resynced: memory.Resynced, members: map[causal.MemberID]*member{}}
+	t := &Tracker{self: self, round: round, retention: retention, setting: retention, members: map[causal.MemberID]*member{}}
+	t.resynced, t.wary = memory.Resynced, memory.Wary
 	t.origins.numbers = map[causal.Origin]int{}
 	t.beats = beats{next: memory.BeatLimit, limit: memory.BeatLimit}
 	for id, standing := range memory.Members {
@@ -140,6 +147,9 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	}
 	m.alive = m.stamp.Beat > 0
 	m.stamp, m.heardAt, m.behind = r.Stamp, now, 0
+	if t.waiting {
+		m.ballot.hear(m.statement)
+	}
 	if len(t.totals) > 0 {
 		m.behind = t.totals[0] - min(t.totals[0], m.claims.delivered)
 	}
@@ -196,7 +206,9 @@ type Round struct {
 	// Claim is what this member may report: Clock, or less while it holds a
 	// snapshot for a peer.
 	Claim causal.Clock
-	Ready bool
+	// Waiting says that this member may be wrong, and does not answer clients (R16).
+	// Stopped says that its disk takes no edits.
+	Waiting, Stopped bool
 }
 
 func (t *Tracker) unstable(r Round) packed {
@@ -207,6 +219,7 @@ func (t *Tracker) unstable(r Round) packed {
 // and whether this member has a new report.
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.setWatermark(r.Watermark)
+	t.noteWaiting(r.Waiting)
 	total := r.Clock.Total()
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
 	review := t.due(&t.reviewedAt, r.Now, t.reviewInterval())
@@ -216,7 +229,7 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	if reported = t.due(&t.ownAt, r.Now, t.interval()) || t.urgent; reported {
 		t.report(r)
 	}
-	if !review {
+	if mayRaise := t.knowsTheMembers(r); !review || !mayRaise {
 		return causal.Clock{}, reported
 	}
 	return t.minimum(r), reported
@@ -241,6 +254,8 @@ func (t *Tracker) report(r Round) {
 		delivered: r.Clock.Total(),
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,
+		waiting:   t.waiting,
+		retention: t.setting,
 	}
 	for _, id := range t.Expired() {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})

@@ -17,6 +17,7 @@ const retention = 100 * time.Second
 type depot struct {
 	*Tracker
 	clock, watermark causal.Clock
+	waits            bool
 }
 
 // A cluster is some depots whose reports the test carries. Member n is depots[n-1].
@@ -32,7 +33,7 @@ func newCluster(members causal.MemberID) *cluster {
 		c.ids = append(c.ids, id+1)
 	}
 	for _, id := range c.ids {
-		c.depots = append(c.depots, &depot{c.tracker(id, Memory{}), causal.Clock{}, causal.Clock{}})
+		c.depots = append(c.depots, &depot{Tracker: c.tracker(id, Memory{}), clock: causal.Clock{}, watermark: causal.Clock{}})
 	}
 	return c
 }
@@ -46,7 +47,7 @@ func (c *cluster) tracker(id causal.MemberID, memory Memory) *Tracker {
 func (d *depot) origin() causal.Origin { return causal.NewOrigin(d.self, 0) }
 
 func (d *depot) step(now time.Time) {
-	raised, _ := d.Step(Round{Now: now, Clock: d.clock, Claim: d.clock, Watermark: d.watermark, Ready: true})
+	raised, _ := d.Step(Round{Now: now, Clock: d.clock, Claim: d.clock, Watermark: d.watermark, Waiting: d.waits})
 	d.watermark.Join(raised)
 }
 
@@ -205,7 +206,9 @@ func TestTimeCountsOnlyWhileAMajorityIsHeard(t *testing.T) {
 func TestAMemberIsNotChargedForTimeBeforeItWasHeardToBeLevel(t *testing.T) {
 	c := newCluster(3)
 	a := c.depots[0]
-	a.retention = 6 * time.Second // as short as a silence that still counts
+	for _, d := range c.depots {
+		d.setting = 6 * time.Second // as short as a silence that still counts
+	}
 	c.run(5*time.Second, c.depots)
 	c.run(5*time.Second, c.depots[:1], c.depots[1:])
 	c.run(time.Second, c.depots)

@@ -6,6 +6,16 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
+// knowsTheMembers reports whether the roster can be relied on to name all who must be waited
+// for. A stale disk may have forgotten some. If its roster names no other, nobody can correct
+// it, so it waits for a retention: by then any forgotten member would have expired.
+func (t *Tracker) knowsTheMembers(r Round) bool {
+	if t.wary = max(0, t.wary-t.round); r.Waiting && len(t.members) == 0 {
+		t.wary = t.retention
+	}
+	return !r.Waiting && (t.wary == 0 || len(t.members) > 0)
+}
+
 // minimum returns what every member that is not expired has, beyond the
 // watermark (R10).
 func (t *Tracker) minimum(r Round) causal.Clock {

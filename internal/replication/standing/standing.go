@@ -3,7 +3,6 @@
 package standing
 
 import (
-	"slices"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -15,9 +14,6 @@ import (
 // FileName is the file's name in the data folder.
 const FileName = "standing.json"
 
-// lostRunsMax bounds LostRuns. Forgetting one costs a wait for a peer.
-const lostRunsMax = 256
-
 // Why a disk is stale.
 const (
 	Empty      = "the data folder was empty"
@@ -25,43 +21,47 @@ const (
 	Copied     = "the data folder is a copy"
 	Damaged    = "its data was damaged"
 	PeerAhead  = "a peer holds edits made here that this disk lacks"
+	PeerHeard  = "a peer has heard this member report more than this disk holds"
 	ClientSeen = "a client has seen more here than this disk holds"
 )
 
 // Standing is the content of the file.
 type Standing struct {
 	// Stale says why this disk may lack what the node once showed. The node is
-	// then syncing, until it has caught up with a ready peer.
+	// then syncing, until it has caught up with a majority of the others (R16).
 	Stale string `json:"stale,omitempty"`
 	// Declared is the most members that the roster has named, removed ones included.
 	// An emptied store knows only the founders.
 	Declared int `json:"declared,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
+	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).
+	Refused bool `json:"refused,omitempty"`
+	// Floor holds the edits that the node must deliver before it answers.
+	Floor causal.Clock `json:"floor,omitempty"`
+	// Began numbers the latest run, and Mended is above the runs whose losses are known of.
+	Began  uint64 `json:"began,omitempty"`
+	Mended uint64 `json:"mended,omitempty"`
 	// Used says that the log and the store have been made.
 	Used bool `json:"used,omitempty"`
 	// Clear names folders that must be removed before the replica is opened.
 	Clear []string `json:"clear,omitempty"`
 	// Cluster is the one that the folder was first served in.
 	Cluster string `json:"cluster,omitempty"`
-	// Marker identifies the file made at the first start, which no copy shares.
-	Marker string `json:"marker,omitempty"`
+	// Marker is the file that tells this folder from a copy of it.
+	Marker Marker `json:"marker,omitzero"`
 	// Removed says that a peer has refused this member as removed, Forced that this is
 	// final, and Owes that the last to refuse it may have lacked some of its edits.
-	Removed bool `json:"removed,omitempty"`
-	Forced  bool `json:"forced,omitempty"`
-	Owes    bool `json:"owes,omitempty"`
-	// LostRuns are runs that this disk is known to hold only in part, or not at
-	// all. A session of theirs that is ahead of it is no news.
-	LostRuns  []causal.Origin  `json:"lost_runs,omitempty"`
+	Removed   bool             `json:"removed,omitempty"`
+	Forced    bool             `json:"forced,omitempty"`
+	Owes      bool             `json:"owes,omitempty"`
 	Stability stability.Memory `json:"stability"`
 }
 
-// Lose notes that this disk may not hold all of a run.
-func (s *Standing) Lose(run causal.Origin) {
-	if !slices.Contains(s.LostRuns, run) {
-		s.LostRuns = append(slices.Clone(s.LostRuns[max(0, len(s.LostRuns)-lostRunsMax+1):]), run)
-	}
+// A Marker is a file's name, and what the file system knows it by.
+type Marker struct {
+	Name     string `json:"name"`
+	Identity string `json:"identity"`
 }
 
 // A File is a Standing and its place on the disk. It is safe for concurrent use.

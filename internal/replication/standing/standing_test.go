@@ -1,7 +1,6 @@
 package standing
 
 import (
-	"slices"
 	"syscall"
 	"testing"
 
@@ -14,11 +13,7 @@ import (
 func TestAChangeThatCouldNotBeSavedIsSavedNextTime(t *testing.T) {
 	files := disktest.New()
 	f := New(files, "/", Standing{})
-	f.Change(func(s *Standing) {
-		for run := range causal.Origin(2 * lostRunsMax) {
-			s.Lose(run + 1)
-		}
-	})
+	f.Change(func(s *Standing) { s.Refuse(causal.Clock{1: 7}) })
 	files.Before(func(errorfs.Op) error { return syscall.EIO })
 	if f.Save() == nil {
 		t.Fatal("a failed save was not reported")
@@ -29,7 +24,7 @@ func TestAChangeThatCouldNotBeSavedIsSavedNextTime(t *testing.T) {
 	}
 
 	loaded, err := Load(files.Crash(0, 0), "/")
-	if runs := loaded.Get().LostRuns; err != nil || len(runs) != lostRunsMax || !slices.Contains(runs, 2*lostRunsMax) {
-		t.Errorf("loaded %v, %v", runs, err)
+	if s := loaded.Get(); err != nil || !s.Refused || s.Floor[1] != 7 {
+		t.Errorf("loaded %+v, %v", s, err)
 	}
 }

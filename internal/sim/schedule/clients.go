@@ -118,6 +118,7 @@ func (p *play) answered(v visit, err error) bool {
 	switch {
 	case !v.heard():
 	case err == nil:
+		v.blank = false
 		return true
 	case is(replica.ErrSessionLost):
 		if v.client.disks == v.disks {
@@ -126,7 +127,7 @@ func (p *play) answered(v visit, err error) bool {
 		v.pinned = pinned{}
 		p.reached[SessionLost]++
 	case is(node.ErrSyncing):
-		if v.founder() && v.disks == 0 && !v.dismissed && p.schedule.Length < p.Config.Retention {
+		if v.founder() && v.disks == 0 && !v.dismissed && !v.blank && p.schedule.Length < p.Config.Retention {
 			p.fail("%s is syncing, though it has its disk and has not expired", v)
 		}
 	case is(replica.ErrDiskFull):

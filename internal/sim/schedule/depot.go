@@ -22,6 +22,7 @@ type depot struct {
 	downUntil time.Time
 	mayFail   bool // an error has been planted in its disk
 	dismissed bool
+	blank     bool // it started with no edits, and has not answered since, so it may wait for its peers'
 	saved     map[time.Duration]saved
 
 	disks   int             // how many times its disk has been replaced
@@ -127,6 +128,7 @@ func (d *depot) began() {
 	defer p.mu.Unlock()
 	r := n.Replica()
 	clock := r.Clock()
+	d.blank = d.blank || len(clock) == 0
 	if lost := d.kept.Beyond(clock); len(lost) > 0 {
 		p.fail("%s has lost %v, which it had acknowledged or shown", d, lost.Dots())
 	}

@@ -224,6 +224,12 @@ func (l *losses) refillInIgnorance() {
 	l.wipe(m)
 	l.Sleep(time.Duration(l.IntN(8000)) * time.Millisecond)
 	l.Partition(m)
+	if m.Status().FullResyncs > 0 { // one peer's word is not enough for it to answer
+		l.Must(m.Stop())
+		m.Options.AcceptStaleData = true
+		m.Start()
+		m.Options.AcceptStaleData = false
+	}
 	for range 5 {
 		l.request(m)
 	}

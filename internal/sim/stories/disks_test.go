@@ -363,7 +363,9 @@ func TestTwoEmptyDisksAreRefilledFromOneSender(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4, RepairRate: 32 << 10}, func(c *sim.Cluster) {
 		_, emptied := emptyWithOneSender(c)
-		c.Await("both to be ready", 68, every(emptied, func(m *sim.Member) bool { return m.Node().Ready() }))
+		c.Await("both to be refilled", 68, every(emptied, func(m *sim.Member) bool { return m.Clock().CoversAll(c.Members[0].Clock()) }))
+		c.Heal()
+		c.Converge()
 	})
 }
 

@@ -274,7 +274,7 @@ func TestALostDiskFindsAPeerWhenThoseItWasIssuedWithAreGone(t *testing.T) {
 }
 
 // refilledInIgnorance drains a leaver, and has a peer that has heard nothing of it refill its
-// lost disk. Cut off from everyone, it then takes a write.
+// lost disk. Told to answer, and cut off from everyone, it then takes a write.
 func refilledInIgnorance(c *sim.Cluster, removedFirst bool) (a, unaware, leaving *sim.Member) {
 	a, unaware, leaving = abc(c)
 	c.Converge()
@@ -287,8 +287,7 @@ func refilledInIgnorance(c *sim.Cluster, removedFirst bool) (a, unaware, leaving
 	leaving.Wipe()
 	c.Partition(a)
 	c.Net.Mend(unaware, leaving)
-	leaving.Start()
-	c.Await("it to be ready", sim.ConvergeRounds, leaving.Node().Ready)
+	refillAndOverride(c, leaving, unaware)
 	c.Partition(leaving)
 	c.Rounds(5)
 	leaving.Put(wagon, "taken after the drain", nil)
@@ -439,8 +438,7 @@ func TestARemovedMemberSaysThatItHoldsAnEarlierLeaversWrites(t *testing.T) {
 		second.Wipe()
 		c.Partition(staying)
 		c.Net.Mend(first, second)
-		second.Start()
-		c.Await("it to be ready", sim.ConvergeRounds, second.Node().Ready)
+		refillAndOverride(c, second, first)
 		for i := range 400 {
 			fill(first, i, 1)
 		}

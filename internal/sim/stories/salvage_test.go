@@ -86,10 +86,10 @@ func TestSalvageWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
 	t.Parallel()
 	for name, comesBack := range map[string]bool{"it comes back": true, "it is removed": false} {
 		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) { // so that the holder is not needed for a majority
 				a, holder, other := abc(c)
 				c.Converge()
-				c.Partition(other)
+				c.Partition(other, c.Members[3])
 				fill(a, 0, 50)
 				a.Put(wagon, "x", nil)
 				c.Converge(a, holder)
@@ -97,8 +97,8 @@ func TestSalvageWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
 				holder.Delete(wagon, holder.Get(wagon).Context)
 				damageLog(c, a)
 
+				c.Heal()
 				c.Partition(holder)
-				c.Net.Mend(a, other)
 				a.Start()
 				c.Await("it to answer, and say what it waits for", sim.ConvergeRounds, func() bool { return a.Node().Ready() && has(a, "salvage_waits") })
 				other.Want(wagon)

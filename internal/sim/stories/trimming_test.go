@@ -128,8 +128,9 @@ func TestAnExpiredMemberIsRefusedUntilItsResyncLands(t *testing.T) {
 		wantError(c, "a read during the resync", err, node.ErrSyncing)
 		a.Want(wagon)
 
-		c.Partition(away) // with no peer, its own copy is the best there is
-		c.Await("it to serve its crews again", 15, away.Node().Ready)
+		c.Partition(away)
+		staysSilent(c, 15, away)
+		override(c, away)
 		away.Want(wagon, "made offline")
 
 		c.Heal()

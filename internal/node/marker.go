@@ -1,0 +1,76 @@
+package node
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"strings"
+
+	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// The marker is an empty file whose inode and birth time are kept in the standing, so a
+// copy of the folder does not match. A tool that puts an old copy back in place, as rsync
+// does, leaves alone the files that have not changed. So the marker is replaced by one of
+// another name at each start and stop, and every markerRounds between.
+const (
+	markerPrefix = "marker-"
+	markerRounds = 60
+)
+
+// checkMarker notices a folder that is a copy.
+func (n *Node) checkMarker() error {
+	was := n.standing.Get()
+	if was.Marker.Name == "" || was.Stale != "" {
+		return nil
+	}
+	identity, err := identify(n.opts.FS, n.path(was.Marker.Name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if identity != was.Marker.Identity {
+		n.standing.Change(func(s *standing.Standing) { s.Stale = standing.Copied })
+	}
+	return nil
+}
+
+// renewMarker removes the old marker only once the standing names the new one. If it
+// fails, as on a full disk, the old one still serves.
+func (n *Node) renewMarker() {
+	files, marker := n.opts.FS, standing.Marker{Name: markerPrefix + rand.Text()}
+	err := disk.WriteFile(files, n.path(marker.Name), nil)
+	if err == nil {
+		marker.Identity, err = identify(files, n.path(marker.Name))
+	}
+	if err == nil {
+		n.standing.Change(func(s *standing.Standing) { s.Marker = marker })
+		err = n.standing.Save()
+	}
+	if err != nil {
+		n.opts.Logger.Debug("cannot renew the data folder's marker", "error", err)
+		return
+	}
+	names, _ := files.List(n.opts.Dir) // or the next renewal removes them
+	for _, name := range names {
+		if strings.HasPrefix(name, markerPrefix) && name != marker.Name {
+			_ = files.Remove(n.path(name))
+		}
+	}
+}
+
+// An Identifier is a file system that can tell a file from a copy of it. The
+// real one needs no such method.
+type Identifier interface {
+	Identify(path string) (string, error)
+}
+
+func identify(files vfs.FS, path string) (string, error) {
+	if i, ok := files.(Identifier); ok {
+		return i.Identify(path)
+	} else if files != vfs.Default {
+		return "unknown", nil
+	}
+	return identifyFile(path)
+}

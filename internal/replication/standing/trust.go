@@ -1,0 +1,84 @@
+package standing
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+)
+
+// This file is rule R16: a member that knows it may be wrong does not answer. It does
+// no I/O and reads no clock. It gates only answers to clients, and never a transfer, so
+// members that wait can always fill each other.
+
+// Whole reports whether the member may answer clients, and vouch for others.
+func (s Standing) Whole() bool { return s.Stale == "" && !s.NeedsResync() && len(s.Floor) == 0 }
+
+// NeedsResync reports whether the member must exchange no edits until a full resync lands.
+func (s Standing) NeedsResync() bool { return s.Refill || s.Refused }
+
+// Refuse notes that the others have stopped waiting for this member (R11). It is
+// given the part of a peer's watermark that the member lacks, which may be nothing.
+func (s *Standing) Refuse(lacking causal.Clock) {
+	s.Refused = true
+	s.Await(lacking)
+}
+
+// Await makes the member wait until it has delivered some edits.
+func (s *Standing) Await(edits causal.Clock) {
+	s.Floor = s.Floor.Clone()
+	s.Floor.Join(edits)
+}
+
+// Resynced notes that a full resync has landed. Its sender may have been stale too, so the wait goes on.
+func (s *Standing) Resynced() { s.Refill, s.Refused = false, false }
+
+// Accept is the operator's override: the member counts as whole, whatever it lacks.
+func (s *Standing) Accept(retention time.Duration) {
+	if s.Stale != "" {
+		s.Stability.Wary = retention
+	}
+	s.Stale, s.Refill, s.Refused, s.Floor, s.Mended = "", false, false, nil, s.Began
+}
+
+// Begin numbers a new run. The wall clock only keeps the numbers rising when the last was lost with a disk.
+func (s *Standing) Begin(wall time.Time) {
+	s.Began = max(s.Began+1, s.Mended, uint64(max(0, wall.UnixMilli())))
+}
+
+// Forgiven reports whether a run began before the disk was last made whole. If a client
+// has seen more of such a run than the disk holds, that is old news.
+func (s Standing) Forgiven(began uint64) bool { return began < s.Mended }
+
+// Forgive makes Forgiven true of a run, so that its sessions cause one wait at most.
+func (s *Standing) Forgive(began uint64) { s.Mended = max(s.Mended, began+1) }
+
+// Evidence is what a waiting member knows at the end of a round.
+type Evidence struct {
+	// Clock is its durable clock.
+	Clock causal.Clock
+	// Poll compares that with the other members' fresh reports.
+	Poll stability.Poll
+	// LacksOwn says that a neighbour holds edits of this member that it does not.
+	LacksOwn bool
+}
+
+// Review ends the waits that the evidence shows to be over.
+//
+// A stale disk has forgotten what it took part in. Expiring a member takes a majority, which
+// may have included this one, so only a majority of the others is sure to know of it.
+//
+// A floor is normally just reached. But the edits in it may since have been lost with their
+// disks, so it also ends with that majority, or when every other member is waiting too.
+func (s *Standing) Review(e Evidence) {
+	if s.NeedsResync() {
+		return
+	}
+	vouched := e.Poll.Covered > len(e.Poll.Pending)
+	if vouched || e.Poll.Waiting == e.Poll.Others || e.Clock.CoversAll(s.Floor) {
+		s.Floor = nil
+	}
+	if s.Stale != "" && !e.LacksOwn && (vouched || e.Poll.Others == 0) {
+		s.Stale, s.Mended = "", max(s.Mended, s.Began)
+	}
+}

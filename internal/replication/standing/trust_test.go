@@ -1,0 +1,71 @@
+package standing
+
+import (
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+)
+
+func poll(covered, pending, waiting, expired int) stability.Poll {
+	return stability.Poll{Others: covered + pending + waiting + expired, Covered: covered, Waiting: waiting, Pending: make([]causal.MemberID, pending)}
+}
+
+func TestWhatEndsAWait(t *testing.T) {
+	stale, floor := Standing{Stale: Restored}, Standing{Floor: causal.Clock{1: 7}}
+	for name, c := range map[string]struct {
+		Standing
+		Evidence
+		whole bool
+	}{
+		"a cluster of one":                    {stale, Evidence{}, true},
+		"a cluster of one, with no records":   {Standing{Stale: Empty, Refill: true}, Evidence{}, false},
+		"the other of two":                    {stale, Evidence{Poll: poll(1, 0, 0, 0)}, true},
+		"one of two others":                   {stale, Evidence{Poll: poll(1, 1, 0, 0)}, false},
+		"half of the others":                  {stale, Evidence{Poll: poll(299, 299, 1, 0)}, false},
+		"most of the others":                  {stale, Evidence{Poll: poll(300, 299, 0, 0)}, true},
+		"the only one that is not waiting":    {stale, Evidence{Poll: poll(1, 0, 598, 0)}, true},
+		"the only one that has not expired":   {stale, Evidence{Poll: poll(1, 0, 0, 1)}, true},
+		"only stale disks":                    {stale, Evidence{Poll: poll(0, 0, 2, 0)}, false},
+		"only expired members":                {stale, Evidence{Poll: poll(0, 0, 0, 2)}, false},
+		"everyone, but own edits are to come": {stale, Evidence{Poll: poll(2, 0, 0, 0), LacksOwn: true}, false},
+		"everyone, but no resync":             {Standing{Refused: true}, Evidence{Poll: poll(2, 0, 0, 0)}, false},
+		"a floor that is reached":             {floor, Evidence{Clock: causal.Clock{1: 7}, Poll: poll(0, 2, 0, 0)}, true},
+		"a floor that is not":                 {floor, Evidence{Clock: causal.Clock{1: 6}, Poll: poll(1, 1, 0, 0)}, false},
+		"a floor that most others lack":       {floor, Evidence{Poll: poll(2, 1, 0, 0)}, true},
+		"a floor, and only stale disks":       {floor, Evidence{Poll: poll(0, 0, 2, 0)}, true},
+		"a floor that one expired may hold":   {floor, Evidence{Poll: poll(0, 0, 1, 1)}, false},
+	} {
+		if c.Review(c.Evidence); c.Whole() != c.whole {
+			t.Errorf("%s: whole is %t", name, c.Whole())
+		}
+	}
+}
+
+func TestAResyncFromAStalePeerEndsOnlyTheRefusal(t *testing.T) {
+	var s Standing
+	s.Refuse(causal.Clock{1: 7})
+	s.Refuse(causal.Clock{2: 3})
+	s.Resynced()
+	if s.Review(Evidence{Clock: causal.Clock{2: 3}, Poll: poll(0, 3, 1, 0)}); s.NeedsResync() || s.Whole() {
+		t.Errorf("%+v", s)
+	}
+	if s.Accept(time.Hour); !s.Whole() {
+		t.Errorf("after the override: %+v", s)
+	}
+}
+
+func TestRunsAreOrderedAcrossALostDiskWhateverTheWallClockSays(t *testing.T) {
+	var lost Standing
+	lost.Begin(time.Unix(2e9, 0))
+	s := Standing{Stale: Empty}
+	s.Begin(time.Unix(0, 0))
+	if s.Review(Evidence{}); s.Forgiven(lost.Began) || s.Forgiven(s.Began) {
+		t.Errorf("too much is forgiven: %+v", s)
+	}
+	s.Forgive(lost.Began)
+	if s.Begin(time.Unix(0, 0)); !s.Forgiven(lost.Began) || s.Forgiven(s.Began) {
+		t.Errorf("the lost run does not come before the next: %+v", s)
+	}
+}
