@@ -45,8 +45,9 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 	runs.SetLimit(5)
 	defer runs.Wait()
 	for line, figures := range map[string]string{
-		"depot" + cast:                  "cpu_per_edit wire_bytes_per_edit relayed_over_received save_p99_over_fsync data_folder ready_after_kill",
-		"small --values random" + small: "resident_at_start resident_max",
+		"depot" + cast: "cpu_per_edit wire_bytes_per_edit relayed_over_received save_p99_over_fsync data_folder ready_after_kill",
+		"catch-up --down 1s --cuts 2s --after 3s" + cast + " --duration 1s":           "back_to_current_max offline_edits_everywhere",
+		"small --values random" + small:                                               "resident_at_start resident_max",
 		"aged --runs 1000 --idle 1s" + small + " --duration 1s":                       "idle_cpu_new idle_cpu_aged resident_over_new",
 		"wide" + small + " --away 1 --idle 500ms --restarts 6":                        "resident_max idle_traffic idle_traffic_after_restarts",
 		"outage" + cast + " --duration 1s --cut 1s --after 2s":                        "bytes_moved_over_compressed own_edits_leave sender_save_p99_normal",
@@ -54,9 +55,9 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		"outage --every-record" + cast + " --duration 1s --after 2s":                  "bytes_moved_over_compressed catch_up",
 		"storm" + small:      "siblings_max resolved_context other_keys_p99",
 		"storm-zipf" + small: "other_keys_p99",
-		"split" + small:      "identical_after rounds_beyond_transfer",
+		"split" + small:      "back_to_current_max identical_after rounds_beyond_transfer",
 		"split-kill" + small: "survivors_p99_worst_round normal_again_after",
-		"hollin" + small + " --duration 8s --quiet 3s": "members_away_mean",
+		"hollin" + small + " --duration 8s --quiet 3s": "members_away_mean back_to_current_max",
 	} {
 		name, _, _ := strings.Cut(line, small)
 		runs.Go(func() error {

@@ -44,7 +44,7 @@ func (c reportCmd) Run(out io.Writer) error {
 	run.PrintTimeline(out, spreads)
 	run.PrintSlowest(out, spreads)
 	sheet := run.Sheet(spreads)
-	bench.SetHollinTargets(sheet)
+	bench.SetHollinTargets(sheet, run.Plan.Rate)
 	if len(unfinished) == 0 {
 		sheet.Note("verdict", "nothing lost, and %d equal replicas of %d keys", len(results), results[0].Final.Keys)
 	} else {

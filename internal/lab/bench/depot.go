@@ -70,11 +70,12 @@ func (r *rig) crash(ctx context.Context, member int) (time.Duration, error) {
 		return 0, err
 	}
 	killed := r.plan.Now()
-	err := r.members[member].Restart(ctx)
+	r.members[member].Kill()
+	r.excuse(member, report.Period{From: killed, To: r.plan.Now()})
+	err := r.members[member].Start(ctx)
 	if err == nil {
 		err = r.members[member].WaitReady(ctx)
 	}
-	r.excuse(member, report.Period{From: killed, To: r.plan.Now()})
 	return r.plan.Now() - killed, err
 }
 

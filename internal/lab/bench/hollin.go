@@ -47,13 +47,36 @@ func (b Hollin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		if err != nil {
 			return nil, err
 		}
-		SetHollinTargets(o.Sheet)
+		SetHollinTargets(o.Sheet, b.Rate)
 		return o.Sheet, nil
 	})
 }
 
+// hollinRate is the load at which Hollin's targets hold. Above it, only latency has one.
+const hollinRate = 25_000
+
 // SetHollinTargets marks the figures of a run across machines.
-func SetHollinTargets(s *report.Sheet) { s.Get("everywhere_p99").Targets(412, 200) }
+func SetHollinTargets(s *report.Sheet, rate float64) {
+	if rate > hollinRate {
+		s.Get("everywhere_p99").Targets(500, 0)
+		return
+	}
+	s.Get("everywhere_p99").Targets(412, 200)
+	setReturnTargets(s)
+}
+
+func setReturnTargets(s *report.Sheet) {
+	for name, target := range map[string]struct{ must, aim float64 }{
+		report.BackToCurrent(20 * time.Second):  {15, 6},
+		report.BackToCurrent(90 * time.Second):  {40, 27},
+		report.BackToCurrent(300 * time.Second): {130, 90},
+		"offline_edits_everywhere":              {10, 3},
+	} {
+		if f := s.Find(name); f != nil {
+			f.Targets(target.must, target.aim)
+		}
+	}
+}
 
 func (b Hollin) part(ctx context.Context, r *rig, m *cluster.Member) (*load.Result, error) {
 	site := r.site(m)

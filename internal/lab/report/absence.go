@@ -56,53 +56,83 @@ func (p pace) keptBy(r load.Reading) bool {
 	return r.Condition == load.Serving && (later == 0 || r.Edits >= p[later-1].Edits)
 }
 
-// caughtUp returns when a member that came back at the given time had caught up.
-func (p pace) caughtUp(readings []load.Reading, back time.Duration) time.Duration {
+// caughtUp returns the first two readings in a row, from back on, at which a member kept pace.
+func (p pace) caughtUp(readings []load.Reading, back time.Duration) (first, second time.Duration) {
 	for i, r := range readings {
 		if r.At >= back && p.keptBy(r) {
 			if next := readings[min(i+1, len(readings)-1)]; p.keptBy(next) {
-				return next.At
+				return r.At, next.At
 			}
 		}
 	}
-	return Never
+	return Never, Never
 }
 
-// absencesOf returns when a member was out of reach, or catching up from that, in order.
-func (e Excuses) absencesOf(r *load.Result, pace pace) (absences []Period) {
-	periods := slices.Clone(e.Named[r.Name])
-	if e.OwnWord {
-		periods = append(periods, confessed(r.Readings)...)
+// An excuse is a period in which a member was out of reach.
+type excuse struct {
+	Period
+	source source
+}
+
+// A source is how an excuse is known. A higher one dates the member's return better.
+type source int
+
+const (
+	saidSyncing source = iota // which it also does once it is back
+	seemedGone                // down, or with no neighbour
+	named                     // by whoever made the fault
+)
+
+// An absence is the whole time that a member was out of reach, or catching up from that.
+type absence struct {
+	Period
+	back, level time.Duration // when its link or process returned, and when it first kept pace
+	source      source        // of back
+}
+
+// absencesOf returns a member's absences, in order.
+func (e Excuses) absencesOf(r *load.Result, pace pace) (absences []absence) {
+	var excuses []excuse
+	for _, p := range e.Named[r.Name] {
+		excuses = append(excuses, excuse{p, named})
 	}
-	slices.SortFunc(periods, func(a, b Period) int { return cmp.Compare(a.From, b.From) })
-	for _, p := range periods {
-		last := len(absences) - 1
-		switch {
-		case last < 0 || p.From > absences[last].To:
-			absences = append(absences, Period{p.From, pace.caughtUp(r.Readings, p.To)})
-		case p.To > absences[last].To:
-			absences[last].To = pace.caughtUp(r.Readings, p.To)
+	if e.OwnWord {
+		excuses = append(excuses, confessed(r.Readings)...)
+	}
+	slices.SortFunc(excuses, func(a, b excuse) int { return cmp.Compare(a.From, b.From) })
+	for _, x := range excuses {
+		if len(absences) == 0 || x.From > absences[len(absences)-1].To {
+			absences = append(absences, absence{Period: Period{x.From, x.From}, back: x.From})
+		}
+		a := &absences[len(absences)-1]
+		if x.To > a.level || a.To == a.From {
+			a.level, a.To = pace.caughtUp(r.Readings, x.To)
+		}
+		if x.source > a.source || x.source == a.source && x.source != saidSyncing && x.To > a.back {
+			a.back, a.source = x.To, x.source
 		}
 	}
 	return absences
 }
 
-// confessed returns a period for each reading at which a member was out of reach,
+// confessed returns an excuse for each reading at which a member was out of reach,
 // from when that may have begun.
-func confessed(readings []load.Reading) (periods []Period) {
+func confessed(readings []load.Reading) (excuses []excuse) {
 	var lastHeard time.Duration
 	for _, r := range readings {
-		switch {
+		switch lately := (Period{r.At - load.ReadingInterval, r.At + 1}); {
 		case r.At < 0:
 		case r.Condition == load.CutOff:
-			periods = append(periods, Period{max(lastHeard, r.At-cutNoticedWithin), r.At + 1})
-		case r.Condition > load.CutOff:
-			periods = append(periods, Period{r.At - load.ReadingInterval, r.At + 1})
+			excuses = append(excuses, excuse{Period{max(lastHeard, r.At-cutNoticedWithin), r.At + 1}, seemedGone})
+		case r.Condition == load.Down:
+			excuses = append(excuses, excuse{lately, seemedGone})
+		case r.Condition == load.Syncing:
+			excuses = append(excuses, excuse{lately, saidSyncing})
 		case r.Delivered > 0:
 			lastHeard = r.At - load.ReadingInterval
 		}
 	}
-	return periods
+	return excuses
 }
 
 // reachableUntil returns when a member was next out of reach, from t on.

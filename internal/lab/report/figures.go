@@ -86,13 +86,13 @@ func (run *Run) Sheet(spreads Spreads) *Sheet {
 	s.Note("machine", "%s", run.machines())
 	run.addEdits(s)
 	run.addCosts(s)
-	run.addAbsences(s, spreads)
 	times := spreads.Everywhere(run.Measured())
 	s.Add("everywhere_samples", float64(len(times)), "edits")
 	s.Add("everywhere_misses", float64(times.Misses()), "edits")
 	s.Add("everywhere_p50", times.Millis(0.5), "ms")
 	s.Add("everywhere_p99", times.Millis(0.99), "ms")
 	s.Add("everywhere_max", times.Millis(1), "ms")
+	run.addAbsences(s, spreads)
 	return s
 }
 
@@ -149,23 +149,19 @@ func (run *Run) addCosts(s *Sheet) {
 }
 
 func (run *Run) addAbsences(s *Sheet, spreads Spreads) {
-	var away, longest time.Duration
-	for r := range run.present {
-		for _, p := range run.absences[r.Member] {
-			away += max(0, min(p.To, run.Plan.End())-max(p.From, run.Plan.Warmup))
-			if p.To != Never {
-				p.To -= max(p.From, 0)
-			}
-			longest = max(longest, p.To)
-		}
-	}
-	if away == 0 {
+	returns := run.Returns(spreads)
+	if len(returns) == 0 {
+		s.Note("back_to_current", "nobody was away")
 		return
 	}
-	apart := slices.DeleteFunc(slices.Clone(spreads), func(s Spread) bool { return !s.Apart })
+	var away time.Duration
+	for r := range run.present {
+		for _, a := range run.absences[r.Member] {
+			away += max(0, min(a.To, run.Plan.End())-max(a.From, run.Plan.Warmup))
+		}
+	}
 	s.Add("members_away_mean", float64(away)/float64(run.Plan.Duration), "members")
-	s.Add("away_until_caught_up_max", Millis(longest)/1000, "s")
-	s.Add("samples_made_while_away", float64(len(apart)), "edits")
+	run.addReturns(s, returns)
 }
 
 // PrintTimeline writes a table of how the run went, warm-up included.

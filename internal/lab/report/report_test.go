@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -153,8 +154,39 @@ func TestAnAbsenceLastsUntilTheMemberHasCaughtUpAndLagAloneIsNone(t *testing.T) 
 	if got := run.absences[1]; len(got) != 0 {
 		t.Errorf("a slow member was excused for %v", got)
 	}
-	if got, want := run.absences[2], (Period{5 * time.Second, 15 * time.Second}); len(got) != 1 || got[0] != want {
+	if got, want := run.absences[2], (Period{5 * time.Second, 15 * time.Second}); len(got) != 1 || got[0].Period != want {
 		t.Errorf("a member that was down was excused for %v, want %v", got, want)
+	}
+}
+
+func TestBackToCurrentCountsFromTheReturnAndNotFromTheEndOfSyncing(t *testing.T) {
+	const s = time.Second
+	results := threeDepots()
+	for at := time.Duration(0); at < 40*s; at += s {
+		for _, r := range results {
+			reading := load.Reading{At: at, Edits: int64(at / ms), Cost: load.Cost{Delivered: 1000}}
+			switch {
+			case r.Name == "b" || at < 5*s || at >= 30*s:
+			case at <= 15*s:
+				reading = load.Reading{At: at, Condition: load.Down}
+			case at < 22*s:
+				reading = load.Reading{At: at, Condition: load.Syncing}
+			default:
+				reading.Edits = 0
+			}
+			r.Readings = append(r.Readings, reading)
+		}
+	}
+	// a's process was started at 12 s, and took a while to listen. Nobody says when c's was.
+	results[0].Edits = []load.Edit{{ID: x, Due: 6 * s}, {ID: x + 1, Due: 7 * s, Failed: true}}
+	results[1].Sightings = []load.Sighting{{At: 19 * s, Values: []records.ID{x}}}
+	run := mustRun(t, results, map[string][]Period{"a": {{4 * s, 12 * s}}})
+	want := []Return{
+		{Member: 0, Away: Period{4 * s, 12 * s}, Level: 18 * s, Offline: 1, Everywhere: 7 * s},
+		{Member: 2, Away: Period{4 * s, 15*s + 1}, Level: 15*s - 1},
+	}
+	if got := run.Returns(run.Spreads()); !slices.Equal(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 

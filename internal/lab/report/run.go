@@ -20,7 +20,7 @@ type Run struct {
 	Results []*load.Result // by member; nil for one whose result is missing
 	Founder load.Ledger    // empty unless every record was scanned
 
-	absences [][]Period // by member
+	absences [][]absence // by member
 }
 
 // NewRun checks that results come from one run, and puts them in order.
@@ -29,7 +29,7 @@ func NewRun(results []*load.Result, excuses Excuses) (*Run, error) {
 		return nil, errors.New("there are no results")
 	}
 	plan := results[0].Plan
-	run := &Run{Plan: plan, Results: make([]*load.Result, plan.Members), absences: make([][]Period, plan.Members)}
+	run := &Run{Plan: plan, Results: make([]*load.Result, plan.Members), absences: make([][]absence, plan.Members)}
 	for _, r := range results {
 		other := r.Plan
 		if other.Start.Equal(plan.Start) {

@@ -37,12 +37,21 @@ func (s *Sheet) Note(name string, format string, args ...any) {
 
 // Get returns a figure that was added. It panics if there is none of that name.
 func (s *Sheet) Get(name string) *Figure {
+	f := s.Find(name)
+	if f == nil {
+		panic("the sheet has no figure named " + name)
+	}
+	return f
+}
+
+// Find returns the figure of that name, or nil.
+func (s *Sheet) Find(name string) *Figure {
 	for _, f := range s.Figures {
 		if f.Name == name {
 			return f
 		}
 	}
-	panic("the sheet has no figure named " + name)
+	return nil
 }
 
 // Targets sets what the figure must stay within, and what it aims for.

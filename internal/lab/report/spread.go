@@ -14,7 +14,9 @@ const escapeTime = 2 * load.ReadingInterval
 
 // Spread is how one sampled edit reached the replicas.
 type Spread struct {
-	Due time.Duration
+	Writer int
+	Due    time.Duration
+	Failed bool
 	// Everywhere is how long it took until the last reachable replica showed it.
 	// It is Never if the edit failed, or if one of them never showed it.
 	Everywhere time.Duration
@@ -45,7 +47,7 @@ func (run *Run) Spreads() Spreads {
 	}
 	for i, e := range l.edits {
 		left := run.reachableUntil(e.ID.Writer(), e.Due)
-		spreads[i].Due = e.Due
+		spreads[i].Writer, spreads[i].Due, spreads[i].Failed = e.ID.Writer(), e.Due, e.Failed
 		spreads[i].Apart = left == e.Due || left-e.Due < escapeTime && (e.Failed || escaped[i]-left > escapeTime)
 		if e.Failed {
 			spreads[i].Everywhere = Never
