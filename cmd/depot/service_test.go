@@ -23,7 +23,7 @@ func readUnit(t *testing.T, dir string) map[string][]string {
 		t.Fatal(err)
 	}
 	unit := map[string][]string{}
-	for line := range strings.Lines(strings.NewReplacer("/var/lib/depot", dir, "/usr/local/bin/", "", ":7400", ":0").Replace(string(text))) {
+	for line := range strings.Lines(strings.NewReplacer("/var/lib/depot", dir, "/usr/bin/", "", ":7400", ":0").Replace(string(text))) {
 		name, value, _ := strings.Cut(line, "=")
 		unit[name] = append(unit[name], strings.Fields(value)...)
 	}

@@ -1,21 +1,38 @@
 package main
 
 import (
+	_ "embed"
 	"runtime"
 	"runtime/debug"
+	"strings"
 )
 
-// release can be set with -ldflags "-X main.release=v1.2.3".
+// release is the version of this source, so that a build needs no tag to know it.
+//
+//go:embed VERSION
 var release string
 
+// version returns the release, and the commit if Go recorded one, as in 1.0.0+3777c45.
 func version() string {
-	if release != "" {
-		return release
+	v := strings.TrimSpace(release)
+	if commit := buildSetting("vcs.revision"); commit != "" {
+		v += "+" + commit[:min(len(commit), 7)]
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
-		return info.Main.Version
+	if buildSetting("vcs.modified") == "true" {
+		v += ".modified"
 	}
-	return "devel"
+	return v
+}
+
+func buildSetting(key string) string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == key {
+				return s.Value
+			}
+		}
+	}
+	return ""
 }
 
 type versionCmd struct {
