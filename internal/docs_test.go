@@ -22,7 +22,9 @@ var (
 func TestEveryRelativeLinkResolves(t *testing.T) {
 	links := 0
 	err := filepath.WalkDir("..", func(file string, _ fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(file) != ".md" {
+		if filepath.Base(file) == "node_modules" {
+			return fs.SkipDir
+		} else if err != nil || filepath.Ext(file) != ".md" {
 			return err
 		}
 		for _, match := range link.FindAllStringSubmatch(inlineCode.ReplaceAllString(prose(t, file), ""), -1) {
