@@ -36,6 +36,15 @@ func (c *Client) AddMember(ctx context.Context, name string, id uint32, address 
 	return c.post(ctx, "/v1/members", map[string]any{"name": name, "id": id, "address": address})
 }
 
+// SetAddress changes the host:port at which peers call a member. It needs admin rights.
+func (c *Client) SetAddress(ctx context.Context, name, address string) error {
+	req, err := jsonCall(http.MethodPatch, "/v1/members/"+url.PathEscape(name), map[string]any{"address": address})
+	if err != nil {
+		return err
+	}
+	return c.do(ctx, req, nil)
+}
+
 // RemoveMember starts or continues a member's removal: call it until removed is
 // true. The member first hands over its edits, unless force is set, which
 // strands those that it alone holds. It needs admin rights.
@@ -55,6 +64,15 @@ func (c *Client) RemoveMember(ctx context.Context, name string, force bool) (rem
 // revocation spreads. It needs admin rights.
 func (c *Client) RevokeToken(ctx context.Context, id string) error {
 	return c.post(ctx, "/v1/revocations", map[string]any{"id": id})
+}
+
+// Revocations returns the ids of the tokens that the replica knows to be revoked. It needs admin rights.
+func (c *Client) Revocations(ctx context.Context) ([]string, error) {
+	var answer struct {
+		IDs []string `json:"ids"`
+	}
+	err := c.get(ctx, "/v1/revocations", &answer)
+	return answer.IDs, err
 }
 
 // Backup writes a consistent copy of the replica to w, as a tar stream, in one

@@ -102,7 +102,13 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 			r.Header.Set(name, value)
 		}
 	}
-	set("Authorization", "Bearer "+c.opts.Token)
+	token := c.opts.Token
+	if c.opts.NewToken != nil {
+		if token, err = c.opts.NewToken(); err != nil {
+			return nil, &Error{Code: ErrUnauthenticated, Detail: "get a token: " + err.Error()}
+		}
+	}
+	set("Authorization", "Bearer "+token)
 	set("Content-Type", req.contentType)
 	set("Depot-Context", string(req.context))
 	set("Idempotency-Key", req.idempotencyKey)

@@ -35,10 +35,12 @@ const (
 	idleConnections = 256
 )
 
-// Options configures a Client. Only Token is required.
+// Options configures a Client. Only a token is required.
 type Options struct {
 	// Token is the bearer token sent with every call.
 	Token string
+	// NewToken, if set, is asked for each attempt's token instead: for tokens that soon expire.
+	NewToken func() (string, error)
 	// CA is the cluster authority's certificate in PEM, for an https URL.
 	// Without it the system's roots are used. It is ignored with HTTPClient.
 	CA []byte

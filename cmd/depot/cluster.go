@@ -21,7 +21,8 @@ import (
 const foundingWorkers = 32
 
 type clusterCmd struct {
-	Init clusterInitCmd `cmd:"" help:"Found a cluster: its authority, and a folder for each member."`
+	Init   clusterInitCmd   `cmd:"" help:"Found a cluster: its authority, and a folder for each member."`
+	Rotate clusterRotateCmd `cmd:"" help:"Replace the authority, the token key and every member's key."`
 }
 
 type clusterInitCmd struct {
@@ -91,6 +92,9 @@ func readMembers(r io.Reader) ([]roster.Member, error) {
 		}
 		m := roster.Member{ID: causal.MemberID(len(members) + 1), Name: fields[0], Address: fields[1]}
 		if err := identity.CheckMember(m); err != nil {
+			return nil, fmt.Errorf("line %d: %w", n, err)
+		}
+		if err := roster.CheckAddress(m, members); err != nil {
 			return nil, fmt.Errorf("line %d: %w", n, err)
 		}
 		members = append(members, m)

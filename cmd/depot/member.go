@@ -11,10 +11,12 @@ import (
 )
 
 type memberCmd struct {
-	List   memberListCmd   `cmd:"" help:"List the members, and how each is keeping up."`
-	Add    memberAddCmd    `cmd:"" help:"Add a member to a running cluster."`
-	Remove memberRemoveCmd `cmd:"" help:"Remove a member, once it has handed over its edits."`
-	Renew  memberRenewCmd  `cmd:"" help:"Renew members' certificates."`
+	List       memberListCmd       `cmd:"" help:"List the members, and how each is keeping up."`
+	Add        memberAddCmd        `cmd:"" help:"Add a member to a running cluster."`
+	SetAddress memberSetAddressCmd `cmd:"" help:"Change the address at which peers call a member."`
+	Targets    memberTargetsCmd    `cmd:"" help:"Print the members as scrape targets for Prometheus."`
+	Remove     memberRemoveCmd     `cmd:"" help:"Remove a member, once it has handed over its edits."`
+	Renew      memberRenewCmd      `cmd:"" help:"Renew members' certificates."`
 }
 
 type memberListCmd struct {

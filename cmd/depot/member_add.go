@@ -17,7 +17,6 @@ import (
 type memberAddCmd struct {
 	Name    string `arg:"" help:"The new member's name."`
 	Address string `arg:"" help:"The host:port at which peers will reach it."`
-	authorityDir
 	remote
 }
 
@@ -76,6 +75,9 @@ func (c *memberAddCmd) issue(members []client.Member) (roster.Member, error) {
 		default:
 			known = append(known, o)
 		}
+	}
+	if err := roster.CheckAddress(m, known); err != nil {
+		return m, &failure{err: err, code: exitFailed, try: "another address, or depot member set-address for the member that has this one"}
 	}
 	switch {
 	case stale:

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/user"
 	"strings"
 	"time"
 
@@ -12,10 +13,11 @@ import (
 // remote is the flags of every command that talks to a member.
 type remote struct {
 	URL      string        `env:"DEPOT_URL" default:"http://127.0.0.1:7400" group:"Connection" help:"The member to talk to."`
-	Token    string        `env:"DEPOT_TOKEN" group:"Connection" help:"A bearer token."`
+	Token    string        `env:"DEPOT_TOKEN" group:"Connection" help:"A bearer token. Without one, the authority in --cluster signs one that lasts five minutes."`
 	CA       string        `env:"DEPOT_CA" placeholder:"FILE" predictor:"file" group:"Connection" help:"The cluster authority's certificate, for https."`
 	RetryFor time.Duration `env:"DEPOT_RETRY_FOR" default:"5s" group:"Connection" help:"How long to retry a member that is busy or out of reach."`
 	JSON     bool          `help:"Print JSON, one object a line."`
+	authorityDir
 }
 
 // ProvideClient is called by the parser, for a command whose Run takes a client.
@@ -24,7 +26,12 @@ func (r *remote) ProvideClient() (*client.Client, error) { return r.connectTo(r.
 func (r *remote) connectTo(url string) (*client.Client, error) {
 	opts := client.Options{Token: strings.TrimSpace(r.Token), RetryFor: r.RetryFor, NoRetry: r.RetryFor <= 0}
 	if opts.Token == "" {
-		return nil, fail(exitDenied, "export DEPOT_TOKEN=$(cat DIR/admin/token), or --token", "no token was given")
+		authority, err := r.load()
+		if err != nil {
+			return nil, fail(exitDenied, "export DEPOT_TOKEN=TOKEN, or --token; on the operator's machine, --cluster DIR", "no token was given")
+		}
+		name := operator()
+		opts.CA, opts.NewToken = authority.Roots(), func() (string, error) { return authority.BriefToken(name) }
 	}
 	if r.CA != "" {
 		var err error
@@ -37,4 +44,12 @@ func (r *remote) connectTo(url string) (*client.Client, error) {
 		return nil, &failure{err: err, code: exitUsage}
 	}
 	return c, nil
+}
+
+// operator returns the name that the authority's own writes are made under.
+func operator() string {
+	if u, err := user.Current(); err == nil {
+		return u.Username
+	}
+	return "admin"
 }

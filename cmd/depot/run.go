@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 )
@@ -13,7 +15,7 @@ import (
 // commands is the grammar of the command line. Each command has a file of its own.
 type commands struct {
 	Demo    demoCmd    `cmd:"" group:"Running" help:"Start a local cluster with sample records and traffic."`
-	Cluster clusterCmd `cmd:"" group:"Running" help:"Found a cluster."`
+	Cluster clusterCmd `cmd:"" group:"Running" help:"Found a cluster, or rotate its keys."`
 	Serve   serveCmd   `cmd:"" group:"Running" help:"Run one member."`
 
 	Get       getCmd       `cmd:"" group:"Records" help:"Show a key's values."`
@@ -28,8 +30,8 @@ type commands struct {
 
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show how a member is doing."`
 	Verify  verifyCmd  `cmd:"" group:"Operating" help:"Compare the contents of two replicas."`
-	Member  memberCmd  `cmd:"" group:"Operating" help:"List, add, remove and renew members."`
-	Token   tokenCmd   `cmd:"" group:"Operating" help:"Create and revoke tokens."`
+	Member  memberCmd  `cmd:"" group:"Operating" help:"List, add, move, remove and renew members."`
+	Token   tokenCmd   `cmd:"" group:"Operating" help:"Create, list and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Copy a running member's replica to a file."`
 	Restore restoreCmd `cmd:"" group:"Operating" help:"Rebuild a stopped member's data from a backup."`
 
@@ -57,6 +59,8 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		kong.Writers(stdout, stderr),
 		kong.Exit(func(code int) { panic(earlyExit(code)) }),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 110}),
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
+		kong.KindMapper(reflect.Int, kong.MapperFunc(decodeInt)),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	completeIfAsked(parser)

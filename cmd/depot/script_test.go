@@ -90,7 +90,8 @@ func (s *stage) member(ts *testscript.TestScript, name string) *cluster.Member {
 	return members[i]
 }
 
-// found NAME... founds a cluster in ./hollin, and puts each member's URL in $NAME.
+// found NAME... founds a cluster in ./hollin, and puts each member's URL in $NAME. Peers reach it
+// at $NAME_declared, through a link that can be cut, and could at $NAME_direct.
 func (s *stage) found(ts *testscript.TestScript, names []string) {
 	binary, err := exec.LookPath("depot")
 	ts.Check(err)
@@ -107,6 +108,8 @@ func (s *stage) found(ts *testscript.TestScript, names []string) {
 	ts.Defer(s.Close)
 	for _, m := range s.Members() {
 		ts.Setenv(m.Name, m.URL)
+		ts.Setenv(m.Name+"_declared", m.Address.String())
+		ts.Setenv(m.Name+"_direct", m.PeerListen.String())
 	}
 	ts.Setenv("DEPOT_URL", ts.Getenv(names[0]))
 	ts.Setenv("DEPOT_TOKEN", s.Token)

@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/api"
@@ -27,12 +26,15 @@ type serveCmd struct {
 	Listen          string        `env:"DEPOT_LISTEN" default:"127.0.0.1:7400" help:"The client API and the console: plain HTTP on loopback, TLS elsewhere."`
 	PeerListen      string        `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if the declared address is a NAT's or a proxy's."`
 	GossipInterval  time.Duration `env:"DEPOT_GOSSIP_INTERVAL" default:"1s" help:"One gossip round."`
-	Retention       time.Duration `env:"DEPOT_RETENTION" default:"168h" help:"How long a silent member may hold back trimming."`
+	Retention       time.Duration `env:"DEPOT_RETENTION" default:"7d" help:"How long a silent member may hold back trimming."`
 	LogLimit        byteSize      `env:"DEPOT_LOG_LIMIT" default:"8GiB" help:"Disk for recent edits kept in order."`
 	Memory          byteSize      `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
 	MaxSiblings     int           `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
 	Linger          time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
 	RepairRate      byteSize      `env:"DEPOT_REPAIR_RATE" default:"7600KiB" help:"Bytes a second that may go to peers that are catching up."`
+	TLSCert         string        `env:"DEPOT_TLS_CERT" name:"tls-cert" and:"tls" placeholder:"FILE" predictor:"file" help:"A certificate chain to show to clients, in place of the member's own. It is read again when it changes."`
+	TLSKey          string        `env:"DEPOT_TLS_KEY" name:"tls-key" and:"tls" placeholder:"FILE" predictor:"file" help:"The key of --tls-cert."`
+	CORSOrigin      []string      `env:"DEPOT_CORS_ORIGIN" name:"cors-origin" placeholder:"ORIGIN" help:"A web site whose pages may call the API, such as https://tablet.example, or * for any."`
 	InsecureHTTP    bool          `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
 	AcceptStaleData bool          `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
 	Pprof           string        `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
@@ -46,7 +48,17 @@ func (*serveCmd) Help() string {
 }
 
 // Validate makes a bad setting a usage error, on which a service is not restarted.
-func (c *serveCmd) Validate() error { return c.nodeOptions().Check() }
+func (c *serveCmd) Validate() error {
+	for _, origin := range c.CORSOrigin {
+		if u, err := url.Parse(origin); origin != "*" && (err != nil || u.Host == "" || origin != u.Scheme+"://"+u.Host) {
+			return fmt.Errorf("--cors-origin: %q is not an origin such as https://tablet.example, with no path", origin)
+		}
+	}
+	if c.InsecureHTTP && c.TLSCert != "" {
+		return errors.New("--insecure-http would leave --tls-cert unused")
+	}
+	return c.nodeOptions().Check()
+}
 
 func (c *serveCmd) nodeOptions() node.Options {
 	return node.Options{
@@ -104,9 +116,16 @@ func (c *serveCmd) serveClients(ctx context.Context, n *node.Node, id *identity.
 	if err != nil {
 		return fail(exitFailed, "another --listen", "listen for clients: %w", err)
 	}
-	opts, scheme := api.Options{Memory: int64(c.Memory), Logger: log, Console: console.Handler()}, "http://"
-	if !onLoopback(listener) && !c.InsecureHTTP {
-		opts.TLS, scheme = id.APITLS(), "https://"
+	opts, scheme := api.Options{Memory: int64(c.Memory), Logger: log, Console: console.Handler(), CORSOrigins: c.CORSOrigin}, "https://"
+	switch {
+	case c.TLSCert != "":
+		if opts.TLS, err = identity.CustomTLS(c.TLSCert, c.TLSKey); err != nil {
+			return errors.Join(fmt.Errorf("read --tls-cert and --tls-key: %w", err), listener.Close())
+		}
+	case onLoopback(listener) || c.InsecureHTTP:
+		scheme = "http://"
+	default:
+		opts.TLS = id.APITLS()
 	}
 	log.Info("serving", "url", scheme+listener.Addr().String(), "version", version())
 	return api.Serve(ctx, listener, api.New(n, id, opts), opts)
@@ -136,15 +155,3 @@ func (c *serveCmd) servePprof(ctx context.Context, background *errgroup.Group) e
 }
 
 func onLoopback(listener net.Listener) bool { return listener.Addr().(*net.TCPAddr).IP.IsLoopback() }
-
-// A byteSize is a flag such as 8MiB.
-type byteSize int64
-
-func (b *byteSize) UnmarshalText(text []byte) error {
-	n, err := humanize.ParseBytes(string(text))
-	if err != nil || n == 0 || n > math.MaxInt64/2 {
-		return fmt.Errorf("%q is not a size such as 512MiB", text)
-	}
-	*b = byteSize(n)
-	return nil
-}

@@ -12,10 +12,12 @@ import (
 
 type tokenCmd struct {
 	Create tokenCreateCmd `cmd:"" help:"Create a token."`
+	List   tokenListCmd   `cmd:"" help:"List the tokens that have been created."`
 	Revoke tokenRevokeCmd `cmd:"" help:"Revoke a token at every member."`
 }
 
 type tokenCreateCmd struct {
+	Name     string        `help:"Who holds it. This is shown as the author of its writes."`
 	Rights   []token.Right `enum:"read,write,admin" default:"read" help:"Any of ${enum}."`
 	Prefix   string        `help:"Only keys that start with this."`
 	Lifetime time.Duration `placeholder:"DURATION" help:"How long it lasts, if not until it is revoked."`
@@ -24,10 +26,10 @@ type tokenCreateCmd struct {
 }
 
 func (*tokenCreateCmd) Help() string {
-	return help("Signs a token that every member accepts at once, with no network. No list of tokens is kept: "+
-		"note the id, which is how you revoke one that is lost.",
-		"depot token create --cluster ./hollin --rights read,write --prefix wagon/",
-		"depot token create --cluster ./hollin --lifetime 24h --json")
+	return help("Signs a token that every member accepts at once, with no network. The token is shown only now. "+
+		"Its id, by which it can be revoked, stays in depot token list.",
+		"depot token create --cluster ./hollin --name j.patel --rights read,write --prefix wagon/",
+		"depot token create --cluster ./hollin --lifetime 30d --json")
 }
 
 func (c *tokenCreateCmd) Validate() error {
@@ -43,7 +45,7 @@ func (c *tokenCreateCmd) Run(t *terminal) error {
 		return err
 	}
 	grant := authority.NewGrant(c.Rights...)
-	grant.Prefix = c.Prefix
+	grant.Name, grant.Prefix = c.Name, c.Prefix
 	if c.Lifetime > 0 {
 		grant.Expires = time.Now().Add(c.Lifetime).UTC().Truncate(time.Second)
 	}
@@ -53,12 +55,9 @@ func (c *tokenCreateCmd) Run(t *terminal) error {
 	}
 	if c.JSON {
 		return t.json(struct {
-			Token   string        `json:"token"`
-			ID      string        `json:"id"`
-			Rights  []token.Right `json:"rights"`
-			Prefix  string        `json:"prefix,omitempty"`
-			Expires time.Time     `json:"expires,omitzero"`
-		}{text, grant.ID, grant.Rights, grant.Prefix, grant.Expires})
+			Token string `json:"token"`
+			token.Grant
+		}{text, grant})
 	}
 	t.printf("%s\n", text)
 	t.notef("to take it back: depot token revoke %s", grant.ID)

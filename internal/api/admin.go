@@ -26,6 +26,24 @@ func (c *call) addMember() error {
 	return nil
 }
 
+func (c *call) setAddress() error {
+	var move struct {
+		Address string `json:"address"`
+	}
+	if err := c.readJSON(adminBytesMax, &move); err != nil {
+		return err
+	}
+	if err := identity.CheckAddress(move.Address); err != nil {
+		return badRequest.with("%v", err)
+	}
+	if err := c.node.SetAddress(c.deadlines.next(), c.subject, move.Address); err != nil {
+		return err
+	}
+	c.audit("changed a member's address", "name", c.subject, "address", move.Address)
+	c.sendJSON(http.StatusOK, jsonType, move)
+	return nil
+}
+
 func (c *call) removeMember() error {
 	q := c.query()
 	force := q.flag("force")
@@ -46,6 +64,11 @@ func (c *call) removeMember() error {
 		}
 		c.sendJSON(http.StatusAccepted, jsonType, map[string]string{"state": "leaving"})
 	}
+	return nil
+}
+
+func (c *call) revocations() error {
+	c.sendJSON(http.StatusOK, jsonType, map[string][]string{"ids": append([]string{}, c.node.Revocations()...)})
 	return nil
 }
 

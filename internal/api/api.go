@@ -41,8 +41,10 @@ type Node interface {
 	Leaving(name string) bool
 	MemberName(causal.MemberID) string
 	Revoked(tokenID string) bool
+	Revocations() []string
 
 	AddMember(context.Context, roster.Member) error
+	SetAddress(ctx context.Context, name, address string) error
 	RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error)
 	Revoke(ctx context.Context, tokenID string) error
 	Backup(context.Context, io.Writer) error
@@ -50,10 +52,11 @@ type Node interface {
 
 // Options configure New and Serve. Give both the same.
 type Options struct {
-	Memory  int64        // the node's whole budget, of which the API uses a share; 0 for 1 GiB
-	Logger  *slog.Logger // nil for the default
-	Console http.Handler // serves / and /console/; nil for none
-	TLS     *tls.Config  // nil for plain HTTP
+	Memory      int64        // the node's whole budget, of which the API uses a share; 0 for 1 GiB
+	Logger      *slog.Logger // nil for the default
+	Console     http.Handler // serves / and /console/; nil for none
+	TLS         *tls.Config  // nil for plain HTTP, which a client on loopback may always use
+	CORSOrigins []string     // the web sites whose pages may call the API, such as https://tablet.example
 }
 
 func (o Options) logger() *slog.Logger { return cmp.Or(o.Logger, slog.Default()) }
@@ -98,7 +101,7 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 	})
 	s.routes = routeTable(s.metrics)
 	s.diskErrors.Interval = diskErrorsEvery
-	return s
+	return allowOrigins(s, opts.CORSOrigins)
 }
 
 // Serve serves h on ln until ctx ends, then lets answers in progress finish.
@@ -106,10 +109,11 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 func Serve(ctx context.Context, ln net.Listener, h http.Handler, opts Options) error {
 	l := limitsFor(opts.Memory)
 	return admission.Server{
-		Handler:      h,
-		TLS:          opts.TLS,
-		Connections:  l.connections,
-		LargeHeaders: l.largeHeaders,
-		Logger:       opts.logger(),
+		Handler:         h,
+		TLS:             opts.TLS,
+		PlainOnLoopback: true,
+		Connections:     l.connections,
+		LargeHeaders:    l.largeHeaders,
+		Logger:          opts.logger(),
 	}.Serve(ctx, ln)
 }

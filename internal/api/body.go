@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 )
@@ -79,7 +81,20 @@ func parseJSON(body []byte, into any) error {
 		return refused
 	}
 	if err != nil {
-		return badRequest.with("bad JSON: %.300s", err.Error())
+		return badRequest.with("bad JSON: %.300s", describeJSONError(err))
 	}
 	return nil
+}
+
+// describeJSONError says what is wrong in the request's own terms, where the library would name Go types.
+func describeJSONError(err error) string {
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	if !ok {
+		return strings.TrimPrefix(err.Error(), "jsontext: ")
+	}
+	where := cmp.Or(string(semantic.JSONPointer), "the body")
+	if errors.Is(err, json.ErrUnknownName) {
+		return where + " is not a field of this request"
+	}
+	return where + " has the wrong type or form"
 }

@@ -79,7 +79,7 @@ func TestSeriesDoNotGrowWithMembers(t *testing.T) {
 	}
 	before := count()
 	for i := range 30 {
-		d.must(d.node.AddMember(t.Context(), roster.Member{ID: causal.MemberID(100 + i), Name: fmt.Sprint("depot", i), Address: "127.0.0.1:3"}))
+		d.must(d.node.AddMember(t.Context(), roster.Member{ID: causal.MemberID(100 + i), Name: fmt.Sprint("depot", i), Address: fmt.Sprint("127.0.0.1:", 3+i)}))
 	}
 	if after := count(); after != before || strings.Contains(d.scrape(), "depot7") {
 		t.Errorf("%d series became %d, or one names a member", before, after)

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/roster"
 )
 
 // A code is the stable name of one kind of error.
@@ -56,7 +57,7 @@ var problems = []struct {
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember}},
 	{methodNotAllowed, 405, nil},
-	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull}},
+	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
 	{tooLarge, 413, nil},

@@ -29,6 +29,9 @@ func (n *Node) MemberName(id causal.MemberID) string { return n.run.Load().repli
 // Revoked reports whether the token with that ID has been revoked.
 func (n *Node) Revoked(tokenID string) bool { return n.roster().Revoked(tokenID) }
 
+// Revocations returns the IDs of the revoked tokens.
+func (n *Node) Revocations() []string { return n.roster().Revocations() }
+
 // Revoke makes every member refuse a token, as soon as it hears.
 func (n *Node) Revoke(ctx context.Context, tokenID string) error {
 	r, err := n.admitFact()
@@ -55,7 +58,30 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 	case len(members.Members()) >= roster.MembersMax:
 		return ErrClusterFull
 	}
+	if err := roster.CheckAddress(m, members.Members()); err != nil {
+		return err
+	}
 	return r.Declare(ctx, roster.Fact{Admitted: &m})
+}
+
+// SetAddress changes where a member is called, at each other member as soon as it hears.
+func (n *Node) SetAddress(ctx context.Context, name, address string) error {
+	r, err := n.admitFact()
+	if err != nil {
+		return err
+	}
+	members := n.roster()
+	m, ok := members.Named(name)
+	if !ok || members.Removed(m.ID) {
+		return fmt.Errorf("%s: %w", name, ErrNoSuchMember)
+	} else if m.Address == address {
+		return nil // a retry
+	}
+	m.Address = address
+	if err := roster.CheckAddress(m, members.Members()); err != nil {
+		return err
+	}
+	return r.Declare(ctx, roster.Fact{Moved: new(members.NextMove(m.ID, address))})
 }
 
 // RemoveMember takes the next step in removing a member, and reports whether it

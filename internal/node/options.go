@@ -69,7 +69,7 @@ func (o Options) withDefaults() Options {
 		o.FS = vfs.Default
 	}
 	if o.Network == nil {
-		o.Network = &transport.TCP{Address: cmp.Or(o.PeerListen, o.Identity.Self().Address), Source: o.PeerListen}
+		o.Network = &transport.TCP{Address: o.PeerListen, Source: o.PeerListen}
 	}
 	if o.WallClock == nil {
 		o.WallClock = time.Now

@@ -3,11 +3,14 @@ package node
 import (
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -44,9 +47,9 @@ func (n *Node) open(acceptStale bool) error {
 	if err := n.standing.Save(); err != nil {
 		return errors.Join(err, r.Close())
 	}
-	ln, err := n.opts.Network.Listen()
+	ln, err := n.listen(r.Roster())
 	if err != nil {
-		return errors.Join(fmt.Errorf("listen for peers: %w", err), r.Close())
+		return errors.Join(fmt.Errorf("listen for peers (--peer-listen says where): %w", err), r.Close())
 	}
 	current := &run{replica: r}
 	if len(n.salvagedLogs()) > 0 {
@@ -59,6 +62,15 @@ func (n *Node) open(acceptStale bool) error {
 	}, ln)
 	n.run.Store(current)
 	return nil
+}
+
+// listen takes peers' calls: unless told where, at the member's latest declared address.
+func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
+	if tcp, ok := n.opts.Network.(*transport.TCP); ok && n.opts.PeerListen == "" {
+		self, _ := members.Member(n.Self().ID)
+		tcp.Address = self.Address
+	}
+	return n.opts.Network.Listen()
 }
 
 func (n *Node) openReplica() (*replica.Replica, error) {

@@ -35,6 +35,7 @@ type Member struct {
 // A Fact is the content of one roster record. Exactly one of its subjects is set.
 type Fact struct {
 	Admitted *Member         `json:"admitted,omitempty"`
+	Moved    *Move           `json:"moved,omitempty"`
 	Leaving  causal.MemberID `json:"leaving,omitempty"`
 	Drained  causal.MemberID `json:"drained,omitempty"`
 	Removed  causal.MemberID `json:"removed,omitempty"`
@@ -56,6 +57,8 @@ func (f Fact) Record() (key string, value []byte) {
 	switch {
 	case f.Admitted != nil:
 		key = fmt.Sprint("admitted/", f.Admitted.ID)
+	case f.Moved != nil:
+		key = fmt.Sprint("moved/", f.Moved.ID, "/", f.Moved.Number)
 	case f.Leaving != 0:
 		key = fmt.Sprint("leaving/", f.Leaving)
 	case f.Drained != 0:
@@ -85,6 +88,7 @@ type Roster struct {
 	forced  map[causal.MemberID]bool
 	removed map[causal.MemberID]bool
 	revoked map[string]bool
+	moves   map[causal.MemberID]Move // the latest of each member
 	members []Member
 }
 
@@ -100,6 +104,7 @@ func New(founders []Member, values [][]byte) *Roster {
 		forced:  map[causal.MemberID]bool{},
 		removed: map[causal.MemberID]bool{},
 		revoked: map[string]bool{},
+		moves:   map[causal.MemberID]Move{},
 	}
 	for _, m := range founders {
 		r.all[m.ID] = m
@@ -114,6 +119,7 @@ func New(founders []Member, values [][]byte) *Roster {
 	for _, f := range facts {
 		r.learn(f)
 	}
+	r.applyMoves()
 	r.members = slices.DeleteFunc(r.All(), func(m Member) bool { return r.removed[m.ID] })
 	return r
 }
@@ -128,6 +134,8 @@ func (r *Roster) learn(f Fact) {
 	switch {
 	case f.Admitted != nil:
 		r.all[f.Admitted.ID] = *f.Admitted
+	case f.Moved != nil:
+		r.learnMove(*f.Moved)
 	case f.Leaving != 0:
 		r.leaving[f.Leaving] = true
 	case f.Drained != 0:
@@ -239,3 +247,6 @@ func (r *Roster) namesForRemoval(among iter.Seq[causal.MemberID], chosen func(ca
 
 // Revoked reports whether the token with that ID has been revoked.
 func (r *Roster) Revoked(tokenID string) bool { return r.revoked[tokenID] }
+
+// Revocations returns the IDs of the revoked tokens, in order.
+func (r *Roster) Revocations() []string { return slices.Sorted(maps.Keys(r.revoked)) }

@@ -32,3 +32,17 @@ func TestTheSameRecordsMakeTheSameRosterInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestConcurrentMovesEndAlikeInAnyOrderAndALaterOneWins(t *testing.T) {
+	founders := []Member{{ID: 1, Name: "york", Address: "old:1"}}
+	fact := func(m Move) []byte { _, value := Fact{Moved: &m}.Record(); return value }
+	before := New(founders, nil)
+	one, other := fact(before.NextMove(1, "one:1")), fact(before.NextMove(1, "other:1"))
+	both := New(founders, [][]byte{one, other})
+	if got := New(founders, [][]byte{other, one}).Members()[0]; got != both.Members()[0] || got.Address == "old:1" {
+		t.Errorf("one order gives %v, and the other %v", got, both.Members()[0])
+	}
+	if got := New(founders, [][]byte{fact(both.NextMove(1, "last:1")), one, other}).Members()[0]; got.Address != "last:1" {
+		t.Errorf("after a later move, york is at %s", got.Address)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	// linesAhead bounds the lines of one read, and so those that net/http has
 	// taken in ahead of the request that they belong to.
 	linesAhead = 24
+	// tlsHandshake is the first byte of a TLS connection. No HTTP method starts with it.
+	tlsHandshake = 0x16
 )
 
 var errTooManyLines = errors.New("the headers have too many lines")
@@ -26,11 +28,12 @@ var errTooManyLines = errors.New("the headers have too many lines")
 // A conn is a client's connection as net/http sees it: above any TLS, where
 // the lines of its headers can be counted.
 type conn struct {
-	net.Conn // the socket, or TLS over it
-	socket   *socket
-	listener *listener
-	in       *bufio.Reader
-	lines    int // of the headers that are being read
+	net.Conn   // the socket, or TLS over it
+	socket     *socket
+	listener   *listener
+	in         *bufio.Reader
+	lines      int  // of the headers that are being read
+	mayBePlain bool // its first byte, which has yet to come, says whether it speaks TLS
 
 	// The listener's lock guards these, and crowded is fixed before the first read.
 	crowded    bool
@@ -42,14 +45,37 @@ type conn struct {
 
 func newConn(l *listener, raw net.Conn) *conn {
 	c := &conn{listener: l, socket: newSocket(raw, l.largeHeaders)}
-	if c.Conn = c.socket; l.tls != nil {
-		c.Conn = tls.Server(c.socket, l.tls)
+	c.Conn, c.in = c.socket, bufio.NewReader(c.socket)
+	local, _ := raw.LocalAddr().(*net.TCPAddr)
+	if c.mayBePlain = l.tls != nil && l.plainOnLoopback && local != nil && local.IP.IsLoopback(); l.tls != nil && !c.mayBePlain {
+		c.startTLS()
 	}
-	c.in = bufio.NewReader(c.Conn)
 	return c
 }
 
+func (c *conn) startTLS() {
+	c.Conn = tls.Server(buffered{c.socket, c.in}, c.listener.tls)
+	c.in = bufio.NewReader(c.Conn)
+}
+
+// A buffered connection is one whose first bytes may have been looked at.
+type buffered struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+func (b buffered) Read(p []byte) (int, error) { return b.in.Read(p) }
+
 func (c *conn) Read(p []byte) (int, error) {
+	if c.mayBePlain {
+		first, err := c.in.Peek(1)
+		if err != nil {
+			return 0, err
+		}
+		if c.mayBePlain = false; first[0] == tlsHandshake {
+			c.startTLS()
+		}
+	}
 	if c.socket.inHeaders && c.lines > headerLinesMax+linesAhead {
 		return 0, errTooManyLines
 	}

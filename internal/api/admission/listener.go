@@ -22,11 +22,12 @@ const quietEnough = time.Second
 // room even for that, it waits in the kernel.
 type listener struct {
 	net.Listener
-	running      context.Context
-	tls          *tls.Config
-	limit        int
-	largeHeaders chan struct{}
-	freed        signal.Nudge
+	running         context.Context
+	tls             *tls.Config
+	plainOnLoopback bool
+	limit           int
+	largeHeaders    chan struct{}
+	freed           signal.Nudge
 
 	mu      sync.Mutex
 	conns   list.List // of *conn, by when they last fell quiet
@@ -35,12 +36,13 @@ type listener struct {
 
 func newListener(running context.Context, ln net.Listener, s Server) *listener {
 	return &listener{
-		Listener:     ln,
-		running:      running,
-		tls:          s.TLS,
-		limit:        s.Connections,
-		largeHeaders: make(chan struct{}, s.LargeHeaders),
-		freed:        signal.NewNudge(),
+		Listener:        ln,
+		running:         running,
+		tls:             s.TLS,
+		plainOnLoopback: s.PlainOnLoopback,
+		limit:           s.Connections,
+		largeHeaders:    make(chan struct{}, s.LargeHeaders),
+		freed:           signal.NewNudge(),
 	}
 }
 

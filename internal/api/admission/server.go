@@ -29,11 +29,12 @@ const (
 // A Server is an [http.Server] over a bounded number of connections. It does not
 // speak HTTP/2, so that bounding connections also bounds requests.
 type Server struct {
-	Handler      http.Handler
-	TLS          *tls.Config // nil for plain HTTP
-	Connections  int         // a quarter as many again are let in only to be refused; see Crowded
-	LargeHeaders int         // requests at once whose headers are beyond the usual size
-	Logger       *slog.Logger
+	Handler         http.Handler
+	TLS             *tls.Config // nil for plain HTTP
+	PlainOnLoopback bool        // lets a client on this machine choose plain HTTP even so
+	Connections     int         // a quarter as many again are let in only to be refused; see Crowded
+	LargeHeaders    int         // requests at once whose headers are beyond the usual size
+	Logger          *slog.Logger
 }
 
 // Serve serves ln until ctx ends, and closes it. It returns nil after a clean stop.

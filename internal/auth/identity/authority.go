@@ -35,6 +35,12 @@ type Authority struct {
 	key      *ecdsa.PrivateKey // P-256, because browsers refuse Ed25519 certificates
 	tokenKey ed25519.PrivateKey
 	cluster  cluster
+	dir      string
+
+	// During a rotation the fields above are the new authority's. These are then the old
+	// one, and its signature on the new one's certificate, in PEM.
+	previous    *Authority
+	endorsement []byte
 }
 
 // Found creates a cluster in dir: its authority in admin, and each member's
@@ -43,11 +49,17 @@ func Found(dir string, members []roster.Member) error {
 	if err := checkMembers(members); err != nil {
 		return err
 	}
-	a, err := newAuthority(members)
+	if err := roster.CheckAddresses(members); err != nil {
+		return err
+	}
+	c := cluster{Format: clusterFormat, Secret: make([]byte, secretBytes), Members: members}
+	rand.Read(c.Secret)
+	// The random name lets a trust store hold several clusters' authorities.
+	a, err := newAuthority("Depot Ledger cluster "+rand.Text()[:8], c)
 	if err != nil {
 		return fmt.Errorf("create the authority: %w", err)
 	}
-	if err := a.save(filepath.Join(dir, AdminDir)); err != nil {
+	if err := a.create(filepath.Join(dir, AdminDir)); err != nil {
 		return fmt.Errorf("save the authority: %w", err)
 	}
 	list, err := a.cluster.encode()
@@ -62,40 +74,62 @@ func Found(dir string, members []roster.Member) error {
 	return errors.Join(group.Wait(), syncDir(dir))
 }
 
-func newAuthority(members []roster.Member) (*Authority, error) {
-	a := &Authority{cluster: cluster{Format: clusterFormat, Secret: make([]byte, secretBytes), Members: members}}
-	rand.Read(a.cluster.Secret)
-	var err error
-	if a.cluster.TokenKey, a.tokenKey, err = ed25519.GenerateKey(nil); err != nil {
+// newAuthority makes fresh keys for the named cluster.
+func newAuthority(name string, c cluster) (*Authority, error) {
+	public, tokenKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
 		return nil, err
 	}
-	if a.key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+	c.TokenKeys = []ed25519.PublicKey{public}
+	a := &Authority{cluster: c, tokenKey: tokenKey}
+	if a.key, err = newKey(); err != nil {
 		return nil, err
 	}
-	a.cert, err = signAuthority(a.key)
+	a.cert, err = signAuthority(name, a.key)
 	return a, err
 }
 
-func (a *Authority) save(dir string) error {
+func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+// create saves a new authority in dir, with a token that has every right.
+func (a *Authority) create(dir string, more ...file) error {
 	key, keyErr := encodeKey(a.key)
 	tokenKey, tokenKeyErr := encodeKey(a.tokenKey)
 	list, listErr := a.cluster.encode()
-	admin, adminErr := a.Token(a.NewGrant(token.Read, token.Write, token.Admin))
-	if err := errors.Join(keyErr, tokenKeyErr, listErr, adminErr); err != nil {
+	err := errors.Join(keyErr, tokenKeyErr, listErr)
+	if err == nil {
+		err = createFolder(dir, append(more,
+			file{authorityCertFile, public, a.Roots()},
+			file{authorityKeyFile, secret, key},
+			file{tokenKeyFile, secret, tokenKey},
+			file{clusterFile, secret, list})...)
+	}
+	if err != nil {
 		return err
 	}
-	return createFolder(dir,
-		file{authorityCertFile, public, encodePEM(certificateBlock, a.cert.Raw)},
-		file{authorityKeyFile, secret, key},
-		file{tokenKeyFile, secret, tokenKey},
-		file{clusterFile, secret, list},
-		file{TokenFile, secret, []byte(admin + "\n")})
+	grant := a.NewGrant(token.Read, token.Write, token.Admin)
+	a.dir, grant.Name = dir, AdminDir
+	admin, err := a.Token(grant)
+	if err != nil {
+		return err
+	}
+	return replaceFiles(dir, file{TokenFile, secret, []byte(admin + "\n")})
 }
 
 // LoadAuthority reads a cluster's admin folder.
 func LoadAuthority(dir string) (*Authority, error) {
-	var a Authority
-	var err error
+	a, err := readAuthority(dir)
+	if err == nil {
+		a, err = a.successor()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the cluster's authority: %w", err)
+	}
+	return a, nil
+}
+
+func readAuthority(dir string) (a *Authority, err error) {
+	a = &Authority{dir: dir}
 	if a.key, err = readKey[*ecdsa.PrivateKey](filepath.Join(dir, authorityKeyFile)); err == nil {
 		a.tokenKey, err = readKey[ed25519.PrivateKey](filepath.Join(dir, tokenKeyFile))
 	}
@@ -105,19 +139,16 @@ func LoadAuthority(dir string) (*Authority, error) {
 	if err == nil {
 		a.cluster, err = readCluster(dir)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("load the cluster's authority: %w", err)
+	return a, err
+}
+
+// Roots returns, in PEM, the certificates by which members are recognised.
+func (a *Authority) Roots() (roots []byte) {
+	if a.previous != nil {
+		roots = a.previous.Roots()
 	}
-	return &a, nil
+	return append(roots, encodePEM(certificateBlock, a.cert.Raw)...)
 }
-
-// NewGrant returns a grant of the given rights, under a fresh id that this cluster can revoke.
-func (a *Authority) NewGrant(rights ...token.Right) token.Grant {
-	return token.NewGrant(a.tokenKey.Public().(ed25519.PublicKey), rights...)
-}
-
-// Token returns a bearer token for the grant, valid at every member.
-func (a *Authority) Token(g token.Grant) (string, error) { return token.Sign(a.tokenKey, g) }
 
 // Issue creates the identity folder dir for a member that joins later. Its
 // member list is itself and known, among whom it will look for its first peer.
@@ -138,7 +169,7 @@ func (a *Authority) Issue(dir string, m roster.Member, known []roster.Member) er
 }
 
 func (a *Authority) issue(dir string, m roster.Member, list []byte) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := newKey()
 	if err != nil {
 		return err
 	}
@@ -146,7 +177,7 @@ func (a *Authority) issue(dir string, m roster.Member, list []byte) error {
 	cert, certErr := a.signMember(m, key.Public(), Lifetime, defaultHosts(m))
 	if err = errors.Join(keyErr, certErr); err == nil {
 		err = createFolder(dir,
-			file{authorityCertFile, public, encodePEM(certificateBlock, a.cert.Raw)},
+			file{authorityCertFile, public, a.Roots()},
 			file{memberCertFile, public, cert},
 			file{memberKeyFile, secret, keyPEM},
 			file{clusterFile, secret, list})
@@ -161,28 +192,42 @@ func (a *Authority) issue(dir string, m roster.Member, list []byte) error {
 // lifetime from now, and that also names the hosts. The key stays, so that one
 // public file is all that need travel; a running member picks it up by itself.
 func (a *Authority) Renew(dir string, lifetime time.Duration, hosts ...string) error {
-	path := filepath.Join(dir, memberCertFile)
-	old, err := readCertificate(path)
+	old, m, err := a.readIssued(dir)
 	if err != nil {
 		return err
 	}
-	if err := old.CheckSignatureFrom(a.cert); err != nil {
-		return fmt.Errorf("%s is not a certificate of this cluster: %w", path, err)
-	}
-	id, err := memberID(old)
-	if err != nil {
-		return err
-	}
-	m := roster.Member{ID: id, Name: old.Subject.CommonName}
 	cert, err := a.signMember(m, old.PublicKey, lifetime, append(hostsOf(old), hosts...))
 	if err != nil {
-		return fmt.Errorf("renew %s: %w", m.Name, err)
-	}
-	if err := (file{memberCertFile + ".new", public, cert}).write(dir); err != nil {
 		return err
 	}
-	if err := os.Rename(path+".new", path); err != nil {
-		return err
+	return replaceFiles(dir, file{memberCertFile, public, cert})
+}
+
+// readIssued returns the certificate in an identity folder of this cluster, and whom it names.
+func (a *Authority) readIssued(dir string) (*x509.Certificate, roster.Member, error) {
+	path := filepath.Join(dir, memberCertFile)
+	cert, err := readCertificate(path)
+	if err != nil {
+		return nil, roster.Member{}, err
 	}
-	return syncDir(dir)
+	if !a.signed(cert) && (a.previous == nil || !a.previous.signed(cert)) {
+		return nil, roster.Member{}, fmt.Errorf("%s is not a certificate of this cluster", path)
+	}
+	id, err := memberID(cert)
+	return cert, roster.Member{ID: id, Name: cert.Subject.CommonName}, err
+}
+
+func (a *Authority) signed(cert *x509.Certificate) bool {
+	return cert.CheckSignatureFrom(a.cert) == nil
+}
+
+// Issued returns the names of the members whose identities are beside the authority's folder.
+func Issued(dir string) (names []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if _, err := os.Stat(filepath.Join(dir, entry.Name(), MemberDir, memberCertFile)); err == nil {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
 }

@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -32,16 +33,17 @@ var (
 	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]*(\.[A-Za-z0-9_-]+)*$`)
 )
 
-func signAuthority(key crypto.Signer) (*x509.Certificate, error) {
+// signAuthority returns a new authority's own certificate. Its common name is the
+// cluster's, which every later authority keeps, so a serial number tells them apart.
+func signAuthority(cluster string, key crypto.Signer) (*x509.Certificate, error) {
 	template := &x509.Certificate{
-		// The random name lets a trust store hold several clusters' authorities.
-		Subject:               pkix.Name{CommonName: "Depot Ledger cluster " + rand.Text()[:8]},
+		Subject:               pkix.Name{CommonName: cluster, SerialNumber: rand.Text()[:8]},
 		NotBefore:             validFrom,
 		NotAfter:              never,
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
-		MaxPathLenZero:        true,
+		MaxPathLen:            1, // for its successor
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
@@ -74,7 +76,7 @@ func (a *Authority) signMember(m roster.Member, key crypto.PublicKey, lifetime t
 	if err != nil {
 		return nil, err
 	}
-	return encodePEM(certificateBlock, der), nil
+	return append(encodePEM(certificateBlock, der), a.endorsement...), nil
 }
 
 // defaultHosts returns the names that a member is known by without being told.
@@ -102,8 +104,12 @@ func memberID(cert *x509.Certificate) (causal.MemberID, error) {
 
 // issuedTo returns the listed member that a certificate names, if the
 // authority in roots signed it. It does not look at the expiry.
-func issuedTo(cert *x509.Certificate, roots *x509.CertPool, members []roster.Member) (roster.Member, error) {
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: cert.NotBefore}); err != nil {
+func issuedTo(chain tls.Certificate, roots *x509.CertPool, members []roster.Member) (roster.Member, error) {
+	cert, between := chain.Leaf, x509.NewCertPool()
+	for _, der := range chain.Certificate[1:] {
+		between.AppendCertsFromPEM(encodePEM(certificateBlock, der))
+	}
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: roots, Intermediates: between, CurrentTime: cert.NotBefore}); err != nil {
 		return roster.Member{}, fmt.Errorf("not a certificate of this cluster: %w", err)
 	}
 	id, err := memberID(cert)

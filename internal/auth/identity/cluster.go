@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,10 +24,10 @@ const (
 
 // A cluster is what all members have in common: the contents of cluster.json.
 type cluster struct {
-	Format   int               `json:"format"`
-	Secret   []byte            `json:"secret"`
-	TokenKey ed25519.PublicKey `json:"token_key"`
-	Members  []roster.Member   `json:"members"`
+	Format    int                 `json:"format"`
+	Secret    []byte              `json:"secret"`
+	TokenKeys []ed25519.PublicKey `json:"token_keys"` // two during a rotation
+	Members   []roster.Member     `json:"members"`
 }
 
 func (c cluster) encode() ([]byte, error) {
@@ -46,11 +47,13 @@ func readCluster(dir string) (cluster, error) {
 		return cluster{}, fmt.Errorf("%s: %w", path, err)
 	case c.Format != clusterFormat:
 		return cluster{}, fmt.Errorf("%s has format %d, and this version reads format %d", path, c.Format, clusterFormat)
-	case len(c.Secret) != secretBytes || len(c.TokenKey) != ed25519.PublicKeySize:
+	case len(c.Secret) != secretBytes || len(c.TokenKeys) == 0 || slices.ContainsFunc(c.TokenKeys, wrongSize):
 		return cluster{}, fmt.Errorf("%s: the cluster's keys are damaged", path)
 	}
 	return c, nil
 }
+
+func wrongSize(key ed25519.PublicKey) bool { return len(key) != ed25519.PublicKeySize }
 
 var memberName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -59,8 +62,6 @@ const maxAddressBytes = 260
 
 // CheckMember says why m could not be given an identity, if it could not.
 func CheckMember(m roster.Member) error {
-	host, portText, _ := net.SplitHostPort(m.Address)
-	port, err := strconv.ParseUint(portText, 10, 16)
 	switch {
 	case !memberName.MatchString(m.Name):
 		return fmt.Errorf("bad member name %q: use up to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit", m.Name)
@@ -68,8 +69,22 @@ func CheckMember(m roster.Member) error {
 		return fmt.Errorf("no member may be called %q: that folder holds the authority", m.Name)
 	case m.ID == 0 || m.ID > causal.MaxMemberID:
 		return fmt.Errorf("the id of member %s must be from 1 to %d", m.Name, causal.MaxMemberID)
-	case host == "" || err != nil || port == 0 || len(m.Address) > maxAddressBytes:
-		return fmt.Errorf("the address of member %s must be host:port, not %q", m.Name, m.Address)
+	}
+	return CheckAddress(m.Address)
+}
+
+// CheckAddress says why peers could not call a member at address, if they could not.
+func CheckAddress(address string) error {
+	host, portText, _ := net.SplitHostPort(address)
+	port, err := strconv.ParseUint(portText, 10, 16)
+	ip := net.ParseIP(host)
+	switch {
+	case host == "" || err != nil || port == 0 || len(address) > maxAddressBytes:
+		return fmt.Errorf("an address must be host:port, not %q", address)
+	case ip == nil && (!hostName.MatchString(host) || strings.Trim(host, "0123456789.") == ""):
+		return fmt.Errorf("%q is neither a host name nor an IP address", host)
+	case ip.IsUnspecified() || ip.IsMulticast() || ip.Equal(net.IPv4bcast):
+		return fmt.Errorf("no peer can call %s: declare an address of the member's own machine", address)
 	}
 	return nil
 }

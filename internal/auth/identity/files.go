@@ -17,6 +17,9 @@ const (
 	memberCertFile    = "member.crt"
 	memberKeyFile     = "member.key"
 	clusterFile       = "cluster.json"
+	grantsFile        = "tokens.jsonl"
+	endorsementFile   = "endorsement.crt"
+	successorDir      = "next"
 
 	certificateBlock = "CERTIFICATE"
 	keyBlock         = "PRIVATE KEY"
@@ -56,6 +59,20 @@ func createFolder(dir string, files ...file) error {
 		}
 	}
 	return errors.Join(syncDir(dir), syncDir(parent))
+}
+
+// replaceFiles durably puts files in place of those in dir, each in one step.
+func replaceFiles(dir string, files ...file) error {
+	for _, f := range files {
+		path := filepath.Join(dir, f.name)
+		if err := (file{f.name + ".new", f.mode, f.data}).write(dir); err != nil {
+			return err
+		}
+		if err := os.Rename(path+".new", path); err != nil {
+			return err
+		}
+	}
+	return syncDir(dir)
 }
 
 func syncDir(dir string) error {
@@ -107,11 +124,10 @@ func readCertificate(path string) (*x509.Certificate, error) {
 }
 
 func readRoots(path string) (*x509.CertPool, error) {
-	cert, err := readCertificate(path)
-	if err != nil {
-		return nil, err
-	}
+	text, err := os.ReadFile(path)
 	roots := x509.NewCertPool()
-	roots.AddCert(cert)
-	return roots, nil
+	if err == nil && !roots.AppendCertsFromPEM(text) {
+		err = fmt.Errorf("%s holds no certificate", path)
+	}
+	return roots, err
 }

@@ -28,7 +28,7 @@ func (id *Identity) PeerClientTLS(want causal.MemberID) *tls.Config {
 		RootCAs:    id.roots,
 		ServerName: peerHost,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return id.certificate(), nil
+			return id.keyPair.current(), nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			got, err := PeerID(state)
@@ -41,11 +41,15 @@ func (id *Identity) PeerClientTLS(want causal.MemberID) *tls.Config {
 }
 
 // APITLS serves the client API under the member's certificate.
-func (id *Identity) APITLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.certificate(), nil },
+func (id *Identity) APITLS() *tls.Config { return id.keyPair.serverTLS() }
+
+// CustomTLS serves the client API under a certificate from another authority, such as the company's.
+func CustomTLS(certFile, keyFile string) (*tls.Config, error) {
+	pair, err := loadKeyPair(certFile, keyFile, func(tls.Certificate) error { return nil })
+	if err != nil {
+		return nil, err
 	}
+	return pair.serverTLS(), nil
 }
 
 // PeerID returns the member at the other end of a finished handshake.

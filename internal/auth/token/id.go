@@ -9,7 +9,7 @@ import (
 )
 
 // A token's id is random letters, followed by a check of them and of the cluster's key.
-// No list of tokens is kept, so only the check can show that an id in a revocation is
+// Members keep no list of tokens, so only the check can show that an id in a revocation is
 // mistyped or another cluster's. It proves nothing else: anybody can compute one.
 const (
 	idLetters    = 26
@@ -31,5 +31,7 @@ func withCheck(key ed25519.PublicKey, letters string) string {
 
 // IsID reports whether id is one that this cluster could have given a token.
 func (v *Verifier) IsID(id string) bool {
-	return len(id) == idLetters && id == withCheck(v.key, id[:idLetters-checkLetters])
+	return len(id) == idLetters && slices.ContainsFunc(v.keys, func(key ed25519.PublicKey) bool {
+		return id == withCheck(key, id[:idLetters-checkLetters])
+	})
 }

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -26,15 +28,20 @@ const (
 	Admin Right = "admin"
 )
 
-// maxPrefixBytes is the length of the longest key.
-const maxPrefixBytes = 1024
+const (
+	// maxPrefixBytes is the length of the longest key.
+	maxPrefixBytes = 1024
+	// maxNameBytes keeps authors small, since every version stores one.
+	maxNameBytes = 64
+)
 
 // A Grant is what a token allows its bearer to do.
 type Grant struct {
-	ID      string // names the token in a revocation
-	Rights  []Right
-	Prefix  string    // only keys that start with this; empty for all
-	Expires time.Time // zero for never
+	ID      string    `json:"id"`             // names the token in a revocation
+	Name    string    `json:"name,omitempty"` // of its holder, shown as the author of its writes
+	Rights  []Right   `json:"rights"`
+	Prefix  string    `json:"prefix,omitempty"` // only keys that start with this; empty for all
+	Expires time.Time `json:"expires,omitzero"` // zero for never
 }
 
 // NewGrant returns a grant of the given rights, under a fresh id of the cluster that has that token key.
@@ -59,6 +66,8 @@ func (g *Grant) validate() error {
 	switch {
 	case g.ID == "":
 		return errors.New("a token needs an id")
+	case len(g.Name) > maxNameBytes || !utf8.ValidString(g.Name) || strings.ContainsFunc(g.Name, unicode.IsControl):
+		return fmt.Errorf("a token's name must be at most %d bytes of UTF-8, with no control characters", maxNameBytes)
 	case len(g.Rights) == 0:
 		return errors.New("a token needs at least one of the rights read, write and admin")
 	case len(g.Prefix) > maxPrefixBytes:
@@ -83,7 +92,7 @@ type claims struct {
 }
 
 func (c *claims) grant() *Grant {
-	g := &Grant{ID: c.ID, Rights: c.Rights, Prefix: c.Prefix}
+	g := &Grant{ID: c.ID, Name: c.Subject, Rights: c.Rights, Prefix: c.Prefix}
 	if c.ExpiresAt != nil {
 		g.Expires = c.ExpiresAt.Time
 	}
@@ -95,7 +104,7 @@ func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
 	if err := g.validate(); err != nil {
 		return "", err
 	}
-	c := claims{RegisteredClaims: jwt.RegisteredClaims{ID: g.ID}, Rights: g.Rights, Prefix: g.Prefix}
+	c := claims{RegisteredClaims: jwt.RegisteredClaims{ID: g.ID, Subject: g.Name}, Rights: g.Rights, Prefix: g.Prefix}
 	if !g.Expires.IsZero() {
 		c.ExpiresAt = jwt.NewNumericDate(g.Expires)
 	}

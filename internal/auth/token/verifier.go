@@ -28,16 +28,17 @@ const (
 // A Verifier checks tokens. It remembers the genuine ones, because a signature
 // check costs more than the read that it guards. It is safe for concurrent use.
 type Verifier struct {
-	key     ed25519.PublicKey
+	keys    []ed25519.PublicKey
 	parser  *jwt.Parser
 	genuine *lru.Cache[string, *Grant]
 }
 
-// NewVerifier returns a verifier of the tokens signed by key's private half.
-func NewVerifier(key ed25519.PublicKey) *Verifier {
+// NewVerifier returns a verifier of the tokens signed by the private half of any of the keys.
+// There are two while the key is being rotated.
+func NewVerifier(keys ...ed25519.PublicKey) *Verifier {
 	genuine, _ := lru.New[string, *Grant](cachedTokens) // fails only for a size below one
 	return &Verifier{
-		key:     key,
+		keys:    keys,
 		genuine: genuine,
 		parser: jwt.NewParser(
 			jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
@@ -67,12 +68,12 @@ func (v *Verifier) parse(text string) *Grant {
 	if len(text) > maxTokenBytes || strings.ContainsAny(text, "\r\n") {
 		return nil
 	}
-	var c claims
-	if _, err := v.parser.ParseWithClaims(text, &c, func(*jwt.Token) (any, error) { return v.key, nil }); err != nil {
-		return nil
-	}
-	if g := c.grant(); g.validate() == nil {
-		return g
+	for _, key := range v.keys {
+		var c claims
+		_, err := v.parser.ParseWithClaims(text, &c, func(*jwt.Token) (any, error) { return key, nil })
+		if g := c.grant(); err == nil && g.validate() == nil {
+			return g
+		}
 	}
 	return nil
 }

@@ -182,8 +182,12 @@ func certificate(f Facts) *Condition {
 	} else if left < certificateCritical {
 		severity = Critical
 	}
-	return &Condition{"certificate_expiring", severity, "this member's certificate is valid until " + f.CertificateExpiry.UTC().Format(time.DateOnly),
-		"after that its peers refuse it", "run depot member renew; no restart is needed"}
+	day := f.CertificateExpiry.UTC().Format(time.DateOnly)
+	problem, consequence := "this member's certificate is valid until "+day, "after that its peers refuse it"
+	if left <= 0 {
+		problem, consequence = "this member's certificate expired on "+day, "its peers refuse new links, so edits made here may reach nobody"
+	}
+	return &Condition{"certificate_expiring", severity, problem, consequence, "run depot member renew; no restart is needed"}
 }
 
 func otherProtocol(f Facts) *Condition {

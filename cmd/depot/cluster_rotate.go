@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"path/filepath"
+
+	"depotledger.example/depot/internal/auth/identity"
+)
+
+type clusterRotateCmd struct {
+	Finish bool `help:"Stop trusting the old keys. Do this once every member has its identity from the first step."`
+	authorityDir
+}
+
+func (*clusterRotateCmd) Help() string {
+	return help("Needs no network, and stops no depot. It has two steps, and after each you copy DIR/NAME/identity to each "+
+		"member's machine and restart that member, in any order and at any pace. After the first, members trust the old keys "+
+		"and the new. After --finish they trust only the new.",
+		"depot cluster rotate --cluster ./hollin",
+		"depot cluster rotate --cluster ./hollin --finish")
+}
+
+func (c *clusterRotateCmd) Run(t *terminal) error {
+	if _, err := c.load(); err != nil {
+		return err
+	}
+	identities := c.member("NAME").identity()
+	if !c.Finish {
+		if err := identity.BeginRotation(c.Cluster); err != nil {
+			return err
+		}
+		t.printf("made new keys. Next:\n\n"+
+			"  1. Copy each %s to its machine, and restart that member.\n"+
+			"  2. Give clients %s, and new tokens from depot token create.\n"+
+			"  3. When every member has restarted, run: depot cluster rotate --finish\n",
+			identities, filepath.Join(c.Cluster, identity.AdminDir, "ca.crt"))
+		return nil
+	}
+	if err := identity.FinishRotation(c.Cluster); errors.Is(err, identity.ErrNotRotating) {
+		return &failure{err: err, code: exitFailed, try: "depot cluster rotate, without --finish"}
+	} else if err != nil {
+		return err
+	}
+	t.printf("dropped the old keys. Copy each %s to its machine again, and restart that member: it then refuses them.\n", identities)
+	return nil
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/token"
+)
+
+type tokenListCmd struct{ remote }
+
+func (*tokenListCmd) Help() string {
+	return help("Lists the tokens that were made with the authority in --cluster, and asks the member at --url which are revoked.",
+		"depot token list --cluster ./hollin")
+}
+
+// A listedToken is a grant, and whether it still works.
+type listedToken struct {
+	token.Grant
+	// State is "active", "expired" or "revoked". It is "retiring" for a token of a key that
+	// is being rotated out, and "unchecked" if no member said whether it is revoked.
+	State string `json:"state"`
+}
+
+func (c *tokenListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	authority, err := c.load()
+	if err != nil {
+		return err
+	}
+	current, old, err := authority.Grants()
+	if err != nil {
+		return err
+	}
+	revoked, unanswered := depot.Revocations(ctx)
+	if unanswered != nil {
+		t.notef("cannot tell which are revoked: %v", unanswered)
+	}
+	var tokens []listedToken
+	for i, g := range slices.Concat(old, current) {
+		state := "active"
+		switch {
+		case slices.Contains(revoked, g.ID):
+			state = "revoked"
+		case g.Expired(time.Now()):
+			state = "expired"
+		case unanswered != nil:
+			state = "unchecked"
+		case i < len(old):
+			state = "retiring"
+		}
+		tokens = append(tokens, listedToken{g, state})
+	}
+	if c.JSON {
+		return t.json(map[string]any{"tokens": tokens})
+	}
+	return printTokens(t, tokens)
+}
+
+func printTokens(t *terminal, tokens []listedToken) error {
+	table := t.table()
+	fmt.Fprintln(table, "ID\tNAME\tRIGHTS\tPREFIX\tEXPIRES\tSTATE")
+	for _, listed := range tokens {
+		var rights []string
+		for _, right := range listed.Rights {
+			rights = append(rights, string(right))
+		}
+		expires := "never"
+		if !listed.Expires.IsZero() {
+			expires = timestamp(listed.Expires)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", listed.ID, cmp.Or(listed.Name, "-"), strings.Join(rights, ","),
+			cmp.Or(listed.Prefix, "-"), expires, listed.State)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,70 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"depotledger.example/depot/internal/auth/token"
+)
+
+// briefLife is how long a token from BriefToken lasts. It allows for a member's clock being a little fast.
+const briefLife = 5 * time.Minute
+
+// NewGrant returns a grant of the given rights, under a fresh id that this cluster can revoke.
+func (a *Authority) NewGrant(rights ...token.Right) token.Grant {
+	return token.NewGrant(a.tokenKey.Public().(ed25519.PublicKey), rights...)
+}
+
+// Token returns a bearer token for the grant, valid at every member. The grant is
+// first added to the authority's list, so that no token exists that cannot be revoked.
+func (a *Authority) Token(g token.Grant) (string, error) {
+	text, err := token.Sign(a.tokenKey, g)
+	if err != nil {
+		return "", err
+	}
+	list, err := os.OpenFile(filepath.Join(a.dir, grantsFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, secret)
+	if err == nil {
+		err = errors.Join(json.NewEncoder(list).Encode(g), list.Sync(), list.Close())
+	}
+	if err != nil {
+		return "", fmt.Errorf("record the token: %w", err)
+	}
+	return text, nil
+}
+
+// BriefToken returns a token with every right that soon expires, and is not listed.
+// It spares an operator showing a depot a token that is worth stealing.
+func (a *Authority) BriefToken(name string) (string, error) {
+	if a.previous != nil {
+		a = a.previous // which every member accepts, whether or not it has its new identity
+	}
+	g := a.NewGrant(token.Admin)
+	g.Name, g.Expires = name, time.Now().Add(briefLife)
+	return token.Sign(a.tokenKey, g)
+}
+
+// Grants returns the tokens that Token has made, oldest first: current ones, and
+// during a rotation those of the old key, which stop working when it is finished.
+func (a *Authority) Grants() (current, old []token.Grant, err error) {
+	if a.previous != nil {
+		if old, _, err = a.previous.Grants(); err != nil {
+			return nil, nil, err
+		}
+	}
+	path := filepath.Join(a.dir, grantsFile)
+	text, err := os.ReadFile(path)
+	for line := range bytes.Lines(text) {
+		var g token.Grant
+		if json.Unmarshal(line, &g) != nil {
+			return nil, nil, fmt.Errorf("line %d of %s is damaged", len(current)+1, path)
+		}
+		current = append(current, g)
+	}
+	return current, old, err
+}
