@@ -54,8 +54,7 @@ func (w *ColumnWriter) Add(d Delta) {
 	for _, v := range d.Lacked {
 		w.dot(v.Dot)
 		w.dots(v.Ancestors)
-		step := v.Time - w.time
-		w.Numbers, w.time = codec.AppendUint(w.Numbers, uint64(step<<1^step>>63)), v.Time // the sign goes last
+		w.Numbers, w.time = codec.AppendInt(w.Numbers, v.Time-w.time), v.Time
 		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
 		w.Shapes, w.Values = codec.AppendBytes(v.appendState(w.Shapes), v.Author), append(w.Values, v.Value...)
 	}
@@ -137,8 +136,8 @@ func (r *columnReader) version() Version {
 	v := Version{Dot: r.dot(), Ancestors: r.dots()}
 	v.readState(r.shapes)
 	v.Author = readAuthor(r.shapes)
-	step, length := r.numbers.Uint(), r.numbers.Uint()
-	if r.time += int64(step>>1) ^ -int64(step&1); length > uint64(len(r.values)) {
+	step, length := r.numbers.Int(), r.numbers.Uint()
+	if r.time += step; length > uint64(len(r.values)) {
 		r.shapes.Fail()
 		return v
 	}

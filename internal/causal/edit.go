@@ -142,17 +142,15 @@ func (e Edit) append(b []byte) []byte {
 	return codec.AppendBytes(codec.AppendBytes(b, e.Key), e.Value)
 }
 
-func readEdit(r *codec.Reader) Edit {
-	e := Edit{
-		Replaces:  codec.ReadList(r, dotBytes+1, readReplaced),
-		Tombstone: r.Bool(),
-		Key:       string(r.Bytes()),
-		Value:     r.Bytes(),
+func (e *Edit) read(r *codec.Reader) {
+	n := r.Count(dotBytes + 1)
+	e.Replaces = slices.Grow(e.Replaces, n)
+	for range n {
+		e.Replaces = append(e.Replaces, readReplaced(r))
 	}
-	if e.Key == "" {
+	if e.Tombstone, e.Key, e.Value = r.Bool(), string(r.Bytes()), r.Bytes(); e.Key == "" {
 		r.Fail()
 	}
-	return e
 }
 
 // Append appends the batch's encoding to buf.
@@ -197,14 +195,44 @@ func readAuthor(r *codec.Reader) []byte {
 const editBytes = 5
 
 // ParseBatch reads what Batch.Append wrote. The values alias data.
-func ParseBatch(data []byte) (Batch, error) {
-	r := codec.NewReader(data)
-	b := readHeader(r)
-	b.Edits = codec.ReadList(r, editBytes, readEdit)
-	if len(b.Edits) == 0 || !b.Original(len(b.Edits)-1).valid() { // no record could hold that dot
+func ParseBatch(data []byte) (b Batch, err error) {
+	err = b.Parse(data)
+	return b, err
+}
+
+// Parse is ParseBatch into a batch that is zero, or has been Reset.
+func (b *Batch) Parse(data []byte) error {
+	r, edits := codec.NewReader(data), b.Edits
+	*b = readHeader(r)
+	n := r.Count(editBytes)
+	b.Edits = slices.Grow(edits, n)
+	for range n {
+		b.AddEdit().read(r)
+	}
+	if n == 0 || !b.Original(n-1).valid() { // no record could hold that dot
 		r.Fail()
 	}
-	return b, r.Done()
+	return r.Done()
+}
+
+// Reset empties b. It keeps the memory of a few edits for Parse and AddEdit, and none that it only aliased.
+func (b *Batch) Reset() {
+	const keptMax = 64
+	for i := range b.Edits {
+		e := &b.Edits[i]
+		if *e = (Edit{Replaces: e.Replaces[:0]}); cap(e.Replaces) > keptMax {
+			e.Replaces = nil
+		}
+	}
+	if *b = (Batch{Edits: b.Edits[:0]}); cap(b.Edits) > keptMax {
+		b.Edits = nil
+	}
+}
+
+// AddEdit adds an empty edit to a batch that is being filled, and returns it.
+func (b *Batch) AddEdit() *Edit {
+	b.Edits = slices.Grow(b.Edits, 1)[:len(b.Edits)+1]
+	return &b.Edits[len(b.Edits)-1]
 }
 
 // BatchSpan reads only the first dot and the number of edits of an encoded batch.
@@ -215,22 +243,4 @@ func BatchSpan(data []byte) (first Dot, edits int, err error) {
 		return Dot{}, 0, codec.ErrMalformed
 	}
 	return first, edits, nil
-}
-
-// CutBatch returns the encoded batch that data starts with, and what follows it.
-func CutBatch(data []byte) (batch, rest []byte, err error) {
-	r := codec.NewReader(data)
-	_, edits := readHeader(r), r.Count(editBytes)
-	for range edits {
-		for range r.Count(dotBytes + 1) {
-			readReplaced(r)
-		}
-		if _, key, _ := r.Bool(), r.Bytes(), r.Bytes(); len(key) == 0 {
-			r.Fail()
-		}
-	}
-	if edits == 0 || r.Failed() {
-		return nil, nil, codec.ErrMalformed
-	}
-	return slices.Clip(data[:len(data)-len(r.Rest())]), r.Rest(), nil
 }

@@ -16,6 +16,9 @@ func AppendUint[N ~int | ~int64 | ~uint8 | ~uint32 | ~uint64](b []byte, n N) []b
 	return binary.AppendUvarint(b, uint64(n))
 }
 
+// AppendInt is AppendUint for a number that may be a little below zero.
+func AppendInt(b []byte, n int64) []byte { return binary.AppendVarint(b, n) }
+
 // AppendFixed appends n in eight bytes, which sort as n does.
 func AppendFixed(b []byte, n uint64) []byte { return binary.BigEndian.AppendUint64(b, n) }
 
@@ -57,16 +60,22 @@ func (r *Reader) Uint() uint64 {
 	return n
 }
 
+// Int reads what AppendInt wrote.
+func (r *Reader) Int() int64 {
+	n := r.Uint()
+	return int64(n>>1) ^ -int64(n&1)
+}
+
 // Fixed reads what AppendFixed wrote.
 func (r *Reader) Fixed() uint64 {
-	if b := r.take(8); b != nil {
+	if b := r.Take(8); b != nil {
 		return binary.BigEndian.Uint64(b)
 	}
 	return 0
 }
 
 // Bytes reads what AppendBytes wrote, without copying it.
-func (r *Reader) Bytes() []byte { return r.take(r.Uint()) }
+func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
 
 // Bool reads what AppendBool wrote.
 func (r *Reader) Bool() bool { return r.Uint() != 0 }
@@ -104,7 +113,8 @@ func (r *Reader) Done() error {
 	return nil
 }
 
-func (r *Reader) take(n uint64) []byte {
+// Take reads n bytes, without copying them.
+func (r *Reader) Take(n uint64) []byte {
 	if n > uint64(len(r.rest)) {
 		r.Fail()
 		return nil

@@ -205,7 +205,7 @@ func (s *Stage) openChunk() (err error) {
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
 		return s.r.explain(err)
 	}
-	s.table, err = s.r.store.NewTable(s.chunkPath(s.Chunks, "sst"), s.Offer.Bytes)
+	s.table, err = s.r.store.NewTable(s.chunkPath(s.Chunks, "sst"))
 	return err
 }
 

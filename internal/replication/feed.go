@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -46,6 +46,7 @@ func (o *orders) set(m causal.MemberID, has causal.Clock) {
 type feed struct {
 	replica *replica.Replica
 	cursor  *wal.Cursor
+	encoder frame.Encoder
 	members map[causal.MemberID]bool
 	has     causal.Clock // what the peer has of those members, or has been sent
 	paused  bool
@@ -135,15 +136,15 @@ func (f *feed) next(frame []byte) (_ []byte, more bool, err error) {
 				frame = f.appendSynced(frame)
 			}
 		} else {
-			frame = codec.AppendBytes(frame, e.Batch)
+			frame = f.encoder.Append(frame, e.Batch)
 		}
 	}
 	return f.appendSynced(frame), true, nil
 }
 
-// send sends the frame that next returned, and spoils it.
+// send sends the frame that next returned.
 func (f *feed) send(conn *transport.Conn, frame []byte) error {
-	conn.QueueRecords(kindEdits, frameOfEdits(frame))
+	conn.Queue(kindEdits, frame)
 	return conn.Flush()
 }
 
@@ -153,7 +154,7 @@ func (f *feed) appendSynced(frame []byte) []byte {
 	}
 	synced, n := f.replica.Log().Synced(), 0
 	for ; n < len(f.unsynced) && f.unsynced[n].Position <= synced && len(frame) < editsBytesMax; n++ {
-		frame = codec.AppendBytes(frame, f.unsynced[n].Batch)
+		frame = f.encoder.Append(frame, f.unsynced[n].Batch)
 	}
 	f.unsynced = slices.Delete(f.unsynced, 0, n)
 	return frame

@@ -102,7 +102,7 @@ func (g *Gossip) sendParts(ctx context.Context, conn *transport.Conn, snapshot *
 		g.Counters.RecordsRead.Add(uint64(part.Read))
 		g.Counters.RecordsSent.Add(uint64(part.Sent))
 		frame = appendPart(frame[:0], part)
-		conn.QueueRecords(kindValues, part.Deltas.Values)
+		conn.Queue(kindValues, part.Deltas.Values)
 		conn.Queue(kindPart, frame)
 		return e.flush(ctx)
 	})

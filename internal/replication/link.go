@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/signal"
@@ -29,6 +30,7 @@ type link struct {
 	address string
 	// The writer owns one, and the reader the other.
 	clocksSent, clocksHeard causal.Abridger
+	decoder                 frame.Decoder // the reader's
 	batches                 atomic.Uint64 // heard since noteSteady
 
 	// All below is guarded by Gossip.mu.
@@ -150,7 +152,7 @@ func (g *Gossip) readLink(l *link) error {
 }
 
 func (g *Gossip) hearEdits(l *link, payload []byte) error {
-	batches, err := parseEdits(payload)
+	batches, err := l.decoder.Batches(payload)
 	if err != nil || g.refuses(l.peer) {
 		return err
 	}

@@ -12,10 +12,10 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/lab/records"
+	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/transport"
 )
@@ -77,6 +77,7 @@ type standIns struct {
 }
 
 type standIn struct {
+	encoder frame.Encoder
 	conn    *transport.Conn
 	clocks  causal.Abridger
 	delayed [][]byte // a frame for each tick; links differ in delay, so that some edits must be parked
@@ -126,10 +127,10 @@ func (s *standIns) second(b *testing.B) {
 		frames := make([][]byte, len(s.links))
 		for range standInRate / standInTicks {
 			i := rand.IntN(len(s.origins))
-			frames[i%len(frames)] = codec.AppendBytes(frames[i%len(frames)], s.edit(s.origins[i]))
+			frames[i%len(frames)] = s.links[i%len(frames)].encoder.Append(frames[i%len(frames)], s.edit(s.origins[i]))
 		}
 		for i, l := range s.links {
-			must(b, l.conn.Send(kindEdits, frameOfEdits(l.delayed[0])))
+			must(b, l.conn.Send(kindEdits, l.delayed[0]))
 			l.delayed = append(l.delayed[1:], frames[i])
 		}
 	}

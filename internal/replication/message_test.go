@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/stability"
 )
@@ -22,13 +21,6 @@ var reencoders = map[byte]func([]byte) ([]byte, error){
 	kindAsk:    func(b []byte) ([]byte, error) { a, after, err := parseAsk(b); return appendAsk(nil, a, after), err },
 	kindOffer:  func(b []byte) ([]byte, error) { o, err := parseOffer(b); return appendOffer(nil, o), err },
 	kindPart:   func(b []byte) ([]byte, error) { p, err := parsePart(b); return appendPart(nil, p), err },
-	kindEdits: func(b []byte) (frame []byte, err error) {
-		batches, err := parseEdits(b)
-		for _, batch := range batches {
-			frame = codec.AppendBytes(frame, batch)
-		}
-		return frameOfEdits(frame), err
-	},
 }
 
 func samples() map[byte][]byte {
@@ -39,14 +31,12 @@ func samples() map[byte][]byte {
 		distances: []distance{{4, 2}}, unsubscribe: []causal.MemberID{5}, subscribe: []subscription{{6, stamp}},
 		reports: []stability.Report{{Member: 7, Stamp: stamp, Claims: claims}, {Member: 8, Stamp: stamp}},
 	}
-	batch := causal.Batch{First: causal.Dot{Origin: 1, Counter: 1}, Edits: []causal.Edit{{Key: "k"}}}
 	return map[byte][]byte{
 		kindNews:   n.append(nil, new(causal.Abridger)),
 		kindReplay: replayRequest{has: lower, until: clock, follow: true}.append(nil),
 		kindAsk:    appendAsk(nil, replica.Ask{Clock: clock, Listed: []string{"k"}, Full: true}, "after"),
 		kindOffer:  appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Copies: causal.Copies{{Origin: 7, Of: causal.Dot{Origin: 8, Counter: 9}}}, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
 		kindPart:   appendPart(nil, replica.Part{Deltas: causal.Columns{Shapes: []byte("shapes"), Numbers: []byte("numbers")}, Through: "k", Last: true, Read: 2, Sent: 1}),
-		kindEdits:  batch.Append(nil),
 	}
 }
 
@@ -63,7 +53,6 @@ func TestEveryMessageReadsBackWholeAndNeverInPart(t *testing.T) {
 	}
 }
 
-// Zeros compress to nothing, so such a frame is free to send.
 func TestAFrameOfZerosCostsNoMemoryToRefuse(t *testing.T) {
 	zeros := make([]byte, 4<<20)
 	for kind, reencode := range reencoders {

@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/frame"
 )
 
 // replay asks a peer for what this member lacks of until, or of all that the
@@ -41,6 +42,7 @@ func (g *Gossip) fetch(ctx context.Context, from causal.MemberID, request func()
 		return err
 	}
 	defer hangUp()
+	var decoder frame.Decoder
 	for counted := uint64(0); ; {
 		kind, payload, err := receive(conn, frameBytesMax)
 		received := conn.Traffic().Received.Load()
@@ -51,7 +53,7 @@ func (g *Gossip) fetch(ctx context.Context, from causal.MemberID, request func()
 		} else if kind != kindEdits {
 			return unexpected(kind)
 		}
-		batches, err := parseEdits(payload)
+		batches, err := decoder.Batches(payload)
 		if err != nil {
 			return err
 		}

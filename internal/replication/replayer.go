@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/wal"
@@ -78,6 +78,7 @@ type replayer struct {
 	until causal.Clock
 	edits int // sent so far
 
+	encoder frame.Encoder
 	frame   []byte
 	lastOwn uint64 // the log position of this member's last edit in a frame
 	sentAt  time.Time
@@ -140,7 +141,7 @@ func (r *replayer) add(entries []wal.Entry) error {
 		if !r.wants(e) {
 			continue
 		}
-		if r.frame = codec.AppendBytes(r.frame, e.Batch); e.First.Origin.Member() == g.self {
+		if r.frame = r.encoder.Append(r.frame, e.Batch); e.First.Origin.Member() == g.self {
 			r.lastOwn = max(r.lastOwn, e.Position)
 		}
 		if len(r.frame) >= editsBytesMax {
@@ -157,7 +158,7 @@ func (r *replayer) sendFrame() error {
 	if err := r.g.Replica.Log().Sync(r.g.ctx, r.lastOwn); err != nil {
 		return err
 	}
-	r.conn.QueueRecords(kindEdits, frameOfEdits(r.frame))
+	r.conn.Queue(kindEdits, r.frame)
 	err := r.flush(r.g.ctx)
 	r.frame, r.sentAt = r.frame[:0], time.Now()
 	return err

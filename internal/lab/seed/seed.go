@@ -26,7 +26,6 @@ import (
 
 const (
 	tableRecords = 200_000 // about the size of the store's own tables
-	recordBytes  = 130     // about what one takes on the disk
 	storeMemory  = 8 << 20
 	writtenAt    = 1_798_761_600_000 // the start of 2027, in Unix milliseconds
 )
@@ -78,7 +77,7 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 }
 
 func writeTable(s *store.Store, path string, catalog records.Catalog, origin causal.Origin, first int) error {
-	table, err := s.NewTable(path, int64(catalog.Records)*recordBytes)
+	table, err := s.NewTable(path)
 	if err != nil {
 		return err
 	}

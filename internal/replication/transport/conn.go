@@ -9,81 +9,45 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/storage/dict"
+	"depotledger.example/depot/internal/codec"
 )
 
 // A Conn carries frames to and from one authenticated member. One goroutine may
 // send while another receives.
 //
-// A frame is its kind, its length, its length when compressed or else zero, and
-// its bytes.
+// A frame is its kind, its length and its bytes.
 type Conn struct {
 	Peer causal.MemberID
-	// Hurried is the sender's to set. It spends bytes to save CPU at both ends.
-	Hurried bool
 
 	wire   *wire
-	packer *packer
 	out    io.Writer
 	in     *bufio.Reader
-
-	// The sender's.
-	queued, packed []byte
-	phrasing       phrasing
-	// The receiver's.
-	arrived   []byte
-	heardBook dict.Book
+	queued []byte
 }
 
-func newConn(peer causal.MemberID, w *wire, secured io.ReadWriter, p *packer) *Conn {
-	return &Conn{Peer: peer, wire: w, packer: p, out: secured, in: bufio.NewReaderSize(secured, packBytesMin), phrasing: newPhrasing(&p.learner)}
+const (
+	// headerBytes is enough to read a header and a short frame at once. TLS has its own buffer.
+	headerBytes = 512
+	// bufferBytes is the most that a frame is given before its bytes arrive, and half of what a sender keeps.
+	bufferBytes = 128 << 10
+)
+
+func newConn(peer causal.MemberID, w *wire, secured io.ReadWriter) *Conn {
+	return &Conn{Peer: peer, wire: w, out: secured, in: bufio.NewReaderSize(secured, headerBytes)}
 }
 
-// Queue adds a frame to what the next Flush sends. The last kind, 255, is taken.
-func (c *Conn) Queue(kind byte, payload []byte) { c.queuePacked(kind, payload, c.pack(payload)) }
-
-// pack returns payload's compressed form, which lasts until the next call, or a short payload itself.
-func (c *Conn) pack(payload []byte) []byte {
-	switch {
-	case len(payload) < packBytesMin:
-		return payload
-	case c.Hurried && len(payload) <= hurriedBytesMax:
-		c.packed = packLightly(payload, c.packed[:0])
-	default:
-		c.packed = c.packer.encoder.EncodeAll(payload, c.packed[:0])
-	}
-	return c.packed
-}
-
-// QueueShared is Queue for a payload that other connections are about to send too.
-func (c *Conn) QueueShared(kind byte, payload []byte) {
-	c.packed = c.packer.packShared(payload, c.packed[:0])
-	c.queuePacked(kind, payload, c.packed)
-}
-
-// queuePacked queues packed in the payload's place, if it is shorter.
-func (c *Conn) queuePacked(kind byte, payload, packed []byte) {
-	c.queued = binary.AppendUvarint(append(c.queued, kind), uint64(len(payload)))
-	if len(packed) >= len(payload) {
-		c.queued = append(append(c.queued, 0), payload...)
-	} else {
-		c.queued = append(binary.AppendUvarint(c.queued, uint64(len(packed))), packed...)
-	}
+// Queue adds a frame to what the next Flush sends.
+func (c *Conn) Queue(kind byte, payload []byte) {
+	c.queued = codec.AppendBytes(append(c.queued, kind), payload)
 }
 
 // Flush sends the queued frames.
 func (c *Conn) Flush() error {
 	_, err := c.out.Write(c.queued)
-	c.queued, c.packed, c.phrasing.codes = reusable(c.queued), reusable(c.packed), reusable(c.phrasing.codes)
-	return err
-}
-
-// reusable empties a buffer, and lets go of one that a rare large frame grew.
-func reusable(buf []byte) []byte {
-	if cap(buf) > windowBytes {
-		return nil
+	if c.queued = c.queued[:0]; cap(c.queued) > 2*bufferBytes {
+		c.queued = nil
 	}
-	return buf[:0]
+	return err
 }
 
 // Send sends one frame at once.
@@ -95,16 +59,6 @@ func (c *Conn) Send(kind byte, payload []byte) error {
 // Receive returns the next frame, whose payload the caller may keep. A frame
 // over bytesMax is an error, and memory is spent only as its bytes arrive.
 func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
-	if kind, payload, err = c.receive(bytesMax); err != nil || kind != kindBook {
-		return kind, payload, err
-	}
-	if err := c.hearBook(payload); err != nil {
-		return 0, nil, err
-	}
-	return c.receive(bytesMax) // a book comes with the first frame that may need it
-}
-
-func (c *Conn) receive(bytesMax int) (kind byte, payload []byte, err error) {
 	if kind, err = c.in.ReadByte(); err != nil {
 		return 0, nil, err
 	}
@@ -112,35 +66,17 @@ func (c *Conn) receive(bytesMax int) (kind byte, payload []byte, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	packed, err := binary.ReadUvarint(c.in)
-	if err != nil {
-		return 0, nil, err
+	if length > uint64(bytesMax) {
+		return 0, nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", length, bytesMax)
 	}
-	if max(length, packed) > uint64(bytesMax) {
-		return 0, nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", max(length, packed), bytesMax)
-	}
-	if packed == 0 {
-		payload, err = c.read(nil, int(length))
-		return kind, payload, err
-	}
-	if c.arrived, err = c.read(c.arrived, int(packed)); err != nil {
-		return 0, nil, err
-	}
-	if c.arrived[0] == packedPhrases {
-		payload, err = c.unphrase(c.arrived[1:], int(length))
-	} else {
-		payload, err = c.packer.unpack(c.arrived, int(length))
-	}
-	if c.arrived = reusable(c.arrived); err != nil {
-		return 0, nil, err
-	}
-	return kind, payload, nil
+	payload, err = c.read(int(length))
+	return kind, payload, err
 }
 
-// read appends n bytes to buf, which grows only as they arrive.
-func (c *Conn) read(buf []byte, n int) ([]byte, error) {
+// read returns n bytes, in a buffer that grows only as they arrive.
+func (c *Conn) read(n int) (buf []byte, _ error) {
 	for n > 0 {
-		step := min(n, max(windowBytes, len(buf)))
+		step := min(n, max(bufferBytes, len(buf)))
 		buf = slices.Grow(buf, step)[:len(buf)+step]
 		if _, err := io.ReadFull(c.in, buf[len(buf)-step:]); err != nil {
 			return nil, err

@@ -45,9 +45,6 @@ type Endpoint struct {
 	ConnectTimeout, AnswerTimeout, Timeout time.Duration
 	Traffic                                Traffic
 
-	packing sync.Once
-	packer  *packer
-
 	answering, calling handshakes
 }
 
@@ -109,8 +106,7 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 		_ = socket.Close()
 		return nil, err
 	}
-	e.packing.Do(func() { e.packer = newPacker() })
-	return newConn(peer, w, secured, e.packer), nil
+	return newConn(peer, w, secured), nil
 }
 
 // refusedProtocol compares texts, since the type of an alert that was received is not exported.

@@ -1,5 +1,5 @@
 // Package transport connects members: which of them are neighbours, by which
-// neighbour each member's edits arrive, and the framed, compressed,
+// neighbour each member's edits arrive, and the framed,
 // authenticated connections between them. It does not know what is sent.
 package transport
 

@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -38,33 +37,12 @@ const (
 	tablesPerPartition, tableBytesMin = 8, 4 << 20
 	// smallSlackBytes is too little disk to be worth a compaction, or a partition.
 	smallSlackBytes = 8 << 20
-	// denseFrom is the size past which the page cache is worth more than the
-	// time that dense blocks take, and the memory that learning phrases does.
-	denseFrom = 1 << 30
-	// A small tree's blocks are quick to read. A large one's take less disk, and so
-	// more edits can gather before each compaction.
-	smallBlockBytes, largeBlockBytes = 4 << 10, 16 << 10
-	// bookFrom is the size at which a table repays the space of a book of phrases.
-	bookFrom = 512 << 10
+	// blockBytes is a page. The index, which stays in memory, takes about a 200th of that.
+	blockBytes = 4 << 10
 )
 
-// BaseStyle returns how to write tables that will be the bulk of a tree, which
-// they will make larger by about that many bytes.
-func (t *Tree) BaseStyle(added int64) sstable.Style {
-	if t.Size()+added >= cmp.Or(t.opts.denseFrom, denseFrom) {
-		return sstable.Style{Packing: sstable.Dense, BlockBytes: largeBlockBytes, Learner: &t.learner}
-	}
-	return sstable.Style{Packing: sstable.Quick, BlockBytes: smallBlockBytes}
-}
-
-// freshStyle returns how to write tables of about that many bytes over others.
-func (t *Tree) freshStyle(bytes int64) sstable.Style {
-	style := t.BaseStyle(0)
-	if style.Packing, style.Filtered = sstable.Quick, true; bytes < bookFrom {
-		style.Learner = nil
-	}
-	return style
-}
+// BaseStyle is how to write the tables that will be the bulk of a tree, and freshStyle those that lie over others.
+var BaseStyle, freshStyle = sstable.Style{BlockBytes: blockBytes}, sstable.Style{BlockBytes: blockBytes, Filtered: true}
 
 func (t *Tree) partitionBytesMax(v *version) int64 {
 	return max(t.opts.MemtableBytes/2, t.smallSlack(), max(v.baseBytes, v.freshBytes)/partitionsMin)
@@ -244,10 +222,10 @@ func (t *Tree) Compact(ctx context.Context) error {
 // compact needs t.compacting.
 func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
-	out := &output{tree: t, ctx: ctx, style: t.freshStyle(p.freshBytes), rest: t.compactionRest(p.pieces[first:], j.lasts)}
+	out := &output{tree: t, ctx: ctx, style: freshStyle, rest: t.compactionRest(p.pieces[first:], j.lasts)}
 	out.fold, out.tally = t.foldUnder(t.Note()), newestTally(p.pieces[first:])
 	if first == 0 {
-		out.style, out.bytesMax = t.BaseStyle(0), max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
+		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
 	}
 	if err := t.writeMerged(p.pieces[first:], first == 0, out); err != nil {
 		out.discard()

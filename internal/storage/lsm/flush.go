@@ -51,7 +51,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	}
 	view, v := t.frozen[0].view(&t.mu), t.use()
 	t.mu.Unlock()
-	out := &output{tree: t, ctx: t.ctx, style: t.freshStyle(view.memtable.bytes / int64(len(v.partitions))), rest: t.flushRest(view.memtable)}
+	out := &output{tree: t, ctx: t.ctx, style: freshStyle, rest: t.flushRest(view.memtable)}
 	out.fold, out.tally = t.foldUnder(view.memtable.note), t.tally(view.memtable.note)
 	err = t.writeMemtable(view, v, out)
 	if v.release(); err == nil && t.opts.BeforeFlushed != nil {

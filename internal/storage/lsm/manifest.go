@@ -17,7 +17,7 @@ import (
 const (
 	manifestName = "MANIFEST"
 	// manifestFormat must rise with that of the tables, or an older binary takes them for damage.
-	manifestFormat = 3
+	manifestFormat = 4
 )
 
 // A manifest is a version on the disk. Replacing it is the only way in which

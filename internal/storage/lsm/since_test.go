@@ -70,7 +70,7 @@ func TestNoEntrySeemsOlderThanItIs(t *testing.T) {
 }
 
 func TestOldEntriesStayOldThroughCompactionsAndRestarts(t *testing.T) {
-	const keys, edits, blockKeys = 20_000, 5, smallBlockBytes / 20
+	const keys, edits, blockKeys = 20_000, 5, blockBytes / 20
 	s := newSubject(t, tallied(vfstest.NewMem()), 1)
 	set := func(n int) {
 		s.want[string(key(n))] = fmt.Sprintf("%016x", s.random.Uint64())

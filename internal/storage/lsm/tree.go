@@ -19,7 +19,6 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/signal"
-	"depotledger.example/depot/internal/storage/dict"
 	"depotledger.example/depot/internal/storage/sstable"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -60,8 +59,6 @@ type Options struct {
 	Budget *budget.Budget
 	// OnFailure is told of the error after which nothing more is flushed.
 	OnFailure func(error)
-
-	denseFrom int64 // a test's, in place of the usual
 }
 
 // usualKeys guesses how many keys fill a memtable, for when the last was not full.
@@ -77,8 +74,7 @@ var errClosed = errors.New("the tree is closed")
 
 // A Tree is safe for concurrent use.
 type Tree struct {
-	opts    Options
-	learner dict.Learner // of a large tree's blocks
+	opts Options
 
 	// These are held across I/O, and are channels so that a wait can be given up.
 	compacting chan struct{} // to take pieces away or change partitions' bounds

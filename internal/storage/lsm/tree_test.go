@@ -108,7 +108,7 @@ func (s *subject) ingest(keys int) {
 	var paths []string
 	for n := s.random.IntN(keys); len(paths) < 3; {
 		paths = append(paths, fmt.Sprint("/staged", len(paths)))
-		w, err := sstable.Create(s.opts.FS, paths[len(paths)-1], sstable.Style{Packing: sstable.Dense, BlockBytes: largeBlockBytes})
+		w, err := sstable.Create(s.opts.FS, paths[len(paths)-1], BaseStyle)
 		must(s.t, err)
 		for range s.random.IntN(200) {
 			n += 1 + s.random.IntN(4)

@@ -3,9 +3,9 @@
 //
 // A file is a run of data blocks, a summary block, and four bytes each of the
 // table's Stamp, the summary's size and magic. The summary holds the first key, the number of
-// entries, an index of the blocks, a filter of the keys and perhaps a book of phrases.
+// entries, an index of the blocks and a filter of the keys.
 // It stays in memory, so finding a key takes one read, and not finding one
-// usually takes none.
+// usually takes none. Blocks are not compressed, since the values in them already are.
 package sstable
 
 import (
@@ -13,13 +13,8 @@ import (
 	"encoding/binary"
 )
 
-const (
-	// The last byte of magic is the format's version. A table with no book keeps the second.
-	magic, booklessMagic = "DST\x03", "DST\x02"
-	footerBytes          = 12
-	// The first format had no stamp. It is read as if that were zero.
-	unstampedMagic, stampBytes = "DST\x01", 4
-)
+// The last byte of magic is the format's version.
+const magic, footerBytes = "DST\x04", 12
 
 // An Entry is a key's value, or a change to whatever older tables hold for it.
 type Entry struct {

@@ -15,7 +15,6 @@ type Cursor struct {
 	valid        bool
 	err          error
 
-	plain  []byte
 	window []byte // of the file
 	offset int64  // of the window
 }
@@ -85,7 +84,7 @@ func (c *Cursor) sound() bool {
 	return c.err == nil
 }
 
-// load unpacks the block at which the index stands.
+// load reads the block at which the index stands.
 func (c *Cursor) load() bool {
 	x := parseExtent(c.index.Value)
 	if end := c.offset + int64(len(c.window)); x.offset < c.offset || x.offset+x.length > end {
@@ -98,11 +97,11 @@ func (c *Cursor) load() bool {
 		}
 		c.offset = x.offset
 	}
-	var intact bool
-	if c.plain, intact = c.table.unpack(c.plain, c.window[x.offset-c.offset:][:x.length], x.offset); !intact {
+	payload, intact := c.table.payload(c.window[x.offset-c.offset:][:x.length], x.offset)
+	if !intact {
 		c.err = c.table.damagedAt(x.offset)
 	}
-	c.block.start(c.plain)
+	c.block.start(payload)
 	c.block.Age = parseAge(c.index.Value)
 	return intact
 }

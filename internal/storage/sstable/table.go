@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/storage/dict"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -20,7 +19,6 @@ type Table struct {
 	filter          filter
 	index           index
 	first           []byte
-	book            dict.Book
 	file            vfs.File
 	path            string
 	size, dataBytes int64
@@ -54,27 +52,20 @@ func (t *Table) readSummary() error {
 	if err != nil {
 		return err
 	}
-	length, version := int64(binary.BigEndian.Uint32(footer[4:])), string(footer[8:])
-	switch t.dataBytes = t.size - footerBytes - length; version {
-	case magic, booklessMagic:
-		t.stamp = Stamp(binary.BigEndian.Uint32(footer))
-	case unstampedMagic:
-		t.dataBytes += stampBytes
-	default:
+	if string(footer[8:]) != magic {
 		return t.damagedAt(t.size - footerBytes)
 	}
+	length := int64(binary.BigEndian.Uint32(footer[4:]))
+	t.stamp, t.dataBytes = Stamp(binary.BigEndian.Uint32(footer)), t.size-footerBytes-length
 	block, err := t.read(nil, extent{t.dataBytes, length})
 	if err != nil {
 		return err
 	}
-	summary, intact := t.unpack(block, block, t.dataBytes)
+	summary, intact := t.payload(block, t.dataBytes)
 	r := codec.NewReader(summary)
 	t.first, t.count = bytes.Clone(r.Bytes()), r.Uint()
 	index, indexed := parseIndex(r.Bytes(), t.dataBytes)
 	t.index, t.filter = index, bytes.Clone(r.Bytes())
-	if version == magic {
-		t.book = dict.ReadBook(r)
-	}
 	if !intact || !indexed || r.Done() != nil || len(t.filter)%bucketBytes != 0 {
 		return t.damagedAt(t.dataBytes)
 	}

@@ -19,7 +19,7 @@ import (
 
 const path, blockBytes = "/1.sst", 8 << 10
 
-var filtered = Style{Packing: Quick, BlockBytes: blockBytes, Filtered: true}
+var filtered = Style{BlockBytes: blockBytes, Filtered: true}
 
 func must(t rapid.TB, err error) {
 	t.Helper()
@@ -61,7 +61,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 		}
 		slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Key, b.Key) })
 		entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) })
-		style := Style{Packing: rapid.SampledFrom([]Packing{Quick, Dense}).Draw(t, "packing"), BlockBytes: blockBytes, Filtered: rapid.Bool().Draw(t, "filtered")}
+		style := Style{BlockBytes: blockBytes, Filtered: rapid.Bool().Draw(t, "filtered")}
 		table, err := Open(write(t, style, entries), path)
 		must(t, err)
 		defer table.Close()
@@ -127,7 +127,7 @@ func TestAFilterPassesFewKeysThatItLacks(t *testing.T) {
 }
 
 func TestKeysOutOfOrderAreRefused(t *testing.T) {
-	w, err := Create(vfstest.NewMem(), path, Style{Packing: Quick, BlockBytes: blockBytes})
+	w, err := Create(vfstest.NewMem(), path, Style{BlockBytes: blockBytes})
 	must(t, errors.Join(err, w.Add(Entry{Key: []byte("b")})))
 	if w.Add(Entry{Key: []byte("b")}) == nil || w.Close() == nil {
 		t.Error("a key was taken twice")
@@ -183,7 +183,7 @@ func FuzzBlocks(f *testing.F) {
 	f.Add(appendEntry(nil, nil, Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
 	f.Fuzz(func(t *testing.T, block, moreIndex []byte) {
 		files := vfstest.NewMem()
-		w, err := Create(files, path, Style{Packing: Quick, BlockBytes: blockBytes})
+		w, err := Create(files, path, Style{BlockBytes: blockBytes})
 		must(t, errors.Join(err, w.Add(Entry{Key: []byte("k")})))
 		w.plain, w.index = slices.Clone(block), slices.Clone(moreIndex)
 		must(t, w.Close())
@@ -194,18 +194,17 @@ func FuzzBlocks(f *testing.F) {
 }
 
 func FuzzSummary(f *testing.F) {
-	p := packer{style: Style{Packing: Dense}}
-	block := p.append(nil, appendEntry(nil, nil, Entry{Key: []byte("k")}))
+	block := appendEntry(nil, nil, Entry{Key: []byte("k")})
 	index := appendEntry(nil, nil, Entry{Key: []byte("l"), Value: extent{0, int64(len(block) + checksumBytes)}.append(nil)})
 	summary := codec.AppendBytes(codec.AppendUint(codec.AppendBytes(nil, "k"), 1), index)
 	f.Add(block, codec.AppendBytes(summary, newFilter([]Hash{1})))
 	f.Fuzz(func(t *testing.T, packed, summary []byte) {
 		b := binary.BigEndian.AppendUint32(slices.Clone(packed), Stamp(0).checksum(packed, 0))
 		dataBytes := len(b)
-		b = append(append(b, byte(unpacked)), summary...)
+		b = append(b, summary...)
 		b = binary.BigEndian.AppendUint32(b, Stamp(0).checksum(b[dataBytes:], int64(dataBytes)))
 		files := vfstest.NewMem()
-		must(t, disk.WriteFile(files, path, append(binary.BigEndian.AppendUint32(b, uint32(len(b)-dataBytes)), unstampedMagic...)))
+		must(t, disk.WriteFile(files, path, append(binary.BigEndian.AppendUint64(b, uint64(len(b)-dataBytes)), magic...)))
 		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatal(err)
 		}

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/storage/dict"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -22,13 +21,10 @@ const (
 
 // A Style is how a table is written.
 type Style struct {
-	Packing Packing
-	// BlockBytes is about what a read must unpack. Half as much takes a tenth more disk.
+	// BlockBytes is about what finding a key must read and check.
 	BlockBytes int
 	// Filtered is for a table that will be asked for many keys that it lacks.
 	Filtered bool
-	// Learner, unless it is nil, is shown the blocks, and its book packs those that it suits.
-	Learner *dict.Learner
 }
 
 // A Writer makes a table. It remembers its first error, and Close returns it.
@@ -38,7 +34,6 @@ type Writer struct {
 	stamp Stamp
 	err   error
 
-	packer         packer
 	plain          []byte // the block being filled
 	age            uint64 // its least
 	unwritten      []byte
@@ -55,7 +50,7 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{file: vfs.WriteBehind(f, syncBytes), style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32), packer: newPacker(style)}, nil
+	return &Writer{file: vfs.WriteBehind(f, syncBytes), style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32)}, nil
 }
 
 // Add appends an entry. Keys must come in increasing order, and none is empty.
@@ -87,7 +82,7 @@ func (w *Writer) Add(e Entry) error {
 // endBlock needs a key that is above all of the block's.
 func (w *Writer) endBlock(above []byte) {
 	var encoded [3 * binary.MaxVarintLen64]byte
-	block := w.seal(w.packer.append(w.unwritten, w.plain)).append(encoded[:0])
+	block := w.seal(append(w.unwritten, w.plain...)).append(encoded[:0])
 	if w.age > 0 {
 		block = codec.AppendUint(block, w.age)
 	}
@@ -101,7 +96,7 @@ func (w *Writer) endBlock(above []byte) {
 	}
 }
 
-// seal adds a checksum to b, which is w.unwritten and then a packing and a payload.
+// seal adds a checksum to b, which is w.unwritten and then a block's payload.
 func (w *Writer) seal(b []byte) extent {
 	before := len(w.unwritten)
 	w.unwritten = binary.BigEndian.AppendUint32(b, w.stamp.checksum(b[before:], w.size))
@@ -125,15 +120,11 @@ func (w *Writer) Close() error {
 	if w.count > 0 {
 		w.endBlock(append(w.last, 0))
 	}
-	summary := codec.AppendUint(codec.AppendBytes(append(w.unwritten, byte(unpacked)), w.first), w.count)
+	summary := codec.AppendUint(codec.AppendBytes(w.unwritten, w.first), w.count)
 	summary = codec.AppendBytes(codec.AppendBytes(summary, w.index), newFilter(w.hashes))
-	version := booklessMagic
-	if book := w.packer.book(); book != nil {
-		summary, version = book.AppendBook(summary), magic
-	}
 	length := w.seal(summary).length
 	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.stamp))
-	w.unwritten = append(binary.BigEndian.AppendUint32(w.unwritten, uint32(length)), version...)
+	w.unwritten = append(binary.BigEndian.AppendUint32(w.unwritten, uint32(length)), magic...)
 	if w.write(); w.err == nil {
 		w.err = w.file.SyncData()
 	}

@@ -43,7 +43,7 @@ func TestAnIngestReachesAHotRecord(t *testing.T) {
 	heat(t, s, "k", 1, hotEntries)
 	must(t, s.Flush(t.Context()))
 	held(t, s, "k") // so that only the ingest comes between two reads
-	table, err := s.NewTable("/staged.sst", 0)
+	table, err := s.NewTable("/staged.sst")
 	must(t, err)
 	must(t, table.Change("k", change(9, 1, 2)))
 	must(t, table.Close())

@@ -16,10 +16,9 @@ type Table struct {
 	key, value []byte
 }
 
-// NewTable starts a table at path, which must be on the store's file system. It
-// is one of some that will take about totalBytes together.
-func (s *Store) NewTable(path string, totalBytes int64) (*Table, error) {
-	writer, err := sstable.Create(s.opts.FS, path, s.tree.BaseStyle(totalBytes))
+// NewTable starts a table at path, which must be on the store's file system.
+func (s *Store) NewTable(path string) (*Table, error) {
+	writer, err := sstable.Create(s.opts.FS, path, lsm.BaseStyle)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +39,7 @@ func (t *Table) Close() error { return t.writer.Close() }
 // overlap, and scratch is a free path beside them. No batch may be committed
 // meanwhile.
 func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, pending map[causal.Dot]causal.Pending) error {
-	t, err := s.NewTable(scratch, 0)
+	t, err := s.NewTable(scratch)
 	if err != nil {
 		return err
 	}

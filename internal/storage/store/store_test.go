@@ -137,7 +137,7 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		files := disktest.New()
 		s := open(t, files)
 		must(t, s.Flush(t.Context()))
-		table, err := s.NewTable("/staged.sst", 0)
+		table, err := s.NewTable("/staged.sst")
 		must(t, err)
 		must(t, errors.Join(table.Change("k", change(2)), table.Close()))
 		b := s.NewBatch()

@@ -1,0 +1,129 @@
+package frame
+
+import (
+	"encoding/binary"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// An Encoder makes frames. The zero value is ready.
+type Encoder struct {
+	past
+	sourceNumbers map[causal.Origin]int
+	authorNumbers map[string]int
+	batch         causal.Batch
+}
+
+// Append appends to a frame an encoded batch, which must have been parsed once, as those in a log have.
+func (e *Encoder) Append(frame, encoded []byte) []byte {
+	if e.sourceNumbers == nil || e.full() {
+		*e = Encoder{sourceNumbers: map[causal.Origin]int{}, authorNumbers: map[string]int{}}
+	}
+	b := &e.batch
+	if err := b.Parse(encoded); err != nil {
+		panic("send a batch that was never parsed: " + err.Error())
+	}
+	frame = e.appendHeader(frame, b)
+	for i := range b.Edits {
+		frame = e.appendEdit(frame, &b.Edits[i])
+	}
+	b.Reset()
+	return frame
+}
+
+func (e *Encoder) appendHeader(frame []byte, b *causal.Batch) []byte {
+	at := len(frame)
+	frame, number := e.appendOrigin(append(frame, 0), b.First.Origin, 0, 0)
+	last := e.sources[number-1]
+	now := source{origin: last.origin, next: b.Last().Counter + 1, time: b.Time, needs: b.Needs, author: last.author}
+	if b.First.Counter != last.next {
+		frame[at] |= batchJumps
+		frame = codec.AppendUint(frame, b.First.Counter)
+	}
+	frame = codec.AppendInt(frame, b.Time-last.time)
+	if b.IsCopy() {
+		frame[at] |= batchCopies
+		frame = e.appendDot(frame, b.Of, 0, 0)
+	}
+	if b.Needs != last.needs {
+		frame[at] |= batchNeeds
+		frame = e.appendDot(frame, b.Needs, 0, 0)
+	}
+	if e.author(last.author) != string(b.Author) {
+		frame[at] |= batchAuthor
+		frame, now.author = e.appendAuthor(frame, b.Author)
+	}
+	if len(b.Edits) > 1 {
+		frame[at] |= batchSeveral
+		frame = codec.AppendUint(frame, len(b.Edits))
+	}
+	e.sources[number-1] = now
+	return frame
+}
+
+// appendOrigin appends an origin's number, with some flags under it, or else 0 and the origin.
+func (e *Encoder) appendOrigin(frame []byte, o causal.Origin, flags uint64, flagBits int) (_ []byte, number int) {
+	number = e.sourceNumbers[o]
+	if frame = codec.AppendUint(frame, uint64(number)<<flagBits|flags); number > 0 {
+		return frame, number
+	}
+	e.sources = append(e.sources, source{origin: o})
+	e.sourceNumbers[o] = len(e.sources)
+	return codec.AppendFixed(frame, uint64(o)), len(e.sources)
+}
+
+func (e *Encoder) appendDot(frame []byte, d causal.Dot, flags uint64, flagBits int) []byte {
+	frame, _ = e.appendOrigin(frame, d.Origin, flags, flagBits)
+	return codec.AppendUint(frame, d.Counter)
+}
+
+// appendAuthor appends an author's number, or else 0 and the name.
+func (e *Encoder) appendAuthor(frame, author []byte) (_ []byte, number int) {
+	number = e.authorNumbers[string(author)]
+	if frame = codec.AppendUint(frame, number); number > 0 {
+		return frame, number
+	}
+	e.authors = append(e.authors, string(author))
+	e.authorNumbers[string(author)] = len(e.authors)
+	return codec.AppendBytes(frame, author), len(e.authors)
+}
+
+func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit) []byte {
+	value, sameHead := edit.Value, false
+	if len(value) >= headBytes {
+		if head := [headBytes]byte(value); head == e.head {
+			value, sameHead = value[headBytes:], true
+		} else {
+			e.head = head
+		}
+	}
+	flags := flag(edit.Tombstone, editTombstone) | flag(len(value) > 0, editValue) | flag(sameHead, editSameHead)
+	frame = e.appendKey(codec.AppendUint(frame, uint64(len(edit.Replaces))<<editFlagBits|flags), edit.Key)
+	for _, p := range edit.Replaces {
+		flags := flag(p.Unseen, replacedUnseen) | flag(p.Tombstone, replacedTombstone) | flag(p.Inherited, replacedInherited) | flag(p.Cut != "", replacedCut)
+		if frame = e.appendDot(frame, p.Dot, flags, replacedFlagBits); p.Cut != "" {
+			frame = codec.AppendBytes(frame, p.Cut)
+		}
+	}
+	if len(value) > 0 {
+		frame = codec.AppendBytes(frame, value)
+	}
+	return frame
+}
+
+// appendKey appends a key's length, a bit for each byte that is compared, and the
+// bytes that differ or are not compared. Keys of one kind differ only in their numbers.
+func (e *Encoder) appendKey(frame []byte, key string) []byte {
+	compared := min(len(key), len(e.key), maskedBytes)
+	var differing [maskedBytes + 1]byte
+	var mask uint64
+	n := 0
+	for i := range compared {
+		differs := flag(key[i] != e.key[i], 1)
+		differing[n], n, mask = key[i], n+int(differs), mask|differs<<i
+	}
+	frame, e.key = codec.AppendUint(frame, len(key)), key
+	frame = binary.LittleEndian.AppendUint64(frame, mask)[:len(frame)+(compared+7)/8]
+	return append(append(frame, differing[:n]...), key[compared:]...)
+}

@@ -1,0 +1,81 @@
+// Package frame codes the batches that go one way over one connection. Values
+// are in their envelopes already, and are copied. All else is coded against what
+// came before it on that connection, and takes about half of its bytes in the log.
+//
+// A frame is batches, end to end. An Encoder and its Decoder must see the same
+// frames in the same order, and neither is of use after an error.
+//
+//	batch     flags, origin, [counter], time step, [of], [needs], [author], [number of edits], edits
+//	edit      flags and number replaced, key, replaced dots, [value]
+//	replaced  origin and flags, counter, [cut]
+//
+// An origin or an author is spelt out once, and is a number from then on.
+package frame
+
+import "depotledger.example/depot/internal/causal"
+
+// A batch's flags say in what it differs from the last one of its origin, or from a single edit.
+const (
+	batchJumps = 1 << iota // its counter is not the next
+	batchCopies
+	batchNeeds
+	batchAuthor
+	batchSeveral
+)
+
+const (
+	editTombstone = 1 << iota
+	editValue
+	editSameHead
+	editFlagBits = iota
+)
+
+const (
+	replacedUnseen = 1 << iota
+	replacedTombstone
+	replacedInherited
+	replacedCut
+	replacedFlagBits = iota
+)
+
+const (
+	// namesMax bounds the origins, and the authors, that each end remembers between batches.
+	namesMax = 4096
+	// headBytes start a value. They are the same for all that use one dictionary.
+	headBytes = 5
+	// maskedBytes of a key are compared with those in the same places of the key before it.
+	maskedBytes = 64
+)
+
+// A source is an origin, and what its last batch had.
+type source struct {
+	origin causal.Origin
+	next   uint64
+	time   int64
+	needs  causal.Dot
+	author int // from 1, or 0 for none
+}
+
+// A past is what both ends remember.
+type past struct {
+	sources []source
+	authors []string
+	key     string
+	head    [headBytes]byte
+}
+
+func (p *past) full() bool { return max(len(p.sources), len(p.authors)) > namesMax }
+
+func flag(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+func (p *past) author(number int) string {
+	if number == 0 {
+		return ""
+	}
+	return p.authors[number-1]
+}
