@@ -193,7 +193,7 @@ func TestTwoBacklogsDoNotSlowEachOtherOnceWritesHaveStopped(t *testing.T) {
 func TestTheSecondOfTwoLongReplaysMovesToAnotherPeer(t *testing.T) {
 	t.Parallel()
 	// The rate is so low that neither replay is far ahead for having begun a round or two sooner.
-	sim.Run(t, sim.Config{Members: 4, Memory: 256 << 20, RepairRate: 4 << 10}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 4, Memory: 256 << 20, RepairRate: 48 << 10}, func(c *sim.Cluster) {
 		const missed, extra = 140_000, 5000 // the first is well past a replay's share
 		first, second, askers := c.Member("a"), c.Member("b"), c.Members[2:]
 		writeEmpty(first, "old/", missed+2*extra) // a smaller store would take a state delta
