@@ -31,6 +31,7 @@ const (
 	ErrContextRequired     Code = "context_required"
 	ErrSyncing             Code = "syncing"
 	ErrOverloaded          Code = "overloaded"
+	ErrDamaged             Code = "damaged"
 	ErrDiskFull            Code = "disk_full"
 	ErrDiskFailed          Code = "disk_failed"
 

@@ -39,6 +39,8 @@ type Status struct {
 
 	FullResyncs int64       `json:"full_resyncs"`
 	Repair      Repair      `json:"repair"`
+	Damage      Damage      `json:"damage"`
+	Scrub       Scrub       `json:"scrub"`
 	CatchUp     *CatchUp    `json:"catch_up"`
 	Conditions  []Condition `json:"conditions"`
 

@@ -22,6 +22,22 @@ groups:
           summary: "{{ $labels.instance }} answers writes with {{ $labels.code }}"
           action: Its crews cannot save. Make room on its disk, or replace the disk.
 
+      - alert: DepotDiskDamaged
+        expr: increase(depot_damage_found_total[1d]) > 0 or depot_damaged_ranges > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in its store"
+          action: It repairs that from its peers. Check that depot damage list is empty, and plan to replace its disk.
+
+      - alert: DepotScrubOverdue
+        expr: depot_scrub_age_seconds > 7 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not read its data through for a week"
+          action: Run depot scrub against it. If that never ends, it has no spare time or its disk is failing.
+
       - alert: DepotUnreachable
         expr: up{job="depot"} == 0
         for: 12h

@@ -56,7 +56,7 @@ var layers = [][]string{
 	{"storage/lsm"},
 	{"roster", "replication/stability", "storage/wal", "storage/store", "auth/seal"},
 	{"replica", "replication/standing", "auth/identity"},
-	{"replication/transport"},
+	{"replication/transport", "replication/ranges", "node/scrub"},
 	{"replication"},
 	{"node"},
 	{"api/metrics"},

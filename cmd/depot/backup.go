@@ -14,7 +14,7 @@ type backupCmd struct {
 }
 
 func (*backupCmd) Help() string {
-	return help("Takes a consistent copy of the member's replica, which goes on serving. The file appears only once "+
+	return help("Takes a consistent copy of the member's replica, which goes on serving. Every block is checked, and the file appears only once "+
 		"it is whole. It holds every record, unencrypted, and not the member's identity.",
 		"depot backup d001.tar",
 		"depot backup - | ssh vault 'cat > d001.tar'")

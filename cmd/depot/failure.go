@@ -55,6 +55,7 @@ var advice = []failure{
 	{client.ErrTooManySiblings, exitSiblings, "depot resolve KEY"},
 	{client.ErrSyncing, exitUnavailable, "depot status, which shows how far the copy has got"},
 	{client.ErrOverloaded, exitUnavailable, "again with a longer --retry-for"},
+	{client.ErrDamaged, exitUnavailable, "again in a moment, or another member's --url; depot status says how the repair stands"},
 	{client.ErrDiskFull, exitUnavailable, "freeing space on the member's disk; it then recovers by itself"},
 	{client.ErrDiskFailed, exitUnavailable, "depot status, and another member's --url meanwhile"},
 	{node.ErrForeignBackup, exitFailed, "another backup; to move records between clusters, depot export and depot import"},

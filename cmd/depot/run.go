@@ -30,6 +30,8 @@ type commands struct {
 
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show how a member is doing."`
 	Verify  verifyCmd  `cmd:"" group:"Operating" help:"Compare the contents of two replicas."`
+	Scrub   scrubCmd   `cmd:"" group:"Operating" help:"Have a member check all that it has stored."`
+	Damage  damageCmd  `cmd:"" group:"Operating" help:"List damaged keys, or accept their loss."`
 	Member  memberCmd  `cmd:"" group:"Operating" help:"List, add, move, remove and renew members."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"Create, list and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Copy a running member's replica to a file."`

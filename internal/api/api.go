@@ -26,6 +26,7 @@ import (
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // A Node is what the API needs of a [node.Node].
@@ -48,6 +49,9 @@ type Node interface {
 	RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error)
 	Revoke(ctx context.Context, tokenID string) error
 	Backup(context.Context, io.Writer) error
+	Scrub()
+	Damaged() []store.Range
+	AcceptLoss(ctx context.Context) ([]store.Range, error)
 }
 
 // Options configure New and Serve. Give both the same.

@@ -37,6 +37,7 @@ const (
 	internalError       code = "internal"
 	syncing             code = "syncing"
 	overloaded          code = "overloaded"
+	damaged             code = "damaged"
 	diskFull            code = "disk_full"
 	diskFailed          code = "disk_failed"
 )
@@ -57,7 +58,7 @@ var problems = []struct {
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember}},
 	{methodNotAllowed, 405, nil},
-	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken}},
+	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, node.ErrUnasked}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
 	{tooLarge, 413, nil},
@@ -65,6 +66,7 @@ var problems = []struct {
 	{contextRequired, 428, nil},
 	{syncing, 503, []error{node.ErrSyncing}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
+	{damaged, 503, []error{replica.ErrDamaged}},
 	{diskFull, 503, []error{replica.ErrDiskFull}},
 	{diskFailed, 503, []error{replica.ErrDiskFailed}},
 	{internalError, 500, nil},

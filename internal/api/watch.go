@@ -28,7 +28,7 @@ func (c *call) watch() error {
 	if err = cmp.Or(q.err, outside, err); err != nil {
 		return err
 	}
-	from, damaged := c.openSession(c.r.Header.Get("Last-Event-ID"))
+	from, garbled := c.openSession(c.r.Header.Get("Last-Event-ID"))
 	if !c.watchers.Take(1) {
 		return overloaded.with("too many watches are open")
 	}
@@ -44,7 +44,7 @@ func (c *call) watch() error {
 	defer s.end()
 	from = cmp.Or(from, at) // a client cut off before any reset must ask from the same place again
 	s.event("ready", from).raw("{}\n\n")
-	if damaged != nil { // nobody can tell what this client has missed
+	if garbled != nil { // nobody can tell what this client has missed
 		s.event("reset", from).raw("{}\n\n")
 	}
 	s.follow(watcher)

@@ -10,6 +10,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/replica"
@@ -34,53 +36,37 @@ var ErrForeignBackup = errors.New("the backup is of another cluster")
 
 var errNoBackup = errors.New("it is cut short, or is not a backup")
 
-// Backup writes a tar archive of the records as they are at one moment.
+// Backup writes a tar archive of the records as they are at one moment. It checks every
+// byte that it copies, and fails with replica.ErrDamaged unless the archive can be restored.
 func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 	r, err := n.admit(replica.Session{})
 	if err != nil {
 		return err
 	}
 	name := "backup-" + rand.Text()
-	dir, err := r.TakeSnapshot(ctx, name)
-	if err != nil {
+	if _, err := r.TakeSnapshot(ctx, name); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.DropSnapshot(name)) }()
-	files, err := n.opts.FS.List(dir)
+	snapshot, err := r.OpenSnapshot(name)
 	if err != nil {
 		return err
 	}
+	defer snapshot.Close()
 	archive := tar.NewWriter(w)
-	if err := archive.WriteHeader(&tar.Header{Name: backupOf + n.opts.Identity.Cluster(), Mode: 0o600}); err != nil {
+	begin := sync.OnceValue(func() error { // late, so that damage which is known already is a plain refusal
+		return archive.WriteHeader(&tar.Header{Name: backupOf + n.opts.Identity.Cluster(), Mode: 0o600})
+	})
+	err = snapshot.Export(func(file string, size int64) (io.Writer, error) {
+		return archive, errors.Join(begin(), archive.WriteHeader(&tar.Header{Name: path.Join(replica.StoreDir, file), Size: size, Mode: 0o600, ModTime: time.Now()}))
+	})
+	if err != nil {
 		return err
-	}
-	for _, file := range files {
-		if err := archiveFile(archive, n.opts.FS, dir, file); err != nil {
-			return err
-		}
 	}
 	if err := archive.WriteHeader(&tar.Header{Name: backupEnd, Mode: 0o600}); err != nil {
 		return err
 	}
 	return archive.Close()
-}
-
-func archiveFile(archive *tar.Writer, files vfs.FS, dir, name string) error {
-	f, err := files.Open(files.PathJoin(dir, name))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return err
-	}
-	header := &tar.Header{Name: path.Join(replica.StoreDir, name), Size: info.Size(), Mode: 0o600, ModTime: info.ModTime()}
-	if err := archive.WriteHeader(header); err != nil {
-		return err
-	}
-	_, err = io.Copy(archive, f)
-	return err
 }
 
 // Restore fills a member's empty data folder from a backup of any member of its

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/standing"
@@ -96,7 +97,7 @@ func replicaFolders(withStore bool) []string {
 }
 
 // condemn durably decides to set damaged folders aside. A store whose log is
-// damaged is only an old disk. A damaged store must be refilled from a peer.
+// damaged is only an old disk. A store that cannot be opened at all must be refilled from a peer.
 func (n *Node) condemn(damage error) error {
 	n.opts.Logger.Error("stored data is damaged, so the node will sync from a peer and keep its own edits that it can still read", "error", damage)
 	refill := errors.As(damage, new(replica.StoreDamage))
@@ -107,7 +108,7 @@ func (n *Node) condemn(damage error) error {
 	return n.standing.Save()
 }
 
-// clearFolder carries out condemn's decision. The log is kept for salvage.
+// clearFolder carries out condemn's decision. The log is kept for salvage, and the store for the operator.
 func (n *Node) clearFolder() error {
 	folders := n.standing.Get().Clear
 	if len(folders) == 0 {
@@ -115,6 +116,11 @@ func (n *Node) clearFolder() error {
 	}
 	if err := n.setLogAside(); err != nil {
 		return err
+	}
+	if slices.Contains(folders, replica.StoreDir) && n.standing.Get().Stale == standing.Damaged {
+		if err := n.setStoreAside(); err != nil {
+			return err
+		}
 	}
 	for _, name := range folders {
 		if err := disk.RemoveAll(n.opts.FS, n.path(name)); err != nil {

@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
+	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
@@ -43,6 +44,7 @@ type Node struct {
 	endpoint *transport.Endpoint
 	counters replication.Counters
 	budget   budget.Budget
+	repairs  ranges.Counters
 	written  atomic.Uint64
 
 	// run is replaced if the replica is found damaged. A closed one stays until

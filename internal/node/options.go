@@ -17,6 +17,9 @@ import (
 // DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
 const DefaultRepairRate = 7600 << 10
 
+// DefaultScrubInterval finds damage well within a week, though a pass is slow or is put off.
+const DefaultScrubInterval = 24 * time.Hour
+
 // Options says which member to run, and how.
 type Options struct {
 	Dir        string // the data folder
@@ -26,7 +29,8 @@ type Options struct {
 	GossipInterval, Retention time.Duration
 	Linger                    time.Duration // zero chooses by cluster size
 	LogLimit, Memory          int64
-	RepairRate                int64 // bytes a second; zero means DefaultRepairRate
+	RepairRate                int64         // bytes a second; zero means DefaultRepairRate
+	ScrubInterval             time.Duration // between two scrubs; zero means DefaultScrubInterval
 	budget.Machine
 	MaxSiblings int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
@@ -64,7 +68,7 @@ func (o Options) Check() error {
 
 // withDefaults fills in what was left unset.
 func (o Options) withDefaults() Options {
-	o.RepairRate = cmp.Or(o.RepairRate, DefaultRepairRate)
+	o.RepairRate, o.ScrubInterval = cmp.Or(o.RepairRate, DefaultRepairRate), cmp.Or(o.ScrubInterval, DefaultScrubInterval)
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}

@@ -19,6 +19,7 @@ type run struct {
 	replica *replica.Replica
 	gossip  *replication.Gossip
 	salvage salvage
+	upkeep  upkeep
 	closed  atomic.Bool
 }
 
@@ -60,6 +61,7 @@ func (n *Node) open(acceptStale bool) error {
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, AcceptStale: acceptStale,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, Salvaging: current.salvage.unfinished.Load,
 	}, ln)
+	n.startUpkeep(current)
 	n.run.Store(current)
 	return nil
 }
@@ -79,7 +81,10 @@ func (n *Node) openReplica() (*replica.Replica, error) {
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, Round: n.opts.GossipInterval,
 		Suspended: n.opts.Suspended, Began: n.standing.Get().Began, Budget: &n.budget,
 		OnFailure: func(error) { n.failure.Send() },
-		OnWrite:   func(edits int) { n.written.Add(uint64(edits)) },
+		OnDamage: func(err error) {
+			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)
+		},
+		OnWrite: func(edits int) { n.written.Add(uint64(edits)) },
 	})
 }
 
@@ -89,6 +94,7 @@ func (r *run) close() error {
 	}
 	// Gossip may be waiting for a disk that will never have room.
 	r.replica.Interrupt()
+	r.upkeep.close()
 	r.gossip.Close()
 	return r.replica.Close()
 }

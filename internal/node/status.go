@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/node/health"
+	"depotledger.example/depot/internal/node/scrub"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/transport"
 )
@@ -41,6 +42,8 @@ type Status struct {
 
 	FullResyncs uint64               `json:"full_resyncs"`
 	Repair      Repair               `json:"repair"`
+	Damage      DamageStatus         `json:"damage"`
+	Scrub       scrub.Status         `json:"scrub"`
 	CatchUp     *replication.CatchUp `json:"catch_up"`
 	Conditions  []health.Condition   `json:"conditions"`
 }
@@ -94,6 +97,7 @@ func (n *Node) Status() Status {
 		LogBytes: r.Log().Size(), StoreBytes: r.StoreBytes(), DiskFreeBytes: usage.AvailBytes,
 
 		FullResyncs: c.FullResyncs.Load(), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
+		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),
 		Repair: Repair{
 			Replays: c.Replays.Load(), ReplayEdits: c.ReplayEdits.Load(), ReplayBytes: c.ReplayBytes.Load(),
 			SpooledEdits: c.Spooled.Load(), LogEditsRead: c.LogEditsRead.Load(),
@@ -121,6 +125,8 @@ func (n *Node) facts(current *run, view replication.View) health.Facts {
 		Owing: members.Owing(view.Clock), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
+	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.storesSetAside()
+	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	if s := &current.salvage; s.unfinished.Load() && !s.urgent.Load() {
 		f.Salvaging, f.MayHoldOwn = true, current.gossip.MayHoldOwn()
 	}

@@ -67,6 +67,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 }
 
 func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.Effect) {
+	g.r.damage.observe(e.Key, effect)
 	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
 	for _, p := range effect.Pends {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // What a client can be told.
@@ -24,6 +26,8 @@ func (r *Replica) explain(err error) error {
 	switch {
 	case r.ctx.Err() != nil:
 		return context.Cause(r.ctx)
+	case store.IsHole(err):
+		return ErrDamaged // which must not name the range: a token may not see those keys
 	case errors.Is(err, context.DeadlineExceeded) && r.volume.Full():
 		return ErrDiskFull
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):

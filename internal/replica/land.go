@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -101,20 +103,23 @@ func (r *Replica) dequeueUnlanded() error {
 // midway, since the records could then show a value that has been replaced.
 func (r *Replica) land(tables []string, s StageState) error {
 	pending := map[causal.Dot]causal.Pending{}
+	joined := causal.History{Pending: maps.Clone(r.history.Pending)}
 	for _, p := range s.Pending {
-		pending[p.Dot] = r.history.Pend(p) // if the landing fails, so does the replica
+		pending[p.Dot] = joined.Pend(p)
 	}
 	r.landings.Add(1)
 	progress := store.Progress{Clock: s.Offer.Clock, Copies: s.Offer.Copies, Watermark: s.Offer.Watermark}
-	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "progress.sst"), progress, pending)
+	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "pending"), progress, pending, slices.Concat(s.Holes, s.Unread)...)
 	if err == nil {
+		r.history.Pending = joined.Pending
 		err = r.takeLanded(s.Offer)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, store.ErrUnwritten) {
 		r.fail(err)
 	} else {
 		r.landings.Add(1)
 	}
+	r.damage.changed.Send()
 	r.progressed.Send()
 	return err
 }

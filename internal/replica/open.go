@@ -37,6 +37,7 @@ func Open(opts Options) (*Replica, error) {
 		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.trimmer.init()
+	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
 	r.jumps = jumpWatch{began: time.Now(), offset: r.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
@@ -51,7 +52,7 @@ func Open(opts Options) (*Replica, error) {
 	return r, nil
 }
 
-// A StoreDamage is damage to the records, where the log alone may be sound.
+// A StoreDamage is the loss of the whole store, or of both its manifests. The log may be sound.
 type StoreDamage struct{ error }
 
 func (d StoreDamage) Unwrap() error { return d.error }
@@ -81,17 +82,16 @@ func (r *Replica) recover() error {
 	if err := r.drawRun(); err != nil {
 		return err
 	}
+	if _, err := r.CurrentRoster(r.ctx); err != nil { // before the flush, which then holds its copy
+		return err
+	}
 	if err := r.store.BeginRun(r.ctx, r.run, r.log.Head()); err != nil {
 		return err
 	}
 	if err := r.discardLandedStage(); err != nil {
 		return err
 	}
-	if err := r.dequeueUnlanded(); err != nil {
-		return blameStore(err)
-	}
-	_, err = r.CurrentRoster(r.ctx)
-	return err
+	return r.dequeueUnlanded()
 }
 
 func (r *Replica) openStore() (progress store.Progress, err error) {
@@ -107,7 +107,8 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 		BeforeFlushed: r.syncLogFirst,
 		Budget:        r.opts.Budget,
 		OnUntidy:      r.trimmer.tidySoon,
-		OnFailure:     func(err error) { r.fail(blameStore(err)) },
+		OnFailure:     r.fail,
+		OnDamage:      r.damage.note,
 	})
 	if err != nil {
 		return progress, err
@@ -197,6 +198,7 @@ func (r *Replica) replayLog() error {
 // keepHouse does the replica's background work until it closes or fails.
 func (r *Replica) keepHouse() {
 	r.users.Go(r.trim)
+	r.users.Go(r.damage.tend)
 	eraBegan := time.Now()
 	rest := restState{compacted: r.Clock().Total()}
 	for r.volume.KeepBallast(); signal.Sleep(r.ctx, r.opts.Round); r.volume.KeepBallast() {

@@ -23,7 +23,9 @@ func (r *Replica) reclaim(rest *restState) {
 	rest.rounds++
 	resting := rest.rounds >= roundsToRest && !r.volume.Full()
 	logBytes := r.log.Size()
-	r.log.Trim(stable, resting && allStable && logBytes > 0 && logBytes >= r.store.Size()/256)
+	if len(r.damage.Ranges()) == 0 { // or the log may have the only good copy of a write
+		r.log.Trim(stable, resting && allStable && logBytes > 0 && logBytes >= r.store.Size()/256)
+	}
 
 	if churn := changes - rest.compacted; resting && allStable && churn >= max(changesMin, r.store.Entries()/4) {
 		rest.compacted = changes

@@ -48,6 +48,8 @@ type Options struct {
 	Founders    []roster.Member
 	// OnFailure is told when the replica stops taking edits. It must not block.
 	OnFailure func(error)
+	// OnDamage, if set, is told of each damaged part of the store that is found. It must not block.
+	OnDamage func(error)
 	// OnWrite, if set, is told of the edits that clients make. A retry makes none.
 	OnWrite func(edits int)
 	// Began numbers this run in its sessions.
@@ -101,7 +103,7 @@ type Replica struct {
 	pending     atomic.Int64
 	failure     atomic.Pointer[error]
 	opened      chan struct{} // closed once log is set
-	rechecking  atomic.Bool
+	damage      Damage
 	trimmer     trimmer
 	tombstones  tombstoneCount
 

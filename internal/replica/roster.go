@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"slices"
 
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 type rosterAt struct {
@@ -35,21 +40,42 @@ func (r *Replica) CurrentRoster(ctx context.Context) (*roster.Roster, error) {
 	}
 }
 
+// rosterValues also keeps a copy of them, which stands in for damaged records: a member
+// that had forgotten a removal or a revoked token would let a thief in.
 func (r *Replica) rosterValues(ctx context.Context) (values [][]byte, err error) {
 	// Whoever raised rosterEdits has committed by the time the turn is free.
 	if err := r.takeTurn(ctx); err != nil {
 		return nil, err
 	}
 	r.endTurn()
-	_, err = r.view(ctx, func() (uint64, error) {
-		records := r.store.Records(roster.Prefix)
+	var kept []byte
+	var damaged bool
+	_, err = r.view(ctx, func() (_ uint64, err error) {
+		records := r.store.Remnants(roster.Prefix)
 		for values = nil; records.Valid() && roster.Reserved(records.Key()); records.Next() {
 			for _, v := range records.Record().Siblings() {
 				values = append(values, v.Value)
 			}
 		}
-		return r.log.Head(), records.Close()
+		damaged = len(overlapping(records.Holes(), store.Range{From: roster.Prefix, To: roster.Prefix + "\xff"})) > 0
+		kept, err = r.store.Roster()
+		return r.log.Head(), errors.Join(err, records.Close())
 	})
+	for copied := codec.NewReader(kept); damaged && copied.More(); {
+		if v := copied.Bytes(); !slices.ContainsFunc(values, func(held []byte) bool { return bytes.Equal(held, v) }) {
+			values = append(values, v)
+		}
+	}
+	var all []byte
+	for _, v := range values {
+		all = codec.AppendBytes(all, v)
+	}
+	if err == nil && !bytes.Equal(all, kept) && r.takeTurn(ctx) == nil {
+		defer r.endTurn()
+		b := r.store.NewBatch()
+		b.SaveRoster(all)
+		b.Commit(0)
+	}
 	return values, err
 }
 

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"strings"
+
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // These bound the memory and the time of one page.
 const pageBytesMax, pageRecordsMax = 4 << 20, 50_000
+
+const firstClientKey = "\x01"
 
 // A Query chooses the keys of a scan.
 type Query struct {
@@ -38,7 +42,6 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 }
 
 func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
-	const firstClientKey = "\x01"
 	records := r.store.Records(max(q.Prefix, q.After+"\x00", firstClientKey))
 	position = r.log.Head()
 	siblingsMin := 1
@@ -64,5 +67,12 @@ func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
 			bytes += item.size()
 		}
 	}
-	return page, position, records.Close()
+	err = records.Close()
+	switch hole, met := store.HoleMet(err); {
+	case met && hole.From > q.Prefix && !strings.HasPrefix(hole.From, q.Prefix):
+		err = nil // it lies beyond the prefix
+	case met && last != "":
+		page.Next, err = last, nil // the next page meets it, unless it has been repaired by then
+	}
+	return page, position, err
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 
@@ -40,7 +41,9 @@ type Offer struct {
 // A Part is the state delta for the keys after the previous part's, up to and
 // including Through. The last part covers all the rest.
 type Part struct {
-	Deltas  causal.Columns // which name origins by the Offer's clock
+	Deltas causal.Columns // which name origins by the Offer's clock
+	// Holes are where the sender could not read (R14). Each comes no later than the first key in it.
+	Holes   []store.Range
 	Through string
 	Last    bool
 	Read    int // records that the sender read for it
@@ -78,6 +81,8 @@ func (r *Replica) TakeSnapshot(ctx context.Context, name string) (dir string, er
 	}
 	if disk.NoSpace(err) {
 		err = ErrDiskFull
+	} else if errors.Is(err, disk.ErrDamaged) {
+		err = errors.Join(ErrDamaged, err)
 	}
 	if err != nil {
 		return "", errors.Join(err, r.DropSnapshot(name))
@@ -101,7 +106,7 @@ func (r *Replica) DropSnapshot(name string) error {
 func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
 	db, err := store.Open(store.Options{
 		FS: r.volume, Dir: r.path(SnapshotsDir, name), Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true,
-		OnFailure: r.recheckStore,
+		OnDamage: r.damage.noteInSnapshot,
 	})
 	if err != nil {
 		return nil, err
@@ -115,21 +120,14 @@ func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
 	return s, nil
 }
 
-// recheckStore is told of trouble in a snapshot, whose tables are the store's
-// own. Reading the store through says whether it still uses a damaged one.
-func (r *Replica) recheckStore(err error) {
-	if !errors.Is(err, disk.ErrDamaged) || !r.rechecking.CompareAndSwap(false, true) || r.enter() != nil {
-		return
+// Export writes the snapshot's files, each to the writer that next gives. It checks every
+// byte on its way, and fails with ErrDamaged unless the copy is whole.
+func (s *Snapshot) Export(next func(name string, size int64) (io.Writer, error)) error {
+	err := s.store.Export(next)
+	if store.IsHole(err) || errors.Is(err, disk.ErrDamaged) {
+		return errors.Join(ErrDamaged, err)
 	}
-	go func() {
-		defer r.leave()
-		defer r.rechecking.Store(false)
-		records := r.store.Records("")
-		for records.Valid() && r.ctx.Err() == nil {
-			records.Next()
-		}
-		_ = records.Close() // damage is reported through the store's OnFailure
-	}()
+	return err
 }
 
 // Close releases the snapshot, but leaves it on the disk.
@@ -154,7 +152,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 // Send passes once over the keys after the given one, and calls send with each part of the state
 // delta (R6). A part's bytes last until send returns. It skips what is only in blocks older than the gap.
 func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
-	records := s.store.Records(keyAfter(after))
+	records := s.store.Remnants(keyAfter(after))
 	if !full {
 		records.Ignore(ask.Clock)
 	}
@@ -175,6 +173,15 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	var saved int // by the envelopes in it
 	deltas := causal.ColumnWriter{Origins: s.Clock.Origins()}
 	var err error
+	told := map[store.Range]bool{}
+	newHoles := func() (holes []store.Range) {
+		for _, h := range records.Holes().Records() {
+			if !told[h.Range] {
+				told[h.Range], holes = true, append(holes, h.Range)
+			}
+		}
+		return holes
+	}
 	skip := func() { part.Read += records.SkipOld(named, partRecordsMax-1-part.Read) }
 	for skip(); err == nil && (records.Valid() || len(named) > 0); skip() {
 		var record causal.Record
@@ -205,7 +212,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 			records.Next()
 		}
 		if deltas.Size()+saved >= partBytesMax || part.Read >= partRecordsMax {
-			part.Deltas = deltas.Columns
+			part.Deltas, part.Holes = deltas.Columns, newHoles()
 			err, part, saved = send(part), Part{}, 0
 			deltas.Reset()
 		}
@@ -213,7 +220,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	if err := errors.Join(err, records.Close()); err != nil {
 		return err
 	}
-	part.Deltas, part.Last = deltas.Columns, true
+	part.Deltas, part.Holes, part.Last = deltas.Columns, newHoles(), true
 	return send(part)
 }
 

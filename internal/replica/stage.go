@@ -62,6 +62,9 @@ type StageProgress struct {
 	Complete bool
 	Chunks   int
 	Pending  []causal.Pending // the sender's pending removals
+	// Holes are the sender's, and Unread this replica's own. The stage removes nothing in the first, and
+	// too little in the second, so all are holes here once it has landed (R14).
+	Holes, Unread []store.Hole
 }
 
 // Stage returns the state delta on its way in, if there is one.
@@ -123,6 +126,9 @@ func (s *Stage) Add(part Part) error {
 	if err := s.openChunk(); err != nil {
 		return err
 	}
+	for _, keys := range part.Holes {
+		s.Holes = withHole(s.Holes, store.Hole{Range: keys, Exact: s.Ask.Clock})
+	}
 	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies()}
 	err := part.Deltas.Each(s.Offer.Clock.Origins(), func(d causal.Delta) error {
 		if d.Key <= s.Through {
@@ -172,6 +178,9 @@ func (s *Stage) join(d causal.Delta, own causal.Cover) error {
 	}
 	offered := causal.Cover{Clock: s.Offer.Clock, Copies: s.Offer.Copies}
 	change := d.Join(held, own, offered)
+	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) }) {
+		change.Removes = nil
+	}
 	if found {
 		s.held.Next()
 	}
@@ -200,7 +209,7 @@ func (s *Stage) openChunk() (err error) {
 	if s.table != nil {
 		return nil
 	}
-	s.held = s.r.store.Records(keyAfter(s.Through))
+	s.held = s.r.store.Remnants(keyAfter(s.Through))
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
 		return s.r.explain(err)
@@ -209,7 +218,19 @@ func (s *Stage) openChunk() (err error) {
 	return err
 }
 
+func withHole(holes []store.Hole, h store.Hole) []store.Hole {
+	if slices.ContainsFunc(holes, func(other store.Hole) bool { return other.Range == h.Range }) {
+		return holes
+	}
+	return append(holes, h)
+}
+
 func (s *Stage) closeChunk() error {
+	for _, h := range s.held.Holes().Records() {
+		if len(h.Exact) == 0 { // the others were made durable by an earlier landing
+			s.Unread = withHole(s.Unread, h)
+		}
+	}
 	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue))
 	s.table, s.held, s.queue, s.chunkBytes = nil, nil, s.queue[:0], 0
 	if err != nil {

@@ -31,15 +31,24 @@ type trimmer struct {
 	untidy  chan string
 	removed atomic.Uint64 // queue entries dealt with in this run
 
-	// The queue holds nothing that done covers, unless a transfer has landed since.
+	// The queue holds nothing that done covers, unless a transfer has landed since, or a repair.
 	done     causal.Clock
 	landings uint64
+	repaired atomic.Bool
 	worked   time.Duration // in this pass
 }
 
 func (t *trimmer) init() {
 	t.stabler, t.untidy, t.done = signal.NewNudge(), make(chan string, untidyMax), causal.Clock{}
 	t.stabler.Send()
+}
+
+// requeued is told that a repair has put some tombstones back in the queue.
+func (t *trimmer) requeued(n int) {
+	if n > 0 {
+		t.repaired.Store(true)
+		t.stabler.Send()
+	}
 }
 
 func (t *trimmer) tidySoon(key string) {
@@ -97,7 +106,7 @@ func (r *Replica) trim() {
 			rest, err = r.trimSome()
 			restUntil = time.Now().Add(rest)
 		}
-		if err != nil {
+		if err != nil && !store.IsHole(err) {
 			r.fail(err)
 		}
 	}
@@ -106,7 +115,7 @@ func (r *Replica) trim() {
 // trimSome drops a batch of tombstones, and says how long to rest before the next.
 func (r *Replica) trimSome() (rest time.Duration, err error) {
 	t := &r.trimmer
-	if landings := r.landings.Load(); landings != t.landings {
+	if landings := r.landings.Load(); t.repaired.Swap(false) || landings != t.landings {
 		t.done, t.landings = causal.Clock{}, landings
 	}
 	began, stable := time.Now(), r.Watermark()

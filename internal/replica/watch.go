@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -44,6 +45,9 @@ type Watcher struct {
 
 // Watch follows changes after from, or from now if that is zero.
 func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watcher, Session, error) {
+	if keys := (store.Range{From: max(prefix, firstClientKey), To: prefix + "\xff"}); len(overlapping(r.store.Holes(), keys)) > 0 {
+		return nil, Session{}, ErrDamaged
+	}
 	w := &Watcher{r: r, prefix: prefix}
 	_, err := r.view(ctx, func() (uint64, error) {
 		w.done = r.applied.Load()

@@ -170,6 +170,8 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 		return g.acceptLink(conn, request)
 	case kindReplay:
 		return g.serveReplay(conn, request)
+	case kindRange:
+		return rangePeers{g}.serve(conn, request)
 	case kindTransfer, kindResync:
 		return g.serveTransfer(conn, string(request), kind == kindResync)
 	}

@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // The kinds of frame. A connection's first frame says what it is for:
@@ -38,6 +39,7 @@ const (
 	kindResync      // a transfer that will ask for every record
 	kindRetiredLink // a link whose caller has been told that it is removed
 	kindOwed        // its answer to being refused: one edit that it holds and the peer lacks
+	kindRange       // a request for damaged records, and its reply
 )
 
 const (
@@ -239,14 +241,14 @@ func parseOffer(payload []byte) (replica.Offer, error) {
 
 // appendPart leaves out the values, which go ahead in a frame of their own.
 func appendPart(b []byte, p replica.Part) []byte {
-	b = codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last)
+	b = codec.AppendList(codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last), p.Holes, store.Range.Append)
 	b = codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent)
 	return codec.AppendBytes(codec.AppendBytes(b, p.Deltas.Shapes), p.Deltas.Numbers)
 }
 
 func parsePart(payload []byte) (replica.Part, error) {
 	r := codec.NewReader(payload)
-	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
+	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Holes: codec.ReadList(r, 2, store.ReadRange), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
 	p.Deltas = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes()}
 	return p, r.Done()
 }

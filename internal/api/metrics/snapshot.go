@@ -24,6 +24,7 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 	spreading(out, status)
 	storage(out, status)
 	repair(out, status)
+	damage(out, status)
 	conditions(out, status)
 	members(out, s.Members())
 }
@@ -71,6 +72,15 @@ func repair(out sink, s node.Status) {
 	}
 	gauge(out, "catching_up", "1 while a replay, a state delta or a full resync is arriving.", one(s.CatchUp != nil))
 	gauge(out, "catch_up_ratio", "Roughly how much of that has arrived; 1 when there is none.", progress)
+}
+
+func damage(out sink, s node.Status) {
+	counter(out, "damage_found_total", "Damaged files, blocks and records found in the store.", s.Damage.Found)
+	gauge(out, "damaged_ranges", "Key ranges that are waiting for a good copy.", s.Damage.Ranges)
+	counter(out, "damage_repaired_parts_total", "Parts of damaged ranges that have been repaired.", s.Damage.RepairedParts)
+	counter(out, "damage_repair_bytes_total", "Bytes received to repair damaged ranges.", s.Damage.RepairBytes)
+	gauge(out, "scrub_age_seconds", "The time since all that is stored was last read through.", s.Scrub.AgeSeconds)
+	counter(out, "scrub_read_bytes_total", "Bytes read by the scrubber.", s.Scrub.BytesRead)
 }
 
 func conditions(out sink, s node.Status) {

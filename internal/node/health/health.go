@@ -53,6 +53,12 @@ type Facts struct {
 	Salvaging  bool
 	MayHoldOwn []string
 
+	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
+	DamagedRanges int
+	NoGoodCopy    bool
+	SetAside      []string // folders
+	ScrubAge      time.Duration
+
 	// Holding names the members that trimming waits for, the longest first.
 	Holding []string
 	HeldFor time.Duration
@@ -67,7 +73,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, syncing, salvaging, noRoom, departing, owing, reopened, isolated, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, noRoom, departing, owing, reopened, isolated, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}

@@ -172,10 +172,16 @@ func largest(c *sim.Cluster, m *sim.Member, folder, suffix string) (path string,
 	return path, size
 }
 
-func damageStore(c *sim.Cluster, m *sim.Member) { damage(c, m, replica.StoreDir, ".sst") }
-func damageLog(c *sim.Cluster, m *sim.Member)   { damage(c, m, replica.LogDir+"/window", ".log") }
+// damageStore spoils both manifests, which is the only damage that costs a whole store.
+func damageStore(_ *sim.Cluster, m *sim.Member) {
+	for _, f := range m.Disk.Files(replica.StoreDir + "/MANIFEST") {
+		m.Disk.Flip(f.Path, f.Size/2)
+	}
+}
 
-// startAndMeetDamage reads a damaged store, since only that finds the damage.
+func damageLog(c *sim.Cluster, m *sim.Member) { damage(c, m, replica.LogDir+"/window", ".log") }
+
+// startAndMeetDamage checks that a member which has lost its store does not answer.
 func startAndMeetDamage(c *sim.Cluster, m *sim.Member) {
 	c.T.Helper()
 	m.Start()
@@ -205,6 +211,7 @@ func TestADamagedStoreIsRefilledAndKeepsItsOwnEdits(t *testing.T) {
 
 		startAndMeetDamage(c, a)
 		check(c, has(a, "stale_disk"), "it does not say so")
+		check(c, has(a, "store_set_aside") && len(a.Disk.Files("/damaged-store-0000/")) > 2, "it has not kept its tables")
 
 		c.Heal()
 		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)

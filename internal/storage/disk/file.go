@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -17,6 +18,11 @@ import (
 
 // ErrDamaged marks stored bytes that are not the ones that were written.
 var ErrDamaged = errors.New("stored data is damaged")
+
+// Unreadable reports whether err is a disk's or a file system's way of saying that stored bytes are gone.
+func Unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EILSEQ)
+}
 
 // TempSuffix ends the name of a file that was not yet complete.
 const TempSuffix = ".tmp"
@@ -124,15 +130,20 @@ func Save(files vfs.FS, path string, state any) error { return SaveAs(files, pat
 
 // SaveAs is Save in a later format, which older binaries will refuse.
 func SaveAs(files vfs.FS, path string, format int, state any) error {
-	body, err := json.Marshal(state)
-	if err != nil {
-		return err
-	}
-	data, err := json.Marshal(stateFile{format, crc32.ChecksumIEEE(body), body})
+	data, err := Encode(format, state)
 	if err != nil {
 		return err
 	}
 	return WriteFile(files, path, data)
+}
+
+// Encode returns what SaveAs writes.
+func Encode(format int, state any) ([]byte, error) {
+	body, err := json.Marshal(state)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(stateFile{format, crc32.ChecksumIEEE(body), body})
 }
 
 // Load reads what Save wrote.
@@ -143,7 +154,9 @@ func Load(files vfs.FS, path string, state any) error {
 // LoadUpTo reads what SaveAs wrote, in that format or an earlier one.
 func LoadUpTo(files vfs.FS, path string, format int, state any) error {
 	data, err := ReadFile(files, path)
-	if err != nil {
+	if Unreadable(err) {
+		return fmt.Errorf("%s: %w: %w", path, ErrDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	var f stateFile

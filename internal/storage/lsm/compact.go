@@ -88,7 +88,7 @@ func (t *Tree) pick(v *version) job {
 			return paced(p, p.newestTier(), hurriedPace)
 		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
 			return paced(p, 0, hurriedPace)
-		case t.mostlyExpired(p): // nothing may ever be written there again
+		case t.worn(p) || t.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, hurriedPace)
 		case share(p) > share(freshest):
 			freshest = p
@@ -209,7 +209,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 		v.release()
 		var err error
 		if len(p.pieces) > 0 {
-			err = t.compact(ctx, job{partition: p}, bytesMax)
+			_, err = retried(func() (bool, error) { return true, t.compact(ctx, job{partition: p}, bytesMax) })
 		}
 		if <-t.compacting; err != nil {
 			return err
@@ -239,7 +239,9 @@ func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
 }
 
 func (t *Tree) writeMerged(pieces []piece, alone bool, out *output) (err error) {
-	var m merge
+	v, known := t.useKnown()
+	v.release()
+	m := merge{tree: t, lost: known.lost}
 	for m.start(nil, nil, pieces); m.next(nil); {
 		if alone && t.opts.Expired != nil && t.opts.Expired(m.key) {
 			err = out.pace(&m, nil)

@@ -2,8 +2,10 @@ package lsm
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -49,11 +51,11 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 		t.mu.Unlock()
 		return false, nil
 	}
-	view, v := t.frozen[0].view(&t.mu), t.use()
+	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
 	out := &output{tree: t, ctx: t.ctx, style: freshStyle, rest: t.flushRest(view.memtable)}
 	out.fold, out.tally = t.foldUnder(view.memtable.note), t.tally(view.memtable.note)
-	err = t.writeMemtable(view, v, out)
+	err = t.writeMemtable(view, v, known, out)
 	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
 	}
@@ -65,15 +67,18 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	return true, t.install(change{partitions: over(out.pieces), note: view.memtable.note, flushed: true})
 }
 
-func (t *Tree) writeMemtable(view *memView, older *version, out *output) error {
+func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *output) error {
 	var m merge
 	var cursor sstable.Cursor
 	m.start(nil, []*memView{view}, nil)
 	for _, p := range older.partitions {
 		for m.next(p.to) {
-			hot := len(m.stack.values) >= hotEntries
+			own := len(m.stack.values)
+			hot := own >= hotEntries
 			if hot {
-				if err := older.find(m.key, &m.stack, &cursor); err != nil {
+				if err := older.find(m.key, &m.stack, &cursor, known); errors.As(err, new(*HoleError)) {
+					hot, m.stack.values = false, m.stack.values[:own]
+				} else if err != nil {
 					return err
 				}
 			}
@@ -92,7 +97,9 @@ func (t *Tree) writeMemtable(view *memView, older *version, out *output) error {
 // all of the key's entries, and alone if no older table will be left under it.
 func (t *Tree) writeFolded(m *merge, complete, alone bool, out *output) error {
 	value, err := m.stack.fold(out.fold, complete || alone)
-	if err != nil {
+	if errors.Is(err, disk.ErrDamaged) {
+		_ = t.Spoil(m.key, err)
+	} else if err != nil {
 		return err
 	}
 	whole := m.stack.whole || complete || alone

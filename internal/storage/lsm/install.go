@@ -3,6 +3,7 @@ package lsm
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"depotledger.example/depot/internal/storage/disk"
@@ -13,6 +14,7 @@ import (
 type change struct {
 	partitions func(current []partition) []partition // is given a copy
 	note       []byte                                // nil keeps the current one
+	holes      []Hole                                // that come with it
 	flushed    bool                                  // the oldest frozen memtable is in the new version
 }
 
@@ -23,9 +25,14 @@ func (t *Tree) install(c change) error {
 	defer func() { <-t.installing }()
 	old := t.current
 	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), t.annalsAfter(old.annals, c.note))
+	t.mu.RLock()
+	known, flushed := t.damage, t.flushed
+	if t.mu.RUnlock(); c.flushed {
+		flushed++
+	}
 	err := context.Cause(t.ctx)
-	if err == nil {
-		err = next.save(t.opts.FS, t.opts.Dir)
+	if next.sequence = old.sequence + 1; err == nil {
+		err = next.manifest(known, flushed, c.holes).save(t.opts.FS, t.opts.Dir)
 	}
 	if err != nil {
 		next.release()
@@ -36,8 +43,14 @@ func (t *Tree) install(c change) error {
 	if t.current = next; c.flushed {
 		t.frozen, t.flushed = slices.Delete(t.frozen, 0, 1), t.flushed+1
 	}
+	unused := t.settleDamage(c.holes)
+	for id := range old.files {
+		if _, kept := t.damage.lost[id]; next.files[id] == nil && !kept && !slices.Contains(unused, id) {
+			unused = append(unused, id)
+		}
+	}
 	t.mu.Unlock()
-	err = t.removeUnused(old, next)
+	err = t.remove(unused)
 	t.installed.Send()
 	t.toCompact.Send()
 	old.release()
@@ -47,16 +60,15 @@ func (t *Tree) install(c change) error {
 	return nil
 }
 
-// removeUnused durably removes old's tables that next lacks. Readers keep them open.
-func (t *Tree) removeUnused(old, next *version) (err error) {
-	removed := false
-	for id := range old.files {
-		if next.files[id] == nil {
-			removed, err = true, errors.Join(err, t.opts.FS.Remove(t.path(tableName(id))))
+// remove durably removes tables. Readers keep them open.
+func (t *Tree) remove(ids []uint64) error {
+	for _, id := range ids {
+		if err := t.opts.FS.Remove(t.path(tableName(id))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	if err != nil || !removed {
-		return err
+	if len(ids) == 0 {
+		return nil
 	}
 	return disk.SyncDir(t.opts.FS, t.opts.Dir)
 }
@@ -71,10 +83,10 @@ func over(pieces []piece) func([]partition) []partition {
 	}
 }
 
-// Ingest lays tables over what has been flushed, and replaces the note, in one
+// Ingest lays tables over what has been flushed, adds holes and replaces the note, in one
 // durable step. The tables are linked, and so must be on the tree's file system.
 // The memtables must be empty, and stay so meanwhile.
-func (t *Tree) Ingest(paths []string, note []byte) error {
+func (t *Tree) Ingest(paths []string, note []byte, holes ...Hole) error {
 	out := output{tree: t, tally: t.tally(note)}
 	for _, path := range paths {
 		id := out.newID()
@@ -87,13 +99,16 @@ func (t *Tree) Ingest(paths []string, note []byte) error {
 			return err
 		}
 	}
-	return t.install(change{partitions: over(out.pieces), note: note})
+	return t.install(change{partitions: over(out.pieces), note: note, holes: holes})
 }
 
 // Checkpoint makes dir a tree that holds what has been flushed. Its tables are
 // links, so it is quick, and it outlives a restart. It is written through files,
 // which must be a view of the tree's own file system.
 func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
+	if err := t.checkTails(); err != nil {
+		return err
+	}
 	select {
 	case t.installing <- struct{}{}: // no table is removed meanwhile
 		defer func() { <-t.installing }()
@@ -108,5 +123,21 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 			return err
 		}
 	}
-	return t.current.save(files, dir)
+	t.mu.RLock()
+	m := t.current.manifest(t.damage, t.flushed, nil)
+	t.mu.RUnlock()
+	return m.save(files, dir)
+}
+
+// checkTails keeps a checkpoint from losing the whole of a table that the tree can still read.
+func (t *Tree) checkTails() (err error) {
+	v := t.useCurrent()
+	defer v.release()
+	var buf []byte
+	for _, f := range v.files {
+		if buf, err = t.readTail(f, buf); err != nil {
+			break
+		}
+	}
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,19 +15,22 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-const (
-	manifestName = "MANIFEST"
-	// manifestFormat must rise with that of the tables, or an older binary takes them for damage.
-	manifestFormat = 4
-)
+// manifestFormat must rise with that of the tables, or an older binary takes them for damage.
+const manifestFormat = 5
+
+// The manifest is kept twice, since no table can be used without it.
+var manifestNames = []string{"MANIFEST", "MANIFEST.copy"}
 
 // A manifest is a version on the disk. Replacing it is the only way in which
 // the durable tree changes, so a crash leaves some version, whole.
 type manifest struct {
-	Note []byte
+	Sequence uint64 // tells the later of two copies
+	Note     []byte
 	// Past and the pieces' ages only save reading. An older binary drops them, and all then seems new.
 	Past       []byte `json:",omitempty"`
 	Partitions []savedPartition
+	Holes      []Hole             `json:",omitempty"`
+	Lost       map[uint64][]int64 `json:",omitempty"`
 }
 
 type savedPartition struct {
@@ -34,51 +38,82 @@ type savedPartition struct {
 	Pieces []savedPiece
 }
 
-// The bounds of a savedPiece are left out where they are its table's.
+// A savedPiece has its bounds, so that a table which cannot be opened costs only those keys.
 type savedPiece struct {
 	Table    uint64
 	Stamp    sstable.Stamp
 	Age      uint64 `json:",omitempty"` // the note's tally, less the table's
-	From, To []byte `json:",omitempty"`
+	From, To []byte
 }
 
 func tableName(id uint64) string { return fmt.Sprintf("%06d%s", id, disk.TableSuffix) }
 
 func (t *Tree) path(name string) string { return t.opts.FS.PathJoin(t.opts.Dir, name) }
 
-// save makes v what dir holds. Its tables must be there, and synced.
-func (v *version) save(files vfs.FS, dir string) error {
-	m := manifest{Note: v.note, Past: v.past}
+// manifest describes v as it is once a flush is durable, with some more holes.
+func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest {
+	m := manifest{Sequence: v.sequence, Note: v.note, Past: v.past, Holes: append(known.asOf(flushed), holes...), Lost: known.lost}
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
 		for _, piece := range p.pieces {
-			s, whole := savedPiece{Table: piece.file.id, Stamp: piece.file.Stamp(), Age: less(v.tally, piece.file.tally)}, piece.file.span()
-			if !bytes.Equal(piece.from, whole.from) || !bytes.Equal(piece.to, whole.to) {
-				s.From, s.To = piece.from, piece.to
-			}
-			saved.Pieces = append(saved.Pieces, s)
+			saved.Pieces = append(saved.Pieces, savedPiece{piece.file.id, piece.file.Stamp(), less(v.tally, piece.file.tally), piece.from, piece.to})
 		}
 		m.Partitions = append(m.Partitions, saved)
 	}
-	// The manifest must not outlive, in a power cut, the names of its tables.
-	if err := disk.SyncDir(files, dir); err != nil {
-		return err
-	}
-	return disk.SaveAs(files, files.PathJoin(dir, manifestName), manifestFormat, m)
+	return m
 }
 
-// load returns the version on the disk, or makes the first.
-func (t *Tree) load() (*version, error) {
-	var m manifest
-	err := disk.LoadUpTo(t.opts.FS, t.path(manifestName), manifestFormat, &m)
+// save makes m what dir holds. Its tables must be there, and synced.
+func (m manifest) save(files vfs.FS, dir string) error {
+	// The manifest must not outlive, in a power cut, the names of its tables.
+	err := disk.SyncDir(files, dir)
+	for _, name := range manifestNames {
+		if err == nil {
+			err = disk.SaveAs(files, files.PathJoin(dir, name), manifestFormat, m)
+		}
+	}
+	return err
+}
+
+// readManifest returns the later of the copies that can be read, and whether they are both that.
+func (t *Tree) readManifest() (latest manifest, both bool, err error) {
+	var sound []manifest
+	var other error // such as a later format, which must not pass for damage
+	for _, name := range manifestNames {
+		var m manifest
+		switch failure := disk.LoadUpTo(t.opts.FS, t.path(name), manifestFormat, &m); {
+		case failure == nil:
+			sound = append(sound, m)
+		case errors.Is(failure, fs.ErrNotExist):
+			err = cmp.Or(err, failure)
+		case errors.Is(failure, disk.ErrDamaged):
+			err = failure
+			t.tell(failure)
+		default:
+			err, other = failure, failure
+		}
+	}
+	if len(sound) == 0 {
+		return latest, false, cmp.Or(other, err)
+	}
+	latest = slices.MaxFunc(sound, func(a, b manifest) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return latest, err == nil && sound[0].Sequence == sound[1].Sequence, nil
+}
+
+// load returns the version on the disk, or makes the first. A table that cannot be opened becomes a hole.
+func (t *Tree) load() (_ *version, err error) {
+	m, both, err := t.readManifest()
 	if errors.Is(err, fs.ErrNotExist) {
 		return t.create(err)
 	} else if err != nil {
 		return nil, err
 	}
 	if len(m.Partitions) == 0 || !slices.IsSortedFunc(m.Partitions, func(p, q savedPartition) int { return cmp.Or(bytes.Compare(p.From, q.From), -1) }) {
-		return nil, fmt.Errorf("%s lists no partitions in rising order: %w", t.path(manifestName), disk.ErrDamaged)
+		return nil, fmt.Errorf("the manifest in %s lists no partitions in rising order: %w", t.opts.Dir, disk.ErrDamaged)
 	}
+	t.oneManifest = !both
+	t.damage.add(m.Holes...)
+	maps.Copy(t.damage.lost, m.Lost)
 	files, a := map[uint64]*file{}, annals{m.Note, m.Past, t.tally(m.Note)}
 	partitions := make([]partition, len(m.Partitions))
 	for i, saved := range m.Partitions {
@@ -88,21 +123,30 @@ func (t *Tree) load() (*version, error) {
 		}
 		var pieces []piece
 		for _, s := range saved.Pieces {
-			if files[s.Table] == nil {
-				f, err := t.openSaved(s)
-				if err != nil {
-					for _, f := range files {
-						_ = f.Close()
-					}
-					return nil, err
-				}
-				files[s.Table], f.tally = f, less(a.tally, s.Age)
+			f := files[s.Table]
+			if f == nil {
+				f, err = t.openSaved(s)
 			}
-			pieces = append(pieces, newPiece(files[s.Table], files[s.Table].span().within(span{s.From, s.To})))
+			if errors.Is(err, disk.ErrDamaged) {
+				t.damage.lost[s.Table] = nil
+				t.damage.add(Hole{From: s.From, To: s.To})
+				t.tell(err)
+				err = nil
+				continue
+			} else if err != nil {
+				for _, f := range files {
+					_ = f.Close()
+				}
+				return nil, err
+			}
+			files[s.Table], f.tally = f, less(a.tally, s.Age)
+			pieces = append(pieces, newPiece(f, f.span().within(span{s.From, s.To})))
 		}
 		*p = p.with(pieces...)
 	}
-	return t.newVersion(partitions, a), nil
+	v := t.newVersion(partitions, a)
+	v.sequence = m.Sequence
+	return v, nil
 }
 
 func (t *Tree) create(missing error) (*version, error) {
@@ -118,7 +162,7 @@ func (t *Tree) create(missing error) (*version, error) {
 		partitions[i].to, partitions[i+1].from = fence, fence
 	}
 	v := t.newVersion(partitions, annals{})
-	return v, v.save(t.opts.FS, t.opts.Dir)
+	return v, v.manifest(t.damage, 0, nil).save(t.opts.FS, t.opts.Dir)
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }
@@ -139,11 +183,15 @@ func (t *Tree) openSaved(s savedPiece) (*file, error) {
 // sweep removes the tables that a crash left behind.
 func (t *Tree) sweep() error {
 	// The manifest that was read may not yet be the one that a power cut would leave.
-	if err := disk.SyncDir(t.opts.FS, t.opts.Dir); err != nil {
+	err := disk.SyncDir(t.opts.FS, t.opts.Dir)
+	if err == nil && t.oneManifest {
+		err = t.current.manifest(t.damage, 0, nil).save(t.opts.FS, t.opts.Dir)
+	}
+	if err != nil {
 		return err
 	}
 	used := map[string]bool{}
-	for id := range t.current.files {
+	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(t.current.files)), maps.Keys(t.damage.lost)) {
 		used[tableName(id)] = true
 		t.lastID.Store(max(t.lastID.Load(), id))
 	}

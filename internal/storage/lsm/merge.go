@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -60,10 +61,12 @@ type pieceSource struct {
 	cursor sstable.Cursor
 	to     []byte
 	tally  uint64
+	file   *file
+	merge  *merge
 }
 
-func newPieceSource(p piece, skipAge uint64) *pieceSource {
-	s := &pieceSource{cursor: sstable.Cursor{SkipAge: skipAge}, to: p.to, tally: p.file.tally}
+func (m *merge) newPieceSource(p piece, skipAge uint64) *pieceSource {
+	s := &pieceSource{cursor: sstable.Cursor{SkipAge: skipAge, Lost: m.lost[p.file.id]}, to: p.to, tally: p.file.tally, file: p.file, merge: m}
 	s.cursor.Reset(p.file.Table)
 	return s
 }
@@ -72,7 +75,20 @@ func (p *pieceSource) key(found bool) ([]byte, error) {
 	if key := p.cursor.Entry().Key; found && bytes.Compare(key, p.to) < 0 {
 		return key, nil
 	}
-	return nil, p.cursor.Err()
+	err := p.cursor.Err()
+	if err == nil {
+		return nil, nil
+	}
+	hole, isHole := errors.AsType[*HoleError](p.merge.tree.holeFrom(p.file, err))
+	if !isHole {
+		return nil, err
+	}
+	if bytes.Compare(hole.From, p.to) >= 0 { // it is another piece's
+		return nil, nil
+	}
+	p.merge.holes = append(slices.Clip(p.merge.holes), hole.Hole)
+	p.cursor.Reset(p.file.Table)
+	return p.seek(hole.To)
 }
 
 func (p *pieceSource) seek(key []byte) ([]byte, error) { return p.key(p.cursor.Seek(key)) }
@@ -135,8 +151,12 @@ func (s *strandSource) take(into *stack) ([]byte, error) {
 	return s.skip(1)
 }
 
-// A merge reads several sources as one.
+// A merge reads several sources as one. It passes over damaged blocks, and
+// has listed each one's hole by the time that it gives a key from there.
 type merge struct {
+	tree  *Tree
+	lost  map[uint64][]int64
+	holes []Hole
 	since *uint64 // if not nil, blocks of that tally or less are left out
 
 	heads []head // a heap: the least key first, and of equal keys the newest
@@ -172,9 +192,9 @@ func (m *merge) start(from []byte, memtables []*memView, pieces []piece) {
 		switch {
 		case bytes.Compare(p.to, from) <= 0:
 		case m.since == nil:
-			m.add(newPieceSource(p, 0), p.from)
+			m.add(m.newPieceSource(p, 0), p.from)
 		case p.file.tally > *m.since:
-			m.add(newPieceSource(p, p.file.tally-*m.since), p.from)
+			m.add(m.newPieceSource(p, p.file.tally-*m.since), p.from)
 		}
 	}
 	for i := len(m.heads)/2 - 1; i >= 0; i-- {

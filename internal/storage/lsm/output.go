@@ -2,9 +2,12 @@ package lsm
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -80,7 +83,9 @@ func (o *output) cut() error {
 
 func (o *output) open(id uint64) error {
 	f, err := o.tree.openFile(id)
-	if err != nil {
+	if errors.Is(err, disk.ErrDamaged) {
+		return fmt.Errorf("%w: %v", ErrUnwritten, err)
+	} else if err != nil {
 		return err
 	}
 	if f.Count() == 0 {

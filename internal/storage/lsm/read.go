@@ -2,9 +2,11 @@ package lsm
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -49,6 +51,13 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 		}
 	}()
 	t.mu.RLock()
+	known := t.damage
+	if len(known.open) > 0 {
+		if err := firstHole(known.open, only(key)); err != nil {
+			t.mu.RUnlock()
+			return Reading{}, err
+		}
+	}
 	r.At = Mark{t.epoch, t.active.values.last}
 	if since.epoch == t.epoch {
 		t.active.find(key, since.upTo, &s.stack)
@@ -62,27 +71,33 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 		v := t.use()
 		t.mu.RUnlock()
 		defer v.release()
-		if err := v.find(key, &s.stack, &s.cursor); err != nil {
+		if err := v.find(key, &s.stack, &s.cursor, known); err != nil {
 			return Reading{}, err
 		}
 		r.Whole = true
 	}
 	value, err := s.stack.fold(t.opts.Fold, r.Whole)
-	if err == nil && len(value) > 0 {
+	if errors.Is(err, disk.ErrDamaged) {
+		err = t.Spoil(key, err)
+	} else if err == nil && len(value) > 0 {
 		r.Value, r.Entries = bytes.Clone(value), len(s.stack.values)
 	}
 	return r, err
 }
 
 // A Walk goes forward through the keys that have a value, as they were when it
-// was made. It must be closed.
+// was made. It ends with a HoleError when it comes to a hole. It must be closed.
 type Walk struct {
+	// Lenient makes it go on through holes, with what is left of their keys.
+	Lenient bool
+
 	fold      Fold
 	version   *version
 	memtables []*memView
 	partition *partition // that merge reads
 	merge     merge
 	to, value []byte
+	passed    []byte // where it last began to look
 	valid     bool
 	err       error
 }
@@ -91,7 +106,7 @@ type Walk struct {
 func (t *Tree) Walk() *Walk {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	w := &Walk{fold: t.opts.Fold, version: t.use()}
+	w := &Walk{fold: t.opts.Fold, version: t.use(), merge: merge{tree: t, lost: t.damage.lost, holes: t.damage.open}}
 	for _, m := range t.frozen {
 		w.memtables = append(w.memtables, m.view(&t.mu))
 	}
@@ -102,7 +117,7 @@ func (t *Tree) Walk() *Walk {
 // Seek moves to the first key at or after from, which must be above every key
 // that the walk has stood at or passed. The walk then ends before to, unless that is nil.
 func (w *Walk) Seek(from, to []byte) bool {
-	if w.to = to; w.partition != nil && isBelow(from, w.partition.to) {
+	if w.to, w.passed = to, append(w.passed[:0], from...); w.partition != nil && isBelow(from, w.partition.to) {
 		w.merge.seek(from)
 	} else {
 		w.enter(from)
@@ -122,15 +137,42 @@ func (w *Walk) Next() bool {
 		switch last := end == nil || !isBelow(end, w.to); {
 		case last && w.merge.next(w.to), !last && w.merge.next(end):
 			w.value, w.err = w.merge.stack.fold(w.fold, true)
-			w.valid = len(w.value) > 0 && w.err == nil
+			spoilt := errors.Is(w.err, disk.ErrDamaged)
+			if spoilt {
+				w.Spoil(w.err)
+			}
+			w.valid = (len(w.value) > 0 || spoilt) && w.err == nil
 		case last:
+			w.checkHoles(w.to)
 			return false
 		default:
 			w.enter(end)
 		}
 	}
+	if w.valid && len(w.merge.holes) > 0 {
+		w.checkHoles(only(w.merge.key).to)
+	}
 	return w.valid
 }
+
+// checkHoles ends the walk if it has met a hole on its way to a key.
+func (w *Walk) checkHoles(to []byte) {
+	if !w.Lenient && w.Err() == nil {
+		w.err = firstHole(w.merge.holes, span{w.passed, to})
+		w.valid = w.valid && w.err == nil
+	}
+}
+
+// Spoil is Tree.Spoil for the current key. It ends the walk, unless that is lenient.
+func (w *Walk) Spoil(cause error) {
+	hole := w.merge.tree.Spoil(w.merge.key, cause)
+	if w.merge.holes, w.err = append(slices.Clip(w.merge.holes), hole.Hole), nil; !w.Lenient {
+		w.valid, w.err = false, hole
+	}
+}
+
+// Holes returns those that the tree had when the walk was made, and then those that it has found.
+func (w *Walk) Holes() []Hole { return w.merge.holes }
 
 // Valid reports whether the walk stands at a key.
 func (w *Walk) Valid() bool { return w.valid }

@@ -8,6 +8,8 @@
 // twice. Reads stay cheap, as every filter and index is in memory.
 // journal/storage-layout.md says why this is not a library's.
 //
+// A block that cannot be read costs only its keys, which become a Hole.
+//
 // The tree has no log. What survives a crash is some flush, and its note says which.
 package lsm
 
@@ -26,6 +28,7 @@ import (
 // A Fold appends to b the one change that does all the given ones, which are
 // oldest first and not empty. It must be associative. If whole is set nothing
 // is older, and the result is the key's value; it may then be empty, for none.
+// With an error that wraps disk.ErrDamaged it returns what it could fold, and the key becomes a hole.
 type Fold func(b []byte, changes [][]byte, whole bool) ([]byte, error)
 
 // Options says where a tree is and how it behaves. Of the functions, only Fold is needed.
@@ -59,6 +62,8 @@ type Options struct {
 	Budget *budget.Budget
 	// OnFailure is told of the error after which nothing more is flushed.
 	OnFailure func(error)
+	// OnDamage is told of each table or block that is found damaged. It must not block.
+	OnDamage func(error)
 }
 
 // usualKeys guesses how many keys fill a memtable, for when the last was not full.
@@ -70,11 +75,16 @@ func (o Options) usualKeys() int {
 	return int(o.MemtableBytes / entryBytes)
 }
 
-var errClosed = errors.New("the tree is closed")
+var (
+	errClosed = errors.New("the tree is closed")
+	// ErrUnwritten says that nothing has changed, because a new table was damaged on its way to the disk.
+	ErrUnwritten = errors.New("a table that was just written cannot be read")
+)
 
 // A Tree is safe for concurrent use.
 type Tree struct {
-	opts Options
+	opts        Options
+	oneManifest bool // was found at the start, in place of two alike
 
 	// These are held across I/O, and are channels so that a wait can be given up.
 	compacting chan struct{} // to take pieces away or change partitions' bounds
@@ -85,6 +95,7 @@ type Tree struct {
 	frozen  []*memtable // oldest first
 	flushed Flush
 	current *version
+	damage  *damage
 	intake  intake
 	epoch   uint64 // from 1, and raised whenever active or current is replaced
 
@@ -102,7 +113,7 @@ type Tree struct {
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
 	t := &Tree{
-		opts: opts, epoch: 1, compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
+		opts: opts, epoch: 1, damage: new(damage).clone(), compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
 		active: newMemtable(opts.Fences, opts.usualKeys()), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
 	if t.current, err = t.load(); err != nil {
@@ -134,13 +145,24 @@ func (t *Tree) work(nudge signal.Nudge, step func() (bool, error)) {
 		select {
 		case <-t.ctx.Done():
 		case <-nudge:
-			if worked, err := step(); err != nil {
+			if worked, err := retried(step); err != nil {
 				_ = t.fail(err)
 			} else if worked {
 				nudge.Send()
 			}
 		}
 	}
+}
+
+// retried repeats a step whose new tables could not be read back, as after a lost write.
+func retried(step func() (bool, error)) (worked bool, err error) {
+	const attempts = 3
+	for range attempts {
+		if worked, err = step(); !errors.Is(err, ErrUnwritten) {
+			break
+		}
+	}
+	return worked, err
 }
 
 // fail stops the tree for good: a failed sync is never tried again. It returns err.
@@ -177,9 +199,15 @@ func (t *Tree) use() *version {
 }
 
 func (t *Tree) useCurrent() *version {
+	v, _ := t.useKnown()
+	return v
+}
+
+// useKnown is useCurrent, and also returns the damage that is known at that moment.
+func (t *Tree) useKnown() (*version, *damage) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.use()
+	return t.use(), t.damage
 }
 
 // Apply adds entries, which readers see all at once, and returns the size of the

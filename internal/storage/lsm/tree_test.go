@@ -321,18 +321,18 @@ func TestACheckpointOutlivesTheTablesThatItWasMadeOf(t *testing.T) {
 	wantAll(t, s.Walk(), s.notes[1])
 }
 
-func TestALostTableOrManifestIsDamageAndAStrayTableIsRemoved(t *testing.T) {
+func TestLosingBothManifestsIsDamageAndAStrayTableIsRemoved(t *testing.T) {
 	files := disktest.New()
 	s := newSubject(t, options(files), 1)
 	s.Apply([]sstable.Entry{{Key: key(1), Value: key(1)}})
 	s.flush()
 	s.Close()
-	for _, name := range []string{manifestName, tableName(1)} {
-		files := files.Crash(0, 0)
-		must(t, files.Remove(s.path(name)))
-		if _, err := Open(options(files)); !errors.Is(err, disk.ErrDamaged) {
-			t.Errorf("without %s: %v", name, err)
-		}
+	without := files.Crash(0, 0)
+	for _, name := range manifestNames {
+		must(t, without.Remove(s.path(name)))
+	}
+	if _, err := Open(options(without)); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("without a manifest: %v", err)
 	}
 	must(t, disk.WriteFile(files, s.path(tableName(7)), nil))
 	if s.open(options(files)); disk.Exists(files, s.path(tableName(7))) {
@@ -349,8 +349,9 @@ func TestATableUnderAnothersNameIsDamage(t *testing.T) {
 	}
 	s.Close()
 	must(t, vfs.Copy(files, s.path(tableName(1)), s.path(tableName(2))))
-	if _, err := Open(options(files)); !errors.Is(err, disk.ErrDamaged) {
-		t.Errorf("opening gave %v", err)
+	s.open(options(files))
+	if _, err := s.Get(key(1)); !errors.As(err, new(*HoleError)) {
+		t.Errorf("reading gave %v", err)
 	}
 }
 
@@ -571,7 +572,7 @@ func TestAnOlderBinaryRefusesTheManifest(t *testing.T) {
 	s := newSubject(t, options(files), 1)
 	s.Apply([]sstable.Entry{{Key: key(1), Value: key(1)}})
 	s.flush()
-	if err := disk.Load(files, s.path(manifestName), new(manifest)); err == nil || errors.Is(err, disk.ErrDamaged) {
+	if err := disk.Load(files, s.path(manifestNames[0]), new(manifest)); err == nil || errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("loading gave %v", err)
 	}
 }

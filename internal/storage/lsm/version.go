@@ -93,8 +93,9 @@ type version struct {
 	tree       *Tree
 	partitions []partition // in order, and spanning every key
 	annals
-	files map[uint64]*file
-	users atomic.Int32
+	sequence uint64 // of its manifest
+	files    map[uint64]*file
+	users    atomic.Int32
 
 	fileBytes, baseBytes, freshBytes int64
 	depth                            int // the most pieces in a partition
@@ -148,13 +149,14 @@ func (v *version) partitionOf(key []byte) *partition {
 }
 
 // find adds key's entries to s.
-func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor) error {
+func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor, known *damage) error {
 	hash, pieces := sstable.HashOf(key), v.partitionOf(key).pieces
 	for i := len(pieces) - 1; i >= 0 && !s.whole; i-- {
 		if p := &pieces[i]; p.file.MayHold(hash) && p.holds(key) {
+			cursor.Lost = known.lost[p.file.id]
 			e, err := cursor.Find(p.file.Table, key)
 			if err != nil {
-				return err
+				return v.tree.holeFrom(p.file, err)
 			} else if e != nil {
 				s.pushCopy(e)
 			}

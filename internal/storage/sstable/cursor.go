@@ -1,6 +1,9 @@
 package sstable
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // readAheadMax bounds what a cursor reads at once. A merge may have a hundred.
 const readAheadMax = 64 << 10
@@ -9,6 +12,8 @@ const readAheadMax = 64 << 10
 type Cursor struct {
 	// SkipAge, unless it is zero, hides the blocks of that age or more from Seek and Next.
 	SkipAge uint64
+	// Lost hides the blocks at those offsets, from Find too.
+	Lost []int64
 
 	table        *Table
 	index, block entries
@@ -25,8 +30,14 @@ func (c *Cursor) Reset(t *Table) { c.table, c.valid, c.err, c.window = t, false,
 // Entry returns the current entry, which lasts until the cursor moves.
 func (c *Cursor) Entry() *Entry { return &c.block.Entry }
 
-// Err returns the error that stopped the cursor, if one did.
-func (c *Cursor) Err() error { return c.err }
+// Err returns the error that stopped the cursor, if one did. After a BlockError
+// it can be Reset, and go on from the end of that block.
+func (c *Cursor) Err() error {
+	if c.err == nil {
+		return nil
+	}
+	return c.table.blame(parseExtent(c.index.Value).offset, c.err)
+}
 
 // Seek moves on to the first entry at or after key, and reports whether there is one.
 func (c *Cursor) Seek(key []byte) bool {
@@ -50,11 +61,11 @@ func (c *Cursor) Next() bool {
 
 // Find returns key's entry in t, or nil. It is Reset and Seek, but never reads a second block.
 func (c *Cursor) Find(t *Table, key []byte) (*Entry, error) {
-	if c.Reset(t); t.index.seek(&c.index, key) && c.load() && c.block.nextFrom(key) && bytes.Equal(c.block.Key, key) {
+	if c.Reset(t); t.index.seek(&c.index, key) && !c.atLost() && c.load() && c.block.nextFrom(key) && bytes.Equal(c.block.Key, key) {
 		return c.Entry(), nil
 	}
 	c.sound()
-	return nil, c.err
+	return nil, c.Err()
 }
 
 func (c *Cursor) nextBlock() bool {
@@ -68,12 +79,16 @@ func (c *Cursor) nextBlock() bool {
 
 // skipOld moves the index on to a block that is not hidden, if there is one.
 func (c *Cursor) skipOld() bool {
-	for c.SkipAge > 0 && parseAge(c.index.Value) >= c.SkipAge {
+	for c.SkipAge > 0 && parseAge(c.index.Value) >= c.SkipAge || c.atLost() {
 		if !c.index.next() {
 			return false
 		}
 	}
 	return true
+}
+
+func (c *Cursor) atLost() bool {
+	return len(c.Lost) > 0 && slices.Contains(c.Lost, parseExtent(c.index.Value).offset)
 }
 
 // sound reports whether the entries so far were well formed.
@@ -92,7 +107,10 @@ func (c *Cursor) load() bool {
 		if x.offset <= end && x.offset > c.offset { // it is reading straight on
 			ahead.length = max(x.length, min(4*int64(len(c.window)), readAheadMax, c.table.dataBytes-x.offset))
 		}
-		if c.window, c.err = c.table.read(c.window, ahead); c.err != nil {
+		if c.window, c.err = c.table.read(c.window, ahead); c.err != nil && ahead != x {
+			c.window, c.err = c.table.read(c.window, x) // the trouble may be a later block's
+		}
+		if c.err != nil {
 			return false
 		}
 		c.offset = x.offset

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
@@ -24,13 +25,14 @@ type Table struct {
 	size, dataBytes int64
 	count           uint64
 	stamp           Stamp
+	tailChecksum    uint32 // of the summary and the footer
 }
 
 // Open reads the summary of the table at path. If the table is missing or
 // is not what was written, the error wraps disk.ErrDamaged, as those of reads do.
 func Open(files vfs.FS, path string) (*Table, error) {
 	f, err := files.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || disk.Unreadable(err) {
 		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 	} else if err != nil {
 		return nil, err
@@ -61,6 +63,7 @@ func (t *Table) readSummary() error {
 	if err != nil {
 		return err
 	}
+	t.tailChecksum = crc32.Update(crc32.Checksum(block, castagnoli), castagnoli, footer)
 	summary, intact := t.payload(block, t.dataBytes)
 	r := codec.NewReader(summary)
 	t.first, t.count = bytes.Clone(r.Bytes()), r.Uint()
@@ -81,6 +84,8 @@ func (t *Table) read(buf []byte, x extent) ([]byte, error) {
 	switch n, err := t.file.ReadAt(buf, x.offset); {
 	case n == len(buf):
 		return buf, nil
+	case disk.Unreadable(err):
+		return nil, fmt.Errorf("%w: %w", t.damagedAt(x.offset), err)
 	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
 	}

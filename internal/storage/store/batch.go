@@ -28,7 +28,7 @@ func (s *Store) NewBatch() *Batch {
 	return b
 }
 
-func (b *Batch) set(key, value []byte) {
+func (b *Batch) setOnce(key, value []byte) {
 	b.entries = append(b.entries, sstable.Entry{Key: key, Value: value, Whole: true})
 }
 
@@ -54,10 +54,10 @@ func (b *Batch) Put(key string, r causal.Record) {
 }
 
 // Enqueue notes that d is a tombstone of key's, to be trimmed once it is stable.
-func (b *Batch) Enqueue(d causal.Dot, key string) { b.set(dotKey(tableQueue, d), []byte(key)) }
+func (b *Batch) Enqueue(d causal.Dot, key string) { b.setOnce(dotKey(tableQueue, d), []byte(key)) }
 
 // Dequeue undoes Enqueue.
-func (b *Batch) Dequeue(d causal.Dot) { b.delete(dotKey(tableQueue, d)) }
+func (b *Batch) Dequeue(d causal.Dot) { b.setOnce(dotKey(tableQueue, d), nil) }
 
 // Pend notes a pending removal.
 func (b *Batch) Pend(p causal.Pending) { b.set(dotKey(tablePending, p.Dot), pendingValue(p)) }
@@ -87,15 +87,20 @@ func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermar
 func (b *Batch) Commit(position uint64) {
 	s := b.store
 	s.mu.Lock()
-	s.progress.raise(position, b.clock, b.watermark, b.copies)
-	if s.tree.Apply(b.entries) >= s.flushAt {
-		s.tree.Freeze(s.progress.append(nil))
-		s.flushAt = s.memtableBytes
-	}
+	b.applied(position, s.tree.Apply(b.entries))
 	s.mu.Unlock()
 	if cap(b.bytes) <= reusedBytesMax {
 		clear(b.entries)
 		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], clock: b.clock[:0]}
 		batches.Put(b)
+	}
+}
+
+// applied follows the batch's entries into the memtable. It needs the store's mu.
+func (b *Batch) applied(position uint64, memtableBytes int64) {
+	s := b.store
+	if s.progress.raise(position, b.clock, b.watermark, b.copies); memtableBytes >= s.flushAt {
+		s.tree.Freeze(s.progress.append(nil))
+		s.flushAt = s.memtableBytes
 	}
 }

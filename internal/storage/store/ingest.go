@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
 )
@@ -34,31 +35,42 @@ func (t *Table) Change(key string, c causal.Change) error {
 // Close finishes and syncs the table.
 func (t *Table) Close() error { return t.writer.Close() }
 
+// ErrUnwritten says that an Ingest has changed nothing, because one of its tables was damaged.
+var ErrUnwritten = lsm.ErrUnwritten
+
 // Ingest links tables into the store, raises its progress to p,
-// and adds pending removals, all in one durable step (R9). The tables must not
-// overlap, and scratch is a free path beside them. No batch may be committed
+// and adds pending removals and holes, all in one durable step (R9). The tables must not
+// overlap, and scratch begins the names of free paths beside them. No batch may be committed
 // meanwhile.
-func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, pending map[causal.Dot]causal.Pending) error {
-	t, err := s.NewTable(scratch)
-	if err != nil {
-		return err
+func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, pending map[causal.Dot]causal.Pending, holes ...Hole) error {
+	for _, side := range sides {
+		path := scratch + "-" + string(side) + disk.TableSuffix
+		t, err := s.NewTable(path)
+		if err != nil {
+			return err
+		}
+		// The writer remembers its first error, and Close returns it.
+		for _, d := range slices.SortedFunc(maps.Keys(pending), causal.Dot.Compare) {
+			_ = t.writer.Add(sstable.Entry{Key: onSide(side, dotKey(tablePending, d)), Value: pendingValue(pending[d]), Whole: true})
+		}
+		if err := t.Close(); err != nil {
+			return err
+		}
+		tables = append(slices.Clip(tables), path)
 	}
-	// The writer remembers its first error, and Close returns it.
-	for _, d := range slices.SortedFunc(maps.Keys(pending), causal.Dot.Compare) {
-		_ = t.writer.Add(sstable.Entry{Key: dotKey(tablePending, d), Value: pendingValue(pending[d]), Whole: true})
-	}
-	if err := t.Close(); err != nil {
-		return err
+	var added []lsm.Hole
+	for _, h := range holes {
+		added = append(added, h.inTree())
 	}
 	// A flush that began meanwhile would land later, with the clock as it was before.
-	_, err = s.beginFlush(ctx, func(earlier lsm.Flush) error {
+	_, err := s.beginFlush(ctx, func(earlier lsm.Flush) error {
 		// An ingest could otherwise outlive, in a crash, writes that came before it.
 		if err := s.tree.Await(ctx, earlier); err != nil {
 			return err
 		}
 		raised := s.Progress()
 		raised.raise(p.Position, p.Clock.Entries(), p.Watermark.Entries(), p.Copies)
-		if err := s.tree.Ingest(append(slices.Clip(tables), scratch), raised.append(nil)); err != nil {
+		if err := s.tree.Ingest(tables, raised.append(nil), added...); err != nil {
 			return err
 		}
 		s.mu.Lock()

@@ -19,7 +19,7 @@ type folder struct{ stable causal.Clock }
 func foldUnder(note []byte) lsm.Fold { return folder{progressOf(note).Watermark}.fold }
 
 // fold is a lsm.Fold. Only records have changes: all else is set whole.
-func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+func (f folder) fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread error) {
 	if len(changes) == 1 && causal.OnlyAdds(changes[0]) { // as most of a transfer does
 		return append(b, changes[0]...), nil
 	}
@@ -30,7 +30,8 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 	for i, encoded := range changes {
 		change, err := parser.Change(encoded)
 		if err != nil {
-			return nil, damaged("record", err)
+			unread = damaged("record", err)
+			continue
 		}
 		if i == 0 {
 			folded = change
@@ -51,7 +52,7 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 		}
 	}
 	if folded.Empty() {
-		return b, nil
+		return b, unread
 	}
-	return folded.Append(b), nil
+	return folded.Append(b), unread
 }

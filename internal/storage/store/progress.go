@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -105,6 +106,12 @@ func (s *Store) RunEnd(origin causal.Origin) (position uint64, found bool, err e
 	return codec.NewReader(value).Uint(), value != nil, err
 }
 
+// SaveRoster keeps a copy of the roster's values, for when their records are damaged.
+func (b *Batch) SaveRoster(values []byte) { b.set([]byte{tableRoster}, values) }
+
+// Roster returns what SaveRoster last kept.
+func (s *Store) Roster() ([]byte, error) { return s.get([]byte{tableRoster}) }
+
 // ReceiptEra returns the era into which receipts are being written.
 func (s *Store) ReceiptEra() uint64 { return s.era.Load() }
 
@@ -118,7 +125,7 @@ func (s *Store) BeginReceiptEra(era uint64) {
 
 // expired lets compactions drop the receipts that have been forgotten.
 func (s *Store) expired(key []byte) bool {
-	return key[0] == tableReceipts && codec.NewReader(key[1:]).Fixed()+1 < s.era.Load()
+	return len(key) > 1 && key[1] == tableReceipts && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.era.Load()
 }
 
 func receiptKey(era uint64, id []byte) []byte { return append(numberKey(tableReceipts, era), id...) }

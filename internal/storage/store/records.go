@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -18,13 +19,14 @@ func parseRecord(parser *causal.Parser, value []byte) (causal.Record, error) {
 // be given the same memory, so it must not be changed.
 func (s *Store) Get(key string) (causal.Record, error) {
 	last := s.hot.get(key)
-	reading, err := s.tree.GetSince(appendRecordKey(make([]byte, 0, 1+len(key)), key), last.at)
+	stored := appendRecordKey(make([]byte, 0, 1+len(key)), key)
+	reading, err := s.tree.GetSince(stored, last.at)
 	if err != nil {
-		return causal.Record{}, s.checked(err)
+		return causal.Record{}, err
 	}
 	now, err := last.then(reading)
 	if err != nil {
-		return causal.Record{}, s.checked(err)
+		return causal.Record{}, s.tree.Spoil(stored, err)
 	}
 	if (reading.Whole || reading.Value != nil) && max(now.entries, last.entries) >= hotEntries {
 		s.hot.put(key, now)
@@ -48,8 +50,13 @@ type Records struct {
 
 // Records returns a walk that stands at the first key at or after from. It
 // must be closed, and only then says whether it met an error.
-func (s *Store) Records(from string) *Records {
-	w := &Records{store: s, it: s.tree.Walk()}
+func (s *Store) Records(from string) *Records { return s.walk(s.tree.Walk(), from) }
+
+// Remnants is Records, but goes on through holes with what is left of their records.
+func (s *Store) Remnants(from string) *Records { return s.walk(s.lenientWalk(), from) }
+
+func (s *Store) walk(it *lsm.Walk, from string) *Records {
+	w := &Records{store: s, it: it}
 	w.it.Seek(appendRecordKey(nil, from), afterRecords)
 	return w
 }
@@ -67,6 +74,14 @@ func (w *Records) Err() error {
 	return w.it.Err()
 }
 
+// Holes returns those that the store had when the walk was made, and those that it has met since.
+func (w *Records) Holes() Holes {
+	if w.news == nil {
+		return w.it.Holes()
+	}
+	return slices.Concat(w.it.Holes(), w.news.Holes())
+}
+
 // Next moves to the next record.
 func (w *Records) Next() { w.it.Next() }
 
@@ -81,18 +96,19 @@ func (w *Records) SkipTo(key string) {
 func (w *Records) Key() string { return string(w.it.Key()[1:]) }
 
 // Peek returns the current record, which lasts only until the walk moves.
-func (w *Records) Peek() causal.Record { return w.parse(&w.parser, w.it.Value()) }
+func (w *Records) Peek() causal.Record { return parseAt(w.it, &w.parser, w.it.Value()) }
 
 // Record returns a copy of the current record.
 func (w *Records) Record() causal.Record {
-	return w.parse(new(causal.Parser), bytes.Clone(w.it.Value()))
+	return parseAt(w.it, new(causal.Parser), bytes.Clone(w.it.Value()))
 }
 
-func (w *Records) parse(parser *causal.Parser, value []byte) causal.Record {
+// parseAt parses the value at which a walk stands.
+func parseAt(it *lsm.Walk, parser *causal.Parser, value []byte) causal.Record {
 	parser.Reset()
 	r, err := parseRecord(parser, value)
 	if err != nil {
-		w.err = err
+		it.Spoil(err)
 		return causal.Record{}
 	}
 	return r
@@ -106,7 +122,7 @@ func (w *Records) Close() error {
 	if err := w.it.Close(); w.err == nil {
 		w.err = err
 	}
-	return w.store.checked(w.err)
+	return w.err
 }
 
 // A Queued tombstone is trimmed once its dot is stable.
@@ -118,7 +134,7 @@ type Queued struct {
 // Queue returns up to limit entries whose dots are covered by upTo and not by
 // after, in dot order.
 func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
-	it := s.tree.Walk()
+	it := s.lenientWalk()
 	var queued []Queued
 	for _, last := range upTo.Beyond(after).Dots() {
 		first, end := last, last
@@ -130,12 +146,12 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 			break
 		}
 	}
-	return queued, s.checked(it.Close())
+	return queued, it.Close()
 }
 
 // QueuedBeyond visits the queued dots that clock does not cover, and seeks past the rest.
 func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) error {
-	it, end := s.tree.Walk(), []byte{tableQueue + 1}
+	it, end := s.lenientWalk(), []byte{tableQueue + 1}
 	for ok := it.Seek([]byte{tableQueue}, end); ok; {
 		if d := parseDotKey(it.Key()); clock.Covers(d) {
 			d.Counter = clock[d.Origin] + 1
@@ -147,17 +163,18 @@ func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) e
 			ok = it.Next()
 		}
 	}
-	return s.checked(it.Close())
+	return it.Close()
 }
 
 // QueueLength counts the queue by reading it. A long outage can queue millions.
 func (s *Store) QueueLength() (n int, err error) {
 	const stepEntries = 256
 	var task budget.Task
-	err = s.each([]byte{tableQueue}, func(_, _ []byte) {
+	it := s.lenientWalk()
+	for it.Seek([]byte{tableQueue}, []byte{tableQueue + 1}); it.Valid(); it.Next() {
 		if n++; n%stepEntries == 0 {
 			task.Yield(context.Background())
 		}
-	})
-	return n, err
+	}
+	return n, it.Close()
 }

@@ -8,7 +8,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -40,8 +38,10 @@ type Options struct {
 	OnUntidy func(key string)
 	// Budget, if not nil, gives compaction its time while it is not behind.
 	Budget *budget.Budget
-	// OnFailure is told of errors in the background, and of damage.
+	// OnFailure is told of the error after which nothing more is flushed.
 	OnFailure func(error)
+	// OnDamage is told of each damaged file, block or record that is found.
+	OnDamage func(error)
 }
 
 // A Store is safe for concurrent use.
@@ -81,7 +81,7 @@ func (s *Store) open() (err error) {
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, FoldUnder: foldUnder, Expired: s.expired,
-		BeforeFlushed: o.BeforeFlushed, Budget: o.Budget, OnFailure: o.OnFailure,
+		BeforeFlushed: o.BeforeFlushed, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
 		Tally: tally, Remember: remember,
 		Check: func(note []byte) (err error) {
 			s.progress, err = parseProgress(note)
@@ -94,14 +94,6 @@ func (s *Store) open() (err error) {
 	era, err := s.getNumber([]byte{tableEra})
 	if s.era.Store(era); err != nil {
 		s.tree.Close()
-	}
-	return err
-}
-
-// checked reports damage that a read found, and returns the read's error.
-func (s *Store) checked(err error) error {
-	if errors.Is(err, disk.ErrDamaged) && s.opts.OnFailure != nil {
-		s.opts.OnFailure(err)
 	}
 	return err
 }

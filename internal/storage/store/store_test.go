@@ -207,14 +207,11 @@ func TestADamagedTableIsReportedAndNeverRead(t *testing.T) {
 	disktest.Flip(t, files, files.PathJoin(storeDir, table), 20)
 
 	var told atomic.Bool
-	if s, err = Open(Options{FS: files, Dir: storeDir, OnFailure: func(error) { told.Store(true) }}); err == nil {
-		defer s.Close()
-		if _, err = s.Get("k"); !told.Load() {
-			t.Error("nobody was told")
-		}
-	}
-	if !errors.Is(err, disk.ErrDamaged) {
-		t.Errorf("reading gave: %v", err)
+	s, err = Open(Options{FS: files, Dir: storeDir, OnDamage: func(error) { told.Store(true) }})
+	must(t, err)
+	defer s.Close()
+	if _, err = s.Get("k"); !IsHole(err) || !told.Load() {
+		t.Errorf("reading gave %v, and whether anyone was told is %t", err, told.Load())
 	}
 }
 
@@ -253,8 +250,8 @@ func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 	b.Commit(0)
 	s.BeginReceiptEra(2)
 	must(t, s.Compact(t.Context()))
-	if kept, _ := s.Receipt(1, []byte{1}); kept == nil || s.Entries() != 3 {
-		t.Errorf("%d entries are left, want the era and two receipts", s.Entries())
+	if kept, _ := s.Receipt(1, []byte{1}); kept == nil || s.Entries() != 2*3 {
+		t.Errorf("%d entries are left, want the era and two receipts, twice", s.Entries())
 	}
 }
 

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"depotledger.example/depot/client"
+)
+
+type damageCmd struct {
+	List   damageListCmd   `cmd:"" help:"List the key ranges that are waiting for a good copy."`
+	Accept damageAcceptCmd `cmd:"" help:"Give up on a good copy, and serve what is left."`
+}
+
+type damageListCmd struct{ remote }
+
+func (*damageListCmd) Help() string {
+	return help("Keys in these ranges answer 503 damaged at this member, until it has copied them from a peer.", "depot damage list")
+}
+
+func (c *damageListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	ranges, err := depot.Damaged(ctx)
+	if err != nil {
+		return err
+	}
+	return printRanges(t, c.JSON, "damaged", ranges)
+}
+
+type damageAcceptCmd struct {
+	DataLoss bool `required:"" help:"Confirms that writes in these ranges may be lost, and that replaced values may come back."`
+	remote
+}
+
+func (*damageAcceptCmd) Help() string {
+	return help("For the condition no_good_copy. The member asks every other, and joins all that is left of the damaged "+
+		"ranges in their stores and logs. The others then copy the result. Run it at one member only. This cannot be undone.",
+		"depot damage accept --data-loss")
+}
+
+func (c *damageAcceptCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	lost, err := depot.AcceptLoss(ctx)
+	if errors.Is(err, client.ErrConflict) {
+		return fail(exitUnavailable, "again once they are back and level, or after removing those that are gone for good", "%w", err)
+	} else if err != nil {
+		return err
+	}
+	return printRanges(t, c.JSON, "check", lost)
+}
+
+func printRanges(t *terminal, asJSON bool, label string, ranges []client.KeyRange) error {
+	if asJSON {
+		return t.json(map[string]any{"ranges": ranges})
+	}
+	if len(ranges) == 0 {
+		t.printf("no key is damaged\n")
+	}
+	for _, r := range ranges {
+		end := "the end"
+		if r.To != "" {
+			end = strconv.Quote(r.To)
+		}
+		t.printf("%s: from %q up to %s\n", label, r.From, end)
+	}
+	return nil
+}

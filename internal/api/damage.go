@@ -1,0 +1,46 @@
+package api
+
+import (
+	"net/http"
+
+	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+func (c *call) scrub() error {
+	c.node.Scrub()
+	c.audit("began a scrub")
+	c.sendJSON(http.StatusAccepted, jsonType, c.node.Status().Scrub)
+	return nil
+}
+
+func (c *call) listDamage() error {
+	c.sendRanges(c.node.Damaged())
+	return nil
+}
+
+// acceptLoss asks every member, so it takes as long as it needs.
+func (c *call) acceptLoss() error {
+	ctx, cancel := admission.UntilStop(c.r)
+	defer cancel()
+	lost, err := c.node.AcceptLoss(ctx)
+	if len(lost) > 0 {
+		c.audit("accepted the loss of damaged records", "ranges", len(lost))
+	}
+	if err == nil {
+		c.sendRanges(lost)
+	}
+	return err
+}
+
+func (c *call) sendRanges(ranges []store.Range) {
+	type keyRange struct {
+		From string `json:"from"`
+		To   string `json:"to"`
+	}
+	listed := make([]keyRange, len(ranges))
+	for i, r := range ranges {
+		listed[i] = keyRange(r)
+	}
+	c.sendJSON(http.StatusOK, jsonType, map[string]any{"ranges": listed})
+}

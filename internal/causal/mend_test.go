@@ -1,0 +1,172 @@
+package causal_test
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
+)
+
+// A damagedWorld is a world whose depots lose parts of records, and repair them
+// from each other while edits go on arriving (R13, R14).
+type damagedWorld struct {
+	*world
+	holes   map[place]causal.Clock // how far each record is still exact
+	repairs map[place]*repair
+	mended  *int
+}
+
+type place struct {
+	*depot
+	key string
+}
+
+type repair struct {
+	asked causal.Clock
+	sent  *causal.Remnant
+}
+
+func (w *damagedWorld) place(t *rapid.T) place {
+	return place{w.depot(t), rapid.SampledFrom(keys).Draw(t, "key")}
+}
+
+// Damage leaves any of the versions that the depot has ever had.
+func (w *damagedWorld) Damage(t *rapid.T) {
+	p := w.place(t)
+	p.records[p.key] = causal.Record{}
+	for _, b := range w.model {
+		if e := b.Edits[0]; e.Key == p.key && p.Clock.Covers(b.First) && rapid.Bool().Draw(t, "left") {
+			p.change(p.key, causal.Change{Adds: []causal.Version{{Dot: b.Original(0), Value: e.Value, Tombstone: e.Tombstone}}})
+		}
+	}
+	w.holes[p] = causal.Clock{}
+	delete(w.repairs, p)
+}
+
+// Repair takes the next step of each repair, if it can.
+func (w *damagedWorld) Repair(t *rapid.T) {
+	for _, d := range w.depots {
+		for _, key := range keys {
+			if p := (place{d, key}); w.holes[p] != nil {
+				w.step(p, w.depot(t))
+			}
+		}
+	}
+}
+
+func (w *damagedWorld) step(p place, peer *depot) {
+	switch r := w.repairs[p]; {
+	case r == nil:
+		w.repairs[p] = &repair{asked: p.Clock.Clone()}
+	case r.sent == nil && w.holes[place{peer, p.key}] == nil && peer.Clock.CoversAll(r.asked):
+		r.sent = &causal.Remnant{Record: peer.records[p.key], Exact: causal.Cover{Clock: peer.Clock.Clone(), Copies: peer.Copies}}
+	case r.sent != nil && p.Clock.CoversAll(r.sent.Exact.Clock):
+		p.records[p.key] = causal.Remnant{Record: p.records[p.key]}.Join(*r.sent).After(w.removedSince(r.asked, p.Clock))
+		delete(w.holes, p)
+		delete(w.repairs, p)
+		*w.mended++
+	}
+}
+
+func (w *damagedWorld) removedSince(then, now causal.Clock) (removed causal.Change) {
+	for _, b := range w.model {
+		if now.Covers(b.First) && !then.Covers(b.First) {
+			h := causal.NewHistory()
+			effect := h.Deliver(b, 0)
+			removed = removed.Then(effect.Removals())
+		}
+	}
+	return removed
+}
+
+// Read and Write are refused for a damaged key.
+func (w *damagedWorld) Read(t *rapid.T)  { w.whileSound(t, (*world).Read) }
+func (w *damagedWorld) Write(t *rapid.T) { w.whileSound(t, (*world).Write) }
+
+func (w *damagedWorld) whileSound(t *rapid.T, act func(*world, *rapid.T)) {
+	all := w.depots
+	defer func() { w.depots = all }()
+	w.depots = slices.DeleteFunc(slices.Clone(all), func(d *depot) bool {
+		return slices.ContainsFunc(keys, func(key string) bool { return w.holes[place{d, key}] != nil })
+	})
+	if len(w.depots) == 0 {
+		t.Skip()
+	}
+	act(w.world, t)
+}
+
+// Transfer removes nothing where the sender has a hole, and leaves a hole there (R14).
+func (w *damagedWorld) Transfer(t *rapid.T) {
+	asker, sender := w.depot(t), w.depot(t)
+	kept := map[string]causal.Record{}
+	for _, key := range keys {
+		if p := (place{asker, key}); w.holes[place{sender, key}] != nil {
+			kept[key] = asker.records[key]
+			if w.holes[p] == nil {
+				w.holes[p] = asker.Clock.Clone()
+			}
+		}
+		delete(w.repairs, place{asker, key})
+	}
+	pending := len(asker.Pending) + len(sender.Pending)
+	asker.join(sender, keys)
+	for key, r := range kept {
+		if pending == 0 { // or what they removed would be put back
+			asker.change(key, causal.Change{Adds: r.Versions})
+		} else {
+			w.holes[place{asker, key}] = causal.Clock{}
+		}
+	}
+}
+
+// Restart forgets the repairs in progress.
+func (w *damagedWorld) Restart(t *rapid.T) {
+	w.world.Restart(t)
+	clear(w.repairs)
+	for p := range w.holes {
+		if len(p.Clock) == 0 {
+			delete(w.holes, p)
+		}
+	}
+}
+
+func (w *damagedWorld) Check(t *rapid.T) {
+	for i, d := range w.depots {
+		for _, key := range keys {
+			got, want := causaltest.Describe(d.records[key].Siblings()), w.model.Siblings(d.Clock, key)
+			exact := w.holes[place{d, key}]
+			if exact == nil && !slices.Equal(got, want) {
+				t.Fatalf("depot %d shows %s as %v, want %v", i, key, got, want)
+			}
+			for _, v := range w.model.Siblings(exact, key) {
+				if slices.Contains(want, v) && !slices.Contains(got, v) {
+					t.Fatalf("depot %d has lost %s of %s to another's damage", i, v, key)
+				}
+			}
+		}
+	}
+}
+
+func TestRepairedRecordsAreWhatTheSlowModelShows(t *testing.T) {
+	mended := 0
+	for range 20 {
+		rapid.Check(t, func(t *rapid.T) {
+			w := &damagedWorld{
+				world: &world{contexts: map[string][]causal.Context{}, past: map[causal.Dot]map[causal.Dot]bool{}, tombstones: map[causal.Dot]bool{}},
+				holes: map[place]causal.Clock{}, repairs: map[place]*repair{}, mended: &mended,
+			}
+			for member := range rapid.IntRange(2, 4).Draw(t, "depots") {
+				w.depots = append(w.depots, newDepot(causal.MemberID(member+1)))
+			}
+			actions := rapid.StateMachineActions(w)
+			actions["Repair again"], actions["Write again"], actions["Deliver again"] = w.Repair, w.Write, w.Deliver
+			t.Repeat(actions)
+		})
+	}
+	if mended < 100 {
+		t.Errorf("only %d records were repaired", mended)
+	}
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"depotledger.example/depot/internal/node/scrub"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/ranges"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// ErrUnasked says that a loss cannot be accepted until every member has answered.
+var ErrUnasked = ranges.ErrUnasked
+
+// upkeep is the search for damage and its repair, during one run.
+type upkeep struct {
+	scrubber *scrub.Scrubber
+	repairer *ranges.Repairer
+	ctx      context.Context
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+}
+
+func (n *Node) startUpkeep(current *run) {
+	u, o := &current.upkeep, n.opts
+	u.scrubber = scrub.New(scrub.Options{Replica: current.replica, Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger})
+	u.repairer = ranges.New(ranges.Options{
+		Replica: current.replica, Peers: current.gossip.RangePeers(), Counters: &n.repairs, Logger: o.Logger, Round: o.GossipInterval, Rate: o.RepairRate,
+	})
+	u.ctx, u.stop = context.WithCancel(context.Background())
+	u.workers.Go(func() { u.scrubber.Run(u.ctx) })
+	u.workers.Go(func() { u.repairer.Run(u.ctx) })
+}
+
+func (u *upkeep) close() {
+	u.stop()
+	u.workers.Wait()
+}
+
+// DamageStatus counts damage to the store. It names no key, since any token may read it.
+type DamageStatus struct {
+	Found         uint64 `json:"found"`
+	Ranges        int    `json:"ranges"`
+	RepairedParts uint64 `json:"repaired_parts"`
+	RepairBytes   uint64 `json:"repair_bytes"`
+}
+
+func (n *Node) damageStatus(current *run) DamageStatus {
+	d := current.replica.Damage()
+	return DamageStatus{Found: d.Found(), Ranges: len(d.Ranges()), RepairedParts: n.repairs.Parts.Load(), RepairBytes: n.repairs.Bytes.Load()}
+}
+
+// Scrub starts a pass over all that is stored. Status shows when it has ended.
+func (n *Node) Scrub() { n.run.Load().upkeep.scrubber.Start() }
+
+// Damaged returns the ranges of keys that are waiting for a good copy.
+func (n *Node) Damaged() []store.Range { return n.run.Load().replica.Damage().Ranges() }
+
+// AcceptLoss serves again the ranges of which no member has a good copy, with all that is left of them, and returns those.
+func (n *Node) AcceptLoss(ctx context.Context) ([]store.Range, error) {
+	u := &n.run.Load().upkeep
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(u.ctx, cancel)()
+	return u.repairer.AcceptLoss(ctx)
+}
+
+const setAsidePrefix = "damaged-store-"
+
+// storesSetAside returns the names of the stores that could not be opened. Nothing says what
+// they hold, so only the operator may remove them.
+func (n *Node) storesSetAside() []string {
+	names, _ := n.opts.FS.List(n.opts.Dir)
+	return slices.Sorted(slices.Values(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, setAsidePrefix) })))
+}
+
+// setStoreAside moves the store's folder out of the way, if it has a table.
+func (n *Node) setStoreAside() error {
+	files := n.opts.FS
+	if names, _ := files.List(n.path(replica.StoreDir)); !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }) {
+		return nil
+	}
+	for i := 0; ; i++ {
+		if to := n.path(fmt.Sprintf("%s%04d", setAsidePrefix, i)); !disk.Exists(files, to) {
+			if err := files.Rename(n.path(replica.StoreDir), to); err != nil {
+				return err
+			}
+			return disk.SyncDir(files, n.opts.Dir)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package health
+
+import (
+	"fmt"
+	"time"
+)
+
+// scrubWeek is how long damage may lie unnoticed before that is itself a fault.
+const scrubWeek = 7 * 24 * time.Hour
+
+func damaged(f Facts) *Condition {
+	problem := fmt.Sprintf("damage has reached %d of the store's key ranges", f.DamagedRanges)
+	switch {
+	case f.DamagedRanges == 0:
+		return nil
+	case f.NoGoodCopy:
+		return &Condition{"no_good_copy", Critical, problem + ", and no member in reach has a good copy of all of them",
+			"those keys answer 503 damaged, and some of their writes may be lost; all other keys are served",
+			"depot damage list names them; bring back the members that are away, and only then run depot damage accept"}
+	}
+	return &Condition{"records_damaged", Warning, problem,
+		"those keys answer 503 damaged until they have been copied from a peer; all other keys are served",
+		"make sure that it can reach a peer; replace the disk if this keeps happening"}
+}
+
+func setAside(f Facts) *Condition {
+	if len(f.SetAside) == 0 {
+		return nil
+	}
+	return &Condition{"store_set_aside", Warning, "a store that could not be opened has been kept as " + list(f.SetAside) + " in the data folder",
+		"it takes space, and may hold this member's edits that had left its log before they reached a peer",
+		"once this member is ready and nothing is missing, delete that folder"}
+}
+
+func scrubbing(f Facts) *Condition {
+	if f.ScrubAge < scrubWeek {
+		return nil
+	}
+	return &Condition{"scrub_overdue", Warning, "the stored data has not been read through for " + rough(f.ScrubAge),
+		"damage may lie unnoticed until the other copies have some too",
+		"run depot scrub; if that never ends, the member has no spare time or its disk is failing"}
+}

@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// ErrDamaged says that a request has come to records that are waiting to be repaired.
+var ErrDamaged = errors.New("this member's copy of that key is damaged, and is being repaired; ask another member, or try again")
+
+// Damage is a replica's part in finding and repairing damage to its store. Holes among the
+// records are repaired from a peer (R13), and all others from what this disk still has.
+type Damage struct {
+	r     *Replica
+	found atomic.Uint64
+	// changed is sent when there may be more to repair.
+	changed signal.Broadcast
+	// suspect says that a snapshot, whose tables are the store's own, has met damage.
+	suspect atomic.Bool
+
+	repair *Repair // the one in progress; it needs the turn
+	replay logReplay
+}
+
+// Damage returns the replica's part in repairing its store.
+func (r *Replica) Damage() *Damage { return &r.damage }
+
+// Ranges returns the keys that cannot be read or written now, in order.
+func (d *Damage) Ranges() []store.Range { return d.r.store.Holes().Ranges() }
+
+// Found counts the damaged files, blocks and records that this run has come to.
+func (d *Damage) Found() uint64 { return d.found.Load() }
+
+// Changed returns a channel that is closed when there may be a new range.
+func (d *Damage) Changed() <-chan struct{} { return d.changed.Next() }
+
+func (d *Damage) note(err error) {
+	d.found.Add(1)
+	d.changed.Send()
+	if tell := d.r.opts.OnDamage; tell != nil {
+		tell(err)
+	}
+}
+
+func (d *Damage) noteInSnapshot(error) {
+	d.suspect.Store(true)
+	d.changed.Send()
+}
+
+// BeginScrub starts a pass that checks the whole store.
+func (d *Damage) BeginScrub() (store.Scrub, error) {
+	if err := d.r.enter(); err != nil {
+		return store.Scrub{}, err
+	}
+	defer d.r.leave()
+	return d.r.store.BeginScrub()
+}
+
+// Scrub takes the next step of a pass, and returns the bytes that it read.
+func (d *Damage) Scrub(pass *store.Scrub) (read int64, err error) {
+	const stepBytes = 256 << 10
+	if err := d.r.enter(); err != nil {
+		return 0, err
+	}
+	defer d.r.leave()
+	return d.r.store.Scrub(pass, stepBytes)
+}
+
+// Save makes the repairs so far durable. The store lets go of its damaged files once no hole is left.
+func (d *Damage) Save(ctx context.Context) error {
+	if err := d.r.enter(); err != nil {
+		return err
+	}
+	defer d.r.leave()
+	return d.r.store.Flush(ctx)
+}
+
+// tend does the repairs that need no peer, until the replica stops.
+func (d *Damage) tend() {
+	// Most holes are gone within patienceRounds, and the log need not be read for them.
+	const patienceRounds = 5
+	r := d.r
+	for soundAt := time.Now(); r.ctx.Err() == nil; {
+		changed := d.Changed()
+		err := errors.Join(d.recheck(), d.mendTables())
+		var again <-chan time.Time
+		if len(d.Ranges()) == 0 {
+			soundAt = time.Time{}
+		} else if soundAt.IsZero() {
+			soundAt = time.Now()
+		} else if time.Since(soundAt) >= patienceRounds*r.opts.Round {
+			err = errors.Join(err, d.ReplayLog())
+		}
+		if err != nil || !soundAt.IsZero() {
+			again = time.After(r.opts.Round)
+		}
+		select {
+		case <-changed:
+		case <-again:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// recheck finds in the store what a snapshot has met.
+func (d *Damage) recheck() error {
+	if !d.suspect.Swap(false) {
+		return nil
+	}
+	task := budget.Task{Budget: d.r.opts.Budget, Priority: budget.Repair}
+	pass, err := d.BeginScrub()
+	for ; err == nil && !pass.Done(); task.Yield(d.r.ctx) {
+		_, err = d.Scrub(&pass)
+	}
+	return err
+}
+
+// mendTables repairs the tables that are kept twice, and the trimming queue.
+func (d *Damage) mendTables() error {
+	s := d.r.store
+	mended, err := s.MendTables()
+	for known := s.Holes(); err == nil && known.InQueue(); known, mended = s.Holes(), true {
+		if err = d.requeue(); err == nil {
+			err = s.MendQueue(known)
+		}
+		if errors.Is(err, lsm.ErrMoreDamage) {
+			err = nil
+		}
+	}
+	if err != nil || !mended {
+		return err
+	}
+	return s.Flush(d.r.ctx)
+}
+
+// requeue puts every tombstone in the trimming queue. It takes a pass over the records, of which nothing else knows.
+func (d *Damage) requeue() error {
+	r := d.r
+	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Scrubbing}
+	records := r.store.Remnants("")
+	var err error
+	for records.Valid() && err == nil {
+		var found []store.Queued
+		for read := 0; records.Valid() && read < trimBatch; read++ {
+			for _, v := range records.Peek().Versions {
+				if v.Tombstone {
+					found = append(found, store.Queued{Dot: v.Dot, Key: records.Key()})
+				}
+			}
+			records.Next()
+		}
+		if err = r.takeTurn(r.ctx); err == nil {
+			b := r.store.NewBatch()
+			for _, q := range found {
+				r.queueTombstone(b, q.Dot, q.Key)
+			}
+			b.Commit(0)
+			r.trimmer.requeued(len(found))
+			r.endTurn()
+		}
+		task.Yield(r.ctx)
+	}
+	return errors.Join(err, records.Close())
+}
+
+// queueTombstone queues one that has come by no edit. It needs the turn.
+func (r *Replica) queueTombstone(b *store.Batch, d causal.Dot, key string) {
+	carrier, _ := r.history.Carrier(d)
+	b.Enqueue(carrier, key)
+	r.tombstones.stale.Store(true)
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// A logReplay applies the log again to the records that this disk has lost, where no peer has
+// repaired them. That cannot end a hole, since the log may lack some of what was there. But it
+// puts among the remnants every write whose only good copy is in the log, before the log drops it.
+type logReplay struct {
+	running chan struct{}
+	found   uint64 // Damage.Found as of the last, plus one
+}
+
+// ReplayLog does that, unless no damage has been found since it was last done.
+func (d *Damage) ReplayLog() error {
+	r, l := d.r, &d.replay
+	if err := r.enter(); err != nil {
+		return err
+	}
+	defer r.leave()
+	select {
+	case l.running <- struct{}{}:
+		defer func() { <-l.running }()
+	case <-r.ctx.Done():
+		return r.explain(nil)
+	}
+	found := r.damage.Found() + 1
+	if found == l.found || len(ownHoles(r.store)) == 0 {
+		return nil
+	}
+	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Repair}
+	for cursor, done := r.log.Oldest(), false; !done; task.Yield(r.ctx) {
+		entries, err := cursor.Next()
+		if errors.Is(err, wal.ErrDropped) {
+			cursor = r.log.Oldest()
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := r.takeTurn(r.ctx); err != nil {
+			return err
+		}
+		// No removal may be left to come, or a version that has been put back would outlive it.
+		err, done = reapply(r, entries), len(entries) == 0 && cursor.Position() > r.log.Head()
+		if r.endTurn(); err != nil {
+			return err
+		}
+	}
+	l.found = found
+	return r.store.Flush(r.ctx)
+}
+
+func ownHoles(s *store.Store) []store.Hole {
+	return slices.DeleteFunc(s.Holes().Records(), func(h store.Hole) bool { return len(h.Exact) > 0 })
+}
+
+// reapply needs the turn. It rewrites records whole, since a change may add a dot only once.
+func reapply(r *Replica, entries []wal.Entry) error {
+	holes := ownHoles(r.store)
+	for _, entry := range entries {
+		b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it marks a landing
+		for i, e := range b.Edits {
+			if !slices.ContainsFunc(holes, func(h store.Hole) bool { return h.Holds(e.Key) }) {
+				continue
+			}
+			var left causal.Record
+			held := r.store.Remnants(e.Key)
+			if held.Valid() && held.Key() == e.Key {
+				left = held.Record()
+			}
+			if err := held.Close(); err != nil {
+				return err
+			}
+			writes := r.store.NewBatch()
+			writes.Put(e.Key, left.After(b.Redo(i)))
+			writes.Commit(0)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// RangeBytesMax bounds the records in a RangeCopy, apart from the last.
+const RangeBytesMax = 4 << 20
+
+// ErrNoGoodCopy says that all of a range is damaged at the member that was asked for it.
+var ErrNoGoodCopy = errors.New("its copy of that range is damaged too")
+
+// A RangeAsk asks for every record of a range, as of a moment that covers a clock.
+type RangeAsk struct {
+	store.Range
+	Clock    causal.Clock
+	BytesMax int
+	// Remnants asks for what is left of damaged records too, since their loss has been accepted.
+	Remnants bool
+}
+
+// A RangeCopy is some unbroken part of the range that was asked for, at one moment.
+type RangeCopy struct {
+	store.Range
+	Clock, Watermark causal.Clock
+	// Exact is as in a causal.Remnant. It is the whole clock unless remnants were asked for.
+	Exact   causal.Cover
+	Records causal.Columns // which name origins by Clock
+}
+
+// Copy answers a peer's RangeAsk with the first part of the range that is sound here.
+// It waits for the edits that the peer had, and needs no snapshot on the disk.
+func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error) {
+	r := d.r
+	if err := r.enter(); err != nil {
+		return c, err
+	}
+	defer r.leave()
+	if ask.Remnants {
+		if err := d.ReplayLog(); err != nil {
+			return c, err
+		}
+	}
+	for _, hole := range d.Ranges() {
+		if hole.Holds(ask.From) && !ask.Remnants {
+			if ask.From = hole.To; hole.To == "" || !ask.Holds(ask.From) {
+				return c, ErrNoGoodCopy
+			}
+		}
+	}
+	if err := d.awaitClock(ctx, ask.Clock); err != nil {
+		return c, err
+	}
+	if err := r.takeTurn(ctx); err != nil {
+		return c, err
+	}
+	walk := r.store.Records
+	if ask.Remnants {
+		walk = r.store.Remnants
+	}
+	records, pending := walk(ask.From), r.history.PendingByKey()
+	c = RangeCopy{Range: ask.Range, Clock: r.history.Clock.Clone(), Watermark: r.Watermark()}
+	c.Exact = causal.Cover{Clock: c.Clock, Copies: r.history.Copies}
+	r.endTurn()
+
+	c.fill(records, pending, min(ask.BytesMax, RangeBytesMax))
+	if holes := records.Holes(); ask.Remnants && len(overlapping(holes, c.Range)) > 0 {
+		c.Exact = d.exactIn(c.Range, holes)
+	}
+	if err := records.Close(); err != nil && !store.IsHole(err) {
+		return c, err
+	} else if hole, met := store.HoleMet(err); met && hole.From <= c.From {
+		return c, ErrNoGoodCopy
+	}
+	return c, r.log.Sync(ctx, r.log.Head()) // R5
+}
+
+// fill encodes the records of c's range, and ends that early at bytesMax or at a hole.
+func (c *RangeCopy) fill(records *store.Records, pending map[string][]causal.Removal, bytesMax int) {
+	w := causal.ColumnWriter{Origins: c.Clock.Origins()}
+	for ; records.Valid() && c.Holds(records.Key()); records.Next() {
+		key := records.Key()
+		if w.Size() > 0 && w.Size() >= bytesMax {
+			c.To = key
+			break
+		}
+		record := records.Peek()
+		if !records.Valid() {
+			break
+		}
+		w.Add(causal.NewDelta(key, record, pending[key], causal.Cover{}))
+		delete(pending, key)
+	}
+	if hole, met := store.HoleMet(records.Err()); met && c.Holds(hole.From) {
+		c.To = hole.From
+	}
+	for _, key := range slices.Sorted(maps.Keys(pending)) {
+		if c.Holds(key) {
+			w.Add(causal.Delta{Key: key, Pending: pending[key]})
+		}
+	}
+	c.Records = w.Columns
+}
+
+func overlapping(holes store.Holes, keys store.Range) []store.Hole {
+	return slices.DeleteFunc(holes.Records(), func(h store.Hole) bool {
+		_, overlaps := h.Within(keys)
+		return !overlaps
+	})
+}
+
+// exactIn returns how far all the records of a damaged range can be believed.
+func (d *Damage) exactIn(keys store.Range, holes store.Holes) causal.Cover {
+	exact := d.r.Clock()
+	for _, h := range overlapping(holes, keys) {
+		exact.Meet(h.Exact)
+	}
+	return causal.Cover{Clock: exact}
+}

@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// editsMax bounds what a repair remembers. One that sees more is begun again.
+const editsMax = 1 << 17
+
+var errOvertaken = errors.New("the repair has been overtaken by a state delta, another repair or too many edits")
+
+// A Repair replaces damaged records with a peer's (R13). Edits go on arriving meanwhile. The peer's
+// copy is from some moment after the repair began, and is used once this replica has passed that moment
+// too. All that it can then have missed is in the versions added since, which the store has,
+// and in those removed since, which the repair remembers. One goroutine at a time may use it.
+type Repair struct {
+	// Ask is what to ask of a peer. Its range shrinks to what the answers cover.
+	Ask RangeAsk
+
+	r        *Replica
+	known    store.Holes
+	landings uint64
+
+	// These need the turn.
+	watched store.Range
+	removed map[string]causal.Change
+	edits   int
+
+	// What the answers say together.
+	records   map[string]causal.Record
+	pending   []causal.Pending
+	exact     causal.Cover
+	clock     causal.Clock
+	watermark causal.Clock
+}
+
+// BeginRepair starts the repair of a range, and ends any other. It must be ended.
+func (d *Damage) BeginRepair(ctx context.Context, keys store.Range) (*Repair, error) {
+	r := d.r
+	if err := r.takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	defer r.endTurn()
+	if r.stage.Load() != nil {
+		return nil, ErrStaging
+	}
+	d.repair = &Repair{
+		Ask: RangeAsk{Range: keys, Clock: r.history.Clock.Clone()}, r: r, known: r.store.Holes(), landings: r.landings.Load(),
+		watched: keys, removed: map[string]causal.Change{}, records: map[string]causal.Record{},
+		exact: causal.Cover{Clock: causal.Clock{}}, clock: causal.Clock{}, watermark: causal.Clock{},
+	}
+	return d.repair, nil
+}
+
+// observe is told what an edit has done. It needs the turn.
+func (d *Damage) observe(key string, effect *causal.Effect) {
+	p := d.repair
+	if p == nil || !p.watched.Holds(key) {
+		return
+	}
+	p.removed[key] = p.removed[key].Then(effect.Removals())
+	if p.edits++; p.edits > editsMax {
+		d.repair = nil
+	}
+}
+
+// End stops remembering removals.
+func (p *Repair) End() {
+	if r := p.r; r.takeTurn(r.ctx) == nil {
+		if r.damage.repair == p {
+			r.damage.repair = nil
+		}
+		r.endTurn()
+	}
+}
+
+// Add takes an answer to p.Ask.
+func (p *Repair) Add(c RangeCopy) error {
+	covered, any := p.Ask.Within(c.Range)
+	if !any || !c.Clock.CoversAll(p.Ask.Clock) || !c.Clock.CoversAll(c.Watermark) || !p.Ask.Remnants && !c.Exact.Clock.CoversAll(c.Clock) {
+		return codec.ErrMalformed
+	}
+	sent := map[string]causal.Record{}
+	err := c.Records.Each(c.Clock.Origins(), func(d causal.Delta) error {
+		sent[d.Key] = causal.Record{Versions: d.Lacked}
+		include(p.records, d.Key)
+		for _, removal := range d.Pending {
+			p.pending = append(p.pending, causal.Pending{Key: d.Key, Removal: removal})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for key, record := range p.records {
+		p.records[key] = causal.Remnant{Record: record, Exact: p.exact}.Join(causal.Remnant{Record: sent[key], Exact: c.Exact})
+	}
+	p.Ask.Range, p.exact.Copies = covered, p.exact.Copies.With(c.Exact.Copies...)
+	p.exact.Clock.Join(c.Exact.Clock)
+	p.clock.Join(c.Clock)
+	p.watermark.Join(c.Watermark)
+	return nil
+}
+
+// include gives key an empty record, unless it has one.
+func include(records map[string]causal.Record, key string) {
+	if _, found := records[key]; !found {
+		records[key] = causal.Record{}
+	}
+}
+
+// Land waits until this replica has every edit that the answers had, and then repairs the range in one step.
+// It never raises the clock. A crash before the next flush only leaves the hole as it was.
+func (p *Repair) Land(ctx context.Context) error {
+	r := p.r
+	if err := r.damage.awaitClock(ctx, p.clock); err != nil {
+		return err
+	}
+	if err := r.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer r.endTurn()
+	// A stage removes only the versions that it has found here.
+	if r.damage.repair != p || r.landings.Load() != p.landings || r.stage.Load() != nil {
+		return errOvertaken
+	}
+	b := r.store.NewBatch()
+	if err := p.rewrite(b); err != nil {
+		return err
+	}
+	joined := causal.History{Pending: maps.Clone(r.history.Pending)}
+	for _, removal := range p.pending { // which this replica has too, unless it has lost them
+		if !r.history.Covers(removal.Dot) {
+			b.Pend(joined.Pend(removal))
+		}
+	}
+	b.RaiseWatermark(p.watermark) // the peer has trimmed by it
+	if err := b.Mend(p.Ask.Range, p.known); err != nil {
+		return err
+	}
+	r.history.Pending = joined.Pending
+	r.pending.Store(int64(len(r.history.Pending)))
+	r.rosterEdits.Add(1)
+	r.publishWatermark(p.watermark)
+	r.trimmer.requeued(1)
+	if !p.Ask.Remnants {
+		return nil
+	}
+	r.landings.Add(2) // records have changed by no edit
+	return r.markHole()
+}
+
+// rewrite adds to b each record of the range that is not as it should be.
+func (p *Repair) rewrite(b *store.Batch) error {
+	r, left := p.r, map[string]causal.Record{}
+	held := r.store.Remnants(p.Ask.From)
+	for ; held.Valid() && p.Ask.Holds(held.Key()); held.Next() {
+		left[held.Key()] = held.Record()
+		include(p.records, held.Key())
+	}
+	if err := held.Close(); err != nil {
+		return err
+	}
+	for _, removal := range p.pending {
+		p.removed[removal.Key] = p.removed[removal.Key].Then(removal.Change())
+	}
+	var exact causal.Cover
+	if p.Ask.Remnants {
+		exact = r.damage.exactIn(p.Ask.Range, p.known)
+	}
+	for key, sent := range p.records {
+		if !p.Ask.Holds(key) {
+			continue
+		}
+		record := causal.Remnant{Record: left[key], Exact: exact}.Join(causal.Remnant{Record: sent, Exact: p.exact})
+		if record = record.After(p.removed[key]); p.Ask.Remnants {
+			record = withoutAncestors(record)
+		}
+		b.Put(key, record)
+		for _, v := range record.Versions {
+			if v.Tombstone {
+				r.queueTombstone(b, v.Dot, key)
+			}
+		}
+	}
+	return nil
+}
+
+// withoutAncestors drops the versions that others are known to have replaced, where that removal has been lost.
+func withoutAncestors(record causal.Record) causal.Record {
+	left := record
+	for _, v := range record.Versions {
+		for _, d := range v.Ancestors {
+			left = left.After(causal.Removal{Dot: d}.Change())
+		}
+	}
+	return left
+}
+
+func (d *Damage) awaitClock(ctx context.Context, clock causal.Clock) error {
+	return d.r.progressed.Until(ctx, func() (covered bool, _ error) {
+		d.r.Inspect(func(own causal.Clock) { covered = own.CoversAll(clock) })
+		return covered, context.Cause(d.r.ctx)
+	})
+}

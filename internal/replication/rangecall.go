@@ -1,0 +1,40 @@
+package replication
+
+import (
+	"context"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/ranges"
+	"depotledger.example/depot/internal/replication/transport"
+)
+
+// RangePeers returns the network as the repair of damaged ranges needs it.
+func (g *Gossip) RangePeers() ranges.Peers { return rangePeers{g} }
+
+type rangePeers struct{ g *Gossip }
+
+func (p rangePeers) Linked() (linked []causal.MemberID) {
+	for _, peer := range p.g.View().Peers {
+		if peer.Linked {
+			linked = append(linked, peer.ID)
+		}
+	}
+	return linked
+}
+
+func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request []byte) ([]byte, error) {
+	conn, hangUp, err := p.g.call(ctx, peer, kindRange, func() []byte { return request })
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp()
+	return expect(conn, kindRange, partBytesMax)
+}
+
+func (p rangePeers) serve(conn *transport.Conn, request []byte) error {
+	reply, err := ranges.Serve(p.g.ctx, p.g.Replica, p.g.Round, request)
+	if err != nil {
+		return err
+	}
+	return conn.Send(kindRange, reply)
+}

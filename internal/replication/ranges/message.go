@@ -1,0 +1,70 @@
+package ranges
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// A reply begins with one of these.
+const (
+	replyCopy = iota
+	replyNoGoodCopy
+	replyNotNow
+)
+
+var errNotNow = errors.New("it lacks some of this member's edits, or cannot read its store now")
+
+// Serve answers a peer's request.
+func Serve(ctx context.Context, r *replica.Replica, round time.Duration, request []byte) (reply []byte, err error) {
+	ask, err := parseAsk(request)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, clockRounds*round)
+	defer cancel()
+	c, err := r.Damage().Copy(ctx, ask)
+	if errors.Is(err, replica.ErrNoGoodCopy) {
+		return []byte{replyNoGoodCopy}, nil
+	} else if err != nil {
+		return []byte{replyNotNow}, nil
+	}
+	b := c.Watermark.Append(c.Clock.Append(c.Append([]byte{replyCopy})))
+	if b = c.Exact.Copies.Append(codec.AppendBool(b, c.Exact.Clock.CoversAll(c.Clock))); !c.Exact.Clock.CoversAll(c.Clock) {
+		b = c.Exact.Clock.Append(b)
+	}
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, c.Records.Shapes), c.Records.Numbers), c.Records.Values), nil
+}
+
+func parseReply(reply []byte) (c replica.RangeCopy, err error) {
+	r := codec.NewReader(reply)
+	switch r.Uint() {
+	case replyCopy:
+	case replyNoGoodCopy:
+		return c, replica.ErrNoGoodCopy
+	default:
+		return c, errNotNow
+	}
+	c.Range, c.Clock, c.Watermark = store.ReadRange(r), causal.ReadClock(r), causal.ReadClock(r)
+	sound := r.Bool()
+	if c.Exact = (causal.Cover{Clock: c.Clock, Copies: causal.ReadCopies(r)}); !sound {
+		c.Exact.Clock = causal.ReadClock(r)
+	}
+	c.Records = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes(), Values: r.Bytes()}
+	return c, r.Done()
+}
+
+func appendAsk(b []byte, ask replica.RangeAsk) []byte {
+	return codec.AppendBool(codec.AppendUint(ask.Clock.Append(ask.Append(b)), ask.BytesMax), ask.Remnants)
+}
+
+func parseAsk(request []byte) (replica.RangeAsk, error) {
+	r := codec.NewReader(request)
+	ask := replica.RangeAsk{Range: store.ReadRange(r), Clock: causal.ReadClock(r), BytesMax: int(min(r.Uint(), replica.RangeBytesMax)), Remnants: r.Bool()}
+	return ask, r.Done()
+}

@@ -1,0 +1,207 @@
+// Package ranges repairs the damaged ranges of a replica's records from its peers (R13).
+//
+// It asks for one part of a range at a time, and each answer is used on its own, so
+// members whose damage overlaps fill each other's holes piece by piece. It needs
+// only a request and a reply of the network, and never holds up delivery.
+package ranges
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+const (
+	// A part starts at partBytesFirst. It doubles while answers come, and halves when they do not, as on a slow link.
+	partBytesMin, partBytesFirst = 4 << 10, 256 << 10
+	// Each end waits clockRounds for the other's edits, and a whole part may take partRounds.
+	clockRounds, partRounds = 2, 20
+	// stuckRounds is the rest between searches once no peer in reach has a good copy.
+	stuckRounds = 4
+)
+
+// Peers is what a Repairer needs of the network.
+type Peers interface {
+	// Linked returns the members that have a live link to this one.
+	Linked() []causal.MemberID
+	// AskRange sends a request to any member, and returns what Serve made of it there.
+	AskRange(ctx context.Context, peer causal.MemberID, request []byte) (reply []byte, err error)
+}
+
+// Counters count a node's repairs. They only rise.
+type Counters struct{ Parts, Bytes atomic.Uint64 }
+
+// Options is what a Repairer works with.
+type Options struct {
+	Replica  *replica.Replica
+	Peers    Peers
+	Counters *Counters
+	Logger   *slog.Logger
+	Round    time.Duration
+	Rate     int64 // bytes a second
+}
+
+// A Repairer is safe for concurrent use.
+type Repairer struct {
+	Options
+	damage *replica.Damage
+	stuck  atomic.Bool
+
+	busy      chan struct{} // is held for a search, and guards the rest
+	partBytes int
+	strangers int // how many have been tried
+}
+
+// New returns a repairer, which does nothing until it is Run.
+func New(opts Options) *Repairer {
+	return &Repairer{Options: opts, damage: opts.Replica.Damage(), busy: make(chan struct{}, 1), partBytes: partBytesFirst, strangers: rand.IntN(1 << 20)}
+}
+
+// Stuck reports whether some range was damaged too at every peer that the last search reached.
+func (r *Repairer) Stuck() bool { return r.stuck.Load() && len(r.damage.Ranges()) > 0 }
+
+// Run repairs damage as it is found, until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := r.damage.Changed()
+		if len(r.damage.Ranges()) == 0 {
+			r.stuck.Store(false)
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if err := r.exclusively(ctx, r.search); err != nil {
+			r.Logger.Debug("damage is not repaired yet", "error", err)
+		}
+		if r.Stuck() {
+			signal.Sleep(ctx, stuckRounds*r.Round)
+		} else if len(r.damage.Ranges()) > 0 {
+			signal.Sleep(ctx, r.Round/2)
+		}
+	}
+}
+
+// exclusively does some repairs, and makes them durable.
+func (r *Repairer) exclusively(ctx context.Context, repair func(context.Context) error) error {
+	select {
+	case r.busy <- struct{}{}:
+		defer func() { <-r.busy }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	before := r.Counters.Parts.Load()
+	err := repair(ctx)
+	if r.Counters.Parts.Load() > before {
+		err = errors.Join(err, r.damage.Save(ctx))
+	}
+	return err
+}
+
+// search asks each linked peer, and then the next stranger: all the neighbours may have one sender's hole (R14).
+func (r *Repairer) search(ctx context.Context) (err error) {
+	peers, others := r.Peers.Linked(), r.others()
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	linked := len(peers)
+	if strangers := slices.DeleteFunc(others, func(m causal.MemberID) bool { return slices.Contains(peers, m) }); linked > 0 && len(strangers) > 0 {
+		r.strangers++
+		peers = append(peers, strangers[r.strangers%len(strangers)])
+	}
+	lacking := 0
+	for i, peer := range peers {
+		failure := r.repairFrom(ctx, peer)
+		if errors.Is(failure, replica.ErrNoGoodCopy) && i < linked {
+			lacking++
+		}
+		err = errors.Join(err, failure)
+	}
+	r.stuck.Store(lacking == linked && (linked > 0 || len(others) == 0))
+	return err
+}
+
+func (r *Repairer) others() (others []causal.MemberID) {
+	for _, m := range r.Replica.Roster().Members() {
+		if m.ID != r.Replica.Run().Member() {
+			others = append(others, m.ID)
+		}
+	}
+	return others
+}
+
+// repairFrom takes all that one peer has a good copy of. It returns ErrNoGoodCopy if that leaves some damage.
+func (r *Repairer) repairFrom(ctx context.Context, peer causal.MemberID) (lacks error) {
+	for _, keys := range r.damage.Ranges() {
+		for rest, more := keys, true; more; {
+			done, err := r.repairPart(ctx, rest, false, peer)
+			if errors.Is(err, replica.ErrNoGoodCopy) {
+				lacks = err
+				break
+			} else if err != nil {
+				return err
+			}
+			if done.From != rest.From {
+				lacks = replica.ErrNoGoodCopy
+			}
+			rest.From, more = done.To, done.To != rest.To
+		}
+	}
+	return lacks
+}
+
+// repairPart repairs as much of a range as one answer from each of the peers covers, and returns that.
+func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bool, peers ...causal.MemberID) (done store.Range, err error) {
+	repair, err := r.damage.BeginRepair(ctx, keys)
+	if err != nil {
+		return done, err
+	}
+	defer repair.End()
+	repair.Ask.Remnants = remnants
+	for _, peer := range peers {
+		if err := r.fetch(ctx, repair, peer); err != nil {
+			return done, fmt.Errorf("%s: %w", r.Replica.Roster().Name(peer), err)
+		}
+	}
+	landing, cancel := context.WithTimeout(ctx, 2*clockRounds*r.Round)
+	defer cancel()
+	if err := repair.Land(landing); err != nil {
+		return done, err
+	}
+	r.Counters.Parts.Add(1)
+	r.Logger.Info("repaired damaged records", "from", repair.Ask.From, "to", repair.Ask.To, "loss_accepted", remnants)
+	return repair.Ask.Range, nil
+}
+
+func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causal.MemberID) error {
+	asking, cancel := context.WithTimeout(ctx, partRounds*r.Round)
+	defer cancel()
+	began := time.Now()
+	repair.Ask.BytesMax = r.partBytes
+	reply, err := r.Peers.AskRange(asking, peer, appendAsk(nil, repair.Ask))
+	if err != nil {
+		if asking.Err() != nil {
+			r.partBytes = max(r.partBytes/4, partBytesMin)
+		}
+		return err
+	}
+	r.Counters.Bytes.Add(uint64(len(reply)))
+	answer, err := parseReply(reply)
+	if err != nil {
+		return err
+	}
+	if answer.Records.Size() >= r.partBytes && time.Since(began) < partRounds/4*r.Round {
+		r.partBytes = min(2*r.partBytes, replica.RangeBytesMax)
+	}
+	signal.Sleep(ctx, time.Duration(len(reply))*time.Second/time.Duration(r.Rate)-time.Since(began))
+	return repair.Add(answer)
+}

@@ -1,0 +1,384 @@
+package stories
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+const stocked = 3000
+
+// stock gives every member the same records, compacted into one table and gone from the logs.
+func stock(c *sim.Cluster) {
+	fill(c.Members[0], 0, stocked)
+	settle(c)
+	c.Rounds(10)
+}
+
+func storeFiles(m *sim.Member) []sim.File {
+	return m.Disk.Files(sim.DataDir + "/" + replica.StoreDir + "/")
+}
+
+// rotAt flips a bit of the largest table, some percent of the way through.
+func rotAt(m *sim.Member, percents ...int64) {
+	for _, percent := range percents {
+		table := storeFiles(m)[0]
+		m.Disk.Flip(table.Path, table.Size*percent/100)
+	}
+}
+
+func scrub(c *sim.Cluster, members ...*sim.Member) {
+	c.T.Helper()
+	for _, m := range members {
+		m.Node().Scrub()
+	}
+	c.Await("the scrub to end", 5, every(members, func(m *sim.Member) bool { return !m.Status().Scrub.Running }))
+}
+
+func sound(m *sim.Member) bool { return len(m.Node().Damaged()) == 0 }
+
+// refusedKeys reads the stocked keys, each of which must have one value or be refused as damaged.
+func refusedKeys(c *sim.Cluster, m *sim.Member) (refused []string) {
+	c.T.Helper()
+	for i := range stocked {
+		item, _, err := m.Node().Get(c.T.Context(), replica.Session{}, key(i))
+		if errors.Is(err, replica.ErrDamaged) {
+			refused = append(refused, key(i))
+		} else if err != nil || len(item.Siblings) != 1 {
+			check(c, false, "%s at %s has %d values: %v", key(i), m, len(item.Siblings), err)
+		}
+	}
+	return refused
+}
+
+func wantRepaired(c *sim.Cluster, records int) {
+	c.T.Helper()
+	c.Await("the damage to be repaired", 8, every(c.Up(), sound))
+	c.Converge()
+	check(c, len(c.Members[0].Items()) == records, "%d of %d records are left", len(c.Members[0].Items()), records)
+}
+
+func TestAFlippedBitOnEveryDiskCostsABlockEachAndNoResync(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		stock(c)
+		for i, m := range c.Members {
+			rotAt(m, 20*int64(i+1))
+		}
+		clock := c.Members[0].Clock()
+		for _, m := range c.Members {
+			check(c, len(refusedKeys(c, m)) > 0, "%s did not notice", m)
+		}
+		c.Await("the damage to be repaired", 1, every(c.Members, sound))
+		wantRepaired(c, stocked)
+		for _, m := range c.Members {
+			s := m.Status()
+			check(c, s.Repair.StateDeltas == 0 && s.Damage.RepairBytes < stocked*valueBytes/20, "%s took %d bytes and %d state deltas", m, s.Damage.RepairBytes, s.Repair.StateDeltas)
+			check(c, m.Clock().Digest() == clock.Digest() && len(s.Conditions) == 0, "%s has not gone on as before", m)
+		}
+	})
+}
+
+func TestACutOffDepotServesAllButTheDamagedRange(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		stock(c)
+		c.Partition(a)
+		rotAt(a, 50)
+		refused := refusedKeys(c, a)
+		check(c, len(refused) > 0 && len(refused) < 100 && has(a, "records_damaged"), "%d keys are refused", len(refused))
+		_, err := tryWrite(c, a, refused[0])
+		wantError(c, "a write", err, replica.ErrDamaged)
+		_, _, err = a.Node().Watch(c.T.Context(), replica.Session{}, "record/", replica.Session{})
+		wantError(c, "a watch", err, replica.ErrDamaged)
+		page, _, err := a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: stocked})
+		check(c, err == nil && page.Next == key(len(page.Items)-1) && key(len(page.Items)) == refused[0], "a scan ended at %q: %v", page.Next, err)
+		_, _, err = a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{After: page.Next})
+		wantError(c, "its next page", err, replica.ErrDamaged)
+		page, _, err = a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Prefix: page.Next})
+		check(c, err == nil && page.Next == "", "a scan of a prefix that ends before it: %v", err)
+
+		fill(a, stocked, stocked) // flushes and compactions
+		a.PowerCut()
+		a.Start()
+		check(c, slices.Equal(refusedKeys(c, a), refused), "it has forgotten the damage")
+		b.Delete(refused[0], b.Get(refused[0]).Context)
+		c.Heal()
+		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
+		wantRepaired(c, 2*stocked-1)
+		check(c, a.Status().FullResyncs == 0, "it took a full resync")
+	})
+}
+
+func TestOverlappingDamageOnEveryDiskIsRepairedPieceByPiece(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		stock(c)
+		for i, m := range c.Members {
+			c.Partition(m)
+			table := storeFiles(m)[0]
+			for at := int64(0); at < table.Size*9/10; at += sim.SectorBytes {
+				if at*10/table.Size%3 != int64(i) && at*1000/table.Size%100/20 == 2 || at*10/table.Size%3 == int64(i+1)%3 {
+					m.Disk.Unreadable(table.Path, at)
+				}
+			}
+		}
+		scrub(c, c.Members...)
+		check(c, len(refusedKeys(c, c.Members[0])) > stocked/4, "there is too little damage")
+		c.Heal()
+		c.Await("the damage to be repaired", sim.ConvergeRounds, every(c.Members, sound))
+		wantRepaired(c, stocked)
+	})
+}
+
+// The peer's copy is already out of date when it comes, and this member is behind it too.
+func TestARepairLosesNoEditThatIsMadeMeanwhile(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, far := abc(c)
+		stock(c)
+		c.Net.Shape(a, far, 300*time.Millisecond, 0)
+		c.Net.Shape(b, far, 300*time.Millisecond, 0)
+		for turn := range int64(6) {
+			rotAt(a, 10+10*turn)
+			refused := refusedKeys(c, a)
+			for i := 0; !sound(a); i++ {
+				check(c, i < 1000, "it is not repaired")
+				m, k := []*sim.Member{b, far}[i%2], refused[i%len(refused)]
+				m.Put(k, "meanwhile", m.Get(k).Context)
+				c.Sleep(10 * time.Millisecond)
+			}
+			for _, k := range refused {
+				for _, v := range a.Get(k).Siblings {
+					check(c, a.Clock().Covers(v.Dot), "it shows %s, which its clock does not cover", v.Dot)
+				}
+			}
+			c.Converge()
+			for _, k := range refused {
+				b.Put(k, "resolved", b.Get(k).Context)
+			}
+			c.Converge()
+		}
+	})
+}
+
+func TestAWriteWhoseOnlyGoodCopyIsInTheLogComesBack(t *testing.T) {
+	t.Parallel()
+	lose := func(c *sim.Cluster, a *sim.Member) {
+		fill(a, 0, stocked)
+		c.Must(a.Stop())
+		a.Start() // which flushes
+		rotAt(a, 50)
+		check(c, len(refusedKeys(c, a)) > 0, "it did not notice")
+	}
+	t.Run("by way of a peer", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			c.Converge()
+			c.Partition(c.Members[0])
+			lose(c, c.Members[0])
+			c.Heal()
+			c.Await("the damage to be repaired", sim.ConvergeRounds, every(c.Members, sound))
+			wantRepaired(c, stocked)
+		})
+	})
+	t.Run("once the operator has accepted that there is no other", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			lose(c, a)
+			c.Rounds(30)
+			check(c, has(a, "no_good_copy"), "it does not say so")
+			_, err := a.Node().AcceptLoss(c.T.Context())
+			c.Must(err)
+			wantRepaired(c, stocked)
+		})
+	})
+}
+
+func TestOneBitCostsACutOffDepotOnlyABlockOfTheEditsThatLeftItsLog(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, stocked)
+		c.Rounds(5)
+		rotAt(a, 50)
+		c.Heal()
+		c.Await("every member to say that there is no good copy", 30, every(c.Members, func(m *sim.Member) bool { return has(m, "no_good_copy") }))
+		lost := len(refusedKeys(c, b))
+		check(c, lost > 0 && lost < 100, "%d keys are refused", lost)
+
+		away.PowerCut()
+		_, err := b.Node().AcceptLoss(c.T.Context())
+		wantError(c, "accepting the loss while a member is away", err, node.ErrUnasked)
+		away.Start()
+		ranges, err := b.Node().AcceptLoss(c.T.Context())
+		check(c, err == nil && len(ranges) == 1, "accepting the loss gave %q: %v", ranges, err)
+		wantRepaired(c, stocked-lost)
+	})
+}
+
+func TestAStateDeltaNamesItsHolesAndTheAskerRemovesNothingThere(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, Retention: shortRetention}, func(c *sim.Cluster) {
+		sender, good, asker := abc(c)
+		stock(c)
+		c.Partition(asker)
+		erase(sender, 0, 10)
+		c.Rounds(90) // so that it needs a full resync
+		settle(c, sender, good)
+		c.Rounds(10)
+		c.Partition(good)
+		rotAt(sender, 30)
+		rotAt(asker, 60)
+		c.Net.Mend(sender, asker)
+		c.Await("the resync", sim.ConvergeRounds, func() bool { return asker.Status().FullResyncs == 1 })
+		c.Await("the asker to repair its own damage, and not the sender's", 10, func() bool { return has(asker, "no_good_copy") && len(asker.Node().Damaged()) == 1 })
+
+		good.Wipe() // so the only good copy is what the asker has kept
+		_, err := sender.Node().RemoveMember(c.T.Context(), good.Name, true)
+		c.Must(err)
+		c.Rounds(2)
+		_, err = sender.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		wantRepaired(c, stocked-10)
+	})
+}
+
+func TestAHoleFromASenderIsFetchedElsewhere(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		sender, good, asker := abc(c)
+		stock(c)
+		c.Partition(good)
+		rotAt(sender, 30)
+		asker.Wipe()
+		asker.Start()
+		c.Await("the resync", sim.ConvergeRounds, func() bool { return asker.Status().FullResyncs == 1 })
+		check(c, !sound(asker), "the asker takes the hole for no records")
+		c.Heal()
+		c.Await("the damage to be repaired", sim.ConvergeRounds, every(c.Members, sound))
+		wantRepaired(c, stocked)
+	})
+}
+
+// Whichever file it is, the member keeps its pending removals, receipts, sessions, roster and queue of tombstones.
+func TestNoOneFileOfTheStoreIsNeeded(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*sim.Disk, sim.File){
+		"missing":    func(d *sim.Disk, f sim.File) { _ = disk.RemoveAll(d.FS(), f.Path) },
+		"cut short":  func(d *sim.Disk, f sim.File) { _ = disk.WriteFile(d.FS(), f.Path, make([]byte, f.Size/2)) },
+		"footer":     func(d *sim.Disk, f sim.File) { d.Flip(f.Path, f.Size-2) },
+		"unreadable": func(d *sim.Disk, f sim.File) { d.Unreadable(f.Path, 0) },
+		"first":      func(d *sim.Disk, f sim.File) { d.Flip(f.Path, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for nth, more := 0, true; more; nth++ {
+				sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+					loseAFile(c, func(files []sim.File) { more = nth+1 < len(files); spoil(c.Members[0].Disk, files[nth]) })
+				})
+			}
+		})
+	}
+}
+
+func loseAFile(c *sim.Cluster, spoil func([]sim.File)) {
+	a, b, away := abc(c)
+	ctx := c.T.Context()
+	fill(a, 0, 50)
+	c.Must(a.Node().Replica().Declare(ctx, roster.Fact{Revoked: "stolen"}))
+	c.Converge()
+	c.Partition(away)
+	erase(a, 0, 5)
+	request := replica.Request{IdempotencyKey: "once", Ops: []replica.Op{{Key: wagon, Value: []byte("new"), Context: away.Put(wagon, "replaced", nil)}}}
+	first, session, err := a.Node().Write(ctx, replica.Session{}, request)
+	c.Must(err)
+	c.Converge(a, b)
+	c.Must(a.Stop())
+	a.Start() // which flushes
+	c.Must(a.Stop())
+	files := storeFiles(a)
+	slices.SortFunc(files, func(f, g sim.File) int { return bytes.Compare([]byte(f.Path), []byte(g.Path)) })
+	spoil(files)
+
+	c.Partition(a)
+	a.Start()
+	check(c, a.Node().Revoked("stolen") && a.Status().PendingRemovals == 1, "it has forgotten something")
+	c.Net.Mend(a, b)
+	scrub(c, a)
+	c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) && a.Node().Ready() })
+	again, _, err := a.Node().Write(ctx, session, request)
+	check(c, err == nil && again[0].Dot == first[0].Dot, "a retry gave %v: %v", again, err)
+	c.Heal()
+	settle(c)
+	a.Want(wagon, "new")
+	check(c, len(a.Get(key(0)).Context) == 0 && a.Status().FullResyncs == 0, "a tombstone is left, or it took a full resync")
+}
+
+func TestATableThatIsSpoiltOnItsWayToTheDiskStopsNothing(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Memory: tinyMemory, LogLimit: wal.LimitMin * 64}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Disk.LoseWriteAt(sim.On("write", disk.TableSuffix))
+		a.Disk.LoseWriteAt(sim.On("write", "MANIFEST"))
+		stock(c)
+		check(c, len(refusedKeys(c, a)) == 0 && len(a.Status().Conditions) == 0, "it has not gone on")
+	})
+}
+
+func TestTheScrubberFindsDamageBeforeAReadAndGoesOnAfterARestart(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Round: 10 * time.Second}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		fill(a, 0, 4*stocked)
+		settle(c)
+		c.Rounds(20)
+		c.Must(a.Stop())
+		a.Options.ScrubInterval = time.Hour
+		a.Start()
+		rotAt(a, 90)
+		c.Sleep(50 * time.Minute)
+		for waited := time.Duration(0); a.Status().Scrub.BytesRead < 1<<20; waited += 250 * time.Millisecond {
+			check(c, waited < 15*time.Minute, "no scrub has begun")
+			c.Sleep(250 * time.Millisecond)
+		}
+		c.Must(a.Stop())
+		a.Start()
+		c.Await("the damage to be found and repaired", 10, func() bool { s := a.Status(); return s.Damage.RepairedParts > 0 && s.Scrub.Passes == 1 })
+		s := a.Status()
+		check(c, int64(s.Scrub.BytesRead) < s.StoreBytes-512<<10, "it read %d of %d bytes again", s.Scrub.BytesRead, s.StoreBytes)
+		wantRepaired(c, 4*stocked)
+	})
+}
+
+func TestABackupThatSucceedsCanBeRestored(t *testing.T) {
+	t.Parallel()
+	for _, percent := range []int64{50, 100} { // a block, and the footer
+		t.Run(fmt.Sprint(percent), func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				stock(c)
+				table := storeFiles(a)[0]
+				a.Disk.Flip(table.Path, (table.Size-1)*percent/100)
+				wantError(c, "a backup of a damaged store", a.Node().Backup(c.T.Context(), io.Discard), replica.ErrDamaged)
+				c.Rounds(3)
+				b.Restore(a.Backup())
+				b.Start()
+				wantRepaired(c, stocked)
+			})
+		})
+	}
+}

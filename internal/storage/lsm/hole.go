@@ -1,0 +1,213 @@
+package lsm
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// A Hole is the keys, from one up to but not including another, of which the tree may have
+// lost some entries. What is left of them is kept, and changes to them are taken as usual,
+// but they are not shown until Mend gives them all new values.
+type Hole struct {
+	From, To []byte
+	// Note is the caller's. It is empty if the tree's own damage made the hole.
+	Note []byte `json:",omitempty"`
+
+	serial int // tells it from a later hole in the same place
+}
+
+func (h Hole) span() span { return span{h.From, h.To} }
+
+// A HoleError says that a read has come to a hole.
+type HoleError struct{ Hole }
+
+func (e *HoleError) Error() string {
+	return fmt.Sprintf("the keys from %q to %q are damaged", e.From, e.To)
+}
+
+// damage is what a tree is known to have lost. It is replaced, and never changed, so
+// a reader that keeps one skips exactly the blocks whose holes it knows about.
+type damage struct {
+	open   []Hole
+	mended []mendedHole
+	// lost holds the offsets of each table's blocks that are never to be read again: one that
+	// could be, later, would undo a Mend. A table that is listed is due to be rewritten.
+	lost  map[uint64][]int64
+	found int // holes so far
+}
+
+// A mendedHole is still a hole on the disk, until the flush that holds its new values.
+type mendedHole struct {
+	Hole
+	by Flush
+}
+
+func (d *damage) clone() *damage {
+	c := &damage{slices.Clone(d.open), slices.Clone(d.mended), map[uint64][]int64{}, d.found}
+	maps.Copy(c.lost, d.lost)
+	return c
+}
+
+func (d *damage) add(holes ...Hole) {
+	for _, h := range holes {
+		d.found++
+		h.serial = d.found
+		d.open = append(d.open, h)
+	}
+}
+
+// asOf returns the holes that a manifest must name, once a flush is in it.
+func (d *damage) asOf(flushed Flush) []Hole {
+	holes := slices.Clone(d.open)
+	for _, h := range d.mended {
+		if h.by > flushed {
+			holes = append(holes, h.Hole)
+		}
+	}
+	return holes
+}
+
+// firstHole returns a HoleError for the lowest of the holes that overlap s, or nil.
+func firstHole(holes []Hole, s span) error {
+	var first *HoleError
+	for _, h := range holes {
+		if h.span().overlaps(s) && (first == nil || bytes.Compare(h.From, first.From) < 0) {
+			first = &HoleError{h}
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	return first
+}
+
+func only(key []byte) span { return span{key, append(slices.Clip(key), 0)} }
+
+// Holes returns the holes, which may overlap, in the order in which they were found.
+func (t *Tree) Holes() []Hole {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.damage.open
+}
+
+// AddHole makes a hole of keys that the caller has its own reason to doubt. The next flush makes it durable.
+func (t *Tree) AddHole(h Hole) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.damage = t.damage.clone()
+	t.damage.add(h)
+}
+
+// Spoil makes a hole of one key, whose value the caller or its Fold cannot make sense of.
+func (t *Tree) Spoil(key []byte, cause error) *HoleError {
+	s := only(bytes.Clone(key))
+	h := Hole{From: s.from, To: s.to}
+	if firstHole(t.Holes(), s) == nil {
+		t.AddHole(h)
+		t.tell(fmt.Errorf("%q: %w", key, cause))
+	}
+	return &HoleError{h}
+}
+
+// lose notes damage that a read of f has met: to one block, or else to the summary, which
+// costs nothing while the table is open. It returns the hole that this leaves in the read.
+// Nothing is written at once, since a crash would only leave the damage to be found again.
+func (t *Tree) lose(f *file, cause error) (hole Hole) {
+	block, isBlock := errors.AsType[*sstable.BlockError](cause)
+	if isBlock {
+		hole = Hole{From: block.From, To: block.To}
+	}
+	t.mu.Lock()
+	offsets, known := t.damage.lost[f.id]
+	if t.current.files[f.id] == nil || known && (!isBlock || slices.Contains(offsets, block.Offset)) {
+		t.mu.Unlock()
+		return hole
+	}
+	t.damage = t.damage.clone()
+	if t.damage.lost[f.id] = offsets; isBlock {
+		t.damage.lost[f.id] = append(slices.Clip(offsets), block.Offset)
+		for _, p := range t.current.partitions {
+			for _, piece := range p.pieces {
+				if s := piece.within(hole.span()); piece.file == f && piece.overlaps(hole.span()) {
+					t.damage.add(Hole{From: s.from, To: s.to})
+				}
+			}
+		}
+	}
+	t.mu.Unlock()
+	t.toCompact.Send()
+	t.tell(cause)
+	return hole
+}
+
+func (t *Tree) tell(damage error) {
+	if t.opts.OnDamage != nil {
+		t.opts.OnDamage(damage)
+	}
+}
+
+// ErrMoreDamage says that a Mend must be worked out again.
+var ErrMoreDamage = errors.New("more damage has been found meanwhile")
+
+// Mend applies entries as Apply does, and with them ends the holes between two keys. The entries
+// must leave every key there as it should be, those that a lenient walk finds among them.
+// known is what Holes returned before the caller began to work them out.
+func (t *Tree) Mend(from, to []byte, entries []sstable.Entry, known []Hole) (memtableBytes int64, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	mended, d := span{from, to}, t.damage.clone()
+	d.open = nil
+	for _, h := range t.damage.open {
+		if !h.span().overlaps(mended) {
+			d.open = append(d.open, h)
+			continue
+		}
+		if !slices.ContainsFunc(known, func(k Hole) bool { return k.serial == h.serial }) {
+			return 0, ErrMoreDamage
+		}
+		below, inside, above := h, h, h
+		s := h.span().within(mended)
+		below.To, inside.From, inside.To, above.From = s.from, s.from, s.to, s.to
+		d.mended = append(d.mended, mendedHole{inside, t.flushed + Flush(len(t.frozen)) + 1})
+		for _, rest := range []Hole{below, above} {
+			if bytes.Compare(rest.From, rest.To) < 0 {
+				d.open = append(d.open, rest)
+			}
+		}
+	}
+	t.damage = d
+	t.active.addAll(entries)
+	return t.active.bytes, nil
+}
+
+// settleDamage brings the damage up to a version that has just been installed. It needs mu. A damaged
+// table is kept after its last use for as long as there is a hole, since it may hold an only copy.
+func (t *Tree) settleDamage(added []Hole) (unkept []uint64) {
+	if len(added)+len(t.damage.mended)+len(t.damage.lost) == 0 {
+		return nil
+	}
+	d := t.damage.clone()
+	d.add(added...)
+	d.mended = slices.DeleteFunc(d.mended, func(h mendedHole) bool { return h.by <= t.flushed })
+	for id := range d.lost {
+		if t.current.files[id] == nil && len(d.open)+len(d.mended) == 0 {
+			delete(d.lost, id)
+			unkept = append(unkept, id)
+		}
+	}
+	t.damage = d
+	return unkept
+}
+
+// worn reports whether p has a damaged table. It needs mu.
+func (t *Tree) worn(p *partition) bool {
+	return len(t.damage.lost) > 0 && slices.ContainsFunc(p.pieces, func(piece piece) bool {
+		_, listed := t.damage.lost[piece.file.id]
+		return listed
+	})
+}

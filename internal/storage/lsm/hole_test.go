@@ -1,0 +1,199 @@
+package lsm
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+const damagedKeys = 2000
+
+func (s *subject) tables() (paths []string) {
+	names, _ := s.opts.FS.List(dir)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if isTable(name) {
+			paths = append(paths, s.path(name))
+		}
+	}
+	return paths
+}
+
+// spoil flips a byte of some table, cuts it short or removes it.
+func (s *subject) spoil() {
+	tables := s.tables()
+	path := tables[s.random.IntN(len(tables))]
+	if s.random.IntN(8) == 0 {
+		must(s.t, s.opts.FS.Remove(path))
+		return
+	}
+	disktest.Rewrite(s.t, s.opts.FS, path, func(data []byte) []byte {
+		if len(data) == 0 { // a compaction had just begun it
+			return data
+		}
+		at := s.random.IntN(len(data))
+		if data[at] ^= 1; s.random.IntN(8) == 0 {
+			return data[:at+1]
+		}
+		return data
+	})
+}
+
+// wantRightOrRefused reads every key. Each must be right, or lie in a hole and say so.
+func (s *subject) wantRightOrRefused() (refused int) {
+	s.t.Helper()
+	for n := range damagedKeys {
+		value, err := s.Get(key(n))
+		if hole, met := errors.AsType[*HoleError](err); met && hole.span().holds(key(n)) {
+			refused++
+		} else if err != nil || string(value) != s.want[string(key(n))] {
+			s.t.Fatalf("%s is %q (%v), want %q", key(n), value, err, s.want[string(key(n))])
+		}
+	}
+	w := s.Walk()
+	defer w.Close()
+	n := s.random.IntN(damagedKeys)
+	for w.Seek(key(n), nil); w.Valid(); w.Next() {
+		for ; !bytes.Equal(key(n), w.Key()); n++ {
+			if s.want[string(key(n))] != "" {
+				s.t.Fatalf("a walk has passed over %s", key(n))
+			}
+		}
+		if n++; string(w.Value()) != s.want[string(w.Key())] {
+			s.t.Fatalf("a walk shows %s as %q", w.Key(), w.Value())
+		}
+	}
+	return refused
+}
+
+func (s *subject) scrub() {
+	pass, err := s.BeginScrub()
+	for err == nil && !pass.Done() {
+		_, err = s.Scrub(&pass, 8<<10)
+	}
+	must(s.t, err)
+}
+
+func (s *subject) mend() {
+	for known := s.Holes(); len(known) > 0; known = s.Holes() {
+		var entries []sstable.Entry
+		for n := range damagedKeys {
+			if known[0].span().holds(key(n)) {
+				entries = append(entries, sstable.Entry{Key: key(n), Value: []byte(s.want[string(key(n))]), Whole: true})
+			}
+		}
+		if _, err := s.Mend(known[0].From, known[0].To, entries, known); !errors.Is(err, ErrMoreDamage) {
+			must(s.t, err)
+		}
+	}
+}
+
+func TestDamageCostsItsKeysThroughFlushesCompactionsAndCrashes(t *testing.T) {
+	refused := 0
+	for seed := range uint64(20) {
+		files := disktest.New()
+		s := newSubject(t, options(files), seed)
+		reopen := func(change func()) {
+			s.Close()
+			files = files.Crash(0, seed)
+			s.opts.FS = files
+			change()
+			s.open(options(files))
+		}
+		for range 4 {
+			for range 5 {
+				s.edit(300, damagedKeys)
+				s.flush()
+			}
+			reopen(s.spoil)
+			s.edit(300, damagedKeys)
+			if s.flush(); s.random.IntN(2) == 0 {
+				must(t, s.Compact(t.Context()))
+			}
+			refused += s.wantRightOrRefused()
+			s.scrub()
+			s.mend() // which the crash undoes
+			reopen(func() {})
+			s.wantRightOrRefused()
+			s.scrub()
+			s.mend()
+			s.flush()
+			reopen(func() {})
+			s.scrub()
+			if n := s.wantRightOrRefused(); n > 0 {
+				t.Fatalf("%d keys are still refused", n)
+			}
+		}
+	}
+	if refused == 0 || refused > 20*4*damagedKeys/2 {
+		t.Errorf("%d reads were refused, want some and not most", refused)
+	}
+}
+
+func TestADamagedTableIsKeptUntilItsHoleIsMended(t *testing.T) {
+	files := disktest.New()
+	s := newSubject(t, options(files), 1)
+	for n := range 900 {
+		s.Apply([]sstable.Entry{s.entry(n)})
+	}
+	s.flush()
+	s.Close()
+	spoilt := s.tables()[0]
+	disktest.Flip(t, files, spoilt, 100)
+	for range 2 {
+		s.open(options(files))
+		must(t, s.Compact(t.Context()))
+		if s.Close(); !disk.Exists(files, spoilt) || len(s.Holes()) != 1 {
+			t.Fatalf("the holes are %v, and the tables %s", s.Holes(), s.tables())
+		}
+	}
+	s.open(options(files))
+	if err := s.Export(func(string, int64) (io.Writer, error) { return io.Discard, nil }); !errors.As(err, new(*HoleError)) {
+		t.Errorf("exporting a hole gave %v", err)
+	}
+	s.mend()
+	if s.flush(); s.Compact(t.Context()) != nil || disk.Exists(files, spoilt) {
+		t.Error("the damaged table is still there")
+	}
+}
+
+func TestEitherManifestWillDoAndTheOtherIsWrittenAgain(t *testing.T) {
+	files := disktest.New()
+	s := newSubject(t, options(files), 1)
+	stale, err := disk.ReadFile(files, s.path(manifestNames[0]))
+	must(t, err)
+	s.edit(100, damagedKeys)
+	s.flush()
+	for _, name := range append(slices.Clone(manifestNames), manifestNames...) {
+		s.Close()
+		disktest.Flip(t, files, s.path(name), 100)
+		s.open(options(files))
+		wantAll(t, s.Walk(), s.want)
+	}
+	s.Close()
+	must(t, disk.WriteFile(files, s.path(manifestNames[0]), stale)) // as after a lost write
+	s.open(options(files))
+	wantAll(t, s.Walk(), s.want)
+}
+
+func TestAValueThatWillNotFoldCostsOnlyItsKey(t *testing.T) {
+	opts := options(disktest.New())
+	opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+		if b, _ = concatenate(b, changes, whole); bytes.Contains(b, []byte("poison")) {
+			return b[:0], disk.ErrDamaged
+		}
+		return b, nil
+	}
+	s := newSubject(t, opts, 1)
+	s.edit(500, damagedKeys)
+	s.Apply([]sstable.Entry{{Key: key(7), Value: []byte("poison")}})
+	s.flush()
+	if must(t, s.Compact(t.Context())); s.wantRightOrRefused() != 1 {
+		t.Errorf("the holes are %v", s.Holes())
+	}
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"io"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/lsm"
+)
+
+// A Range is the records from one key up to but not including another. An empty To has no end.
+type Range struct{ From, To string }
+
+// Holds reports whether key is in r.
+func (r Range) Holds(key string) bool { return key >= r.From && (r.To == "" || key < r.To) }
+
+// Within returns what r shares with another range, and whether that is anything.
+func (r Range) Within(other Range) (Range, bool) {
+	if r.From = max(r.From, other.From); r.To == "" || other.To != "" && other.To < r.To {
+		r.To = other.To
+	}
+	return r, r.Holds(r.From)
+}
+
+// Append appends r's encoding to b.
+func (r Range) Append(b []byte) []byte { return codec.AppendBytes(codec.AppendBytes(b, r.From), r.To) }
+
+// ReadRange reads what Range.Append wrote, which is never empty.
+func ReadRange(from *codec.Reader) Range {
+	r := Range{string(from.Bytes()), string(from.Bytes())}
+	if !r.Holds(r.From) {
+		from.Fail()
+	}
+	return r
+}
+
+// A Hole is a range whose records may have lost versions, or regained replaced ones.
+type Hole struct {
+	Range
+	// Exact is the clock up to which nothing has been lost. It is empty unless the damage was a sender's (R14).
+	Exact causal.Clock
+}
+
+// MarshalText is for files of JSON, which would spoil a bound that ends inside a character.
+func (h Hole) MarshalText() ([]byte, error) {
+	return hex.AppendEncode(nil, h.Exact.Append(h.Append(nil))), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (h *Hole) UnmarshalText(text []byte) error {
+	encoded, err := hex.AppendDecode(nil, text)
+	r := codec.NewReader(encoded)
+	*h = Hole{ReadRange(r), causal.ReadClock(r)}
+	return errors.Join(err, r.Done())
+}
+
+func (h Hole) inTree() lsm.Hole {
+	hole := lsm.Hole{From: appendRecordKey(nil, h.From), To: afterRecords}
+	if h.To != "" {
+		hole.To = appendRecordKey(nil, h.To)
+	}
+	if len(h.Exact) > 0 {
+		hole.Note = h.Exact.Append(nil)
+	}
+	return hole
+}
+
+// Holes are a store's holes at one moment, in any of its tables.
+type Holes []lsm.Hole
+
+// Holes returns the holes that the store has now.
+func (s *Store) Holes() Holes { return s.tree.Holes() }
+
+// Records returns those among the records, oldest first. They may overlap.
+func (holes Holes) Records() (found []Hole) {
+	for _, h := range holes {
+		if from, to := within(h, tableRecords); from != nil {
+			found = append(found, Hole{Range{string(from[1:]), string(to[1:])}, causal.ReadClock(codec.NewReader(h.Note))})
+		}
+	}
+	return found
+}
+
+// Ranges returns the keys of Records as ranges that do not touch, in order.
+func (holes Holes) Ranges() (ranges []Range) {
+	records := holes.Records()
+	slices.SortFunc(records, func(a, b Hole) int { return bytes.Compare([]byte(a.From), []byte(b.From)) })
+	for _, h := range records {
+		if last := len(ranges) - 1; last < 0 || ranges[last].To != "" && ranges[last].To < h.From {
+			ranges = append(ranges, h.Range)
+		} else if h.To == "" || ranges[last].Holds(h.To) {
+			ranges[last].To = h.To
+		}
+	}
+	return ranges
+}
+
+// InQueue reports whether the trimming queue has one. It is read without them.
+func (holes Holes) InQueue() bool { return overlap(holes, afterRecords, sides[1:]) }
+
+// within returns the part of a hole whose keys begin with one byte, or nil.
+func within(h lsm.Hole, first byte) (from, to []byte) {
+	if from, to = later(h.From, []byte{first}), earlier(h.To, []byte{first + 1}); bytes.Compare(from, to) >= 0 {
+		return nil, nil
+	}
+	return from, to
+}
+
+func later(a, b []byte) []byte   { return slices.MaxFunc([][]byte{a, b}, bytes.Compare) }
+func earlier(a, b []byte) []byte { return slices.MinFunc([][]byte{a, b}, bytes.Compare) }
+
+func overlap(holes []lsm.Hole, from, to []byte) bool {
+	return slices.ContainsFunc(holes, func(h lsm.Hole) bool { return bytes.Compare(h.From, to) < 0 && bytes.Compare(from, h.To) < 0 })
+}
+
+// IsHole reports whether a read failed because it came to a hole.
+func IsHole(err error) bool { return errors.As(err, new(*lsm.HoleError)) }
+
+// HoleMet returns the range of records that made a read fail, if one did.
+func HoleMet(err error) (Range, bool) {
+	if e, met := errors.AsType[*lsm.HoleError](err); met {
+		for _, h := range (Holes{e.Hole}).Records() {
+			return h.Range, true
+		}
+	}
+	return Range{}, false
+}
+
+func (s *Store) lenientWalk() *lsm.Walk {
+	w := s.tree.Walk()
+	w.Lenient = true
+	return w
+}
+
+// Mend commits a batch that makes every record of a range what it should be, and ends the holes there.
+// It does neither if the range has a hole that is not among those known.
+func (b *Batch) Mend(r Range, known Holes) error {
+	h, s := Hole{Range: r}.inTree(), b.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	held, err := s.tree.Mend(h.From, h.To, b.entries, known)
+	if err == nil {
+		b.applied(0, held)
+	}
+	return err
+}
+
+// MendQueue ends the known holes in the trimming queue, once every tombstone has been queued again.
+func (s *Store) MendQueue(known Holes) error {
+	_, err := s.tree.Mend(afterRecords, sides[1:], nil, known)
+	return err
+}
+
+// A Scrub is how far a pass that checks the whole store has come.
+type Scrub = lsm.Scrub
+
+// BeginScrub starts a pass.
+func (s *Store) BeginScrub() (Scrub, error) { return s.tree.BeginScrub() }
+
+// Scrub checks about bytesMax more, and returns how many it read. Damage becomes holes, and is no error.
+func (s *Store) Scrub(pass *Scrub, bytesMax int64) (read int64, err error) {
+	return s.tree.Scrub(pass, bytesMax)
+}
+
+// Export writes a read-only store's files, each to the writer that next gives. It checks
+// every byte on its way, and fails if the copy would have a hole.
+func (s *Store) Export(next func(name string, size int64) (io.Writer, error)) error {
+	return s.tree.Export(next)
+}
+
+// Check is Export to nowhere.
+func (s *Store) Check() error {
+	return s.Export(func(string, int64) (io.Writer, error) { return io.Discard, nil })
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// No peer has this member's small tables, so they are kept twice: once below the
+// records and once above, and therefore never in the same file.
+var sides = [2]byte{'a', 'z'}
+
+func onSide(side byte, key []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), side), key...)
+}
+
+// set gives a value to a key of a table that is kept twice.
+func (b *Batch) set(key, value []byte) {
+	for _, side := range sides {
+		b.setOnce(onSide(side, key), value)
+	}
+}
+
+// fromEither calls read for one side, and for the other if that comes to a hole.
+func (s *Store) fromEither(read func(side byte) error) (err error) {
+	for {
+		for _, side := range sides {
+			if err = read(side); !IsHole(err) {
+				return err
+			}
+		}
+		if s.opts.ReadOnly {
+			return err
+		}
+		if _, err := s.MendTables(); err != nil {
+			return err
+		}
+	}
+}
+
+// get returns a copy of a key's value, or nil.
+func (s *Store) get(key []byte) (value []byte, err error) {
+	err = s.fromEither(func(side byte) error {
+		value, err = s.tree.Get(onSide(side, key))
+		return err
+	})
+	return value, err
+}
+
+// each visits the keys of one table, starting at from. After damage it visits some again.
+func (s *Store) each(from []byte, visit func(key, value []byte)) error {
+	return s.fromEither(func(side byte) error {
+		w := s.tree.Walk()
+		for w.Seek(onSide(side, from), []byte{side, from[0] + 1}); w.Valid(); w.Next() {
+			visit(w.Key()[1:], w.Value())
+		}
+		return w.Close()
+	})
+}
+
+// MendTables fills the holes on each side from the other, and reports whether there were any.
+func (s *Store) MendTables() (mended bool, err error) {
+	for {
+		var side byte
+		var from, to []byte
+		if !slices.ContainsFunc(s.tree.Holes(), func(h lsm.Hole) bool {
+			for _, side = range sides {
+				if from, to = within(h, side); from != nil {
+					return true
+				}
+			}
+			return false
+		}) {
+			return mended, nil
+		}
+		if err := s.mendSide(side, from, to); err != nil && !errors.Is(err, lsm.ErrMoreDamage) {
+			return mended, err
+		}
+		mended = true
+	}
+}
+
+// mendSide rewrites the keys between two on one side. Where the other side has a hole too,
+// it keeps what is left of both. Pending removals may then be missing, so no record can be trusted.
+func (s *Store) mendSide(side byte, from, to []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	other, known := sides[0]+sides[1]-side, s.tree.Holes()
+	mirror := func(key []byte) []byte { return onSide(key[0]-side+other, key[1:]) }
+	left, _, err := s.leftOf(from, to)
+	if err != nil {
+		return err
+	}
+	copies, holes, err := s.leftOf(mirror(from), mirror(to))
+	if err != nil {
+		return err
+	}
+	for key := range left {
+		if !overlap(holes, onSide(other, []byte(key)), onSide(other, []byte(key+"\x00"))) {
+			left[key] = nil
+		}
+	}
+	maps.Copy(left, copies)
+	var entries []sstable.Entry
+	for key, value := range left {
+		entries = append(entries, sstable.Entry{Key: onSide(side, []byte(key)), Value: value, Whole: true})
+	}
+	first, end := later(mirror(from), []byte{other, tablePending}), earlier(mirror(to), []byte{other, tablePending + 1})
+	if bytes.Compare(first, end) < 0 && overlap(holes, first, end) {
+		s.tree.AddHole(Hole{}.inTree())
+	}
+	_, err = s.tree.Mend(from, to, entries, known)
+	return err
+}
+
+// leftOf returns what can be read of the keys between two, without their side, and the tree's holes.
+func (s *Store) leftOf(from, to []byte) (map[string][]byte, []lsm.Hole, error) {
+	left, w := map[string][]byte{}, s.lenientWalk()
+	for w.Seek(from, to); w.Valid(); w.Next() {
+		left[string(w.Key()[1:])] = bytes.Clone(w.Value())
+	}
+	return left, w.Holes(), w.Close()
+}
