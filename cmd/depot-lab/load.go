@@ -24,6 +24,7 @@ type loadCmd struct {
 	API     netip.AddrPort `name:"api" default:"127.0.0.1:7400" help:"This machine's member, on loopback."`
 	Token   string         `required:"" env:"DEPOT_TOKEN" help:"A token that may read and write."`
 	PIDFile string         `name:"pid-file" type:"path" help:"A file with the member's process id, for its CPU, memory and disk figures."`
+	Core    *int           `help:"The core that the member runs on, to see what else takes its time."`
 	Out     string         `default:"." type:"existingdir" help:"Where to write the result."`
 
 	Quiet    time.Duration `default:"20s" help:"How long the replica must hear nothing new before it is audited."`
@@ -38,13 +39,13 @@ func (c loadCmd) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, plan.Start.Add(plan.End()+c.Patience))
 	defer cancel()
-	site := load.Site{Member: c.Member, URL: "http://" + c.API.String(), Token: c.Token, PID: c.pid}
+	site := load.Site{Member: c.Member, URL: "http://" + c.API.String(), Token: c.Token, PID: c.pid, Core: c.Core}
 	result, err := load.RunAlone(ctx, plan, site, c.Quiet)
 	if result == nil {
 		return err
 	}
 	// Even unaudited, the result says which values this depot replaced.
-	return errors.Join(err, result.WriteFile(filepath.Join(c.Out, fmt.Sprintf("%04d%s", c.Member, load.FileSuffix))))
+	return errors.Join(err, result.WriteFile(filepath.Join(c.Out, load.FileName(c.Member))))
 }
 
 func (c loadCmd) check(plan load.Plan) error {

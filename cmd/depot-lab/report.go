@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,15 +18,16 @@ import (
 type reportCmd struct {
 	Dirs    []string `arg:"" type:"existingdir" help:"Folders that hold the results, at any depth."`
 	Away    []string `sep:"none" placeholder:"NAME,NAME=FROM-TO" help:"Members that were out of reach for a time, counted from the start, as in d017,d204=60s-3m."`
+	Cut     []string `sep:"none" placeholder:"MACHINE,MACHINE=FROM-TO" help:"The same for all the members of some machines. Either flag also takes Unix times."`
 	Partial bool     `help:"Print figures although some members have no audited result, and say so among them."`
 }
 
 func (c reportCmd) Run(out io.Writer) error {
-	away, err := parseAway(c.Away)
+	results, err := readResults(c.Dirs)
 	if err != nil {
 		return err
 	}
-	results, err := readResults(c.Dirs)
+	away, err := c.absences(results)
 	if err != nil {
 		return err
 	}
@@ -42,6 +45,9 @@ func (c reportCmd) Run(out io.Writer) error {
 	}
 	spreads := run.Spreads()
 	run.PrintTimeline(out, spreads)
+	if results[0].Placement != nil {
+		run.PrintCores(out)
+	}
 	run.PrintSlowest(out, spreads)
 	sheet := run.Sheet(spreads)
 	bench.SetHollinTargets(sheet, run.Plan.Rate)
@@ -69,22 +75,53 @@ func readResults(dirs []string) (results []*load.Result, err error) {
 			return nil, err
 		}
 	}
+	if len(results) == 0 {
+		return nil, errors.New("there are no results in those folders")
+	}
 	return results, nil
 }
 
-func parseAway(flags []string) (map[string][]report.Period, error) {
-	away := map[string][]report.Period{}
-	for _, flag := range flags {
-		names, period, _ := strings.Cut(flag, "=")
-		first, last, _ := strings.Cut(period, "-")
-		from, fromErr := time.ParseDuration(first)
-		to, toErr := time.ParseDuration(last)
-		if fromErr != nil || toErr != nil || to <= from {
-			return nil, fmt.Errorf("--away %s is not like d017,d204=60s-3m", flag)
+// absences returns the periods of --away and --cut, by the member's name.
+func (c reportCmd) absences(results []*load.Result) (map[string][]report.Period, error) {
+	start := results[0].Plan.Start
+	away, awayErr := parsePeriods(c.Away, start)
+	cut, cutErr := parsePeriods(c.Cut, start)
+	if err := errors.Join(awayErr, cutErr); err != nil {
+		return nil, err
+	}
+	for machine, periods := range cut {
+		found := false
+		for _, r := range results {
+			if r.Placement != nil && strconv.Itoa(r.Placement.Machine) == machine {
+				away[r.Name], found = append(away[r.Name], periods...), true
+			}
 		}
-		for name := range strings.SplitSeq(names, ",") {
-			away[name] = append(away[name], report.Period{From: from, To: to})
+		if !found {
+			return nil, fmt.Errorf("no result is from machine %q", machine)
 		}
 	}
 	return away, nil
+}
+
+func parsePeriods(flags []string, start time.Time) (map[string][]report.Period, error) {
+	parse := func(text string) (time.Duration, error) {
+		if unix, err := strconv.ParseFloat(text, 64); err == nil && unix > 0 {
+			return time.UnixMilli(int64(unix * 1000)).Sub(start), nil
+		}
+		return time.ParseDuration(text)
+	}
+	periods := map[string][]report.Period{}
+	for _, flag := range flags {
+		names, period, _ := strings.Cut(flag, "=")
+		first, last, _ := strings.Cut(period, "-")
+		from, fromErr := parse(first)
+		to, toErr := parse(last)
+		if fromErr != nil || toErr != nil || to <= from || to <= 0 {
+			return nil, fmt.Errorf("%s is not a list and a period of the run, as in d017,d204=60s-3m", flag)
+		}
+		for name := range strings.SplitSeq(names, ",") {
+			periods[name] = append(periods[name], report.Period{From: from, To: to})
+		}
+	}
+	return periods, nil
 }

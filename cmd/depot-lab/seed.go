@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 
 	"depotledger.example/depot/internal/lab/records"
@@ -13,11 +12,13 @@ type seedCmd struct {
 	Dir     string `required:"" type:"existingdir" help:"The founder's folder, as given to depot serve. It must never have run."`
 	Records int    `default:"40000000" help:"How many records."`
 	Seed    uint64 `required:"" help:"What the records follow from. Give every founder the same."`
+	Values  string `default:"generated" help:"As for a benchmark."`
 }
 
 func (c seedCmd) Run(ctx context.Context) error {
-	if c.Records < 1 || c.Records > records.MaxRecords {
-		return fmt.Errorf("--records must be from 1 to %d", records.MaxRecords)
+	catalog := records.Catalog{Seed: c.Seed, Records: c.Records, Values: records.Values(c.Values)}
+	if err := catalog.Check(); err != nil {
+		return err
 	}
-	return seed.Write(ctx, filepath.Join(c.Dir, "data"), records.Catalog{Seed: c.Seed, Records: c.Records}, seed.Past{})
+	return seed.Write(ctx, filepath.Join(c.Dir, "data"), catalog, seed.Past{})
 }

@@ -3,9 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,20 +54,5 @@ func (r *rig) profile(ctx context.Context) error {
 	if err := r.until(ctx, r.plan.Warmup); err != nil {
 		return err
 	}
-	seconds := max(1, int(min(r.plan.Duration, time.Minute).Seconds()))
-	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", m.Pprof, seconds)
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	resp, err := http.DefaultClient.Do(req)
-	if err != nil {
-		return fmt.Errorf("profile %s: %w", m.Name, err)
-	}
-	defer resp.Body.Close()
-	body, err := io.ReadAll(resp.Body)
-	if err != nil || resp.StatusCode != http.StatusOK {
-		return fmt.Errorf("profile %s: %s: %v", m.Name, resp.Status, err)
-	}
-	return os.WriteFile(r.Profile, body, 0o644)
+	return m.Profile(ctx, min(r.plan.Duration, time.Minute), r.Profile)
 }

@@ -45,23 +45,25 @@ type Member struct {
 	run    atomic.Pointer[process.Process]
 }
 
+// NewMember returns the member whose folder is dir, for a caller that has founded the cluster itself.
+func NewMember(binary, dir string, api, peerListen netip.AddrPort) *Member {
+	return &Member{Name: filepath.Base(dir), Dir: dir, URL: "http://" + api.String(), PeerListen: peerListen, binary: binary, listen: api}
+}
+
 func newMember(config Config, b *block, index int) (*Member, error) {
 	if index >= blockSize-1 {
 		return nil, fmt.Errorf("one machine has addresses for %d members at most", blockSize-1)
 	}
-	ip := b.ip(index + 1)
-	m := &Member{
-		Index: index, Name: fmt.Sprintf("d%03d", index),
-		Address: netip.AddrPortFrom(ip, declaredPort), Pprof: netip.AddrPortFrom(ip, pprofPort),
-		Flags: slices.Clone(config.Flags), Env: slices.Clone(config.Env),
-		binary: config.Binary, listen: netip.AddrPortFrom(ip, apiPort),
-	}
+	name := fmt.Sprintf("d%03d", index)
 	if index < len(config.Names) {
-		m.Name = config.Names[index]
+		name = config.Names[index]
 	}
-	m.Dir, m.URL, m.PeerListen = filepath.Join(config.Dir, m.Name), "http://"+m.listen.String(), m.Address
+	at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(b.ip(index+1), port) }
+	m := NewMember(config.Binary, filepath.Join(config.Dir, name), at(apiPort), at(declaredPort))
+	m.Index, m.Address, m.Pprof = index, at(declaredPort), at(pprofPort)
+	m.Flags, m.Env = slices.Clone(config.Flags), slices.Clone(config.Env)
 	if config.Links != nil {
-		m.PeerListen = netip.AddrPortFrom(ip, behindPort)
+		m.PeerListen = at(behindPort)
 	}
 	return m, nil
 }
@@ -76,13 +78,14 @@ func (m *Member) Start(ctx context.Context) error {
 	if m.Running() {
 		return fmt.Errorf("%s is already running", m.Name)
 	}
-	if err := m.launch(); err != nil {
+	if err := m.Launch(); err != nil {
 		return err
 	}
 	return m.await(ctx, "/healthz")
 }
 
-func (m *Member) launch() error {
+// Launch runs the member, and does not wait for it.
+func (m *Member) Launch() error {
 	log, err := os.OpenFile(m.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", m.Name, err)

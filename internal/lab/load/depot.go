@@ -22,6 +22,7 @@ type Site struct {
 	URL, Token string
 	PID        func() int                    // of its process now, or 0
 	Bytes      func() (sent, received int64) // on its links; nil takes the member's own count
+	Core       *int                          // that it is pinned to, if known
 }
 
 // Depot is the crews and the observer at one member. It outlives any number of

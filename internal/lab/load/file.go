@@ -16,8 +16,11 @@ import (
 const (
 	// FileSuffix ends the name of a stored result.
 	FileSuffix  = ".result"
-	fileVersion = 1
+	fileVersion = 2
 )
+
+// FileName returns what a member's stored result is called.
+func FileName(member int) string { return fmt.Sprintf("%04d%s", member, FileSuffix) }
 
 // file is a Result as it is stored. Hundreds are gathered over a network, so the
 // long lists are turned into columns of small numbers.
@@ -26,6 +29,8 @@ type file struct {
 	Result  Result
 
 	Replaced column // sorted, each less the one before
+
+	Costs []column // of the readings, one for each counter
 
 	// The sightings, to the millisecond.
 	Gaps    column
@@ -73,6 +78,12 @@ func pack(r Result) file {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(r.Ledger.Replaced))) {
 		f.Replaced, before = append(f.Replaced, int64(id-before)), id
 	}
+	f.Result.Readings, f.Costs = slices.Clone(r.Readings), make([]column, len(new(Cost).Counters()))
+	for i := range f.Result.Readings {
+		for j, counter := range f.Result.Readings[i].Counters() {
+			f.Costs[j], *counter = append(f.Costs[j], *counter), 0
+		}
+	}
 	at, serials := int64(0), map[int]int{}
 	for _, s := range r.Sightings {
 		f.Gaps, at = append(f.Gaps, s.At.Milliseconds()-at), s.At.Milliseconds()
@@ -94,6 +105,11 @@ func (f file) unpack() *Result {
 	for _, gap := range f.Replaced {
 		id += records.ID(gap)
 		r.Ledger.Replaced = append(r.Ledger.Replaced, id)
+	}
+	for i := range r.Readings {
+		for j, counter := range r.Readings[i].Counters() {
+			*counter = f.Costs[j][i]
+		}
 	}
 	at, serials := time.Duration(0), map[int64]int64{}
 	for i, count := range f.Counts {

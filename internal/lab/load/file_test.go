@@ -38,6 +38,7 @@ func typicalResult() *Result {
 	for i := range seconds + 100 {
 		r.Readings = append(r.Readings, Reading{At: time.Duration(i) * time.Second, Edits: random.Int64N(1 << 26), Cost: Cost{
 			random.Int64N(1000), random.Int64N(50_000), random.Int64N(3e6), random.Int64N(3e6), random.Int64N(30_000), random.Int64N(100),
+			random.Int64N(200), random.Int64N(1000), random.Int64N(50),
 		}})
 	}
 	return r

@@ -87,6 +87,10 @@ func (d *Depot) totals(status client.Status) Cost {
 		Sent: status.PeerBytesSent, Received: status.PeerBytesReceived,
 		Delivered: status.EditsDelivered, Duplicate: status.EditsDuplicate,
 	}
+	if d.site.Core != nil {
+		idle, stolen := process.CoreTimes(*d.site.Core)
+		c.KernelMillis, c.CoreIdleMillis, c.CoreStolenMillis = usage.Kernel.Milliseconds(), idle.Milliseconds(), stolen.Milliseconds()
+	}
 	if d.site.Bytes != nil {
 		c.Sent, c.Received = d.site.Bytes()
 	}

@@ -68,8 +68,6 @@ func (p Plan) Check() error {
 	switch {
 	case p.Members < 2:
 		return errors.New("a run needs at least 2 members")
-	case p.Records < 100 || p.Records > records.MaxRecords:
-		return fmt.Errorf("a run needs between 100 and %d records", records.MaxRecords)
 	case p.Rate <= 0 || p.Duration <= 0 || p.Warmup < 0:
 		return errors.New("a run needs a rate and a duration above zero")
 	case p.Skew < 1:
@@ -79,7 +77,7 @@ func (p Plan) Check() error {
 	case p.Cast.RealRate < 0 || p.Cast.RealRate*float64(p.Cast.Real) >= p.Rate:
 		return errors.New("the real members' own edits must be a part of the whole rate")
 	}
-	return p.Values.Check()
+	return p.Catalog.Check()
 }
 
 // End returns when the last edit falls due.

@@ -32,6 +32,27 @@ type Result struct {
 
 	PeakResident int64
 	Final        Final
+	Placement    *Placement // only in a run across machines
+}
+
+// Placement is what a member's machine knew about it.
+type Placement struct {
+	Machine           int
+	Killed, Restarted time.Duration // both zero if it was not
+	DataBytes         int64         // at the end
+	// ClockOffset is the most that the machine's clock was from the first one's, and
+	// ClockDrift the most that it moved between two looks.
+	ClockOffset, ClockDrift time.Duration
+}
+
+// Retime corrects the times that are compared between machines.
+func (r *Result) Retime(correct func(time.Duration) time.Duration) {
+	for i := range r.Edits {
+		r.Edits[i].Due = correct(r.Edits[i].Due)
+	}
+	for i := range r.Sightings {
+		r.Sightings[i].At = correct(r.Sightings[i].At)
+	}
 }
 
 // Timing is when an edit was due, and how long it took from then.
@@ -98,11 +119,15 @@ type Cost struct {
 	DiskKiB              int64 // written
 	Sent, Received       int64 // bytes, to and from peers
 	Delivered, Duplicate int64 // edits from peers
+
+	// These are set where the Site names a core.
+	KernelMillis                     int64 // the part of CPUMillis
+	CoreIdleMillis, CoreStolenMillis int64
 }
 
 // Counters lists the fields, for arithmetic on all of them.
 func (c *Cost) Counters() []*int64 {
-	return []*int64{&c.CPUMillis, &c.DiskKiB, &c.Sent, &c.Received, &c.Delivered, &c.Duplicate}
+	return []*int64{&c.CPUMillis, &c.DiskKiB, &c.Sent, &c.Received, &c.Delivered, &c.Duplicate, &c.KernelMillis, &c.CoreIdleMillis, &c.CoreStolenMillis}
 }
 
 // Final is a replica's state once all is quiet.

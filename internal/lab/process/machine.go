@@ -28,14 +28,27 @@ var Machine = sync.OnceValue(func() string {
 
 // MachineCPU returns how long this machine's cores have been busy, in all.
 func MachineCPU() (time.Duration, error) {
+	stat, err := kernelStat()
+	c := stat.CPUTotal
+	return fromSeconds(c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal), err
+}
+
+// CoreTimes returns how long a core has been idle, and how long its host has kept it waiting. Both are 0 if the kernel does not say.
+func CoreTimes(core int) (idle, stolen time.Duration) {
+	stat, _ := kernelStat()
+	c := stat.CPU[int64(core)]
+	return fromSeconds(c.Idle + c.Iowait), fromSeconds(c.Steal)
+}
+
+func kernelStat() (procfs.Stat, error) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, err
+		return procfs.Stat{}, err
 	}
-	stat, err := fs.Stat()
-	c := stat.CPUTotal
-	return time.Duration((c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal) * float64(time.Second)), err
+	return fs.Stat()
 }
+
+func fromSeconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 // SortByDiskInterrupts puts first the cores that have served most, if the kernel says.
 func SortByDiskInterrupts(cores []int) {

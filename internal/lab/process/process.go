@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,17 +26,26 @@ const niceness = 10
 
 // Start runs cmd on the given cores, or on any if there are none. The child has
 // its own process group, so that Ctrl-C reaches only its parent.
-func Start(cmd *exec.Cmd, cores []int) (*Process, error) {
+func Start(cmd *exec.Cmd, cores []int) (*Process, error) { return start(cmd, cores, 0) }
+
+// StartLazy is Start for a child whose timers may be 0.4 ms late, so that it wakes less often.
+func StartLazy(cmd *exec.Cmd, cores []int) (*Process, error) {
+	return start(cmd, cores, 400*time.Microsecond)
+}
+
+// start takes a timer slack of 0 for the usual one.
+func start(cmd *exec.Cmd, cores []int, slack time.Duration) (*Process, error) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	p := &Process{cmd: cmd, exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
-		// The child inherits this thread's cores and priority, and is killed when it
+		// The child inherits this thread's cores, priority and slack, and is killed when it
 		// ends. It is never unlocked, so that no other goroutine runs on it.
 		runtime.LockOSThread()
 		err := pin(0, cores)
 		if err == nil {
-			_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness) // fails only if it is nicer already
+			_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)            // fails only if it is nicer already
+			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // it only saves a little CPU
 			err = cmd.Start()
 		}
 		started <- err

@@ -8,9 +8,13 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// clockTick is the unit of the times in /proc.
+const clockTick = 10 * time.Millisecond
+
 // Usage is what a process has cost since it started.
 type Usage struct {
 	CPU          time.Duration // user and system
+	Kernel       time.Duration // system alone
 	Resident     int64         // bytes
 	PeakResident int64         // bytes
 	DiskWritten  int64         // bytes
@@ -29,7 +33,8 @@ func UsageOf(pid int) (Usage, error) {
 		return Usage{}, fmt.Errorf("read usage of process %d: %w", pid, err)
 	}
 	return Usage{
-		CPU:          time.Duration(stat.CPUTime() * float64(time.Second)),
+		CPU:          fromSeconds(stat.CPUTime()),
+		Kernel:       time.Duration(stat.STime) * clockTick,
 		Resident:     int64(status.VmRSS),
 		PeakResident: int64(status.VmHWM),
 		DiskWritten:  int64(io.WriteBytes),

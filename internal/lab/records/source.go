@@ -26,8 +26,7 @@ const (
 // files holds the lines of each file that has been read, by its Values.
 var files sync.Map
 
-// Check returns an error unless values can be made.
-func (v Values) Check() error {
+func (v Values) check() error {
 	if v == "" || v == Generated || v == Random {
 		return nil
 	}
@@ -62,7 +61,7 @@ func (v Values) lines() ([][]byte, error) {
 func (v Values) appendLine(b []byte, r *rand.Rand) []byte {
 	lines, err := v.lines()
 	if err != nil {
-		panic(err) // Check comes first
+		panic(err) // Catalog.Check comes first
 	}
 	return append(append(b, ','), lines[r.IntN(len(lines))]...)
 }

@@ -96,6 +96,9 @@ func (e Excuses) absencesOf(r *load.Result, pace pace) (absences []absence) {
 	for _, p := range e.Named[r.Name] {
 		excuses = append(excuses, excuse{p, named})
 	}
+	if p := r.Placement; p != nil && p.Restarted > 0 {
+		excuses = append(excuses, excuse{Period{p.Killed, p.Restarted}, named})
+	}
 	if e.OwnWord {
 		excuses = append(excuses, confessed(r.Readings)...)
 	}

@@ -18,9 +18,10 @@ const timelineRows = 30
 
 // Rates is what a member spent each second, on average, over a period.
 type Rates struct {
-	Cores, DiskBytes     float64
-	Sent, Received       float64 // bytes
-	Delivered, Duplicate float64 // edits
+	Cores, DiskBytes             float64
+	Sent, Received               float64 // bytes
+	Delivered, Duplicate         float64 // edits
+	Kernel, CoreIdle, CoreStolen float64 // shares of a core
 }
 
 // RatesOf averages the readings that cover p.
@@ -32,6 +33,7 @@ func RatesOf(r *load.Result, p Period) (rates Rates) {
 			rates.add(Rates{
 				float64(now.CPUMillis) / 1000, float64(now.DiskKiB << 10), float64(now.Sent),
 				float64(now.Received), float64(now.Delivered), float64(now.Duplicate),
+				float64(now.KernelMillis) / 1000, float64(now.CoreIdleMillis) / 1000, float64(now.CoreStolenMillis) / 1000,
 			}, 1)
 		}
 	}
@@ -47,6 +49,9 @@ func (r *Rates) add(o Rates, weight float64) {
 	r.Received += o.Received * weight
 	r.Delivered += o.Delivered * weight
 	r.Duplicate += o.Duplicate * weight
+	r.Kernel += o.Kernel * weight
+	r.CoreIdle += o.CoreIdle * weight
+	r.CoreStolen += o.CoreStolen * weight
 }
 
 // costs returns the mean rates of the members that were reachable all through p,
@@ -86,6 +91,7 @@ func (run *Run) Sheet(spreads Spreads) *Sheet {
 	s.Note("machine", "%s", run.machines())
 	run.addEdits(s)
 	run.addCosts(s)
+	run.addPlacements(s)
 	times := spreads.Everywhere(run.Measured())
 	s.Add("everywhere_samples", float64(len(times)), "edits")
 	s.Add("everywhere_misses", float64(times.Misses()), "edits")

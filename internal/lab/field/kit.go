@@ -1,0 +1,121 @@
+// Package field runs several members on each of many machines, each with its own
+// load on a core of its own.
+//
+// It reaches no other machine, apart from asking the first one the time. Whoever has the
+// machines copies a Kit to each, runs one command there for each step, and gathers the
+// results for package report. docs/lab.md has the recipe.
+package field
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"depotledger.example/depot/internal/lab/records"
+)
+
+// What a kit's folder holds.
+const (
+	settingsFile  = "kit.json"
+	clusterFolder = "cluster"
+	depotProgram  = "depot"
+	labProgram    = "depot-lab"
+	seedProgram   = "depot-seed"
+)
+
+// Each member has three ports, so that any number of members or machines can share an address.
+const (
+	peerPort = iota
+	apiPort
+	pprofPort
+	portsEach
+)
+
+// A Kit is a folder with all that a machine needs for a run: the programs, every member's identity, and these settings.
+type Kit struct {
+	Hosts   []string // of the machines, in order
+	Each    int      // members on each machine
+	Port    int      // the first of those that the run uses
+	Catalog records.Catalog
+
+	dir string
+}
+
+// Programs are the paths of those that go into a kit.
+type Programs struct {
+	Depot string
+	Lab   string // makes the load
+	// Seeder is a depot-lab of Depot's own version, since the records are written in its format.
+	Seeder string
+}
+
+// Found makes the kit in a new folder.
+func (k Kit) Found(ctx context.Context, dir string, programs Programs) error {
+	if k.Each < 1 || k.Members() < 2 || k.Port < 1 || k.port(k.Members(), peerPort) > 1<<16 {
+		return errors.New("a run needs at least 2 members, and three ports for each")
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	k.dir = dir
+	var list strings.Builder
+	for place := range k.Members() {
+		fmt.Fprintln(&list, nameOf(place), net.JoinHostPort(k.Hosts[place%len(k.Hosts)], strconv.Itoa(k.port(place, peerPort))))
+	}
+	settings, err := json.MarshalIndent(k, "", "  ")
+	err = errors.Join(err,
+		os.WriteFile(k.path(settingsFile), settings, 0o644),
+		os.WriteFile(k.path("members.txt"), []byte(list.String()), 0o644),
+		copyProgram(programs.Depot, k.path(depotProgram)),
+		copyProgram(programs.Lab, k.path(labProgram)),
+		copyProgram(programs.Seeder, k.path(seedProgram)))
+	if err != nil {
+		return err
+	}
+	out, err := exec.CommandContext(ctx, k.path(depotProgram), "cluster", "init", k.path(clusterFolder), "--members", k.path("members.txt")).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("found the cluster: %w: %s", err, out)
+	}
+	return nil
+}
+
+// Open reads the kit in a folder.
+func Open(dir string) (k Kit, err error) {
+	k.dir = dir
+	settings, err := os.ReadFile(k.path(settingsFile))
+	if err == nil {
+		err = json.Unmarshal(settings, &k)
+	}
+	if err != nil {
+		return Kit{}, fmt.Errorf("%s is not a kit: %w", dir, err)
+	}
+	return k, nil
+}
+
+// Members returns the size of the cluster.
+func (k Kit) Members() int { return len(k.Hosts) * k.Each }
+
+// port returns one of a member's ports. Port itself is for the time.
+func (k Kit) port(place, which int) int { return k.Port + 1 + place*portsEach + which }
+
+func (k Kit) path(names ...string) string {
+	path, _ := filepath.Abs(filepath.Join(append([]string{k.dir}, names...)...)) // fails only with no working folder
+	return path
+}
+
+func nameOf(place int) string { return fmt.Sprintf("d%03d", place) }
+
+func copyProgram(from, to string) error {
+	program, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(to, program, 0o755)
+}
