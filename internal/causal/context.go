@@ -17,6 +17,8 @@ type Seen struct {
 	// Ancestors are versions that this one replaced. A replica that has not
 	// heard of Dot yet needs them to know that they are overwritten too.
 	Ancestors []Dot
+	// Note is what else a document's reader saw in it. The kernel only carries it.
+	Note string
 }
 
 // Append appends c's encoding to b.
@@ -29,7 +31,7 @@ func (c Context) Append(b []byte) []byte {
 	b = slices.Grow(b, dots*usualDotBytes) // a hot record's has hundreds
 	b = codec.AppendUint(b, len(c))
 	for _, s := range c {
-		b = appendDots(codec.AppendBool(s.Dot.Append(b), s.Tombstone), s.Ancestors)
+		b = appendDots(appendFlags(s.Dot.Append(b), tombstoneFlag(s.Tombstone), s.Note), s.Ancestors)
 	}
 	return b
 }
@@ -42,7 +44,9 @@ func ParseContext(b []byte) (c Context, _ error) {
 	p := Parser{dots: make([]Dot, 0, (len(b)-count*seenBytes)/dotBytes)} // room for all the ancestors
 	c = slices.Grow(c, count)
 	for range count {
-		c = append(c, Seen{Dot: ReadDot(r), Tombstone: r.Bool(), Ancestors: p.readDots(r)})
+		dot := ReadDot(r)
+		flags, note := readFlags(r)
+		c = append(c, Seen{Dot: dot, Tombstone: flags&flagTombstone != 0, Note: string(note), Ancestors: p.readDots(r)})
 	}
 	return c, r.Done()
 }

@@ -97,10 +97,17 @@ const (
 	flagUnseen = 1 << iota
 	flagTombstone
 	flagInherited
-	flagCut // and a cut follows
+	flagCut // and a cut follows, or a context's note
 )
 
-func appendFlags(b []byte, flags byte, cut Cut) []byte {
+func tombstoneFlag(tombstone bool) byte {
+	if tombstone {
+		return flagTombstone
+	}
+	return 0
+}
+
+func appendFlags[S ~string](b []byte, flags byte, cut S) []byte {
 	if cut == "" {
 		return append(b, flags)
 	}
@@ -117,12 +124,9 @@ func readFlags(r *codec.Reader) (flags uint64, cut Cut) {
 }
 
 func (p Replaced) append(b []byte) []byte {
-	var flags byte
+	flags := tombstoneFlag(p.Tombstone)
 	if p.Unseen {
 		flags |= flagUnseen
-	}
-	if p.Tombstone {
-		flags |= flagTombstone
 	}
 	if p.Inherited {
 		flags |= flagInherited

@@ -144,11 +144,7 @@ func (v Version) append(b []byte) []byte {
 
 // appendState appends whether v is a tombstone, and its cut.
 func (v Version) appendState(b []byte) []byte {
-	var flags byte
-	if v.Tombstone {
-		flags = flagTombstone
-	}
-	return appendFlags(b, flags, v.Cut)
+	return appendFlags(b, tombstoneFlag(v.Tombstone), v.Cut)
 }
 
 func (v *Version) readState(r *codec.Reader) {

@@ -1,0 +1,141 @@
+package document
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// contextBytesMax keeps a context within an HTTP header. One that leaves versions
+// out is safe: a write with it leaves those, and the next read names them.
+const contextBytesMax = 512 << 10
+
+// Context returns what a reader of d has seen: a dot for each patch that still has a part.
+func (d *Document) Context(stable causal.Clock) causal.Context {
+	const seenBytes = 20
+	var record causal.Record
+	var notes []string
+	named := make(map[causal.Dot]bool, len(d.record.Versions))
+	for _, v := range d.record.Versions {
+		named[v.Dot] = true
+	}
+	read, room := d.versions, contextBytesMax
+	for _, v := range d.record.Versions {
+		note := ""
+		if !v.Tombstone {
+			if len(read) == 0 {
+				break
+			}
+			note, read = noteOf(read[0].parts, func(*part) bool { return true }, room), read[1:]
+		}
+		if room -= seenBytes + len(note); room < 0 {
+			break
+		}
+		seen := causal.Version{Dot: v.Dot, Tombstone: v.Tombstone}
+		for _, a := range v.Ancestors {
+			if !named[a] { // most are still in the record, or another version's too
+				seen.Ancestors, named[a] = append(seen.Ancestors, a), true
+			}
+		}
+		record.Versions, notes = append(record.Versions, seen), append(notes, note)
+	}
+	ctx := record.Context(stable)
+	for i := range ctx {
+		ctx[i].Note = notes[i]
+	}
+	return ctx
+}
+
+// noteOf returns what a context says of a version beside its dot: those of its running sums
+// that were seen. It is empty only if the dot says all, so that the version may be removed whole.
+func noteOf(parts []part, seen func(*part) bool, room int) string {
+	var note []byte
+	for i := range parts {
+		if p := &parts[i]; !p.cut && !p.seenByDot() {
+			if note == nil {
+				note = []byte{0}
+			}
+			if p.kind == kindSum && seen(p) && len(note) < room/2 {
+				note = p.sum.append(codec.AppendBytes(note, p.path))
+			}
+		}
+	}
+	return string(note)
+}
+
+// sums yields the path and the sum of each that s has noted.
+func sums(s causal.Seen) func(func(string, sum) bool) {
+	return func(yield func(string, sum) bool) {
+		if s.Note == "" {
+			return
+		}
+		for r := codec.NewReader([]byte(s.Note[1:])); r.More(); {
+			if path, noted := string(r.Bytes()), readSum(r, s.Dot); r.Failed() || !yield(path, noted) {
+				return
+			}
+		}
+	}
+}
+
+// A sight is a context, arranged for looking things up.
+type sight struct {
+	dots map[causal.Dot]bool // ancestors too
+	sums latest
+}
+
+func sightOf(ctx causal.Context) sight {
+	seen := sight{make(map[causal.Dot]bool, len(ctx)), latest{}}
+	for _, s := range ctx {
+		seen.dots[s.Dot] = true
+		for _, a := range s.Ancestors {
+			seen.dots[a] = true
+		}
+		for path, noted := range sums(s) {
+			seen.sums.raise(path, noted)
+		}
+	}
+	return seen
+}
+
+// series returns those that have been seen, in a fixed order.
+func (s sight) series() []series {
+	return slices.SortedFunc(maps.Keys(s.sums), func(a, b series) int {
+		return cmp.Or(strings.Compare(a.path, b.path), a.first.Compare(b.first))
+	})
+}
+
+// written returns the context that has seen the drafted edit, which comes first, and all that
+// the edit's own context had. What has gone from the record becomes the edit's ancestors, of which
+// there are only so many. So a client can patch for ever without reading, and its context stays small.
+func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context {
+	// A sum that holds increments which the writer never saw is not the writer's to replace.
+	ownOnly := func(p *part) bool { return !d.inherited[p.path] }
+	ctx := causal.Context{{Dot: d.Dot, Tombstone: mine.Tombstone, Note: noteOf(mine.parts, ownOnly, contextBytesMax)}}
+	live := latest{}
+	for p := range d.doc.parts {
+		if p.kind == kindSum && !p.dead && (p.of != mine || !ownOnly(p)) {
+			live.raise(p.path, p.sum)
+		}
+	}
+	var gone causal.Context
+	for _, s := range d.Context {
+		needed := kept[s.Dot]
+		for path, noted := range sums(s) {
+			_, continues := live[series{path, noted.first}]
+			needed = needed || continues && d.seen.sums[series{path, noted.first}] == noted
+		}
+		if needed {
+			ctx = append(ctx, s)
+			continue
+		}
+		// Whoever reads the edit here takes its ancestors as seen, so they must have been delivered.
+		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Dot) bool { return !d.Clock.Covers(a) })
+		gone = append(gone, s)
+	}
+	ctx[0].Ancestors = gone.Lineage()
+	return ctx
+}

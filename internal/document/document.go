@@ -1,0 +1,44 @@
+// Package document is JSON objects whose fields merge by themselves. It does no I/O and reads no time.
+//
+// A document is an ordinary record. Each of its versions is one JSON merge patch
+// (RFC 7396), kept as it was written, and each field that the patch wrote is a part of
+// that version. A later patch cuts the parts that it overwrites (causal.Cut), and the
+// kernel drops a version that has none left. So rules R1 to R12 hold for each field as
+// they do for a key, and nothing that stores or sends a document looks inside it.
+//
+// [Merge] reads a record as a document, and [Document.Draft] turns a patch into an edit.
+// The rules R20 to R23 are stated in docs/protocol.md.
+package document
+
+import (
+	"errors"
+	"strings"
+)
+
+// Prefix starts the key of every document's record. No client's key has a control character.
+const Prefix = "\x01"
+
+// IsKey reports whether a record's key is a document's.
+func IsKey(key string) bool { return strings.HasPrefix(key, Prefix) }
+
+// The limits of a patch, and of what patches at one replica may make of a document.
+// Concurrent patches are never refused, so a merged document can exceed the last two.
+const (
+	// DepthMax counts objects and arrays. It is within what any language's parser takes.
+	DepthMax = 32
+	// PathBytesMax is the longest JSON Pointer of a field.
+	PathBytesMax = 1024
+	// FieldsMax counts the members of all objects that are not in an array.
+	FieldsMax = 4096
+	// BytesMax is as for a plain value.
+	BytesMax = 1 << 20
+)
+
+// Why a patch is refused.
+var (
+	ErrBadPatch        = errors.New("bad patch")
+	ErrTooLarge        = errors.New("too large")
+	ErrContextRequired = errors.New("without a context a patch may only add fields or increment")
+	ErrNotACounter     = errors.New("only a 64-bit integer can be incremented")
+	ErrTooManyValues   = errors.New("the field has too many conflicting values to add another")
+)

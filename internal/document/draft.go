@@ -1,0 +1,212 @@
+package document
+
+import (
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// describedBytesMax bounds the descriptions in one edit. Each version that a
+// context names and the replica lacks takes all the patch's paths.
+const describedBytesMax = 1 << 20
+
+// A Write is a client's patch or delete, and what its replica knows as it accepts that.
+type Write struct {
+	Patch   []byte // from CheckPatch; nil for a delete
+	Context causal.Context
+	// Blind says that no context came with it. That of a missing document is empty too.
+	Blind bool
+
+	Dot       causal.Dot // that the edit will have
+	Clock     causal.Clock
+	ValuesMax int // that a field may have before another is refused
+}
+
+// A draft is a write on its way to being an edit.
+type draft struct {
+	Write
+	doc   *Document
+	scope scope
+	seen  sight
+	// spent has the parts to cut for other reasons than that the patch overwrites them.
+	spent map[*part]bool
+	// inherited has the paths at which the edit's sum includes increments that its context had not seen.
+	inherited map[string]bool
+}
+
+// Draft returns the edit that a write makes, without its key and with its value not yet
+// encoded, and the context for the writer. Afterwards d is of no further use.
+func (d *Document) Draft(w Write) (causal.Edit, causal.Context, error) {
+	text := w.Patch
+	if text == nil {
+		text = []byte("null")
+	}
+	fields, _, err := parsePatch(text)
+	if err != nil {
+		return causal.Edit{}, nil, err
+	}
+	dr := &draft{Write: w, doc: d, scope: scopeOf(fields), seen: sightOf(w.Context), spent: map[*part]bool{}, inherited: map[string]bool{}}
+	for _, f := range fields {
+		if err := dr.check(f); err != nil {
+			return causal.Edit{}, nil, err
+		}
+	}
+	return dr.edit(dr.version(text, fields))
+}
+
+// check passes a field that may be written to the document as it is here.
+func (d *draft) check(f field) error {
+	n := d.doc.nodes[f.path]
+	switch {
+	case f.kind == kindIncrement:
+		return n.checkIncrement(f)
+	case !n.present():
+	case d.Blind && (d.scope[f.path] || len(n.values) > 0):
+		return fmt.Errorf("%q exists, and %w: read the document, and send the context that you get", f.path, ErrContextRequired)
+	case f.kind == kindValue:
+		unseen := 0
+		for _, p := range n.parts {
+			if !p.dead && p.kind == kindValue {
+				if unseen++; d.seen.dots[p.of.Dot] {
+					return nil
+				}
+			}
+		}
+		if unseen >= d.ValuesMax {
+			return fmt.Errorf("%q: %w", f.path, ErrTooManyValues)
+		}
+	}
+	return nil
+}
+
+// version returns the version that the edit adds.
+func (d *draft) version(text []byte, fields []field) *version {
+	v := &version{Version: causal.Version{Dot: d.Dot}}
+	d.endSeries()
+	for _, f := range fields {
+		p := part{field: f}
+		switch f.kind {
+		case kindIncrement:
+			d.increment(&p)
+		case kindMarker:
+			d.thinMarkers(f.path)
+		}
+		if f.isPart() {
+			v.parts = append(v.parts, p)
+		}
+	}
+	v.parts = append(v.parts, d.offsets()...)
+	for i := range v.parts {
+		v.parts[i].of = v
+	}
+	if v.Tombstone = len(v.parts) == 0; !v.Tombstone {
+		v.Value = appendCounters(slices.Clip(text), v.parts)
+	}
+	return v
+}
+
+// thinMarkers spends all but one of the markers at a path that the context has not seen.
+// They all say the same, and patches without a context would otherwise pile them up.
+func (d *draft) thinMarkers(path string) {
+	first := true
+	for _, p := range d.doc.nodes[path].allParts() {
+		if p.kind == kindMarker && !p.dead && !d.seen.dots[p.of.Dot] {
+			d.spent[p], first = !first, false
+		}
+	}
+}
+
+func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
+	before, memory := d.doc.size(), d.doc.memory
+	kept := map[causal.Dot]bool{}
+	replaces, err := d.cutAbsent(d.cutHeld(kept), kept)
+	if err != nil {
+		return causal.Edit{}, nil, err
+	}
+	slices.SortFunc(replaces, func(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) })
+	d.doc.add(mine)
+	d.doc.nodes[""].settle()
+	switch after := d.doc.size(); {
+	case after.fields > max(before.fields, FieldsMax):
+		err = fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
+	case after.bytes > max(before.bytes, BytesMax) || len(mine.Value) > BytesMax:
+		err = fmt.Errorf("%w: a document may have at most %d bytes", ErrTooLarge, BytesMax)
+	case d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
+		err = fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
+	}
+	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces}, d.written(mine, kept), err
+}
+
+// cutHeld cuts by number from the versions that were read, and notes those that are kept (R21).
+func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
+	// If the context has seen all there is, it has also seen which parts were cut already.
+	current := !slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
+	for _, v := range d.doc.versions {
+		wanted := false
+		cut, _ := causal.CutParts(len(v.parts), func(i int) bool {
+			p := &v.parts[i]
+			chosen := d.spent[p] || p.seenByDot() && d.seen.dots[v.Dot] && d.scope.covers(p.path)
+			if chosen {
+				wanted = wanted || !p.cut || !current
+				p.cut, p.dead = true, true
+			}
+			kept[v.Dot] = kept[v.Dot] || !p.cut
+			return chosen
+		})
+		if wanted {
+			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Cut: cut, Unseen: !d.Clock.Covers(v.Dot)})
+		}
+		if !kept[v.Dot] {
+			d.doc.memory -= v.memory()
+		}
+	}
+	for _, v := range d.doc.record.Versions {
+		if v.Tombstone {
+			replaces, kept[v.Dot] = append(replaces, causal.Replaced{Dot: v.Dot, Tombstone: true, Unseen: !d.Clock.Covers(v.Dot)}), false
+		}
+	}
+	return replaces
+}
+
+// cutAbsent cuts by description from the other versions that the context has seen (R21).
+// Some have yet to arrive. The rest have gone from here, but perhaps not from everywhere.
+func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) ([]causal.Replaced, error) {
+	var described causal.Cut
+	room := describedBytesMax
+	cut := func(s causal.Seen) {
+		if _, done := kept[s.Dot]; done {
+			return
+		}
+		p := causal.Replaced{Dot: s.Dot, Tombstone: s.Tombstone, Unseen: !d.Clock.Covers(s.Dot)}
+		if !s.Tombstone && (d.Patch != nil || s.Note != "") {
+			if described == "" {
+				described = causal.CutDescribed(d.scope.descriptions()...)
+			}
+			p.Cut = described
+		}
+		if kept[s.Dot] = p.Cut != "" && d.awaits(s.Dot); kept[s.Dot] || room > describedBytesMax/2 {
+			replaces, room = append(replaces, p), room-len(p.Cut)
+		}
+	}
+	for _, s := range d.Context {
+		cut(s)
+	}
+	for _, s := range d.Context {
+		for _, a := range s.Ancestors {
+			if !d.Clock.Covers(a) {
+				cut(causal.Seen{Dot: a, Note: "unknown"})
+			}
+		}
+	}
+	if room < 0 {
+		return nil, fmt.Errorf("%w: the context has seen too much that this replica lacks, for a patch of so many fields; read the document here", ErrTooLarge)
+	}
+	return replaces, nil
+}
+
+// awaits reports whether a version that was not read may still be shown here.
+func (d *draft) awaits(dot causal.Dot) bool {
+	_, unread := slices.BinarySearchFunc(d.doc.record.Versions, dot, func(v causal.Version, dot causal.Dot) int { return v.Dot.Compare(dot) })
+	return unread || !d.Clock.Covers(dot)
+}

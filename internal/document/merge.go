@@ -1,0 +1,213 @@
+package document
+
+import (
+	"bytes"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+const (
+	// memoryMax bounds the versions that one Merge reads. Hundreds of replicas can each
+	// add a megabyte at once, and then the document is read, and mended, a piece at a time.
+	memoryMax = 32 << 20
+	// ownMemoryMax is how far the patches at one replica may take it.
+	ownMemoryMax = memoryMax / 2
+	// partBytes is about the memory that a part and its node take, apart from their text.
+	partBytes = 256
+)
+
+// A Document is a record, read as the merge of its patches.
+type Document struct {
+	record   causal.Record
+	versions []*version // those that were read, in dot order
+	nodes    map[string]*node
+	memory   int
+	partial  bool
+}
+
+// A node is all that the versions have at one path.
+type node struct {
+	path     string
+	parts    []*part
+	children []*node
+
+	// What the live parts come to.
+	values []Value // which differ
+	object *part   // the newest that shows the field to be an object, if any does
+}
+
+// A Value is one that a field has.
+type Value struct {
+	JSON []byte
+	From causal.Version // the dot, time and author of the patch that wrote it
+	// counted says that increments have gone into it.
+	counted bool
+}
+
+// Merge reads a record. decode returns a version's value as it was written.
+func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_ *Document, err error) {
+	d := &Document{record: record, nodes: map[string]*node{"": {}}}
+	for _, v := range record.Versions {
+		if v.Tombstone {
+			continue
+		} else if d.partial = d.memory > memoryMax; d.partial {
+			break
+		}
+		if v.Value, err = decode(v); err != nil {
+			return nil, err
+		}
+		parsed, err := parseVersion(v)
+		if err != nil {
+			return nil, err
+		}
+		d.add(parsed)
+	}
+	d.nodes[""].settle()
+	return d, nil
+}
+
+func (d *Document) add(v *version) {
+	d.versions, d.memory = append(d.versions, v), d.memory+v.memory()
+	for i := range v.parts {
+		if p := &v.parts[i]; !p.cut {
+			n := d.node(p.path)
+			n.parts = append(n.parts, p)
+		}
+	}
+}
+
+func (v *version) source() causal.Version {
+	return causal.Version{Dot: v.Dot, Time: v.Time, Author: v.Author}
+}
+
+func (v *version) memory() int {
+	memory := len(v.Value)
+	for i := range v.parts {
+		memory += partBytes + len(v.parts[i].path)
+	}
+	return memory
+}
+
+// node returns the node at a path, which it makes if need be.
+func (d *Document) node(path string) *node {
+	n := d.nodes[path]
+	if n == nil {
+		n = &node{path: path}
+		above := d.node(parent(path))
+		d.nodes[path], above.children = n, append(above.children, n)
+	}
+	return n
+}
+
+// parts yields every part that has not been cut.
+func (d *Document) parts(yield func(*part) bool) {
+	for _, v := range d.versions {
+		for i := range v.parts {
+			if !v.parts[i].cut && !yield(&v.parts[i]) {
+				return
+			}
+		}
+	}
+}
+
+// allParts is n.parts, for a node that may be nil.
+func (n *node) allParts() []*part {
+	if n == nil {
+		return nil
+	}
+	return n.parts
+}
+
+// settle works out the values of n and all inside it. It returns the newest live part among them, or nil.
+func (n *node) settle() (newest *part) {
+	n.values, n.object = nil, nil
+	slices.SortFunc(n.children, func(a, b *node) int { return strings.Compare(a.path, b.path) })
+	for _, child := range n.children {
+		n.object = newer(n.object, child.settle())
+	}
+	total, lastIncrement := increments(n.parts)
+	var distinct distinctValues
+	counted := false
+	for _, p := range n.parts {
+		if p.dead {
+			continue
+		} else if p.kind == kindMarker {
+			n.object = newer(n.object, p)
+		} else if p.kind == kindValue {
+			v := Value{JSON: p.text, From: p.of.source()}
+			if total != nil {
+				if base, ok := integer(p.text); ok {
+					v.JSON, v.counted, counted = new(big.Int).Add(big.NewInt(base), total).Append(nil, 10), true, true
+				}
+			}
+			distinct.add(v)
+			newest = newer(newest, p)
+		}
+	}
+	if total != nil && !counted {
+		distinct.add(Value{JSON: total.Append(nil, 10), From: lastIncrement.of.source(), counted: true})
+	}
+	n.values = distinct.values
+	return newer(newer(newest, lastIncrement), n.object)
+}
+
+// newer returns the part that was written later by its origin's wall clock, which
+// chooses only whose name is shown. Either may be nil.
+func newer(a, b *part) *part {
+	if a == nil || b != nil && (b.of.Time > a.of.Time || b.of.Time == a.of.Time && b.of.Dot.Compare(a.of.Dot) > 0) {
+		return b
+	}
+	return a
+}
+
+// distinctValues gathers a field's values, and keeps the first of those that are equal.
+type distinctValues struct {
+	values []Value
+	known  map[string]bool // made for the second
+}
+
+func (d *distinctValues) add(v Value) {
+	if len(d.values) > 0 {
+		if d.known == nil {
+			d.known = map[string]bool{canonical(d.values[0].JSON): true}
+		}
+		text := canonical(v.JSON)
+		if d.known[text] {
+			return
+		}
+		d.known[text] = true
+	}
+	d.values = append(d.values, v)
+}
+
+// canonical spells equal values alike, whatever their escapes and the order of their
+// names. Numbers stay as they are: 1.0 and 1.00 may be different measurements.
+func canonical(text []byte) string {
+	v := jsontext.Value(bytes.Clone(text))
+	_ = v.Format(jsontext.ReorderRawObjects(true)) // it has been parsed once
+	return string(v)
+}
+
+func (n *node) present() bool { return n != nil && (n.object != nil || len(n.values) > 0) }
+
+func (n *node) conflicted() bool { return len(n.values) > 1 || len(n.values) > 0 && n.object != nil }
+
+// A size is what the limits of a document count.
+type size struct{ fields, bytes int }
+
+func (d *Document) size() (s size) {
+	for _, n := range d.nodes {
+		if n.present() && n.path != "" {
+			s.fields, s.bytes = s.fields+1, s.bytes+len(n.path)-len(parent(n.path))
+			for _, v := range n.values {
+				s.bytes += len(v.JSON)
+			}
+		}
+	}
+	return s
+}

@@ -1,0 +1,60 @@
+package document
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A scope is the paths at which a patch replaces what its context had seen (R21). An object
+// replaces only what is at its own path. A value or a null replaces all that is inside it too.
+type scope map[string]bool // true if what is inside goes too
+
+func scopeOf(fields []field) scope {
+	s := scope{}
+	for _, f := range fields {
+		if f.kind != kindIncrement {
+			s[f.path] = f.kind == kindValue || f.kind == kindNull
+		}
+	}
+	return s
+}
+
+func (s scope) covers(path string) bool {
+	_, covered := s[path]
+	for !covered && path != "" && len(s) > 0 {
+		path = parent(path)
+		covered = s[path]
+	}
+	return covered
+}
+
+func parent(path string) string { return path[:max(0, strings.LastIndexByte(path, '/'))] }
+
+// A description is a path after one of these.
+const describesAt, describesInside = "=", "<"
+
+// descriptions spells a scope for a cut of a version that the patch's replica does not hold.
+func (s scope) descriptions() (descriptions []string) {
+	for _, path := range slices.Sorted(maps.Keys(s)) {
+		if s[path] {
+			descriptions = append(descriptions, describesInside+path)
+		} else {
+			descriptions = append(descriptions, describesAt+path)
+		}
+	}
+	return descriptions
+}
+
+// describedScope returns the union of the scopes that descriptions came from.
+func describedScope(descriptions []string) (s scope) {
+	for _, d := range descriptions {
+		if s == nil {
+			s = scope{}
+		}
+		if d != "" {
+			s[d[1:]] = s[d[1:]] || d[:1] == describesInside
+		}
+	}
+	return s
+}

@@ -1,0 +1,99 @@
+package document
+
+import (
+	"fmt"
+	"strings"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// A part is what a patch left at one path. Parts are numbered in the order of
+// the patch's fields, and its offsets follow those.
+type part struct {
+	field
+	of  *version
+	sum sum // of a running sum, or an offset
+	// cut says that an edit has removed the part by its number. A part that
+	// has been replaced in any way, by a description or an offset too, is dead.
+	cut, dead bool
+}
+
+// A version is a patch as a record holds it: its text, and then whatever its
+// replica added to keep counters exact.
+//
+//	patch                                   a JSON object, or null for a delete
+//	count, (part's number, sum)...          its increments that are running sums
+//	(path, origin, last counter, sum)...    its offsets
+//
+// A patch that has neither is only its text.
+type version struct {
+	causal.Version // with the value decoded
+	parts          []part
+}
+
+func parseVersion(v causal.Version) (*version, error) {
+	fields, rest, err := parsePatch(v.Value)
+	if err != nil {
+		return nil, fmt.Errorf("version %s of a document: %w: %v", v.Dot, codec.ErrMalformed, err)
+	}
+	parsed := &version{Version: v, parts: make([]part, 0, len(fields))}
+	for _, f := range fields {
+		if f.isPart() {
+			parsed.parts = append(parsed.parts, part{field: f, of: parsed})
+		}
+	}
+	if err := parsed.readCounters(codec.NewReader(rest)); err != nil {
+		return nil, fmt.Errorf("version %s of a document: %w", v.Dot, err)
+	}
+	described := describedScope(v.Cut.Descriptions())
+	for i := range parsed.parts {
+		p := &parsed.parts[i]
+		p.cut = v.Cut.Numbers(i)
+		p.dead = p.cut || p.seenByDot() && described.covers(p.path)
+	}
+	return parsed, nil
+}
+
+func (v *version) readCounters(r *codec.Reader) error {
+	if !r.More() {
+		return nil
+	}
+	for range r.Count(3) {
+		number, s := r.Uint(), readSum(r, v.Dot)
+		if number >= uint64(len(v.parts)) || v.parts[number].kind != kindIncrement {
+			return codec.ErrMalformed
+		}
+		v.parts[number].kind, v.parts[number].sum = kindSum, s
+	}
+	for r.More() {
+		path := string(r.Bytes())
+		if !strings.HasPrefix(path, "/") || len(path) > PathBytesMax || strings.Count(path, "/") > DepthMax {
+			return codec.ErrMalformed
+		}
+		v.parts = append(v.parts, part{field: field{path: path, kind: kindOffset}, of: v, sum: readSum(r, causal.ReadDot(r))})
+	}
+	return r.Done()
+}
+
+// appendCounters appends what follows the text of a patch that has these parts.
+func appendCounters(b []byte, parts []part) []byte {
+	var sums, offsets []byte
+	count := 0
+	for i, p := range parts {
+		switch p.kind {
+		case kindSum:
+			sums, count = p.sum.append(codec.AppendUint(sums, i)), count+1
+		case kindOffset:
+			offsets = p.sum.append(p.sum.last.Append(codec.AppendBytes(offsets, p.path)))
+		}
+	}
+	if len(sums)+len(offsets) == 0 {
+		return b
+	}
+	return append(append(codec.AppendUint(b, count), sums...), offsets...)
+}
+
+// seenByDot reports whether a context that has the part's dot has seen the part.
+// A running sum may hold more than a context saw, so that takes a note (R23).
+func (p *part) seenByDot() bool { return p.kind != kindSum && p.kind != kindOffset }

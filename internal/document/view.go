@@ -1,0 +1,83 @@
+package document
+
+import (
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A View is a document as a reader sees it.
+type View struct {
+	// JSON is an object of the fields that are not in conflict, in the order of
+	// their paths. It is nil if there is no document.
+	JSON      []byte
+	Conflicts []Conflict // in the same order, an object's before those inside it
+	// Partial says that the document is too large to read at once, and that some patches are left out.
+	Partial bool
+}
+
+// A Conflict is a field that has several different values. None of them wins.
+type Conflict struct {
+	Path   string // a JSON Pointer
+	Values []Value
+}
+
+// View returns what a reader sees. Replicas that have delivered the same edits return the same.
+func (d *Document) View() View {
+	v := View{Partial: d.partial}
+	if root := d.nodes[""]; root.present() || d.partial {
+		v.JSON = root.appendObject(make([]byte, 0, 256))
+		v.Conflicts = root.appendConflicts(nil)
+	}
+	return v
+}
+
+// Size returns about how much memory v holds.
+func (v View) Size() int {
+	size := len(v.JSON)
+	for _, c := range v.Conflicts {
+		for _, value := range c.Values {
+			size += partBytes + len(c.Path) + len(value.JSON)
+		}
+	}
+	return size
+}
+
+var pointerUnescaper = strings.NewReplacer("~0", "~", "~1", "/")
+
+func (n *node) appendObject(b []byte) []byte {
+	b = append(b, '{')
+	start := len(b)
+	for _, child := range n.children {
+		if !child.present() || child.conflicted() {
+			continue
+		} else if len(b) > start {
+			b = append(b, ',')
+		}
+		b, _ = jsontext.AppendQuote(b, pointerUnescaper.Replace(child.path[len(n.path)+1:])) // it has been parsed as UTF-8
+		if b = append(b, ':'); child.object != nil {
+			b = child.appendObject(b)
+		} else {
+			b = append(b, child.values[0].JSON...)
+		}
+	}
+	return append(b, '}')
+}
+
+// appendConflicts copies what it needs, so that a view does not keep whole patches in memory.
+func (n *node) appendConflicts(conflicts []Conflict) []Conflict {
+	if n.conflicted() {
+		c := Conflict{Path: n.path}
+		for _, v := range n.values {
+			c.Values = append(c.Values, Value{JSON: append([]byte(nil), v.JSON...), From: v.From})
+		}
+		if n.object != nil {
+			c.Values = append(c.Values, Value{JSON: n.appendObject(nil), From: n.object.of.source()})
+		}
+		conflicts = append(conflicts, c)
+	}
+	for _, child := range n.children {
+		conflicts = child.appendConflicts(conflicts)
+	}
+	return conflicts
+}
