@@ -52,7 +52,7 @@ var layers = [][]string{
 	{"codec", "signal", "node/health", "auth/token", "storage/vfs"},
 	{"budget"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
-	{"replication/frame", "storage/sstable", "storage/envelope"},
+	{"replication/frame", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm"},
 	{"roster", "replication/stability", "storage/wal", "storage/store", "auth/seal"},
 	{"replica", "replication/standing", "auth/identity"},

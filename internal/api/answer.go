@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -126,8 +127,12 @@ func (a *answer) result(key string, r replica.Result) {
 }
 
 func (a *answer) item(it replica.Item) {
-	a.raw(`{"key":`).quote(it.Key).raw(",").context(it.Key, it.Context)
-	a.raw(`,"siblings":`).list(len(it.Siblings), func(i int) { a.sibling(&it.Siblings[i]) })
+	a.raw(`{"key":`).quote(clientKey(it.Key)).raw(",").context(it.Key, it.Context)
+	if document.IsKey(it.Key) {
+		a.document(it.Document)
+	} else {
+		a.raw(`,"siblings":`).list(len(it.Siblings), func(i int) { a.sibling(&it.Siblings[i]) })
+	}
 	a.raw("}")
 }
 
@@ -138,9 +143,15 @@ func (a *answer) sibling(v *causal.Version) {
 	} else {
 		a.raw(`,"value_base64":"`).binary(v.Value)
 	}
-	a.raw(`","member":`).quote(a.node.MemberName(v.Dot.Origin.Member())).raw(`,"time":"`)
-	a.buf = appendTime(a.buf, time.UnixMilli(v.Time).UTC())
-	a.raw(`"}`)
+	a.raw(`"`).source(v)
+	a.raw("}")
+}
+
+// source writes the members that say where, by whom and when a version was made.
+func (a *answer) source(v *causal.Version) {
+	a.raw(`,"member":`).quote(a.node.MemberName(v.Dot.Origin.Member()))
+	a.raw(`,"author":`).quote(string(v.Author)).raw(`,"time":"`)
+	a.buf = append(appendTime(a.buf, time.UnixMilli(v.Time).UTC()), '"')
 }
 
 // appendTime writes a time in UTC to the millisecond. A layout for that would take three times as long.
@@ -171,7 +182,7 @@ func (a *answer) binary(value []byte) {
 
 // itemBytes estimates the memory that an item holds while it is being sent.
 func itemBytes(it replica.Item) int {
-	n := len(it.Key) + versionBytes*(len(it.Context)+len(it.Siblings))
+	n := len(it.Key) + it.Document.Size() + versionBytes*(len(it.Context)+len(it.Siblings))
 	for i := range it.Siblings {
 		n += len(it.Siblings[i].Value)
 	}

@@ -3,19 +3,22 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
 
 type batchOp struct {
-	Op      string  `json:"op"`
-	Key     string  `json:"key"`
-	Text    *string `json:"value"`
-	Binary  []byte  `json:"value_base64"`
-	Context string  `json:"context"`
+	Op      string         `json:"op"`
+	Key     string         `json:"key"`
+	Value   jsontext.Value `json:"value"`
+	Binary  []byte         `json:"value_base64"`
+	Patch   jsontext.Value `json:"patch"`
+	Context string         `json:"context"`
 }
 
 type batchOps []batchOp
@@ -70,31 +73,68 @@ func (c *call) readBatch() ([]replica.Op, error) {
 		if ops[i], err = c.checkOp(given); err != nil {
 			return nil, fmt.Errorf("ops[%d]: %w", i, err)
 		}
-		if earlier, repeated := first[given.Key]; repeated {
+		if earlier, repeated := first[ops[i].Key]; repeated {
 			return nil, badRequest.with("ops[%d] has the same key as ops[%d]", i, earlier)
 		}
-		first[given.Key] = i
+		first[ops[i].Key] = i
 	}
 	return ops, nil
 }
 
 func (c *call) checkOp(given batchOp) (replica.Op, error) {
-	if given.Op != "put" && given.Op != "delete" {
-		return replica.Op{}, badRequest.with(`op must be "put" or "delete"`)
+	kind, known := opKinds[given.Op]
+	if !known {
+		return replica.Op{}, badRequest.with(`op must be "put", "delete", "patch" or "delete_doc"`)
 	}
-	op, err := c.newOp(given.Key, given.Context, given.Op == "delete")
-	if op.Value = given.Binary; given.Text != nil {
-		op.Value = []byte(*given.Text)
+	op, err := c.newOp(kind.space, given.Key, given.Context, kind.deletes)
+	if err != nil {
+		return op, err
 	}
+	contents, err := given.contents(kind.space)
 	switch {
 	case err != nil:
 		return op, err
-	case op.Delete && len(op.Value)+len(given.Binary) > 0:
+	case op.Delete && slices.ContainsFunc(contents, func(b []byte) bool { return len(b) > 0 }):
 		return op, badRequest.with("a delete takes no value")
-	case !op.Delete && (given.Text == nil) == (given.Binary == nil):
+	case op.Delete:
+		return op, nil
+	case len(contents) != 1 && kind.space == values:
 		return op, badRequest.with("a put takes one of value and value_base64")
-	case len(op.Value) > valueBytesMax:
+	case len(contents) != 1:
+		return op, badRequest.with("a patch takes one of patch and value")
+	case len(contents[0]) > valueBytesMax:
 		return op, tooLarge.with("the value is over %d bytes", valueBytesMax)
 	}
-	return op, nil
+	if op.Value = contents[0]; kind.space == documents {
+		op.Value, err = document.CheckPatch(op.Value)
+	}
+	return op, err
+}
+
+var opKinds = map[string]struct {
+	space   space
+	deletes bool
+}{"put": {values, false}, "delete": {values, true}, "patch": {documents, false}, "delete_doc": {documents, true}}
+
+// contents returns each value or patch that an op has. A patch may be given as an object, or as its text.
+func (given batchOp) contents(in space) (contents [][]byte, err error) {
+	if given.Binary != nil {
+		contents = append(contents, given.Binary)
+	}
+	if given.Patch != nil && in == values {
+		return nil, badRequest.with(`only the op "patch" takes a patch`)
+	}
+	for _, v := range [...]jsontext.Value{given.Value, given.Patch} {
+		switch kind := v.Kind(); {
+		case v == nil || kind == 'n':
+		case kind == '"':
+			text, _ := jsontext.AppendUnquote([]byte{}, v) // it has been parsed
+			contents = append(contents, text)
+		case in == documents:
+			contents = append(contents, v)
+		default:
+			return nil, badRequest.with("a value must be a string")
+		}
+	}
+	return contents, nil
 }

@@ -29,6 +29,7 @@ type call struct {
 	r          *http.Request
 	subject    string // the key or the member's name in the path
 	parameters url.Values
+	space      space        // of that key
 	grant      *token.Grant // nil outside /v1
 	held       int64        // taken from the server's bytes
 	bodyRead   bool

@@ -28,6 +28,7 @@ func (c *call) digest() error {
 	q := c.query()
 	d := digest{until: q.key("until"), limit: q.limit(digestLimitDefault, digestLimitMax), hash: sha256.New()}
 	page := replica.Page{Next: q.key("after")}
+	c.space = q.space()
 	at, err := c.session()
 	if err = cmp.Or(q.err, err); err != nil {
 		return err
@@ -56,7 +57,7 @@ func (d *digest) pageSize() int {
 // addPage reports whether the next page is wanted.
 func (d *digest) addPage(page replica.Page) bool {
 	for _, it := range page.Items {
-		if d.beyond(it.Key) {
+		if d.beyond(clientKey(it.Key)) {
 			return false
 		}
 		if d.cut = d.count == d.limit; d.cut {
@@ -72,9 +73,15 @@ func (d *digest) beyond(key string) bool { return d.until != "" && key > d.until
 func (d *digest) add(it replica.Item) {
 	d.scratch = append(binary.AppendUvarint(d.scratch[:0], uint64(len(it.Key))), it.Key...)
 	d.hash.Write(binary.AppendUvarint(d.scratch, uint64(len(it.Siblings))))
+	d.addDocument(it)
 	for _, v := range it.Siblings {
 		d.hash.Write(binary.AppendUvarint(v.Dot.Append(d.scratch[:0]), uint64(len(v.Value))))
 		d.hash.Write(v.Value)
 	}
-	d.count, d.last = d.count+1, it.Key
+	d.count, d.last = d.count+1, clientKey(it.Key)
+}
+
+func (d *digest) addBytes(b []byte) {
+	d.hash.Write(binary.AppendUvarint(d.scratch[:0], uint64(len(b))))
+	d.hash.Write(b)
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 )
 
-// document is openapi.json with its objects closed, so that a field which the
+// specification is openapi.json with its objects closed, so that a field which the
 // server sends and the document lacks is an error too.
-var document = sync.OnceValue(func() *openapi3.T {
+var specification = sync.OnceValue(func() *openapi3.T {
 	doc, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
 	if err != nil {
 		panic(err)
@@ -41,6 +41,8 @@ func documentedPath(path string) string {
 	switch {
 	case strings.HasPrefix(path, keyPath):
 		return keyPath + "{key}"
+	case strings.HasPrefix(path, docPath):
+		return docPath + "{key}"
 	case strings.HasPrefix(path, memberPath):
 		return memberPath + "{name}"
 	}
@@ -51,11 +53,11 @@ func documentedPath(path string) string {
 func conform(t testing.TB, resp *http.Response, body []byte) {
 	t.Helper()
 	r := resp.Request
-	item := document().Paths.Value(documentedPath(r.URL.Path))
+	item := specification().Paths.Value(documentedPath(r.URL.Path))
 	if item == nil || item.GetOperation(r.Method) == nil {
 		return
 	}
-	route := &routers.Route{Spec: document(), PathItem: item, Method: r.Method, Operation: item.GetOperation(r.Method)}
+	route := &routers.Route{Spec: specification(), PathItem: item, Method: r.Method, Operation: item.GetOperation(r.Method)}
 	input := &openapi3filter.ResponseValidationInput{
 		RequestValidationInput: &openapi3filter.RequestValidationInput{Request: r, Route: route},
 		Status:                 resp.StatusCode,

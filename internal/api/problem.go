@@ -10,6 +10,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/seal"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -29,6 +30,7 @@ const (
 	methodNotAllowed    code = "method_not_allowed"
 	conflict            code = "conflict"
 	tooManySiblings     code = "too_many_siblings"
+	notACounter         code = "not_a_counter"
 	sessionLost         code = "session_lost"
 	tooLarge            code = "too_large"
 	idempotencyMismatch code = "idempotency_mismatch"
@@ -50,7 +52,7 @@ var problems = []struct {
 	causes []error
 }{
 	{outcomeUnknown, 500, []error{replica.ErrOutcomeUnknown}},
-	{badRequest, 400, []error{seal.ErrBadSession, node.ErrRemoveSelf}},
+	{badRequest, 400, []error{seal.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf}},
 	{badKey, 400, nil},
 	{badContext, 400, []error{seal.ErrBadContext}},
 	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired}},
@@ -60,10 +62,11 @@ var problems = []struct {
 	{methodNotAllowed, 405, nil},
 	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, node.ErrUnasked}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
+	{notACounter, 409, []error{document.ErrNotACounter}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
-	{tooLarge, 413, nil},
+	{tooLarge, 413, []error{document.ErrTooLarge}},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
-	{contextRequired, 428, nil},
+	{contextRequired, 428, []error{document.ErrContextRequired}},
 	{syncing, 503, []error{node.ErrSyncing}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},

@@ -21,10 +21,12 @@ func (c *call) get() error {
 	if err := c.holdAnswer(itemBytes(item)); err != nil {
 		return err
 	}
-	c.metrics.Siblings.Observe(float64(len(item.Siblings)))
+	if c.space == values {
+		c.metrics.Siblings.Observe(float64(len(item.Siblings)))
+	}
 	c.setSession(at)
 	status := http.StatusOK
-	if len(item.Siblings) == 0 {
+	if !item.Exists() {
 		status = http.StatusNotFound
 	}
 	a := c.begin(status, jsonType)
@@ -38,7 +40,7 @@ func (c *call) readItem(after replica.Session) (replica.Item, replica.Session, e
 		return replica.Item{}, replica.Session{}, errTooManyReads
 	}
 	defer c.reads.Leave(1)
-	return c.node.Get(c.deadlines.next(), after, c.subject)
+	return c.node.Get(c.deadlines.next(), after, c.space.stored(c.subject))
 }
 
 func (c *call) scan() error {
@@ -75,10 +77,14 @@ func (c *call) scan() error {
 	return nil
 }
 
+// readPage takes and returns the bounds of a page as clients spell them.
 func (c *call) readPage(after replica.Session, q replica.Query) (replica.Page, replica.Session, error) {
 	if !c.reads.Enter(c.r.Context(), pageWeight) {
 		return replica.Page{}, replica.Session{}, errTooManyReads
 	}
 	defer c.reads.Leave(pageWeight)
-	return c.node.Scan(c.deadlines.next(), after, q)
+	q.Prefix, q.After = c.space.stored(q.Prefix), c.space.stored(q.After)
+	page, at, err := c.node.Scan(c.deadlines.next(), after, q)
+	page.Next = clientKey(page.Next)
+	return page, at, err
 }

@@ -14,6 +14,7 @@ import (
 // by a key or a name.
 type route struct {
 	method, path   string
+	space          space       // of the keys that it names
 	right          token.Right // empty if any token will do; outside /v1 none is needed
 	query, headers terms       // that it understands
 	name           string      // in the latency metric; empty for streams and probes
@@ -23,6 +24,7 @@ type route struct {
 
 const (
 	keyPath    = "/v1/kv/"
+	docPath    = "/v1/docs/"
 	memberPath = "/v1/members/"
 )
 
@@ -30,10 +32,14 @@ var routes = []route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get},
 	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: (*call).put, headers: terms{contextHeader}},
 	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: (*call).delete, headers: terms{contextHeader}},
+	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get},
+	{method: "PATCH", path: docPath, space: documents, right: token.Write, name: "patch", handle: (*call).patch, headers: terms{contextHeader}},
+	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: (*call).delete, headers: terms{contextHeader}},
+	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: (*call).scan, query: terms{"prefix", "after", "limit", "conflicts"}},
 	{method: "POST", path: "/v1/batch", right: token.Write, name: "batch", handle: (*call).batch},
 	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: (*call).scan, query: terms{"prefix", "after", "limit", "conflicts"}},
-	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit"}},
-	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix"}},
+	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
+	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs"}},
 	{method: "GET", path: "/v1/status", handle: (*call).status},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: (*call).addMember},
@@ -104,6 +110,7 @@ func (c *call) dispatch() error {
 	if err := c.checkTerms(rt); err != nil {
 		return err
 	}
+	c.space = rt.space
 	start := time.Now()
 	if err = rt.handle(c); err == nil && rt.latency != nil {
 		rt.latency.Observe(time.Since(start).Seconds())
@@ -112,7 +119,7 @@ func (c *call) dispatch() error {
 }
 
 func (c *call) match(path string) (*route, error) {
-	for _, parent := range [...]string{keyPath, memberPath} {
+	for _, parent := range [...]string{keyPath, docPath, memberPath} {
 		if rest, ok := strings.CutPrefix(path, parent); ok {
 			path, c.subject = parent, rest
 		}

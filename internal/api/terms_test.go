@@ -38,7 +38,7 @@ func TestWhatACallDoesNotUnderstandIsRefusedAndChangesNothing(t *testing.T) {
 
 func TestARouteTakesTheTermsThatAreDocumented(t *testing.T) {
 	for _, rt := range routes {
-		item, documented := document().Paths.Value(documentedPath(rt.path)), map[string]bool{}
+		item, documented := specification().Paths.Value(documentedPath(rt.path)), map[string]bool{}
 		for _, p := range slices.Concat(item.Parameters, item.GetOperation(rt.method).Parameters) {
 			if p.Value.In == "query" || p.Value.In == "header" && isTerm(p.Value.Name) {
 				documented[p.Value.Name] = true

@@ -24,6 +24,7 @@ var eventStreamType = []string{"text/event-stream"}
 func (c *call) watch() error {
 	q := c.query()
 	prefix, outside := c.narrow(q.key("prefix"))
+	prefix = q.space().stored(prefix)
 	after, err := c.session()
 	if err = cmp.Or(q.err, outside, err); err != nil {
 		return err

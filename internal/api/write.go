@@ -31,17 +31,17 @@ func (c *call) pathOp(deletes bool) (replica.Op, error) {
 	if len(c.r.Header[contextHeader]) > 1 {
 		return replica.Op{}, badContext.with("send one %s header, not several", contextHeader)
 	}
-	return c.newOp(c.subject, c.header(contextHeader), deletes)
+	return c.newOp(c.space, c.subject, c.header(contextHeader), deletes)
 }
 
 // newOp checks the parts that a put and a delete have in common.
-func (c *call) newOp(key, context string, deletes bool) (op replica.Op, err error) {
-	op = replica.Op{Key: key, Delete: deletes}
+func (c *call) newOp(in space, key, context string, deletes bool) (op replica.Op, err error) {
+	op = replica.Op{Key: in.stored(key), Delete: deletes, Blind: in == documents && context == ""}
 	if err := c.checkKey(key); err != nil {
 		return op, err
 	}
 	if context != "" {
-		op.Context, err = c.sealer.OpenContext(key, context)
+		op.Context, err = c.sealer.OpenContext(op.Key, context)
 	} else if deletes {
 		err = contextRequired.with("a delete removes what its context has seen: read the key, and send the context that you get")
 	}
@@ -91,6 +91,8 @@ func fingerprint(ops []replica.Op) [16]byte {
 		kind := byte('p')
 		if op.Delete {
 			kind = 'd'
+		} else if op.Blind {
+			kind = 'b'
 		}
 		head = binary.AppendUvarint(append(head[:0], kind), uint64(len(op.Key)))
 		head = op.Context.Append(append(head, op.Key...))

@@ -37,18 +37,24 @@ func (c Context) Append(b []byte) []byte {
 }
 
 // ParseContext reads what Context.Append wrote.
-func ParseContext(b []byte) (c Context, _ error) {
+func ParseContext(b []byte) (Context, error) {
 	r := codec.NewReader(b)
+	c := ReadContext(r)
+	return c, r.Done()
+}
+
+// ReadContext is ParseContext for one that is followed by more.
+func ReadContext(r *codec.Reader) (c Context) {
 	const seenBytes = dotBytes + 2
 	count := r.Count(seenBytes)
-	p := Parser{dots: make([]Dot, 0, (len(b)-count*seenBytes)/dotBytes)} // room for all the ancestors
+	var p Parser
 	c = slices.Grow(c, count)
 	for range count {
 		dot := ReadDot(r)
 		flags, note := readFlags(r)
 		c = append(c, Seen{Dot: dot, Tombstone: flags&flagTombstone != 0, Note: string(note), Ancestors: p.readDots(r)})
 	}
-	return c, r.Done()
+	return c
 }
 
 // Lineage returns the ancestors of a write made with c: what c's versions

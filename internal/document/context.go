@@ -55,11 +55,11 @@ func (d *Document) Context(stable causal.Clock) causal.Context {
 func noteOf(parts []part, seen func(*part) bool, room int) string {
 	var note []byte
 	for i := range parts {
-		if p := &parts[i]; !p.cut && !p.seenByDot() {
+		if p := &parts[i]; !p.seenByDot() {
 			if note == nil {
 				note = []byte{0}
 			}
-			if p.kind == kindSum && seen(p) && len(note) < room/2 {
+			if p.kind == kindSum && !p.cut && seen(p) && len(note) < room/2 {
 				note = p.sum.append(codec.AppendBytes(note, p.path))
 			}
 		}

@@ -54,7 +54,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 		effect := g.r.history.Deliver(b, i)
 		if receipt != nil && len(effect.Change.Adds) > 0 {
 			// The accepting replica knows more of the lineage than the edit carries.
-			effect.Change.Adds[0].Ancestors = receipt.written[i].Ancestors
+			effect.Change.Adds[0].Ancestors = receipt.written[i][0].Ancestors
 		}
 		g.record(b.Dot(i), b.Original(i), &b.Edits[i], &effect)
 	}

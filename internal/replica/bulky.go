@@ -37,11 +37,7 @@ func (b *bulkyReads) read(key string, get func(string) (causal.Record, error)) (
 		defer func() { <-b.turn }()
 	}
 	record, err := get(key)
-	bytes := 0
-	for _, v := range record.Versions {
-		bytes += plainBytes(v.Value)
-	}
-	if bytes >= bulkyBytes {
+	if recordBytes(record) >= bulkyBytes {
 		slot.Store(hash)
 	} else if was {
 		slot.CompareAndSwap(hash, 0)

@@ -37,6 +37,7 @@ func Open(opts Options) (*Replica, error) {
 		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.trimmer.init()
+	r.documents = newDocuments(&r.values)
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
 	r.jumps = jumpWatch{began: time.Now(), offset: r.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())

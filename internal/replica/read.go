@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 )
 
 // ancestorsTidy is how many ancestors a stable value may keep unnoticed.
@@ -38,24 +39,34 @@ func (r *Replica) Holds(s Session) (bool, error) {
 	return ran && s.Position <= end, nil
 }
 
-// An Item is a key's values, and the context that has seen them.
+// An Item is a key's values or its document, and the context that has seen them.
 type Item struct {
 	Key      string
 	Siblings []causal.Version
+	Document document.View
 	Context  causal.Context
 }
+
+// Exists reports whether the key has a value, or a document.
+func (i Item) Exists() bool { return len(i.Siblings) > 0 || i.Document.JSON != nil }
+
+// Conflicted reports whether the key has several values, or a field of its document has.
+func (i Item) Conflicted() bool { return len(i.Siblings) > 1 || len(i.Document.Conflicts) > 0 }
 
 func (r *Replica) item(key string, record causal.Record) (Item, error) {
 	stable := r.Watermark()
 	if slices.ContainsFunc(record.Versions, func(v causal.Version) bool { return len(v.Ancestors) > ancestorsTidy && stable.Covers(v.Dot) }) {
 		r.trimmer.tidySoon(key)
 	}
+	if document.IsKey(key) {
+		return r.documents.item(key, record, stable)
+	}
 	siblings, err := r.values.decode(record.Siblings())
 	return Item{Key: key, Siblings: siblings, Context: record.Context(stable)}, err
 }
 
 func (i Item) size() int {
-	size := len(i.Key) + 32*len(i.Context)
+	size := len(i.Key) + 32*len(i.Context) + i.Document.Size()
 	for _, v := range i.Siblings {
 		size += len(v.Value)
 	}

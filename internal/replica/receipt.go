@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +24,8 @@ const receiptIDBytes = 16
 type receipt struct {
 	id          []byte // a hash of the idempotency key, if there was one
 	fingerprint []byte
-	written     causal.Context // one for each op
-	note        []byte         // all of that, encoded
+	written     []causal.Context // one for each op, which starts with its edit
+	note        []byte           // all of that, encoded
 }
 
 func newReceipt(req Request) *receipt {
@@ -39,15 +40,14 @@ func newReceipt(req Request) *receipt {
 func (c *receipt) results() []Result {
 	results := make([]Result, len(c.written))
 	for i, w := range c.written {
-		results[i] = Result{Dot: w.Dot, Context: c.written[i : i+1 : i+1]}
+		results[i] = Result{Dot: w[0].Dot, Context: w}
 	}
 	return results
 }
 
 func (c *receipt) encode() []byte {
-	written := c.written.Append(make([]byte, 0, 256))
-	b := make([]byte, 0, len(c.id)+len(c.fingerprint)+len(written)+3)
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, c.id), c.fingerprint), written)
+	b := codec.AppendBytes(codec.AppendBytes(make([]byte, 0, 128), c.id), c.fingerprint)
+	return codec.AppendList(b, c.written, causal.Context.Append)
 }
 
 func parseReceipt(data []byte) (*receipt, error) {
@@ -56,9 +56,9 @@ func parseReceipt(data []byte) (*receipt, error) {
 	if len(c.id) != 0 && len(c.id) != receiptIDBytes {
 		r.Fail()
 	}
-	written, err := causal.ParseContext(r.Bytes())
-	if c.written = written; err != nil {
-		return nil, err
+	c.written = codec.ReadList(r, 1, causal.ReadContext)
+	if slices.ContainsFunc(c.written, func(w causal.Context) bool { return len(w) == 0 }) {
+		r.Fail()
 	}
 	return c, r.Done()
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	recentSlots = 4096
 	// recentVersionsMax keeps the table small whatever the records are.
 	recentVersionsMax = 4
+	// shapeBytesMax is the largest document that a shape holds.
+	shapeBytesMax = 2 << 10
 )
 
 // recentReads remembers the shape of records that were just read. Nearly every
@@ -29,6 +32,15 @@ type recentRead struct {
 type shape struct {
 	siblings   []siblingSize
 	tombstones causal.Record
+	document   *causal.Record // a patch needs the whole of it; nil if that is large
+}
+
+// record returns a document's record, which it reads again if it was too large to hold.
+func (s shape) record(key string, read func(string) (causal.Record, error)) (causal.Record, error) {
+	if s.document != nil {
+		return *s.document, nil
+	}
+	return read(key)
 }
 
 type siblingSize struct {
@@ -36,7 +48,13 @@ type siblingSize struct {
 	bytes int
 }
 
-func shapeOf(record causal.Record) (s shape) {
+func shapeOf(key string, record causal.Record) (s shape) {
+	if document.IsKey(key) {
+		if recordBytes(record) <= shapeBytesMax {
+			s.document = &causal.Record{Versions: record.Versions}
+		}
+		return s
+	}
 	for _, v := range record.Versions {
 		if v.Tombstone {
 			s.tombstones.Versions = append(s.tombstones.Versions, causal.Version{Dot: v.Dot, Tombstone: true})
@@ -55,8 +73,8 @@ func (r *Replica) recentSlot(key string) *atomic.Pointer[recentRead] {
 func (r *Replica) readAndRemember(key string) (causal.Record, error) {
 	at := r.moment()
 	record, err := r.readWhole(key)
-	if err == nil && len(record.Versions) <= recentVersionsMax {
-		r.recentSlot(key).Store(&recentRead{key, shapeOf(record), at})
+	if err == nil && (len(record.Versions) <= recentVersionsMax || document.IsKey(key)) {
+		r.recentSlot(key).Store(&recentRead{key, shapeOf(key, record), at})
 	}
 	return record, err
 }
@@ -68,5 +86,5 @@ func (r *Replica) readShape(key string) (shape, error) {
 		return read.shape, nil
 	}
 	record, err := r.readWhole(key)
-	return shapeOf(record), err
+	return shapeOf(key, record), err
 }

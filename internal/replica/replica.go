@@ -93,6 +93,7 @@ type Replica struct {
 	lastMade    [roster.MembersMax]atomic.Int64 // see LastMade
 	recent      recentReads
 	receipts    atomic.Pointer[receiptIndex] // replaced, and added to, only with the turn
+	documents   documents
 	bulky       *bulkyReads
 	scans       chan struct{} // holds one for each page being read
 	seed        maphash.Seed

@@ -5,15 +5,24 @@ import (
 	"errors"
 	"strings"
 
+	"depotledger.example/depot/internal/document"
+
 	"depotledger.example/depot/internal/storage/store"
 )
 
 // These bound the memory and the time of one page.
 const pageBytesMax, pageRecordsMax = 4 << 20, 50_000
 
-const firstClientKey = "\x01"
+// firstKey returns the least that a client's key with a prefix can be. Those of
+// the roster and of documents start with a control character, and those of values do not.
+func firstKey(prefix string) string {
+	if document.IsKey(prefix) {
+		return prefix
+	}
+	return max(prefix, " ")
+}
 
-// A Query chooses the keys of a scan.
+// A Query chooses the keys of a scan. They are documents if Prefix is a document's key, or else values.
 type Query struct {
 	Prefix, After string
 	Limit         int
@@ -42,7 +51,7 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 }
 
 func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
-	records := r.store.Records(max(q.Prefix, q.After+"\x00", firstClientKey))
+	records := r.store.Records(max(firstKey(q.Prefix), q.After+"\x00"))
 	position = r.log.Head()
 	siblingsMin := 1
 	if q.ConflictsOnly {
@@ -63,7 +72,9 @@ func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
 			if err != nil {
 				return Page{}, 0, errors.Join(err, records.Close())
 			}
-			page.Items = append(page.Items, item)
+			if item.Exists() && (item.Conflicted() || !q.ConflictsOnly) { // a document's patches may agree
+				page.Items = append(page.Items, item)
+			}
 			bytes += item.size()
 		}
 	}

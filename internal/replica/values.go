@@ -28,19 +28,18 @@ func (e encoder) Append(b, value []byte) []byte { return e.codec.Append(b, value
 func (v *values) Decode(stored []byte) ([]byte, error) { return v.codec.Decode(stored) }
 
 // encode returns a request's batch, as far as that can be made without the turn.
-func (v *values) encode(req Request) (causal.Batch, error) {
+func (e encoder) encode(req Request) (causal.Batch, error) {
 	if len(req.Author) > causal.AuthorBytesMax {
 		return causal.Batch{}, fmt.Errorf("an author's name may have %d bytes at most", causal.AuthorBytesMax)
 	}
-	enc := v.Encoder()
-	b := causal.Batch{Needs: enc.Needs, Author: []byte(req.Author), Edits: make([]causal.Edit, len(req.Ops))}
+	b := causal.Batch{Needs: e.Needs, Author: []byte(req.Author), Edits: make([]causal.Edit, len(req.Ops))}
 	for i, op := range req.Ops {
 		switch b.Edits[i] = (causal.Edit{Key: op.Key, Tombstone: op.Delete}); {
 		case op.Delete:
 		case roster.Reserved(op.Key): // text, which must be readable before any dictionary is
 			b.Edits[i].Value = op.Value
 		default:
-			b.Edits[i].Value = enc.Append(nil, op.Value)
+			b.Edits[i].Value = e.Append(nil, op.Value)
 		}
 	}
 	return b, checkLengths(b)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
@@ -45,7 +46,7 @@ type Watcher struct {
 
 // Watch follows changes after from, or from now if that is zero.
 func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watcher, Session, error) {
-	if keys := (store.Range{From: max(prefix, firstClientKey), To: prefix + "\xff"}); len(overlapping(r.store.Holes(), keys)) > 0 {
+	if keys := (store.Range{From: firstKey(prefix), To: prefix + "\xff"}); len(overlapping(r.store.Holes(), keys)) > 0 {
 		return nil, Session{}, ErrDamaged
 	}
 	w := &Watcher{r: r, prefix: prefix}
@@ -124,7 +125,7 @@ func (w *Watcher) note(entries []wal.Entry, seen map[string]bool) {
 		}
 		b, _ := causal.ParseBatch(entries[i].Batch) // it was parsed on its way in
 		for _, e := range b.Edits {
-			if strings.HasPrefix(e.Key, w.prefix) && !roster.Reserved(e.Key) && !seen[e.Key] {
+			if strings.HasPrefix(e.Key, w.prefix) && !roster.Reserved(e.Key) && document.IsKey(e.Key) == document.IsKey(w.prefix) && !seen[e.Key] {
 				seen[e.Key] = true
 				w.keys = append(w.keys, e.Key)
 			}

@@ -6,15 +6,19 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
 )
 
-// An Op is one put or delete.
+// An Op is one put or delete. If its key is a document's, a put is a patch, and its
+// value is what [document.CheckPatch] returned.
 type Op struct {
 	Key     string
 	Value   []byte
 	Delete  bool
 	Context causal.Context
+	// Blind says that a patch came with no context, which is not the same as an empty one.
+	Blind bool
 }
 
 // A Request is one or more ops on distinct keys, made all together or not at all.
@@ -56,7 +60,8 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	for i, op := range req.Ops {
 		keys[i] = op.Key
 	}
-	batch, err := r.values.encode(req)
+	enc := r.values.Encoder()
+	batch, err := enc.encode(req)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -86,7 +91,7 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if err := held.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
 	}
-	if err := r.draft(&batch, req, held.records, receipt); err != nil {
+	if err := r.draft(&batch, enc, req, held.records, receipt); err != nil {
 		return nil, 0, err
 	}
 	position, err := r.commitOwn(ctx, batch, sizeHint(batch), receipt)
@@ -133,16 +138,29 @@ func (r *Replica) fullForWrite() bool {
 }
 
 // draft makes a request's encoded batch this origin's next edits, and fills in their receipt.
-func (r *Replica) draft(b *causal.Batch, req Request, held []shape, receipt *receipt) error {
+func (r *Replica) draft(b *causal.Batch, enc encoder, req Request, held []shape, receipt *receipt) error {
 	now := time.Now()
 	b.First, b.Time = r.nextDot(now), max(0, now.UnixMilli())
 	for i, op := range req.Ops {
 		e := &b.Edits[i]
+		if document.IsKey(op.Key) {
+			record, err := held[i].record(op.Key, r.readWhole)
+			if err != nil {
+				return r.explain(err)
+			}
+			w := document.Write{Patch: op.Value, Context: op.Context, Blind: op.Blind, Dot: b.Dot(i), Clock: r.history.Clock, ValuesMax: r.opts.MaxSiblings}
+			written, err := r.documents.draft(e, w, record, enc)
+			if err != nil {
+				return fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
+			}
+			receipt.written = append(receipt.written, written)
+			continue
+		}
 		e.Replaces = causal.Replacing(op.Context, held[i].tombstones, r.history.Clock)
 		if !op.Delete && r.overfills(*e, held[i]) {
 			return fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 		}
-		receipt.written = append(receipt.written, causal.Seen{Dot: b.Dot(i), Tombstone: op.Delete, Ancestors: op.Context.Lineage()})
+		receipt.written = append(receipt.written, causal.Context{{Dot: b.Dot(i), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}})
 	}
 	return nil
 }

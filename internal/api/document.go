@@ -1,0 +1,87 @@
+package api
+
+import (
+	"strings"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
+)
+
+// A space is what a client's key is stored under: nothing for a value, and a prefix for a document.
+type space string
+
+const (
+	values    space = ""
+	documents space = document.Prefix
+)
+
+func (s space) stored(key string) string { return string(s) + key }
+
+// clientKey undoes stored, for either space.
+func clientKey(stored string) string { return strings.TrimPrefix(stored, document.Prefix) }
+
+// space returns the one that the docs parameter chooses.
+func (q *query) space() space {
+	if q.flag("docs") {
+		return documents
+	}
+	return values
+}
+
+func (c *call) patch() error {
+	op, err := c.pathOp(false)
+	if err != nil {
+		return err
+	}
+	body, err := c.readBody(valueBytesMax)
+	if err != nil {
+		return err
+	}
+	if op.Value, err = document.CheckPatch(body); err != nil {
+		return err
+	}
+	return c.writeOne(op)
+}
+
+// document writes the members of an item that only a document has.
+func (a *answer) document(v document.View) {
+	if a.raw(`,"doc":`); v.JSON == nil {
+		a.raw("null")
+	}
+	a.json(v.JSON)
+	a.raw(`,"conflicts":`).list(len(v.Conflicts), func(i int) {
+		c := &v.Conflicts[i]
+		a.raw(`{"path":`).quote(c.Path).raw(`,"values":`).list(len(c.Values), func(j int) {
+			a.raw(`{"value":`).json(c.Values[j].JSON)
+			a.source(&c.Values[j].From)
+			a.raw("}")
+		})
+		a.raw("}")
+	})
+	if v.Partial {
+		a.raw(`,"partial":true`)
+	}
+}
+
+// json writes text that is JSON already, a piece at a time.
+func (a *answer) json(text []byte) {
+	for len(text) > 0 && a.spill() {
+		n := min(len(text), valuePiece)
+		a.buf, text = append(a.buf, text[:n]...), text[n:]
+	}
+}
+
+// addDocument hashes what a reader sees of a document, which is nothing for a value.
+func (d *digest) addDocument(it replica.Item) {
+	if it.Document.JSON == nil {
+		return
+	}
+	d.addBytes(it.Document.JSON)
+	for _, c := range it.Document.Conflicts {
+		d.addBytes([]byte(c.Path))
+		for _, v := range c.Values {
+			d.addBytes(v.From.Dot.Append(nil))
+			d.addBytes(v.JSON)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/document"
+)
+
+func (d *depot) doc(key string) *reply { d.t.Helper(); return d.do("GET", docPath+key, "") }
+
+func (d *depot) patch(key, patch string, headers ...string) *reply {
+	d.t.Helper()
+	return d.do("PATCH", docPath+key, patch, headers...)
+}
+
+// shows checks a document's text, and its conflicts as "path value value".
+func (r *reply) shows(doc string, conflicts ...string) *reply {
+	r.t.Helper()
+	var read struct {
+		Doc       json.RawMessage
+		Conflicts []struct {
+			Path   string
+			Values []struct{ Value json.RawMessage }
+		}
+	}
+	if err := json.Unmarshal(r.body, &read); err != nil {
+		r.t.Fatal(err)
+	}
+	var got []string
+	for _, c := range read.Conflicts {
+		for _, v := range c.Values {
+			c.Path += " " + string(v.Value)
+		}
+		got = append(got, c.Path)
+	}
+	if string(read.Doc) != doc || fmt.Sprint(got) != fmt.Sprint(conflicts) {
+		r.t.Fatalf("%s is %.300s with conflicts %q, want %.300s with %q", r.Key, read.Doc, got, doc, conflicts)
+	}
+	if doc == "null" {
+		return r.is(404)
+	}
+	return r.is(200)
+}
+
+func TestPatchesMergeByFieldAndNoValueWins(t *testing.T) {
+	d := running(t)
+	nothing := d.doc("wagon/7").shows("null")
+	d.patch("wagon/7", `{"pads": "worn", "status": "running", "mass": 20.50, "axles": [1, 2e0]}`, contextHeader, nothing.Context).is(200)
+	read := d.doc("wagon/7").shows(`{"axles":[1,2e0],"mass":20.50,"pads":"worn","status":"running"}`)
+
+	york := d.patch("wagon/7", `{"pads": "new", "status": "fit", "axles": null}`, contextHeader, read.Context).is(200)
+	d.patch("wagon/7", `{"pads": "new", "status": "stopped"}`, contextHeader, read.Context).is(200)
+	d.patch("wagon/7", `{"status": "fit to run", "mass": null}`, contextHeader, york.Context).is(200)
+	both := d.doc("wagon/7").shows(`{"pads":"new"}`, `/status "stopped" "fit to run"`)
+	d.do("GET", "/v1/docs?conflicts=true", "").lists("wagon/7")
+
+	d.patch("wagon/7", `{"status": "stopped"}`, contextHeader, both.Context).is(200)
+	d.do("GET", "/v1/docs?conflicts=true", "").lists()
+	settled := d.doc("wagon/7").shows(`{"pads":"new","status":"stopped"}`)
+	d.patch("wagon/7", `{"door": "bent"}`).is(200)
+	d.do("DELETE", docPath+"wagon/7", "").refused(428, contextRequired)
+	d.do("DELETE", docPath+"wagon/7", "", contextHeader, settled.Context).is(200)
+	d.do("DELETE", docPath+"wagon/7", "", contextHeader, d.doc("wagon/7").shows(`{"door":"bent"}`).Context).is(200)
+	d.doc("wagon/7").shows("null")
+}
+
+func TestBadPatchesChangeNothing(t *testing.T) {
+	d := running(t)
+	const doc = `{"big":9223372036854775807,"name":"pad","part":{"n":1}}`
+	seen := d.patch("k", doc).is(200).Context
+	many := func(n int, value string) string {
+		var fields []string
+		for i := range n {
+			fields = append(fields, fmt.Sprintf(`"%d":%s`, i, value))
+		}
+		return "{" + strings.Join(fields, ",") + "}"
+	}
+	for want, patches := range map[code][]string{
+		badRequest: {
+			``, `null`, `[]`, `7`, `"a"`, `{`, `{"a":1}{}`, `{"a":1,"a":2}`, `{"a":[{"b":1,"b":1}]}`, "{\"a\":\"\xff\"}",
+			`{"$inc":1}`, `{"$set":1}`, `{"a":{"$dec":1}}`, `{"a":{"$inc":1,"b":2}}`, `{"a":{"b":2,"$inc":1}}`,
+			`{"a":{"$inc":1.5}}`, `{"a":{"$inc":"1"}}`, `{"a":{"$inc":9223372036854775808}}`, `{"name":"x","big":{"$inc":1}}`,
+			strings.Repeat(`{"a":`, document.DepthMax) + "{}" + strings.Repeat("}", document.DepthMax),
+			`{"a":` + strings.Repeat("[", 50_000),
+		},
+		tooLarge: {
+			many(document.FieldsMax+1, "null"), many(document.FieldsMax, "1"), `{"` + strings.Repeat("a", document.PathBytesMax) + `":1}`,
+			`{"a":"` + strings.Repeat("x", document.BytesMax) + `"}`, `{"a":"` + strings.Repeat("x", document.BytesMax-10) + `"}`,
+		},
+		notACounter: {`{"name":{"$inc":1}}`, `{"part":{"$inc":1}}`},
+	} {
+		for _, patch := range patches {
+			if r := d.patch("k", patch, contextHeader, seen); r.Code != want {
+				t.Errorf("%.60s: %.200s, want %s", patch, r.body, want)
+			}
+		}
+	}
+	for _, patch := range []string{`{"name":"pad"}`, `{"name":null}`, `{"name":{"a":1}}`, `{"part":1}`, `{"part":{"n":2}}`} {
+		d.patch("k", patch).refused(428, contextRequired)
+	}
+	d.patch("k", `{}`, contextHeader, d.put("k", "a value").Context).refused(400, badContext)
+	d.doc("k").shows(doc)
+}
+
+func TestDocumentsAndValuesHaveKeysOfTheirOwn(t *testing.T) {
+	d := running(t)
+	digest := func(docs bool) string { return d.do("GET", fmt.Sprint("/v1/digest?docs=", docs), "").is(200).Digest }
+	d.do("POST", "/v1/batch", batchOf(
+		putOp("a/1", "value"), op{"op": "patch", "key": "a/1", "patch": op{"n": 1}},
+		op{"op": "patch", "key": "a/2", "value": `{"n": 2}`}, op{"op": "patch", "key": "b/1", "value": op{"n": 3}},
+	)).is(200)
+	d.get("a/1").holds("value")
+	d.do("GET", "/v1/kv", "").lists("a/1")
+	first := d.do("GET", "/v1/docs?limit=2", "").lists("a/1", "a/2")
+	d.do("GET", "/v1/docs?after="+first.Next, "").lists("b/1")
+
+	ofValues, ofDocuments := digest(false), digest(true)
+	gone := op{"op": "delete_doc", "key": "a/1", "context": d.doc("a/1").shows(`{"n":1}`).Context}
+	d.do("POST", "/v1/batch", batchOf(gone, op{"op": "patch", "key": "a/2", "patch": op{"n": 4}})).refused(428, contextRequired)
+	if digest(true) != ofDocuments {
+		t.Error("a part of a refused batch was made")
+	}
+	d.do("POST", "/v1/batch", batchOf(gone)).is(200)
+	if digest(false) != ofValues || digest(true) == ofDocuments {
+		t.Error("the wrong digest has changed")
+	}
+
+	grant := d.authority.NewGrant(token.Read, token.Write)
+	grant.Prefix = "a/"
+	limited := d.as(d.sign(grant))
+	limited.do("GET", "/v1/docs", "").lists("a/2")
+	limited.doc("b/1").refused(403, forbidden)
+	limited.patch("b/1", `{"m":1}`).refused(403, forbidden)
+}
+
+func TestARetriedIncrementCountsOnce(t *testing.T) {
+	d := running(t)
+	seen := d.patch("stock", `{"pads": 1000, "bin": 4}`).is(200).Context
+	take := func() *reply {
+		return d.patch("stock", `{"pads": {"$inc": -1}}`, idempotencyHeader, "job 1", contextHeader, seen).is(200)
+	}
+	first := take()
+	d.stop()
+	if again := d.start(); take().Context != first.Context {
+		t.Error("the retry got another answer")
+	} else {
+		again.doc("stock").shows(`{"bin":4,"pads":999}`)
+	}
+	d.patch("stock", `{"pads": {"$inc": -2}}`, idempotencyHeader, "job 1", contextHeader, seen).refused(422, idempotencyMismatch)
+}
+
+func TestAWatchFollowsDocumentsOrValuesAndNotBoth(t *testing.T) {
+	d := running(t)
+	ofValues, ofDocuments := d.watch(""), d.watch("docs=true")
+	d.patch("first", `{"n":1}`).is(200)
+	d.put("second", "v")
+	d.patch("third", `{"n":1}`).is(200)
+	ofValues.change("second", "v")
+	ofDocuments.change("first", "")
+	d.patch("third", `{"n":2}`, contextHeader, ofDocuments.change("third", "").Context).is(200)
+	d.doc("third").shows(`{"n":2}`)
+}
