@@ -22,6 +22,7 @@ type Status struct {
 	WaitingFor          []string `json:"waiting_for"` // members that hold back trimming
 	Expired             []string `json:"expired"`
 	Tombstones          int64    `json:"tombstones"`
+	UnsentEdits         int64    `json:"unsent_edits"`
 	PendingRemovals     int64    `json:"pending_removals"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`
 

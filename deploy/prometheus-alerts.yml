@@ -54,6 +54,14 @@ groups:
           summary: "{{ $labels.instance }} can be scraped, but has no link to any peer"
           action: Its new edits exist only on its own disk. Check its peer port, its clock and its certificate.
 
+      - alert: DepotEditsNotLeaving
+        expr: depot_condition{code="edits_not_leaving"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has links, but its edits reach no other member"
+          action: They exist only on its own disk, so do not replace that. Run depot status against it and its neighbours.
+
       - alert: DepotStillSyncing
         expr: depot_ready == 0
         for: 1h

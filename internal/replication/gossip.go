@@ -14,7 +14,6 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -74,6 +73,7 @@ type Gossip struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
+	connector  *transport.Connector
 	toRepair   signal.Nudge
 	toTell     signal.Nudge // starts a round early
 	lender     lender
@@ -115,6 +115,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		rounds:    roundState{watermarkMoved: time.Now()},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
+	g.connector = transport.NewConnector(opts.Endpoint, g.locate)
 	g.routes = transport.NewRoutes(g.self, g.routeChanged)
 	g.tracker = stability.NewTracker(g.self, opts.Round, opts.Retention, opts.Standing.Get().Stability)
 	g.lender.recover(g)
@@ -125,7 +126,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.chooseLinger(0)
 	g.review()
 
-	g.workers.Go(func() { g.Endpoint.Serve(g.ctx, ln, g.answer) })
+	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
 	g.workers.Go(g.keepLinks)
 	g.workers.Go(g.keepBypassing)
@@ -180,11 +181,11 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 
 // call connects to a member, and sends it a request. hangUp must be called.
 func (g *Gossip) call(ctx context.Context, to causal.MemberID, kind byte, request func() []byte) (conn *transport.Conn, hangUp func(), err error) {
-	member, known := g.locate(to)
-	if !known {
-		return nil, nil, errors.New("its admission has not arrived, so its address is unknown")
+	connect := g.connector.Call
+	if kind == kindLink || kind == kindRetiredLink {
+		connect = g.connector.Dial
 	}
-	if conn, err = g.Endpoint.Dial(ctx, member); err != nil {
+	if conn, err = connect(ctx, to); err != nil {
 		return nil, nil, err
 	}
 	hangUp = g.track(ctx, conn)

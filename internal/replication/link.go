@@ -121,6 +121,7 @@ func (g *Gossip) runLink(l *link) error {
 		return refusedBusy
 	}
 	defer g.dropLink(l)
+	defer g.connector.Link(l.conn)()
 	ctx, cancel := context.WithCancel(g.ctx)
 	written := make(chan error, 1)
 	go func() {

@@ -18,6 +18,9 @@ type View struct {
 	Refused bool
 	// Unvouched names the members whose fresh reports this one lacks or does not cover, while it waits (R16).
 	Unvouched []string
+	// Unsent counts own edits that no other member is known to hold. Stranded says that they have stopped leaving.
+	Unsent   uint64
+	Stranded bool
 	// Retention is the one in force, which most members have been given.
 	Retention time.Duration
 	CatchUp   *CatchUp
@@ -47,6 +50,7 @@ func (g *Gossip) View() View {
 		Links: len(g.links), Refused: g.state.resync, CatchUp: g.state.catchUp, NoRoom: g.state.noRoom,
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
 	}
+	v.Unsent, v.Stranded = g.tracker.Unsent()
 	for _, id := range g.state.unvouched {
 		v.Unvouched = append(v.Unvouched, g.roster.Name(id))
 	}

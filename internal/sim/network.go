@@ -26,6 +26,8 @@ type Network struct {
 	paths   map[[2]*Member]*path
 	ports   map[string]*port // the latest at each address
 	sockets map[*socket]bool
+	// uncallable members drop the calls that come to them.
+	uncallable map[*Member]bool
 }
 
 // A path is one direction between two members.
@@ -39,7 +41,7 @@ type path struct {
 }
 
 func newNetwork() *Network {
-	return &Network{paths: map[[2]*Member]*path{}, ports: map[string]*port{}, sockets: map[*socket]bool{}}
+	return &Network{paths: map[[2]*Member]*path{}, ports: map[string]*port{}, sockets: map[*socket]bool{}, uncallable: map[*Member]bool{}}
 }
 
 func (n *Network) path(from, to *Member) *path {
@@ -71,6 +73,14 @@ func (n *Network) Mend(a, b *Member) {
 		p.cut = false
 		p.changed.Send()
 	}
+}
+
+// SetUncallable makes calls to a member go unanswered, as NAT does, or lets them through
+// again. Its own calls work, and so do the connections that it has.
+func (n *Network) SetUncallable(m *Member, uncallable bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.uncallable[m] = uncallable
 }
 
 // Shape sets the one-way delay between two members, and the bytes a second that
@@ -169,7 +179,7 @@ func (p *port) probe(address string) (roundTrip time.Duration, answered bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	to := n.ports[address]
-	if to == nil || to.dead || p.dead {
+	if to == nil || to.dead || p.dead || n.uncallable[to.member] {
 		return 0, false
 	}
 	there, back := n.path(p.member, to.member), n.path(to.member, p.member)

@@ -44,6 +44,9 @@ type Facts struct {
 	Incomplete       bool
 	Unvouched        []string
 	Leaving, Removed bool
+	// Stranded says that the Unsent edits, which no other member is known to hold, have stopped leaving.
+	Stranded bool
+	Unsent   uint64
 	// Owes says that it was removed with edits that others may lack. Owing names other
 	// members that say so, and Reopened those that have been let in to drain again.
 	Owes            bool
@@ -73,7 +76,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, noRoom, departing, owing, reopened, isolated, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -179,6 +182,15 @@ func isolated(f Facts) *Condition {
 	return &Condition{"no_peers", Warning, "no other member can be reached",
 		"edits made here are safe on this disk, but reach nobody until a link is back",
 		"check the link, the peer port and this member's certificate"}
+}
+
+func stranded(f Facts) *Condition {
+	if !f.Stranded || f.Isolated || f.Removed || f.Refused {
+		return nil // the others say as much
+	}
+	return &Condition{"edits_not_leaving", Warning, fmt.Sprintf("this member has links, but %d of its edits have reached no other member", f.Unsent),
+		"they are safe only on this disk, and no other depot shows them",
+		"check this member's disk and link, and its neighbours' conditions; do not replace its disk"}
 }
 
 func certificate(f Facts) *Condition {

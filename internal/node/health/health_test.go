@@ -27,6 +27,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"resync_needed warning":         func(f *Facts) { f.Refused = true },
 		"catching_up warning":           func(f *Facts) { f.Incomplete = true },
 		"retention_differs warning":     func(f *Facts) { f.RetentionSetting = day },
+		"edits_not_leaving warning":     func(f *Facts) { f.Stranded, f.Unsent = true, 7 },
 		"transfer_too_large critical":   func(f *Facts) { f.NoRoom = errors.New("it would not fit") },
 		"member_leaving info":           func(f *Facts) { f.Leaving = true },
 		"member_removed critical":       func(f *Facts) { f.Leaving, f.Removed, f.Isolated = true, true, true },

@@ -66,8 +66,8 @@ func (t *Tracker) Expired() []causal.MemberID {
 // A View is how another member looks from here.
 type View struct {
 	Expired bool
-	// Waiting says that by its last report it does not answer clients (R16).
-	Waiting bool
+	// By its last report, it does not answer clients (R16), or its own edits have stopped leaving.
+	Waiting, Stranded bool
 	// Stalled says that it has gone without advancing for longer than a healthy
 	// member does, and Held for how long.
 	Stalled bool
@@ -82,5 +82,5 @@ func (t *Tracker) View(id causal.MemberID) View {
 	if m == nil {
 		return View{}
 	}
-	return View{Expired: m.Expired, Waiting: m.claims.waiting, Stalled: m.Held > t.patience(), Held: m.Held, Delivered: m.claims.delivered, Behind: m.behind}
+	return View{Expired: m.Expired, Waiting: m.claims.waiting, Stranded: m.claims.stranded, Stalled: m.Held > t.patience(), Held: m.Held, Delivered: m.claims.delivered, Behind: m.behind}
 }

@@ -34,6 +34,7 @@ type Tracker struct {
 	resynced, condemned uint64
 
 	reviewedAt time.Time
+	unsent     unsent
 
 	quorumAt time.Time // when a majority was last known to be heard
 	median   uint64    // edits that a majority has delivered
@@ -62,6 +63,7 @@ type member struct {
 	clearedAt time.Time
 	behind    uint64
 	ballot    ballot
+	holdsOwn  []causal.Dot // the part of its clock that this member made
 	Standing
 }
 
@@ -142,6 +144,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	before := m.claims
 	if r.Claims != nil {
 		m.claims, m.clock, m.waiting = r.Claims.summary, heard.last, true
+		m.holdsOwn = t.ownPart(m.clock)
 	} else if r.Since != m.stamp.Since {
 		return false
 	}
@@ -220,6 +223,7 @@ func (t *Tracker) unstable(r Round) packed {
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.setWatermark(r.Watermark)
 	t.noteWaiting(r.Waiting)
+	t.reviewUnsent(r)
 	total := r.Clock.Total()
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
 	review := t.due(&t.reviewedAt, r.Now, t.reviewInterval())
@@ -255,6 +259,7 @@ func (t *Tracker) report(r Round) {
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,
 		waiting:   t.waiting,
+		stranded:  t.unsent.stranded,
 		retention: t.setting,
 	}
 	for _, id := range t.Expired() {

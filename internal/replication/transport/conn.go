@@ -20,9 +20,11 @@ type Conn struct {
 	Peer causal.MemberID
 
 	wire   *wire
-	out    io.Writer
+	out    sharedWriter
 	in     *bufio.Reader
 	queued []byte
+	// onCallBack, if set, is told when the peer asks to be called.
+	onCallBack func()
 }
 
 const (
@@ -33,10 +35,10 @@ const (
 )
 
 func newConn(peer causal.MemberID, w *wire, secured io.ReadWriter) *Conn {
-	return &Conn{Peer: peer, wire: w, out: secured, in: bufio.NewReaderSize(secured, headerBytes)}
+	return &Conn{Peer: peer, wire: w, out: newSharedWriter(secured), in: bufio.NewReaderSize(secured, headerBytes)}
 }
 
-// Queue adds a frame to what the next Flush sends.
+// Queue adds a frame to what the next Flush sends. The kinds from 253 up are taken by signals.
 func (c *Conn) Queue(kind byte, payload []byte) {
 	c.queued = codec.AppendBytes(append(c.queued, kind), payload)
 }
@@ -59,7 +61,7 @@ func (c *Conn) Send(kind byte, payload []byte) error {
 // Receive returns the next frame, whose payload the caller may keep. A frame
 // over bytesMax is an error, and memory is spent only as its bytes arrive.
 func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
-	if kind, err = c.in.ReadByte(); err != nil {
+	if kind, err = c.readKind(); err != nil {
 		return 0, nil, err
 	}
 	length, err := binary.ReadUvarint(c.in)

@@ -1,0 +1,195 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
+)
+
+// callBacksMax bounds the requests to call back that are being acted on.
+const callBacksMax = 32
+
+var (
+	errNoAddress   = errors.New("its admission has not arrived, so its address is unknown")
+	errNoLink      = errors.New("there is no link on which to ask it to call back")
+	errNoCallBack  = errors.New("it did not call back")
+	errLinkHasGone = errors.New("its link ended before it called back")
+)
+
+// A Connector makes connections to members, even to those that can only call out, as
+// from behind NAT. Such a member is asked over its link to call back, and that connection
+// is handed to whoever wanted it. To both ends it is then as if the asker had dialled.
+type Connector struct {
+	endpoint *Endpoint
+	locate   func(causal.MemberID) (roster.Member, bool)
+	// callBacks are the peers that have asked to be called.
+	callBacks chan causal.MemberID
+
+	mu    sync.Mutex
+	links map[causal.MemberID]*line
+	// uncallable holds the members whose last dial failed.
+	uncallable map[causal.MemberID]bool
+}
+
+// A line is a link, and the calls that are waiting on it.
+type line struct {
+	conn    *Conn
+	waiting int
+	arrived chan *Conn
+	ended   chan struct{}
+}
+
+// NewConnector returns a connector that finds members' addresses with locate.
+func NewConnector(e *Endpoint, locate func(causal.MemberID) (roster.Member, bool)) *Connector {
+	return &Connector{
+		endpoint: e, locate: locate, callBacks: make(chan causal.MemberID, callBacksMax),
+		links: map[causal.MemberID]*line{}, uncallable: map[causal.MemberID]bool{},
+	}
+}
+
+// Link lets requests to call back pass both ways on a lasting connection, until unlink is
+// called. It must come before the connection is next read.
+func (c *Connector) Link(conn *Conn) (unlink func()) {
+	conn.onCallBack = func() {
+		select {
+		case c.callBacks <- conn.Peer:
+		default: // the peer gives up in time
+		}
+	}
+	l := &line{conn: conn, arrived: make(chan *Conn), ended: make(chan struct{})}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.links[conn.Peer] = l
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if close(l.ended); c.links[conn.Peer] == l {
+			delete(c.links, conn.Peer)
+		}
+	}
+}
+
+// Dial connects to a member directly, as is needed for a new link.
+func (c *Connector) Dial(ctx context.Context, to causal.MemberID) (*Conn, error) {
+	member, known := c.locate(to)
+	if !known {
+		return nil, errNoAddress
+	}
+	conn, err := c.endpoint.Dial(ctx, member)
+	c.noteUncallable(to, err != nil)
+	return conn, err
+}
+
+// Call connects to a member in either direction. It first tries the one that has not just failed.
+func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error) {
+	first, second := c.Dial, c.awaitCallBack
+	c.mu.Lock()
+	if c.uncallable[to] {
+		first, second = second, first
+	}
+	c.mu.Unlock()
+	conn, err := first(ctx, to)
+	if err == nil {
+		return conn, nil
+	}
+	conn, again := second(ctx, to)
+	if again != nil {
+		return nil, errors.Join(err, again)
+	}
+	return conn, nil
+}
+
+func (c *Connector) noteUncallable(id causal.MemberID, uncallable bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.uncallable[id] = uncallable
+}
+
+// await changes the number of calls that wait on a line.
+func (c *Connector) await(l *line, calls int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.waiting += calls
+}
+
+func (c *Connector) line(to causal.MemberID) (l *line, awaited bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l = c.links[to]
+	return l, l != nil && l.waiting > 0
+}
+
+func (c *Connector) awaitCallBack(ctx context.Context, from causal.MemberID) (*Conn, error) {
+	l, _ := c.line(from)
+	if l == nil {
+		return nil, errNoLink
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.endpoint.AnswerTimeout, errNoCallBack)
+	defer cancel()
+	c.await(l, 1)
+	defer c.await(l, -1)
+	if err := l.conn.out.signal(ctx, signalCallBack); err != nil {
+		return nil, err
+	}
+	select {
+	case conn := <-l.arrived:
+		return conn, nil
+	case <-l.ended:
+		return nil, errLinkHasGone
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// Serve is Endpoint.Serve, and also calls handle with each connection that a peer asks for.
+func (c *Connector) Serve(ctx context.Context, ln net.Listener, handle func(*Conn)) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() {
+		c.endpoint.Serve(ctx, ln, func(conn *Conn) {
+			if !c.handOver(ctx, conn) {
+				handle(conn)
+			}
+		})
+	})
+	for dialing := make(chan struct{}, callBacksMax); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case peer := <-c.callBacks:
+			dialing <- struct{}{}
+			workers.Go(func() {
+				conn, err := c.Dial(ctx, peer)
+				if <-dialing; err == nil {
+					_ = conn.out.signal(ctx, signalCalledBack) // if that failed, so does the handler's read
+					handle(conn)
+				}
+			})
+		}
+	}
+}
+
+// handOver reports whether a connection is a call back, and if so gives it to a call that waits.
+func (c *Connector) handOver(ctx context.Context, conn *Conn) bool {
+	l, awaited := c.line(conn.Peer)
+	if !awaited {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.endpoint.Timeout)
+	defer cancel()
+	keep := context.AfterFunc(ctx, conn.Close)
+	first, err := conn.in.Peek(1)
+	if keep(); err != nil || first[0] != signalCalledBack {
+		return false
+	}
+	select {
+	case l.arrived <- conn:
+	case <-ctx.Done():
+		conn.Close()
+	}
+	return true
+}
