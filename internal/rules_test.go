@@ -54,7 +54,7 @@ var layers = [][]string{
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"replication/frame", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm"},
-	{"roster", "replication/stability", "storage/wal", "storage/store", "auth/seal"},
+	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/seal"},
 	{"replica", "replication/standing", "auth/identity"},
 	{"replication/transport", "replication/ranges", "node/scrub"},
 	{"replication"},
@@ -101,7 +101,7 @@ func forTests(name string) bool {
 func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
 	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "strconv", "strings"}
 	all := packages(t)
-	for name, also := range map[string]string{"internal/codec": "", "internal/causal": "", "internal/replication/stability": "time"} {
+	for name, also := range map[string]string{"internal/codec": "", "internal/causal": "", "internal/replication/stability": "time", "internal/replication/progress": "time"} {
 		for _, imported := range all[name].Imports {
 			if !slices.Contains(pure, imported) && imported != also && !strings.HasPrefix(imported, module+"internal/causal") && imported != module+"internal/codec" {
 				t.Errorf("%s imports %s", name, imported)

@@ -43,6 +43,9 @@ func printFigures(t *terminal, s client.Status) error {
 	}
 	row("members", "%d, linked to %d", s.Members, s.Neighbours)
 	row("edits", "%s in all; since starting, %s written here and %s received", n(s.EditsTotal), n(s.EditsWritten), n(s.EditsDelivered))
+	if s.UnsentEdits > 0 {
+		row("unsent", "%s edits are on this disk alone, as far as it knows", n(s.UnsentEdits))
+	}
 	row("lag", "%s, the worst of late", span(s.PropagationLagSeconds))
 	row("clock", "%s", s.ClockDigest)
 	row("disk", "%s of records, %s of log, %s free", size(s.StoreBytes), size(s.LogBytes), size(s.DiskFreeBytes))

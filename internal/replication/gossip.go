@@ -23,6 +23,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/progress"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/replication/transport"
@@ -95,6 +96,8 @@ type Gossip struct {
 	rounds   roundState
 	waits    []replica.Wait // as of the last look at the links
 	loans    map[causal.MemberID]loan
+	senders  *progress.Senders
+	watchdog *watchdog // of the state delta that is coming
 	favoured *replayer // the one replay being served that may go past its share
 }
 
@@ -104,6 +107,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		Options:   opts,
 		self:      opts.Replica.Origin().Member(),
 		ticks:     ticks{began: time.Now()},
+		senders:   progress.NewSenders(opts.Round, opts.RepairRate),
 		toRepair:  signal.NewNudge(),
 		toTell:    signal.NewNudge(),
 		replaying: make(chan struct{}, replaysMax),

@@ -130,7 +130,7 @@ func (g *Gossip) whomToAsk(wanted causal.Clock) (peers []causal.MemberID, best i
 	// Chance breaks ties, so that not everyone asks the same peer.
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(b.fitness, a.fitness), cmp.Compare(b.worth, a.worth))
+		return cmp.Or(cmp.Compare(b.fitness, a.fitness), cmp.Compare(g.senders.Speed(b.peer), g.senders.Speed(a.peer)), cmp.Compare(b.worth, a.worth))
 	})
 	for _, c := range candidates {
 		if peers = append(peers, c.peer); c.fitness == candidates[0].fitness {

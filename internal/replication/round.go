@@ -108,6 +108,7 @@ func (g *Gossip) tell(clock causal.Clock) {
 	r.clock, r.watermark, r.lag = clock, watermark, time.Duration(g.lag.Swap(0))*time.Millisecond
 	g.state.busy = len(newEdits) > 0
 	g.chooseLinger(edits)
+	g.judgeSender()
 	g.judgeDisk(clock)
 	g.judgeJoining(clock)
 }

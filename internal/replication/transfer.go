@@ -74,6 +74,7 @@ func (g *Gossip) beginTransfer(peer causal.MemberID, full bool) (*replica.Stage,
 		return nil, nil, err
 	}
 	g.change(func(s *state) { s.transferring = true })
+	g.follow(in.Conn, 0)
 	offer, err := in.ask(stage.Ask, "")
 	if err == nil {
 		err = stage.Accept(g.ctx, offer)
@@ -81,7 +82,7 @@ func (g *Gossip) beginTransfer(peer causal.MemberID, full bool) (*replica.Stage,
 	if err != nil {
 		in.hangUp()
 		err = errors.Join(err, stage.Discard())
-		g.change(func(s *state) { s.transferring = false })
+		g.change(func(s *state) { s.transferring, g.watchdog = false, nil })
 		return nil, nil, err
 	}
 	g.noteNoRoom(nil)
@@ -116,7 +117,7 @@ func (in *inbound) ask(ask replica.Ask, after string) (replica.Offer, error) {
 // spools the sender's newer edits, so as to land nearly current (R8).
 func (g *Gossip) finishTransfer(stage *replica.Stage, in *inbound) error {
 	g.change(func(s *state) { s.transferring, s.joining = true, true })
-	defer g.change(func(s *state) { s.transferring, s.catchUp = g.Replica.Stage() != nil, nil })
+	defer g.change(func(s *state) { s.transferring, s.catchUp, g.watchdog = g.Replica.Stage() != nil, nil, nil })
 	spool := g.startSpool(stage.Sender, stage.Offer.Clock)
 	defer spool.close()
 
@@ -142,6 +143,8 @@ func (g *Gossip) landed(full bool) {
 	g.change(func(s *state) {
 		g.Counters.StateDeltas.Add(1)
 		g.tracker.Hurry()
+		g.senders.Forget()
+		g.watchdog = nil
 		if full {
 			g.Counters.FullResyncs.Add(1)
 			g.tracker.Resynced(g.WallClock())
@@ -174,6 +177,9 @@ func (g *Gossip) fillStage(stage *replica.Stage, in *inbound) (err error) {
 		}
 		if !errors.As(err, new(connError)) || errors.Is(err, refusedGone) {
 			return err
+		}
+		if g.senderLeft() {
+			return errTooSlow
 		}
 		if g.Replica.Roster().Removed(stage.Sender) {
 			return errors.New("its sender has been removed")
@@ -208,6 +214,7 @@ func (g *Gossip) resumeTransfer(stage *replica.Stage) (*inbound, error) {
 	if err != nil {
 		return nil, connError{err}
 	}
+	g.follow(in.Conn, stage.Read)
 	ask := stage.Ask
 	ask.Full = stage.Offer.Full
 	offer, err := in.ask(ask, stage.Through)

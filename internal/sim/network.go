@@ -93,6 +93,23 @@ func (n *Network) Shape(a, b *Member, delay time.Duration, rate int) {
 	}
 }
 
+// Unclog lets the bytes that wait for a slow path go now, as they would if it became fast.
+// Shape alone leaves them to arrive at the old rate.
+func (n *Network) Unclog() (longestWait time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for s := range n.sockets {
+		soon := time.Now().Add(s.in.delay)
+		for i := range s.inbox {
+			if p := &s.inbox[i]; p.arrives.After(soon) {
+				longestWait, p.arrives = max(longestWait, p.arrives.Sub(soon)), soon
+			}
+		}
+		s.changed.Send()
+	}
+	return longestWait
+}
+
 // Reset breaks every connection between two members, with what is in flight.
 func (n *Network) Reset(a, b *Member) {
 	n.mu.Lock()

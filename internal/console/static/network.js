@@ -66,6 +66,7 @@ function Facts({ status }) {
     "Records on disk": bytes(status.store_bytes),
     "Edit log": bytes(status.log_bytes),
     "Disk free": bytes(status.disk_free_bytes),
+    "Unsent edits": number(status.unsent_edits),
     "Tombstones": number(status.tombstones),
     "Running for": duration(status.uptime_seconds),
     "Version": status.version,

@@ -96,6 +96,9 @@ func (c *Conn) Silence() time.Duration {
 	return 0
 }
 
+// Waited returns for how long in all Receive has waited for bytes.
+func (c *Conn) Waited() time.Duration { return time.Duration(c.wire.waited.Load()) + c.Silence() }
+
 // Traffic returns this connection's bytes on the wire so far.
 func (c *Conn) Traffic() *Traffic { return &c.wire.own }
 

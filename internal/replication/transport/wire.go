@@ -23,6 +23,7 @@ type wire struct {
 	timeout      time.Duration
 	opened       time.Time
 	waitingSince atomic.Int64 // after opened; zero when not reading
+	waited       atomic.Int64 // in the reads that have ended
 }
 
 func (w *wire) Read(p []byte) (n int, err error) {
@@ -31,6 +32,7 @@ func (w *wire) Read(p []byte) (n int, err error) {
 	_ = w.SetReadDeadline(now.Add(w.timeout)) // fails only if the read will
 	n, err = w.Conn.Read(p)
 	w.waitingSince.Store(0)
+	w.waited.Add(int64(time.Since(now)))
 	w.own.Received.Add(uint64(n))
 	w.total.Received.Add(uint64(n))
 	return n, err

@@ -35,6 +35,11 @@ var transferFaults = []func(*planner, time.Duration){
 	(*planner).wipe, (*planner).rollBack, (*planner).powerCutAtOp, (*planner).join,
 }
 
+var linkFaults = []func(*planner, time.Duration){
+	(*planner).uncallable, (*planner).uncallable, (*planner).slowMember, (*planner).otherSettings, (*planner).otherSettings,
+	(*planner).cutPair, (*planner).outage, (*planner).wipe, (*planner).rollBack, (*planner).join, (*planner).ambush,
+}
+
 // plan draws from a few kinds of fault each time. With all kinds in every
 // schedule, the gross ones would hide the subtle.
 func (p *planner) plan(faults []func(*planner, time.Duration)) {

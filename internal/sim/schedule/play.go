@@ -142,6 +142,9 @@ func (p *play) settle() {
 			p.Net.Shape(a, b, sim.Delay, 0)
 		}
 	}
+	if p.schedule.clogs {
+		p.Note("bytes that had up to %v to wait are let go", p.Net.Unclog())
+	}
 	p.calls.Wait()
 	members := p.revive()
 	began, repaired := time.Now(), p.repairBytes()

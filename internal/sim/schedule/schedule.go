@@ -24,6 +24,8 @@ type Schedule struct {
 	Load   Load
 	Length time.Duration // after which faults and writes stop
 	events []event
+	// clogs says that its slow links can queue more than the bound's worth, which must go when they are mended.
+	clogs bool
 }
 
 // Load describes what clients do.

@@ -32,6 +32,10 @@ func TestSchedulesOfSlowTransfers(t *testing.T) {
 	playMany(t, schedule.SlowTransfers, (*schedules+4)/5, schedule.StateDelta, schedule.Resume, schedule.StageAcrossRestart, schedule.Spool)
 }
 
+func TestSchedulesOfUnevenMembers(t *testing.T) {
+	playMany(t, schedule.UnevenMembers, (*schedules+2)/3, schedule.Replay, schedule.StateDelta, schedule.FullResync)
+}
+
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {
 	test := t.Name()
 	t.Setenv("GODEBUG", "tracebacklabels=1")          // so that a panic in any goroutine names its seed
