@@ -55,7 +55,7 @@ groups:
           action: Its new edits exist only on its own disk. Check its peer port, its clock and its certificate.
 
       - alert: DepotEditsNotLeaving
-        expr: depot_condition{code="edits_not_leaving"} == 1
+        expr: depot_unsent_seconds > 60 and depot_neighbours > 0
         for: 15m
         labels: {severity: warning}
         annotations:

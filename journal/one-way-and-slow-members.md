@@ -25,7 +25,7 @@ The asker cannot tell a slow sender from its own slow link, and leaving throws t
 It remembers each speed, and so tries each peer once. Time that it spends on its own work is not counted.
 
 The first version took 30 rounds with no bytes for a hang. A story with a repair rate of 8 KiB/s then left healthy senders over and over, because one part had earned its sender a pause of 40 s.
-The wait now allows for that pause, and doubles when one sender hangs twice, in case every peer has a lower rate than the asker expects.
+Allowing for the pause was not enough, since its pings then made it look slow instead. A sender is now judged over no less time than several parts take, and the wait doubles when one sender hangs twice, in case every peer has a lower rate than the asker expects.
 
 ## What the schedules found
 

@@ -41,7 +41,7 @@ func (n *Node) Members() []MemberStatus {
 			s.State = "expired"
 		case !s.Self && p.Hops == 0:
 			s.State, s.BehindEdits = "away", view.Clock.Total()-min(view.Clock.Total(), p.Delivered)
-		case isPeer && (holdsBack(p) || p.Waiting || p.Stranded) || s.Self && (!n.Ready() || view.Stranded || view.CatchUp != nil):
+		case isPeer && (holdsBack(p) || p.Waiting || p.Stranded) || s.Self && (!n.Ready() || view.Unsent.Stranded || view.CatchUp != nil):
 			s.State = "behind"
 		default:
 			s.State = "current"

@@ -28,6 +28,7 @@ type Status struct {
 	EditsDelivered        uint64  `json:"edits_delivered"`
 	EditsDuplicate        uint64  `json:"edits_duplicate"`
 	UnsentEdits           uint64  `json:"unsent_edits"`
+	UnsentSeconds         float64 `json:"unsent_seconds"`
 	PropagationLagSeconds float64 `json:"propagation_lag_seconds"`
 	PeerBytesSent         uint64  `json:"peer_bytes_sent"`
 	PeerBytesReceived     uint64  `json:"peer_bytes_received"`
@@ -90,7 +91,7 @@ func (n *Node) Status() Status {
 
 		ClockDigest: clock.Digest(), GossipRounds: c.Rounds.Load(), EditsTotal: clock.Total(),
 		EditsWritten: n.written.Load(), EditsDelivered: c.Delivered.Load(), EditsDuplicate: c.Duplicates.Load(),
-		UnsentEdits: view.Unsent, PropagationLagSeconds: view.Lag.Seconds(),
+		UnsentEdits: view.Unsent.Edits, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
 
 		WaitingFor: facts.Holding, Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
@@ -119,7 +120,7 @@ func (n *Node) facts(current *run, view replication.View) health.Facts {
 	f := health.Facts{
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
-		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unvouched: view.Unvouched, Unsent: view.Unsent, Stranded: view.Stranded,
+		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unvouched: view.Unvouched, Unsent: view.Unsent.Edits, Stranded: view.Unsent.Stranded,
 		Isolated: view.Links == 0 && len(view.Peers) > 0,
 		Leaving:  members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
 		Owes:  disk.Owes || !disk.Removed && !members.Forced(self), // only a refusal says what the others hold

@@ -18,9 +18,7 @@ type View struct {
 	Refused bool
 	// Unvouched names the members whose fresh reports this one lacks or does not cover, while it waits (R16).
 	Unvouched []string
-	// Unsent counts own edits that no other member is known to hold. Stranded says that they have stopped leaving.
-	Unsent   uint64
-	Stranded bool
+	Unsent    stability.Unsent
 	// Retention is the one in force, which most members have been given.
 	Retention time.Duration
 	CatchUp   *CatchUp
@@ -50,7 +48,7 @@ func (g *Gossip) View() View {
 		Links: len(g.links), Refused: g.state.resync, CatchUp: g.state.catchUp, NoRoom: g.state.noRoom,
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
 	}
-	v.Unsent, v.Stranded = g.tracker.Unsent()
+	v.Unsent = g.tracker.Unsent()
 	for _, id := range g.state.unvouched {
 		v.Unvouched = append(v.Unvouched, g.roster.Name(id))
 	}

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// A sender is judged each time that the asker has waited for it for windowRounds.
-	windowRounds = 10
+	// A sender is judged each time that the asker has waited for it for windowRounds, or for as
+	// long as the repair rate takes over windowBytes. That is several parts, and it pauses after each.
+	windowRounds, windowBytes = 10, 512 << 10
 	// It has hung after hungRounds with nothing but pings. Taking a snapshot can need much of that.
 	hungRounds = 30
 	// pingBytes is more than the pings of one window take.
@@ -67,7 +68,7 @@ type Watch struct {
 	sender  causal.MemberID
 	last    Sample        // at the end of the last window
 	fastest float64       // records a second
-	idle    time.Duration // with nothing but pings, beyond the pause that its last bytes had earned
+	idle    time.Duration // with nothing but pings
 }
 
 // Watch begins to follow a transfer, of which some records may be done already.
@@ -82,7 +83,7 @@ func (s *Senders) Watch(sender causal.MemberID, done uint64) *Watch {
 // and then it tries each peer briefly, and stays with the last.
 func (w *Watch) Leave(now Sample, others []causal.MemberID) bool {
 	s, waited := w.senders, now.Waited-w.last.Waited
-	if waited < windowRounds*s.round {
+	if waited < windowRounds*s.round || waited.Seconds() < windowBytes/s.rate {
 		return false
 	}
 	bytes, records := now.Bytes-w.last.Bytes, now.Done-w.last.Done
@@ -97,7 +98,7 @@ func (w *Watch) Leave(now Sample, others []causal.MemberID) bool {
 			s.hung *= 2
 		}
 	} else {
-		w.idle = min(0, 2*(waited-time.Duration(float64(bytes)/s.rate*float64(time.Second)))) // a busy sender halves its rate
+		w.idle = 0
 		early := float64(now.Total-min(now.Total, now.Done))*w.fastest > gain*float64(now.Done)*pace || now.Done == 0
 		leave = speed < s.rate/slowShare && early && slices.ContainsFunc(others, func(peer causal.MemberID) bool { return s.Speed(peer) > gain*speed })
 	}

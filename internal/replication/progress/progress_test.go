@@ -77,8 +77,8 @@ func TestASenderThatOnlyPausesIsNotLeftForEver(t *testing.T) {
 		}
 	}
 	s := NewSenders(time.Second, rate)
-	if left := play(s, 1, 0, bursts(60, 60*rate), 2); left != 0 {
-		t.Errorf("one that keeps to the repair rate was left after %d s", left)
+	if left := play(NewSenders(time.Second, 4<<10), 1, 0, bursts(64, 128<<10), 2); left != 0 {
+		t.Errorf("one that keeps to half of a low repair rate was left after %d s", left)
 	}
 	for try := 0; play(s, causal.MemberID(1+try%2), 0, bursts(100, rate), causal.MemberID(2-try%2)) != 0; try++ {
 		if try == 5 {

@@ -34,7 +34,7 @@ type Tracker struct {
 	resynced, condemned uint64
 
 	reviewedAt time.Time
-	unsent     unsent
+	unsent     Unsent
 
 	quorumAt time.Time // when a majority was last known to be heard
 	median   uint64    // edits that a majority has delivered
@@ -259,7 +259,7 @@ func (t *Tracker) report(r Round) {
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,
 		waiting:   t.waiting,
-		stranded:  t.unsent.stranded,
+		stranded:  t.unsent.Stranded,
 		retention: t.setting,
 	}
 	for _, id := range t.Expired() {

@@ -10,13 +10,15 @@ import (
 // member's report comes in every round, so a healthy wait is a few at any size.
 const strandedRounds = 15
 
-// unsent follows the edits of this member that no other disk is known to hold.
-type unsent struct {
-	edits uint64
+// Unsent describes the edits of this member that no other disk is known to hold.
+type Unsent struct {
+	Edits uint64
+	// Waited is how long it is since some last left. Stranded says that this is too long.
+	Waited   time.Duration
+	Stranded bool
+
 	sent  uint64
-	// since is when some last left, or there were none.
-	since    time.Time
-	stranded bool
+	since time.Time
 }
 
 // ownPart returns what a reported clock holds of this member's edits.
@@ -38,15 +40,15 @@ func (t *Tracker) reviewUnsent(r Round) {
 		}
 	}
 	u := &t.unsent
-	u.edits = held.Lacks(own)
-	sent := own.Total() - u.edits
-	if u.edits == 0 || sent > u.sent || len(t.members) == 0 || u.since.IsZero() {
+	u.Edits = held.Lacks(own)
+	sent := own.Total() - u.Edits
+	if u.Edits == 0 || sent > u.sent || len(t.members) == 0 || u.since.IsZero() {
 		u.since = r.Now
 	}
-	stranded := r.Now.Sub(u.since) > strandedRounds*t.round
-	u.sent, u.stranded, t.urgent = sent, stranded, t.urgent || stranded != u.stranded
+	u.Waited = r.Now.Sub(u.since)
+	stranded := u.Waited > strandedRounds*t.round
+	u.sent, u.Stranded, t.urgent = sent, stranded, t.urgent || stranded != u.Stranded
 }
 
-// Unsent counts this member's edits that no other is known to hold, as of the last
-// round, and reports whether they have stopped leaving.
-func (t *Tracker) Unsent() (edits uint64, stranded bool) { return t.unsent.edits, t.unsent.stranded }
+// Unsent returns them as of the last round.
+func (t *Tracker) Unsent() Unsent { return t.unsent }
