@@ -107,6 +107,7 @@ func (n *Node) keep(ctx context.Context) {
 			n.putBackSalvage(ctx, current)
 			n.noteDeclared(current)
 			n.drain(ctx, current)
+			n.learn(ctx, current)
 		}
 		if round%markerRounds == 0 {
 			n.renewMarker()

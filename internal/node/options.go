@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -33,6 +34,8 @@ type Options struct {
 	ScrubInterval             time.Duration // between two scrubs; zero means DefaultScrubInterval
 	budget.Machine
 	MaxSiblings int
+	// SampleBytes of values are gathered to train a dictionary. Zero means envelope.SampleBytes.
+	SampleBytes int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	AcceptStaleData bool
 
@@ -69,6 +72,7 @@ func (o Options) Check() error {
 // withDefaults fills in what was left unset.
 func (o Options) withDefaults() Options {
 	o.RepairRate, o.ScrubInterval = cmp.Or(o.RepairRate, DefaultRepairRate), cmp.Or(o.ScrubInterval, DefaultScrubInterval)
+	o.SampleBytes = cmp.Or(o.SampleBytes, envelope.SampleBytes)
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}

@@ -20,6 +20,7 @@ type run struct {
 	gossip  *replication.Gossip
 	salvage salvage
 	upkeep  upkeep
+	learner *replica.Learner // while this member is the one to train dictionaries
 	closed  atomic.Bool
 }
 

@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -145,8 +146,17 @@ func (s *salvager) putBack(b causal.Batch) error {
 	if has, err := s.replica.Has(s.ctx, b.Original(0)); has || err != nil {
 		return err
 	}
+	remake := s.remake
+	if remake && !s.covers(b.Needs) { // the dictionary's edit may be lost for good (R18)
+		var err error
+		if b.Needs, err = s.replica.Dictionaries().Supply(s.ctx, b); errors.Is(err, envelope.ErrUndecodable) {
+			remake = false
+		} else if err != nil {
+			return err
+		}
+	}
 	switch readiness := s.readiness(b); {
-	case readiness != causal.Ready && !s.remake:
+	case readiness != causal.Ready && !remake:
 		if !slices.ContainsFunc(s.blocked, func(first causal.Batch) bool { return first.First.Origin == b.First.Origin }) {
 			s.blocked = append(s.blocked, b)
 		}

@@ -51,7 +51,7 @@ func (d documents) item(key string, record causal.Record, stable causal.Clock) (
 
 // draft makes e the edit of a patch or a delete, and returns the writer's context.
 // e comes with the patch's envelope, which serves unless a counter adds to the patch.
-func (d documents) draft(e *causal.Edit, w document.Write, held causal.Record, enc encoder) (written causal.Context, err error) {
+func (d documents) draft(e *causal.Edit, w document.Write, held causal.Record, enc *encoder) (written causal.Context, err error) {
 	err = d.merge(held, func(doc *document.Document) (err error) {
 		var drafted causal.Edit
 		if drafted, written, err = doc.Draft(w); err != nil {

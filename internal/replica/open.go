@@ -10,7 +10,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -31,7 +30,6 @@ func Open(opts Options) (*Replica, error) {
 		turn:   make(chan struct{}, 1),
 		opened: make(chan struct{}),
 		seed:   maphash.MakeSeed(),
-		values: values{envelope.NewCodec()},
 		bulky:  newBulkyReads(),
 		scans:  make(chan struct{}, scansMax(opts.Memory)),
 		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
@@ -39,6 +37,8 @@ func Open(opts Options) (*Replica, error) {
 	r.trimmer.init()
 	r.documents = newDocuments(&r.values)
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
+	r.dictionaries.r = r
+	r.values.init(&r.dictionaries)
 	r.jumps = jumpWatch{began: time.Now(), offset: r.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
@@ -49,6 +49,7 @@ func Open(opts Options) (*Replica, error) {
 		_ = r.Close() // the first error is the one that explains
 		return nil, err
 	}
+	r.dictionaries.review()
 	r.users.Go(r.keepHouse)
 	return r, nil
 }
@@ -207,6 +208,7 @@ func (r *Replica) keepHouse() {
 			eraBegan = time.Now()
 			r.beginEra()
 		}
+		r.dictionaries.review()
 		r.reclaim(&rest)
 	}
 }

@@ -31,6 +31,8 @@ const (
 	StoreDir     = "store"
 	StageDir     = "stage"
 	SnapshotsDir = "snapshots"
+	// DictionariesDir outlives the others, since a log that was set aside may need it.
+	DictionariesDir = "dictionaries"
 )
 
 // Options says where a replica is and how it behaves.
@@ -65,13 +67,14 @@ const touchedSlots = 1 << 15
 
 // A Replica is safe for concurrent use.
 type Replica struct {
-	opts   Options
-	run    causal.Origin
-	origin atomic.Uint64 // run, until it is renewed
-	volume *disk.Volume
-	log    *wal.Log
-	store  *store.Store
-	values values
+	opts         Options
+	run          causal.Origin
+	origin       atomic.Uint64 // run, until it is renewed
+	volume       *disk.Volume
+	log          *wal.Log
+	store        *store.Store
+	values       values
+	dictionaries Dictionaries
 
 	// turn is held to change the records. It is a channel so that waiting for
 	// it can be given up.
@@ -144,6 +147,9 @@ func (r *Replica) Close() error {
 	}
 	return errors.Join(errs...)
 }
+
+// Dictionaries returns those that the values are encoded with.
+func (r *Replica) Dictionaries() *Dictionaries { return &r.dictionaries }
 
 // Log returns the edit log, for reading.
 func (r *Replica) Log() *wal.Log { return r.log }

@@ -52,12 +52,12 @@ func (r *Replica) rosterValues(ctx context.Context) (values [][]byte, err error)
 	var damaged bool
 	_, err = r.view(ctx, func() (_ uint64, err error) {
 		records := r.store.Remnants(roster.Prefix)
-		for values = nil; records.Valid() && roster.Reserved(records.Key()); records.Next() {
+		for values = nil; records.Valid() && records.Key() < dictionaryPrefix; records.Next() {
 			for _, v := range records.Record().Siblings() {
 				values = append(values, v.Value)
 			}
 		}
-		damaged = len(overlapping(records.Holes(), store.Range{From: roster.Prefix, To: roster.Prefix + "\xff"})) > 0
+		damaged = len(overlapping(records.Holes(), store.Range{From: roster.Prefix, To: dictionaryPrefix})) > 0
 		kept, err = r.store.Roster()
 		return r.log.Head(), errors.Join(err, records.Close())
 	})

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
@@ -10,25 +11,34 @@ import (
 )
 
 // values encodes what clients write, and decodes what they read. Between the two a value stays in its envelope.
-type values struct{ codec *envelope.Codec }
+type values struct {
+	codec   *envelope.Codec
+	current atomic.Pointer[encoder]
+}
+
+func (v *values) init(d *Dictionaries) {
+	v.codec = envelope.NewCodec(d.find)
+	v.current.Store(&encoder{codec: v.codec})
+}
 
 // An encoder makes the envelopes of one batch.
 type encoder struct {
-	codec *envelope.Codec
-	Needs causal.Dot // for the batch
+	codec      *envelope.Codec
+	dictionary *envelope.Dictionary // or nil
+	Needs      causal.Dot           // for the batch
 }
 
 // Encoder returns the encoder to use now.
-func (v *values) Encoder() encoder { return encoder{codec: v.codec} }
+func (v *values) Encoder() *encoder { return v.current.Load() }
 
 // Append appends a value's envelope to b.
-func (e encoder) Append(b, value []byte) []byte { return e.codec.Append(b, value) }
+func (e *encoder) Append(b, value []byte) []byte { return e.codec.Append(b, value, e.dictionary) }
 
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (v *values) Decode(stored []byte) ([]byte, error) { return v.codec.Decode(stored) }
 
 // encode returns a request's batch, as far as that can be made without the turn.
-func (e encoder) encode(req Request) (causal.Batch, error) {
+func (e *encoder) encode(req Request) (causal.Batch, error) {
 	if len(req.Author) > causal.AuthorBytesMax {
 		return causal.Batch{}, fmt.Errorf("an author's name may have %d bytes at most", causal.AuthorBytesMax)
 	}

@@ -138,7 +138,7 @@ func (r *Replica) fullForWrite() bool {
 }
 
 // draft makes a request's encoded batch this origin's next edits, and fills in their receipt.
-func (r *Replica) draft(b *causal.Batch, enc encoder, req Request, held []shape, receipt *receipt) error {
+func (r *Replica) draft(b *causal.Batch, enc *encoder, req Request, held []shape, receipt *receipt) error {
 	now := time.Now()
 	b.First, b.Time = r.nextDot(now), max(0, now.UnixMilli())
 	for i, op := range req.Ops {

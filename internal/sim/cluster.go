@@ -44,6 +44,7 @@ type Config struct {
 	Memory      int64         // 4 MiB
 	RepairRate  int64         // node.DefaultRepairRate
 	MaxSiblings int           // 1024
+	SampleBytes int           // envelope.SampleBytes, which few tests write
 }
 
 // A Cluster is some members and the network between them. Its methods, and its
@@ -115,6 +116,7 @@ func (c *Cluster) Recruit() *Member {
 	m := &Member{Member: id.Self(), Disk: newDisk(), cluster: c, Options: node.Options{
 		Dir: DataDir, Identity: id, GossipInterval: c.Config.Round, Retention: c.Config.Retention,
 		LogLimit: c.Config.LogLimit, Memory: c.Config.Memory, RepairRate: c.Config.RepairRate, MaxSiblings: c.Config.MaxSiblings,
+		SampleBytes: c.Config.SampleBytes,
 	}}
 	c.Members = append(c.Members, m)
 	return m

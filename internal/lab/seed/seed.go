@@ -20,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -60,33 +61,67 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 	}
 
 	origin := causal.NewOrigin(1, catalog.Seed)
+	all := past.clock(catalog.Seed)
+	all[origin] = uint64(catalog.Records)
 	var tables []string
+	dictionary := train(catalog)
+	if dictionary != nil {
+		dot := causal.Dot{Origin: causal.NewOrigin(1, ^catalog.Seed), Counter: 1}
+		all.Raise(dot)
+		tables = append(tables, filepath.Join(scratch, "dictionary.sst"))
+		if err := writeDictionary(s, tables[0], dictionary, dot); err != nil {
+			return err
+		}
+	}
 	writers, writing := errgroup.WithContext(ctx)
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for first := 0; first < catalog.Records && writing.Err() == nil; first += tableRecords {
 		path := filepath.Join(scratch, fmt.Sprintf("%d.sst", first))
 		tables = append(tables, path)
-		writers.Go(func() error { return writeTable(s, path, catalog, origin, first) })
+		writers.Go(func() error { return writeTable(s, path, catalog, dictionary, origin, first) })
 	}
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("seed %s: %w", dataDir, err)
 	}
-	all := past.clock(catalog.Seed)
-	all[origin] = uint64(catalog.Records)
 	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all}, nil)
 }
 
-func writeTable(s *store.Store, path string, catalog records.Catalog, origin causal.Origin, first int) error {
+// train returns the dictionary that a cluster would have learned from the catalog, if any.
+func train(catalog records.Catalog) *envelope.Dictionary {
+	var sample [][]byte
+	for bytes, random := 0, rand.New(rand.NewPCG(catalog.Seed, 1)); bytes < envelope.SampleBytes; {
+		if len(sample) == catalog.Records {
+			return nil
+		}
+		i := random.IntN(catalog.Records)
+		sample = append(sample, catalog.AppendValue(nil, catalog.Key(i), records.NewID(records.Founder, i)))
+		bytes += len(sample[len(sample)-1])
+	}
+	return envelope.NewCodec(nil).Improve(nil, sample, func() {})
+}
+
+func writeDictionary(s *store.Store, path string, d *envelope.Dictionary, dot causal.Dot) error {
+	table, err := s.NewTable(path)
+	if err != nil {
+		return err
+	}
+	change := causal.Change{Adds: []causal.Version{{Dot: dot, Time: writtenAt, Value: d.Record}}}
+	return errors.Join(table.Change(replica.DictionaryKey(d.ID), change), table.Close())
+}
+
+func writeTable(s *store.Store, path string, catalog records.Catalog, d *envelope.Dictionary, origin causal.Origin, first int) error {
 	table, err := s.NewTable(path)
 	if err != nil {
 		return err
 	}
 	change := causal.Change{Adds: []causal.Version{{Time: writtenAt}}}
-	version := &change.Adds[0]
+	version, codec := &change.Adds[0], envelope.NewCodec(nil)
+	var value []byte
 	for i := first; i < min(first+tableRecords, catalog.Records) && err == nil; i++ {
 		key := catalog.Key(i)
 		version.Dot = causal.Dot{Origin: origin, Counter: uint64(i) + 1}
-		version.Value = catalog.AppendValue(version.Value[:0], key, records.NewID(records.Founder, i))
+		value = catalog.AppendValue(value[:0], key, records.NewID(records.Founder, i))
+		version.Value = codec.Append(version.Value[:0], value, d)
 		err = table.Change(key.String(), change)
 	}
 	return errors.Join(err, table.Close())

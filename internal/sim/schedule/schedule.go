@@ -33,6 +33,8 @@ type Load struct {
 	Pause          time.Duration // between requests, on average
 	Keys           int
 	Noise, Padding int // the bytes of a value that will not compress, and that will
+	// Words is how many a value has besides, in a language that changes every languageLife.
+	Words int
 }
 
 type event struct {
@@ -66,6 +68,16 @@ func Random(seed uint64) *Schedule {
 	}
 	p.plan(faults)
 	return p.Schedule
+}
+
+// Dictionaries returns a random schedule whose values teach dictionaries, and then change in kind.
+func Dictionaries(seed uint64) *Schedule {
+	s := Random(seed)
+	if seed%3 == 0 {
+		s = SlowTransfers(seed)
+	}
+	s.Config.SampleBytes, s.Load.Words, s.Load.Noise, s.Load.Padding = 4<<10, 60, s.Load.Noise/4, 0
+	return s
 }
 
 // SlowTransfers returns a schedule of a seed in which state deltas are frequent,

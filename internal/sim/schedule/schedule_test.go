@@ -36,6 +36,10 @@ func TestSchedulesOfUnevenMembers(t *testing.T) {
 	playMany(t, schedule.UnevenMembers, (*schedules+2)/3, schedule.Replay, schedule.StateDelta, schedule.FullResync)
 }
 
+func TestSchedulesOfDictionaries(t *testing.T) {
+	playMany(t, schedule.Dictionaries, (*schedules+2)/3, schedule.NewDictionary, schedule.StateDelta, schedule.FullResync)
+}
+
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {
 	test := t.Name()
 	t.Setenv("GODEBUG", "tracebacklabels=1")          // so that a panic in any goroutine names its seed

@@ -30,6 +30,9 @@ const (
 	DrainedRemoval     Path = "members drained and removed"
 	ForcedRemoval      Path = "members removed by force"
 
+	// Only the schedules of Dictionaries reach this.
+	NewDictionary Path = "runs that came to use a second dictionary"
+
 	slowestConvergence Path = "rounds to converge, at most"
 )
 
@@ -44,15 +47,18 @@ type Tally map[Path]int
 
 // Add adds another tally to t.
 func (t Tally) Add(other Tally) {
-	for _, path := range Paths {
-		t[path] += other[path]
+	for path, n := range other {
+		if path == slowestConvergence {
+			t[path] = max(t[path], n)
+		} else {
+			t[path] += n
+		}
 	}
-	t[slowestConvergence] = max(t[slowestConvergence], other[slowestConvergence])
 }
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()
@@ -76,6 +82,9 @@ func (p *play) countRepairs() {
 		p.reached[StateDelta] += int(s.Repair.StateDeltas - s.FullResyncs)
 		p.reached[FullResync] += int(s.FullResyncs)
 		p.reached[Resume] += int(s.Repair.Resumes)
+		if d := n.Replica().Dictionaries().InUse(); d != nil && d.Generation > 1 {
+			p.reached[NewDictionary]++
+		}
 		p.reached[Spool] += int(s.Repair.SpooledEdits)
 	}
 }

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
 )
 
@@ -66,6 +68,9 @@ func (p *play) compose(d *depot) *write {
 	return w
 }
 
+// languageLife lets a schedule teach two or three dictionaries.
+const languageLife = 12 * time.Second
+
 // anOp carries a context from any member: mostly a recent one, but of any age.
 func (p *play) anOp(key string) replica.Op {
 	op := replica.Op{Key: key}
@@ -78,6 +83,7 @@ func (p *play) anOp(key string) replica.Op {
 		for i := range 8 + load.Noise {
 			op.Value[i] = byte(p.rand.Uint32())
 		}
+		op.Value = sim.AppendProse(op.Value, p.rand, uint64(time.Now().UnixNano()/int64(languageLife)), load.Words)
 	}
 	return op
 }

@@ -7,6 +7,7 @@
 //	(none)  the value itself
 //	0xff    the value itself, which starts with a tag
 //	0xfe    the value's length, then a zstd frame
+//	0xfd    a dictionary's ID, the value's length, then its codes
 package envelope
 
 import (
@@ -22,10 +23,15 @@ import (
 const BytesMax = 1 << 20
 
 const (
-	tagMin     = 0xf8 // the tags below tagZstd are free
+	tagMin     = 0xf8 // the tags below tagCoded are free
+	tagCoded   = 0xfd
 	tagZstd    = 0xfe
 	tagEscaped = 0xff
 
+	// CodedBytesMax is the longest value that a dictionary is tried on. A longer one gains enough from its own repeats.
+	CodedBytesMax = 16 << 10
+	// From longBytes on, zstd is tried even on a value that suits the dictionary.
+	longBytes = 2 << 10
 	// zstdBytesMin is about where a value repeats itself enough to repay zstd's headers.
 	zstdBytesMin    = 128
 	zstdWindowBytes = 128 << 10
@@ -38,36 +44,49 @@ var ErrUndecodable = errors.New("the value cannot be decoded")
 type Codec struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
+	find    func(ID) (*Dictionary, error)
 }
 
-// NewCodec returns a codec, which needs no closing.
-func NewCodec() *Codec {
+// NewCodec returns a codec, which needs no closing. It calls find for each dictionary that it decodes with.
+func NewCodec(find func(ID) (*Dictionary, error)) *Codec {
 	// The constructors fail only on invalid options.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(BytesMax), zstd.WithDecodeAllCapLimit(true))
-	return &Codec{encoder: encoder, decoder: decoder}
+	return &Codec{encoder: encoder, decoder: decoder, find: find}
 }
 
-// Append appends a value's envelope to b. It is at most one byte longer than the value.
-func (c *Codec) Append(b, value []byte) []byte {
+// Append appends a value's shortest envelope to b, which is at most one byte longer than the value.
+// The dictionary may be nil.
+func (c *Codec) Append(b, value []byte, d *Dictionary) []byte {
 	start := len(b)
-	if len(value) >= zstdBytesMin {
-		if b = c.encoder.EncodeAll(value, codec.AppendUint(append(b, tagZstd), len(value))); len(b)-start < len(value) {
-			return b
-		}
-	}
-	if b = b[:start]; len(value) > 0 && value[0] >= tagMin {
+	if len(value) > 0 && value[0] >= tagMin {
 		b = append(b, tagEscaped)
 	}
-	return append(b, value...)
+	b = append(b, value...)
+	// offer is given b with another envelope after the best so far, and keeps the shorter.
+	offer := func(both []byte) {
+		if other := both[len(b):]; len(other) < len(b)-start {
+			b = append(both[:start], other...)
+		} else {
+			b = both[:len(b)]
+		}
+	}
+	if d != nil && len(value) <= CodedBytesMax {
+		offer(d.coder.Encode(codec.AppendUint(append(append(b, tagCoded), d.ID[:]...), len(value)), value))
+	}
+	if suited := len(b)-start < len(value)/2; len(value) >= longBytes || len(value) >= zstdBytesMin && !suited {
+		offer(c.encoder.EncodeAll(value, codec.AppendUint(append(b, tagZstd), len(value))))
+	}
+	return b
 }
 
 // An opened envelope has been read as far as its payload.
 type opened struct {
-	tag     byte
-	length  int
-	payload []byte
+	tag        byte
+	dictionary ID
+	length     int
+	payload    []byte
 }
 
 func open(stored []byte) (opened, error) {
@@ -77,6 +96,9 @@ func open(stored []byte) (opened, error) {
 		switch o.tag = stored[0]; o.tag {
 		case tagEscaped:
 			o.length--
+		case tagCoded:
+			copy(o.dictionary[:], r.Take(uint64(len(ID{}))))
+			fallthrough
 		case tagZstd:
 			o.length = int(min(r.Uint(), BytesMax+1))
 		default:
@@ -98,10 +120,23 @@ func Length(stored []byte) (int, error) {
 	return o.length, err
 }
 
+// DictionaryOf returns the ID of the dictionary that an envelope needs, if it needs one.
+func DictionaryOf(stored []byte) (_ ID, needed bool) {
+	o, _ := open(stored)
+	return o.dictionary, o.tag == tagCoded
+}
+
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (c *Codec) Decode(stored []byte) (value []byte, err error) {
 	o, err := open(stored)
-	if value = o.payload; o.tag == tagZstd {
+	switch value = o.payload; o.tag {
+	case tagCoded:
+		var d *Dictionary
+		if d, err = c.find(o.dictionary); err != nil {
+			return nil, err
+		}
+		value, err = d.coder.Decode(o.payload, o.length)
+	case tagZstd:
 		const slack = 16 // lets the decoder copy in whole words
 		value, err = c.decoder.DecodeAll(o.payload, make([]byte, 0, o.length+slack))
 	}

@@ -2,6 +2,8 @@ package envelope
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -10,12 +12,53 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
+// records returns values of one kind, which has its own names and words.
+func records(kind uint64, n int) (values [][]byte) {
+	word := func(i uint64) uint64 { return rand.NewPCG(kind, i).Uint64() >> 16 }
+	for range n {
+		values = append(values, fmt.Appendf(nil, `{"%x":%d,"%x":"%x %x %x"}`, word(100), rand.N(1000), word(101), word(rand.Uint64N(20)), word(rand.Uint64N(20)), word(rand.Uint64N(20))))
+	}
+	return values
+}
+
+func noYield() {}
+
+var trained = NewCodec(nil).Improve(nil, records(0, 500), noYield)
+
+func findTrained(id ID) (*Dictionary, error) {
+	if id != trained.ID {
+		return nil, ErrUndecodable
+	}
+	return trained, nil
+}
+
+func TestADictionaryGivesWayOnlyForAClearGain(t *testing.T) {
+	c := NewCodec(findTrained)
+	if value := records(0, 1)[0]; len(c.Append(nil, value, trained)) > len(value)/3 {
+		t.Errorf("%d bytes are stored in %d", len(value), len(c.Append(nil, value, trained)))
+	}
+	noise := make([][]byte, 500)
+	for i := range noise {
+		noise[i] = make([]byte, 100)
+		_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(noise[i])
+	}
+	for name, sample := range map[string][][]byte{"more of the same": records(0, 500), "noise": noise, "one value": records(1, 1)} {
+		if c.Improve(trained, sample, noYield) != nil {
+			t.Errorf("it gave way for %s", name)
+		}
+	}
+	if next := c.Improve(trained, records(1, 500), noYield); next == nil || next.Generation != 2 {
+		t.Error("it did not give way for another kind")
+	}
+}
+
 func TestAnyValueComesBackAndGrowsByAByteAtMost(t *testing.T) {
-	c := NewCodec()
+	c := NewCodec(findTrained)
 	rapid.Check(t, func(t *rapid.T) {
 		part := rapid.SliceOf(rapid.OneOf(rapid.Byte(), rapid.ByteMin(tagMin))).Draw(t, "part")
+		part = append(part, records(0, 1)[0][:rapid.IntRange(0, 60).Draw(t, "known")]...)
 		value := bytes.Repeat(part, rapid.IntRange(1, 100).Draw(t, "times"))
-		stored := c.Append([]byte("kept"), value)[len("kept"):]
+		stored := c.Append([]byte("kept"), value, rapid.SampledFrom([]*Dictionary{nil, trained}).Draw(t, "dictionary"))[len("kept"):]
 		length, _ := Length(stored)
 		if got, err := c.Decode(stored); err != nil || !bytes.Equal(got, value) || length != len(value) || len(stored) > len(value)+1 {
 			t.Fatalf("%q was stored in %d bytes as one of %d, and came back as %q, %v", value, len(stored), length, got, err)
@@ -24,7 +67,7 @@ func TestAnyValueComesBackAndGrowsByAByteAtMost(t *testing.T) {
 }
 
 func TestAValueDecodesToNoMoreThanItDeclares(t *testing.T) {
-	c := NewCodec()
+	c := NewCodec(findTrained)
 	bomb := c.encoder.EncodeAll(make([]byte, 256<<20), nil)
 	for _, declared := range []int{BytesMax, BytesMax + 1, 256 << 20} {
 		stored := append(codec.AppendUint([]byte{tagZstd}, declared), bomb...)
@@ -42,8 +85,9 @@ func TestAValueDecodesToNoMoreThanItDeclares(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	c := NewCodec()
-	f.Add(c.Append(nil, bytes.Repeat([]byte("brake pad "), 100)))
+	c := NewCodec(findTrained)
+	f.Add(c.Append(nil, bytes.Repeat([]byte("brake pad "), 100), nil))
+	f.Add(c.Append(nil, records(0, 1)[0], trained))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		length, unsound := Length(stored)
 		if value, err := c.Decode(stored); err == nil && (unsound != nil || len(value) != length) {

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
+)
+
+const (
+	// dictionaryPrefix starts the reserved keys that follow the roster's.
+	dictionaryPrefix = roster.Prefix + "~dictionary/"
+	// recheckEvery is how long a dictionary's file can be damaged before it is written again.
+	recheckEvery = 10 * time.Minute
+)
+
+// DictionaryKey returns the key of a dictionary's record.
+func DictionaryKey(id envelope.ID) string { return dictionaryPrefix + id.String() }
+
+// Dictionaries are those that a replica's values may need (R18). Each is a permanent record,
+// which every edit that uses it depends on, and is copied to a file before it is used here.
+type Dictionaries struct {
+	r      *Replica
+	parsed sync.Map // by envelope.ID
+
+	unstored   atomic.Bool   // the last review found a dictionary only in its file
+	reviewed   atomic.Uint64 // the replica's rosterEdits, as of the last review
+	reviewedAt time.Time     // housekeeping's
+}
+
+func (d *Dictionaries) path(id envelope.ID) string { return d.r.path(DictionariesDir, id.String()) }
+
+// find returns a dictionary from memory, or else from either of its copies.
+func (d *Dictionaries) find(id envelope.ID) (*envelope.Dictionary, error) {
+	if found, ok := d.parsed.Load(id); ok {
+		return found.(*envelope.Dictionary), nil
+	}
+	record := d.file(id)
+	if record == nil {
+		stored, err := d.stored(DictionaryKey(id))
+		if err != nil {
+			return nil, err
+		}
+		record = stored[id].Value
+	}
+	found, err := envelope.ParseDictionary(record)
+	if err != nil {
+		return nil, fmt.Errorf("%w without dictionary %s", envelope.ErrUndecodable, id)
+	}
+	d.parsed.Store(id, found)
+	return found, nil
+}
+
+// file returns a dictionary's record from its file, or nil if that is not sound.
+func (d *Dictionaries) file(id envelope.ID) []byte {
+	if record, err := disk.ReadFile(d.r.volume, d.path(id)); err == nil && envelope.IDOf(record) == id {
+		return record
+	}
+	return nil
+}
+
+// stored returns a version of each dictionary whose key has that prefix. What damage
+// has left of a record will do, since a dictionary is known by its hash.
+func (d *Dictionaries) stored(prefix string) (map[envelope.ID]causal.Version, error) {
+	versions, records := map[envelope.ID]causal.Version{}, d.r.store.Remnants(prefix)
+	for ; records.Valid() && strings.HasPrefix(records.Key(), prefix); records.Next() {
+		for _, v := range records.Record().Siblings() {
+			versions[envelope.IDOf(v.Value)] = v
+		}
+	}
+	return versions, records.Close()
+}
+
+// declared returns the stored versions, each under a dot of the clock's that brought it, which an edit can depend on (R12).
+func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]causal.Version, err error) {
+	// Whoever raised rosterEdits has committed by the time the turn is free.
+	if err := d.r.takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	d.r.endTurn()
+	_, err = d.r.view(ctx, func() (_ uint64, err error) {
+		versions, err = d.stored(dictionaryPrefix)
+		return 0, err
+	})
+	copies := d.r.store.Copies()
+	d.r.Inspect(func(clock causal.Clock) {
+		for id, v := range versions {
+			v.Dot, _ = causal.Cover{Clock: clock, Copies: copies}.Carrier(v.Dot)
+			versions[id] = v
+		}
+	})
+	return versions, err
+}
+
+// review gives each stored dictionary a sound file, and then encodes with the latest.
+// After an error the last encoder stays in use, and the next round tries again.
+func (d *Dictionaries) review() {
+	edits := d.r.rosterEdits.Load()
+	if edits == d.reviewed.Load() && time.Since(d.reviewedAt) < recheckEvery {
+		return
+	}
+	ctx, cancel := context.WithTimeout(d.r.ctx, d.r.opts.Round) // housekeeping must go on while the disk is full
+	defer cancel()
+	versions, err := d.declared(ctx)
+	if err != nil {
+		return
+	}
+	latest := *d.r.values.Encoder()
+	for id, v := range versions {
+		if d.save(id, v.Value) != nil {
+			return
+		}
+		if found, err := d.find(id); err == nil && (latest.dictionary == nil || later(found, latest.dictionary)) {
+			latest.dictionary, latest.Needs = found, v.Dot
+		}
+	}
+	d.r.values.current.Store(&latest)
+	d.unstored.Store(slices.ContainsFunc(d.files(), func(id envelope.ID) bool { return versions[id].Value == nil && d.file(id) != nil }))
+	d.reviewed.Store(edits)
+	d.reviewedAt = time.Now()
+}
+
+// files returns the dictionaries that have one.
+func (d *Dictionaries) files() (ids []envelope.ID) {
+	names, _ := d.r.volume.List(d.r.path(DictionariesDir)) // there may be no such folder yet
+	for _, name := range names {
+		if id, err := hex.DecodeString(name); err == nil && len(id) == len(envelope.ID{}) {
+			ids = append(ids, envelope.ID(id))
+		}
+	}
+	return ids
+}
+
+// later orders dictionaries the same way at every member.
+func later(a, b *envelope.Dictionary) bool {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), bytes.Compare(a.ID[:], b.ID[:])) > 0
+}
+
+// save makes a dictionary's file sound and durable. It does not wait for space.
+func (d *Dictionaries) save(id envelope.ID, record []byte) error {
+	files, dir := d.r.volume.Unwrap(), d.r.path(DictionariesDir)
+	if err := disk.MakeDir(files, dir); err != nil {
+		return err
+	}
+	if d.file(id) != nil {
+		return disk.SyncDir(files, dir) // an earlier run may have stopped short of that
+	}
+	return disk.WriteFile(files, d.path(id), bytes.Clone(record))
+}
+
+// declare writes a dictionary's record. The edit has an origin of its own,
+// so that whoever depends on it need wait for no other.
+func (d *Dictionaries) declare(ctx context.Context, dictionary *envelope.Dictionary) (causal.Dot, error) {
+	b := causal.Batch{
+		First: causal.Dot{Origin: DrawOrigin(d.r.opts.Member), Counter: 1},
+		Time:  max(0, time.Now().UnixMilli()),
+		Edits: []causal.Edit{{Key: DictionaryKey(dictionary.ID), Value: dictionary.Record}},
+	}
+	_, err := d.r.Deliver(ctx, [][]byte{b.Append(nil)})
+	return b.First, err
+}
+
+// Supply returns what a salvaged batch can depend on in place of its Needs, which may
+// have been lost. If the store lacks the dictionary, that is declared again from its file.
+// After an error it returns the batch's own Needs.
+func (d *Dictionaries) Supply(ctx context.Context, b causal.Batch) (needs causal.Dot, err error) {
+	for _, e := range b.Edits {
+		if id, needed := envelope.DictionaryOf(e.Value); needed { // a batch has only one
+			if needs, err = d.supply(ctx, id); err != nil {
+				return b.Needs, err
+			}
+			break
+		}
+	}
+	return needs, nil
+}
+
+// Restore declares again the dictionaries that the store has lost, so that other members can still get them.
+func (d *Dictionaries) Restore(ctx context.Context) error {
+	if !d.unstored.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.r.opts.Round)
+	defer cancel()
+	for _, id := range d.files() {
+		if _, err := d.supply(ctx, id); err != nil && !errors.Is(err, envelope.ErrUndecodable) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Dictionaries) supply(ctx context.Context, id envelope.ID) (causal.Dot, error) {
+	versions, err := d.declared(ctx)
+	if v, stored := versions[id]; stored || err != nil {
+		return v.Dot, err
+	}
+	dictionary, err := d.find(id)
+	if err != nil {
+		return causal.Dot{}, err
+	}
+	return d.declare(ctx, dictionary)
+}
+
+// InUse returns the dictionary that writes are encoded with, or nil.
+func (d *Dictionaries) InUse() *envelope.Dictionary { return d.r.values.Encoder().dictionary }

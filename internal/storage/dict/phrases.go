@@ -1,0 +1,95 @@
+package dict
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// A code is a phrase's place in its dictionary.
+type code uint16
+
+const (
+	codesMax = 1 << 12
+	// The first codes are the single bytes, so that anything can be written.
+	singles = 256
+	// A phrase and its length are moved in one instruction.
+	phraseBytes = 16
+	lengthMax   = phraseBytes - 1
+)
+
+// A phrase is its bytes, then zeros, and last its length.
+type phrase [phraseBytes]byte
+
+// phraseOf keeps as much of b as fits.
+func phraseOf(b []byte) (p phrase) {
+	p[lengthMax] = byte(copy(p[:lengthMax], b))
+	return p
+}
+
+func (p *phrase) length() int   { return int(p[lengthMax] % phraseBytes) }
+func (p *phrase) bytes() []byte { return p[:p.length()] }
+
+func singleBytes() []phrase {
+	phrases := make([]phrase, singles)
+	for b := range phrases {
+		phrases[b] = phraseOf([]byte{byte(b)})
+	}
+	return phrases
+}
+
+// startBytes sorts phrases into long, middling and short. Each kind is looked up
+// by as many bytes as all of that kind have, so no two of a kind may start alike.
+var startBytes = [...]int{5, 3, 2}
+
+const slotBits = 15
+
+// A matcher finds the longest phrase that a text starts with.
+type matcher struct {
+	phrases []phrase
+	slots   [len(startBytes)][1 << slotBits]code // zero for none
+}
+
+// newMatcher takes as many of the wanted phrases as it has places for, the earliest first.
+// So it gives the phrases of another matcher the same codes.
+func newMatcher(wanted []phrase) *matcher {
+	m := &matcher{phrases: singleBytes()}
+	for i := 0; i < len(wanted) && len(m.phrases) < codesMax; i++ {
+		p, kind := &wanted[i], 0
+		for startBytes[kind] > p.length() {
+			kind++
+		}
+		if slot := m.slot(kind, binary.LittleEndian.Uint64(p[:])); *slot == 0 {
+			*slot, m.phrases = code(len(m.phrases)), append(m.phrases, *p)
+		}
+	}
+	return m
+}
+
+func (m *matcher) slot(kind int, start uint64) *code {
+	const spread = 0x9e3779b97f4a7c15
+	return &m.slots[kind][start<<(64-8*startBytes[kind])*spread>>(64-slotBits)]
+}
+
+// split yields the codes of phrases that spell text.
+func (m *matcher) split(text []byte) iter.Seq[code] {
+	return func(yield func(code) bool) {
+		for len(text) > 0 {
+			c := m.longest(text)
+			if text = text[m.phrases[c].length():]; !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+func (m *matcher) longest(text []byte) code {
+	var start [8]byte
+	copy(start[:], text)
+	for kind := range startBytes {
+		c := *m.slot(kind, binary.LittleEndian.Uint64(start[:]))
+		if p := m.phrases[c].bytes(); c != 0 && len(p) <= len(text) && string(p) == string(text[:len(p)]) {
+			return c
+		}
+	}
+	return code(text[0])
+}
