@@ -28,6 +28,8 @@ type checkCmd struct {
 	Retention      time.Duration `group:"On this machine" default:"5s" help:"Passed to each member. Outages last up to twice as long."`
 	LogLimit       string        `group:"On this machine" default:"16KiB" help:"Passed to each member."`
 	LinkMbit       uint16        `group:"On this machine" help:"Limits each member's link, so that faults interrupt transfers. 0 is unlimited."`
+	Flips          bool          `group:"On this machine" help:"Also flip bits in the members' files."`
+	Uncallable     int           `group:"On this machine" help:"How many members can only call out, as from behind NAT."`
 	Binary         string        `group:"On this machine" type:"existingfile" help:"The depot program. By default it is built from this module."`
 	Keep           bool          `group:"On this machine" help:"Keep the record and the members' folders even if the run passes."`
 
@@ -53,6 +55,8 @@ func (c checkCmd) Run(ctx context.Context, out io.Writer) error {
 		return errors.New("--destroyed goes with --urls or --judge: a local run knows which disks it destroys")
 	case c.Members < 3:
 		return errors.New("--members must be at least 3, so that most of them can hold one to be expired")
+	case c.Uncallable < 0 || c.Uncallable > c.Members/2:
+		return errors.New("--uncallable may be half of the members at most")
 	default:
 		return c.local(ctx, load, out)
 	}
@@ -77,12 +81,12 @@ func (c checkCmd) local(ctx context.Context, load check.Load, out io.Writer) err
 			return errors.Join(err, os.RemoveAll(dir))
 		}
 	}
-	load.Rerun += fmt.Sprintf(" --members %d --phase %v --gossip-interval %v --retention %v --log-limit %s --link-mbit %d",
-		c.Members, c.Phase, c.GossipInterval, c.Retention, c.LogLimit, c.LinkMbit)
+	load.Rerun += fmt.Sprintf(" --members %d --phase %v --gossip-interval %v --retention %v --log-limit %s --link-mbit %d --flips=%v --uncallable %d",
+		c.Members, c.Phase, c.GossipInterval, c.Retention, c.LogLimit, c.LinkMbit, c.Flips, c.Uncallable)
 	run := check.Local{
 		Load: load, Binary: c.Binary, Dir: dir, Members: c.Members,
 		Phase: c.Phase, GossipInterval: c.GossipInterval, Retention: c.Retention, LogLimit: c.LogLimit,
-		LinkBitsPerSecond: int64(c.LinkMbit) * 1e6,
+		LinkBitsPerSecond: int64(c.LinkMbit) * 1e6, Flips: c.Flips, Uncallable: c.Uncallable,
 	}
 	// What was recorded before a member died is worth judging too.
 	if err := errors.Join(run.Run(ctx), check.Judge(filepath.Join(dir, check.RecordName), nil, out)); err != nil {

@@ -49,6 +49,9 @@ type Local struct {
 	LogLimit       string
 	// LinkBitsPerSecond, if set, makes transfers last long enough for faults to interrupt them.
 	LinkBitsPerSecond int64
+	Flips             bool // adds flipped bits to the faults
+	// Uncallable is how many members can only call out, from start to end, as from behind NAT.
+	Uncallable int
 }
 
 // Run records a run in Dir. If it fails part of the way, the record is still whole as far as it goes.
@@ -65,6 +68,9 @@ func (l Local) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
+	for i := range l.Uncallable {
+		c.Network.BarCalls([]shaper.State{shaper.BlackHole, shaper.Reset}[i%2], 2*i)
+	}
 	if err := c.Start(ctx); err != nil {
 		return err
 	}
@@ -74,19 +80,23 @@ func (l Local) Run(ctx context.Context) error {
 	}
 	header := history.Header{LinkBitsPerSecond: l.LinkBitsPerSecond}
 	return l.record(filepath.Join(l.Dir, RecordName), header, members, c.Token, func(t *traffic.Traffic, record *history.Recorder) error {
-		return l.phases(ctx, t, fault.NewInjector(c, record))
+		return l.phases(ctx, t, fault.NewInjector(c, record, t.WhileCopied))
 	})
 }
 
 func (l Local) phases(ctx context.Context, t *traffic.Traffic, injector *fault.Injector) error {
 	planner := fault.NewPlanner(l.Seed, l.Members, l.Retention)
+	if l.Flips {
+		planner.AddFlips()
+	}
 	for done := time.Duration(0); done < l.Duration; {
 		length := min(l.Phase, l.Duration-done)
 		if err := torment(ctx, t, injector, planner.Next(length), length); err != nil {
 			return err
 		}
 		done += length
-		survey := l.survey(ctx, t, done, traffic.Settling{Interval: l.GossipInterval})
+		survey := l.survey(ctx, t, done, traffic.Settling{Interval: l.GossipInterval, Scrub: l.Flips})
+		injector.Surveyed(survey.Start)
 		if err := errors.Join(ctx.Err(), injector.Casualties()); err != nil || !survey.Agreed {
 			return err
 		}

@@ -78,6 +78,9 @@ func missed(h *history.History, answered, paths tally) error {
 			missing = append(missing, path)
 		}
 	}
+	if len(h.Flips) > 0 && paths[damageFound] == 0 {
+		missing = append(missing, damageFound)
+	}
 	if len(missing) > 0 {
 		return fmt.Errorf("the run shows too little, for it had no %s", strings.Join(missing, ", no "))
 	}

@@ -18,6 +18,7 @@ const (
 	fullResyncs  = "full resyncs"
 	lostSessions = "lost sessions"
 	quietWatches = "watches compared"
+	damageFound  = "damaged places found" // needed only if bits were flipped
 )
 
 var requiredPaths = []string{stateDeltas, trims, expiries, fullResyncs, lostSessions, quietWatches}
@@ -86,6 +87,7 @@ func tallyPaths(h *history.History) tally {
 
 func (t tally) addProgress(before, now history.Status) {
 	t["replays"] += now.Repair.Replays - before.Repair.Replays
+	t[damageFound] += now.Damage.Found - before.Damage.Found
 	t["resumed transfers"] += now.Repair.Resumes - before.Repair.Resumes
 	resyncs := now.FullResyncs - before.FullResyncs
 	t[fullResyncs] += resyncs

@@ -125,6 +125,13 @@ func (n *Network) Isolate(state State, member int) {
 	n.Partition(state, []int{member}, all)
 }
 
+// BarCalls sets what new calls to a member meet, as a NAT does. Its own calls carry bytes both ways. Heal leaves this as it is.
+func (n *Network) BarCalls(state State, member int) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	n.ports[member].barred.Store(int32(state))
+}
+
 // Heal opens every path.
 func (n *Network) Heal() {
 	n.mu.Lock()

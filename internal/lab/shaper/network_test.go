@@ -119,6 +119,16 @@ func TestEveryByteArrivesInOrderBeforeTheCloseAndIsCounted(t *testing.T) {
 	}
 }
 
+func TestAMemberThatCannotBeCalledCanCallOut(t *testing.T) {
+	b := newBench(t, 2, Links{})
+	b.BarCalls(Reset, 0)
+	b.Heal()
+	wantBroken(t, b.call(t, 1, 0))
+	caller, callee := b.call(t, 0, 1), b.answer(t, 1)
+	wantPasses(t, caller, callee)
+	wantPasses(t, callee, caller)
+}
+
 func TestAOneWayBlackHoleHoldsBytesUntilItHeals(t *testing.T) {
 	b := newBench(t, 3, Links{RoundTrip: 20 * time.Millisecond})
 	ab, ba := b.call(t, 0, 1), b.answer(t, 1)

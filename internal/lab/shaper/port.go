@@ -29,6 +29,7 @@ type port struct {
 	index    int
 	actual   netip.AddrPort
 	up, down line
+	barred   atomic.Int32 // the State that new calls to it meet
 }
 
 // line is one direction of a member's access link.
@@ -150,7 +151,10 @@ func (n *Network) awaitPath(in int, caller, callee *port) bool {
 	return false
 }
 
-func (n *Network) between(a, b *port) State { return max(n.state(a, b), n.state(b, a)) }
+// between returns what a new call meets.
+func (n *Network) between(caller, callee *port) State {
+	return max(n.state(caller, callee), n.state(callee, caller), State(callee.barred.Load()))
+}
 
 // sleep waits for d, and reports whether the network is still open.
 func (n *Network) sleep(d time.Duration) bool {

@@ -28,6 +28,7 @@ type Injector struct {
 	network *shaper.Network
 	record  *history.Recorder
 	victims []*victim
+	guard   Guard
 
 	mu       sync.Mutex
 	breaches []*breach
@@ -35,13 +36,14 @@ type Injector struct {
 
 type victim struct {
 	*cluster.Member
-	down bool         // on purpose
-	kept history.Time // when its snapshot was taken, or zero
+	down         bool         // on purpose
+	kept         history.Time // when its snapshot was taken, or zero
+	rot, keptRot rot          // on its disk, and in its snapshot
 }
 
 // NewInjector returns an injector for a cluster that has a Network.
-func NewInjector(c *cluster.Cluster, record *history.Recorder) *Injector {
-	in := &Injector{network: c.Network, record: record}
+func NewInjector(c *cluster.Cluster, record *history.Recorder, guard Guard) *Injector {
+	in := &Injector{network: c.Network, record: record, guard: guard}
 	for _, member := range c.Members() {
 		in.victims = append(in.victims, &victim{Member: member})
 	}
@@ -69,7 +71,23 @@ func (in *Injector) Inflict(ctx context.Context, plan Plan, heal <-chan struct{}
 	}
 	group.Go(func() error { return follow(plan.network, in.rewire) })
 	for i, v := range in.victims {
-		group.Go(func() error { return follow(plan.members[i], func(s step) error { return in.do(ctx, v, s) }) })
+		group.Go(func() error {
+			err := follow(plan.members[i], func(s step) error {
+				if s.action.flips() {
+					return in.flip(ctx, v, s, plan.spared)
+				}
+				return in.do(ctx, v, s)
+			})
+			if err != nil {
+				return err
+			}
+			select {
+			case <-heal:
+				return in.expose(ctx, v)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -142,7 +160,7 @@ func (in *Injector) snapshot(v *victim) error {
 	if err := errors.Join(os.RemoveAll(v.snapshotDir()), v.CopyData(v.snapshotDir())); err != nil {
 		return fmt.Errorf("take a snapshot of %s: %w", v.Name, err)
 	}
-	v.kept = in.record.Now()
+	v.kept, v.keptRot = in.record.Now(), v.rot
 	return nil
 }
 
@@ -157,6 +175,9 @@ func (in *Injector) loseDisk(v *victim, how action) (err error) {
 		err = v.ReplaceData(v.snapshotDir())
 	default:
 		err = v.RollBack(v.snapshotDir())
+	}
+	if how != wipe {
+		in.restoreRot(v)
 	}
 	loss.Until = in.record.Now()
 	in.record.Add(history.Entry{Loss: &loss})

@@ -25,6 +25,9 @@ const (
 	wipe     action = "wipe"
 	restore  action = "restore"  // from a snapshot, as new files
 	rollBack action = "rollback" // to a snapshot, in place
+
+	flip       action = "flip"         // one bit in one file of a running member
+	flipAtRest action = "flip at rest" // the same, after a clean stop
 )
 
 const (
@@ -39,6 +42,7 @@ type step struct {
 	at     time.Duration
 	action action
 	breach *breach // for cut and mend
+	dice   uint64  // for a flip
 }
 
 // breach is a set of paths that fail together.
@@ -53,6 +57,7 @@ type breach struct {
 type Plan struct {
 	members [][]step
 	network []step
+	spared  []int // the members whose disks are left alone
 }
 
 // span is a range of lengths of time, in units of the retention limit.
@@ -94,18 +99,35 @@ var episodes = [][]beat{
 	{{rollBack, brief}, {start, instant}},
 }
 
+// flipEpisodes are dealt with the others if bits are to be flipped. Damage is often found only later, so most go on to another fault.
+var flipEpisodes = [][]beat{
+	{{flip, brief}, {flip, brief}, {flip, instant}},
+	{{flip, instant}, {kill, brief}, {start, instant}},
+	{{flip, instant}, {kill, long}, {start, instant}},
+	{{flipAtRest, brief}, {start, instant}},
+	{{flipAtRest, middling}, {start, brief}, {flip, instant}},
+	{{flip, instant}, {cut, middling}, {mend, instant}},
+	{{flip, instant}, {cut, long}, {mend, instant}},
+	{{flip, instant}, {cut, middling}, {kill, brief}, {start, brief}, {mend, instant}}, // holds writes that no peer has, beyond the damage
+	{{kill, middling}, {start, brief}, {flip, brief}, {flip, instant}},
+}
+
 // Planner draws one phase after another. The same seed and arguments give the same plans.
 type Planner struct {
 	random    *rand.Rand
 	members   int
 	retention time.Duration
+	episodes  [][]beat
 	deck      []int // episodes are dealt like cards, so that a short run meets every kind that it can
 }
 
 // NewPlanner returns a planner for a cluster of at least two members.
 func NewPlanner(seed uint64, members int, retention time.Duration) *Planner {
-	return &Planner{random: rand.New(rand.NewPCG(seed, uint64(members))), members: members, retention: retention}
+	return &Planner{random: rand.New(rand.NewPCG(seed, uint64(members))), members: members, retention: retention, episodes: episodes}
 }
+
+// AddFlips makes about half of the episodes flip bits.
+func (p *Planner) AddFlips() { p.episodes = slices.Concat(episodes, flipEpisodes, flipEpisodes) }
 
 // Next draws a phase of the given length.
 func (p *Planner) Next(length time.Duration) Plan {
@@ -113,6 +135,7 @@ func (p *Planner) Next(length time.Duration) Plan {
 	// Half of the members keep their disks, since an old disk waits for a peer that is ready.
 	order := p.random.Perm(p.members)
 	mayLoseDisk := order[:p.members/2]
+	plan.spared = order[p.members/2:]
 	count := max(int(length.Seconds())*p.members/secondsPerEpisode, 1)
 	for i := range count {
 		episode, candidates := p.deal(), order
@@ -134,14 +157,16 @@ func (p *Planner) Next(length time.Duration) Plan {
 }
 
 func (b beat) losesDisk() bool {
-	return b.action == wipe || b.action == restore || b.action == rollBack
+	return b.action == wipe || b.action == restore || b.action == rollBack || b.action.flips()
 }
+
+func (a action) flips() bool { return a == flip || a == flipAtRest }
 
 func (p *Planner) deal() []beat {
 	if len(p.deck) == 0 {
-		p.deck = p.random.Perm(len(episodes))
+		p.deck = p.random.Perm(len(p.episodes))
 	}
-	episode := episodes[p.deck[0]]
+	episode := p.episodes[p.deck[0]]
 	p.deck = p.deck[1:]
 	return episode
 }
@@ -161,6 +186,8 @@ func (p *Planner) assign(plan *Plan, episode []beat, candidates []int, at time.D
 		s := step{at: soonest, action: b.action}
 		if b.action == cut || b.action == mend {
 			s.breach = isolation
+		} else if b.action.flips() {
+			s.dice = p.random.Uint64()
 		}
 		plan.members[member] = append(plan.members[member], s)
 		soonest += p.draw(b.wait)

@@ -11,6 +11,23 @@ func draw(seed uint64, members int) Plan {
 	return NewPlanner(seed, members, 5*time.Second).Next(time.Minute)
 }
 
+func TestNoBitIsFlippedAtAMemberThatKeepsTheGoodCopy(t *testing.T) {
+	flips := func(s step) bool { return s.action.flips() }
+	for seed := range uint64(50) {
+		planner := NewPlanner(seed, 8, 5*time.Second)
+		planner.AddFlips()
+		plan := planner.Next(time.Minute)
+		for _, member := range plan.spared {
+			if slices.ContainsFunc(plan.members[member], flips) {
+				t.Fatalf("seed %d: member %d is spared, and has a bit flipped", seed, member)
+			}
+		}
+		if len(plan.spared) == 0 || !slices.ContainsFunc(slices.Concat(plan.members...), flips) {
+			t.Fatalf("seed %d: nobody is spared, or no bit is flipped", seed)
+		}
+	}
+}
+
 func TestTheSeedDecidesThePlan(t *testing.T) {
 	if !reflect.DeepEqual(draw(1, 9), draw(1, 9)) {
 		t.Error("one seed gave two plans")

@@ -20,6 +20,7 @@ type Entry struct {
 	Op     *Op     `json:"op,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
 	Loss   *Loss   `json:"loss,omitempty"`
+	Flip   *Flip   `json:"flip,omitempty"`
 	Sample *Sample `json:"sample,omitempty"`
 	Survey *Survey `json:"survey,omitempty"`
 }
@@ -116,6 +117,8 @@ func (h *History) add(entry Entry) {
 		h.Faults = append(h.Faults, entry.Fault)
 	case entry.Loss != nil:
 		h.Losses = append(h.Losses, entry.Loss)
+	case entry.Flip != nil:
+		h.Flips = append(h.Flips, entry.Flip)
 	case entry.Sample != nil:
 		h.Samples = append(h.Samples, entry.Sample)
 	case entry.Survey != nil:

@@ -20,6 +20,7 @@ type History struct {
 	Ops     []*Op
 	Faults  []*Fault
 	Losses  []*Loss
+	Flips   []*Flip
 	Samples []*Sample
 	Surveys []*Survey
 }
@@ -35,7 +36,7 @@ type Header struct {
 	Rerun             string `json:"rerun"` // the command that repeats the run
 }
 
-// Fault is something done to the cluster. It is there for the reader: only a Loss excuses anything.
+// Fault is something done to the cluster. It is there for the reader: only a Loss or a Flip excuses anything.
 type Fault struct {
 	At      Time     `json:"at"`
 	Kind    string   `json:"kind"`
@@ -43,7 +44,8 @@ type Fault struct {
 }
 
 // Loss says that at some moment between From and Until, a member's disk went back to what it held at Kept.
-// Kept is zero for a disk that was wiped or destroyed.
+// Kept is zero for a disk that was wiped or destroyed. It is Never for one that lost no write, but had a bit
+// flipped in a file whose damage makes a member treat its disk as an old one.
 type Loss struct {
 	Member string `json:"member"`
 	Kept   Time   `json:"kept"`
@@ -55,6 +57,14 @@ type Loss struct {
 
 // Overlaps reports whether the disk may have been swapped between start and end.
 func (l *Loss) Overlaps(start, end Time) bool { return start <= l.Until && l.From <= end }
+
+// Flip is a bit that was flipped in one of a member's files, while another member had a good copy of all that it held.
+type Flip struct {
+	Member string `json:"member"`
+	At     Time   `json:"at"`
+	File   string `json:"file"`
+	Offset int64  `json:"offset"`
+}
 
 // Sample is one answer to GET /v1/status.
 type Sample struct {
@@ -81,6 +91,13 @@ type Status struct {
 		StateDeltas int64 `json:"state_deltas"`
 		Resumes     int64 `json:"resumes"`
 	} `json:"repair"`
+	Damage struct {
+		Found  int64 `json:"found"`
+		Ranges int64 `json:"ranges"`
+	} `json:"damage,omitzero"`
+	Scrub struct {
+		Running bool `json:"running"`
+	} `json:"scrub,omitzero"`
 }
 
 // Follows reports whether s came from the same process as the earlier sample of that member.

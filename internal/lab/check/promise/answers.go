@@ -12,7 +12,7 @@ var excuses = map[int][]string{
 	http.StatusConflict:            {"too_many_siblings", "session_lost"},
 	http.StatusUnprocessableEntity: {"idempotency_mismatch"},
 	http.StatusInternalServerError: {"outcome_unknown"},
-	http.StatusServiceUnavailable:  {"syncing", "overloaded", "disk_full", "disk_failed"},
+	http.StatusServiceUnavailable:  {"syncing", "damaged", "overloaded", "disk_full", "disk_failed"},
 }
 
 // checkAnswers wants every answer to be one that the API documents for such a request. The clients send only

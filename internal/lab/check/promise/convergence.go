@@ -30,7 +30,7 @@ func checkConvergence(m *model, v *Verdict) {
 			}
 		}
 		if !survey.Agreed {
-			v.broken("survey at %s: after %d rounds the members were still not all ready, with one clock digest and none expired", at, survey.Rounds)
+			v.broken("survey at %s: after %d rounds the members were still not all ready, with one clock digest, no damage and none expired", at, survey.Rounds)
 		} else if allowed, bounded := m.roundsAllowed(survey); bounded && survey.Rounds > allowed {
 			v.broken("survey at %s: the members took at least %d rounds of %v to agree, and the bound with %d bytes owed is %d",
 				at, survey.Rounds, survey.Interval, survey.Bytes, allowed)

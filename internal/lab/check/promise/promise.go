@@ -35,6 +35,7 @@ var checkers = []struct {
 	{"values", "each sibling is a write that was not refused, under a dot of its own", checkValues},
 	{"watches", "a watch reports every change, in order, or says reset", checkWatches},
 	{"syncing", "a member is syncing only while an old disk or an expiry is made good", checkSyncing},
+	{"damage", "a flipped bit costs some keys until it is repaired, and no write", checkDamage},
 	{"answers", "answers have the documented form, and any context works anywhere", checkAnswers},
 }
 

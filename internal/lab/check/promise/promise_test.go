@@ -37,6 +37,12 @@ var stories = map[string]map[string]func(*story){
 			s.put("a", 2)
 			s.settle(s.shows([]id{2}, nil)...)
 		},
+		"a flipped bit excuses no write, even in the log": func(s *story) {
+			s.put("a", 1)
+			s.flip("a")
+			s.lose("a", history.Never)
+			s.settle(s.shows([]id{1}, nil)...)
+		},
 		"a rollback excuses no write in its snapshot": func(s *story) {
 			s.put("a", 1)
 			kept := s.tick()
@@ -326,6 +332,23 @@ var stories = map[string]map[string]func(*story){
 		"a member that kept its disk refuses": func(s *story) {
 			s.lose(either(s, "a", "b"), 0)
 			fail(s.get("a"), 503, "syncing")
+			s.settle()
+		},
+	},
+	"damage": {
+		"a sound disk says that it is damaged": func(s *story) {
+			if !s.doctored {
+				s.flip("a")
+			}
+			fail(s.get("a"), 503, "damaged")
+			s.settle()
+		},
+		"damage outlasts a survey": func(s *story) {
+			s.flip("a")
+			if s.doctored {
+				s.settle()
+			}
+			fail(s.get("a"), 503, "damaged")
 			s.settle()
 		},
 	},

@@ -122,6 +122,10 @@ func (s *story) lose(member string, kept history.Time) *history.Loss {
 	return loss
 }
 
+func (s *story) flip(member string) {
+	s.Flips = append(s.Flips, &history.Flip{Member: member, At: s.tick()})
+}
+
 func (s *story) settle(puts ...id) *history.Survey {
 	survey := &history.Survey{Start: s.tick(), End: s.tick(), Agreed: true, Interval: time.Second}
 	survey.Views = []*history.View{{Members: everyone, Items: s.items(puts)}}

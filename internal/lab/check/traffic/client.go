@@ -60,6 +60,7 @@ func (c *client) call(ctx context.Context, member Member, request call) reply {
 	if !sleep(ctx, c.pace.Reserve().Delay()) {
 		return reply{Op: &history.Op{Unsent: true}}
 	}
+	defer c.traffic.admit(member)()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	pinned, header := c.session != nil && member == c.member, ""

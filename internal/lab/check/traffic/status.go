@@ -90,10 +90,10 @@ func (t *Traffic) takeCensus(ctx context.Context) census {
 	return c
 }
 
-// digest returns the clock digest of members that are all ready and all have the same one.
+// digest returns the clock digest of members that are all ready, know of no damage, and all have the same one.
 func (c census) digest() (digest string, agreed bool) {
 	for _, status := range c {
-		if status.State != "ready" || agreed && status.ClockDigest != digest {
+		if status.State != "ready" || status.Damage.Ranges > 0 || agreed && status.ClockDigest != digest {
 			return "", false
 		}
 		digest, agreed = status.ClockDigest, true

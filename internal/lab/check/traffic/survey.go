@@ -26,6 +26,8 @@ type Settling struct {
 	Interval time.Duration
 	// Optional names the members that may never answer again.
 	Optional []string
+	// Scrub has every member look for damage, once they agree and before they are scanned.
+	Scrub bool
 }
 
 // Survey waits for the members to agree, then scans every key at each of them and records the result.
@@ -48,6 +50,9 @@ func (t *Traffic) Survey(ctx context.Context, settling Settling) *history.Survey
 		return agreed
 	})
 
+	if settling.Scrub {
+		t.scrubAll(waiting)
+	}
 	t.presentSessions(waiting, previous)
 	// A write whose client gave up on it may yet be made, so scans count only if the digest outlasts them.
 	for stable := false; !stable; {

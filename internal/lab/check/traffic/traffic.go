@@ -45,8 +45,10 @@ type Traffic struct {
 	contexts *contexts
 	clients  []*client
 	watchers []*watcher
-	sampling map[Member]*sync.Mutex // keeps each member's samples in order
-	serial   atomic.Uint64          // numbers writes, sessions and streams
+	sampling map[Member]*sync.Mutex   // keeps each member's samples in order
+	calling  map[Member]*sync.RWMutex // read-locked by each client's call
+	held     sync.RWMutex             // locked to keep clients from starting calls
+	serial   atomic.Uint64            // numbers writes, sessions and streams
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -65,10 +67,11 @@ func Start(config Config, record *history.Recorder) *Traffic {
 		keys:     newKeys(fmt.Sprintf("check-%x", time.Now().UnixMilli()), config.Rate, config.Duration),
 		contexts: new(contexts),
 		sampling: map[Member]*sync.Mutex{},
+		calling:  map[Member]*sync.RWMutex{},
 		stop:     stop,
 	}
 	for _, member := range config.Members {
-		t.sampling[member] = new(sync.Mutex)
+		t.sampling[member], t.calling[member] = new(sync.Mutex), new(sync.RWMutex)
 	}
 	pace := rate.Limit(config.Rate) / rate.Limit(clientsPerMember*len(config.Members))
 	for i, member := range config.Members {
