@@ -130,6 +130,7 @@ func (d *Damage) mendTables() error {
 	for known := s.Holes(); err == nil && known.InQueue(); known, mended = s.Holes(), true {
 		if err = d.requeue(); err == nil {
 			err = s.MendQueue(known)
+			d.requeued()
 		}
 		if errors.Is(err, lsm.ErrMoreDamage) {
 			err = nil
@@ -160,10 +161,9 @@ func (d *Damage) requeue() error {
 		if err = r.takeTurn(r.ctx); err == nil {
 			b := r.store.NewBatch()
 			for _, q := range found {
-				r.queueTombstone(b, q.Dot, q.Key)
+				d.queueTombstone(b, q.Dot, q.Key)
 			}
 			b.Commit(0)
-			r.trimmer.requeued(len(found))
 			r.endTurn()
 		}
 		task.Yield(r.ctx)
@@ -172,8 +172,15 @@ func (d *Damage) requeue() error {
 }
 
 // queueTombstone queues one that has come by no edit. It needs the turn.
-func (r *Replica) queueTombstone(b *store.Batch, d causal.Dot, key string) {
-	carrier, _ := r.history.Carrier(d)
+func (d *Damage) queueTombstone(b *store.Batch, dot causal.Dot, key string) {
+	carrier, _ := d.r.history.Carrier(dot)
 	b.Enqueue(carrier, key)
+}
+
+// requeued says that a repair has changed the trimming queue, in places that trimming may have passed.
+func (d *Damage) requeued() {
+	r := d.r
 	r.tombstones.stale.Store(true)
+	r.trimmer.repaired.Store(true)
+	r.trimmer.stabler.Send()
 }

@@ -54,6 +54,9 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 			}
 		}
 	}
+	if ask.Remnants {
+		ask.Range = d.evenPart(ask.Range)
+	}
 	if err := d.awaitClock(ctx, ask.Clock); err != nil {
 		return c, err
 	}
@@ -113,6 +116,18 @@ func overlapping(holes store.Holes, keys store.Range) []store.Hole {
 		_, overlaps := h.Within(keys)
 		return !overlaps
 	})
+}
+
+// evenPart returns the first part of a range in which no hole begins or ends.
+func (d *Damage) evenPart(keys store.Range) store.Range {
+	for _, h := range d.r.store.Holes().Records() {
+		for _, bound := range []string{h.From, h.To} {
+			if bound > keys.From && keys.Holds(bound) {
+				keys.To = bound
+			}
+		}
+	}
+	return keys
 }
 
 // exactIn returns how far all the records of a damaged range can be believed.

@@ -41,7 +41,8 @@ type Repair struct {
 }
 
 // BeginRepair starts the repair of a range, and ends any other. It must be ended.
-func (d *Damage) BeginRepair(ctx context.Context, keys store.Range) (*Repair, error) {
+// With remnants, it makes do with what is left of the records.
+func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants bool) (*Repair, error) {
 	r := d.r
 	if err := r.takeTurn(ctx); err != nil {
 		return nil, err
@@ -50,8 +51,11 @@ func (d *Damage) BeginRepair(ctx context.Context, keys store.Range) (*Repair, er
 	if r.stage.Load() != nil {
 		return nil, ErrStaging
 	}
+	if remnants {
+		keys = d.evenPart(keys)
+	}
 	d.repair = &Repair{
-		Ask: RangeAsk{Range: keys, Clock: r.history.Clock.Clone()}, r: r, known: r.store.Holes(), landings: r.landings.Load(),
+		Ask: RangeAsk{Range: keys, Clock: r.history.Clock.Clone(), Remnants: remnants}, r: r, known: r.store.Holes(), landings: r.landings.Load(),
 		watched: keys, removed: map[string]causal.Change{}, records: map[string]causal.Record{},
 		exact: causal.Cover{Clock: causal.Clock{}}, clock: causal.Clock{}, watermark: causal.Clock{},
 	}
@@ -148,7 +152,7 @@ func (p *Repair) Land(ctx context.Context) error {
 	r.pending.Store(int64(len(r.history.Pending)))
 	r.rosterEdits.Add(1)
 	r.publishWatermark(p.watermark)
-	r.trimmer.requeued(1)
+	r.damage.requeued()
 	if !p.Ask.Remnants {
 		return nil
 	}
@@ -185,7 +189,7 @@ func (p *Repair) rewrite(b *store.Batch) error {
 		b.Put(key, record)
 		for _, v := range record.Versions {
 			if v.Tombstone {
-				r.queueTombstone(b, v.Dot, key)
+				r.damage.queueTombstone(b, v.Dot, key)
 			}
 		}
 	}

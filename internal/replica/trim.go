@@ -43,14 +43,6 @@ func (t *trimmer) init() {
 	t.stabler.Send()
 }
 
-// requeued is told that a repair has put some tombstones back in the queue.
-func (t *trimmer) requeued(n int) {
-	if n > 0 {
-		t.repaired.Store(true)
-		t.stabler.Send()
-	}
-}
-
 func (t *trimmer) tidySoon(key string) {
 	select {
 	case t.untidy <- key:

@@ -45,6 +45,8 @@ type Config struct {
 	RepairRate  int64         // node.DefaultRepairRate
 	MaxSiblings int           // 1024
 	SampleBytes int           // envelope.SampleBytes, which few tests write
+
+	ScrubInterval time.Duration // node.DefaultScrubInterval
 }
 
 // A Cluster is some members and the network between them. Its methods, and its
@@ -116,7 +118,7 @@ func (c *Cluster) Recruit() *Member {
 	m := &Member{Member: id.Self(), Disk: newDisk(), cluster: c, Options: node.Options{
 		Dir: DataDir, Identity: id, GossipInterval: c.Config.Round, Retention: c.Config.Retention,
 		LogLimit: c.Config.LogLimit, Memory: c.Config.Memory, RepairRate: c.Config.RepairRate, MaxSiblings: c.Config.MaxSiblings,
-		SampleBytes: c.Config.SampleBytes,
+		SampleBytes: c.Config.SampleBytes, ScrubInterval: c.Config.ScrubInterval,
 	}}
 	c.Members = append(c.Members, m)
 	return m

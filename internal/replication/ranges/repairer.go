@@ -161,12 +161,11 @@ func (r *Repairer) repairFrom(ctx context.Context, peer causal.MemberID) (lacks 
 
 // repairPart repairs as much of a range as one answer from each of the peers covers, and returns that.
 func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bool, peers ...causal.MemberID) (done store.Range, err error) {
-	repair, err := r.damage.BeginRepair(ctx, keys)
+	repair, err := r.damage.BeginRepair(ctx, keys, remnants)
 	if err != nil {
 		return done, err
 	}
 	defer repair.End()
-	repair.Ask.Remnants = remnants
 	for _, peer := range peers {
 		if err := r.fetch(ctx, repair, peer); err != nil {
 			return done, fmt.Errorf("%s: %w", r.Replica.Roster().Name(peer), err)

@@ -20,6 +20,8 @@ import (
 type Oracle struct {
 	edits map[causal.Dot]*edit
 	byKey map[string][]*edit
+	// good holds, for each key whose loss has been accepted, how far each good copy went.
+	good map[string][]causal.Clock
 }
 
 type edit struct {
@@ -40,7 +42,9 @@ type Batch struct {
 }
 
 // New returns an oracle that knows of no edit.
-func New() *Oracle { return &Oracle{edits: map[causal.Dot]*edit{}, byKey: map[string][]*edit{}} }
+func New() *Oracle {
+	return &Oracle{edits: map[causal.Dot]*edit{}, byKey: map[string][]*edit{}, good: map[string][]causal.Clock{}}
+}
 
 // Expect notes that ops are about to be given the dots from first on.
 func (o *Oracle) Expect(first causal.Dot, ops []replica.Op) (*Batch, error) {
@@ -65,6 +69,12 @@ func (o *Oracle) Withdraw(b *Batch) {
 		delete(o.edits, e.dot)
 		o.byKey[e.Key] = slices.DeleteFunc(o.byKey[e.Key], func(other *edit) bool { return other == e })
 	}
+}
+
+// AcceptLoss allows the effects of a key's edits to be missing, apart from those
+// that some good copy had: each is given by the clock of the member that held it.
+func (o *Oracle) AcceptLoss(key string, good []causal.Clock) {
+	o.good[key] = append(good, causal.Clock{})
 }
 
 // A Moment bounds the replica's state when it answered. Usually nothing is
@@ -133,6 +143,20 @@ func (o *Oracle) replacer(e *edit, clock causal.Clock) *edit {
 }
 
 func (o *Oracle) checkSiblings(key string, siblings []causal.Version, m Moment) error {
+	copies, lost := o.good[key]
+	if !lost {
+		return o.checkVersions(key, siblings, m, false)
+	}
+	for _, m.Before = range copies {
+		if err := o.checkVersions(key, siblings, m, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkVersions is checkSiblings for one clock. After a loss, only what that had both held and removed must stay away.
+func (o *Oracle) checkVersions(key string, siblings []causal.Version, m Moment, lost bool) error {
 	for i, v := range siblings {
 		switch e := o.edits[v.Dot]; {
 		case e == nil || e.Delete || e.Key != key || !bytes.Equal(e.Value, v.Value):
@@ -141,7 +165,7 @@ func (o *Oracle) checkSiblings(key string, siblings []causal.Version, m Moment) 
 			return fmt.Errorf("it shows %s twice, or out of order", v.Dot)
 		case !m.After.Covers(v.Dot):
 			return fmt.Errorf("it shows %s, which its clock does not cover", v.Dot)
-		case o.replacer(e, m.Before) != nil:
+		case o.replacer(e, m.Before) != nil && (!lost || m.Before.Covers(v.Dot)):
 			return fmt.Errorf("it shows %s, though it has delivered %s, which replaced that", v.Dot, o.replacer(e, m.Before).dot)
 		}
 	}
@@ -158,6 +182,9 @@ func (o *Oracle) checkSiblings(key string, siblings []causal.Version, m Moment) 
 // the watermark does not yet allow to be trimmed (R10).
 func (o *Oracle) checkContext(item replica.Item, m Moment) error {
 	values := 0
+	if _, lost := o.good[item.Key]; lost {
+		m.Before = nil // so no tombstone is owed
+	}
 	for _, seen := range item.Context {
 		e := o.edits[seen.Dot]
 		if e == nil || e.Key != item.Key || e.Delete != seen.Tombstone {

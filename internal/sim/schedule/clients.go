@@ -121,15 +121,17 @@ func (p *play) answered(v visit, err error) bool {
 		v.blank = false
 		return true
 	case is(replica.ErrSessionLost):
-		if v.client.disks == v.disks {
+		if v.client.disks == v.disks && !v.mayHaveForgotten() {
 			p.fail("%s has lost session %v, and not its disk", v, v.client.session)
 		}
 		v.pinned = pinned{}
 		p.reached[SessionLost]++
 	case is(node.ErrSyncing):
-		if v.founder() && v.disks == 0 && !v.dismissed && !v.blank && p.schedule.Length < p.Config.Retention {
+		if v.founder() && v.disks == 0 && !v.dismissed && !v.blank && !v.doubtful && !v.mayHaveForgotten() && p.schedule.Length < p.Config.Retention {
 			p.fail("%s is syncing, though it has its disk and has not expired", v)
 		}
+	case is(replica.ErrDamaged) && p.rotted:
+		p.reached[Damaged]++
 	case is(replica.ErrDiskFull):
 		p.reached[DiskFull]++
 	case is(replica.ErrDiskFailed) && v.mayFail, is(node.ErrRemoved) && v.dismissed:

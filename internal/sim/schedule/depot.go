@@ -21,18 +21,21 @@ type depot struct {
 
 	downUntil time.Time
 	mayFail   bool // an error has been planted in its disk
+	rots      int  // how often its disk has broken its word, or is about to
+	doubtful  bool // that may have reached the file that says whether its disk is trusted
 	dismissed bool
 	blank     bool // it started with no edits, and has not answered since, so it may wait for its peers'
 	saved     map[time.Duration]saved
 
-	disks   int             // how many times its disk has been replaced
-	origins []causal.Origin // of its runs on this disk
-	kept    causal.Clock    // what it has acknowledged or shown, on this disk
-	acked   causal.Clock
-	pinned  pinned
-	writing bool
-	awaited *expected // the write in flight
-	retries []*write
+	disks    int             // how many times its disk has been replaced
+	origins  []causal.Origin // of its runs on this disk
+	kept     causal.Clock    // what it has acknowledged or shown, on this disk
+	acked    causal.Clock
+	goodCopy map[string]causal.Clock // kept, as of when each key was last sound here
+	pinned   pinned
+	writing  bool
+	awaited  *expected // the write in flight
+	retries  []*write
 }
 
 // pinned is a client that always sends its latest session.
@@ -45,7 +48,7 @@ type pinned struct {
 func (p *play) adopt(m *sim.Member) *depot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	d := &depot{Member: m, play: p, kept: causal.Clock{}, acked: causal.Clock{}, saved: map[time.Duration]saved{}}
+	d := &depot{Member: m, play: p, kept: causal.Clock{}, acked: causal.Clock{}, goodCopy: map[string]causal.Clock{}, saved: map[time.Duration]saved{}}
 	p.depots = append(p.depots, d)
 	return d
 }
@@ -76,13 +79,18 @@ func (d *depot) tend() bool {
 		}
 	case !d.Up() && !time.Now().Before(d.downUntil) && d.admitted() && p.rand.IntN(4) == 0:
 		d.Disk.SetCapacity(sim.Roomy) // a start waits for room
-		if err := d.start(); err != nil && !(d.mayFail && errors.Is(err, syscall.EIO)) {
-			p.fail("%v", err)
-		}
+		d.mustStart(false)
 	default:
 		return false
 	}
 	return true
+}
+
+// mustStart allows only a planted error, or a plain refusal on a disk that is full.
+func (d *depot) mustStart(full bool) {
+	if err := d.start(); err != nil && !(d.mayFail && errors.Is(err, syscall.EIO)) && !(full && disk.NoSpace(err)) {
+		d.play.fail("%v", err)
+	}
 }
 
 func (d *depot) stop(lasting time.Duration) {
@@ -193,4 +201,5 @@ func (d *depot) replaceDisk(s saved) {
 	d.play.mu.Lock()
 	defer d.play.mu.Unlock()
 	d.disks, d.kept, d.origins, d.retries = d.disks+1, s.kept.Clone(), d.origins[:0], nil
+	clear(d.goodCopy)
 }

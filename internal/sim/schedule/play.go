@@ -33,6 +33,7 @@ type play struct {
 	contexts map[string][]causal.Context // all that were ever given out, by key
 	chores   []chore
 	stable   causal.Clock // the join of every watermark so far
+	rotted   bool         // some disk has broken its word
 	reached  Tally
 }
 
@@ -81,6 +82,7 @@ func (p *play) misbehave() {
 		// Mostly bursts, so that edits overtake one another.
 		p.step(time.Duration(p.rand.Float64() * float64(p.schedule.Load.Pause) * oneOf(p.rand, 0.1, 0.1, 0.8, 7)))
 		p.watchWatermarks()
+		p.watchGoodCopies()
 		switch {
 		case len(events) > 0 && time.Since(began) >= events[0].at:
 			p.Note("%s", events[0].what)
@@ -157,6 +159,9 @@ func (p *play) settle() {
 		}
 	}
 	p.reached[slowestConvergence] = int(time.Since(began) / p.Config.Round)
+	if p.rotted {
+		p.mend(members)
+	}
 	p.audit(members)
 	p.Await("trimming to catch up", trimRounds, func() bool {
 		return p.converged(members) && !slices.ContainsFunc(members, func(m *sim.Member) bool {

@@ -40,6 +40,10 @@ func TestSchedulesOfDictionaries(t *testing.T) {
 	playMany(t, schedule.Dictionaries, (*schedules+2)/3, schedule.NewDictionary, schedule.StateDelta, schedule.FullResync)
 }
 
+func TestSchedulesOfRottingDisks(t *testing.T) {
+	playMany(t, schedule.Rotting, (*schedules+1)/2, schedule.Damaged, schedule.RangeRepair)
+}
+
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {
 	test := t.Name()
 	t.Setenv("GODEBUG", "tracebacklabels=1")          // so that a panic in any goroutine names its seed

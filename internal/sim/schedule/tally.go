@@ -33,10 +33,15 @@ const (
 	// Only the schedules of Dictionaries reach this.
 	NewDictionary Path = "runs that came to use a second dictionary"
 
+	// Only Rotting schedules reach these.
+	Damaged      Path = "requests refused as damaged"
+	RangeRepair  Path = "parts of damaged ranges repaired"
+	LossAccepted Path = "schedules that ended with no good copy of some keys"
+
 	slowestConvergence Path = "rounds to converge, at most"
 )
 
-// Paths lists them all.
+// Paths are taken by Random schedules.
 var Paths = []Path{
 	Replay, StateDelta, FullResync, Resume, StageAcrossRestart, Spool, Expiry, PendingRemoval, SessionLost,
 	OutcomeUnknown, Retry, DiskFull, DiskFailure, Join, DrainedRemoval, ForcedRemoval,
@@ -58,7 +63,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()
@@ -85,6 +90,7 @@ func (p *play) countRepairs() {
 		if d := n.Replica().Dictionaries().InUse(); d != nil && d.Generation > 1 {
 			p.reached[NewDictionary]++
 		}
+		p.reached[RangeRepair] += int(s.Damage.RepairedParts)
 		p.reached[Spool] += int(s.Repair.SpooledEdits)
 	}
 }

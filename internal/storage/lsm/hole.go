@@ -96,11 +96,12 @@ func (t *Tree) Holes() []Hole {
 }
 
 // AddHole makes a hole of keys that the caller has its own reason to doubt. The next flush makes it durable.
-func (t *Tree) AddHole(h Hole) {
+func (t *Tree) AddHole(h Hole, cause error) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	t.damage = t.damage.clone()
 	t.damage.add(h)
+	t.mu.Unlock()
+	t.tell(cause)
 }
 
 // Spoil makes a hole of one key, whose value the caller or its Fold cannot make sense of.
@@ -108,8 +109,7 @@ func (t *Tree) Spoil(key []byte, cause error) *HoleError {
 	s := only(bytes.Clone(key))
 	h := Hole{From: s.from, To: s.to}
 	if firstHole(t.Holes(), s) == nil {
-		t.AddHole(h)
-		t.tell(fmt.Errorf("%q: %w", key, cause))
+		t.AddHole(h, fmt.Errorf("%q: %w", key, cause))
 	}
 	return &HoleError{h}
 }

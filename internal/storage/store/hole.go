@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -88,11 +89,11 @@ func (holes Holes) Records() (found []Hole) {
 // Ranges returns the keys of Records as ranges that do not touch, in order.
 func (holes Holes) Ranges() (ranges []Range) {
 	records := holes.Records()
-	slices.SortFunc(records, func(a, b Hole) int { return bytes.Compare([]byte(a.From), []byte(b.From)) })
+	slices.SortFunc(records, func(a, b Hole) int { return strings.Compare(a.From, b.From) })
 	for _, h := range records {
 		if last := len(ranges) - 1; last < 0 || ranges[last].To != "" && ranges[last].To < h.From {
 			ranges = append(ranges, h.Range)
-		} else if h.To == "" || ranges[last].Holds(h.To) {
+		} else if h.To == "" || !ranges[last].Holds(h.To) {
 			ranges[last].To = h.To
 		}
 	}

@@ -111,7 +111,7 @@ func (s *Store) mendSide(side byte, from, to []byte) error {
 	}
 	first, end := later(mirror(from), []byte{other, tablePending}), earlier(mirror(to), []byte{other, tablePending + 1})
 	if bytes.Compare(first, end) < 0 && overlap(holes, first, end) {
-		s.tree.AddHole(Hole{}.inTree())
+		s.tree.AddHole(Hole{}.inTree(), errors.New("both copies of some pending removals may be lost"))
 	}
 	_, err = s.tree.Mend(from, to, entries, known)
 	return err

@@ -1,0 +1,171 @@
+package schedule
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// mendRounds is how long repairs may take once all are level and have found their damage.
+const mendRounds = 15
+
+// Rotting returns the schedule of a seed, with disks that break their word beside its other faults.
+func Rotting(seed uint64) *Schedule {
+	p := planner{Schedule: Random(seed), Rand: rand.New(rand.NewPCG(seed, 4))}
+	p.Config.ScrubInterval = oneOf(p.Rand, 2*time.Second, 8*time.Second, time.Hour)
+	p.Load.Noise, p.Load.Keys = oneOf(p.Rand, 400, 1200, 3000), oneOf(p.Rand, 16, 40) // so that a table has several blocks
+	victims := []who{p.anyone()}
+	for range p.IntN(2 * p.Config.Members) {
+		victims = append(victims, p.anyone())
+	}
+	for range 2 + p.IntN(10) {
+		fault := oneOf(p.Rand, (*planner).spoil, (*planner).spoil, (*planner).spoil, (*planner).stray, (*planner).hang, (*planner).startFull)
+		fault(&p, p.between(time.Second, p.Length), oneOf(p.Rand, victims...))
+	}
+	return p.Schedule
+}
+
+func (p *planner) aPath() string {
+	return oneOf(p.Rand, "", "", ".sst", ".sst", ".sst", "/store/", "MANIFEST", "/stage/", "/snapshots/", ".json")
+}
+
+// mayRot leaves out what would lose the member's disk altogether, which other faults do:
+// one of the two manifests, and the first member's word that its disk is to be trusted.
+func (d *depot) mayRot(path string) bool {
+	isCopy := strings.Contains(path, "MANIFEST.copy")
+	switch {
+	case strings.Contains(path, "/"+replica.LogDir+"/"):
+		return false
+	case strings.Contains(path, "/"+replica.StoreDir+"/MANIFEST"):
+		return isCopy == (d.ID%2 == 0)
+	}
+	return d.ID > 1 || !strings.Contains(path, "standing")
+}
+
+// aPlace picks a byte of some file whose path contains text, the larger files more often.
+func (d *depot) aPlace(text string) (path string, offset int64) {
+	files := slices.DeleteFunc(d.Disk.Files(text), func(f sim.File) bool { return !d.mayRot(f.Path) })
+	if len(files) == 0 {
+		return "", 0
+	}
+	f := files[d.play.rand.IntN(1+d.play.rand.IntN(len(files)))]
+	d.noteRot(strings.Contains(f.Path, "standing"))
+	return f.Path, d.play.rand.Int64N(f.Size)
+}
+
+func (d *depot) noteRot(ofStanding bool) {
+	d.play.mu.Lock()
+	defer d.play.mu.Unlock()
+	d.rots, d.play.rotted = d.rots+1, true
+	d.doubtful = d.doubtful || ofStanding
+}
+
+// mayHaveForgotten reports whether both copies of a run or a receipt may be lost. It needs play.mu.
+func (d *depot) mayHaveForgotten() bool { return d.rots >= 2 }
+
+func (p *planner) spoil(at time.Duration, w who) {
+	text, how, spoil := p.aPath(), "flip a bit", (*sim.Disk).Flip
+	if p.IntN(3) == 0 {
+		how, spoil = "lose a sector", (*sim.Disk).Unreadable
+	}
+	p.add(at, func(s *play) {
+		path, offset := s.depots[w].aPlace(text)
+		s.Note("that is %s at %d", path, offset)
+		spoil(s.Members[w].Disk, path, offset)
+	}, "%s at %s, in a file with %q", how, w, text)
+}
+
+func (p *planner) stray(at time.Duration, w who) {
+	text, n, misdirected := p.aPath(), 1+p.IntN(4), p.IntN(2) == 0
+	p.add(at, func(s *play) {
+		d := s.depots[w]
+		chosen := sim.Nth(n, func(op sim.Op) bool { return sim.On("write", text)(op) && d.mayRot(op.Path) })
+		if d.noteRot(d.ID > 1 && strings.Contains("standing.json", text)); misdirected {
+			path, offset := d.aPlace("")
+			d.Disk.MisdirectWriteAt(chosen, path, offset)
+		} else {
+			d.Disk.LoseWriteAt(chosen)
+		}
+	}, "make write %d on %q at %s go astray (into another file: %t)", n, text, w, misdirected)
+}
+
+// These two end by timers of their own, since a start or a stop may be waiting for them.
+
+func (p *planner) hang(at time.Duration, w who) {
+	text, lasting := oneOf(p.Rand, "", "/log/", ".sst", "MANIFEST", "/stage/", "standing"), p.lasting()
+	p.add(at, func(s *play) { time.AfterFunc(lasting, s.Members[w].Disk.HangSyncs(text)) }, "hang the syncs of %q at %s for %v", text, w, lasting)
+}
+
+func (p *planner) startFull(at time.Duration, w who) {
+	keep, lasting := p.keep(), p.lasting()
+	p.add(at, func(s *play) {
+		d := s.depots[w]
+		d.cutPower(keep, 0)
+		d.Disk.SetCapacity(d.Disk.Used())
+		time.AfterFunc(lasting, func() { d.Disk.SetCapacity(sim.Roomy) })
+		d.mustStart(true)
+	}, "start %s again on a disk that stays full for %v", w, lasting)
+}
+
+// watchGoodCopies notes, for each key, what a member whose disk has kept its word has shown while its copy was sound.
+func (p *play) watchGoodCopies() {
+	for _, d := range p.depots {
+		if !p.rotted || !d.Up() || d.rots > 0 {
+			continue
+		}
+		p.mu.Lock()
+		kept := d.kept.Clone()
+		p.mu.Unlock()
+		damaged := d.Node().Damaged()
+		for i := range p.schedule.Load.Keys {
+			if key := keyName(i); !holds(damaged, key) {
+				d.goodCopy[key] = kept
+			}
+		}
+	}
+}
+
+func holds(ranges []store.Range, key string) bool {
+	return slices.ContainsFunc(ranges, func(r store.Range) bool { return r.Holds(key) })
+}
+
+// mend has every member look for damage, and demands that all of it is repaired. The operator accepts
+// a loss only where every member has a hole. Even there, all that had a good copy must survive.
+func (p *play) mend(members []*sim.Member) {
+	for _, m := range members {
+		m.Node().Scrub()
+	}
+	p.Await("the scrubs to end", mendRounds, func() bool {
+		return !slices.ContainsFunc(members, func(m *sim.Member) bool { return m.Status().Scrub.Running })
+	})
+	first := members[0].Node()
+	alike := func() bool {
+		return !slices.ContainsFunc(members, func(m *sim.Member) bool { return !slices.Equal(m.Node().Damaged(), first.Damaged()) })
+	}
+	if p.Await("all that has a good copy to be repaired", mendRounds, alike); len(first.Damaged()) == 0 {
+		return
+	}
+	p.count(LossAccepted)
+	lost, err := first.AcceptLoss(context.Background())
+	p.Must(err)
+	for i := range p.schedule.Load.Keys {
+		var good []causal.Clock
+		for _, m := range members {
+			if d := p.depots[m.ID-1]; d.rots == 0 {
+				good = append(good, d.goodCopy[keyName(i)])
+			}
+		}
+		if holds(lost, keyName(i)) {
+			p.oracle.AcceptLoss(keyName(i), good)
+		}
+	}
+	p.Await("the others to copy the result", mendRounds, alike)
+	p.Converge(members...)
+}
