@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -183,7 +184,7 @@ func (p *Repair) rewrite(b *store.Batch) error {
 			continue
 		}
 		record := causal.Remnant{Record: left[key], Exact: exact}.Join(causal.Remnant{Record: sent, Exact: p.exact})
-		if record = record.After(p.removed[key]); p.Ask.Remnants {
+		if record = record.After(p.removed[key]); p.Ask.Remnants && !document.IsKey(key) { // whose ancestors may only have been cut
 			record = withoutAncestors(record)
 		}
 		b.Put(key, record)

@@ -46,6 +46,7 @@ func (t *Tree) Scrub(s *Scrub, bytesMax int64) (read int64, err error) {
 			s.Table, s.Offset = id, 0
 		}
 		f := v.files[id]
+		f.Uncache(s.Offset, bytesMax) // or a good copy in memory would hide a bad one on the disk
 		for b := range f.Blocks(s.Offset) {
 			if read >= bytesMax {
 				return read, nil

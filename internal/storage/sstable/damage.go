@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // A Block is where some of a table's entries are, and the keys that they lie among.
@@ -47,6 +48,13 @@ func (t *Table) blame(offset int64, err error) error {
 		return &BlockError{b, err}
 	}
 	return err
+}
+
+// Uncache makes the next reads of some bytes go to the disk, where the system allows that.
+func (t *Table) Uncache(offset, length int64) {
+	if f, can := t.file.(vfs.Uncacher); can {
+		f.Uncache(offset, length)
+	}
 }
 
 // ReadBlock returns a block as it is stored, once it has been checked. It uses buf if that is large enough.

@@ -11,3 +11,7 @@ func blockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Frsize) }
 func (f osFile) Preallocate(offset, length int64) error {
 	return os.NewSyscallError("fallocate", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length))
 }
+
+func (f osFile) Uncache(offset, length int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED) // it is only advice
+}

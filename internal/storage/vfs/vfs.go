@@ -58,6 +58,11 @@ type File interface {
 	Preallocate(offset, length int64) error
 }
 
+// An Uncacher is a File that can drop some of its clean pages from the system's cache.
+type Uncacher interface {
+	Uncache(offset, length int64)
+}
+
 // DiskUsage is the size of a disk, and what this process may still use of it.
 type DiskUsage struct {
 	AvailBytes, TotalBytes uint64
