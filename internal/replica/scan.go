@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"depotledger.example/depot/internal/document"
-
 	"depotledger.example/depot/internal/storage/store"
 )
 

@@ -125,6 +125,11 @@ type stateFile struct {
 	State    json.RawMessage `json:"state"`
 }
 
+// checksum covers the format too, so that a damaged number is not taken for another version's.
+func checksum(format int, state []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(fmt.Append(nil, format)), crc32.IEEETable, state)
+}
+
 // Save atomically replaces path with state, as checksummed JSON.
 func Save(files vfs.FS, path string, state any) error { return SaveAs(files, path, firstFormat, state) }
 
@@ -143,7 +148,7 @@ func Encode(format int, state any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(stateFile{format, crc32.ChecksumIEEE(body), body})
+	return json.Marshal(stateFile{format, checksum(format, body), body})
 }
 
 // Load reads what Save wrote.
@@ -160,7 +165,9 @@ func LoadUpTo(files vfs.FS, path string, format int, state any) error {
 		return err
 	}
 	var f stateFile
-	if json.Unmarshal(data, &f) != nil || f.Checksum != crc32.ChecksumIEEE(f.State) {
+	if err := json.Unmarshal(data, &f); err == nil && len(f.State) > 0 && f.Checksum == crc32.ChecksumIEEE(f.State) {
+		return fmt.Errorf("%s has the format of an earlier version, which this one does not read", path)
+	} else if err != nil || f.Checksum != checksum(f.Format, f.State) {
 		return fmt.Errorf("%s: %w", path, ErrDamaged)
 	}
 	if f.Format < firstFormat || f.Format > format {
