@@ -16,7 +16,7 @@ import (
 )
 
 // DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
-const DefaultRepairRate = 7600 << 10
+const DefaultRepairRate = 9 << 20
 
 // DefaultScrubInterval finds damage well within a week, though a pass is slow or is put off.
 const DefaultScrubInterval = 24 * time.Hour
@@ -28,7 +28,7 @@ type Options struct {
 	PeerListen string // by default, the member's declared address
 
 	GossipInterval, Retention time.Duration
-	Linger                    time.Duration // zero chooses by cluster size
+	Linger                    time.Duration // zero chooses by the rate of edits
 	LogLimit, Memory          int64
 	RepairRate                int64         // bytes a second; zero means DefaultRepairRate
 	ScrubInterval             time.Duration // between two scrubs; zero means DefaultScrubInterval

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/roster"
 )
 
 // ErrStaging says that edits are not being delivered, because a state delta is
@@ -39,8 +37,8 @@ func (a arrival) detached() arrival {
 type Tally struct {
 	Delivered  int // including those parked earlier
 	Duplicates int
-	// Oldest and Newest span the origins' times of those delivered.
-	Oldest, Newest int64
+	// Oldest is the earliest of their origins' times among those delivered.
+	Oldest int64
 }
 
 // Deliver applies encoded batches from a peer, in order, and keeps their bytes.
@@ -102,12 +100,6 @@ func (r *Replica) Waits() (waits []Wait) {
 	return waits
 }
 
-// LastMade returns when the last edit that Deliver applied of a member was made, by
-// that member's wall clock. It is a hint: two members may share one answer.
-func (r *Replica) LastMade(m causal.MemberID) time.Time {
-	return time.UnixMilli(r.lastMade[m%roster.MembersMax].Load())
-}
-
 // A delivery cuts one call's batches into groups. After an error it does nothing.
 type delivery struct {
 	Tally
@@ -135,8 +127,6 @@ func (d *delivery) deliver(a arrival) bool {
 	if d.Delivered == 0 || a.Time < d.Oldest {
 		d.Oldest = a.Time
 	}
-	d.r.lastMade[a.First.Origin.Member()%roster.MembersMax].Store(a.Time)
-	d.Newest = max(d.Newest, a.Time)
 	d.Delivered += len(a.Edits)
 	return true
 }

@@ -93,7 +93,6 @@ type Replica struct {
 	progressed  signal.Broadcast
 	landings    atomic.Uint64 // odd while a transfer lands
 	touched     [touchedSlots]atomic.Uint64
-	lastMade    [roster.MembersMax]atomic.Int64 // see LastMade
 	recent      recentReads
 	receipts    atomic.Pointer[receiptIndex] // replaced, and added to, only with the turn
 	documents   documents

@@ -1,20 +1,13 @@
-// Package replication brings every member's edits to this replica, and this
-// replica's to every member. There are three ways, from the cheapest:
-//
-//   - Push (link.go, feed.go). Each member's edits come from one upstream
-//     neighbour, as soon as that neighbour has them.
-//   - Replay (replay.go, replayer.go). Neighbours tell each other their clocks
-//     every round. A node that stays behind asks one of them for the gap, from its log.
-//   - State delta (transfer.go, lend.go, lease.go). When no log holds the gap,
-//     a peer sends the records that changed.
-//
-// Push is only for speed: the other two converge without it. repair.go chooses
-// between them. Links also carry the reports that move the watermark.
+// Package replication brings every member's edits to this replica, and this replica's
+// to every member. It is the concurrent shell around package protocol, which makes the
+// decisions: it owns the sockets and the timers, turns what happens into events, and
+// hands the work to packages stream and delta.
 package replication
 
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -23,7 +16,8 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/replication/progress"
+	"depotledger.example/depot/internal/replication/delta"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/replication/transport"
@@ -40,7 +34,7 @@ type Options struct {
 	Logger   *slog.Logger
 
 	Round, Retention time.Duration
-	// Linger is how long a busy link gathers edits. Zero chooses by cluster size.
+	// Linger is how long a busy link gathers edits. Zero chooses by the rate of edits.
 	Linger time.Duration
 	// RepairRate bounds the bytes a second that go to replays and state deltas.
 	RepairRate int64
@@ -57,10 +51,9 @@ type Options struct {
 
 // Counters count what gossip has done. They only rise.
 type Counters struct {
-	Rounds, Delivered, Duplicates                      atomic.Uint64
-	Replays, ReplayEdits, ReplayBytes, LogEditsRead    atomic.Uint64
-	StateDeltas, FullResyncs, Resumes, DeltaBytes      atomic.Uint64
-	RecordsReceived, RecordsRead, RecordsSent, Spooled atomic.Uint64
+	Rounds, Delivered, Duplicates                   atomic.Uint64
+	Replays, ReplayEdits, ReplayBytes, LogEditsRead atomic.Uint64
+	delta.Counters
 }
 
 // A Gossip is one member's part in replication.
@@ -70,71 +63,64 @@ type Gossip struct {
 	Greeting *standing.Greeting
 
 	self    causal.MemberID
+	began   time.Time
 	ctx     context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	connector  *transport.Connector
-	toRepair   signal.Nudge
-	toTell     signal.Nudge // starts a round early
-	lender     lender
-	replaying  chan struct{} // a place for each replay being served
-	pace       *pacer
-	ticks      ticks
-	lag        atomic.Int64 // the worst in this round, in milliseconds
-	ready      atomic.Bool
-	pushedLive atomic.Bool // in this round
+	connector *transport.Connector
+	toTell    signal.Nudge // starts a round early
+	bandwidth *budget.Bandwidth
+	sender    *delta.Sender
+	receiver  *delta.Receiver
+	lag       atomic.Int64 // the worst in this round, in milliseconds
+	ready     atomic.Bool
 
+	// mu guards the rest. No I/O is done under it.
 	mu       sync.Mutex
-	roster   *roster.Roster
-	conns    map[*transport.Conn]bool // links, replays and transfers
-	links    map[causal.MemberID]*link
-	routes   *transport.Routes
+	core     *protocol.Core
 	tracker  *stability.Tracker
+	standing protocol.Standing // as the core was last told
+	roster   *roster.Roster
+	conns    map[*transport.Conn]bool // links and all other calls
+	links    map[causal.MemberID]*link
 	dialer   dialer
-	state    state
-	rounds   roundState
-	waits    []replica.Wait // as of the last look at the links
-	loans    map[causal.MemberID]loan
-	senders  *progress.Senders
-	watchdog *watchdog // of the state delta that is coming
-	favoured *replayer // the one replay being served that may go past its share
+	trust    trust
+	rounds   lastRound
 }
 
 // Start begins replicating, and takes peers' calls on ln until Close.
 func Start(opts Options, ln net.Listener) *Gossip {
 	g := &Gossip{
-		Options:   opts,
-		self:      opts.Replica.Origin().Member(),
-		ticks:     ticks{began: time.Now()},
-		senders:   progress.NewSenders(opts.Round, opts.RepairRate),
-		toRepair:  signal.NewNudge(),
-		toTell:    signal.NewNudge(),
-		replaying: make(chan struct{}, replaysMax),
-		pace:      newPacer(opts.RepairRate),
-		conns:     map[*transport.Conn]bool{},
-		links:     map[causal.MemberID]*link{},
-		loans:     map[causal.MemberID]loan{},
-		dialer:    dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
-		rounds:    roundState{watermarkMoved: time.Now()},
+		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(),
+		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate),
+		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
+		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
+		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
+		rounds: lastRound{watermarkMoved: time.Now()},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
-	g.connector = transport.NewConnector(opts.Endpoint, g.locate)
-	g.routes = transport.NewRoutes(g.self, g.routeChanged)
-	g.tracker = stability.NewTracker(g.self, opts.Round, opts.Retention, opts.Standing.Get().Stability)
-	g.lender.recover(g)
-	g.removeSpool() // which a crash may have left
-	g.state = state{joining: true, idle: 1, spare: 1, transferring: g.Replica.Stage() != nil, blank: len(g.Replica.Clock()) == 0}
-	g.setRoster(g.Replica.Roster())
-	g.Greeting = standing.NewGreeting(g.ctx, g.dialer.neighbours)
-	g.chooseLinger(0)
-	g.review()
-
+	g.connector = transport.NewConnector(g.Endpoint, g.locate)
+	deltas := delta.Options{
+		Replica: g.Replica, Counters: &g.Counters.Counters, Logger: g.Logger, Budget: g.Budget, Bandwidth: g.bandwidth,
+		Round: g.Round, Retention: g.Retention, Timeout: g.Endpoint.Timeout, Rate: g.RepairRate, Go: g.workers.Go,
+	}
+	g.sender, g.receiver = delta.NewSender(deltas), delta.NewReceiver(deltas, deltaHost{g})
+	tuning := protocol.DefaultTuning(g.Round, g.Endpoint.Timeout)
+	if g.Linger > 0 {
+		tuning.LingerMin, tuning.LingerMax = g.Linger, g.Linger
+	}
+	g.tracker = stability.NewTracker(g.self, g.Round, g.Retention, g.Standing.Get().Stability)
+	g.core = protocol.New(protocol.Config{
+		Tuning: tuning, Self: g.self, Replica: g.Replica, Tracker: g.tracker, Seed: rand.Uint64(), Staged: g.Replica.Stage() != nil,
+	})
+	g.change(func() {
+		g.setRoster(g.Replica.Roster())
+		g.Greeting = standing.NewGreeting(g.ctx, g.core.Neighbours())
+	})
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
-	g.workers.Go(g.keepLinks)
-	g.workers.Go(g.keepBypassing)
-	g.workers.Go(g.keepRepairing)
+	g.workers.Go(g.keepTicking)
 	return g
 }
 
@@ -144,102 +130,46 @@ func (g *Gossip) Close() {
 	g.workers.Wait()
 }
 
-// answer serves one call from a peer.
-func (g *Gossip) answer(conn *transport.Conn) {
-	if g.Replica.Roster().Removed(conn.Peer) {
-		g.turnAway(conn)
-		return
+// step passes an event to the core, and does what that decides.
+func (g *Gossip) step(e protocol.Event) { g.change(func() { g.core.Step(time.Now(), e) }) }
+
+// change calls alter with mu held, and then does what the core has decided.
+func (g *Gossip) change(alter func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	alter()
+	for g.carryOut(g.core.Ready()); g.reviewStanding(); {
+		g.core.Step(time.Now(), g.standing)
+		g.carryOut(g.core.Ready())
 	}
-	defer g.track(g.ctx, conn)()
-	kind, payload, err := receive(conn, frameBytesMax)
-	switch {
-	case err != nil:
-	case g.Replica.Roster().Removed(conn.Peer):
-		err = g.refuseRemoved(conn)
-	case g.removed() && !g.servesRetired(conn.Peer, kind):
-		err = refusedRetired.send(conn)
-	default:
-		err = g.serve(conn, kind, payload)
-	}
-	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "kind", kind, "error", err)
 }
 
-func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
-	switch kind {
-	case kindLink:
-		return g.acceptLink(conn, request)
-	case kindRetiredLink:
-		if g.Standing.Get().Stale != "" {
-			return refusedStale.send(conn)
+// carryOut needs mu, so whatever waits is left to other goroutines.
+func (g *Gossip) carryOut(r protocol.Ready) {
+	if r.Refuse != nil {
+		g.refuse(r.Refuse)
+	}
+	if r.RaiseWatermark != nil {
+		g.rounds.raised = r.RaiseWatermark
+	}
+	for _, peer := range r.Send {
+		g.links[peer].toSend.Send()
+	}
+	for _, peer := range r.Close {
+		g.links[peer].conn.Close()
+	}
+	if len(r.Dial) > 0 && g.callsIn() {
+		for _, peer := range r.Dial {
+			g.dial(peer)
 		}
-		return g.acceptLink(conn, request)
-	case kindReplay:
-		return g.serveReplay(conn, request)
-	case kindRange:
-		return rangePeers{g}.serve(conn, request)
-	case kindTransfer, kindResync:
-		return g.serveTransfer(conn, string(request), kind == kindResync)
 	}
-	return unexpected(kind)
+	if start := r.StartDelta; start != nil && g.ctx.Err() == nil {
+		g.workers.Go(func() { g.receiver.Receive(g.ctx, *start) })
+	}
+	g.Counters.Replays.Add(uint64(r.Replays))
 }
 
-// call connects to a member, and sends it a request. hangUp must be called.
-func (g *Gossip) call(ctx context.Context, to causal.MemberID, kind byte, request func() []byte) (conn *transport.Conn, hangUp func(), err error) {
-	connect := g.connector.Call
-	if kind == kindLink || kind == kindRetiredLink {
-		connect = g.connector.Dial
-	}
-	if conn, err = connect(ctx, to); err != nil {
-		return nil, nil, err
-	}
-	hangUp = g.track(ctx, conn)
-	if err := conn.Send(kind, request()); err != nil {
-		hangUp()
-		return nil, nil, err
-	}
-	return conn, hangUp, nil
-}
-
-// locate finds a member in the roster, or else by its link. An empty disk knows
-// only the members that it was issued with, and those may all have left.
-func (g *Gossip) locate(id causal.MemberID) (roster.Member, bool) {
-	if member, known := g.Replica.Roster().Member(id); known {
-		return member, true
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if l := g.links[id]; l != nil && l.address != "" {
-		return roster.Member{ID: id, Address: l.address}, true
-	}
-	return roster.Member{}, false
-}
-
-// track is closeWith, and also closes conn if its peer is removed.
-func (g *Gossip) track(ctx context.Context, conn *transport.Conn) (hangUp func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.conns[conn] = true; g.roster.Removed(conn.Peer) { // since the call began
-		conn.Close()
-	}
-	closeConn := closeWith(ctx, conn)
-	return func() {
-		closeConn()
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		delete(g.conns, conn)
-	}
-}
-
-// closeWith closes conn when ctx ends, or when the returned function is called.
-func closeWith(ctx context.Context, conn *transport.Conn) func() {
-	stop := context.AfterFunc(ctx, conn.Close)
-	return func() {
-		stop()
-		conn.Close()
-	}
-}
-
-// deliver hands the batches in an edits frame to the replica.
+// deliver hands a frame's batches to the replica.
 func (g *Gossip) deliver(batches [][]byte) (replica.Tally, error) {
 	tally, err := g.Replica.Deliver(g.ctx, batches)
 	g.Counters.Delivered.Add(uint64(tally.Delivered))

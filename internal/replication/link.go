@@ -3,148 +3,102 @@ package replication
 import (
 	"context"
 	"errors"
-	"iter"
-	"slices"
-	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/frame"
-	"depotledger.example/depot/internal/replication/stability"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
 )
 
-// A link is a lasting connection to a neighbour. One goroutine reads it and one
-// writes it. What it owes the peer is kept as sets of things that changed, so a
-// slow link merges its backlog and never grows one.
+var errReplaced = errors.New("a newer link has taken its place")
+
+// A link is a lasting connection to a peer. One goroutine reads it, one writes its messages
+// and its live lane, and a third serves its catch-up lane while the peer subscribes to that.
 type link struct {
-	peer   causal.MemberID
+	g      *Gossip
 	conn   *transport.Conn
-	dialer causal.MemberID
-	opened time.Time
 	toSend signal.Nudge
 	// address is where the peer said it can be called, if it made this call.
 	address string
-	// The writer owns one, and the reader the other.
-	clocksSent, clocksHeard causal.Abridger
-	decoder                 frame.Decoder // the reader's
-	batches                 atomic.Uint64 // heard since noteSteady
 
-	// All below is guarded by Gossip.mu.
-
-	// What the peer has said. Its clock and watermark are kept only where they
-	// were beyond this member's clock.
-	mood             mood
-	spare            uint64
-	ahead, watermark causal.Clock
-	firstClock       causal.Clock // ahead, as of its first news
-	replayFailed     time.Time
-	quiet, steady    bool
-	queue            queueDelay
-	lag              lag
-	pull             pull
-
-	// What the peer wants: each member it subscribes to, with the report it has.
-	subscribers map[causal.MemberID]stability.Stamp
-	orders      orders // changes to that, not yet passed to the feed
-
-	// What the peer has been told, and what it is owed.
-	told       map[causal.MemberID]int // distances
-	subscribed map[causal.MemberID]bool
-	// unsettled are members whose distance or upstream may have changed. True
-	// means: subscribe again, from the clock as it is then.
-	unsettled    map[causal.MemberID]bool
-	reports      map[causal.MemberID]bool
-	owed         news
-	moodTold     mood
-	reportsReady bool
-
-	reportsSent, reportsHeard stability.Series
-}
-
-func newLink(conn *transport.Conn, dialer causal.MemberID) *link {
-	return &link{
-		peer: conn.Peer, conn: conn, dialer: dialer, opened: time.Now(), toSend: signal.NewNudge(),
-		ahead: causal.Clock{}, watermark: causal.Clock{},
-		subscribers: map[causal.MemberID]stability.Stamp{},
-		told:        map[causal.MemberID]int{},
-		subscribed:  map[causal.MemberID]bool{},
-		unsettled:   map[causal.MemberID]bool{},
-		reports:     map[causal.MemberID]bool{},
-	}
-}
-
-func (l *link) olderThan(d time.Duration) bool { return time.Since(l.opened) > d }
-
-// reconsider makes the link check its routes and subscriptions for some members.
-func (l *link) reconsider(members iter.Seq[causal.MemberID], resubscribe bool) {
-	for m := range members {
-		l.unsettled[m] = l.unsettled[m] || resubscribe
-	}
-	l.toSend.Send()
-}
-
-// owe adds a round's changes to what the peer is owed.
-func (l *link) owe(clock, watermark []causal.Dot) {
-	l.owed = news{round: true, tooFar: l.owed.tooFar, clock: joined(l.owed.clock, clock), watermark: joined(l.owed.watermark, watermark)}
-	l.reportsReady = true
-	l.toSend.Send()
-}
-
-func joined(backlog, entries []causal.Dot) []causal.Dot {
-	if len(backlog) == 0 {
-		return entries
-	}
-	c := causal.Clock{}
-	for _, d := range slices.Concat(backlog, entries) {
-		c.Raise(d)
-	}
-	return c.Dots()
-}
-
-func (g *Gossip) routeChanged(member causal.MemberID) {
-	for _, l := range g.links {
-		l.reconsider(only(member), false)
-	}
-}
-
-func only(m causal.MemberID) iter.Seq[causal.MemberID] {
-	return func(yield func(causal.MemberID) bool) { yield(m) }
+	// The reader's.
+	clocks        causal.Abridger
+	live, catchUp frame.Decoder
+	catchUpID     uint64
 }
 
 // runLink carries a link until it fails.
-func (g *Gossip) runLink(l *link) error {
-	if !g.addLink(l) {
-		return refusedBusy
+func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string) error {
+	clock, err := g.Replica.DurableClock(g.ctx)
+	if err != nil {
+		return err
 	}
-	defer g.dropLink(l)
-	defer g.connector.Link(l.conn)()
+	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address}
+	if !l.open(dialed, clock) {
+		return wire.RefusedBusy
+	}
+	defer l.do(func() {
+		delete(g.links, conn.Peer)
+		g.core.Step(time.Now(), protocol.LinkDown{Peer: conn.Peer})
+	})
+	defer g.connector.Link(conn)()
 	ctx, cancel := context.WithCancel(g.ctx)
 	written := make(chan error, 1)
-	go func() {
-		defer l.conn.Close()
-		written <- g.writeLink(ctx, l)
-	}()
-	err := g.readLink(l)
+	go func() { written <- l.write(ctx) }()
+	err = l.read()
 	cancel()
-	l.conn.Close()
+	conn.Close()
 	return errors.Join(err, <-written)
 }
 
-func (g *Gossip) readLink(l *link) error {
+// open makes l the link to its peer, unless it is one too many.
+func (l *link) open(dialed bool, clock causal.Clock) (admitted bool) {
+	g, peer := l.g, l.conn.Peer
+	g.change(func() {
+		if admitted = g.core.Admits(time.Now(), peer, dialed); admitted {
+			if old := g.links[peer]; old != nil {
+				old.conn.Close()
+			}
+			g.links[peer] = l
+			g.core.Step(time.Now(), protocol.LinkUp{Peer: peer, Dialed: dialed, Clock: clock})
+		}
+	})
+	return admitted
+}
+
+// do is Gossip.change, unless another link has replaced this one.
+func (l *link) do(alter func()) error {
+	err := errReplaced
+	l.g.change(func() {
+		if l.g.links[l.conn.Peer] == l {
+			err = nil
+			alter()
+		}
+	})
+	return err
+}
+
+func (l *link) step(e protocol.Event) error { return l.do(func() { l.g.core.Step(time.Now(), e) }) }
+
+func (l *link) read() error {
 	for {
-		kind, payload, err := receive(l.conn, frameBytesMax)
+		kind, payload, err := wire.Receive(l.conn, wire.FrameBytesMax)
 		switch {
 		case err != nil:
-		case kind == kindEdits:
-			err = g.hearEdits(l, payload)
-		case kind == kindNews:
-			err = g.hearNews(l, payload)
+		case kind == wire.KindMessage:
+			err = l.hearMessage(payload)
+		case kind == wire.KindEdits:
+			err = l.hearLive(payload)
+		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:
+			err = l.hearCatchUp(kind, payload)
 		default:
-			err = unexpected(kind)
+			err = wire.Unexpected(kind)
 		}
 		if err != nil {
 			return err
@@ -152,37 +106,80 @@ func (g *Gossip) readLink(l *link) error {
 	}
 }
 
-func (g *Gossip) hearEdits(l *link, payload []byte) error {
-	batches, err := l.decoder.Batches(payload)
-	if err != nil || g.refuses(l.peer) {
+func (l *link) hearMessage(payload []byte) error {
+	m, err := protocol.ParseMessage(payload, &l.clocks)
+	if err != nil {
 		return err
 	}
-	l.batches.Add(uint64(len(batches)))
+	g, peer := l.g, l.conn.Peer
+	return l.do(func() {
+		first := g.core.Peer(peer).Ahead == nil
+		if g.core.Step(time.Now(), protocol.Received{Peer: peer, Message: m}); m.Summary != nil {
+			g.hearClock(g.core.Peer(peer), first, m.Summary.Reported)
+		}
+	})
+}
+
+func (l *link) hearLive(payload []byte) error {
+	batches, err := l.live.Batches(payload)
+	if err != nil {
+		return err
+	}
+	tally, err := l.deliver(batches)
+	if lag := time.Now().UnixMilli() - tally.Oldest; tally.Delivered > 0 && lag > l.g.lag.Load() {
+		l.g.lag.Store(lag)
+	}
+	return errors.Join(err, l.step(protocol.Applied{Peer: l.conn.Peer, Batches: len(batches)}))
+}
+
+func (l *link) hearCatchUp(kind byte, payload []byte) error {
+	g, r := l.g, codec.NewReader(payload)
+	id := r.Uint()
+	if kind == wire.KindEnd {
+		return errors.Join(l.step(protocol.StreamEnded{Peer: l.conn.Peer, ID: id, Refused: r.Bool()}), r.Done())
+	}
+	if id != l.catchUpID {
+		l.catchUp, l.catchUpID = frame.Decoder{}, id
+	}
+	began := time.Now()
+	batches, err := l.catchUp.Batches(r.Rest())
+	if err != nil {
+		return err
+	}
+	applied := protocol.Applied{Peer: l.conn.Peer, ID: id}
+	for _, b := range batches {
+		_, edits, err := causal.BatchSpan(b)
+		if err != nil {
+			return err
+		}
+		applied.Edits += edits
+	}
+	g.Counters.ReplayBytes.Add(uint64(len(payload)))
+	if kind == wire.KindSpool {
+		g.receiver.Spool(batches)
+		return l.step(applied)
+	}
+	tally, err := l.deliver(batches)
+	g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
+	err = errors.Join(err, l.step(applied))
+	// Without a rest this depot's own crews would queue for as long as it was catching up.
+	signal.Sleep(g.ctx, g.Budget.Charge(budget.Repair, time.Since(began)))
+	return err
+}
+
+// deliver fails only for a malformed batch. On any other error the edits are dropped, and a repair brings them again.
+func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
+	g := l.g
+	g.mu.Lock()
+	refused := g.core.Refuses(l.conn.Peer)
+	if g.mu.Unlock(); refused {
+		return replica.Tally{}, nil
+	}
 	tally, err := g.deliver(batches)
 	if errors.Is(err, codec.ErrMalformed) {
-		return err
+		return tally, err
+	} else if errors.Is(err, replica.ErrDiskFull) {
+		g.step(protocol.Halt{})
 	}
-	// On any other error the edits are dropped, and repair brings them again.
-	if errors.Is(err, replica.ErrDiskFull) {
-		g.change(func(s *state) { s.stopped = true })
-	}
-	if tally.Delivered > 0 {
-		g.noteLive(tally)
-		if lag := time.Now().UnixMilli() - tally.Oldest; lag > g.lag.Load() {
-			g.lag.Store(lag)
-		}
-	}
-	return nil
-}
-
-// refuses reports whether no edits may pass to or from a peer, because one of
-// the two must first complete a full resync (R11).
-func (g *Gossip) refuses(peer causal.MemberID) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.refusesLocked(peer)
-}
-
-func (g *Gossip) refusesLocked(peer causal.MemberID) bool {
-	return g.state.resync || g.tracker.View(peer).Expired
+	return tally, nil
 }

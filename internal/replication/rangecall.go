@@ -6,6 +6,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/wire"
 )
 
 // RangePeers returns the network as the repair of damaged ranges needs it.
@@ -23,12 +24,12 @@ func (p rangePeers) Linked() (linked []causal.MemberID) {
 }
 
 func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request []byte) ([]byte, error) {
-	conn, hangUp, err := p.g.call(ctx, peer, kindRange, func() []byte { return request })
+	conn, hangUp, err := p.g.call(ctx, peer, wire.KindRange, request)
 	if err != nil {
 		return nil, err
 	}
 	defer hangUp()
-	return expect(conn, kindRange, partBytesMax)
+	return wire.Expect(conn, wire.KindRange, wire.PartBytesMax)
 }
 
 func (p rangePeers) serve(conn *transport.Conn, request []byte) error {
@@ -36,5 +37,5 @@ func (p rangePeers) serve(conn *transport.Conn, request []byte) error {
 	if err != nil {
 		return err
 	}
-	return conn.Send(kindRange, reply)
+	return conn.Send(wire.KindRange, reply)
 }

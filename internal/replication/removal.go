@@ -3,11 +3,13 @@ package replication
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -23,13 +25,13 @@ const (
 func (g *Gossip) turnAway(conn *transport.Conn) {
 	ctx, cancel := context.WithTimeout(g.ctx, g.Endpoint.Timeout)
 	defer cancel()
-	defer closeWith(ctx, conn)()
+	defer conn.CloseWith(ctx)()
 	_, _, _ = conn.Receive(addressBytesMax)
 	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "error", g.refuseRemoved(conn))
 	if g.Replica.Roster().Forced(conn.Peer) {
 		return
 	}
-	if payload, err := expect(conn, kindOwed, dotBytesMax); err == nil {
+	if payload, err := wire.Expect(conn, wire.KindOwed, dotBytesMax); err == nil {
 		g.noteOwed(ctx, conn.Peer, payload)
 	}
 }
@@ -56,9 +58,9 @@ func (g *Gossip) noteOwed(ctx context.Context, peer causal.MemberID, payload []b
 func (g *Gossip) refuseRemoved(conn *transport.Conn) error {
 	members := g.Replica.Roster()
 	if members.Forced(conn.Peer) {
-		return refusedRemoved.send(conn)
+		return wire.RefusedRemoved.Send(conn)
 	}
-	return refusedRemoved.sendWith(conn, g.Replica.ClockOf(members.Removed).Append(nil))
+	return wire.RefusedRemoved.SendWith(conn, g.Replica.ClockOf(members.Removed).Append(nil))
 }
 
 // hearRemoved stops this member's writes for good, and tells the peer if it lacks some of
@@ -85,7 +87,7 @@ func (g *Gossip) hearRemoved(conn *transport.Conn, detail []byte) {
 	}
 	if len(owed) > 0 {
 		// The peer ignores an edit of a member that it does not know to be removed, so each call picks afresh.
-		_ = conn.Send(kindOwed, owed[rand.N(len(owed))].Append(nil))
+		_ = conn.Send(wire.KindOwed, owed[rand.N(len(owed))].Append(nil))
 	}
 }
 
@@ -94,14 +96,14 @@ func (g *Gossip) removed() bool {
 	return g.Standing.Get().Removed || g.Replica.Roster().Removed(g.self)
 }
 
-// callsIn reports whether this member dials in a round. Only a forced removal silences it:
+// callsIn reports whether this member dials now. Only a forced removal silences it:
 // any other may be reopened, or be lost with the disk that took it. It needs mu.
-func (g *Gossip) callsIn(round int) bool {
+func (g *Gossip) callsIn() bool {
 	disk := g.Standing.Get()
 	if disk.Forced || g.roster.Forced(g.self) {
 		return false
 	}
-	return !disk.Removed || disk.Owes || len(g.links) > 0 || round%retiredCallRounds == 0
+	return !disk.Removed || disk.Owes || len(g.links) > 0 || time.Since(g.dialer.calledAt) >= retiredCallRounds*g.Round-g.Round/2
 }
 
 // servesRetired reports whether a removed member takes a call. An empty disk would take its copy
@@ -109,5 +111,5 @@ func (g *Gossip) callsIn(round int) bool {
 func (g *Gossip) servesRetired(peer causal.MemberID, kind byte) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return kind != kindLink && kind != kindRetiredLink && g.links[peer] != nil
+	return kind != wire.KindLink && kind != wire.KindRetiredLink && g.links[peer] != nil
 }

@@ -4,27 +4,45 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
 )
 
-// How long a peer may stay ahead while pushes trickle in; and while they pour
-// in, when a replay would only add to what this member cannot keep up with.
-const slowRounds, swampedRounds = 5, 30
+// lastRound is what the last round found. Gossip.mu guards it.
+type lastRound struct {
+	clock          causal.Clock // durable
+	raised         causal.Clock // the entries by which the watermark can rise
+	stable         uint64       // edits under the watermark
+	watermarkMoved time.Time
+	lag            time.Duration
+}
 
-// roundState is what one round leaves for the next. Gossip.mu guards it.
-type roundState struct {
-	clock, watermark causal.Clock // as last told to the links
-	writers          causal.Clock // the entries that the last round raised, unless all its edits were old
-	ownEdits         uint64       // made here in the last round
-	watermarkMoved   time.Time
-	lag              time.Duration
+func (g *Gossip) keepTicking() {
+	silence := func(peer causal.MemberID) time.Duration { return g.links[peer].conn.Silence() }
+	for next := time.Now(); signal.Sleep(g.ctx, time.Until(next)); {
+		tick := protocol.Tick{Silence: silence}
+		for _, w := range g.Replica.Waits() {
+			tick.Blocked = append(tick.Blocked, protocol.Blocked(w))
+		}
+		g.change(func() {
+			g.core.Step(time.Now(), tick)
+			next = g.core.NextTick()
+		})
+	}
 }
 
 func (g *Gossip) keepRounds() {
+	spare, reviewed := 1.0, time.Now()
 	for due := time.Now().Add(g.Round); ; {
-		if err := g.round(); err != nil {
-			g.change(func(s *state) { s.stopped = true })
+		const reviewMin = time.Second / 2 // the kernel counts in hundredths of a second
+		if since := time.Since(reviewed); since >= reviewMin {
+			spare, reviewed = g.reviewBudget(since), time.Now()
+		}
+		if err := g.round(spare); err != nil {
+			g.step(protocol.Halt{})
 		}
 		g.saveStanding()
 		if !g.toTell.Await(g.ctx, time.Until(due)) {
@@ -37,9 +55,18 @@ func (g *Gossip) keepRounds() {
 	}
 }
 
-// round moves the watermark, tells the neighbours what has changed, and looks
-// for gaps.
-func (g *Gossip) round() error {
+// reviewBudget fits background tasks into what live work leaves of the link and of the cores.
+func (g *Gossip) reviewBudget(since time.Duration) (spare float64) {
+	idle := 1.0
+	if g.Idle != nil {
+		idle = g.Idle()
+	}
+	g.bandwidth.Review(g.Endpoint.Traffic.Sent.Load(), since)
+	return g.Budget.Review(idle, since)
+}
+
+// round gives the core the durable clock, and raises the watermark.
+func (g *Gossip) round(spare float64) error {
 	clock, err := g.Replica.RoutineClock(g.ctx)
 	if err != nil {
 		return err
@@ -49,96 +76,42 @@ func (g *Gossip) round() error {
 	if err != nil {
 		return err
 	}
-	g.lender.expire(g)
-	g.reviewPace()
-	claim, stopped := g.lender.limit(clock), g.Replica.Volume().Full() || g.Replica.Failure() != nil
-
-	g.mu.Lock()
-	g.setRoster(roster)
-	raised, reported := g.tracker.Step(stability.Round{
-		Now: time.Now(), Wall: g.WallClock(), Clock: clock, Claim: claim, Watermark: g.Replica.Watermark(), Waiting: !g.Ready(), Stopped: stopped,
+	g.receiver.Review(deltaHost{g}.ahead())
+	sending := g.sender.Review(deltaHost{g}.asker)
+	round := stability.Round{
+		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(clock), Watermark: g.Replica.Watermark(),
+		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
+	}
+	g.change(func() {
+		g.setRoster(roster)
+		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending})
+		if memory := g.tracker.Memory(); !memory.Equal(g.Standing.Get().Stability) {
+			g.Standing.Change(func(s *standing.Standing) { s.Stability = memory })
+		}
+		r := &g.rounds
+		if round.Watermark.CoversAll(clock) || r.clock != nil && round.Watermark.Total() > r.stable {
+			r.watermarkMoved = time.Now()
+		}
+		r.clock, r.stable, r.lag = clock, round.Watermark.Total(), time.Duration(g.lag.Swap(0))*time.Millisecond
+		g.judgeDisk(clock)
 	})
-	if reported {
-		g.passOn(g.self)
+	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets
+}
+
+// setRoster needs mu.
+func (g *Gossip) setRoster(r *roster.Roster) {
+	if r == g.roster {
+		return
 	}
-	if memory := g.tracker.Memory(); !memory.Equal(g.Standing.Get().Stability) {
-		g.Standing.Change(func(s *standing.Standing) { s.Stability = memory })
+	var ids protocol.Members
+	for _, m := range r.Members() {
+		ids = append(ids, m.ID)
 	}
-	for _, l := range g.links {
-		if !g.state.resync && clock.CoversAll(l.watermark) {
-			raised.Join(l.watermark)
-			l.watermark = causal.Clock{}
+	g.roster = r
+	g.core.Step(time.Now(), ids)
+	for conn := range g.conns {
+		if r.Removed(conn.Peer) {
+			conn.Close()
 		}
 	}
-	g.mu.Unlock()
-
-	err = g.Replica.RaiseWatermark(g.ctx, raised)
-	g.change(func(s *state) {
-		s.stopped = stopped
-		g.tell(clock)
-	})
-	return err
-}
-
-func (g *Gossip) tell(clock causal.Clock) {
-	r, watermark := &g.rounds, g.Replica.Watermark()
-	newEdits, newlyStable := clock.Beyond(r.clock), watermark.Beyond(r.watermark)
-	edits := r.clock.Lacks(newEdits)
-	if len(newlyStable) > 0 && r.watermark != nil || watermark.CoversAll(clock) {
-		r.watermarkMoved = time.Now()
-	}
-	// What a transfer has landed is in no log here, so no push will carry it.
-	jumped := g.state.landed != nil && clock.CoversAll(g.state.landed)
-	if jumped {
-		g.state.landed = nil
-	}
-	clockNews, watermarkNews := newEdits.Dots(), newlyStable.Dots()
-	for _, l := range g.links {
-		l.owe(clockNews, watermarkNews)
-		l.owed.tooFar = l.owed.tooFar || jumped
-		if l.ahead = l.ahead.Beyond(clock); l.lag.judge(l.ahead, clock, r.clock, time.Now().Before(g.state.patientUntil)) {
-			g.toRepair.Send()
-		}
-	}
-	origin := g.Replica.Origin() // once, since a write may renew it
-	r.writers, r.ownEdits = nil, clock[origin]-r.clock[origin]
-	if g.pushedLive.Swap(false) || r.ownEdits > 0 {
-		r.writers = newEdits
-	}
-	r.clock, r.watermark, r.lag = clock, watermark, time.Duration(g.lag.Swap(0))*time.Millisecond
-	g.state.busy = len(newEdits) > 0
-	g.chooseLinger(edits)
-	g.judgeSender()
-	g.judgeDisk(clock)
-	g.judgeJoining(clock)
-}
-
-// lag follows how far a peer is ahead, round by round. Being behind is normal,
-// since edits are always on their way. Staying behind is not.
-type lag struct {
-	overdue   causal.Clock // what to repair, until it is covered
-	lastRound causal.Clock
-	oldest    causal.Clock
-	rounds    int // for which oldest has not been covered
-}
-
-// judge reports whether pushes are failing to bring what the peer has: some
-// origin has stood still for a whole round, or all are too slow.
-func (l *lag) judge(ahead, clock, before causal.Clock, swamped bool) bool {
-	if l.rounds++; clock.CoversAll(l.oldest) {
-		l.oldest, l.rounds = ahead.Clone(), 0
-	}
-	failing := l.rounds >= swampedRounds || l.rounds >= slowRounds && !swamped
-	for origin := range l.lastRound.Beyond(clock) {
-		failing = failing || clock[origin] == before[origin] && !swamped
-	}
-	if l.lastRound = ahead.Clone(); failing {
-		l.callDue(ahead)
-	}
-	return !clock.CoversAll(l.overdue)
-}
-
-// callDue says that pushes will not bring what the peer is ahead by.
-func (l *lag) callDue(ahead causal.Clock) {
-	l.overdue = ahead.Clone()
 }

@@ -3,11 +3,45 @@ package replication
 import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/standing"
 )
 
 // This file brings what peers and clients say to package standing, which decides
-// whether the member answers (R16). All but Distrust need Gossip.mu.
+// whether the member answers (R16). All but Ready, Distrust and saveStanding need Gossip.mu.
+
+// trust is what this run has learned of its disk.
+type trust struct {
+	blank     bool              // it started with no edits at all
+	caughtUp  bool              // it has been stale in this run, and no longer is
+	unvouched []causal.MemberID // whose reports it waits for
+}
+
+// Ready reports whether this member may answer clients about keys.
+func (g *Gossip) Ready() bool { return g.ready.Load() }
+
+// reviewStanding follows every change. It reports whether the core must be told of one.
+func (g *Gossip) reviewStanding() (changed bool) {
+	disk, before := g.Standing.Get(), g.standing
+	g.ready.Store(disk.Whole())
+	g.Greeting.Review(disk)
+	// An empty disk would take a removed member's copy for a current one.
+	g.standing = protocol.Standing{Ready: disk.Whole() && !g.removed(), Refused: disk.NeedsResync()}
+	return g.standing != before
+}
+
+func (g *Gossip) saveStanding() {
+	if err := g.Standing.Save(); err != nil {
+		g.Logger.Debug("cannot save the node's standing yet", "error", err) // each round tries again
+	}
+}
+
+// noteResumed is for proof that this very process has made more than it remembers.
+func (g *Gossip) noteResumed(witness string) {
+	g.Replica.RenewOrigin()
+	g.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone; if it has taken writes since, replicas may differ",
+		"witness", witness, "action", "stop any clone, and run depot verify against the other members")
+}
 
 // Distrust notes that a client has seen more of a run than this disk holds. Unless
 // that loss has been made good, the node stops answering until it has.
@@ -15,11 +49,11 @@ func (g *Gossip) Distrust(seen replica.Session) {
 	if g.AcceptStale || g.Standing.Get().Forgiven(seen.Began) {
 		return
 	}
-	g.change(func(s *state) {
+	g.change(func() {
 		if seen.Origin == g.Replica.Run() {
 			g.noteResumed("a client")
 		}
-		if !s.caughtUp {
+		if !g.trust.caughtUp {
 			g.markStale(standing.ClientSeen)
 		}
 		g.Standing.Change(func(disk *standing.Standing) { disk.Forgive(seen.Began) })
@@ -44,32 +78,41 @@ func (g *Gossip) refuse(lacking causal.Clock) {
 	}
 }
 
-// greet takes in a link's first news: how many edits the peer has heard this member report.
-func (g *Gossip) greet(l *link, clock causal.Clock, reported uint64) {
-	if reported > clock.Total() {
+// hearClock takes in a peer's summary, with how many edits it has heard this member report.
+func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
+	if p.Ahead[g.Replica.Origin()] > 0 {
+		g.noteResumed(g.roster.Name(p.ID))
+	}
+	if len(p.Ahead.OfMember(g.self)) > 0 {
+		g.markStale(standing.PeerAhead) // own edits leave only once they are on this disk, so it has lost some
+	}
+	if !first {
+		return
+	}
+	if reported > g.Replica.Clock().Total() {
 		g.markStale(standing.PeerHeard)
 	}
-	if g.state.blank && !g.AcceptStale && !g.Greeting.Over() && len(l.ahead) > 0 {
-		g.Standing.Change(func(disk *standing.Standing) { disk.Await(l.ahead) })
+	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {
+		g.Standing.Change(func(disk *standing.Standing) { disk.Await(p.Ahead) })
 	}
-	g.Greeting.Heard(l.peer)
+	g.Greeting.Heard(p.ID)
 }
 
 // judgeDisk ends a wait once the durable clock has caught up.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.Standing.Get()
-	if g.state.unvouched = nil; before.Whole() {
+	if g.trust.unvouched = nil; before.Whole() {
 		return
 	}
 	e := standing.Evidence{Clock: clock, Poll: g.tracker.Poll(clock)}
-	for _, l := range g.links {
-		e.LacksOwn = e.LacksOwn || !clock.CoversAll(l.ahead.OfMember(g.self))
+	for p := range g.core.Peers {
+		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}
-	g.state.unvouched = e.Poll.Pending
+	g.trust.unvouched = e.Poll.Pending
 	after := before
 	if after.Review(e); after.Whole() {
 		g.Standing.Change(func(disk *standing.Standing) { disk.Review(e) })
-		g.state.caughtUp = g.state.caughtUp || before.Stale != ""
+		g.trust.caughtUp = g.trust.caughtUp || before.Stale != ""
 		g.toTell.Send() // others may be waiting for its word
 		g.Logger.Info("caught up, and ready")
 	}

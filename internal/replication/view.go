@@ -32,6 +32,25 @@ type View struct {
 	Lag time.Duration
 }
 
+// CatchUp describes a repair in progress.
+type CatchUp struct {
+	Kind  string `json:"kind"` // replay, state_delta or full_resync
+	Peer  string `json:"peer"`
+	Done  uint64 `json:"done"`
+	Total uint64 `json:"total"`
+}
+
+// catchUp returns nil if there is none. It needs mu.
+func (g *Gossip) catchUp() *CatchUp {
+	if p := g.receiver.Progress(); p != nil {
+		return &CatchUp{p.Kind, g.name(p.Sender), p.Done, max(p.Done, p.Total)}
+	}
+	if source, done, total := g.core.Replaying(); source != 0 {
+		return &CatchUp{"replay", g.name(source), done, total}
+	}
+	return nil
+}
+
 // A Peer is another member as seen from here.
 type Peer struct {
 	roster.Member
@@ -45,17 +64,17 @@ func (g *Gossip) View() View {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	v := View{
-		Links: len(g.links), Refused: g.state.resync, CatchUp: g.state.catchUp, NoRoom: g.state.noRoom,
+		Links: len(g.links), Refused: g.standing.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
+		Unsent: g.tracker.Unsent(),
 	}
-	v.Unsent = g.tracker.Unsent()
-	for _, id := range g.state.unvouched {
+	for _, id := range g.trust.unvouched {
 		v.Unvouched = append(v.Unvouched, g.roster.Name(id))
 	}
 	members := g.Replica.Roster().Members()
 	v.Peers = make([]Peer, 0, len(members))
 	for _, m := range members {
-		route, reachable := g.routes.To(m.ID)
+		route, reachable := g.core.Route(m.ID)
 		if !reachable && g.dialer.otherProtocol[m.ID] {
 			v.OtherProtocol = append(v.OtherProtocol, m.Name)
 		}
@@ -82,7 +101,7 @@ func (g *Gossip) NoneHoldOwn(declared int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// A report leaves out what is stable, which only a refused member can lack.
-	return g.roster.Declared() >= declared && !g.state.resync && len(g.tracker.MayHoldOwn(g.rounds.clock)) == 0
+	return g.roster.Declared() >= declared && !g.standing.Refused && len(g.tracker.MayHoldOwn(g.rounds.clock)) == 0
 }
 
 // Declared counts the members that gossip knows of, removed ones included.

@@ -4,109 +4,153 @@ import (
 	"context"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/stream"
+	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
 )
 
 // A writer is the sending half of a link.
 type writer struct {
-	g      *Gossip
-	link   *link
-	feed   *feed
-	timer  *time.Timer
-	frame  []byte
-	sentAt time.Time
-	mood   mood // as last told, which says how long the link may stay silent
+	*link
+	// turn is held to use the connection. It is a channel so that fake time passes while one waits.
+	turn chan struct{}
+
+	clocks         causal.Abridger
+	live           *stream.Live
+	frame          []byte
+	linger         time.Duration
+	sentAt, pingAt time.Time
+
+	catchUp *stream.CatchUp
+	cancel  context.CancelFunc
+	served  chan struct{} // closed when the catch-up lane is free
 }
 
-// writeLink sends news and edits as they come. An idle link sends at once, and
-// a busy one at each tick of the linger.
-func (g *Gossip) writeLink(ctx context.Context, l *link) error {
-	if err := g.introduce(ctx, l); err != nil {
-		return err
-	}
-	w := &writer{g: g, link: l, feed: newFeed(g.Replica), timer: time.NewTimer(g.Round), sentAt: time.Now()}
-	defer w.timer.Stop()
-	for log := g.Replica.Log(); ; {
+// write sends messages and edits as they come. An idle link sends at once, and a busy one after each linger.
+func (l *link) write(ctx context.Context) error {
+	w := &writer{link: l, turn: make(chan struct{}, 1), live: stream.NewLive(l.g.Replica), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
+	close(w.served)
+	defer func() {
+		l.conn.Close()
+		w.cancel()
+		<-w.served
+	}()
+	timer := time.NewTimer(l.g.Round)
+	defer timer.Stop()
+	for log := l.g.Replica.Log(); ctx.Err() == nil; {
 		appended, synced := log.Appended(), log.Progressed()
-		busy, more, err := w.send()
+		busy, progress, err := w.send(ctx)
 		if err != nil {
 			return err
+		} else if progress.More {
+			continue
 		}
-		if !w.feed.awaitsSync() {
+		if busy { // all links' lingers end together, so that the process wakes once for all
+			signal.Sleep(ctx, w.linger-time.Since(l.g.began)%w.linger)
+		}
+		if !progress.AwaitsSync {
 			synced = nil
 		}
-		if !more && !w.wait(ctx, busy, appended, synced) {
-			return nil
+		if untilPing := time.Until(w.pingAt); untilPing > 0 { // see package signal
+			timer.Reset(untilPing)
+			select {
+			case <-appended:
+			case <-synced:
+			case <-l.toSend:
+			case <-timer.C:
+			case <-ctx.Done():
+			}
 		}
 	}
-}
-
-// send sends what the peer is owed, or a ping if one is due. It reports whether
-// there was any work, and whether more can be sent at once.
-func (w *writer) send() (busy, more bool, err error) {
-	conn := w.link.conn
-	n, orders, owesNews := w.g.takeNews(w.link)
-	w.mood, n.tooFar = n.mood, w.feed.obey(orders) || n.tooFar
-	position := w.feed.cursor.Position()
-	edits, more, skipped := w.feed.next(w.frame[:0])
-	if n.tooFar = n.tooFar || skipped != nil; owesNews || n.tooFar {
-		conn.Queue(kindNews, n.append(nil, &w.link.clocksSent))
-	}
-	switch now := time.Now(); {
-	case len(edits) > 0:
-		w.sentAt, err = now, w.feed.send(conn, edits)
-	case owesNews || n.tooFar:
-		w.sentAt, err = now, conn.Flush()
-	case !now.Before(w.pingAt()):
-		w.sentAt, err = now, conn.Send(kindPing, nil)
-	}
-	if w.frame = edits; cap(edits) > 2*editsBytesMax {
-		w.frame = nil
-	}
-	return len(edits) > 0 || owesNews || w.feed.cursor.Position() != position && !w.feed.awaitsSync(), more, err
-}
-
-func (w *writer) pingAt() time.Time { return w.sentAt.Add(w.g.promise(w.mood)) }
-
-// wait returns when there may be more to send, or false if ctx has ended.
-func (w *writer) wait(ctx context.Context, busy bool, appended, synced <-chan struct{}) bool {
-	if busy {
-		signal.Sleep(ctx, w.g.ticks.untilNext())
-	}
-	untilPing := time.Until(w.pingAt())
-	if untilPing <= 0 { // see package signal
-		return ctx.Err() == nil
-	}
-	w.timer.Reset(untilPing)
-	select {
-	case <-appended:
-	case <-synced:
-	case <-w.link.toSend:
-	case <-w.timer.C:
-	case <-ctx.Done():
-		return false
-	}
-	return true
-}
-
-// introduce owes a new link everything.
-func (g *Gossip) introduce(ctx context.Context, l *link) error {
-	clock, err := g.Replica.DurableClock(ctx)
-	if err != nil {
-		return err
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	l.owe(clock.Dots(), g.Replica.Watermark().Dots())
-	l.reconsider(g.routes.Reachable, false)
 	return nil
 }
 
-// promise is the longest that a member in that mood leaves a link silent. An
-// idle member's news comes every round, so it needs no pings.
-func (g *Gossip) promise(m mood) time.Duration {
-	if m&moodBusy != 0 {
-		return g.Round / 4
+// send sends what the peer is owed, or a ping if one is due. It reports whether there was any work.
+func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err error) {
+	out, err := w.take()
+	if err != nil {
+		return false, p, err
 	}
-	return g.Round * 5 / 4
+	w.serve(ctx, out)
+	m := &out.Message
+	m.Gap = w.live.Subscribe(out.Live, out.Paused) || m.Gap
+	w.frame, p = w.live.Next(w.frame[:0])
+	m.Gap = m.Gap || p.Gap
+
+	sends := out.Send || m.Gap || len(w.frame) > 0
+	if now := time.Now(); sends || now.Sub(w.sentAt) >= out.Heartbeat {
+		w.turn <- struct{}{}
+		if out.Send || m.Gap {
+			w.conn.Queue(wire.KindMessage, m.Append(nil, &w.clocks))
+		}
+		if len(w.frame) > 0 {
+			w.conn.Queue(wire.KindEdits, w.frame)
+		} else if !sends {
+			w.conn.Queue(wire.KindPing, nil)
+		}
+		w.sentAt, err = now, w.conn.Flush()
+		<-w.turn
+	}
+	if w.pingAt = w.sentAt.Add(out.Heartbeat); cap(w.frame) > 2*stream.FrameBytes {
+		w.frame = nil
+	}
+	return sends || p.Moved && !p.AwaitsSync, p, err
+}
+
+func (w *writer) take() (protocol.Outbound, error) {
+	g := w.g
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.links[w.conn.Peer] != w.link {
+		return protocol.Outbound{}, errReplaced
+	}
+	w.linger = g.core.Linger()
+	return g.core.Take(time.Now(), w.conn.Peer), nil
+}
+
+// serve starts, credits or cancels the peer's subscription in the catch-up lane.
+func (w *writer) serve(ctx context.Context, out protocol.Outbound) {
+	if s := out.Serve; s != nil {
+		w.cancel()
+		ctx, w.cancel = context.WithCancel(ctx)
+		catchUp, free, served := w.newCatchUp(s, out.Urgent), w.served, make(chan struct{})
+		w.catchUp, w.served = catchUp, served
+		go func() {
+			defer close(served)
+			<-free
+			refused := out.Refused || catchUp.Serve(ctx) != nil && ctx.Err() == nil
+			_ = w.step(protocol.Served{Peer: w.conn.Peer, ID: s.ID})
+			_ = w.sendOf(s.ID, wire.KindEnd, codec.AppendBool(nil, refused)) // the link's other users see an error too
+		}()
+	}
+	if out.Grant.Cancel {
+		w.cancel()
+	} else if w.catchUp != nil {
+		w.catchUp.Grant(out.Grant.Edits)
+	}
+}
+
+func (w *writer) newCatchUp(s *protocol.Subscription, urgent bool) *stream.CatchUp {
+	g, kind := w.g, wire.KindCatchUp
+	if s.Endless() {
+		kind = wire.KindSpool
+	}
+	opts := stream.Options{
+		Replica: g.Replica, Round: g.Round, Bandwidth: g.bandwidth, Read: &g.Counters.LogEditsRead,
+		Send: func(frame []byte) error { return w.sendOf(s.ID, kind, frame) },
+	}
+	if !urgent {
+		opts.Budget = g.Budget
+	}
+	return stream.NewCatchUp(s, opts)
+}
+
+// sendOf sends a frame of one subscription in the catch-up lane.
+func (w *writer) sendOf(id uint64, kind byte, payload []byte) error {
+	w.turn <- struct{}{}
+	defer func() { <-w.turn }()
+	return w.conn.Send(kind, append(codec.AppendUint(nil, id), payload...))
 }

@@ -1,7 +1,10 @@
+// Package transport makes the framed, authenticated connections between members.
+// It does not know what is sent.
 package transport
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -104,3 +107,12 @@ func (c *Conn) Traffic() *Traffic { return &c.wire.own }
 
 // Close ends the connection at once, and with it any call in progress.
 func (c *Conn) Close() { _ = c.wire.Close() }
+
+// CloseWith closes the connection when ctx ends, or when the returned function is called.
+func (c *Conn) CloseWith(ctx context.Context) func() {
+	stop := context.AfterFunc(ctx, c.Close)
+	return func() {
+		stop()
+		c.Close()
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -138,7 +138,7 @@ func TestMembersWithNoOverlayLinkBetweenThemStillConverge(t *testing.T) {
 		}
 		c.Rounds(5)
 		for _, m := range c.Members {
-			for _, neighbour := range transport.Neighbours(m.ID, ids) {
+			for _, neighbour := range neighbours(m.ID, ids) {
 				c.Net.Cut(m, c.Members[neighbour-1])
 			}
 			m.Put(wagon, m.Name, nil)
@@ -183,7 +183,7 @@ func TestAMemberThatComesBackDoesNotBecomeAHub(t *testing.T) {
 			ids = append(ids, m.ID)
 		}
 		for _, m := range c.Members {
-			links, want := m.Status().Neighbours, len(transport.Neighbours(m.ID, ids))
+			links, want := m.Status().Neighbours, len(neighbours(m.ID, ids))
 			check(c, links == want, "%s has %d links, and %d neighbours", m, links, want)
 		}
 	})
@@ -238,4 +238,8 @@ func TestAStateDeltaComesFromThePeerWithMostTimeToSpare(t *testing.T) {
 			check(c, recordsRead(roomy) > before, "%s had most time to spare, and was not asked", roomy)
 		}
 	})
+}
+
+func neighbours(id causal.MemberID, ids []causal.MemberID) []causal.MemberID {
+	return protocol.Neighbours(id, ids, protocol.DefaultTuning(0, 0).Rings(len(ids)))
 }

@@ -1,0 +1,150 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/wire"
+	"depotledger.example/depot/internal/roster"
+)
+
+// addressBytesMax is above the longest DNS name and a port.
+const addressBytesMax = 512
+
+// A dialer is the state of the calls for links. Gossip.mu guards it.
+type dialer struct {
+	dialing map[causal.MemberID]bool
+	// otherProtocol says whose last call ended in transport.ErrOtherProtocol.
+	otherProtocol map[causal.MemberID]bool
+	calledAt      time.Time
+}
+
+// dial starts a link to a member, unless that is already under way. It needs mu.
+func (g *Gossip) dial(to causal.MemberID) {
+	if g.dialer.dialing[to] || g.ctx.Err() != nil {
+		return
+	}
+	g.dialer.dialing[to], g.dialer.calledAt = true, time.Now()
+	g.workers.Go(func() {
+		kind := wire.KindLink
+		if g.removed() {
+			kind = wire.KindRetiredLink
+		}
+		conn, hangUp, err := g.call(g.ctx, to, kind, []byte(g.Endpoint.Identity.Self().Address))
+		var detail []byte
+		if err == nil {
+			defer hangUp()
+			detail, err = wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
+		}
+		g.change(func() {
+			delete(g.dialer.dialing, to)
+			if g.dialer.otherProtocol[to] = errors.Is(err, transport.ErrOtherProtocol); err != nil {
+				g.Greeting.Heard(to)
+			}
+		})
+		if err == nil {
+			err = g.runLink(conn, true, "")
+		} else if errors.Is(err, wire.RefusedRemoved) {
+			g.hearRemoved(conn, detail)
+		}
+		g.Logger.Debug("no link", "to", g.name(to), "error", err)
+	})
+}
+
+func (g *Gossip) acceptLink(conn *transport.Conn, address []byte) error {
+	if len(address) > addressBytesMax {
+		return codec.ErrMalformed
+	}
+	if err := conn.Send(wire.KindProceed, nil); err != nil {
+		return err
+	}
+	return g.runLink(conn, false, string(address))
+}
+
+// answer serves one call from a peer.
+func (g *Gossip) answer(conn *transport.Conn) {
+	if g.Replica.Roster().Removed(conn.Peer) {
+		g.turnAway(conn)
+		return
+	}
+	defer g.track(g.ctx, conn)()
+	kind, payload, err := wire.Receive(conn, wire.FrameBytesMax)
+	switch {
+	case err != nil:
+	case g.Replica.Roster().Removed(conn.Peer):
+		err = g.refuseRemoved(conn)
+	case g.removed() && !g.servesRetired(conn.Peer, kind):
+		err = wire.RefusedRetired.Send(conn)
+	default:
+		err = g.serve(conn, kind, payload)
+	}
+	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "kind", kind, "error", err)
+}
+
+func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
+	switch kind {
+	case wire.KindLink:
+		return g.acceptLink(conn, request)
+	case wire.KindRetiredLink:
+		if g.Standing.Get().Stale != "" {
+			return wire.RefusedStale.Send(conn)
+		}
+		return g.acceptLink(conn, request)
+	case wire.KindRange:
+		return rangePeers{g}.serve(conn, request)
+	case wire.KindTransfer, wire.KindResync:
+		return g.sender.Serve(g.ctx, conn, string(request), kind == wire.KindResync, deltaHost{g}.asker)
+	}
+	return wire.Unexpected(kind)
+}
+
+// call connects to a member, and sends it a request. hangUp must be called.
+func (g *Gossip) call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (conn *transport.Conn, hangUp func(), err error) {
+	connect := g.connector.Call
+	if kind == wire.KindLink || kind == wire.KindRetiredLink {
+		connect = g.connector.Dial
+	}
+	if conn, err = connect(ctx, to); err != nil {
+		return nil, nil, err
+	}
+	hangUp = g.track(ctx, conn)
+	if err := conn.Send(kind, request); err != nil {
+		hangUp()
+		return nil, nil, err
+	}
+	return conn, hangUp, nil
+}
+
+// locate finds a member in the roster, or else by its link. An empty disk knows
+// only the members that it was issued with, and those may all have left.
+func (g *Gossip) locate(id causal.MemberID) (roster.Member, bool) {
+	if member, known := g.Replica.Roster().Member(id); known {
+		return member, true
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if l := g.links[id]; l != nil && l.address != "" {
+		return roster.Member{ID: id, Address: l.address}, true
+	}
+	return roster.Member{}, false
+}
+
+// track is Conn.CloseWith, and also closes conn if its peer is removed.
+func (g *Gossip) track(ctx context.Context, conn *transport.Conn) (hangUp func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.conns[conn] = true; g.roster.Removed(conn.Peer) { // since the call began
+		conn.Close()
+	}
+	closeConn := conn.CloseWith(ctx)
+	return func() {
+		closeConn()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.conns, conn)
+	}
+}

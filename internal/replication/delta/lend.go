@@ -1,0 +1,120 @@
+package delta
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/wire"
+	"depotledger.example/depot/internal/signal"
+)
+
+// Serve sends a state delta, from a new snapshot or the one named.
+func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string, resync bool, describe func(causal.MemberID) Asker) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer conn.CloseWith(ctx)()
+	l, replaced, no := s.begin(conn.Peer, resumed, resync, stop)
+	if no != "" {
+		return no.Send(conn)
+	}
+	lasts, keep := s.leaseTime(), true
+	if resumed == "" {
+		lasts, keep = 0, false
+	}
+	defer func() { s.end(l, lasts, keep) }()
+	s.dropSnapshot(replaced)
+
+	ask, after, err := hearAsk(conn)
+	if err != nil {
+		return err
+	}
+	snapshot, err := s.openLeased(ctx, conn, l, resumed == "")
+	if err != nil {
+		keep = keep && ctx.Err() != nil
+		return errors.Join(err, wire.RefusedGone.Send(conn))
+	}
+	defer snapshot.Close()
+	if resumed == "" {
+		ask.Full = ask.Full || describe(conn.Peer).Expired
+	}
+	offer, err := makeOffer(conn, snapshot, ask)
+	if err != nil {
+		return err
+	}
+	lasts, keep = s.leaseTime(), true
+	if err := s.sendParts(ctx, conn, snapshot, ask, offer.Full, after); err != nil {
+		return err
+	}
+	lasts, keep = graceRounds*s.Round, false
+	return nil
+}
+
+func hearAsk(conn *transport.Conn) (ask replica.Ask, after string, err error) {
+	if err := conn.Send(wire.KindProceed, nil); err != nil {
+		return ask, "", err
+	}
+	payload, err := wire.Expect(conn, wire.KindAsk, wire.FrameBytesMax)
+	if err != nil {
+		return ask, "", err
+	}
+	return parseAsk(payload)
+}
+
+// openLeased opens a lease's snapshot, first taking it if it is new. That needs
+// a flush, so the asker is pinged meanwhile.
+func (s *Sender) openLeased(ctx context.Context, conn *transport.Conn, l *lease, fresh bool) (*replica.Snapshot, error) {
+	pinging, stop := context.WithCancel(ctx)
+	var pinger sync.WaitGroup
+	pinger.Go(func() {
+		for signal.Sleep(pinging, s.Round) && conn.Send(wire.KindPing, nil) == nil {
+		}
+	})
+	defer pinger.Wait()
+	defer stop()
+	if fresh {
+		if _, err := s.Replica.TakeSnapshot(ctx, l.snapshot); err != nil {
+			return nil, err
+		}
+	}
+	return s.Replica.OpenSnapshot(l.snapshot)
+}
+
+// makeOffer returns once the asker has accepted.
+func makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (replica.Offer, error) {
+	offer := snapshot.Offer(ask)
+	err := conn.Send(wire.KindOffer, appendOffer(nil, offer))
+	if err == nil {
+		_, err = wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
+	}
+	return offer, err
+}
+
+// sendParts returns once the asker has staged them all.
+func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, full bool, after string) error {
+	var frame []byte
+	task, ping := budget.Task{Budget: s.Budget, Priority: budget.Repair}, func() error { return conn.Send(wire.KindPing, nil) }
+	err := snapshot.Send(ask, full, after, func(part replica.Part) error {
+		s.Counters.RecordsRead.Add(uint64(part.Read))
+		s.Counters.RecordsSent.Add(uint64(part.Sent))
+		frame = appendPart(frame[:0], part)
+		conn.Queue(wire.KindValues, part.Deltas.Values)
+		conn.Queue(wire.KindPart, frame)
+		defer task.Yield(ctx)
+		return task.Wait(func() error {
+			before := conn.Traffic().Sent.Load()
+			if err := conn.Flush(); err != nil {
+				return err
+			}
+			return s.Bandwidth.Spend(ctx, int(conn.Traffic().Sent.Load()-before), ping)
+		})
+	})
+	if err == nil {
+		_, err = wire.Expect(conn, wire.KindDone, wire.FrameBytesMax)
+	}
+	return err
+}

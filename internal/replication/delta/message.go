@@ -1,0 +1,52 @@
+package delta
+
+import (
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+func appendAsk(b []byte, ask replica.Ask, after string) []byte {
+	b = codec.AppendList(ask.Clock.Append(b), ask.Listed, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
+	return codec.AppendBytes(codec.AppendBool(b, ask.Full), after)
+}
+
+func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
+	r := codec.NewReader(payload)
+	ask.Clock = causal.ReadClock(r)
+	ask.Listed = codec.ReadList(r, 2, func(r *codec.Reader) string { return string(r.Bytes()) })
+	ask.Full, after = r.Bool(), string(r.Bytes())
+	return ask, after, r.Done()
+}
+
+func appendOffer(b []byte, o replica.Offer) []byte {
+	b = o.Watermark.Append(o.Copies.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot))))
+	return codec.AppendUint(codec.AppendUint(codec.AppendBool(b, o.Full), o.Records), o.Bytes)
+}
+
+func parseOffer(payload []byte) (replica.Offer, error) {
+	r := codec.NewReader(payload)
+	o := replica.Offer{
+		Snapshot: string(r.Bytes()), Clock: causal.ReadClock(r), Copies: causal.ReadCopies(r), Watermark: causal.ReadClock(r),
+		Full: r.Bool(), Records: r.Uint(), Bytes: int64(r.Uint() & (1<<63 - 1)),
+	}
+	if o.Snapshot == "" || !o.Clock.CoversAll(o.Watermark) {
+		r.Fail()
+	}
+	return o, r.Done()
+}
+
+// appendPart leaves out the values, which go ahead in a frame of their own.
+func appendPart(b []byte, p replica.Part) []byte {
+	b = codec.AppendList(codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last), p.Holes, store.Range.Append)
+	b = codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent)
+	return codec.AppendBytes(codec.AppendBytes(b, p.Deltas.Shapes), p.Deltas.Numbers)
+}
+
+func parsePart(payload []byte) (replica.Part, error) {
+	r := codec.NewReader(payload)
+	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Holes: codec.ReadList(r, 2, store.ReadRange), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
+	p.Deltas = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes()}
+	return p, r.Done()
+}

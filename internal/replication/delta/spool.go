@@ -1,0 +1,127 @@
+package delta
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+const (
+	spoolDir = "spool"
+	// spoolBytesMax is half an hour at full load.
+	spoolBytesMax = 4 << 30
+	spoolMemory   = 1 << 20
+)
+
+// A spool holds the edits that follow a sender's snapshot, until the
+// state delta has landed. Without one, a transfer that takes longer than the
+// logs last would land too far behind for a replay, again and again. It is only
+// a shortcut: whatever goes wrong with it, repair sees the gap that is left.
+type spool struct {
+	ctx   context.Context
+	stop  context.CancelFunc
+	log   *wal.Log // nil if it could not be made
+	limit int64
+	turn  chan struct{} // is held to append
+
+	mu  sync.Mutex
+	has causal.Clock
+}
+
+func (r *Receiver) startSpool(ctx context.Context, sender causal.MemberID, from causal.Clock) *spool {
+	volume := r.Replica.Volume()
+	limit, dir := min(spoolBytesMax, volume.Room()/4), volume.PathJoin(volume.Dir(), spoolDir)
+	s := &spool{limit: limit * 2 / 3, turn: make(chan struct{}, 1), has: from.Clone()}
+	if s.ctx, s.stop = context.WithCancel(ctx); limit < wal.LimitMin || disk.RemoveAll(volume, dir) != nil {
+		return s
+	}
+	s.log, _ = wal.Open(wal.Options{
+		FS: volume.Unwrap(), Dir: dir, Limit: limit, Memory: spoolMemory, First: 1,
+		Stored:    func(bool) (uint64, error) { return math.MaxUint64, nil },
+		OnFailure: func(error) { s.stop() },
+	})
+	if s.log != nil {
+		r.spool.Store(s)
+		r.host.Step(protocol.Spooling{Clock: s.clock, Sender: sender})
+	}
+	return s
+}
+
+func (s *spool) clock() causal.Clock {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.has.Clone()
+}
+
+// Spool takes batches that were subscribed to for the spool, if there still is one.
+func (r *Receiver) Spool(batches [][]byte) {
+	if s := r.spool.Load(); s != nil && !s.append(batches) && r.spool.CompareAndSwap(s, nil) {
+		r.host.Step(protocol.Spooling{})
+	}
+}
+
+// append reports whether the spool can take more.
+func (s *spool) append(batches [][]byte) bool {
+	s.turn <- struct{}{}
+	defer func() { <-s.turn }()
+	for _, b := range batches {
+		first, edits, err := causal.BatchSpan(b)
+		if err != nil || s.ctx.Err() != nil || s.log.Size() > s.limit || s.log.Reserve(s.ctx, len(b)) != nil {
+			return false
+		}
+		if first.Counter == s.has[first.Origin]+1 { // or it is of a subscription that was given up
+			e := wal.Entry{First: first, Edits: edits, Batch: b}
+			s.log.Append(e)
+			s.mu.Lock()
+			s.has.Raise(e.Last())
+			s.mu.Unlock()
+		}
+	}
+	return true
+}
+
+// drain delivers the spool, until it has caught up with what is still arriving.
+func (r *Receiver) drain(ctx context.Context, s *spool, sender causal.MemberID) error {
+	if s.log == nil {
+		return nil
+	}
+	for cursor := s.log.From(1); ; {
+		began := time.Now()
+		entries, err := cursor.Next()
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		batches := make([][]byte, len(entries))
+		for i, e := range entries {
+			batches[i] = e.Batch
+		}
+		tally, err := r.host.Deliver(batches)
+		if err != nil {
+			return err
+		}
+		r.Counters.Spooled.Add(uint64(tally.Delivered))
+		r.shown.Store(&Progress{"replay", sender, cursor.Position() - 1, s.log.Head()})
+		r.giveWay(ctx, began)
+	}
+}
+
+func (r *Receiver) closeSpool(s *spool) {
+	r.spool.Store(nil)
+	r.host.Step(protocol.Spooling{})
+	if s.stop(); s.log != nil {
+		s.turn <- struct{}{}
+		_ = s.log.Close()
+		<-s.turn
+	}
+	removeSpool(r.Replica.Volume())
+}
+
+func removeSpool(volume *disk.Volume) {
+	_ = disk.RemoveAll(volume, volume.PathJoin(volume.Dir(), spoolDir)) // or the next start does
+}

@@ -1,0 +1,72 @@
+package delta
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/progress"
+	"depotledger.example/depot/internal/replication/transport"
+)
+
+var errTooSlow = errors.New("its sender is hung or slow, and another may do better")
+
+// A watchdog hangs up on the sender of a state delta when package progress says so. It lasts
+// for one transfer, over all of its connections. Receiver.mu guards it.
+type watchdog struct {
+	*progress.Watch
+	sample progress.Sample
+	barked bool
+
+	conn *transport.Conn
+	// These are the connection's, as of the last look.
+	waited time.Duration
+	bytes  uint64
+}
+
+// follow puts a connection of the transfer under watch.
+func (r *Receiver) follow(conn *transport.Conn, done uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.watchdog == nil {
+		r.watchdog = &watchdog{Watch: r.senders.Watch(conn.Peer, done), sample: progress.Sample{Done: done}}
+	}
+	r.watchdog.conn, r.watchdog.waited, r.watchdog.bytes = conn, 0, 0
+}
+
+// Review is due each round, with the peers that could send a state delta.
+func (r *Receiver) Review(peers []causal.MemberID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w := r.watchdog
+	if w == nil || w.barked {
+		return
+	}
+	waited, bytes := w.conn.Waited(), w.conn.Traffic().Received.Load()
+	w.sample.Waited, w.sample.Bytes = w.sample.Waited+max(0, waited-w.waited), w.sample.Bytes+bytes-w.bytes
+	w.waited, w.bytes = max(waited, w.waited), bytes
+	if up := r.Progress(); up != nil && up.Kind != "replay" {
+		w.sample.Done, w.sample.Total = up.Done, up.Total
+	}
+	others := slices.DeleteFunc(peers, func(peer causal.MemberID) bool { return peer == w.conn.Peer })
+	if w.barked = w.Leave(w.sample, others); w.barked {
+		w.conn.Close()
+	}
+}
+
+func (r *Receiver) senderLeft() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.watchdog != nil && r.watchdog.barked
+}
+
+// unfollow ends the watch, and returns the speed that is remembered of a sender.
+func (r *Receiver) unfollow(sender causal.MemberID, landed bool) (speed float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.watchdog = nil; landed {
+		r.senders.Forget()
+	}
+	return r.senders.Speed(sender)
+}

@@ -1,0 +1,76 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/delta"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/transport"
+)
+
+// A deltaHost is a Gossip as package delta needs it.
+type deltaHost struct{ g *Gossip }
+
+func (h deltaHost) Step(e protocol.Event) { h.g.step(e) }
+
+func (h deltaHost) Deliver(batches [][]byte) (replica.Tally, error) { return h.g.deliver(batches) }
+
+func (h deltaHost) Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (*transport.Conn, func(), error) {
+	return h.g.call(ctx, to, kind, request)
+}
+
+func (h deltaHost) HasLinkOtherThan(id causal.MemberID) bool {
+	h.g.mu.Lock()
+	defer h.g.mu.Unlock()
+	for p := range h.g.core.Peers {
+		if p.ID != id && !p.Quiet {
+			return true
+		}
+	}
+	return false
+}
+
+// Landed tells the neighbours at once, since they may need the same.
+func (h deltaHost) Landed(full bool) {
+	g := h.g
+	g.change(func() {
+		g.core.Step(time.Now(), protocol.DeltaLanded{Full: full, Wall: g.WallClock()})
+		if full {
+			g.Standing.Change(func(disk *standing.Standing) {
+				disk.Resynced()
+				disk.Stability = g.tracker.Memory()
+			})
+		}
+	})
+	g.toTell.Send()
+	g.saveStanding()
+}
+
+// asker describes a member that holds a lease here, or wants one.
+func (h deltaHost) asker(id causal.MemberID) delta.Asker {
+	g := h.g
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	view, p := g.tracker.View(id), g.core.Peer(id)
+	return delta.Asker{
+		Delivered: view.Delivered, Expired: view.Expired, Removed: g.roster.Removed(id),
+		Unstaged: p.Ahead != nil && !p.Quiet && p.Phase <= protocol.CatchingUp,
+	}
+}
+
+// ahead returns the peers that could send a state delta.
+func (h deltaHost) ahead() (peers []causal.MemberID) {
+	g := h.g
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for p := range g.core.Peers {
+		if !p.Quiet && len(p.Ahead) > 0 && !g.tracker.View(p.ID).Expired {
+			peers = append(peers, p.ID)
+		}
+	}
+	return peers
+}

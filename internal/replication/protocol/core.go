@@ -1,0 +1,216 @@
+// Package protocol decides how edits spread and how gaps are repaired. It starts no
+// goroutine, takes no lock and reads no clock, and edits' bytes never enter it. So the
+// same events at the same times always give the same decisions, and a thousand cores can
+// run in one test. docs/protocol.md describes the rules.
+//
+// The caller owns the sockets and the replica, and has three duties:
+//
+//  1. Pass each thing that happens to Step.
+//  2. After any Steps, call Ready and do what it says.
+//  3. Whenever a link can be written to, call Take, send its message, and serve its subscriptions.
+//
+// Each link has two lanes. The live lane carries each member's edits from the neighbour
+// that is nearest to it (routes.go, live.go), and for a moment from a second if they
+// stand still (hedge.go). That is only for speed. Neighbours also exchange summaries of
+// their clocks (summary.go), and a member that stays behind subscribes to the gap in the
+// catch-up lane, or asks for a state delta (repair.go). That alone converges.
+package protocol
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+)
+
+// A Replica is what a Core may ask about the local copy. None of it may wait for I/O.
+type Replica interface {
+	// Inspect calls look with the current clock, which it must neither keep nor change.
+	Inspect(look func(causal.Clock))
+	// ClockOf returns the chosen members' part of the current clock.
+	ClockOf(chosen func(causal.MemberID) bool) causal.Clock
+	Watermark() causal.Clock
+	// Records is about how many records it holds.
+	Records() uint64
+}
+
+// Config is what a Core starts from.
+type Config struct {
+	Tuning
+	Self    causal.MemberID
+	Replica Replica
+	// Tracker holds the members' reports. The caller may read it between calls to the Core.
+	Tracker *stability.Tracker
+	Seed    uint64
+	// Staged says that the last run left a state delta part-way in.
+	Staged bool
+}
+
+// A Core is one member's side of the protocol. It is not safe for concurrent use.
+type Core struct {
+	Config
+	now   time.Time // of the call in progress
+	rand  *rand.Rand
+	ready Ready
+
+	links   []*link // in order of peer
+	members int
+	routes  *Routes
+	status  Status // as the links are told it
+	round   round
+	lookAt  time.Time
+
+	standing        Standing
+	joining, halted bool
+
+	dialer dialer
+	hedges hedges
+	load   load
+	repair repair
+}
+
+// New returns the Core of a member that has just started. Its first event must be Members.
+func New(config Config) *Core {
+	c := &Core{Config: config, rand: rand.New(rand.NewPCG(config.Seed, uint64(config.Self))), joining: true}
+	c.routes = NewRoutes(c.Self, c.routeChanged)
+	c.dialer, c.load = dialer{c: c}, load{c: c}
+	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}}
+	c.repair = repair{c: c, overdue: causal.Clock{}, delta: delta{staged: config.Staged}}
+	return c
+}
+
+// Step takes in one event. An event about a link that is not up is ignored.
+func (c *Core) Step(now time.Time, event Event) {
+	c.now = now
+	switch e := event.(type) {
+	case Applied:
+		if l := c.link(e.Peer); l != nil {
+			c.applied(l, e)
+		}
+		return // the commonest event, and one that changes no phase
+	case Members:
+		c.setMembers(e)
+	case Standing:
+		c.standing = e
+	case LinkUp:
+		c.linkUp(e)
+	case LinkDown:
+		c.linkDown(e.Peer)
+	case Received:
+		if l := c.link(e.Peer); l != nil {
+			c.receive(l, &e.Message)
+		}
+	case StreamEnded:
+		if l := c.link(e.Peer); l != nil && l.intake != nil && l.intake.ID == e.ID {
+			c.repair.ended(l, e.Refused)
+		}
+	case Served:
+		if l := c.link(e.Peer); l != nil && l.serving == e.ID {
+			l.serving = 0
+		}
+	case Halt:
+		c.halted = true
+	case Tick:
+		c.tick(e)
+	case Round:
+		c.endRound(e)
+	default:
+		c.repair.stepDelta(e)
+	}
+	c.repair.plan()
+	c.review()
+}
+
+// Ready returns what has been decided since the last call.
+func (c *Core) Ready() Ready {
+	r := c.ready
+	c.ready = Ready{}
+	for _, l := range c.links {
+		if l.woken {
+			r.Send, l.woken = append(r.Send, l.peer), false
+		}
+	}
+	return r
+}
+
+// Take returns what a link's writer must do now. What a link is owed is kept as sets of
+// things that changed, so a slow link merges its backlog and never grows one.
+func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
+	c.now = now
+	l := c.link(peer)
+	out := l.owed
+	l.owed = Outbound{}
+	m := &out.Message
+	m.Status, m.SentAt = c.status, now.Sub(l.opened)
+	if l.serving != 0 {
+		m.Serving-- // the peer knows of its own
+	}
+	c.takeRoutes(l, m)
+	c.takeReports(l, m)
+	out.Send = !m.empty() || m.Status != l.statusTold
+	l.statusTold = m.Status
+	out.Paused = l.status.Phase.paused() || c.Refuses(peer)
+	out.Heartbeat = c.heartbeat(c.status)
+	return out
+}
+
+// NextTick returns when the next Tick is due. It changes only at a Tick.
+func (c *Core) NextTick() time.Time {
+	if c.hedges.watching {
+		return c.hedges.tickedAt.Add(c.HedgeTick)
+	}
+	return c.lookAt
+}
+
+// tick watches for origins that stand still, and a few times a round looks at everything else.
+func (c *Core) tick(e Tick) {
+	for _, l := range c.links {
+		l.silence = e.Silence(l.peer)
+	}
+	c.hedges.tick(e.Blocked)
+	c.repair.paceBacklogs()
+	if c.now.Before(c.lookAt) {
+		return
+	}
+	c.lookAt = c.now.Add(c.Round / looksPerRound)
+	c.load.judge()
+	for _, l := range c.links {
+		c.judgeLink(l)
+	}
+	c.hedges.expire()
+	c.repair.watch()
+	c.dialer.look()
+	c.judgeJoining()
+}
+
+func (c *Core) setMembers(ids Members) {
+	c.members = len(ids)
+	c.dialer.members, c.dialer.neighbours = ids, Neighbours(c.Self, ids, c.Rings(len(ids)))
+	c.Tracker.SetMembers(ids)
+	// A report that came before its author's admission was ignored, so ask again.
+	for _, id := range ids {
+		if c.Tracker.Stamp(id).Beat == 0 {
+			c.resubscribe(id)
+		}
+	}
+}
+
+func (c *Core) find(peer causal.MemberID) (int, bool) {
+	return slices.BinarySearchFunc(c.links, peer, func(l *link, peer causal.MemberID) int { return cmp.Compare(l.peer, peer) })
+}
+
+// link returns nil if there is none.
+func (c *Core) link(peer causal.MemberID) *link {
+	if i, found := c.find(peer); found {
+		return c.links[i]
+	}
+	return nil
+}
+
+// jitter returns between half of d and one and a half times it, so that members do not act in step.
+func (c *Core) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(c.rand.Int64N(int64(d)+1))
+}

@@ -1,0 +1,171 @@
+package protocol
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+)
+
+// An Event is something that has happened: one of the types below.
+type Event interface{ event() }
+
+type (
+	// Members lists every member that is declared and not removed, this one included.
+	Members []causal.MemberID
+
+	// Standing is what the node's own disk says of it.
+	Standing struct {
+		// Ready says that it answers clients, and may stand for a current copy.
+		Ready bool
+		// Refused says that it needs a full resync (R11).
+		Refused bool
+	}
+
+	// LinkUp is a new link, which Admits has allowed. It replaces any other to that peer.
+	LinkUp struct {
+		Peer   causal.MemberID
+		Dialed bool         // by this member
+		Clock  causal.Clock // durable, and no older than the connection
+	}
+
+	// LinkDown is the end of a link.
+	LinkDown struct{ Peer causal.MemberID }
+
+	// Received is a message from a peer.
+	Received struct {
+		Peer    causal.MemberID
+		Message Message
+	}
+
+	// Applied is a frame of edits from a peer, once the replica or the spool has had them.
+	Applied struct {
+		Peer causal.MemberID
+		// ID names its subscription in the catch-up lane, and is zero for the live lane.
+		ID             uint64
+		Batches, Edits int
+	}
+
+	// StreamEnded is a peer's word that it has sent all it will of a catch-up subscription.
+	StreamEnded struct {
+		Peer    causal.MemberID
+		ID      uint64
+		Refused bool
+	}
+
+	// Served says that this member has ended a peer's catch-up subscription.
+	Served struct {
+		Peer causal.MemberID
+		ID   uint64
+	}
+
+	// Halt says that the disk is full or has failed. A Round can end that.
+	Halt struct{}
+
+	// Tick is due at NextTick.
+	Tick struct {
+		// Silence returns how long a link has been waiting for a byte.
+		Silence func(peer causal.MemberID) time.Duration
+		Blocked []Blocked
+	}
+
+	// Round is due once a round, as soon as the clock is durable, and after a landing.
+	Round struct {
+		stability.Round
+		// Spare is the share of the cores that a repair could lately have had.
+		Spare float64
+		// Sending counts the state deltas that this member is sending.
+		Sending int
+	}
+
+	// DeltaBegan says that a stage exists, so that no edit can be delivered (R8).
+	DeltaBegan struct{}
+
+	// Spooling says that a spool wants the edits that follow its clock. With a nil Clock it wants no more.
+	Spooling struct {
+		Clock  func() causal.Clock
+		Sender causal.MemberID // of the state delta
+	}
+
+	// DeltaLanded says that the stage has become part of the replica (R9).
+	DeltaLanded struct {
+		Full bool
+		Wall time.Time
+	}
+
+	// DeltaEnded answers each StartDelta, once it has failed or its spool is delivered.
+	DeltaEnded struct {
+		Sender causal.MemberID
+		// Speed is the bytes a second that it gave, if it was ever left for being slow, and else infinite.
+		Speed  float64
+		Failed bool
+		Busy   bool // the sender said so
+		Staged bool // a stage is left, and must be taken up again
+	}
+)
+
+// Blocked says that an origin's edits are parked until a dot arrives (R3).
+type Blocked struct {
+	Origin causal.Origin
+	For    causal.Dot
+}
+
+func (Members) event()     {}
+func (Standing) event()    {}
+func (LinkUp) event()      {}
+func (LinkDown) event()    {}
+func (Received) event()    {}
+func (Applied) event()     {}
+func (StreamEnded) event() {}
+func (Served) event()      {}
+func (Halt) event()        {}
+func (Tick) event()        {}
+func (Round) event()       {}
+func (DeltaBegan) event()  {}
+func (Spooling) event()    {}
+func (DeltaLanded) event() {}
+func (DeltaEnded) event()  {}
+
+// Ready is what the caller must do.
+type Ready struct {
+	// Send lists the links for which Take has something.
+	Send []causal.MemberID
+	// Dial lists members to call, unless a call is under way, and Close links to close.
+	Dial, Close []causal.MemberID
+	// StartDelta asks for a state delta. If there is a stage, that is resumed instead.
+	StartDelta *StartDelta
+	// RaiseWatermark holds the entries by which the watermark can rise.
+	RaiseWatermark causal.Clock
+	// Refuse, if not nil, must be persisted: this member needs a full resync (R11).
+	// It holds what the member lacks of a peer's watermark, which may be nothing.
+	Refuse causal.Clock
+	// Replays counts the catch-up subscriptions that were made to close a gap.
+	Replays int
+}
+
+// StartDelta names the sender of a state delta.
+type StartDelta struct {
+	Peer causal.MemberID
+	Full bool
+}
+
+// Outbound is what one link's writer must do.
+type Outbound struct {
+	// Message goes to the peer if Send is set.
+	Message Message
+	Send    bool
+	// Heartbeat is the longest that the link may stay silent.
+	Heartbeat time.Duration
+
+	// Live gives what the peer has of each member that it has just subscribed to in the
+	// live lane, and nil for each that it no longer wants.
+	Live map[causal.MemberID]causal.Clock
+	// Paused says that the live lane must carry nothing.
+	Paused bool
+
+	// Serve replaces the peer's subscription in the catch-up lane, and Grant is the latest
+	// word on that. It must be ended at once if Refused, and is held to no budget if Urgent.
+	Serve           *Subscription
+	Refused, Urgent bool
+	Grant           Grant
+}

@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A hedge is the second source of one member's edits. There is never a third: with a
+// backlog under way most neighbours are ahead at some time, and all would push it.
+type hedge struct {
+	via          causal.MemberID
+	since, until time.Time
+}
+
+// hedges keep one late member or link from making all late. When a member's edits stand
+// still, they are also taken from a neighbour that is ahead. That changes no route, so
+// it can start on a suspicion. See journal/stalled-links.md.
+type hedges struct {
+	c       *Core
+	active  map[causal.MemberID]hedge
+	awaited map[causal.Dot]time.Time // since when each has held others up
+
+	tickedAt, countedAt time.Time
+	watching            bool // some link is steady
+}
+
+func (h *hedges) tick(blocked []Blocked) {
+	c := h.c
+	h.tickedAt = c.now
+	h.countBatches()
+	var silent []*link
+	for _, l := range c.links {
+		if l.steady && l.silence > c.SilentAfter {
+			silent = append(silent, l)
+		}
+	}
+	const silentMax = 2 // with more, the trouble is here
+	if len(silent) > silentMax || c.load.patient() || c.Phase().paused() {
+		h.awaited = nil
+		return
+	}
+	for _, l := range silent {
+		for member, via := range c.routes.Around(l.peer) {
+			h.add(member, via)
+		}
+		l.steady = false // once is enough
+	}
+	h.unblock(blocked)
+}
+
+// countBatches finds out, once a second, which links are steady.
+func (h *hedges) countBatches() {
+	c := h.c
+	if elapsed := c.now.Sub(h.countedAt); elapsed >= time.Second {
+		h.countedAt, h.watching = c.now, false
+		for _, l := range c.links {
+			l.steady, l.batches = float64(l.batches) >= float64(c.SteadyBatches)*elapsed.Seconds() && c.Linger() < c.SilentAfter/2, 0
+			h.watching = h.watching || l.steady
+		}
+	}
+}
+
+// unblock hedges the members whose edits have been awaited for too long. An edit waits for
+// what it replaces (R3), its origin's later edits wait for it, and through a few busy records
+// soon every origin does. But the neighbour that pushed the waiting edit has what it waits for.
+func (h *hedges) unblock(blocked []Blocked) {
+	c, before := h.c, h.awaited
+	h.awaited = make(map[causal.Dot]time.Time, len(blocked))
+	// The neighbour that is known to be furthest ahead comes first, and is kept.
+	slices.SortFunc(blocked, func(a, b Blocked) int {
+		return cmp.Or(cmp.Compare(b.For.Counter, a.For.Counter), cmp.Compare(a.Origin, b.Origin))
+	})
+	done := map[causal.MemberID]bool{c.Self: true}
+	for _, b := range blocked {
+		since, late := cmp.Or(before[b.For], c.now), b.For.Origin.Member()
+		h.awaited[b.For] = since
+		if c.now.Sub(since) >= c.BlockedAfter && c.now.Sub(h.active[late].since) >= c.BlockedAfter && !done[late] {
+			route, _ := c.routes.To(b.Origin.Member())
+			done[late] = h.add(late, route.Via)
+		}
+	}
+}
+
+// add hedges a member at a neighbour, unless that is its upstream.
+func (h *hedges) add(member, via causal.MemberID) bool {
+	c := h.c
+	if route, _ := c.routes.To(member); c.link(via) == nil || route.Via == via {
+		return false
+	}
+	if h.active[member].via != via {
+		c.routeChanged(member)
+	}
+	h.active[member] = hedge{via, c.now, c.now.Add(c.HedgeFor)}
+	return true
+}
+
+// expire ends the hedges that have run out. An upstream that its rival has overtaken is
+// told how far this member has got, or it would send it all again.
+func (h *hedges) expire() {
+	c := h.c
+	for member, hedge := range h.active {
+		route, _ := c.routes.To(member)
+		if c.now.After(hedge.until) {
+			delete(h.active, member)
+			c.routeChanged(member)
+		} else if upstream := c.link(route.Via); upstream != nil && len(upstream.ahead.OfMember(member)) == 0 {
+			upstream.reconsider(member, true)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package protocol
+
+import (
+	"math"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// An intake is this member's subscription in one link's catch-up lane. It is a share of
+// a replay, a returning neighbour's backlog, or the feed of a spool.
+type intake struct {
+	Subscription
+	edits             uint64 // that it asks for
+	received, granted uint64
+	heardAt           time.Time
+	cancelled         bool
+
+	// A backlog may bring rate edits a second, and allowed so far.
+	rate, allowed float64
+	pacedAt       time.Time
+}
+
+func (in *intake) isBacklog() bool { return in != nil && in.rate > 0 }
+func (in *intake) isSpool() bool   { return in != nil && in.Endless() }
+func (in *intake) isReplay() bool  { return in != nil && !in.isBacklog() && !in.isSpool() }
+
+func (r *repair) subscribe(l *link, s Subscription) {
+	r.lastID++
+	s.ID = r.lastID
+	l.intake = &intake{Subscription: s, edits: s.From.Lacks(s.Until), heardAt: r.c.now}
+	l.owed.Message.Subscribe, l.owed.Message.Grant, l.woken = &s, Grant{}, true
+	if !s.Endless() {
+		r.c.ready.Replays++
+	}
+}
+
+// cancel asks the senders of the chosen subscriptions to end them.
+func (r *repair) cancel(chosen func(*intake) bool) {
+	for _, l := range r.c.links {
+		if l.intake != nil && !l.intake.cancelled && chosen(l.intake) {
+			if l.cancel(); l.intake.isReplay() {
+				r.interrupted = true
+			}
+		}
+	}
+}
+
+func (l *link) cancel() { l.intake.cancelled, l.owed.Message.Grant.Cancel, l.woken = true, true, true }
+
+// grant gives credit. The shares of a replay depend on each other, so one that is ahead
+// must be parked (R3). Each may run a window ahead of the one that has least in the parking,
+// which bounds that memory, and always leaves one share free to go on.
+func (r *repair) grant() {
+	c, shares, least := r.c, uint64(0), uint64(math.MaxUint64)
+	parked := make([]uint64, len(c.links))
+	c.Replica.Inspect(func(clock causal.Clock) {
+		for i, l := range c.links {
+			if in := l.intake; in.isReplay() {
+				parked[i] = in.received - min(in.received, in.edits-min(in.edits, clock.Lacks(in.Until)))
+				shares, least = shares+1, min(least, parked[i])
+			}
+		}
+	})
+	for i, l := range c.links {
+		in := l.intake
+		if in == nil {
+			continue
+		}
+		window, credit := c.Window, in.received+c.Window
+		if in.isReplay() {
+			window /= shares
+			credit = in.received - parked[i] + least + window
+		} else if in.isBacklog() {
+			window, credit = 0, min(credit, uint64(in.allowed))
+		}
+		// Small steps are left out, unless the sender is waiting.
+		if credit > in.granted && (credit > in.granted+window/8 || in.received >= in.granted) {
+			in.granted, l.owed.Message.Grant.Edits, l.woken = credit, credit, true
+		}
+	}
+}
+
+// takeBacklog subscribes to the edits that a neighbour made while it was away. Every member
+// must take and relay them on top of the live edits, so they come at a pace. That lasts some
+// seconds, and holds up no other repair. See journal/returning-depots.md.
+func (r *repair) takeBacklog(l *link, clock, own causal.Clock) {
+	c := r.c
+	r.subscribe(l, Subscription{From: clock, Until: own, Whole: true})
+	in := l.intake
+	in.rate, in.pacedAt = max(c.BacklogRate, float64(in.edits)/c.BacklogSpread.Seconds()), c.now.Add(-c.HedgeTick)
+	c.resubscribe(l.peer)
+	r.paceBacklogs()
+}
+
+func (r *repair) paceBacklogs() {
+	c, some := r.c, false
+	for _, l := range c.links {
+		in := l.intake
+		if !in.isBacklog() || in.cancelled {
+			continue
+		}
+		othersWrite := false
+		c.Replica.Inspect(func(clock causal.Clock) {
+			if clock.CoversAll(in.Until) && in.received < in.edits { // a hedge has brought the rest
+				l.cancel()
+			}
+			for origin, counter := range clock {
+				othersWrite = othersWrite || counter > c.round.before[origin] && origin.Member() != l.peer
+			}
+		})
+		if in.allowed = min(in.allowed, float64(in.granted+1)) + in.rate*c.now.Sub(in.pacedAt).Seconds(); !othersWrite {
+			in.allowed = float64(in.edits)
+		}
+		in.pacedAt, some = c.now, true
+	}
+	if some {
+		r.grant()
+	}
+}
+
+// hearSubscription takes in what a peer wants of the catch-up lane.
+func (c *Core) hearSubscription(l *link, m *Message) {
+	out := &l.owed
+	if s := m.Subscribe; s != nil {
+		// An endless one feeds a spool, and a state delta is always allowed.
+		out.Refused = !s.Endless() && (c.Refuses(l.peer) || !s.From.CoversAll(c.Replica.Watermark()))
+		// Nobody else has a returning member's own edits, and the subscriber paces them.
+		out.Urgent = s.Endless() || c.joining && len(s.Until.OfMember(c.Self)) == len(s.Until)
+		out.Serve, out.Grant, l.serving = s, Grant{}, s.ID
+	}
+	out.Grant = Grant{max(out.Grant.Edits, m.Grant.Edits), out.Grant.Cancel || m.Grant.Cancel}
+	l.woken = l.woken || m.Subscribe != nil || m.Grant != Grant{}
+}

@@ -1,0 +1,168 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+)
+
+// A link is what the Core knows of a lasting connection to a peer.
+type link struct {
+	peer   causal.MemberID
+	dialed bool // by this member
+	opened time.Time
+
+	// What the peer has said. Its clock and watermark are kept only where they were
+	// beyond this member's, and are nil until its first summary.
+	status           Status
+	ahead, watermark causal.Clock
+	level            causal.Clock // what a joining member must hold to be level with it
+	lag              lag
+	heardAt          time.Time // its last message
+
+	// How the link is doing.
+	silence   time.Duration
+	quiet     bool // it has missed its heartbeats
+	delay     queueDelay
+	slowUntil time.Time
+	batches   int  // in the live lane, this second
+	steady    bool // it had so many in the last that it is never silent by chance
+
+	// The catch-up lane: this member's subscription, how those have fared, and the peer's.
+	intake  *intake
+	record  record
+	serving uint64
+
+	// What the peer wants: each member whose reports it subscribes to, with the one it has.
+	subscribers map[causal.MemberID]stability.Stamp
+
+	// What the peer has been told, and what it is owed.
+	statusTold Status
+	told       map[causal.MemberID]int // distances
+	subscribed map[causal.MemberID]bool
+	// unsettled are members whose distance or upstream may have changed. True
+	// means: subscribe again, from the clock as it is then.
+	unsettled  map[causal.MemberID]bool
+	reports    []causal.MemberID // oldest first
+	reportsDue bool
+	owed       Outbound
+	woken      bool
+
+	reportsSent, reportsHeard stability.Series
+}
+
+// Admits reports whether a new connection to a peer may become the link to it.
+func (c *Core) Admits(now time.Time, peer causal.MemberID, dialed bool) bool {
+	if old := c.link(peer); old != nil {
+		// When both ends dial at once, both keep the lower member's call.
+		// Otherwise a second call means that the first is dead.
+		crossed := old.dialed != dialed && old.dialed == (c.Self < peer)
+		return !crossed || old.quiet || now.Sub(old.opened) >= c.Timeout
+	}
+	extra := len(c.links) - len(c.dialer.neighbours)
+	return !c.dialer.stranger(peer) || extra < c.StrangersMax && (!dialed || extra < c.BridgesMax)
+}
+
+// linkUp owes a new link everything.
+func (c *Core) linkUp(e LinkUp) {
+	c.linkDown(e.Peer)
+	l := &link{
+		peer: e.Peer, dialed: e.Dialed, opened: c.now, status: Status{Phase: Joining},
+		subscribers: map[causal.MemberID]stability.Stamp{}, told: map[causal.MemberID]int{},
+		subscribed: map[causal.MemberID]bool{}, unsettled: map[causal.MemberID]bool{},
+	}
+	i, _ := c.find(e.Peer)
+	c.links = slices.Insert(c.links, i, l)
+	c.priceLink(l)
+	c.owe(l, joined(c.round.clock.Dots(), e.Clock.Dots()), joined(c.round.watermark.Dots(), c.Replica.Watermark().Dots()))
+	for member := range c.routes.Reachable {
+		l.reconsider(member, false)
+	}
+}
+
+func (c *Core) linkDown(peer causal.MemberID) {
+	if i, found := c.find(peer); found {
+		l := c.links[i]
+		if c.links = slices.Delete(c.links, i, i+1); l.intake != nil {
+			c.repair.ended(l, true)
+		}
+		c.routes.Drop(peer)
+	}
+}
+
+func (c *Core) receive(l *link, m *Message) {
+	l.heardAt = c.now
+	l.delay.note(c.now.Sub(l.opened), m.SentAt)
+	l.woken = l.woken || l.status.Phase.paused() != m.Phase.paused()
+	l.status = m.Status
+	c.priceLink(l)
+	c.hearReports(l, m.Reports)
+	if !c.hearRoutes(l, m) {
+		c.ready.Close = append(c.ready.Close, l.peer)
+		return
+	}
+	if m.Summary != nil {
+		c.hearSummary(l, m.Summary)
+	}
+	if m.Gap {
+		c.repair.overdue.Join(l.ahead)
+	}
+	c.hearSubscription(l, m)
+}
+
+func (c *Core) applied(l *link, e Applied) {
+	if e.ID == 0 {
+		l.batches += e.Batches
+	} else if l.intake != nil && l.intake.ID == e.ID {
+		l.intake.received += uint64(e.Edits)
+		l.intake.heardAt = c.now
+		c.repair.grant()
+	}
+}
+
+// judgeLink finds out whether a link is dead or slow. If edits are queueing here or all
+// around, one link's delay says nothing about it.
+func (c *Core) judgeLink(l *link) {
+	l.quiet = l.silence > max(5*c.heartbeat(l.status)/2, c.QuietAfter)
+	if l.delay.latest > c.SlowAfter && !c.load.patient() {
+		l.slowUntil = c.now.Add(c.Calm)
+	}
+	c.priceLink(l)
+}
+
+func (l *link) slow(now time.Time) bool { return now.Before(l.slowUntil) }
+
+// priceLink says what the routes by a link cost, from its delay and its peer's load and phase.
+func (c *Core) priceLink(l *link) {
+	var cost Cost
+	if l.quiet || l.slow(c.now) {
+		cost.Link = c.Detour
+	}
+	if l.status.Phase != Live {
+		cost.Relay = Unreachable
+	} else if l.status.Load >= c.Overloaded {
+		cost.Relay = c.Detour
+	}
+	if c.dialer.stranger(l.peer) && c.now.Sub(l.opened) <= c.BridgeTrial {
+		cost.Least = c.BridgeHops // added hops would put the far end of a chain of bridges out of reach
+	}
+	c.routes.Price(l.peer, cost)
+}
+
+// A queueDelay measures how long a link's messages wait in buffers. The two ends'
+// clocks need not agree: it compares each message's trip with the quickest.
+type queueDelay struct {
+	known                bool
+	quickest, at, latest time.Duration
+}
+
+func (q *queueDelay) note(now, sentAt time.Duration) {
+	const drift = 500 // clocks may run apart by one part in this many
+	trip := now - sentAt
+	if q.quickest += (now - q.at) / drift; !q.known || trip < q.quickest {
+		q.quickest = trip
+	}
+	q.known, q.at, q.latest = true, now, trip-q.quickest
+}

@@ -1,0 +1,65 @@
+package protocol
+
+import "time"
+
+// A Load is how full a member is, in percent. Routes, hedges and the choice of a source all go by it.
+type Load uint8
+
+// Swamped is the load of a member that edits reach faster than it can deliver them.
+const Swamped Load = 100
+
+// load works out this member's score. See journal/slow-machines.md.
+type load struct {
+	c     *Core
+	score Load
+
+	cores   float64 // percent that no repair could have: a running mean, since flushes come and go
+	clients float64 // percent, by its own edits in the last round
+	// These are the ends of an overload, and of edits queueing here or around.
+	overloadedUntil, patientUntil time.Time
+}
+
+func (d *load) measure(spare float64, ownEdits uint64) {
+	const rounds = 4 // that the mean is over
+	c := d.c
+	d.cores += (100*(1-spare) - d.cores) / rounds
+	d.clients = float64(c.Overloaded) * float64(ownEdits) / (float64(c.HeavyEdits) * c.Round.Seconds())
+	d.judge()
+}
+
+// judge sets the score. One late link is that link's trouble, but if most are late it is this member's.
+func (d *load) judge() {
+	c, late, overloaded, swamped := d.c, 0, 0, 0
+	for _, l := range c.links {
+		if l.delay.latest > c.LateAfter && l.intake == nil {
+			late++
+		}
+		if l.status.Load >= c.Overloaded {
+			overloaded++
+		}
+		if l.status.Load == Swamped {
+			swamped++
+		}
+	}
+	score := Load(min(max(d.cores, d.clients), float64(Swamped-1)))
+	if late > max(1, len(c.links)/2) {
+		score = Swamped
+	}
+	if score == Swamped || swamped > len(c.links)/4 {
+		d.patientUntil = c.now.Add(c.Patience)
+	}
+	switch held := c.now.Before(d.overloadedUntil); {
+	case !held && overloaded > len(c.links)/3:
+		score = min(score, c.Overloaded-1) // what it shed would fall on those who are no better off
+	case score >= c.Overloaded || held && score >= c.Relieved:
+		d.overloadedUntil = c.now.Add(c.Calm)
+		fallthrough
+	case held:
+		score = max(score, c.Overloaded)
+	}
+	d.score = score
+}
+
+// patient reports whether edits have lately queued here or around, so that a second
+// copy of anything would only add to that.
+func (d *load) patient() bool { return d.c.now.Before(d.patientUntil) }

@@ -1,0 +1,92 @@
+package protocol
+
+import "depotledger.example/depot/internal/causal"
+
+// A Phase is where a member stands. Only a Live one relays other members' edits, and
+// only that and a Joining one are pushed any.
+type Phase uint8
+
+// The phases. Where several would fit, a member is in the last.
+const (
+	// Live is level with its neighbours, apart from small gaps.
+	Live Phase = iota
+	// Joining has not been level with any neighbour since it last had no links, or was in a later phase.
+	Joining
+	// CatchingUp is closing an outage's gap, beside which pushed edits would only be dropped.
+	CatchingUp
+	// Refused exchanges no edits until a full resync lands (R11).
+	Refused
+	// ReceivingDelta has a stage, and delivers nothing until that lands (R8).
+	ReceivingDelta
+	// Halted has a disk that is full or has failed.
+	Halted
+)
+
+func (p Phase) paused() bool { return p > Joining }
+
+// Phase returns this member's phase.
+func (c *Core) Phase() Phase {
+	switch {
+	case c.halted:
+		return Halted
+	case c.repair.delta.staged:
+		return ReceivingDelta
+	case c.standing.Refused:
+		return Refused
+	case c.repair.wide:
+		return CatchingUp
+	case c.joining:
+		return Joining
+	}
+	return Live
+}
+
+// Refuses reports whether no edits may pass to or from a peer, because one of the
+// two must first complete a full resync (R11).
+func (c *Core) Refuses(peer causal.MemberID) bool {
+	return c.standing.Refused || c.Tracker.View(peer).Expired
+}
+
+// refuse notes that this member needs a full resync, and what it lacks of a watermark.
+func (c *Core) refuse(lacking causal.Clock) {
+	c.standing.Refused = true
+	c.ready.Refuse = c.ready.Refuse.Clone()
+	c.ready.Refuse.Join(lacking)
+}
+
+// review derives the status from the state, and tells the links of any change.
+func (c *Core) review() {
+	if c.Phase().paused() || len(c.links) == 0 {
+		c.joining = true
+		for _, l := range c.links {
+			l.level = nil
+		}
+	}
+	s := Status{Phase: c.Phase(), Ready: c.standing.Ready, Busy: c.round.busy, Load: c.load.score, Serving: uint8(c.round.sending)}
+	for _, l := range c.links {
+		if l.serving != 0 {
+			s.Serving++
+		}
+	}
+	if c.status.Phase.paused() && !s.Phase.paused() {
+		for member := range c.routes.Reachable {
+			c.resubscribe(member)
+		}
+	}
+	for _, l := range c.links {
+		l.woken = l.woken || s != c.status
+	}
+	c.status = s
+}
+
+// judgeJoining lets this member relay once it is level with some neighbour.
+func (c *Core) judgeJoining() {
+	if !c.joining || c.repair.running() {
+		return
+	}
+	c.Replica.Inspect(func(clock causal.Clock) {
+		for _, l := range c.links {
+			c.joining = c.joining && (l.level == nil || !clock.CoversAll(l.level))
+		}
+	})
+}

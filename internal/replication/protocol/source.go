@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A record is how a peer has fared as a source, since this member last lacked nothing.
+type record struct {
+	short    bool    // its log lacks the gap
+	slowness float64 // seconds a byte, if its state delta was given up
+	// After a failure it is left alone until restUntil, and then asked after those that failed earlier.
+	failedAt, restUntil time.Time
+	busy                bool // it only said so
+}
+
+// A source is a peer that could send what this member lacks.
+type source struct {
+	*link
+	edits uint64  // that it has, and this member lacks
+	cost  float64 // of each, in time
+	// fitness comes before all else. It is what a full resync needs of its sender.
+	fitness int
+}
+
+// cost is how long a peer takes to send an edit, compared with others: by its load, by
+// those whom it already serves, and by its link's delay.
+func (r *repair) cost(l *link) float64 {
+	const ample, slowness = 50, 4 // percent of a core is more than one repair can use
+	cost := float64(1+int(l.status.Serving)) / float64(ample+min(Swamped-l.status.Load, ample))
+	if l.slow(r.c.now) {
+		cost *= slowness
+	}
+	return cost
+}
+
+// sources returns the peers that are wanted and can be asked, best first. A peer is
+// the better the more it would bring, so that each state delta brings as much as any could.
+func (r *repair) sources(clock causal.Clock, wanted func(*link) bool) (sources []source) {
+	c := r.c
+	for _, l := range c.links {
+		if l.ahead == nil || l.quiet || l.intake.isBacklog() || c.dialer.needless(l) || !wanted(l) {
+			continue
+		}
+		s := source{link: l, edits: clock.Lacks(l.ahead), cost: r.cost(l)}
+		if c.standing.Refused && !clock.CoversAll(l.watermark) {
+			s.fitness += 2 // only its like can end the refusal
+		}
+		if c.standing.Refused && l.status.Ready {
+			s.fitness++
+		}
+		sources = append(sources, s)
+	}
+	// Chance breaks ties, so that not everyone asks the same peer.
+	c.rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	slices.SortStableFunc(sources, func(a, b source) int {
+		return cmp.Or(cmp.Compare(b.fitness, a.fitness), cmp.Compare(a.record.slowness, b.record.slowness), a.record.failedAt.Compare(b.record.failedAt),
+			cmp.Compare(float64(b.edits+1)/b.cost, float64(a.edits+1)/a.cost))
+	})
+	return sources
+}
+
+// rested leaves out the sources that have just failed. While one of the fittest is only
+// busy, it is worth more to wait for that than to go on to the less fit.
+func rested(sources []source, now time.Time) (ready []source) {
+	least := 0
+	for _, s := range sources {
+		if !now.Before(s.record.restUntil) && s.fitness >= least {
+			ready = append(ready, s)
+		} else if s.record.busy {
+			least = max(least, s.fitness)
+		}
+	}
+	return ready
+}
+
+// fail notes that a peer did not send what it was asked for.
+func (r *repair) fail(l *link, busy bool) {
+	c := r.c
+	if l.record.busy, l.record.restUntil = busy, c.now.Add(c.jitter(c.Round/2)); !busy {
+		l.record.failedAt = c.now
+	}
+}
+
+// A share is the part of a gap that one source is to send.
+type share struct {
+	*link
+	until causal.Clock
+	edits uint64
+}
+
+// deal divides a gap among the best sources, by origin, so that all would finish together. One
+// sender could not fill this member's link without delaying live edits on its own. The gap
+// is what those sources all have, which like any clock holds its own dependencies.
+func (r *repair) deal(clock causal.Clock, sources []source, most int) (gap causal.Clock, shares []share) {
+	best := sources[0]
+	gap = best.ahead.Beyond(clock)
+	for _, s := range sources {
+		common := gap.Clone()
+		common.Meet(s.ahead)
+		nearlyAll := clock.Lacks(common) >= best.edits-best.edits/5 // its summary may be older
+		if len(shares) < most && nearlyAll && s.record.failedAt.Equal(best.record.failedAt) && s.cost < 4*best.cost {
+			gap, shares = common.Beyond(clock), append(shares, share{link: s.link, until: causal.Clock{}})
+		}
+	}
+	dots, edits := gap.Dots(), func(d causal.Dot) uint64 { return d.Counter - clock[d.Origin] }
+	slices.SortStableFunc(dots, func(a, b causal.Dot) int { return cmp.Compare(edits(b), edits(a)) })
+	for _, d := range dots {
+		ends := func(s share) float64 { return float64(s.edits+edits(d)) * r.cost(s.link) }
+		soonest := &shares[0]
+		for i, s := range shares {
+			if ends(s) < ends(*soonest) {
+				soonest = &shares[i]
+			}
+		}
+		soonest.until.Raise(d)
+		soonest.edits += edits(d)
+	}
+	return gap, slices.DeleteFunc(shares, func(s share) bool { return s.edits == 0 })
+}
+
+// costOf is the time that some shares take for each of their edits.
+func (r *repair) costOf(shares []share) float64 {
+	var slowest, edits float64
+	for _, s := range shares {
+		slowest, edits = max(slowest, float64(s.edits)*r.cost(s.link)), edits+float64(s.edits)
+	}
+	return slowest / edits
+}

@@ -1,0 +1,141 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A round is what one Round leaves for the next.
+type round struct {
+	clock, watermark causal.Clock // as last told to the links
+	before           causal.Clock // the clock of the round before
+	busy             bool
+	sending          int
+	linger           time.Duration
+	// landed is the clock that a state delta has brought, until the links have been told.
+	landed causal.Clock
+}
+
+// endRound moves the watermark, tells the links what has changed, and looks for gaps.
+func (c *Core) endRound(e Round) {
+	e.Now, c.halted = c.now, e.Stopped
+	raised, reported := c.Tracker.Step(e.Round)
+	if reported {
+		c.passOn(c.Self)
+	}
+	for _, l := range c.links {
+		if !c.standing.Refused && e.Clock.CoversAll(l.watermark) {
+			raised.Join(l.watermark)
+			clear(l.watermark)
+		}
+	}
+	c.ready.RaiseWatermark = raised
+
+	r, watermark := &c.round, e.Watermark.Clone()
+	watermark.Join(raised)
+	newEdits := e.Clock.Beyond(r.clock)
+	clockNews, watermarkNews := newEdits.Dots(), watermark.Beyond(r.watermark).Dots()
+	// What a state delta has landed is in no log here, so no push will carry it.
+	jumped := r.landed != nil && e.Clock.CoversAll(r.landed)
+	if jumped {
+		r.landed = nil
+	}
+	for _, l := range c.links {
+		c.owe(l, clockNews, watermarkNews)
+		l.owed.Message.Gap = l.owed.Message.Gap || jumped
+		c.judgeLag(l, e.Clock)
+	}
+	if r.clock == nil { // the first round's edits are all that the disk holds
+		r.clock = e.Clock
+	}
+	c.load.measure(e.Spare, r.clock.Lacks(newEdits.OfMember(c.Self)))
+	toFill := c.Round * time.Duration(c.FrameEdits*len(c.links)) / time.Duration(r.clock.Lacks(newEdits)+1)
+	r.linger, r.busy, r.sending = min(toFill, c.LingerMax, c.LingerMin+c.LingerPerMember*time.Duration(c.members)), len(newEdits) > 0, e.Sending
+	r.before, r.clock, r.watermark = r.clock, e.Clock, watermark
+}
+
+// Linger returns how long a busy link gathers edits. It trades latency for processor
+// time: see journal/linger-and-neighbours.md.
+func (c *Core) Linger() time.Duration { return max(c.round.linger, c.LingerMin) }
+
+// owe adds some changes to the summary that a peer is owed.
+func (c *Core) owe(l *link, clock, watermark []causal.Dot) {
+	if s := l.owed.Message.Summary; s != nil {
+		clock, watermark = joined(s.Clock, clock), joined(s.Watermark, watermark)
+	}
+	l.owed.Message.Summary = &Summary{clock, watermark, c.Tracker.View(l.peer).Delivered}
+	l.reportsDue, l.woken = true, true
+}
+
+func joined(a, b []causal.Dot) []causal.Dot {
+	c := causal.Clock{}
+	for _, d := range slices.Concat(a, b) {
+		c.Raise(d)
+	}
+	return c.Dots()
+}
+
+// hearSummary compares the peer's clock and watermark with this member's clock.
+func (c *Core) hearSummary(l *link, s *Summary) {
+	first, stable := l.ahead == nil, c.Replica.Watermark()
+	if first {
+		l.ahead, l.watermark = causal.Clock{}, causal.Clock{}
+	}
+	for _, d := range s.Watermark {
+		if !stable.Covers(d) {
+			l.watermark.Raise(d)
+		}
+	}
+	c.Replica.Inspect(func(clock causal.Clock) {
+		l.ahead = l.ahead.Beyond(clock)
+		for _, d := range s.Clock {
+			if !clock.Covers(d) {
+				l.ahead.Raise(d)
+			}
+		}
+		c.checkWatermark(l, clock)
+	})
+	if first {
+		c.repair.meet(l)
+	}
+	if l.level == nil && !c.Phase().paused() {
+		l.level = l.ahead.Clone()
+		c.judgeJoining()
+	}
+}
+
+// checkWatermark refuses this member if it has been trimmed past (R11).
+func (c *Core) checkWatermark(l *link, clock causal.Clock) {
+	if !clock.CoversAll(l.watermark) {
+		c.refuse(l.watermark.Beyond(clock))
+	}
+}
+
+// lag follows how far a peer is ahead, round by round. Being behind is normal,
+// since edits are always on their way. Staying behind is not.
+type lag struct {
+	lastRound causal.Clock
+	oldest    causal.Clock
+	rounds    int // for which oldest has not been covered
+}
+
+// judgeLag calls for a repair if the live lane is failing to bring what a peer has:
+// some origin has stood still for a whole round, or all are too slow.
+func (c *Core) judgeLag(l *link, clock causal.Clock) {
+	if l.ahead == nil {
+		return
+	}
+	ahead, lag, patient := l.ahead.Beyond(clock), &l.lag, c.load.patient()
+	if lag.rounds++; clock.CoversAll(lag.oldest) {
+		lag.oldest, lag.rounds = ahead, 0
+	}
+	failing := lag.rounds >= c.PatientRounds || lag.rounds >= c.LagRounds && !patient
+	for origin, counter := range lag.lastRound {
+		failing = failing || counter > clock[origin] && clock[origin] == c.round.clock[origin] && !patient
+	}
+	if lag.lastRound = ahead; failing && !l.intake.isBacklog() {
+		c.repair.overdue.Join(ahead)
+	}
+}

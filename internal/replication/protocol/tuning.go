@@ -1,0 +1,118 @@
+package protocol
+
+import (
+	"math"
+	"time"
+)
+
+// Tuning is every number that the protocol's speed depends on. No promise depends on any.
+type Tuning struct {
+	// Round is how often neighbours exchange summaries.
+	Round time.Duration
+	// Timeout is the silence after which a connection is closed.
+	Timeout time.Duration
+
+	// A member has two neighbours on each of RingsPerRoot times the cube root of the
+	// members' number of rings, and on RingsMin at least.
+	RingsMin     int
+	RingsPerRoot float64
+	// StrangersMax bounds the links to members that are not neighbours, which are
+	// called bridges, and BridgesMax those of them that this member makes itself.
+	StrangersMax, BridgesMax int
+	// Dozens have been calling a member that comes back, and it must not become their hub.
+	// So for BridgeTrial a route by a bridge counts at least BridgeHops, and after BridgeSettle
+	// it is closed if its peer is nearer by another way. One that is spare goes after BridgeLife.
+	BridgeSettle, BridgeTrial, BridgeLife time.Duration
+	BridgeHops                            int
+	// A member with no link tries every other in SearchRounds, and one that has all its
+	// links tries a stranger once in IdleSearchRounds.
+	SearchRounds, IdleSearchRounds int
+
+	// A busy link gathers edits for as long as FrameEdits take to come, within these bounds.
+	// In a small cluster that is no more than LingerMin and LingerPerMember for each member.
+	FrameEdits                            int
+	LingerMin, LingerMax, LingerPerMember time.Duration
+
+	// A member's edits are also taken from a second neighbour, for HedgeFor, once others have
+	// waited for them for BlockedAfter, or their link has been silent for SilentAfter. That is
+	// longer than TCP takes to send a lost packet again. Silence counts only on a link with
+	// SteadyBatches a second, and while there is one the Core ticks every HedgeTick.
+	BlockedAfter, SilentAfter, HedgeFor, HedgeTick time.Duration
+	SteadyBatches                                  int
+
+	// Detour is added to the hops by a link or a member that is in trouble. It is enough
+	// that any healthy route wins, and a troubled one still beats none.
+	Detour int
+	// A link is late if its messages queue for LateAfter, and slow at SlowAfter. It is
+	// quiet if it misses its heartbeats, and for QuietAfter at least.
+	LateAfter, SlowAfter, QuietAfter time.Duration
+	// Calm is how long trouble is remembered, so that routes do not flap.
+	Calm time.Duration
+	// Others avoid relaying by a member from the load Overloaded, until it is under Relieved.
+	Overloaded, Relieved Load
+	// HeavyEdits a second from its own clients make a member overloaded, however it copes.
+	HeavyEdits int
+
+	// A gap is repaired once a neighbour has stayed ahead for LagRounds. For Patience after
+	// edits have queued here or around, a repair would only add to that, and it is PatientRounds.
+	LagRounds, PatientRounds int
+	Patience                 time.Duration
+	// A gap of WideEdits is dealt among up to Sources neighbours, who together may be
+	// Window edits ahead of what has been delivered.
+	WideEdits, Window uint64
+	Sources           int
+	// About every Review the sources are chosen again. One that sends nothing for Stall is given up.
+	Review, Stall time.Duration
+	// A state delta is asked for if the gap is more than the store's records and DeltaEdits,
+	// or after ShortLogs logs have each held under a ShortShare-th of it.
+	DeltaEdits, ShortShare uint64
+	ShortLogs              int
+
+	// More than BacklogEdits of a returning neighbour's own come at BacklogRate a second
+	// while others write, or faster if that would take more than BacklogSpread.
+	BacklogEdits  uint64
+	BacklogRate   float64
+	BacklogSpread time.Duration
+}
+
+// looksPerRound is how often links are judged, and how often a busy one has a heartbeat.
+const looksPerRound = 4
+
+// DefaultTuning suits up to 1,000 members on links of 100 Mbit/s and 60 ms.
+func DefaultTuning(round, timeout time.Duration) Tuning {
+	const ms = time.Millisecond
+	return Tuning{
+		Round: round, Timeout: timeout,
+
+		RingsMin: 4, RingsPerRoot: 0.7, StrangersMax: 24, BridgesMax: 4,
+		BridgeSettle: 2 * round, BridgeTrial: 10 * round, BridgeLife: 60 * round, BridgeHops: 6,
+		SearchRounds: 12, IdleSearchRounds: 16,
+
+		FrameEdits: 24, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10,
+
+		BlockedAfter: 75 * ms, SilentAfter: 130 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
+
+		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
+		Calm: 10 * round, Overloaded: 95, Relieved: 85, HeavyEdits: 3000,
+
+		LagRounds: 5, PatientRounds: 30, Patience: 3 * round,
+		WideEdits: 25_000, Window: 32_000, Sources: 4, Review: 2 * round, Stall: 3 * round,
+		DeltaEdits: 100_000, ShortShare: 16, ShortLogs: 3,
+
+		BacklogEdits: 2000, BacklogRate: 2000, BacklogSpread: 6 * round,
+	}
+}
+
+// Rings returns how many rings a cluster of that size has.
+func (t Tuning) Rings(members int) int {
+	return max(t.RingsMin, int(math.Round(t.RingsPerRoot*math.Cbrt(float64(members)))))
+}
+
+// heartbeat is the longest that a member leaves a link silent. An idle one's summary
+// comes every round, so it needs no pings.
+func (t Tuning) heartbeat(s Status) time.Duration {
+	if s.Busy {
+		return t.Round / looksPerRound
+	}
+	return t.Round + t.Round/looksPerRound
+}

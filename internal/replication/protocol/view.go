@@ -1,0 +1,52 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Peer is the other end of a link, as the Core sees it.
+type Peer struct {
+	ID causal.MemberID
+	Status
+	// Ahead is its clock, where that was beyond this member's. It is nil until its first
+	// summary, must not be changed, and is good until the next Step.
+	Ahead causal.Clock
+	// Quiet says that the link has missed its heartbeats.
+	Quiet bool
+}
+
+// Peer returns the zero value if there is no link to that member.
+func (c *Core) Peer(id causal.MemberID) Peer {
+	if l := c.link(id); l != nil {
+		return Peer{l.peer, l.status, l.ahead, l.quiet}
+	}
+	return Peer{}
+}
+
+// Peers yields the peers that there are links to, in order.
+func (c *Core) Peers(yield func(Peer) bool) {
+	for _, l := range c.links {
+		if !yield(c.Peer(l.peer)) {
+			return
+		}
+	}
+}
+
+// Neighbours returns the members that this one keeps links to.
+func (c *Core) Neighbours() []causal.MemberID { return c.dialer.neighbours }
+
+// Route returns the route to a member, if there is one.
+func (c *Core) Route(member causal.MemberID) (Route, bool) { return c.routes.To(member) }
+
+// Replaying returns the main source of the replay in progress, and its edits. The source is zero if there is none.
+func (c *Core) Replaying() (source causal.MemberID, done, total uint64) {
+	p := c.repair.replay
+	if p == nil {
+		return 0, 0, 0
+	}
+	main := slices.MaxFunc(p.shares, func(a, b share) int { return cmp.Compare(a.edits, b.edits) })
+	return main.peer, p.edits - c.repair.clock().Lacks(p.gap), p.edits
+}

@@ -1,0 +1,155 @@
+package stream
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+const (
+	// catchUpBytesMax is where a frame is cut. The link's messages may wait for one.
+	catchUpBytesMax = 64 << 10
+	// stepEntries are read between two looks at the budget.
+	stepEntries = 512
+)
+
+// Options is what a subscription in the catch-up lane is served with.
+type Options struct {
+	Replica *replica.Replica
+	Round   time.Duration
+	// Budget may be nil, for a subscription that must not wait for spare time.
+	Budget    *budget.Budget
+	Bandwidth *budget.Bandwidth
+	// Read counts the edits that are read from the log.
+	Read *atomic.Uint64
+	// Send sends a frame. An empty one shows that the subscription is still being served.
+	Send func(frame []byte) error
+}
+
+// CatchUp is one subscription in a link's catch-up lane.
+type CatchUp struct {
+	stream
+	opts    Options
+	endless bool
+	until   causal.Clock // the origins with edits still to send
+	whole   bool
+	batch   causal.Batch // memory to parse in
+	task    budget.Task
+	sentAt  time.Time
+
+	credit  atomic.Uint64
+	granted signal.Nudge
+}
+
+// NewCatchUp returns a subscription that has no credit yet.
+func NewCatchUp(s *protocol.Subscription, opts Options) *CatchUp {
+	c := &CatchUp{
+		opts: opts, endless: s.Endless(), until: s.Until, whole: s.Whole,
+		task: budget.Task{Budget: opts.Budget, Priority: budget.Repair}, granted: signal.NewNudge(),
+	}
+	c.stream = stream{replica: opts.Replica, self: opts.Replica.Origin().Member(), has: s.From, wants: c.deliverable, ordered: true}
+	return c
+}
+
+// Grant raises the number of edits that may have been sent. It may be called during Serve.
+func (c *CatchUp) Grant(edits uint64) {
+	if edits > c.credit.Load() {
+		c.credit.Store(edits)
+		c.granted.Send()
+	}
+}
+
+// Serve sends what the log holds of the subscription. The subscriber sees what it still lacks.
+func (c *CatchUp) Serve(ctx context.Context) error {
+	if !c.seek() {
+		return nil
+	}
+	var frame []byte
+	for c.sentAt = time.Now(); ctx.Err() == nil; c.task.Yield(ctx) {
+		var more bool
+		var unreadable error
+		l := limits{stepEntries, min(c.opts.Bandwidth.Burst(), catchUpBytesMax), c.credit.Load()}
+		frame, more, unreadable = c.next(frame, l)
+		c.opts.Read.Add(c.read)
+		c.read = 0
+		ended := unreadable != nil || !c.endless && len(c.unsynced) == 0 && (len(c.until) == 0 || !more)
+		if more && !ended && !c.full(frame, l) && !c.overdue() {
+			continue
+		}
+		if err := c.task.Wait(func() error { return c.send(ctx, frame) }); err != nil || ended {
+			return err
+		}
+		frame = frame[:0]
+		if err := c.task.Wait(func() error { return c.await(ctx, more) }); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// seek places the cursor, and reports whether there is anything to send.
+func (c *CatchUp) seek() bool {
+	log := c.replica.Log()
+	head, clock := log.Head(), c.replica.Clock()
+	if !c.endless {
+		clock.Meet(c.until)
+	}
+	var missing []causal.Dot
+	c.until = clock.Beyond(c.has)
+	if c.cursor, missing = log.Seek(c.nextDots(clock), 0); c.endless && c.cursor.Position() > head {
+		c.cursor = log.From(head + 1) // edits may have come since the clock was read
+	}
+	for _, d := range missing {
+		delete(c.until, d.Origin)
+	}
+	return len(missing) == 0 || !c.whole
+}
+
+// deliverable reports whether the subscriber wants an entry, and will not have to park it.
+func (c *CatchUp) deliverable(e *wal.Entry) bool {
+	origin := e.First.Origin
+	if !c.endless && c.until[origin] == 0 || c.has.Covers(e.First) {
+		return false
+	}
+	// An origin that comes to a hole, or depends on one, can go no further.
+	defer c.batch.Reset()
+	ready := c.batch.Parse(e.Batch) == nil && c.has.Readiness(c.batch) == causal.Ready
+	if !ready || c.until[origin] <= e.Last().Counter {
+		delete(c.until, origin)
+	}
+	return ready
+}
+
+func (c *CatchUp) overdue() bool { return time.Since(c.sentAt) >= c.opts.Round }
+
+// send sends a frame, unless it is empty and none is due, and waits out its share of the link.
+func (c *CatchUp) send(ctx context.Context, frame []byte) error {
+	if len(frame) == 0 && !c.overdue() {
+		return nil
+	}
+	err := c.opts.Send(frame)
+	if c.sentAt = time.Now(); err != nil || c.endless { // which must keep up with live edits
+		return err
+	}
+	return c.opts.Bandwidth.Spend(ctx, len(frame), func() error { return c.send(ctx, nil) })
+}
+
+// await waits a while, or until more can be sent.
+func (c *CatchUp) await(ctx context.Context, more bool) error {
+	switch {
+	case len(c.unsynced) > 0:
+		return c.replica.Log().Sync(ctx, c.unsynced[0].Position)
+	case c.sent >= c.credit.Load():
+		c.granted.Await(ctx, c.opts.Round/2)
+	case !more:
+		signal.Sleep(ctx, c.opts.Round/10)
+	}
+	return nil
+}

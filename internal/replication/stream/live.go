@@ -1,0 +1,96 @@
+package stream
+
+import (
+	"maps"
+	"math"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+const (
+	// FrameBytes is where a frame of live edits is cut.
+	FrameBytes = 128 << 10
+	// liveEntriesMax bounds how long the live lane reads before its link does anything else.
+	liveEntriesMax = 16 << 10
+	// rewindEntriesMax is how far back a subscription may start: some seconds at full load.
+	// The link's other members wait meanwhile, so an older gap is left to the catch-up lane.
+	rewindEntriesMax = 200_000
+)
+
+// Live is one link's live lane. It has no end and needs no credit, and its members come and go.
+type Live struct {
+	stream
+	members map[causal.MemberID]bool
+	paused  bool
+}
+
+// NewLive returns a lane with no members, at the end of the log.
+func NewLive(r *replica.Replica) *Live {
+	l := &Live{members: map[causal.MemberID]bool{}}
+	l.stream = stream{replica: r, self: r.Origin().Member(), has: causal.Clock{}, wants: func(e *wal.Entry) bool {
+		return l.members[e.First.Origin.Member()] && e.First.Counter == l.has[e.First.Origin]+1
+	}}
+	l.skipToEnd()
+	return l
+}
+
+func (l *Live) skipToEnd() {
+	log := l.replica.Log()
+	l.cursor, l.unread = log.From(log.Head()+1), nil
+}
+
+// Subscribe takes the changes that protocol.Outbound describes, and reports whether some gap is too old to push.
+func (l *Live) Subscribe(changes map[causal.MemberID]causal.Clock, paused bool) (gap bool) {
+	resumed := l.paused && !paused
+	if l.paused = paused; len(changes) == 0 && !resumed {
+		return false
+	}
+	changed := func(m causal.MemberID) bool { _, ok := changes[m]; return ok }
+	maps.DeleteFunc(l.has, func(origin causal.Origin, _ uint64) bool { return changed(origin.Member()) })
+	if changed(l.self) {
+		l.unsynced = nil
+	}
+	for m, has := range changes {
+		if delete(l.members, m); has != nil {
+			l.members[m] = true
+			l.has.Join(has)
+		}
+	}
+	return !paused && l.rewind(func(m causal.MemberID) bool { return l.members[m] && (resumed || changed(m)) })
+}
+
+// rewind goes back to the first edit of the chosen members that the peer lacks.
+func (l *Live) rewind(chosen func(causal.MemberID) bool) (gap bool) {
+	log := l.replica.Log()
+	cursor, missing := log.Seek(l.nextDots(l.replica.ClockOf(chosen)), rewindEntriesMax)
+	if cursor.Position() < l.cursor.Position() {
+		l.cursor, l.unread = log.From(min(cursor.Position(), l.cursor.Position()-uint64(len(l.unread)))), nil
+	}
+	return len(missing) > 0
+}
+
+// Progress is what a call to Next came to.
+type Progress struct {
+	// Moved says that the log has had new entries, and More that others may follow at once.
+	Moved, More bool
+	// Gap says that the log had rolled past the lane, which has skipped to its end.
+	Gap bool
+	// AwaitsSync says that there are edits to send once the log is synced.
+	AwaitsSync bool
+}
+
+// Next appends to frame the edits that can be sent now.
+func (l *Live) Next(frame []byte) ([]byte, Progress) {
+	position := l.cursor.Position()
+	if l.paused {
+		l.skipToEnd()
+		return frame, Progress{Moved: l.cursor.Position() != position}
+	}
+	frame, more, err := l.next(frame, limits{liveEntriesMax, FrameBytes, math.MaxUint64})
+	if err != nil {
+		l.skipToEnd()
+	}
+	return frame, Progress{Moved: l.cursor.Position() != position, More: more, Gap: err != nil, AwaitsSync: len(l.unsynced) > 0}
+}

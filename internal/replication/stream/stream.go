@@ -1,0 +1,93 @@
+// Package stream serves subscriptions. Each is a cursor into the log that picks out the
+// edits that one peer wants, so a slow peer costs no memory and holds up no other.
+package stream
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/frame"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// A stream is what both lanes share: it reads the log, and makes frames.
+type stream struct {
+	replica *replica.Replica
+	self    causal.MemberID
+	cursor  *wal.Cursor
+	has     causal.Clock // what the peer has, or has been sent
+	// wants says whether an entry is to be sent.
+	wants func(*wal.Entry) bool
+	// ordered says that nothing may pass an own edit.
+	ordered bool
+
+	encoder frame.Encoder
+	unread  []wal.Entry
+	// unsynced are own edits, which may not leave until they are on this disk (R5).
+	unsynced []wal.Entry
+	// These count the edits that have been looked at, and put in frames.
+	read, sent uint64
+}
+
+// limits say where one call to next stops.
+type limits struct {
+	entries, bytes int
+	sent           uint64
+}
+
+func (s *stream) full(frame []byte, l limits) bool { return len(frame) >= l.bytes || s.sent >= l.sent }
+
+// next appends to frame the edits that can be sent now, and reports whether more may follow at once.
+func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
+	// heldBackMax is how many own edits gather before a stream looks whether they are synced.
+	const heldBackMax = 256
+	for scanned := 0; !s.full(frame, l) && scanned < l.entries; scanned++ {
+		if len(s.unsynced) > heldBackMax || s.ordered && len(s.unsynced) > 0 {
+			if frame = s.appendSynced(frame, l); s.ordered && len(s.unsynced) > 0 {
+				return frame, false, nil
+			}
+		}
+		if len(s.unread) == 0 {
+			if s.unread, err = s.cursor.Next(); err != nil || len(s.unread) == 0 {
+				frame = s.appendSynced(frame, l)
+				return frame, s.full(frame, l), err
+			}
+		}
+		e := &s.unread[0]
+		s.unread, s.read = s.unread[1:], s.read+uint64(e.Edits)
+		if origin := e.First.Origin; !e.Hole() && s.wants(e) {
+			if s.has[origin] = e.Last().Counter; origin.Member() == s.self {
+				s.unsynced = append(s.unsynced, *e)
+			} else {
+				frame = s.append(frame, e)
+			}
+		}
+	}
+	return s.appendSynced(frame, l), true, nil
+}
+
+func (s *stream) append(frame []byte, e *wal.Entry) []byte {
+	s.sent += uint64(e.Edits)
+	return s.encoder.Append(frame, e.Batch)
+}
+
+func (s *stream) appendSynced(frame []byte, l limits) []byte {
+	if len(s.unsynced) == 0 {
+		return frame
+	}
+	synced, n := s.replica.Log().Synced(), 0
+	for ; n < len(s.unsynced) && s.unsynced[n].Position <= synced && (s.ordered || !s.full(frame, l)); n++ {
+		frame = s.append(frame, &s.unsynced[n])
+	}
+	s.unsynced = slices.Delete(s.unsynced, 0, n)
+	return frame
+}
+
+// nextDots returns, for each origin, the first dot that until covers and the peer does not have.
+func (s *stream) nextDots(until causal.Clock) (next []causal.Dot) {
+	for origin := range until.Beyond(s.has) {
+		next = append(next, causal.Dot{Origin: origin, Counter: s.has[origin] + 1})
+	}
+	return next
+}

@@ -1,0 +1,99 @@
+// Package wire names the frames that members send each other, and their reasons for saying no.
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/transport"
+)
+
+// The kinds of frame. A connection's first frame says what it is for:
+//
+//	link      link (the caller's address) → proceed, then messages and both lanes' edits, both ways
+//	transfer  transfer → proceed, ask → offer, proceed → (values, part)... , done
+//
+// Any request may get a refusal instead, and a ping may come at any time.
+const (
+	KindLink byte = iota + 1
+	KindProceed
+	KindRefusal
+	KindPing
+	KindMessage // a protocol.Message
+	KindEdits   // of the live lane
+	KindCatchUp // a subscription's ID, and edits of the catch-up lane
+	KindSpool   // the same, for an endless subscription
+	KindEnd     // its ID, and whether it was refused
+	KindAsk
+	KindOffer
+	KindPart
+	KindDone
+	KindTransfer
+	KindValues
+	KindResync      // a transfer that will ask for every record
+	KindRetiredLink // a link whose caller has been told that it is removed
+	KindOwed        // its answer to being refused: one edit that it holds and the peer lacks
+	KindRange       // a request for damaged records, and its reply
+)
+
+const (
+	// FrameBytesMax holds the largest batch, with its contexts.
+	FrameBytesMax = 32 << 20
+	// PartBytesMax holds a record of a thousand siblings of the largest size.
+	PartBytesMax = 1<<31 - 1
+)
+
+// A Refusal is a peer's reason for saying no.
+type Refusal string
+
+// The reasons.
+const (
+	RefusedRemoved Refusal = "you have been removed from the cluster"
+	RefusedRetired Refusal = "I have been removed from the cluster"
+	RefusedBusy    Refusal = "busy; ask another"
+	RefusedStale   Refusal = "I must catch up with a current member first"
+	RefusedGone    Refusal = "that snapshot is gone"
+)
+
+func (r Refusal) Error() string { return "refused: " + string(r) }
+
+// Send refuses a request, and returns the refusal as an error.
+func (r Refusal) Send(conn *transport.Conn) error {
+	return errors.Join(r, conn.Send(KindRefusal, []byte(r)))
+}
+
+// detailMark ends a refusal's reason, if more follows.
+const detailMark = '\n'
+
+// SendWith is Send, with some detail for the caller.
+func (r Refusal) SendWith(conn *transport.Conn, detail []byte) error {
+	return errors.Join(r, conn.Send(KindRefusal, append(append([]byte(r), detailMark), detail...)))
+}
+
+// Receive returns the next frame that is not a ping. A refusal is an error, and its payload the detail.
+func Receive(conn *transport.Conn, bytesMax int) (kind byte, payload []byte, err error) {
+	for kind = KindPing; kind == KindPing && err == nil; {
+		kind, payload, err = conn.Receive(bytesMax)
+	}
+	if kind == KindRefusal {
+		reason, detail, _ := bytes.Cut(payload, []byte{detailMark})
+		payload, err = detail, Refusal(reason[:min(len(reason), 100)])
+	}
+	return kind, payload, err
+}
+
+// Expect receives a frame that must be of one kind.
+func Expect(conn *transport.Conn, want byte, bytesMax int) ([]byte, error) {
+	kind, payload, err := Receive(conn, bytesMax)
+	if err == nil && kind != want {
+		err = Unexpected(kind)
+	}
+	return payload, err
+}
+
+// Unexpected is the error for a frame that is out of place.
+func Unexpected(kind byte) error {
+	return fmt.Errorf("a frame of kind %d: %w", kind, codec.ErrMalformed)
+}
