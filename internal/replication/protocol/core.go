@@ -78,7 +78,7 @@ func New(config Config) *Core {
 	c.routes = NewRoutes(c.Self, c.routeChanged)
 	c.dialer, c.load = dialer{c: c}, load{c: c}
 	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}}
-	c.repair = repair{c: c, overdue: causal.Clock{}, delta: delta{staged: config.Staged}}
+	c.repair = repair{c: c, overdue: causal.Clock{}, records: map[causal.MemberID]*record{}, delta: delta{staged: config.Staged}}
 	return c
 }
 

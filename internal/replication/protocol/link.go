@@ -32,7 +32,7 @@ type link struct {
 
 	// The catch-up lane: this member's subscription, how those have fared, and the peer's.
 	intake  *intake
-	record  record
+	record  *record
 	serving uint64
 
 	// What the peer wants: each member whose reports it subscribes to, with the one it has.
@@ -69,7 +69,7 @@ func (c *Core) Admits(now time.Time, peer causal.MemberID, dialed bool) bool {
 func (c *Core) linkUp(e LinkUp) {
 	c.linkDown(e.Peer)
 	l := &link{
-		peer: e.Peer, dialed: e.Dialed, opened: c.now, status: Status{Phase: Joining},
+		peer: e.Peer, dialed: e.Dialed, opened: c.now, status: Status{Phase: Joining}, record: c.repair.recordOf(e.Peer),
 		subscribers: map[causal.MemberID]stability.Stamp{}, told: map[causal.MemberID]int{},
 		subscribed: map[causal.MemberID]bool{}, unsettled: map[causal.MemberID]bool{},
 	}

@@ -21,7 +21,8 @@ type repair struct {
 	lastID      uint64
 	planAt      time.Time // after a failure
 
-	// These last until nothing is overdue, as the links' records do.
+	// These last until nothing is overdue.
+	records   map[causal.MemberID]*record
 	shortLogs int
 	undivided bool // a replay from several sources has fallen short
 }
@@ -149,8 +150,9 @@ func (r *repair) mostSources(best source) int {
 // forget ends a run of repairs. If more is overdue, the next round says so again.
 func (r *repair) forget() {
 	r.overdue, r.shortLogs, r.undivided = causal.Clock{}, 0, false
+	clear(r.records)
 	for _, l := range r.c.links {
-		l.record = record{}
+		l.record = r.recordOf(l.peer)
 	}
 }
 
@@ -183,7 +185,7 @@ func (r *repair) interrupt() { r.cancel((*intake).isReplay) }
 func (r *repair) ended(l *link, failed bool) {
 	c, in := r.c, l.intake
 	if l.intake = nil; failed {
-		r.fail(l, false)
+		r.fail(l.peer, false)
 	}
 	switch {
 	case in.isBacklog():
@@ -255,9 +257,9 @@ func (r *repair) stepDelta(event Event) {
 		r.forget()
 		r.overdue = overdue
 	case DeltaEnded:
-		if l := c.link(e.Sender); l != nil && e.Failed {
-			l.record.slowness = 1 / e.Speed
-			r.fail(l, e.Busy)
+		if e.Failed {
+			r.recordOf(e.Sender).slowness = 1 / e.Speed
+			r.fail(e.Sender, e.Busy)
 		}
 		if r.delta = (delta{staged: e.Staged}); e.Staged {
 			r.planAt = c.now.Add(c.jitter(c.Round / 2))

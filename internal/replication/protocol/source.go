@@ -8,13 +8,21 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// A record is how a peer has fared as a source, since this member last lacked nothing.
+// A record is how a peer has fared as a source, since this member last lacked nothing. It
+// outlasts the link, which a slow transfer may starve.
 type record struct {
 	short    bool    // its log lacks the gap
 	slowness float64 // seconds a byte, if its state delta was given up
 	// After a failure it is left alone until restUntil, and then asked after those that failed earlier.
 	failedAt, restUntil time.Time
 	busy                bool // it only said so
+}
+
+func (r *repair) recordOf(peer causal.MemberID) *record {
+	if r.records[peer] == nil {
+		r.records[peer] = new(record)
+	}
+	return r.records[peer]
 }
 
 // A source is a peer that could send what this member lacks.
@@ -78,10 +86,10 @@ func rested(sources []source, now time.Time) (ready []source) {
 }
 
 // fail notes that a peer did not send what it was asked for.
-func (r *repair) fail(l *link, busy bool) {
-	c := r.c
-	if l.record.busy, l.record.restUntil = busy, c.now.Add(c.jitter(c.Round/2)); !busy {
-		l.record.failedAt = c.now
+func (r *repair) fail(peer causal.MemberID, busy bool) {
+	c, record := r.c, r.recordOf(peer)
+	if record.busy, record.restUntil = busy, c.now.Add(c.jitter(c.Round/2)); !busy {
+		record.failedAt = c.now
 	}
 }
 
