@@ -49,12 +49,14 @@ const salvageRounds = 10
 // A salvage is the putting back of own edits from logs that were set aside.
 type salvage struct {
 	unfinished atomic.Bool
-	urgent     atomic.Bool // the node does not answer yet
+	urgent     atomic.Bool  // the node does not answer yet
+	kept       atomic.Int64 // files that have been read, and may still hold the only copy of something
 
 	// The rest is the keeper's.
 	roundsLeft int            // of being urgent
 	blocked    []causal.Batch // each run's first that the last pass left
 	failed     bool
+	remains    []*wal.Remains
 }
 
 func (s *salvage) begin(stale bool) {
@@ -76,11 +78,12 @@ func (n *Node) noteDeclared(current *run) {
 // again only when something that held an edit back has changed.
 func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 	s := &current.salvage
+	defer n.discardSalvaged(ctx, current)
 	if !s.unfinished.Load() || s.failed {
 		return
 	}
 	// An original that has spread may have been deleted since, and its copy would be shown until the delete came.
-	pass := salvager{ctx: ctx, replica: current.replica, remake: current.gossip.NoneHoldOwn(n.standing.Get().Declared)}
+	pass := salvager{ctx: ctx, replica: current.replica, self: n.Self().ID, remake: current.gossip.NoneHoldOwn(n.standing.Get().Declared)}
 	if s.blocked == nil || pass.remake || slices.ContainsFunc(s.blocked, pass.fits) {
 		err := n.readSalvage(&pass)
 		if errors.Is(err, replica.ErrStaging) || errors.Is(err, replica.ErrDiskFull) || ctx.Err() != nil {
@@ -88,37 +91,55 @@ func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 		} else if s.failed = err != nil; s.failed {
 			n.opts.Logger.Error("some salvaged edits are not put back, and will be tried again at the next start", "error", err)
 		}
-		s.blocked = pass.blocked
+		s.blocked, s.remains = pass.blocked, pass.remains
 		s.unfinished.Store(s.failed || s.blocked != nil)
 	}
 	s.roundsLeft--
 	s.urgent.Store(s.roundsLeft > 0 && s.blocked != nil && !s.failed)
 }
 
-// readSalvage makes one pass over the logs, and removes those that it has finished with.
+// readSalvage makes one pass over the logs.
 func (n *Node) readSalvage(s *salvager) error {
 	for _, name := range n.salvagedLogs() {
-		if err := wal.Salvage(n.opts.FS, n.path(name), n.Self().ID, s.putBack); err != nil {
-			return err
-		}
-		if _, err := s.replica.DurableClock(s.ctx); err != nil {
+		remains, err := wal.Salvage(n.opts.FS, n.path(name), s.self, s.putBack)
+		if err != nil {
 			return err
 		}
 		if s.blocked == nil {
-			if err := disk.RemoveAll(n.opts.FS, n.path(name)); err != nil {
-				return err
-			}
+			s.remains = append(s.remains, remains)
 		}
 	}
 	return nil
+}
+
+// discardSalvaged removes the files whose edits are all in the replica. One with edits that
+// cannot be read stays until they come from a peer, or an operator removes it.
+func (n *Node) discardSalvaged(ctx context.Context, current *run) {
+	s := &current.salvage
+	if len(s.remains) == 0 {
+		return
+	}
+	clock, err := current.replica.DurableClock(ctx)
+	if err != nil {
+		return
+	}
+	kept := 0
+	s.remains = slices.DeleteFunc(s.remains, func(r *wal.Remains) bool {
+		left, err := r.Discard(clock)
+		kept += left
+		return left == 0 && err == nil
+	})
+	s.kept.Store(int64(kept))
 }
 
 // A salvager makes one pass.
 type salvager struct {
 	ctx     context.Context
 	replica *replica.Replica
+	self    causal.MemberID
 	remake  bool
 	blocked []causal.Batch
+	remains []*wal.Remains // of the logs that it has finished with
 
 	// The stretch of copies being made.
 	nextCopy, nextOriginal causal.Dot
@@ -142,7 +163,14 @@ func (s *salvager) fits(b causal.Batch) bool {
 
 // putBack delivers a batch as itself if it can. One that follows a lost edit
 // never can be (R2), so a copy is delivered in its place (R12).
+// Another member's is delivered only as itself, in case its own disk has gone too.
 func (s *salvager) putBack(b causal.Batch) error {
+	if b.First.Origin.Member() != s.self {
+		if s.readiness(b) != causal.Ready {
+			return nil
+		}
+		return s.deliver(b)
+	}
 	if has, err := s.replica.Has(s.ctx, b.Original(0)); has || err != nil {
 		return err
 	}
@@ -169,6 +197,10 @@ func (s *salvager) putBack(b causal.Batch) error {
 			e.Replaces[i].Unseen = p.Unseen || !s.covers(p.Dot) // it may be lost for good, so nobody may wait for it (R4)
 		}
 	}
+	return s.deliver(b)
+}
+
+func (s *salvager) deliver(b causal.Batch) error {
 	_, err := s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
 	return err
 }

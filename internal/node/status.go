@@ -132,6 +132,7 @@ func (n *Node) facts(current *run, view replication.View) health.Facts {
 	if s := &current.salvage; s.unfinished.Load() && !s.urgent.Load() {
 		f.Salvaging, f.MayHoldOwn = true, current.gossip.MayHoldOwn()
 	}
+	f.LogDamaged, f.SalvageKept = current.replica.Log().Damaged(), int(current.salvage.kept.Load())
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 	}

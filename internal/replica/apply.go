@@ -92,7 +92,9 @@ func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.
 
 // replay adds an entry that is already in the log.
 func (g *group) replay(e wal.Entry) error {
-	if e.Hole() {
+	if e.Lost {
+		return fmt.Errorf("entry %d is in neither the log nor the store: %w", e.Position, disk.ErrDamaged)
+	} else if e.Hole() {
 		return nil
 	}
 	b, err := causal.ParseBatch(e.Batch)

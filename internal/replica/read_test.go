@@ -240,7 +240,7 @@ func TestAWatchThatIsBehindCatchesUpInFewCallsAndSkipsNothing(t *testing.T) {
 					want = append(want, key)
 				}
 			}
-			for range wantCalls {
+			for calls := 0; calls < wantCalls && len(said) < len(want); calls++ {
 				changes, err := w.Next(t.Context())
 				must(t, err)
 				for _, c := range changes {

@@ -55,6 +55,10 @@ type Facts struct {
 	// Salvaging says that own edits are yet to be put back. MayHoldOwn names whom that waits for.
 	Salvaging  bool
 	MayHoldOwn []string
+	// LogDamaged says that the log in use has unreadable entries. SalvageKept counts the files
+	// of logs that were set aside, which may hold edits that are nowhere else.
+	LogDamaged  bool
+	SalvageKept int
 
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int
@@ -76,7 +80,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, logDamage, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -130,6 +134,20 @@ func salvaging(f Facts) *Condition {
 	return &Condition{"salvage_waits", Warning, problem,
 		"they are not shown, and this member cannot be drained",
 		"bring the other members within reach, or remove those that are gone for good; keep the salvage folder"}
+}
+
+func logDamage(f Facts) *Condition {
+	switch {
+	case f.SalvageKept > 0:
+		return &Condition{"log_unreadable", Critical, fmt.Sprintf("%d damaged log files may hold edits that cannot be read here, and have not come from any peer", f.SalvageKept),
+			"acknowledged writes may be missing; the files are kept until those edits turn up",
+			"bring every member within reach; if they are, have the lost writes made again, remove the salvage folder and replace the disk"}
+	case f.LogDamaged:
+		return &Condition{"log_damaged", Warning, "some entries of the log cannot be read",
+			"nothing is lost, since the store holds them; a peer that lacks them gets a state delta, and a watch that comes to them is reset",
+			"check the disk; the condition ends when those entries leave the log"}
+	}
+	return nil
 }
 
 func noRoom(f Facts) *Condition {

@@ -161,7 +161,9 @@ func (s *Scrubber) pass(ctx context.Context) error {
 			return err
 		}
 	}
-	//LOG
+	if err := r.Log().Scrub(ctx, rest); err != nil {
+		return err
+	}
 	s.state = saved{Ended: time.Now()}
 	return s.save()
 }

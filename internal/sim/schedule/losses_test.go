@@ -159,8 +159,9 @@ func (l *losses) damage(m *sim.Member) {
 		return
 	}
 	readable := func() (batches []causal.Batch) {
-		l.Must(wal.Salvage(m.Disk.FS(), logDir, m.ID, func(b causal.Batch) error { batches = append(batches, b); return nil }))
-		return batches
+		_, err := wal.Salvage(m.Disk.FS(), logDir, m.ID, func(b causal.Batch) error { batches = append(batches, b); return nil })
+		l.Must(err)
+		return slices.DeleteFunc(batches, func(b causal.Batch) bool { return b.First.Origin.Member() != m.ID })
 	}
 	before := readable()
 	l.Note("damage the log of %s", m)

@@ -153,3 +153,11 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 	})
 	return written, err
 }
+
+// Impatient returns files such that a write that finds no space fails at once.
+func Impatient(files vfs.FS) vfs.FS {
+	if v, ok := files.(*Volume); ok {
+		return v.FS
+	}
+	return files
+}

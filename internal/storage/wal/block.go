@@ -1,173 +1,120 @@
 package wal
 
 import (
-	"bytes"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/storage/disk"
 )
 
-// A segment file is a run of blocks. Each has this header, then a payload:
+// A segment file is a run of blocks. Each is this header, a payload, and endMark:
 //
 //	magic   4  "DLG" and the format version
-//	crc     4  of the rest of the header and the payload
+//	check   4  CRC of the segment's salt, the block's offset, and the rest of the header
+//	crc     4  of the payload
 //	length  4  of the payload
-//	entries 4  how many it holds, compressed together; 0 for the index
+//	entries 4  how many it holds; 0 for the index
 //	first   8  position of the first
-//	synced  8  how much of the file had been synced when this was written
+//	synced  4  how much of the file had been synced when this was written
+//
+// So a block is good only in the place that it was written for. One that a disk
+// has misdirected is not, and nor is a client's value that looks like one.
 //
 // A sealed segment ends with an index block, then that block's size in 4 bytes.
 const (
-	magic       = "DLG\x01"
+	magic       = "DLG\x02"
 	headerBytes = 32
-	// blockBytes is where compressing more entries together stops paying.
-	blockBytes = 128 << 10
-	// blockBytesMax is above any real block, and bounds what a bad one costs.
-	blockBytesMax = 64 << 20
+	// endMark is not zero, so that a block whose end was never written can be told from a whole one.
+	endMark = 0xff
+	// blockBytes is about the most that one bad bit costs.
+	blockBytes = 16 << 10
+	// chunkBytes is how much is read or written at a time.
+	chunkBytes = 128 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type header struct {
+	crc             uint32
 	length, entries int
 	first           uint64
 	synced          int64
 }
 
-func appendBlock(b []byte, h header, payload []byte) []byte {
-	start := len(b)
-	b = append(b, magic+"crc."...)
-	b = binary.BigEndian.AppendUint32(b, uint32(len(payload)))
-	b = binary.BigEndian.AppendUint32(b, uint32(h.entries))
-	b = binary.BigEndian.AppendUint64(b, h.first)
-	b = binary.BigEndian.AppendUint64(b, uint64(h.synced))
-	b = append(b, payload...)
-	binary.BigEndian.PutUint32(b[start+4:], crc32.Checksum(b[start+8:], castagnoli))
-	return b
+// size returns the bytes of the whole block.
+func (h header) size() int { return headerBytes + h.length + 1 }
+
+// next returns the position after the block's last.
+func (h header) next() uint64 { return h.first + uint64(h.entries) }
+
+// A place is where a block belongs: in which segment, and how far into it.
+type place struct {
+	salt   uint32
+	offset int64
 }
 
-// parseHeader reads a header without checking its block's checksum.
-func parseHeader(b []byte) (header, bool) {
-	if len(b) < headerBytes || string(b[:4]) != magic {
+func (p place) check(header []byte) uint32 {
+	return crc32.Update(p.salt^uint32(p.offset), castagnoli, header[8:headerBytes])
+}
+
+// appendBlock appends a block whose payload is what fill appends. h's crc and length are not used.
+func appendBlock(b []byte, at place, h header, fill func([]byte) []byte) []byte {
+	start := len(b)
+	b = fill(append(b, make([]byte, headerBytes)...))
+	head, payload := b[start:], b[start+headerBytes:]
+	copy(head, magic)
+	binary.BigEndian.PutUint32(head[8:], crc32.Checksum(payload, castagnoli))
+	binary.BigEndian.PutUint32(head[12:], uint32(len(payload)))
+	binary.BigEndian.PutUint32(head[16:], uint32(h.entries))
+	binary.BigEndian.PutUint64(head[20:], h.first)
+	binary.BigEndian.PutUint32(head[28:], uint32(h.synced))
+	binary.BigEndian.PutUint32(head[4:], at.check(head))
+	return append(b, endMark)
+}
+
+// parseHeader reads the intact header that b starts with.
+func parseHeader(b []byte, at place) (header, bool) {
+	if len(b) < headerBytes || string(b[:4]) != magic || binary.BigEndian.Uint32(b[4:]) != at.check(b) {
 		return header{}, false
 	}
-	h := header{
-		length:  int(binary.BigEndian.Uint32(b[8:])),
-		entries: int(binary.BigEndian.Uint32(b[12:])),
-		first:   binary.BigEndian.Uint64(b[16:]),
-		synced:  int64(binary.BigEndian.Uint64(b[24:])),
-	}
-	return h, h.length <= blockBytesMax
+	return header{
+		crc:     binary.BigEndian.Uint32(b[8:]),
+		length:  int(binary.BigEndian.Uint32(b[12:])),
+		entries: int(binary.BigEndian.Uint32(b[16:])),
+		first:   binary.BigEndian.Uint64(b[20:]),
+		synced:  int64(binary.BigEndian.Uint32(b[28:])),
+	}, true
 }
 
-// parseBlock reads the whole, intact block that b starts with.
-func parseBlock(b []byte) (h header, payload []byte, ok bool) {
-	h, ok = parseHeader(b)
-	end := headerBytes + h.length
-	if !ok || end > len(b) || crc32.Checksum(b[8:end], castagnoli) != binary.BigEndian.Uint32(b[4:]) {
-		return header{}, nil, false
+// payload returns the payload of the block that h heads, if that is intact.
+func (h header) payload(block []byte) ([]byte, bool) {
+	if len(block) != h.size() || block[len(block)-1] != endMark {
+		return nil, false
 	}
-	return h, b[headerBytes:end], true
-}
-
-// intactBlocks yields every intact block in b, stepping over anything else.
-func intactBlocks(b []byte) func(yield func(header, []byte) bool) {
-	return func(yield func(header, []byte) bool) {
-		for at := bytes.Index(b, []byte(magic)); at >= 0; at = bytes.Index(b, []byte(magic)) {
-			h, payload, ok := parseBlock(b[at:])
-			if !ok {
-				b = b[at+1:]
-				continue
-			}
-			if !yield(h, payload) {
-				return
-			}
-			b = b[at+headerBytes+h.length:]
-		}
-	}
-}
-
-// The first byte of a payload says how it is compressed. The window is
-// written once for every edit in the network, so it takes the cheaper codec. Own
-// edits may be kept for days, so they take the smaller.
-const (
-	packedFast  = 's'  // then an S2 block
-	packedSmall = 0x28 // the start of a zstd frame
-)
-
-// A packer compresses entries into payloads and back. Any number of goroutines
-// may unpack, and one may pack.
-type packer struct {
-	encoder *zstd.Encoder // nil for packedFast
-	decoder *zstd.Decoder
-}
-
-func newPacker(packing byte) (p packer) {
-	// Both constructors fail only on invalid options.
-	p.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(blockBytesMax))
-	if packing == packedSmall {
-		p.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(blockBytes), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
-	}
-	return p
-}
-
-// pack returns the payload for plain, in buf if that is large enough.
-func (p packer) pack(buf, plain []byte) []byte {
-	if p.encoder != nil {
-		return p.encoder.EncodeAll(plain, buf[:0])
-	}
-	buf = slices.Grow(append(buf[:0], packedFast), s2.MaxEncodedLen(len(plain)))
-	return buf[:1+len(s2.Encode(buf[1:cap(buf)], plain))]
-}
-
-func (p packer) decompress(payload []byte) ([]byte, error) {
-	switch {
-	case len(payload) == 0:
-	case payload[0] == packedSmall:
-		return p.decoder.DecodeAll(payload, nil)
-	case payload[0] == packedFast:
-		if length, err := s2.DecodedLen(payload[1:]); err == nil && length <= blockBytesMax {
-			return s2.Decode(nil, payload[1:])
-		}
-	}
-	return nil, codec.ErrMalformed
+	payload := block[headerBytes : len(block)-1]
+	return payload, crc32.Checksum(payload, castagnoli) == h.crc
 }
 
 func appendEntry(b []byte, e Entry) []byte {
-	return codec.AppendBytes(codec.AppendBytes(b, e.Batch), e.Note)
+	return codec.AppendBytes(codec.AppendBytes(binary.BigEndian.AppendUint32(b, uint32(e.Prior)), e.Batch), e.Note)
 }
 
-func (p packer) unpack(h header, payload []byte) ([]Entry, error) {
-	plain, err := p.decompress(payload)
-	if err != nil || h.entries > len(plain) {
-		return nil, damagedAt(h.first)
-	}
-	r := codec.NewReader(plain)
-	entries := make([]Entry, h.entries)
-	for i := range entries {
-		e := Entry{Position: h.first + uint64(i), Batch: r.Bytes(), Note: r.Bytes()}
+// parseEntries returns a block's entries, which alias its payload.
+func parseEntries(h header, payload []byte) (entries []Entry, ok bool) {
+	const priorBytes = 4
+	entries = make([]Entry, 0, min(h.entries, len(payload)))
+	for len(payload) > priorBytes {
+		r := codec.NewReader(payload[priorBytes:])
+		e := Entry{Position: h.first + uint64(len(entries)), Prior: causal.Digest(binary.BigEndian.Uint32(payload)), Batch: r.Bytes(), Note: r.Bytes()}
+		var err error
 		if len(e.Batch) > 0 {
-			if e.First, e.Edits, err = causal.BatchSpan(e.Batch); err != nil {
-				r.Fail()
-			}
+			e.First, e.Edits, err = causal.BatchSpan(e.Batch)
 		}
-		entries[i] = e
+		if err != nil || r.Failed() {
+			return nil, false
+		}
+		entries, payload = append(entries, e), r.Rest()
 	}
-	if r.Done() != nil {
-		return nil, damagedAt(h.first)
-	}
-	return entries, nil
-}
-
-func damagedAt(position uint64) error {
-	return fmt.Errorf("log at position %d: %w", position, disk.ErrDamaged)
+	return entries, len(payload) == 0 && len(entries) == h.entries
 }

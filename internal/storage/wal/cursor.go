@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"io/fs"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -34,14 +33,8 @@ func (c *Cursor) Position() uint64 { return c.position }
 
 // Next returns the next few entries, or none at the end of the log. They are
 // shared, and must not be changed. Own edits that have left the window have
-// no position.
+// no position. An entry that cannot be read comes as a Lost hole.
 func (c *Cursor) Next() ([]Entry, error) {
-	entries, err := c.next()
-	c.log.checkDamage(err)
-	return entries, err
-}
-
-func (c *Cursor) next() ([]Entry, error) {
 	if c.kept != nil {
 		entries, err := c.kept.read(c.kept.position)
 		for i := range entries {
@@ -116,66 +109,4 @@ func (l *Log) seekRecent(wanted []causal.Dot) (position uint64, rest []causal.Do
 		rest = append(rest, causal.Dot{Origin: o, Counter: counter})
 	}
 	return position, slices.Clip(rest)
-}
-
-// A reader walks one stream's files, remembering where the next block starts.
-type reader struct {
-	stream   *stream
-	position uint64 // of the block at offset
-	segment  uint64
-	offset   int64
-}
-
-// read returns the rest of the block that holds position.
-func (r *reader) read(position uint64) ([]Entry, error) {
-	first, next, err := r.stream.containing(position)
-	if err != nil || position >= next {
-		return nil, err
-	}
-	if r.segment != first || r.position > position {
-		r.segment, r.position, r.offset = first, first, 0
-	}
-	f, err := r.stream.files.Open(r.stream.path(first))
-	if errors.Is(err, fs.ErrNotExist) {
-		if _, _, err = r.stream.containing(position); err == nil {
-			err = damagedAt(position)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	for {
-		start, err := readAt(f, r.offset, headerBytes, r.position)
-		if err != nil {
-			return nil, err
-		}
-		h, ok := parseHeader(start)
-		if !ok || h.first != r.position || h.entries == 0 {
-			return nil, damagedAt(r.position)
-		}
-		var entries []Entry
-		if position < h.first+uint64(h.entries) {
-			block, err := readAt(f, r.offset, headerBytes+h.length, h.first)
-			if err != nil {
-				return nil, err
-			}
-			if entries, err = r.unpack(block, h.first); err != nil {
-				return nil, err
-			}
-		}
-		r.position += uint64(h.entries)
-		r.offset += int64(headerBytes + h.length)
-		if entries != nil {
-			return entries[position-h.first:], nil
-		}
-	}
-}
-
-func (r *reader) unpack(block []byte, first uint64) ([]Entry, error) {
-	h, payload, ok := parseBlock(block)
-	if !ok {
-		return nil, damagedAt(first)
-	}
-	return r.stream.packer.unpack(h, payload)
 }

@@ -48,6 +48,12 @@ func (l *Log) Trim(stable causal.Clock, flush bool) {
 }
 
 func (l *Log) shed() error {
+	l.witness.settle()
+	if l.flushWanted.Swap(false) { // the store's memory may have all that is left of some entries
+		if _, err := l.opts.Stored(true); err != nil {
+			return fmt.Errorf("flush the store after damage to the log: %w", err)
+		}
+	}
 	for task := new(budget.Task); ; task.Yield(context.Background()) {
 		dropped, err := l.shedSegment()
 		if err != nil {
@@ -146,12 +152,12 @@ func (l *Log) keepOwn(seg segment, stable causal.Clock) error {
 		for _, e := range entries {
 			// keptClock skips what was copied just before a crash.
 			if !e.Hole() && e.First.Origin.Member() == l.opts.Member && !stable.Covers(e.Last()) && !l.keptClock.Covers(e.Last()) {
-				own = append(own, Entry{First: e.First, Edits: e.Edits, Batch: bytes.Clone(e.Batch)})
+				own = append(own, Entry{First: e.First, Edits: e.Edits, Prior: e.Prior, Batch: bytes.Clone(e.Batch)})
 				ownBytes += e.size()
 				l.keptClock.Raise(e.Last())
 			}
 		}
-		if ownBytes >= blockBytes || position == seg.next {
+		if ownBytes >= chunkBytes || position >= seg.next {
 			if err := l.kept.append(own); err != nil {
 				return err
 			}

@@ -13,22 +13,23 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
 const (
 	// LimitMin is the smallest size limit that leaves room for a few segments.
 	LimitMin = 16 << 10
-	// segmentBytesMax bounds what a seek must read past, and a restart rewrite.
+	// segmentBytesMax bounds what a seek must read past, and a restart scan.
 	segmentBytesMax = 8 << 20
 	// unwrittenBytesMax bounds the entries that wait for the disk.
 	unwrittenBytesMax = 4 << 20
 	// entryBytes is roughly what an Entry takes in memory beside its bytes.
-	entryBytes = 80
+	entryBytes = 96
 
 	windowDir, keptDir = "window", "own"
 )
@@ -41,11 +42,14 @@ type Entry struct {
 	Position uint64
 	First    causal.Dot
 	Edits    int
-	Batch    []byte // an encoded causal.Batch
-	Note     []byte // for this replica alone; never sent
+	Prior    causal.Digest // of its origin's edits before it (R15)
+	Batch    []byte        // an encoded causal.Batch
+	Note     []byte        // for this replica alone; never sent
+	// Lost marks a hole that stands for an entry which the disk has damaged.
+	Lost bool
 }
 
-// Hole reports whether e marks where a transfer landed edits that the log lacks.
+// Hole reports whether e marks edits that the log lacks: a transfer landed them, or they are Lost.
 func (e *Entry) Hole() bool { return e.Edits == 0 }
 
 // Last returns the dot of the batch's last edit.
@@ -62,12 +66,12 @@ type Options struct {
 	Member causal.MemberID
 	Limit  int64 // bytes on disk
 	Memory int64 // bytes of recent entries
-	// First is the first position of a new log.
+	// First is the first position that the store lacks, and so the first of a new log.
 	First uint64
 	// Stored returns the position up to which the store is durable without the
 	// log. If flush is set it first makes that as high as it can.
 	Stored func(flush bool) (uint64, error)
-	// OnFailure is told when the log stops taking entries, or finds damage.
+	// OnFailure is told when the log stops taking entries.
 	OnFailure func(error)
 }
 
@@ -75,6 +79,8 @@ type Options struct {
 type Log struct {
 	opts         Options
 	window, kept *stream
+	witness      *witnessFile
+	flushWanted  atomic.Bool
 	keptClock    causal.Clock  // owned by shed
 	writing      chan struct{} // held to write to the window
 
@@ -89,8 +95,8 @@ type Log struct {
 	head, written, synced uint64
 	syncing, syncWanted   uint64            // how far the last sync to begin goes, and the next must
 	thisSync, nextSync    *signal.Broadcast // of the ends of those two
-	rest                  rest
-	syncCallers           int // since the last sync began
+	syncBegan             time.Time         // the last
+	syncCallers           int               // since the last sync began
 	roomWanted            int64
 	stable                causal.Clock
 	flushToTrim           bool
@@ -99,25 +105,28 @@ type Log struct {
 
 // Exists reports whether dir holds a log.
 func Exists(files vfs.FS, dir string) bool {
-	firsts, _ := listSegments(files, files.PathJoin(dir, windowDir))
-	return len(firsts) > 0
+	segments, _ := listSegments(files, files.PathJoin(dir, windowDir))
+	return len(segments) > 0
 }
 
-// Open recovers the log in opts.Dir, or makes one. A torn tail is dropped. Any
-// other damage is an error that wraps disk.ErrDamaged.
+// Open recovers the log in opts.Dir, or makes one. It needs no free space. A torn tail is
+// dropped. Damage at the end that the store does not make good is an error that wraps
+// disk.ErrDamaged, and other damage is found as Lost entries.
 func Open(opts Options) (*Log, error) {
-	newStream := func(name string, packing byte) *stream {
-		dir := opts.FS.PathJoin(opts.Dir, name)
-		return &stream{files: opts.FS, dir: dir, packer: newPacker(packing), segmentBytes: min(opts.Limit/16, segmentBytesMax)}
-	}
 	l := &Log{
-		opts: opts, window: newStream(windowDir, packedFast), kept: newStream(keptDir, packedSmall),
-		writing: make(chan struct{}, 1), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
+		opts: opts, writing: make(chan struct{}, 1), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
 		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
 	}
-	if err := errors.Join(l.kept.open(1), l.window.open(opts.First)); err != nil {
+	newStream := func(name string) *stream {
+		onDamage := func() { l.flushWanted.Store(true); l.toShed.Send() }
+		return &stream{files: opts.FS, dir: opts.FS.PathJoin(opts.Dir, name), segmentBytes: min(opts.Limit/16, segmentBytesMax), onDamage: onDamage}
+	}
+	l.window, l.kept = newStream(windowDir), newStream(keptDir)
+	// The store has every edit that has left the window.
+	if err := errors.Join(l.kept.open(1, witness{}, unknown), l.window.open(opts.First, readWitness(opts.FS, opts.Dir), opts.First-1)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
 	}
+	l.witness = openWitness(opts.FS, opts.Dir)
 	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
 	l.keptClock = l.kept.clock()
 	l.head = l.window.last().next - 1
@@ -160,17 +169,12 @@ func (l *Log) halt(err error) (first bool) {
 	return first
 }
 
-func (l *Log) checkDamage(err error) {
-	if errors.Is(err, disk.ErrDamaged) {
-		l.opts.OnFailure(err)
-	}
-}
-
 // Close stops the log. Entries that were not synced may be lost.
 func (l *Log) Close() error {
 	l.halt(ErrClosed)
 	l.stop()
 	l.workers.Wait()
+	l.witness.close()
 	return l.closeFiles()
 }
 
@@ -186,7 +190,7 @@ func (l *Log) Append(entries ...Entry) uint64 {
 		l.tail.add(e)
 		l.unwritten += e.size()
 	}
-	head, blockFull := l.head, l.unwritten >= 2*blockBytes
+	head, blockFull := l.head, l.unwritten >= 2*chunkBytes
 	l.mu.Unlock()
 	if blockFull {
 		l.toWrite.Send()
@@ -228,3 +232,6 @@ func (l *Log) Synced() uint64 {
 
 // Size returns the bytes that the log takes on disk.
 func (l *Log) Size() int64 { return l.window.size() + l.kept.size() }
+
+// Damaged reports whether the log holds entries that have been found unreadable.
+func (l *Log) Damaged() bool { return l.window.damaged() || l.kept.damaged() }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -214,4 +215,22 @@ func TestMembersThatLogTheSameEditsRollAtDifferentOnes(t *testing.T) {
 	if len(rolledAt) < members {
 		t.Errorf("they rolled at %v", rolledAt)
 	}
+}
+
+func TestASyncThatCanWaitKeepsItsGapOrSharesAWritersSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := open(t, options(disktest.New(), 1<<20))
+		add(t, l, own, 1, 1)
+		began := time.Now()
+		if must(t, l.SyncSoon(t.Context(), l.Append(entry(other, 1)), time.Second)); time.Since(began) != time.Second {
+			t.Errorf("it synced %s after the last sync, want a second", time.Since(began))
+		}
+		position, soon := l.Append(entry(other, 2)), make(chan error)
+		go func() { soon <- l.SyncSoon(t.Context(), position, time.Second) }()
+		synctest.Wait()
+		add(t, l, own, 2, 2)
+		if must(t, <-soon); time.Since(began) != time.Second {
+			t.Error("it waited although a writer had synced")
+		}
+	})
 }

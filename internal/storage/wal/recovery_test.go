@@ -15,10 +15,10 @@ import (
 )
 
 func segmentPaths(t testing.TB, files vfs.FS) (paths []string) {
-	firsts, err := listSegments(files, files.PathJoin(logDir, windowDir))
+	segments, err := listSegments(files, files.PathJoin(logDir, windowDir))
 	must(t, err)
-	for _, first := range firsts {
-		paths = append(paths, files.PathJoin(logDir, windowDir, segmentName(first)))
+	for _, seg := range segments {
+		paths = append(paths, files.PathJoin(logDir, windowDir, seg.name()))
 	}
 	return paths
 }
@@ -28,6 +28,15 @@ func written(t testing.TB, limit int64, n uint64) *disktest.Disk {
 	files := disktest.New()
 	add(t, open(t, options(files, limit)), own, 1, n)
 	return files.Crash(0, 0)
+}
+
+// killed is written, with all that a killed process leaves.
+func killed(t testing.TB, limit int64, n uint64) *disktest.Disk {
+	files := disktest.New()
+	add(t, open(t, options(files, limit)), own, 1, n)
+	files = files.Crash(100, 0)
+	disktest.Rewrite(t, files, logDir+"/"+witnessName, slices.Clone)
+	return files
 }
 
 // The work rolls segments, drops them, and moves own edits to their own stream.
@@ -96,53 +105,160 @@ func TestATornTailIsDroppedAndTheLogGoesOn(t *testing.T) {
 	}
 }
 
-func TestDamageBeforeTheTailIsReportedAndNeverRead(t *testing.T) {
-	whole := written(t, LimitMin, 11)
-	paths := segmentPaths(t, whole)
-	for i, path := range paths {
-		info, err := whole.Stat(path)
-		must(t, err)
-		size := int(info.Size())
-		if i == len(paths)-1 {
-			size -= headerBytes + 260 // nothing shows that the last block was ever synced
-		}
-		for offset := 0; offset < size; offset += 3 {
-			files := whole.Crash(0, 0)
-			disktest.Flip(t, files, path, offset)
-			if err := readAll(options(files, 1<<20)); !errors.Is(err, disk.ErrDamaged) {
-				t.Fatalf("byte %d of %s was changed, and reading gave: %v", offset, path, err)
+func TestDamageToAnyEntryIsReportedAndNeverRead(t *testing.T) {
+	for name, whole := range map[string]*disktest.Disk{"killed": killed(t, LimitMin, 11), "power cut": written(t, LimitMin, 11)} {
+		paths := segmentPaths(t, whole)
+		for i, path := range paths {
+			data, err := disk.ReadFile(whole, path)
+			must(t, err)
+			index := len(data)
+			if i < len(paths)-1 {
+				index = bytes.LastIndex(data, []byte(magic))
+			}
+			for offset := range data {
+				files := whole.Crash(0, 0)
+				disktest.Flip(t, files, path, offset)
+				read, err := readAll(options(files, 1<<20))
+				if offset < index && !errors.Is(err, disk.ErrDamaged) || offset >= index && (err != nil || read != 11) {
+					t.Fatalf("%s: byte %d of %s was changed, and reading gave %d entries: %v", name, offset, path, read, err)
+				}
 			}
 		}
 	}
 }
 
-func TestAMissingSegmentIsDamage(t *testing.T) {
-	files := written(t, LimitMin, 20)
-	must(t, files.Remove(segmentPaths(t, files)[1]))
-	if err := readAll(options(files, 1<<20)); !errors.Is(err, disk.ErrDamaged) {
-		t.Errorf("reading gave: %v", err)
-	}
-}
-
-func readAll(opts Options) error {
-	l, err := Open(opts)
-	if err != nil {
-		return err
-	}
-	defer l.Close()
-	for c := l.From(1); ; {
-		if entries, err := c.Next(); err != nil || len(entries) == 0 {
-			return err
+// Nothing in the segment then shows that there was more.
+func TestALastWriteThatTheDiskLostIsNotTakenForATornTail(t *testing.T) {
+	stopped, quiet := disktest.New(), disktest.New()
+	l := open(t, options(stopped, 1<<20))
+	add(t, l, own, 1, 3)
+	must(t, l.Close())
+	synctest.Test(t, func(t *testing.T) {
+		l := open(t, options(quiet, 1<<20))
+		add(t, l, own, 1, 3)
+		for range 2 {
+			l.Trim(nil, false)
+			synctest.Wait()
+		}
+		quiet = quiet.Crash(0, 0)
+	})
+	for name, whole := range map[string]*disktest.Disk{"killed": killed(t, 1<<20, 3), "stopped": stopped, "quiet before a power cut": quiet} {
+		for _, zeros := range []bool{false, true} {
+			files := whole.Crash(0, 0)
+			disktest.Rewrite(t, files, segmentPaths(t, files)[0], func(b []byte) []byte {
+				if last := bytes.LastIndex(b, []byte(magic)); !zeros {
+					b = b[:last]
+				} else {
+					clear(b[last:])
+				}
+				return b
+			})
+			if _, err := Open(options(files, 1<<20)); !errors.Is(err, disk.ErrDamaged) {
+				t.Errorf("%s, with zeros %v: %v", name, zeros, err)
+			}
 		}
 	}
 }
 
-func salvaged(t testing.TB, files vfs.FS) (counters []uint64) {
-	must(t, Salvage(files, logDir, own.Member(), func(b causal.Batch) error {
-		counters = append(counters, b.First.Counter)
+func TestDamageToWhatTheStoreHoldsCostsOnlyThoseEntries(t *testing.T) {
+	whole := killed(t, LimitMin, 11)
+	for _, path := range segmentPaths(t, whole) {
+		info, err := whole.Stat(path)
+		must(t, err)
+		for offset := 0; offset < int(info.Size()); offset += 5 {
+			files := whole.Crash(0, 0)
+			disktest.Flip(t, files, path, offset)
+			opts := options(files, 1<<20)
+			opts.First = 12
+			for range 2 {
+				if read, err := readAll(opts); read < 10 {
+					t.Fatalf("byte %d of %s was changed, and reading gave %d entries: %v", offset, path, read, err)
+				}
+			}
+			l := open(t, opts)
+			if position := l.Append(entry(own, 12)); position != 12 {
+				t.Fatalf("the log goes on at position %d", position)
+			}
+		}
+	}
+}
+
+func TestABlockInAnotherPlaceIsNeverRead(t *testing.T) {
+	files, twin := written(t, 1<<20, 3), disktest.New()
+	add(t, open(t, options(twin, 1<<20)), other, 1, 3)
+	misdirected, err := disk.ReadFile(twin, segmentPaths(t, twin)[0])
+	must(t, err)
+	must(t, disk.WriteFile(files, segmentPaths(t, files)[0], misdirected))
+	if read, err := readAll(options(files, 1<<20)); read > 0 || !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("reading gave %d entries: %v", read, err)
+	}
+}
+
+func TestAScrubFindsDamageAndHasTheStoreFlushed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		opts, flushes := options(files, 64<<10), new(atomic.Int32)
+		opts.Stored = func(flush bool) (uint64, error) {
+			if flush {
+				flushes.Add(1)
+			}
+			return 0, nil
+		}
+		l := open(t, opts)
+		add(t, l, own, 1, 50)
+		for _, damaged := range []bool{false, true} {
+			must(t, l.Scrub(t.Context(), func(int) {}))
+			if synctest.Wait(); l.Damaged() != damaged || (flushes.Load() > 0) != damaged {
+				t.Errorf("it says that damage is %v, and asked for %d flushes", l.Damaged(), flushes.Load())
+			}
+			disktest.Flip(t, files, segmentPaths(t, files)[1], 400)
+		}
+	})
+}
+
+func TestAMissingSegmentIsDamage(t *testing.T) {
+	files := written(t, LimitMin, 20)
+	must(t, files.Remove(segmentPaths(t, files)[1]))
+	if _, err := readAll(options(files, 1<<20)); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("reading gave: %v", err)
+	}
+}
+
+var errChanged = errors.New("an entry has changed")
+
+// readAll counts the entries that are as they were written. Any that is Lost is an error.
+func readAll(opts Options) (read int, damage error) {
+	l, err := Open(opts)
+	if err != nil {
+		return 0, err
+	}
+	defer l.Close()
+	for c := l.From(1); ; {
+		entries, err := c.Next()
+		if err != nil || len(entries) == 0 {
+			return read, errors.Join(err, damage)
+		}
+		for _, e := range entries {
+			if e.Lost {
+				damage = disk.ErrDamaged
+			} else if bytes.Equal(e.Batch, entry(own, e.Position).Batch) {
+				read++
+			} else {
+				return read, errChanged
+			}
+		}
+	}
+}
+
+func salvaged(t testing.TB, files vfs.FS) (counters []uint64, _ *Remains) {
+	remains, err := Salvage(files, logDir, own.Member(), func(b causal.Batch) error {
+		if b.First.Origin == own {
+			counters = append(counters, b.First.Counter)
+		}
 		return nil
-	}))
-	return counters
+	})
+	must(t, err)
+	return counters, remains
 }
 
 func TestSalvageKeepsEveryOwnEditOutsideTheDamagedBlock(t *testing.T) {
@@ -152,8 +268,30 @@ func TestSalvageKeepsEveryOwnEditOutsideTheDamagedBlock(t *testing.T) {
 	add(t, l, other, 1, 6)
 	disktest.Flip(t, files, segmentPaths(t, files)[0], 400) // in the second block
 
-	if got := salvaged(t, files); !slices.Equal(got, []uint64{1, 3, 4, 5, 6}) {
+	if got, _ := salvaged(t, files); !slices.Equal(got, []uint64{1, 3, 4, 5, 6}) {
 		t.Errorf("salvaged %v", got)
+	}
+}
+
+func TestADamagedFileIsKeptUntilAllThatItMayHoldIsElsewhere(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		files   *disktest.Disk
+		segment int
+		mayGoAt uint64
+	}{
+		{"sealed", killed(t, LimitMin, 11), 1, 6},
+		{"witnessed", killed(t, 1<<20, 3), 0, 3},
+		{"nothing says what it held", written(t, 1<<20, 3), 0, unknown},
+	} {
+		disktest.Flip(t, c.files, segmentPaths(t, c.files)[c.segment], 700)
+		_, remains := salvaged(t, c.files)
+		for counter := uint64(1); counter <= 20; counter++ {
+			left, err := remains.Discard(causal.Clock{own: counter})
+			if must(t, err); left > 1 || (left == 1) != (counter < c.mayGoAt) || disk.Exists(c.files, logDir) != (left == 1) {
+				t.Fatalf("%s: with %d edits elsewhere, %d files are left", c.name, counter, left)
+			}
+		}
 	}
 }
 
@@ -162,22 +300,21 @@ func TestSalvageKeepsEveryOwnEditOutsideTheDamagedBlock(t *testing.T) {
 func FuzzSegment(f *testing.F) {
 	whole := written(f, LimitMin, 7)
 	paths := segmentPaths(f, whole)
+	segments, _ := listSegments(whole, logDir+"/"+windowDir)
 	for i, path := range paths {
 		data, err := disk.ReadFile(whole, path)
 		must(f, err)
-		f.Add(i == 0, data, appendEntry(nil, entry(own, 1)), uint8(1))
+		f.Add(uint8(i), data, uint8(1))
+		f.Add(uint8(i), appendEntry(nil, entry(own, 1)), uint8(1))
 	}
-	packer, small := newPacker(packedFast), newPacker(packedSmall)
-	f.Fuzz(func(t *testing.T, sealed bool, raw, plain []byte, entries uint8) {
-		path, h := paths[1], header{entries: int(entries), first: 6}
-		if sealed {
-			path, h.first = paths[0], 1
-		}
-		for _, data := range [][]byte{raw, appendBlock(nil, h, raw), appendBlock(nil, h, packer.pack(nil, plain)), appendBlock(nil, h, small.pack(nil, plain))} {
+	f.Fuzz(func(t *testing.T, which uint8, raw []byte, entries uint8) {
+		i := int(which) % len(paths)
+		h := header{entries: int(entries), first: segments[i].first}
+		for _, data := range [][]byte{raw, appendBlock(nil, place{salt: segments[i].salt}, h, func(b []byte) []byte { return append(b, raw...) })} {
 			files := whole.Crash(0, 0)
-			must(t, disk.WriteFile(files, path, slices.Clone(data)))
+			must(t, disk.WriteFile(files, paths[i], slices.Clone(data)))
 			salvaged(t, files)
-			if err := readAll(options(files, 1<<20)); err != nil && !errors.Is(err, disk.ErrDamaged) {
+			if _, err := readAll(options(files, 1<<20)); err != nil && !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, errChanged) {
 				t.Fatal(err)
 			}
 		}

@@ -3,14 +3,11 @@ package wal
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -18,8 +15,11 @@ import (
 // including next, and the edits in them.
 type segment struct {
 	first, next uint64
-	bytes       int64
-	spans       []span // in origin order
+	// salt is random. It is in the file's name, where no bad sector of the file can take it.
+	salt    uint32
+	bytes   int64
+	spans   []span // in origin order
+	damaged bool   // some of its entries have been found unreadable
 }
 
 // A span bounds one origin's counters in a segment. It lets a replay seek to
@@ -29,9 +29,25 @@ type span struct {
 	low, high uint64
 }
 
-const segmentSuffix = ".log"
+const (
+	segmentSuffix = ".log"
+	segmentName   = "%016x-%08x" + segmentSuffix
+)
 
-func segmentName(first uint64) string { return fmt.Sprintf("%016x%s", first, segmentSuffix) }
+func (s *segment) name() string { return fmt.Sprintf(segmentName, s.first, s.salt) }
+
+// listSegments returns the segments in dir, in order, with only what their names say.
+func listSegments(files vfs.FS, dir string) (segments []*segment, err error) {
+	names, err := files.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		s := new(segment)
+		if _, err := fmt.Sscanf(name, segmentName, &s.first, &s.salt); err == nil && s.name() == name {
+			s.next, segments = s.first, append(segments, s)
+		}
+	}
+	return segments, err
+}
 
 func (s *segment) empty() bool { return s.first == s.next }
 
@@ -40,7 +56,7 @@ func (s *segment) find(o causal.Origin) (int, bool) {
 }
 
 func (s *segment) add(e Entry) {
-	s.next++
+	s.next = e.Position + 1
 	if e.Hole() {
 		return
 	}
@@ -61,96 +77,48 @@ func (s *segment) beyond(c causal.Clock, chosen func(causal.MemberID) bool) bool
 	return slices.ContainsFunc(s.spans, func(s span) bool { return s.high > c[s.origin] && chosen(s.origin.Member()) })
 }
 
-// appendIndex appends what seals s.
-func (s *segment) appendIndex(b []byte, synced int64) []byte {
-	payload := codec.AppendList(nil, s.spans, func(s span, b []byte) []byte {
-		return codec.AppendUint(causal.Dot{Origin: s.origin, Counter: s.low}.Append(b), s.high)
-	})
-	b = appendBlock(b, header{first: s.next, synced: synced}, payload)
-	return binary.BigEndian.AppendUint32(b, uint32(headerBytes+len(payload)))
+// clock returns the last edit in s of each origin of the chosen members.
+func (s *segment) clock(chosen func(causal.MemberID) bool) causal.Clock {
+	c := causal.Clock{}
+	for _, span := range s.spans {
+		if chosen(span.origin.Member()) {
+			c[span.origin] = span.high
+		}
+	}
+	return c
 }
 
-// readIndex describes a sealed segment without reading its entries.
-func readIndex(files vfs.FS, path string, first uint64) (segment, error) {
-	f, err := files.Open(path)
-	if err != nil {
-		return segment{}, err
+// appendIndex appends what seals s.
+func (s *segment) appendIndex(b []byte, synced int64) []byte {
+	start := len(b)
+	b = appendBlock(b, place{s.salt, s.bytes}, header{first: s.next, synced: synced}, func(b []byte) []byte {
+		return codec.AppendList(b, s.spans, func(s span, b []byte) []byte {
+			return codec.AppendUint(causal.Dot{Origin: s.origin, Counter: s.low}.Append(b), s.high)
+		})
+	})
+	return binary.BigEndian.AppendUint32(b, uint32(len(b)-start))
+}
+
+// readIndex fills s in from its index, if it has one that is intact.
+func (s *segment) readIndex(file *scanner) (sealed bool) {
+	size := file.bytes(file.size-4, 4)
+	if len(size) < 4 {
+		return false
 	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return segment{}, err
+	at := file.size - 4 - int64(binary.BigEndian.Uint32(size))
+	h, ok := parseHeader(file.bytes(at, headerBytes), place{s.salt, at})
+	if !ok || h.entries > 0 || h.first < s.first {
+		return false
 	}
-	size, err := readAt(f, info.Size()-4, 4, first)
-	if err != nil {
-		return segment{}, err
-	}
-	length := int64(binary.BigEndian.Uint32(size))
-	block, err := readAt(f, info.Size()-4-length, int(length), first)
-	if err != nil {
-		return segment{}, err
-	}
-	h, payload, ok := parseBlock(block)
+	payload, ok := h.payload(file.bytes(at, h.size()))
 	r := codec.NewReader(payload)
 	spans := codec.ReadList(r, 10, func(r *codec.Reader) span {
 		low := causal.ReadDot(r)
 		return span{low.Origin, low.Counter, r.Uint()}
 	})
-	if !ok || h.entries != 0 || h.first < first || r.Done() != nil {
-		return segment{}, damagedAt(first)
+	if !ok || r.Done() != nil {
+		return false
 	}
-	return segment{first: first, next: h.first, bytes: info.Size(), spans: spans}, nil
-}
-
-// readAt reads bytes that must be there, so a short file is a damaged one.
-func readAt(f vfs.File, offset int64, length int, position uint64) ([]byte, error) {
-	if offset < 0 {
-		return nil, damagedAt(position)
-	}
-	b := make([]byte, length)
-	n, err := f.ReadAt(b, offset)
-	switch {
-	case n == length:
-		return b, nil
-	case err == nil || errors.Is(err, io.EOF):
-		return nil, damagedAt(position)
-	}
-	return nil, err
-}
-
-// recoverSegment seals the segment that was being written when the log last
-// stopped, without its torn tail. It writes the file afresh, because after a
-// failed sync the page cache can show bytes that the disk does not have.
-func recoverSegment(files vfs.FS, path string, first uint64, p packer) (segment, error) {
-	data, err := disk.ReadFile(files, path)
-	if err != nil {
-		return segment{}, err
-	}
-	s := segment{first: first, next: first}
-	end := 0
-	for {
-		h, payload, ok := parseBlock(data[end:])
-		if !ok || h.entries == 0 || h.first != s.next {
-			break
-		}
-		entries, err := p.unpack(h, payload)
-		if err != nil {
-			return segment{}, err
-		}
-		for _, e := range entries {
-			s.add(e)
-		}
-		end += headerBytes + h.length
-	}
-	for h := range intactBlocks(data[end:]) {
-		if h.synced > int64(end) {
-			return segment{}, damagedAt(s.next) // it was synced once, so no crash tore it
-		}
-	}
-	data = s.appendIndex(data[:end], int64(end))
-	s.bytes = int64(len(data))
-	if s.empty() {
-		return s, nil // the next segment takes its name
-	}
-	return s, disk.WriteFile(files, path, data)
+	s.next, s.bytes, s.spans = h.first, file.size, spans
+	return true
 }

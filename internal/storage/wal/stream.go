@@ -2,9 +2,8 @@ package wal
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -20,81 +19,39 @@ const aheadBytes = 1 << 20
 type stream struct {
 	files        vfs.FS
 	dir          string
-	packer       packer
 	segmentBytes int64
+	onDamage     func()
 	// shortBy brings the first roll forward, and so all later ones. Every member
 	// logs the same edits, so all would otherwise make and drop files at the same moments.
 	shortBy int64
 
-	file                  vfs.File // the last segment
-	synced, allocated     int64    // of file
-	plain, packed, blocks []byte   // reused between appends
+	file              vfs.File // the last segment
+	synced, allocated int64    // of file
+	blocks            []byte   // reused between appends
 
 	mu       sync.Mutex
 	segments []*segment // never empty; all but the last are sealed
 	bytes    int64
 }
 
-// listSegments returns the first position of each segment in dir, in order.
-func listSegments(files vfs.FS, dir string) ([]uint64, error) {
-	names, err := files.List(dir)
-	var firsts []uint64
-	for _, name := range names {
-		if hex, ok := strings.CutSuffix(name, segmentSuffix); ok {
-			if first, err := strconv.ParseUint(hex, 16, 64); err == nil {
-				firsts = append(firsts, first)
-			}
-		}
-	}
-	slices.Sort(firsts)
-	return firsts, err
+func (s *stream) path(seg *segment) string { return s.files.PathJoin(s.dir, seg.name()) }
+
+func (s *stream) scan(seg *segment) *scanner {
+	return scan(s.files, s.path(seg), place{salt: seg.salt})
 }
 
-// open loads the stream and starts a new segment, at position first if there
-// were none.
-func (s *stream) open(first uint64) error {
-	if err := disk.MakeDir(s.files, s.dir); err != nil {
+func (s *stream) start(first uint64) (err error) {
+	seg := &segment{first: first, next: first, salt: rand.Uint32()}
+	if s.file, err = s.files.Create(s.path(seg)); err != nil {
 		return err
 	}
-	firsts, err := listSegments(s.files, s.dir)
-	if err != nil {
+	if err := errors.Join(s.file.Sync(), disk.SyncDir(s.files, s.dir)); err != nil {
 		return err
 	}
-	for i, at := range firsts {
-		if i > 0 && at != first {
-			return damagedAt(first)
-		}
-		var seg segment
-		if i < len(firsts)-1 {
-			seg, err = readIndex(s.files, s.path(at), at)
-		} else {
-			seg, err = recoverSegment(s.files, s.path(at), at, s.packer)
-		}
-		if err != nil {
-			return err
-		}
-		if first = seg.next; !seg.empty() {
-			s.segments = append(s.segments, &seg)
-			s.bytes += seg.bytes
-		}
-	}
-	return s.start(first)
-}
-
-func (s *stream) path(first uint64) string { return s.files.PathJoin(s.dir, segmentName(first)) }
-
-func (s *stream) start(first uint64) error {
-	if err := disk.WriteFile(s.files, s.path(first), nil); err != nil {
-		return err
-	}
-	file, err := s.files.OpenReadWrite(s.path(first))
-	if err != nil {
-		return err
-	}
-	s.file, s.synced, s.allocated = file, 0, 0
+	s.synced, s.allocated = 0, 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.segments = append(s.segments, &segment{first: first, next: first})
+	s.segments = append(s.segments, seg)
 	return nil
 }
 
@@ -109,26 +66,40 @@ func (s *stream) last() *segment {
 // append writes entries at the stream's next positions.
 func (s *stream) append(entries []Entry) error {
 	for len(entries) > 0 {
-		n := 0
-		for s.plain = s.plain[:0]; n < len(entries) && len(s.plain) < int(min(blockBytes, s.segmentBytes)); n++ {
-			s.plain = appendEntry(s.plain, entries[n])
+		last, n := s.last(), 0
+		room := min(chunkBytes, s.segmentBytes-s.shortBy-last.bytes)
+		for s.blocks = s.blocks[:0]; n == 0 || n < len(entries) && int64(len(s.blocks)) < room; {
+			taken := entries[n:][:blockEntries(entries[n:], min(blockBytes, s.segmentBytes))]
+			at, h := place{last.salt, last.bytes + int64(len(s.blocks))}, header{entries: len(taken), first: last.next + uint64(n), synced: s.synced}
+			s.blocks, n = appendBlock(s.blocks, at, h, func(b []byte) []byte {
+				for _, e := range taken {
+					b = appendEntry(b, e)
+				}
+				return b
+			}), n+len(taken)
 		}
-		s.packed = s.packer.pack(s.packed, s.plain)
-		s.blocks = appendBlock(s.blocks[:0], header{entries: n, first: s.last().next, synced: s.synced}, s.packed)
 		if err := s.write(s.blocks, entries[:n]); err != nil {
 			return err
 		}
-		if entries = entries[n:]; s.last().bytes >= s.segmentBytes-s.shortBy {
+		if entries = entries[n:]; last.bytes >= s.segmentBytes-s.shortBy {
 			s.shortBy = 0
 			if err := s.roll(); err != nil {
 				return err
 			}
 		}
 	}
-	if cap(s.plain) > 4*blockBytes {
-		s.plain, s.packed, s.blocks = nil, nil, nil
+	if cap(s.blocks) > 4*chunkBytes {
+		s.blocks = nil
 	}
 	return nil
+}
+
+// blockEntries returns how many of the entries fill a block of some size.
+func blockEntries(entries []Entry, size int64) (n int) {
+	for ; n < len(entries) && size > 0; n++ {
+		size -= int64(len(entries[n].Batch) + len(entries[n].Note))
+	}
+	return n
 }
 
 func (s *stream) write(block []byte, entries []Entry) error {
@@ -142,6 +113,7 @@ func (s *stream) write(block []byte, entries []Entry) error {
 	last.bytes += int64(len(block))
 	s.bytes += int64(len(block))
 	for _, e := range entries {
+		e.Position = last.next
 		last.add(e)
 	}
 	return nil
@@ -208,7 +180,7 @@ func (s *stream) dropOldest() error {
 	s.segments = s.segments[1:]
 	s.mu.Unlock()
 	// Synced one at a time, so that no crash leaves a gap between segments.
-	if err := disk.RemoveAll(s.files, s.path(dropped.first)); err != nil {
+	if err := disk.RemoveAll(s.files, s.path(dropped)); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -223,19 +195,34 @@ func (s *stream) size() int64 {
 	return s.bytes
 }
 
-// containing returns the bounds of the segment that holds position.
-func (s *stream) containing(position uint64) (first, next uint64, err error) {
+// containing returns the segment that holds position, without its spans.
+func (s *stream) containing(position uint64) (segment, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if position < s.segments[0].first {
-		return 0, 0, ErrDropped
-	}
 	for _, seg := range slices.Backward(s.segments) {
-		if first, next = seg.first, seg.next; first <= position {
-			break
+		if seg.first <= position {
+			return segment{first: seg.first, next: seg.next, salt: seg.salt, bytes: seg.bytes}, nil
 		}
 	}
-	return first, next, nil
+	return segment{}, ErrDropped
+}
+
+// noteDamage marks the segment that begins at first, and reports whether that is news.
+func (s *stream) noteDamage(first uint64) (news bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		if seg.first == first {
+			news, seg.damaged = !seg.damaged, true
+		}
+	}
+	return news
+}
+
+func (s *stream) damaged() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.segments, func(seg *segment) bool { return seg.damaged })
 }
 
 // locate returns the first position of the segment that holds d, looking no
@@ -260,9 +247,7 @@ func (s *stream) clock() causal.Clock {
 	defer s.mu.Unlock()
 	c := causal.Clock{}
 	for _, seg := range s.segments {
-		for _, span := range seg.spans {
-			c.Raise(causal.Dot{Origin: span.origin, Counter: span.high})
-		}
+		c.Join(seg.clock(anyMember))
 	}
 	return c
 }

@@ -22,6 +22,26 @@ func (l *Log) Sync(ctx context.Context, position uint64) error {
 	}
 }
 
+// SyncSoon is Sync for a caller that no edit waits for. It begins no sync sooner than
+// gap after the last, and so shares somebody else's if it can.
+func (l *Log) SyncSoon(ctx context.Context, position uint64, gap time.Duration) error {
+	for {
+		progressed := l.progressed.Next()
+		l.mu.Lock()
+		wait, settled := time.Until(l.syncBegan.Add(gap)), max(l.synced, l.syncing) >= position || l.err != nil
+		l.mu.Unlock()
+		if settled || wait <= 0 {
+			return l.Sync(ctx, position)
+		}
+		select {
+		case <-progressed:
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 // wantSync returns a channel that is closed when the sync that will cover position
 // ends, so that no earlier one wakes the caller. It is nil if there is nothing to wait for.
 func (l *Log) wantSync(position uint64) (ended <-chan struct{}, err error) {
@@ -67,9 +87,9 @@ func (l *Log) write() error {
 
 	l.mu.Lock()
 	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
-	entries, began := l.tail.allFrom(l.written+1), time.Now()
+	entries := l.tail.allFrom(l.written + 1)
 	if sync {
-		l.syncing, l.rest.began = head, began
+		l.syncing, l.syncBegan = head, time.Now()
 		l.thisSync, l.nextSync = l.nextSync, l.thisSync
 	}
 	l.mu.Unlock()
@@ -83,6 +103,7 @@ func (l *Log) write() error {
 		if err := l.window.sync(); err != nil {
 			return fmt.Errorf("sync the log: %w", err)
 		}
+		l.witness.note(l.window.last(), l.opts.Member) // before anything is acknowledged
 	}
 
 	l.mu.Lock()
@@ -90,7 +111,6 @@ func (l *Log) write() error {
 	if sync {
 		l.synced = head
 		l.thisSync.Send()
-		l.rest.note(time.Since(began))
 	}
 	l.tail.shrink(l.opts.Memory, head)
 	crowded := l.crowded(l.roomWanted)

@@ -1,0 +1,138 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// sectorBytes is the least that a disk writes, or fails to read.
+const sectorBytes = 512
+
+// A scanner finds the intact blocks of a segment file, and steps over anything else.
+type scanner struct {
+	place          // of the next block
+	file  vfs.File // nil if it is missing, which is to be empty
+	size  int64
+	err   error // a failure that is not damage
+
+	chunk   []byte
+	chunkAt int64
+}
+
+// scan opens a segment's file. The scanner must be closed.
+func scan(files vfs.FS, path string, from place) *scanner {
+	s := &scanner{place: from}
+	if s.file, s.err = files.Open(path); errors.Is(s.err, fs.ErrNotExist) {
+		s.err = nil
+	} else if s.err == nil {
+		var info fs.FileInfo
+		if info, s.err = s.file.Stat(); s.err == nil {
+			s.size = info.Size()
+		}
+	}
+	return s
+}
+
+// close returns the first error that was not damage.
+func (s *scanner) close() error {
+	if s.file != nil {
+		_ = s.file.Close() // it was only read
+	}
+	return s.err
+}
+
+// bytes returns n bytes from offset, or as many as the file has. They are never used again.
+func (s *scanner) bytes(offset int64, n int) []byte {
+	end := min(offset+int64(n), s.size)
+	if offset < 0 || offset >= end {
+		return nil
+	}
+	if offset < s.chunkAt || end > s.chunkAt+int64(len(s.chunk)) {
+		s.chunk, s.chunkAt = make([]byte, min(int64(max(n, chunkBytes)), s.size-offset)), offset
+		s.fill(s.chunk, offset)
+	}
+	return s.chunk[offset-s.chunkAt : end-s.chunkAt]
+}
+
+// fill reads p, and puts ones in place of each sector that the disk cannot read.
+func (s *scanner) fill(p []byte, offset int64) {
+	for step := len(p); len(p) > 0 && s.err == nil; {
+		n, err := s.file.ReadAt(p[:min(step, len(p))], offset)
+		switch toSector := sectorBytes - int(offset%sectorBytes); {
+		case err == nil || n > 0:
+		case !disk.Unreadable(err) && !errors.Is(err, io.EOF):
+			s.err = err
+		case step > toSector: // the failure may lie further on
+			step = toSector
+		default:
+			n, step = copy(p, bytes.Repeat([]byte{0xff}, toSector)), sectorBytes
+		}
+		p, offset = p[n:], offset+int64(n)
+	}
+}
+
+// A block is an intact one, and where it is.
+type block struct {
+	header
+	offset  int64
+	payload []byte
+	entries []Entry // none in an index
+}
+
+// next returns the next intact block that has a position from wanted on, or is an index.
+func (s *scanner) next(wanted uint64) (b block, found bool) {
+	for s.offset < s.size && s.err == nil {
+		h, ok := parseHeader(s.bytes(s.offset, headerBytes), s.place)
+		if !ok {
+			s.skipToMagic()
+			continue
+		}
+		b = block{header: h, offset: s.offset}
+		if s.offset += int64(h.size()); h.entries > 0 && h.next() <= wanted {
+			continue
+		}
+		if b.payload, ok = h.payload(s.bytes(b.offset, h.size())); ok && h.entries > 0 {
+			b.entries, ok = parseEntries(h, b.payload)
+		}
+		if ok {
+			return b, true
+		}
+	}
+	return block{}, false
+}
+
+func (s *scanner) skipToMagic() {
+	s.offset++
+	ahead := s.bytes(s.offset, blockBytes)
+	if i := bytes.Index(ahead, []byte(magic)); i >= 0 {
+		s.offset += int64(i)
+	} else {
+		s.offset += int64(max(0, len(ahead)-len(magic)))
+	}
+}
+
+// torn reports whether a crash could have left the bad block at offset as it is. What a
+// crash keeps from the disk is missing, or reads as zeros to the end of its sector.
+// Any other bytes were written whole, and have changed since.
+func (s *scanner) torn(offset int64) bool {
+	size := headerBytes
+	if h, ok := parseHeader(s.bytes(offset, headerBytes), place{s.salt, offset}); ok {
+		size = h.size()
+	}
+	end := offset + int64(size)
+	if end > s.size {
+		return true
+	}
+	for at := offset; at < end; at += sectorBytes - at%sectorBytes {
+		sector := s.bytes(at, int(sectorBytes-at%sectorBytes))
+		if written := len(bytes.TrimRight(sector, "\x00")); written == 0 || written < len(sector) && at+int64(len(sector)) >= end && at+int64(written) < end {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,80 @@
+package wal
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+const witnessName = "synced"
+
+// A witness says how far the log had been synced. Each block says that of those before it, but
+// nothing follows the last, which damage could then make look like a write that a crash tore.
+// It never says too much, and the zero witness says nothing.
+type witness struct {
+	place              // where the synced part of a segment ends
+	next  uint64       // the position after it
+	own   causal.Clock // this member's last edits in it
+}
+
+func readWitness(files vfs.FS, dir string) witness {
+	data, _ := disk.ReadFile(files, files.PathJoin(dir, witnessName)) // one that is unreadable says nothing
+	r := codec.NewReader(data)
+	body, crc := r.Bytes(), r.Rest()
+	if len(body) == 0 || len(crc) < 4 || binary.BigEndian.Uint32(crc) != crc32.Checksum(body, castagnoli) {
+		return witness{}
+	}
+	r = codec.NewReader(body)
+	return witness{place{uint32(r.Uint()), int64(r.Uint())}, r.Uint(), causal.ReadClock(r)}
+}
+
+// A witnessFile is written over after every sync, and is itself synced only once the log is
+// quiet. So it outlives a killed process at once, and costs a write no second sync.
+// The log does without it if it fails.
+type witnessFile struct {
+	file          vfs.File // nil if it could not be opened
+	notes         atomic.Uint64
+	seen, settled uint64 // notes, as of the last settle and the last sync
+}
+
+func openWitness(files vfs.FS, dir string) *witnessFile {
+	files = disk.Impatient(files)
+	file, err := files.OpenReadWrite(files.PathJoin(dir, witnessName))
+	if err == nil {
+		_ = disk.SyncDir(files, dir)
+	}
+	return &witnessFile{file: file}
+}
+
+// note records that all of seg is synced.
+func (w *witnessFile) note(seg *segment, member causal.MemberID) {
+	if w.file == nil {
+		return
+	}
+	body := codec.AppendUint(codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), seg.salt), seg.bytes), seg.next)
+	body = seg.clock(func(m causal.MemberID) bool { return m == member }).Append(body)
+	_, _ = w.file.WriteAt(binary.BigEndian.AppendUint32(codec.AppendBytes(nil, body), crc32.Checksum(body, castagnoli)), 0)
+	w.notes.Add(1)
+}
+
+// settle syncs the file if nothing has been noted since the last call.
+func (w *witnessFile) settle() {
+	notes := w.notes.Load()
+	if notes == w.seen && notes != w.settled {
+		_, w.settled = w.file.SyncData(), notes
+	}
+	w.seen = notes
+}
+
+func (w *witnessFile) close() {
+	if w.file != nil {
+		w.seen = w.notes.Load()
+		w.settle()
+		_, w.file = w.file.Close(), nil
+	}
+}
