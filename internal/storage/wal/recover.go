@@ -108,8 +108,7 @@ func (s *stream) load(seg *segment, follows uint64, w witness, stored uint64) (e
 	file := s.scan(seg)
 	defer func() { err = errors.Join(err, file.close()) }()
 	var v survey
-	sealed := seg.readIndex(file)
-	if !sealed {
+	if !seg.readIndex(file, follows) {
 		v = seg.survey(file, follows, w)
 	}
 	if follows != unknown { // which is beyond its index, if a file is missing
@@ -122,7 +121,7 @@ func (s *stream) load(seg *segment, follows uint64, w witness, stored uint64) (e
 	if seg.damaged = v.lost > 0; v.lost > stored {
 		return fmt.Errorf("%s has lost entries that were synced: %w", s.path(seg), disk.ErrDamaged)
 	}
-	if sealed || seg.empty() || file.err != nil {
+	if seg.empty() || file.err != nil {
 		return nil
 	}
 	return s.finish(seg, file.bytes(v.synced, int(v.end-v.synced)), v)

@@ -105,6 +105,22 @@ func TestATornTailIsDroppedAndTheLogGoesOn(t *testing.T) {
 	}
 }
 
+func TestAnIndexThatOutlivesTheBlocksBeforeItDoesNotMakeThemDamage(t *testing.T) {
+	files := written(t, LimitMin, 2) // which fill the first segment
+	paths := segmentPaths(t, files)
+	must(t, files.Remove(paths[1]))
+	disktest.Rewrite(t, files, paths[0], func(b []byte) []byte {
+		index := bytes.LastIndex(b, []byte(magic))
+		clear(b[bytes.LastIndex(b[:index], []byte(magic)):index])
+		return b
+	})
+	for range 2 {
+		if read, err := readAll(options(files, 1<<20)); read != 1 || err != nil {
+			t.Fatalf("reading gave %d entries: %v", read, err)
+		}
+	}
+}
+
 func TestDamageToAnyEntryIsReportedAndNeverRead(t *testing.T) {
 	for name, whole := range map[string]*disktest.Disk{"killed": killed(t, LimitMin, 11), "power cut": written(t, LimitMin, 11)} {
 		paths := segmentPaths(t, whole)

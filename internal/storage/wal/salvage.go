@@ -40,7 +40,7 @@ func Salvage(files vfs.FS, dir string, member causal.MemberID, keep func(causal.
 // salvage returns what the segment's file needs.
 func (s *segment) salvage(file *scanner, w witness, member causal.MemberID, keep func(causal.Batch) error) (needs causal.Clock, err error) {
 	defer func() { err = errors.Join(err, file.close()) }()
-	sealed, lost := s.readIndex(file), uint64(0)
+	sealed, lost := s.readIndex(file, unknown-1), uint64(0) // its neighbours may have been discarded
 	if !sealed {
 		lost = s.survey(file, unknown, w).lost
 	}

@@ -99,15 +99,17 @@ func (s *segment) appendIndex(b []byte, synced int64) []byte {
 	return binary.BigEndian.AppendUint32(b, uint32(len(b)-start))
 }
 
-// readIndex fills s in from its index, if it has one that is intact.
-func (s *segment) readIndex(file *scanner) (sealed bool) {
+// readIndex fills s in from its index, if it has one that is intact. An index is synced with
+// the last blocks, and a crash may keep it without them. So it counts only if the next segment,
+// which begins at follows, bears it out.
+func (s *segment) readIndex(file *scanner, follows uint64) (sealed bool) {
 	size := file.bytes(file.size-4, 4)
-	if len(size) < 4 {
+	if len(size) < 4 || follows == unknown {
 		return false
 	}
 	at := file.size - 4 - int64(binary.BigEndian.Uint32(size))
 	h, ok := parseHeader(file.bytes(at, headerBytes), place{s.salt, at})
-	if !ok || h.entries > 0 || h.first < s.first {
+	if !ok || h.entries > 0 || h.first < s.first || h.first > follows {
 		return false
 	}
 	payload, ok := h.payload(file.bytes(at, h.size()))
