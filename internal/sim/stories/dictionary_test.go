@@ -70,10 +70,11 @@ func TestOneMemberTrainsForAllAndOnlyWhenTheDataChangesInKind(t *testing.T) {
 				c.Rounds(1)
 			}
 			check(c, len(dictionaryFiles(writer)) == int(language)+1, "%d kinds of data took %d dictionaries", language+1, len(dictionaryFiles(writer)))
-			before := writer.Status().LogBytes
-			speak(writer, language, 30)
-			bytes := (writer.Status().LogBytes - before) / 30
-			check(c, bytes < int64(len(prose(language, 0)))/2, "an edit of language %d takes %d bytes of the log", language, bytes)
+			speak(writer, language, 1)
+			log := writer.Node().Replica().Log()
+			last, err := log.From(log.Head()).Next()
+			c.Must(err)
+			check(c, len(last[0].Batch) < len(prose(language, 0))/3, "an edit of language %d takes %d bytes", language, len(last[0].Batch))
 		}
 		check(c, inUse(away) == nil, "a depot that was cut off trained on its own values")
 		c.Heal()
@@ -159,6 +160,7 @@ func TestADictionarysFileIsWrittenAgainFromItsRecord(t *testing.T) {
 	sim.Run(t, learning(sim.Config{Members: 1}), func(c *sim.Cluster) {
 		a := c.Members[0]
 		teach(c, a, 1)
+		speak(a, 1, 300) // so that the last is in another block than the dictionary
 		file := dictionaryFiles(a)[0]
 		a.Disk.Flip(file.Path, file.Size/2)
 		restart(c, a)
@@ -166,7 +168,7 @@ func TestADictionarysFileIsWrittenAgainFromItsRecord(t *testing.T) {
 		c.Rounds(10)
 		spoilDictionaryRecord(c, a)
 		restart(c, a)
-		a.Want(proseKey(1, 29), prose(1, 29))
+		a.Want(proseKey(1, 299), prose(1, 299))
 	})
 }
 
@@ -213,6 +215,7 @@ func TestASalvagedEditBringsItsDictionaryFromTheFile(t *testing.T) {
 			c.Rounds(10)
 			teach(c, b, 1)
 			trainer.Wipe()
+			trainer.Options.SampleBytes = 0 // or the same values would teach it the same dictionary
 			speak(b, 1, 40)
 			record, file := inUse(b).Record, dictionaryFiles(b)[0]
 			b.PowerCut()
