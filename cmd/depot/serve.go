@@ -90,22 +90,13 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	if err := c.servePprof(ctx, &background); err != nil {
 		return err
 	}
-	heap := heaplimit.New(int64(c.Memory))
-	background.Go(func() error {
-		heap.Keep(ctx)
-		return nil
-	})
-	background.Go(func() error {
-		heaplimit.ListenWhileSweeping(ctx, int64(c.Memory))
-		return nil
-	})
+	defer heaplimit.Start(int64(c.Memory))()
 	opts := c.nodeOptions()
 	opts.Identity, opts.Logger = id, log
 	n, err := node.Start(opts)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}
-	heap.Warm(ctx, n.Status().StoreBytes)
 	n.AwaitGreeting()
 	err = c.serveClients(ctx, n, id, log)
 	return errors.Join(err, n.Close())

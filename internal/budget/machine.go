@@ -15,8 +15,8 @@ type Machine struct {
 	Idle func() float64
 }
 
-// ControlGroups returns the folders of this process's control group and of those above it.
-func ControlGroups(root fs.FS) (dirs []string) {
+// controlGroups returns the folders of this process's control group and of those above it.
+func controlGroups(root fs.FS) (dirs []string) {
 	const groups = "sys/fs/cgroup"
 	own, _ := fs.ReadFile(root, "proc/self/cgroup")
 	if _, group, ok := strings.Cut("\n"+string(own), "\n0::"); ok {
@@ -31,7 +31,7 @@ func ControlGroups(root fs.FS) (dirs []string) {
 // quota returns the lowest limit, in cores, among this process's control groups.
 func quota(root fs.FS) float64 {
 	cores := math.Inf(1)
-	for _, dir := range ControlGroups(root) {
+	for _, dir := range controlGroups(root) {
 		text, _ := fs.ReadFile(root, dir+"/cpu.max") // missing, or "max", where there is none
 		var allowed, period float64
 		if _, err := fmt.Sscan(string(text), &allowed, &period); err == nil {

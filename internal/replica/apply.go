@@ -44,9 +44,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 	if receipt != nil {
 		entry.Note = receipt.note
 		if len(receipt.id) > 0 {
-			index := g.r.receipts.Load()
-			g.writes.SaveReceipt(index.era, receipt.id, entry.Note)
-			index.filters[0].add(receipt.id)
+			g.writes.SaveReceipt(g.r.store.ReceiptEra(), receipt.id, entry.Note)
 			g.slots = append(g.slots, g.r.slot(string(receipt.id)))
 		}
 	}

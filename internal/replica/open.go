@@ -121,10 +121,8 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 	r.joinClock(progress.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
-	if r.history.Pending, err = r.store.Pending(); err != nil {
-		return progress, err
-	}
-	return progress, r.loadReceipts()
+	r.history.Pending, err = r.store.Pending()
+	return progress, err
 }
 
 // syncLogFirst keeps the store from being durable ahead of the log. Otherwise a

@@ -3,9 +3,7 @@ package replica
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -84,70 +82,21 @@ func (c *receipt) first(found []*receipt) (*receipt, error) {
 
 // readReceipt returns the receipt with that ID, or nil.
 func (r *Replica) readReceipt(key string) (*receipt, error) {
-	id, index := []byte(key), r.receipts.Load()
-	for age, filter := range index.filters {
-		if !filter.mayHold(id) {
-			continue
-		}
-		if data, err := r.store.Receipt(index.era-uint64(age), id); err != nil {
-			return nil, err
-		} else if data != nil {
-			return parseReceipt(data)
-		}
+	era := r.store.ReceiptEra()
+	data, err := r.store.Receipt(era, []byte(key))
+	if data == nil && err == nil && era > 0 {
+		data, err = r.store.Receipt(era-1, []byte(key))
 	}
-	return nil, nil
-}
-
-// A receiptIndex is a filter for each live era, so that a write that is not a
-// retry, which is nearly all of them, need not look in the store.
-type receiptIndex struct {
-	era     uint64
-	filters [2]receiptFilter // of that era, and of the one before
-}
-
-func (r *Replica) loadReceipts() error {
-	index := &receiptIndex{r.store.ReceiptEra(), [2]receiptFilter{r.newReceiptFilter(), r.newReceiptFilter()}}
-	r.receipts.Store(index)
-	return r.store.EachReceipt(func(era uint64, id []byte) { index.filters[min(index.era-era, 1)].add(id) })
+	if data == nil || err != nil {
+		return nil, err
+	}
+	return parseReceipt(data)
 }
 
 func (r *Replica) beginEra() {
-	last := r.receipts.Load()
-	next := &receiptIndex{last.era + 1, [2]receiptFilter{r.newReceiptFilter(), last.filters[0]}}
 	if r.takeTurn(r.ctx) != nil {
 		return
 	}
 	defer r.endTurn()
-	r.store.BeginReceiptEra(next.era)
-	r.receipts.Store(next)
-}
-
-// A receiptFilter is a Bloom filter that keeps all of an ID's bits in one word,
-// so that it can be asked without the turn, for one cache miss.
-type receiptFilter []atomic.Uint64
-
-// With receiptFilterShare of 1 GiB, an era of 12,500 writes a second makes a filter
-// wrong once in 300 times. See journal/receipts.md.
-const receiptFilterShare, receiptFilterBits = 64, 6
-
-func (r *Replica) newReceiptFilter() receiptFilter {
-	return make(receiptFilter, r.opts.Memory/receiptFilterShare/8)
-}
-
-// place needs no hash, since an ID is one.
-func (f receiptFilter) place(id []byte) (word *atomic.Uint64, bits uint64) {
-	for _, b := range id[8:][:receiptFilterBits] {
-		bits |= 1 << (b % 64)
-	}
-	return &f[binary.BigEndian.Uint64(id)%uint64(len(f))], bits
-}
-
-func (f receiptFilter) add(id []byte) {
-	word, bits := f.place(id)
-	word.Or(bits)
-}
-
-func (f receiptFilter) mayHold(id []byte) bool {
-	word, bits := f.place(id)
-	return word.Load()&bits == bits
+	r.store.BeginReceiptEra(r.store.ReceiptEra() + 1)
 }

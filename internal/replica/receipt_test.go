@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"reflect"
 	"strings"
 	"sync"
@@ -77,25 +76,4 @@ func TestARetryThatOverlapsItsFirstAttemptMakesNoSecondVersion(t *testing.T) {
 		}
 		d.want(wagon, "x")
 	})
-}
-
-func TestABusyMemberSeldomLooksForAReceiptThatItLacks(t *testing.T) {
-	const writesPerSecondPerGiB, asked = 12_500, 100_000
-	d := newDepot(t, 1)
-	id := func(name string, n int) []byte { return newReceipt(named(fmt.Sprint(name, n), wagon)).id }
-	filter := d.newReceiptFilter()
-	for n := range int(receiptLife.Seconds() * writesPerSecondPerGiB * float64(d.opts.Memory) / (1 << 30)) {
-		if filter.add(id("made", n)); !filter.mayHold(id("made", n)) {
-			t.Fatalf("receipt %d would not be looked for", n)
-		}
-	}
-	wrong := 0
-	for n := range asked {
-		if filter.mayHold(id("new", n)) {
-			wrong++
-		}
-	}
-	if t.Logf("%d of %d", wrong, asked); wrong > asked/200 {
-		t.Errorf("after a full era, %d of %d new writes would read the store", wrong, asked)
-	}
 }

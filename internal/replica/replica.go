@@ -94,7 +94,6 @@ type Replica struct {
 	landings    atomic.Uint64 // odd while a transfer lands
 	touched     [touchedSlots]atomic.Uint64
 	recent      recentReads
-	receipts    atomic.Pointer[receiptIndex] // replaced, and added to, only with the turn
 	documents   documents
 	bulky       *bulkyReads
 	scans       chan struct{} // holds one for each page being read

@@ -18,7 +18,7 @@ const (
 // the advice outlives an allocation that is never touched, and Go uses its
 // addresses again. Call it before the heap has grown. See journal/heap-limit.md.
 func useHugePages(budget int64) {
-	if budget < hugeBytesMin || operatorDecides() {
+	if budget < hugeBytesMin {
 		return
 	}
 	pieces := make([][]byte, min(budget, hugeBytesMax)/hugePiece)

@@ -21,7 +21,7 @@ type Flush uint64
 func (t *Tree) Freeze(note []byte) Flush {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	keys := max(len(t.active.newest), t.opts.usualKeys())
+	keys := len(t.active.newest) // the next will probably take as many
 	t.active.filledIn = time.Since(t.active.began)
 	t.active.note, t.frozen = note, append(t.frozen, t.active)
 	t.active = newMemtable(t.opts.Fences, keys+keys/16)

@@ -66,15 +66,6 @@ type Options struct {
 	OnDamage func(error)
 }
 
-// usualKeys guesses how many keys fill a memtable, for when the last was not full.
-func (o Options) usualKeys() int {
-	const entryBytes = 320
-	if o.ReadOnly {
-		return 0
-	}
-	return int(o.MemtableBytes / entryBytes)
-}
-
 var (
 	errClosed = errors.New("the tree is closed")
 	// ErrUnwritten says that nothing has changed, because a new table was damaged on its way to the disk.
@@ -114,7 +105,7 @@ type Tree struct {
 func Open(opts Options) (_ *Tree, err error) {
 	t := &Tree{
 		opts: opts, epoch: 1, damage: new(damage).clone(), compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
-		active: newMemtable(opts.Fences, opts.usualKeys()), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
+		active: newMemtable(opts.Fences, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
 	if t.current, err = t.load(); err != nil {
 		return nil, err

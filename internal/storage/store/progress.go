@@ -132,10 +132,3 @@ func receiptKey(era uint64, id []byte) []byte { return append(numberKey(tableRec
 
 // Receipt returns what was saved under id in that era, or nil.
 func (s *Store) Receipt(era uint64, id []byte) ([]byte, error) { return s.get(receiptKey(era, id)) }
-
-// EachReceipt calls visit with the era and the ID of every receipt.
-func (s *Store) EachReceipt(visit func(era uint64, id []byte)) error {
-	return s.each(numberKey(tableReceipts, max(s.era.Load(), 1)-1), func(key, _ []byte) {
-		visit(codec.NewReader(key[1:]).Fixed(), key[1+8:])
-	})
-}
