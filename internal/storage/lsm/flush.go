@@ -21,10 +21,10 @@ type Flush uint64
 func (t *Tree) Freeze(note []byte) Flush {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	keys := len(t.active.newest) // the next will probably take as many
+	keys := len(t.active.chains) // the next will probably take as many
 	t.active.filledIn = time.Since(t.active.began)
 	t.active.note, t.frozen = note, append(t.frozen, t.active)
-	t.active = newMemtable(t.opts.Fences, keys+keys/16)
+	t.active = newMemtable(&t.opts, keys+keys/16)
 	t.epoch++
 	t.toFlush.Send()
 	return t.flushed + Flush(len(t.frozen))
@@ -74,10 +74,11 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 	for _, p := range older.partitions {
 		for m.next(p.to) {
 			own := len(m.stack.values)
-			hot := own >= hotEntries
-			if hot {
-				if err := older.find(m.key, &m.stack, &cursor, known); errors.As(err, new(*HoleError)) {
-					hot, m.stack.values = false, m.stack.values[:own]
+			hot := (own >= hotEntries || m.stack.summarized) && !t.opts.Long.tooLong(&m.stack)
+			if whole := m.stack.whole; hot {
+				// A long value is not worth rewriting at every flush.
+				if err := older.find(m.key, &m.stack, &cursor, known); errors.As(err, new(*HoleError)) || err == nil && t.opts.Long.tooLong(&m.stack) {
+					hot, m.stack.values, m.stack.longs, m.stack.whole = false, m.stack.values[:own], nil, whole
 				} else if err != nil {
 					return err
 				}
@@ -96,17 +97,22 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 // writeFolded writes the merge's current key. It is complete if the stack has
 // all of the key's entries, and alone if no older table will be left under it.
 func (t *Tree) writeFolded(m *merge, complete, alone bool, out *output) error {
-	value, err := m.stack.fold(out.fold, complete || alone)
+	e := sstable.Entry{Key: m.key, Whole: m.stack.whole || complete || alone, Age: less(out.tally, m.stack.tally)}
+	var err error
+	if t.opts.Long.tooLong(&m.stack) {
+		e, err = out.foldLong(m, e)
+	} else {
+		err = out.foldShort(m, &e)
+	}
 	if errors.Is(err, disk.ErrDamaged) {
 		_ = t.Spoil(m.key, err)
 	} else if err != nil {
 		return err
 	}
-	whole := m.stack.whole || complete || alone
-	if len(value) > 0 || whole && !alone { // an empty one hides what is older
-		if err := out.add(sstable.Entry{Key: m.key, Value: value, Whole: whole, Age: less(out.tally, m.stack.tally)}); err != nil {
+	if e.Long || len(e.Value) > 0 || e.Whole && !alone { // an empty one hides what is older
+		if err := out.add(e); err != nil {
 			return err
 		}
 	}
-	return out.pace(m, value)
+	return out.pace(m, e.Value)
 }

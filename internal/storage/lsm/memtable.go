@@ -16,7 +16,7 @@ const (
 	// the processor's cache. It takes under a millisecond.
 	strandKeys = 4096
 	// keyBytes is about what a key takes in a memtable beside its own bytes.
-	keyBytes                     = 40
+	keyBytes                     = 48
 	chunkBytesMin, chunkBytesMax = 4 << 10, 256 << 10
 	// warmAhead is about how many cache misses a processor can wait for at once.
 	warmAhead = 16
@@ -33,9 +33,9 @@ type memtable struct {
 	seed   maphash.Seed
 	slots  []uint64 // half of a key's hash, and its ID plus one
 	keys   keyList
-	newest []place // of each key's entries
-	values arena   // each entry is the place of the one before, 1 if it is whole, and its value
-	fences [][]byte
+	chains []chain // of each key
+	values arena   // holds their entries
+	opts   *Options
 	orders []order // of the keys between each two fences
 	bytes  int64
 	warmed byte // keeps the compiler from dropping reads whose point is the cache
@@ -50,14 +50,14 @@ type memtable struct {
 type keyID = uint32
 
 // newMemtable makes room for that many keys, since growing would hold up a write.
-func newMemtable(fences [][]byte, keys int) *memtable {
+func newMemtable(opts *Options, keys int) *memtable {
 	slots := slotsMin
 	for slots*3/4 < keys {
 		slots *= 2
 	}
 	return &memtable{
-		seed: maphash.MakeSeed(), slots: make([]uint64, slots), newest: make([]place, 0, keys),
-		keys: keyList{places: make([]place, 0, keys)}, fences: fences, orders: make([]order, len(fences)+1),
+		seed: maphash.MakeSeed(), slots: make([]uint64, slots), chains: make([]chain, 0, keys),
+		keys: keyList{places: make([]place, 0, keys)}, opts: opts, orders: make([]order, len(opts.Fences)+1),
 		began: time.Now(),
 	}
 }
@@ -91,30 +91,22 @@ func (m *memtable) addAll(entries []sstable.Entry) {
 }
 
 func (m *memtable) add(e sstable.Entry, hash uint64) {
-	if len(m.newest) >= len(m.slots)*3/4 {
+	if len(m.chains) >= len(m.slots)*3/4 {
 		m.grow()
 	}
 	slot := m.slot(e.Key, hash)
 	if *slot == 0 {
 		*slot = hash<<32 | uint64(m.addKey(e.Key)+1)
 	}
-	newest := &m.newest[keyID(*slot)-1]
-	at, b := m.values.reserve(placeBytes + 1 + len(e.Value))
-	binary.LittleEndian.PutUint64(b, uint64(*newest))
-	if e.Whole {
-		b[placeBytes] = 1
-	}
-	copy(b[placeBytes+1:], e.Value)
-	*newest = at
-	m.bytes += int64(lengthBytes + len(b))
+	m.extend(&m.chains[keyID(*slot)-1], e)
 }
 
 func (m *memtable) addKey(key []byte) keyID {
 	id := m.keys.add(key)
-	m.newest = append(m.newest, nowhere)
+	m.chains = append(m.chains, chain{})
 	m.bytes += int64(keyBytes + len(key))
 	region := 0
-	for region < len(m.fences) && bytes.Compare(key, m.fences[region]) >= 0 {
+	for region < len(m.opts.Fences) && bytes.Compare(key, m.opts.Fences[region]) >= 0 {
 		region++
 	}
 	m.orders[region].add(id, &m.keys)
@@ -139,7 +131,7 @@ func (m *memtable) grow() {
 // find adds to s those of key's entries that were added later than after.
 func (m *memtable) find(key []byte, after place, s *stack) {
 	if slot := m.slot(key, m.hash(key)); *slot != 0 {
-		m.gather(keyID(*slot)-1, after, m.values.last, s)
+		m.gather(keyID(*slot)-1, after, everywhere, s)
 	}
 }
 
@@ -148,7 +140,7 @@ func (m *memtable) find(key []byte, after place, s *stack) {
 func (m *memtable) warm(ids []keyID) (sum byte) {
 	var places [warmAhead]place
 	for i, id := range ids {
-		places[i] = m.newest[id]
+		places[i] = m.chains[id].newest
 		sum += byte(m.keys.places[id])
 	}
 	for i, id := range ids {
@@ -161,17 +153,6 @@ func (m *memtable) warm(ids []keyID) (sum byte) {
 		}
 	}
 	return sum
-}
-
-// gather adds to s those of a key's entries that were added later than after, and no later than upTo.
-func (m *memtable) gather(id keyID, after, upTo place, s *stack) {
-	for at := m.newest[id]; at > after && !s.whole; {
-		b := m.values.at(at)
-		if at <= upTo {
-			s.push(b[placeBytes+1:], b[placeBytes] == 1)
-		}
-		at = place(binary.LittleEndian.Uint64(b))
-	}
 }
 
 // An order is keys in sorted strands. A strand is replaced, and never changed.

@@ -13,7 +13,9 @@ import (
 // A stack is one key's entries, newest first, down to the first that is whole.
 type stack struct {
 	values         [][]byte
+	longs          []longEntry
 	whole          bool
+	summarized     bool   // it has a summary of many entries
 	tally          uint64 // in a merge, no less than that of the newest
 	copies, folded []byte
 }
@@ -21,14 +23,10 @@ type stack struct {
 func (s *stack) reset() {
 	clear(s.values) // they would keep a memtable alive
 	s.values, s.whole, s.tally, s.copies = s.values[:0], false, 0, s.copies[:0]
+	s.longs, s.summarized = nil, false
 }
 
 func (s *stack) push(value []byte, whole bool) { s.values, s.whole = append(s.values, value), whole }
-
-func (s *stack) pushCopy(e *sstable.Entry) {
-	s.copies = append(s.copies, e.Value...)
-	s.push(s.copies[len(s.copies)-len(e.Value):], e.Whole)
-}
 
 // fold returns the one value that does what the stack does. It is whole if the
 // stack is, or if the caller knows that there is nothing older.
@@ -95,7 +93,7 @@ func (p *pieceSource) seek(key []byte) ([]byte, error) { return p.key(p.cursor.S
 
 func (p *pieceSource) take(s *stack) ([]byte, error) {
 	if e := p.cursor.Entry(); !s.whole {
-		s.pushCopy(e)
+		s.pushStored(p.merge.tree, p.file, &p.cursor)
 		s.tally = max(s.tally, less(p.tally, e.Age))
 	}
 	return p.key(p.cursor.Next())

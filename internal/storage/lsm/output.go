@@ -40,11 +40,17 @@ func (o *output) newID() uint64 {
 	return o.ids[len(o.ids)-1]
 }
 
-func (o *output) add(e sstable.Entry) (err error) {
+// create begins a table, unless one is being written.
+func (o *output) create() (err error) {
 	if o.writer == nil {
-		if o.writer, err = sstable.Create(o.tree.opts.FS, o.tree.path(tableName(o.newID())), o.style); err != nil {
-			return err
-		}
+		o.writer, err = sstable.Create(o.tree.opts.FS, o.tree.path(tableName(o.newID())), o.style)
+	}
+	return err
+}
+
+func (o *output) add(e sstable.Entry) error {
+	if err := o.create(); err != nil {
+		return err
 	}
 	if err := o.writer.Add(e); err != nil {
 		return err

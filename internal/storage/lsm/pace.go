@@ -64,7 +64,7 @@ func (t *Tree) ifShared(rest time.Duration) time.Duration {
 // flushRest gives a flush most of the time that the next memtable should take to fill,
 // and hurries it if that fills sooner.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
-	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.newest)), t.ifShared(restMin)}
+	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.chains)), t.ifShared(restMin)}
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()

@@ -30,12 +30,13 @@ type Mark struct {
 // A Reading is a copy of a key's value or, unless it is whole, of the change to it since some Mark.
 type Reading struct {
 	Value   []byte // nil for none
+	Long    *Long  // in place of Value, and always whole; it must be closed
 	Whole   bool
 	Entries int // that were folded into it
 	At      Mark
 }
 
-// Get returns a copy of key's value, or nil.
+// Get returns a copy of key's value, or nil. It must be one that is only ever set whole.
 func (t *Tree) Get(key []byte) ([]byte, error) {
 	r, err := t.GetSince(key, Mark{})
 	return r.Value, err
@@ -61,9 +62,12 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 	r.At = Mark{t.epoch, t.active.values.last}
 	if since.epoch == t.epoch {
 		t.active.find(key, since.upTo, &s.stack)
+	}
+	if since.epoch == t.epoch && !s.stack.summarized && len(s.stack.longs) == 0 {
 		t.mu.RUnlock()
 		r.Whole = s.stack.whole
 	} else {
+		s.stack.reset()
 		t.active.find(key, nowhere, &s.stack)
 		for _, m := range slices.Backward(t.frozen) {
 			m.find(key, nowhere, &s.stack)
@@ -74,7 +78,10 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 		if err := v.find(key, &s.stack, &s.cursor, known); err != nil {
 			return Reading{}, err
 		}
-		r.Whole = true
+		if r.Whole = true; t.opts.Long.tooLong(&s.stack) {
+			r.Long, r.Entries = s.stack.long(), len(s.stack.values)
+			return r, nil
+		}
 	}
 	value, err := s.stack.fold(t.opts.Fold, r.Whole)
 	if errors.Is(err, disk.ErrDamaged) {
@@ -91,15 +98,15 @@ type Walk struct {
 	// Lenient makes it go on through holes, with what is left of their keys.
 	Lenient bool
 
-	fold      Fold
-	version   *version
-	memtables []*memView
-	partition *partition // that merge reads
-	merge     merge
-	to, value []byte
-	passed    []byte // where it last began to look
-	valid     bool
-	err       error
+	fold        Fold
+	version     *version
+	memtables   []*memView
+	partition   *partition // that merge reads
+	merge       merge
+	to, value   []byte
+	passed      []byte // where it last began to look
+	valid, long bool
+	err         error
 }
 
 // Walk returns a walk that stands nowhere until Seek.
@@ -136,6 +143,10 @@ func (w *Walk) Next() bool {
 		end := w.partition.to
 		switch last := end == nil || !isBelow(end, w.to); {
 		case last && w.merge.next(w.to), !last && w.merge.next(end):
+			if w.long = w.merge.tree.opts.Long.tooLong(&w.merge.stack); w.long {
+				w.value, w.valid = nil, true
+				continue
+			}
 			w.value, w.err = w.merge.stack.fold(w.fold, true)
 			spoilt := errors.Is(w.err, disk.ErrDamaged)
 			if spoilt {
@@ -182,6 +193,14 @@ func (w *Walk) Key() []byte { return w.merge.key }
 
 // Value returns the current value, which lasts until the walk moves.
 func (w *Walk) Value() []byte { return w.value }
+
+// Long returns the current value in place of Value, if it is long. It may then fold to nothing.
+func (w *Walk) Long() *Long {
+	if !w.long {
+		return nil
+	}
+	return w.merge.stack.long()
+}
 
 // Err returns the error that ended the walk early, if one did.
 func (w *Walk) Err() error {

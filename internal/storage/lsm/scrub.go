@@ -51,7 +51,7 @@ func (t *Tree) Scrub(s *Scrub, bytesMax int64) (read int64, err error) {
 			if read >= bytesMax {
 				return read, nil
 			}
-			if !slices.Contains(d.lost[id], b.Offset) {
+			if !slices.Contains(d.lost[id], b.Owner) {
 				if buf, err = f.ReadBlock(buf, b); errors.Is(err, disk.ErrDamaged) {
 					t.lose(f, err)
 				} else if err != nil {
@@ -115,7 +115,7 @@ func (t *Tree) Export(next func(name string, size int64) (io.Writer, error)) err
 func (t *Tree) exportTable(w io.Writer, f *file, lost []int64) (err error) {
 	var buf []byte
 	for b := range f.Blocks(0) {
-		if slices.Contains(lost, b.Offset) {
+		if slices.Contains(lost, b.Owner) {
 			buf = make([]byte, b.Length)
 		} else if buf, err = f.ReadBlock(buf, b); err != nil {
 			return t.holeFrom(f, err)

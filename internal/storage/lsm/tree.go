@@ -45,6 +45,8 @@ type Options struct {
 	// never share a table.
 	Fences [][]byte
 	Fold   Fold
+	// Long, if not nil, lets a value outgrow memory.
+	Long *LongForm
 	// FoldUnder gives the Fold for a flush or a compaction, whose tables will never
 	// be durable with an earlier note than this one.
 	FoldUnder func(note []byte) Fold
@@ -105,7 +107,7 @@ type Tree struct {
 func Open(opts Options) (_ *Tree, err error) {
 	t := &Tree{
 		opts: opts, epoch: 1, damage: new(damage).clone(), compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
-		active: newMemtable(opts.Fences, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
+		active: newMemtable(&opts, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
 	if t.current, err = t.load(); err != nil {
 		return nil, err
@@ -148,8 +150,10 @@ func (t *Tree) work(nudge signal.Nudge, step func() (bool, error)) {
 // retried repeats a step whose new tables could not be read back, as after a lost write.
 func retried(step func() (bool, error)) (worked bool, err error) {
 	const attempts = 3
-	for range attempts {
-		if worked, err = step(); !errors.Is(err, ErrUnwritten) {
+	for failed := 0; failed < attempts; {
+		if worked, err = step(); errors.Is(err, ErrUnwritten) {
+			failed++
+		} else if !errors.As(err, new(*HoleError)) { // in a long value, which the next attempt leaves out
 			break
 		}
 	}
@@ -242,9 +246,9 @@ func (t *Tree) Size() int64 {
 func (t *Tree) Entries() uint64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	n := uint64(len(t.active.newest))
+	n := uint64(len(t.active.chains))
 	for _, m := range t.frozen {
-		n += uint64(len(m.newest))
+		n += uint64(len(m.chains))
 	}
 	for _, f := range t.current.files {
 		n += f.Count()

@@ -31,7 +31,7 @@ func (s span) within(other span) span {
 	return s
 }
 
-// A file is a table of the tree's. It is closed when no version has it.
+// A file is a table of the tree's. It is closed when no version has it, and no Long.
 type file struct {
 	*sstable.Table
 	id       uint64
@@ -158,7 +158,7 @@ func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor, known *dama
 			if err != nil {
 				return v.tree.holeFrom(p.file, err)
 			} else if e != nil {
-				s.pushCopy(e)
+				s.pushStored(v.tree, p.file, cursor)
 			}
 		}
 	}

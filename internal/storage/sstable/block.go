@@ -20,6 +20,8 @@ const magic, footerBytes = "DST\x04", 12
 type Entry struct {
 	Key, Value []byte
 	Whole      bool
+	// Long marks a value that is kept in pages. A cursor gives it through Long, and not here.
+	Long bool
 	// Age is how much older the entry is than its table, by any measure. A block keeps
 	// only the least of its entries' ages, so one may read younger than it was written.
 	Age uint64

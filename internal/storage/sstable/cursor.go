@@ -120,6 +120,6 @@ func (c *Cursor) load() bool {
 		c.err = c.table.damagedAt(x.offset)
 	}
 	c.block.start(payload)
-	c.block.Age = parseAge(c.index.Value)
+	c.block.Age, c.block.Long = parseAge(c.index.Value), parseLong(c.index.Value) > 0
 	return intact
 }

@@ -14,6 +14,8 @@ import (
 type Block struct {
 	Offset, Length int64
 	From, To       []byte
+	// Owner is Offset, or for a page of a long value the offset of the block that has its entry.
+	Owner int64
 }
 
 // A BlockError says that one block cannot be read. The rest of its table still can.
@@ -25,13 +27,19 @@ type BlockError struct {
 func (e *BlockError) Error() string { return e.Err.Error() }
 func (e *BlockError) Unwrap() error { return e.Err }
 
-// Blocks yields the blocks in order, from the one at or after an offset. Their keys last for one turn.
+// Blocks yields the blocks and pages in order, from the one at or after an offset. Their keys last for one turn.
 func (t *Table) Blocks(offset int64) iter.Seq[Block] {
 	return func(yield func(Block) bool) {
 		var e entries
 		from := bytes.Clone(t.first)
 		for e.start(t.index.encoded); e.next(); from = append(from[:0], e.Key...) {
-			if x := parseExtent(e.Value); x.offset >= offset && !yield(Block{x.offset, x.length, from, e.Key}) {
+			x, at := parseExtent(e.Value), parseSpan(e.Value).offset
+			for at += max(0, offset-at+storedPageBytes-1) / storedPageBytes * storedPageBytes; at < x.offset; at += storedPageBytes {
+				if !yield(Block{at, min(storedPageBytes, x.offset-at), from, e.Key, x.offset}) {
+					return
+				}
+			}
+			if x.offset >= offset && !yield(Block{x.offset, x.length, from, e.Key, x.offset}) {
 				return
 			}
 		}
@@ -63,7 +71,7 @@ func (t *Table) ReadBlock(buf []byte, b Block) ([]byte, error) {
 	if _, intact := t.payload(buf, b.Offset); err == nil && !intact {
 		err = t.damagedAt(b.Offset)
 	}
-	return buf, t.blame(b.Offset, err)
+	return buf, t.blame(b.Owner, err)
 }
 
 // ReadTail returns all that follows the blocks, if that is still what Open found there.

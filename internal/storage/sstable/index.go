@@ -13,8 +13,8 @@ import (
 const stride = 16
 
 // An index has an entry for each block. Its key is above all of the block's and
-// no higher than the next block's first, and its value is an extent and then the
-// block's age, unless that is zero. Binaries that know no ages read past it.
+// no higher than the next block's first, and its value is an extent, the block's
+// age, and the size of its long value. Zeros at the end are left out.
 type index struct {
 	encoded []byte
 	starts  []uint32 // of every stride-th entry
@@ -36,13 +36,21 @@ func parseExtent(b []byte) extent {
 	return extent{int64(r.Uint()), int64(r.Uint())}
 }
 
-func parseAge(b []byte) uint64 {
+func parseAge(b []byte) uint64 { return parseAfterExtent(b, 0) }
+func parseLong(b []byte) int64 { return int64(parseAfterExtent(b, 1)) }
+
+func parseAfterExtent(b []byte, skip int) uint64 {
 	r := codec.NewReader(b)
-	r.Uint() // the extent
-	if r.Uint(); !r.More() {
-		return 0
+	for range 2 + skip {
+		r.Uint()
 	}
-	return r.Uint()
+	return r.Uint() // zero, past the end
+}
+
+// parseSpan returns where a block is, together with the pages of its long value.
+func parseSpan(b []byte) extent {
+	x, pages := parseExtent(b), pagedBytes(parseLong(b))
+	return extent{x.offset - pages, x.length + pages}
 }
 
 // parseIndex checks that the blocks follow each other and fill dataBytes.
@@ -58,8 +66,8 @@ func parseIndex(encoded []byte, dataBytes int64) (x index, ok bool) {
 		if !e.next() {
 			return index{}, false
 		}
-		block := parseExtent(e.Value)
-		if block.offset != offset || block.length <= 0 || block.length > dataBytes-offset {
+		block := parseSpan(e.Value)
+		if block.offset != offset || parseLong(e.Value) < 0 || parseExtent(e.Value).length <= 0 || block.length <= 0 || block.length > dataBytes-offset {
 			return index{}, false
 		}
 		offset += block.length

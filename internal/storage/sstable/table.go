@@ -123,7 +123,7 @@ func (t *Table) BytesBefore(key []byte) int64 {
 	if !t.index.seek(&e, key) {
 		return t.size
 	}
-	return parseExtent(e.Value).offset
+	return parseSpan(e.Value).offset
 }
 
 // BytesYounger returns the bytes in the blocks of less than that age. It reads no block.
@@ -131,7 +131,7 @@ func (t *Table) BytesYounger(age uint64) (n int64) {
 	var e entries
 	for e.start(t.index.encoded); e.next(); {
 		if parseAge(e.Value) < age {
-			n += parseExtent(e.Value).length
+			n += parseSpan(e.Value).length
 		}
 	}
 	return n

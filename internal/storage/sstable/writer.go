@@ -36,6 +36,8 @@ type Writer struct {
 
 	plain          []byte // the block being filled
 	age            uint64 // its least
+	long           int64  // bytes in its long value
+	page           []byte // the part of that not yet sealed
 	unwritten      []byte
 	size           int64 // of the blocks made so far
 	first, last    []byte
@@ -55,18 +57,22 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 
 // Add appends an entry. Keys must come in increasing order, and none is empty.
 func (w *Writer) Add(e Entry) error {
-	if bytes.Compare(e.Key, w.last) <= 0 {
-		w.err = cmp.Or(w.err, fmt.Errorf("add %q to a table after %q", e.Key, w.last))
+	if e.Long {
+		_ = w.writeLong(e.Key, e.Value) // the error is remembered
+		w.endPage()
+		e.Value = nil
+	} else {
+		w.begin(e.Key, len(w.plain)+len(e.Value)/2 >= w.style.BlockBytes)
 	}
 	if w.err != nil {
 		return w.err
 	}
 	previous := w.last
+	if len(w.plain) == 0 {
+		previous = nil
+	}
 	if w.count++; w.count == 1 {
 		w.first = bytes.Clone(e.Key)
-	} else if len(w.plain)+len(e.Value)/2 >= w.style.BlockBytes {
-		w.endBlock(e.Key[:sharedBytes(w.last, e.Key)+1])
-		previous = nil
 	}
 	if len(w.plain) == 0 || e.Age < w.age {
 		w.age = e.Age
@@ -79,12 +85,24 @@ func (w *Writer) Add(e Entry) error {
 	return w.err
 }
 
+// begin checks the next key, and ends the block before it if that is asked or has a long value.
+func (w *Writer) begin(key []byte, newBlock bool) {
+	if bytes.Compare(key, w.last) <= 0 {
+		w.err = cmp.Or(w.err, fmt.Errorf("add %q to a table after %q", key, w.last))
+	} else if len(w.plain) > 0 && (newBlock || w.long > 0) {
+		w.endBlock(key[:sharedBytes(w.last, key)+1])
+	}
+}
+
 // endBlock needs a key that is above all of the block's.
 func (w *Writer) endBlock(above []byte) {
-	var encoded [3 * binary.MaxVarintLen64]byte
+	var encoded [4 * binary.MaxVarintLen64]byte
 	block := w.seal(append(w.unwritten, w.plain...)).append(encoded[:0])
-	if w.age > 0 {
+	if w.age > 0 || w.long > 0 {
 		block = codec.AppendUint(block, w.age)
+	}
+	if w.long > 0 {
+		block, w.long = codec.AppendUint(block, w.long), 0
 	}
 	if w.blocks%stride == 0 {
 		w.indexed = w.indexed[:0]
