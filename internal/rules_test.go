@@ -53,7 +53,7 @@ var layers = [][]string{
 	{"budget"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"replication/frame", "storage/sstable", "document", "storage/envelope"},
-	{"storage/lsm"},
+	{"storage/lsm", "storage/wide"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/seal"},
 	{"replica", "replication/standing", "auth/identity"},
 	{"replication/transport", "replication/protocol", "replication/ranges", "node/scrub"},

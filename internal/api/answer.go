@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/base64"
 	"net/http"
+	"runtime"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -27,8 +28,6 @@ const (
 	// valuePiece is how much of a value is encoded at once. Escapes can make
 	// text six times longer. It is a multiple of three, as base64 needs.
 	valuePiece = 3 << 11
-	// versionBytes is roughly what a dot or a sibling costs apart from its value.
-	versionBytes = 96
 )
 
 func (c *call) setType(contentType []string) {
@@ -80,6 +79,7 @@ func (a *answer) write() {
 func (a *answer) spill() bool {
 	if len(a.buf) >= freeBytes {
 		a.write()
+		runtime.Gosched() // or each long answer would keep a member's one core for ten milliseconds
 	}
 	return a.err == nil
 }
@@ -126,14 +126,43 @@ func (a *answer) result(key string, r replica.Result) {
 	a.raw("}")
 }
 
-func (a *answer) item(it replica.Item) {
+// item writes no more siblings than most, unless that is zero.
+func (a *answer) item(it replica.Item, most int) {
+	if most > 0 {
+		it = it.First(most)
+	}
 	a.raw(`{"key":`).quote(clientKey(it.Key)).raw(",").context(it.Key, it.Context)
 	if document.IsKey(it.Key) {
 		a.document(it.Document)
-	} else {
-		a.raw(`,"siblings":`).list(len(it.Siblings), func(i int) { a.sibling(&it.Siblings[i]) })
+		a.raw("}")
+		return
 	}
-	a.raw("}")
+	if it.Partial {
+		a.raw(`,"partial":true`)
+	}
+	a.raw(`,"siblings":[`)
+	n := 0
+	for v, err := range it.All() {
+		if it.Rest != nil && err == nil { // it may take hours
+			err = a.authenticate()
+		}
+		if err != nil {
+			a.abort(err)
+		}
+		if n++; n > 1 {
+			a.raw(",")
+		}
+		if a.sibling(&v); !a.spill() || n == most {
+			break
+		}
+	}
+	a.raw("]}")
+}
+
+// abort ends an answer that cannot be finished. Only a broken connection can tell the client that it is not whole.
+func (a *answer) abort(err error) {
+	a.metrics.CountError(string(a.explain(err).Code))
+	panic(http.ErrAbortHandler)
 }
 
 func (a *answer) sibling(v *causal.Version) {
@@ -180,19 +209,11 @@ func (a *answer) binary(value []byte) {
 	}
 }
 
-// itemBytes estimates the memory that an item holds while it is being sent.
-func itemBytes(it replica.Item) int {
-	n := len(it.Key) + it.Document.Size() + versionBytes*(len(it.Context)+len(it.Siblings))
-	for i := range it.Siblings {
-		n += len(it.Siblings[i].Value)
-	}
-	return n
-}
-
-// holdAnswer charges for items that a slow client could keep in memory.
+// holdAnswer charges for items that a slow client could keep in memory. Answers leave
+// a quarter of the budget to requests, so that the readers of one record cannot shut out writers.
 func (c *call) holdAnswer(bytes int) error {
 	if bytes <= freeBytes {
 		return nil
 	}
-	return c.hold(bytes)
+	return c.hold(bytes, c.bytes.Size()/4)
 }

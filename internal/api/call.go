@@ -78,14 +78,14 @@ func (c *call) authenticate() error {
 	return nil
 }
 
-// hold makes sure that the call has n bytes of the budget. A call that needs
-// more than there is must have most of it, so no record is too large to read.
-func (c *call) hold(n int) error {
+// hold makes sure that the call has n bytes of the budget, and leaves some spare. A call
+// that needs more than there is must have most of it, so no record is too large to read.
+func (c *call) hold(n int, spare int64) error {
 	more := min(int64(n), c.bytes.Size()*3/4) - c.held
 	if more <= 0 {
 		return nil
 	}
-	if !c.bytes.Take(more) {
+	if !c.bytes.TakeLeaving(more, spare) {
 		return overloaded.with("too many large requests and answers are in progress")
 	}
 	c.held += more

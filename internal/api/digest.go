@@ -2,12 +2,14 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"hash"
 	"net/http"
+	"runtime"
 
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -33,9 +35,18 @@ func (c *call) digest() error {
 	if err = cmp.Or(q.err, err); err != nil {
 		return err
 	}
-	for more := true; more; more = d.addPage(page) {
-		page, at, err = c.readPage(at, replica.Query{Prefix: c.grant.Prefix, After: page.Next, Limit: d.pageSize()})
-		if err = cmp.Or(err, c.r.Context().Err()); err != nil {
+	for more := true; more; {
+		if page, at, err = c.readPage(at, replica.Query{Prefix: c.grant.Prefix, After: page.Next, Limit: d.pageSize()}); err != nil {
+			return err
+		}
+		if last := len(page.Items) - 1; last >= 0 && page.Items[last].Rest != nil { // any other page is done with at once
+			err = c.holdAnswer(page.Memory())
+		}
+		if err == nil {
+			more, err = d.addPage(c.r.Context(), page)
+		}
+		page.Close()
+		if c.release(); err != nil {
 			return err
 		}
 	}
@@ -55,33 +66,42 @@ func (d *digest) pageSize() int {
 }
 
 // addPage reports whether the next page is wanted.
-func (d *digest) addPage(page replica.Page) bool {
+func (d *digest) addPage(ctx context.Context, page replica.Page) (bool, error) {
 	for _, it := range page.Items {
 		if d.beyond(clientKey(it.Key)) {
-			return false
+			return false, nil
 		}
 		if d.cut = d.count == d.limit; d.cut {
-			return false
+			return false, nil
 		}
-		d.add(it)
+		if err := d.add(ctx, it); err != nil {
+			return false, err
+		}
 	}
-	return page.Next != "" && !d.beyond(page.Next)
+	return page.Next != "" && !d.beyond(page.Next), ctx.Err()
 }
 
 func (d *digest) beyond(key string) bool { return d.until != "" && key > d.until }
 
-func (d *digest) add(it replica.Item) {
-	d.scratch = append(binary.AppendUvarint(d.scratch[:0], uint64(len(it.Key))), it.Key...)
-	d.hash.Write(binary.AppendUvarint(d.scratch, uint64(len(it.Siblings))))
-	d.addDocument(it)
-	for _, v := range it.Siblings {
-		d.hash.Write(binary.AppendUvarint(v.Dot.Append(d.scratch[:0]), uint64(len(v.Value))))
+func (d *digest) add(ctx context.Context, it replica.Item) error {
+	d.scratch = codec.AppendBytes(d.scratch[:0], it.Key)
+	for v, err := range it.All() {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		d.hash.Write(codec.AppendUint(v.Dot.Append(codec.AppendBool(d.scratch, true)), len(v.Value)))
 		d.hash.Write(v.Value)
+		if d.scratch = d.scratch[:0]; it.Rest != nil {
+			runtime.Gosched()
+		}
 	}
+	d.hash.Write(codec.AppendBool(d.scratch, false))
+	d.addDocument(it)
 	d.count, d.last = d.count+1, clientKey(it.Key)
+	return nil
 }
 
 func (d *digest) addBytes(b []byte) {
-	d.hash.Write(binary.AppendUvarint(d.scratch[:0], uint64(len(b))))
+	d.hash.Write(codec.AppendUint(d.scratch[:0], len(b)))
 	d.hash.Write(b)
 }

@@ -18,6 +18,7 @@ const (
 
 	scanLimitDefault   = 100
 	scanLimitMax       = 10_000
+	siblingLimitMax    = 1000
 	digestLimitDefault = 10_000
 	digestLimitMax     = 1_000_000
 )

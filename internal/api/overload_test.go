@@ -176,12 +176,19 @@ func TestClientsThatDoNotReadCannotShutOutSmallCalls(t *testing.T) {
 		d.put("large", strings.Repeat("v", valueBytesMax))
 	}
 	d.await("the budget is free", func() bool { return d.server.bytes.Used() == 0 })
-	stuck := d.dial("GET /v1/kv/large", 0, "")
-	d.await("the answer is held", func() bool { return d.server.bytes.Used() > 0 })
+	var stuck []net.Conn
+	for status := 200; status == 200; status = statusOn(stuck[len(stuck)-1]) {
+		if stuck = append(stuck, d.dial("GET /v1/kv/large", 0, "")); len(stuck) > int(d.server.bytes.Size()/valueBytesMax) {
+			t.Fatal("more answers are held than the budget has room for")
+		}
+	}
 	d.get("large").refused(503, overloaded)
 	d.put("small", "v")
 	d.get("small").holds("v")
-	stuck.Close()
+	d.put("another", strings.Repeat("v", valueBytesMax))
+	for _, conn := range stuck {
+		conn.Close()
+	}
 	d.await("the answer is dropped", func() bool { return d.server.bytes.Used() == 0 })
 	resp := d.open("GET", "/v1/kv/large", nil)
 	if resp.Body.Close(); resp.StatusCode != 200 {

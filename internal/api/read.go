@@ -10,19 +10,22 @@ import (
 var errTooManyReads = overloaded.with("too many reads are in progress")
 
 func (c *call) get() error {
+	q := c.query()
+	most := q.limit(0, siblingLimitMax)
 	after, err := c.session()
-	if err = cmp.Or(c.checkKey(c.subject), err); err != nil {
+	if err = cmp.Or(c.checkKey(c.subject), q.err, err); err != nil {
 		return err
 	}
 	item, at, err := c.readItem(after)
 	if err != nil {
 		return err
 	}
-	if err := c.holdAnswer(itemBytes(item)); err != nil {
+	defer item.Close()
+	if err := c.holdAnswer(item.Memory()); err != nil {
 		return err
 	}
 	if c.space == values {
-		c.metrics.Siblings.Observe(float64(len(item.Siblings)))
+		c.metrics.Siblings.Observe(float64(item.Context.Values()))
 	}
 	c.setSession(at)
 	status := http.StatusOK
@@ -30,7 +33,7 @@ func (c *call) get() error {
 		status = http.StatusNotFound
 	}
 	a := c.begin(status, jsonType)
-	a.item(item)
+	a.item(item, most)
 	a.raw("\n").end()
 	return nil
 }
@@ -60,16 +63,13 @@ func (c *call) scan() error {
 	if err != nil {
 		return err
 	}
-	bytes := 0
-	for _, it := range page.Items {
-		bytes += itemBytes(it)
-	}
-	if err := c.holdAnswer(bytes); err != nil {
+	defer page.Close()
+	if err := c.holdAnswer(page.Memory()); err != nil {
 		return err
 	}
 	c.setSession(at)
 	a := c.begin(http.StatusOK, jsonType)
-	a.raw(`{"items":`).list(len(page.Items), func(i int) { a.item(page.Items[i]) })
+	a.raw(`{"items":`).list(len(page.Items), func(i int) { a.item(page.Items[i], 0) })
 	if page.Next != "" {
 		a.raw(`,"next":`).quote(page.Next)
 	}

@@ -29,7 +29,7 @@ const (
 )
 
 var routes = []route{
-	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get},
+	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},
 	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: (*call).put, headers: terms{contextHeader}},
 	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: (*call).delete, headers: terms{contextHeader}},
 	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get},

@@ -71,7 +71,7 @@ func (s *stream) follow(watcher *replica.Watcher) {
 	s.flush()
 	for sent := time.Now(); s.err == nil; {
 		changes, err := nextChanges(ctx, watcher)
-		if err != nil || s.authenticate() != nil || !s.send(changes) {
+		if !s.send(changes, cmp.Or(err, s.authenticate())) {
 			return
 		}
 		if len(changes) == 0 {
@@ -97,20 +97,21 @@ func nextChanges(ctx context.Context, watcher *replica.Watcher) ([]replica.Chang
 	return changes, cmp.Or(err, ctx.Err())
 }
 
-// send reports whether there was room to hold the changes while they are sent.
-func (s *stream) send(changes []replica.Change) bool {
+// send closes the changes. It sends them unless there was an error or is no room to hold them, and reports whether it has.
+func (s *stream) send(changes []replica.Change, err error) bool {
+	defer replica.CloseAll(changes)
 	bytes := 0
 	for _, change := range changes {
-		bytes += itemBytes(change.Item)
+		bytes += change.Item.Memory()
 	}
-	if s.holdAnswer(bytes) != nil {
+	if err != nil || s.holdAnswer(bytes) != nil {
 		return false
 	}
 	for _, change := range changes {
 		if change.Reset {
 			s.event("reset", change.At).raw("{}")
 		} else {
-			s.event("change", change.At).item(change.Item)
+			s.event("change", change.At).item(change.Item, 0)
 		}
 		s.raw("\n\n").spill()
 	}

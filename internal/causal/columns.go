@@ -50,7 +50,12 @@ func (w *ColumnWriter) Add(d Delta) {
 		shared++
 	}
 	w.Shapes, w.key = codec.AppendBytes(codec.AppendUint(w.Shapes, shared), d.Key[shared:]), d.Key
-	w.Shapes = codec.AppendUint(w.Shapes, len(d.Lacked))
+	if d.Through == (Dot{}) {
+		w.Shapes = codec.AppendUint(w.Shapes, len(d.Lacked)<<1)
+	} else {
+		w.Shapes = codec.AppendUint(w.Shapes, len(d.Lacked)<<1|1)
+		w.dot(d.Through)
+	}
 	for _, v := range d.Lacked {
 		w.dot(v.Dot)
 		w.dots(v.Ancestors)
@@ -120,11 +125,15 @@ func (r *columnReader) delta() (d Delta) {
 		d.Key = r.key[:shared] + string(rest)
 	}
 	r.key = d.Key
-	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
+	shape := r.shapes.Uint()
+	if shape&1 != 0 {
+		d.Through = r.dot()
+	}
+	for n := shape >> 1; n > 0 && r.sound(); n-- {
 		d.Lacked = append(d.Lacked, r.version())
 	}
 	d.Shared, d.Cuts, d.Pending = r.dots(), r.removals(), r.removals()
-	if d.Key == "" || !slices.IsSortedFunc(d.Lacked, func(a, b Version) int { return a.Dot.Compare(b.Dot) }) {
+	if d.Key == "" || !inOrder(d.Lacked, d.Last(), Version.dot) || !inOrder(d.Shared, d.Last(), Dot.dot) || !inOrder(d.Cuts, d.Last(), Removal.dot) {
 		r.shapes.Fail()
 	}
 	return d

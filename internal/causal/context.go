@@ -21,6 +21,16 @@ type Seen struct {
 	Note string
 }
 
+// Values counts the versions that are not tombstones.
+func (c Context) Values() (n int) {
+	for _, s := range c {
+		if !s.Tombstone {
+			n++
+		}
+	}
+	return n
+}
+
 // Append appends c's encoding to b.
 func (c Context) Append(b []byte) []byte {
 	const usualDotBytes = dotBytes + 4

@@ -7,9 +7,12 @@ import "slices"
 type Delta struct {
 	Key     string
 	Lacked  []Version
-	Shared  []Dot     // the sender's other versions
+	Shared  []Dot     // the sender's other versions, in order
 	Cuts    []Removal // what has been cut from those, in dot order
 	Pending []Removal // the sender's pending removals for this key
+	// Through is set if the record is too large for one Delta. This one then speaks of the dots
+	// up to that, from where the one before left off, and the next is of the same key (R19).
+	Through Dot
 }
 
 // NewDelta describes a record to an asker that has at least asked.
@@ -59,5 +62,6 @@ func (d Delta) cut(dot Dot) Cut {
 
 func (d Delta) holds(dot Dot) bool {
 	_, lacked := findVersion(d.Lacked, dot)
-	return lacked || slices.Contains(d.Shared, dot)
+	_, shared := slices.BinarySearchFunc(d.Shared, dot, Dot.Compare)
+	return lacked || shared
 }

@@ -92,6 +92,22 @@ func ReadDot(r *codec.Reader) Dot {
 	return d
 }
 
+// AppendOptional is Append for a dot that may be zero.
+func (d Dot) AppendOptional(b []byte) []byte {
+	if d == (Dot{}) {
+		return codec.AppendBool(b, false)
+	}
+	return d.Append(codec.AppendBool(b, true))
+}
+
+// ReadOptionalDot reads what Dot.AppendOptional wrote.
+func ReadOptionalDot(r *codec.Reader) Dot {
+	if !r.Bool() {
+		return Dot{}
+	}
+	return ReadDot(r)
+}
+
 func (d Dot) valid() bool { return d.Counter > 0 && d.Counter <= counterMax }
 
 // appendDots is codec.AppendList without its indirect calls, which would move b to the heap.

@@ -53,3 +53,22 @@ func (b Batch) Redo(i int) Change {
 	b.First, b.Of = b.Original(0), Dot{}
 	return h.Deliver(b, i).Change
 }
+
+// To returns the change that makes r into next. It takes no value from r. It removes
+// each dot that it adds, since a dot may be added only once and r may not show all that is stored.
+func (r Record) To(next Record) (c Change) {
+	for _, v := range r.Versions {
+		if i, kept := findVersion(next.Versions, v.Dot); !kept {
+			c.Removes = append(c.Removes, v.Dot)
+		} else if cut := next.Versions[i].Cut; cut != v.Cut {
+			c.Cuts = append(c.Cuts, Removal{v.Dot, cut})
+		}
+	}
+	for _, v := range next.Versions {
+		if _, held := findVersion(r.Versions, v.Dot); !held {
+			c.Adds, c.Removes = append(c.Adds, v), append(c.Removes, v.Dot)
+		}
+	}
+	slices.SortFunc(c.Removes, Dot.Compare)
+	return c
+}

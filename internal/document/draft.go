@@ -38,21 +38,34 @@ type draft struct {
 // Draft returns the edit that a write makes, without its key and with its value not yet
 // encoded, and the context for the writer. Afterwards d is of no further use.
 func (d *Document) Draft(w Write) (causal.Edit, causal.Context, error) {
+	drafted, err := d.Prepare(w)
+	if err != nil {
+		return causal.Edit{}, nil, err
+	}
+	e, written := drafted.As(w.Dot)
+	return e, written, nil
+}
+
+// Prepare is Draft for an edit whose dot may yet become a later one of the same origin.
+// So a large document can be drafted while that origin goes on with other keys.
+func (d *Document) Prepare(w Write) (Drafted, error) {
 	text := w.Patch
 	if text == nil {
 		text = []byte("null")
 	}
 	fields, _, err := parsePatch(text)
 	if err != nil {
-		return causal.Edit{}, nil, err
+		return Drafted{}, err
 	}
 	dr := &draft{Write: w, doc: d, scope: scopeOf(fields), seen: sightOf(w.Context), spent: map[*part]bool{}, inherited: map[string]bool{}}
 	for _, f := range fields {
 		if err := dr.check(f); err != nil {
-			return causal.Edit{}, nil, err
+			return Drafted{}, err
 		}
 	}
-	return dr.edit(dr.version(text, fields))
+	mine := dr.version(text, fields)
+	e, written, err := dr.edit(mine)
+	return Drafted{e, written, mine, len(text), dr.inherited}, err
 }
 
 // check passes a field that may be written to the document as it is here.

@@ -71,6 +71,9 @@ func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_
 	return d, nil
 }
 
+// LeaveOutRest notes that the record had more versions than Merge was given.
+func (d *Document) LeaveOutRest() { d.partial = true }
+
 func (d *Document) add(v *version) {
 	d.versions, d.memory = append(d.versions, v), d.memory+v.memory()
 	for i := range v.parts {

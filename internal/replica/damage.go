@@ -26,8 +26,9 @@ type Damage struct {
 	// suspect says that a snapshot, whose tables are the store's own, has met damage.
 	suspect atomic.Bool
 
-	repair *Repair // the one in progress; it needs the turn
-	replay logReplay
+	repair    *Repair // the one in progress; it needs the turn
+	replay    logReplay
+	reapplied uint64 // edits that replay has put back; it needs the turn
 }
 
 // Damage returns the replica's part in repairing its store.
@@ -151,8 +152,8 @@ func (d *Damage) requeue() error {
 	for records.Valid() && err == nil {
 		var found []store.Queued
 		for read := 0; records.Valid() && read < trimBatch; read++ {
-			for _, v := range records.Peek().Versions {
-				if v.Tombstone {
+			for c := records.Peek().Cursor(); c.Valid(); c.Next() {
+				if v := c.Head(); v.Tombstone {
 					found = append(found, store.Queued{Dot: v.Dot, Key: records.Key()})
 				}
 			}

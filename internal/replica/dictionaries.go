@@ -76,7 +76,10 @@ func (d *Dictionaries) file(id envelope.ID) []byte {
 func (d *Dictionaries) stored(prefix string) (map[envelope.ID]causal.Version, error) {
 	versions, records := map[envelope.ID]causal.Version{}, d.r.store.Remnants(prefix)
 	for ; records.Valid() && strings.HasPrefix(records.Key(), prefix); records.Next() {
-		for _, v := range records.Record().Siblings() {
+		record := records.Record()
+		whole, _ := record.Whole() // damage becomes a hole
+		record.Close()
+		for _, v := range whole.Siblings() {
 			versions[envelope.IDOf(v.Value)] = v
 		}
 	}

@@ -28,6 +28,8 @@ func (r *Replica) explain(err error) error {
 		return context.Cause(r.ctx)
 	case store.IsHole(err):
 		return ErrDamaged // which must not name the range: a token may not see those keys
+	case errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull):
+		return err
 	case errors.Is(err, context.DeadlineExceeded) && r.volume.Full():
 		return ErrDiskFull
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/storage/wide"
 )
 
 const (
@@ -102,7 +103,7 @@ func (l *Learner) gather() bool {
 func (l *Learner) add(encoded []byte) {
 	b, _ := causal.ParseBatch(encoded) // a hole has no edits
 	for _, e := range b.Edits {
-		if n := plainBytes(e.Value); n > 0 && n <= envelope.CodedBytesMax && l.plain < l.sampleBytes && !roster.Reserved(e.Key) {
+		if n := wide.Length(e.Value); n > 0 && n <= envelope.CodedBytesMax && l.plain < l.sampleBytes && !roster.Reserved(e.Key) {
 			l.sample, l.stored, l.plain = append(l.sample, bytes.Clone(e.Value)), l.stored+len(e.Value), l.plain+n
 		}
 	}

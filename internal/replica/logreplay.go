@@ -61,7 +61,8 @@ func ownHoles(s *store.Store) []store.Hole {
 	return slices.DeleteFunc(s.Holes().Records(), func(h store.Hole) bool { return len(h.Exact) > 0 })
 }
 
-// reapply needs the turn. It rewrites records whole, since a change may add a dot only once.
+// reapply needs the turn. A change may add a dot only once, so it rewrites
+// a narrow record whole, and removes the dot from a wide one first.
 func reapply(r *Replica, entries []wal.Entry) error {
 	holes := ownHoles(r.store)
 	for _, entry := range entries {
@@ -70,16 +71,22 @@ func reapply(r *Replica, entries []wal.Entry) error {
 			if !slices.ContainsFunc(holes, func(h store.Hole) bool { return h.Holds(e.Key) }) {
 				continue
 			}
-			var left causal.Record
+			var left store.Record
 			held := r.store.Remnants(e.Key)
 			if held.Valid() && held.Key() == e.Key {
 				left = held.Record()
 			}
+			left.Close()
 			if err := held.Close(); err != nil {
 				return err
 			}
 			writes := r.store.NewBatch()
-			writes.Put(e.Key, left.After(b.Redo(i)))
+			if whole, narrow := left.Narrow(); narrow {
+				writes.Put(e.Key, whole.After(b.Redo(i)))
+			} else {
+				writes.Change(e.Key, causal.Change{Removes: []causal.Dot{b.Original(i)}}.Then(b.Redo(i)))
+			}
+			r.damage.reapplied++
 			writes.Commit(0)
 		}
 	}

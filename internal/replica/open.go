@@ -26,16 +26,15 @@ const (
 // trusted; it is a StoreDamage if the records themselves cannot.
 func Open(opts Options) (*Replica, error) {
 	r := &Replica{
-		opts:   opts,
-		turn:   make(chan struct{}, 1),
-		opened: make(chan struct{}),
-		seed:   maphash.MakeSeed(),
-		bulky:  newBulkyReads(),
-		scans:  make(chan struct{}, scansMax(opts.Memory)),
-		parked: parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
+		opts:     opts,
+		turn:     make(chan struct{}, 1),
+		opened:   make(chan struct{}),
+		seed:     maphash.MakeSeed(),
+		wideKeys: newKeyLocks(opts.Memory),
+		parked:   parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.trimmer.init()
-	r.documents = newDocuments(&r.values)
+	r.documents = newDocuments(r)
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
 	r.dictionaries.r = r
 	r.values.init(&r.dictionaries)

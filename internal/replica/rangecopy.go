@@ -10,7 +10,7 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// RangeBytesMax bounds the records in a RangeCopy, apart from the last.
+// RangeBytesMax bounds the records in a RangeCopy, apart from the last version.
 const RangeBytesMax = 4 << 20
 
 // ErrNoGoodCopy says that all of a range is damaged at the member that was asked for it.
@@ -21,11 +21,14 @@ type RangeAsk struct {
 	store.Range
 	Clock    causal.Clock
 	BytesMax int
+	// After is set to go on with the record at From, whose dots up to this have been sent.
+	After causal.Dot
 	// Remnants asks for what is left of damaged records too, since their loss has been accepted.
 	Remnants bool
 }
 
-// A RangeCopy is some unbroken part of the range that was asked for, at one moment.
+// A RangeCopy is some unbroken part of the range that was asked for, at one moment. A record
+// that is too large for one comes in several, of which it is the whole range (R19).
 type RangeCopy struct {
 	store.Range
 	Clock, Watermark causal.Clock
@@ -72,7 +75,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	c.Exact = causal.Cover{Clock: c.Clock, Copies: r.history.Copies}
 	r.endTurn()
 
-	c.fill(records, pending, min(ask.BytesMax, RangeBytesMax))
+	c.fill(records, pending, ask)
 	if holes := records.Holes(); ask.Remnants && len(overlapping(holes, c.Range)) > 0 {
 		c.Exact = d.exactIn(c.Range, holes)
 	}
@@ -85,7 +88,11 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 }
 
 // fill encodes the records of c's range, and ends that early at bytesMax or at a hole.
-func (c *RangeCopy) fill(records *store.Records, pending map[string][]causal.Removal, bytesMax int) {
+func (c *RangeCopy) fill(records *store.Records, pending map[string][]causal.Removal, ask RangeAsk) {
+	bytesMax := min(max(ask.BytesMax, 1), RangeBytesMax)
+	if ask.After != (causal.Dot{}) {
+		c.To = keyAfter(c.From)
+	}
 	w := causal.ColumnWriter{Origins: c.Clock.Origins()}
 	for ; records.Valid() && c.Holds(records.Key()); records.Next() {
 		key := records.Key()
@@ -93,11 +100,20 @@ func (c *RangeCopy) fill(records *store.Records, pending map[string][]causal.Rem
 			c.To = key
 			break
 		}
-		record := records.Peek()
+		versions := records.Peek().Cursor()
+		versions.SkipThrough(ask.After)
+		page := versions.Page(store.Limit{Bytes: max(bytesMax, partBytesMax), Values: store.AllValues})
 		if !records.Valid() {
 			break
 		}
-		w.Add(causal.NewDelta(key, record, pending[key], causal.Cover{}))
+		d := causal.NewDelta(key, page, pending[key], causal.Cover{})
+		if versions.Valid() && key > c.From {
+			c.To = key
+			break
+		} else if versions.Valid() {
+			c.To, d.Through = keyAfter(key), page.Last()
+		}
+		w.Add(d)
 		delete(pending, key)
 	}
 	if hole, met := store.HoleMet(records.Err()); met && c.Holds(hole.From) {

@@ -2,14 +2,9 @@ package replica
 
 import (
 	"context"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/document"
 )
-
-// ancestorsTidy is how many ancestors a stable value may keep unnoticed.
-const ancestorsTidy = 2
 
 // A Session is a moment in one replica's history. The zero Session is none.
 type Session struct {
@@ -37,40 +32,6 @@ func (r *Replica) Holds(s Session) (bool, error) {
 		return false, r.explain(err)
 	}
 	return ran && s.Position <= end, nil
-}
-
-// An Item is a key's values or its document, and the context that has seen them.
-type Item struct {
-	Key      string
-	Siblings []causal.Version
-	Document document.View
-	Context  causal.Context
-}
-
-// Exists reports whether the key has a value, or a document.
-func (i Item) Exists() bool { return len(i.Siblings) > 0 || i.Document.JSON != nil }
-
-// Conflicted reports whether the key has several values, or a field of its document has.
-func (i Item) Conflicted() bool { return len(i.Siblings) > 1 || len(i.Document.Conflicts) > 0 }
-
-func (r *Replica) item(key string, record causal.Record) (Item, error) {
-	stable := r.Watermark()
-	if slices.ContainsFunc(record.Versions, func(v causal.Version) bool { return len(v.Ancestors) > ancestorsTidy && stable.Covers(v.Dot) }) {
-		r.trimmer.tidySoon(key)
-	}
-	if document.IsKey(key) {
-		return r.documents.item(key, record, stable)
-	}
-	siblings, err := r.values.decode(record.Siblings())
-	return Item{Key: key, Siblings: siblings, Context: record.Context(stable)}, err
-}
-
-func (i Item) size() int {
-	size := len(i.Key) + 32*len(i.Context) + i.Document.Size()
-	for _, v := range i.Siblings {
-		size += len(v.Value)
-	}
-	return size
 }
 
 // view calls read outside any landing, then waits until the log position that
@@ -105,21 +66,24 @@ func (r *Replica) view(ctx context.Context, read func() (uint64, error)) (Sessio
 // Get returns every value of key that has not been overwritten.
 func (r *Replica) Get(ctx context.Context, key string) (item Item, session Session, err error) {
 	session, err = r.view(ctx, func() (position uint64, err error) {
-		item, position, err = r.readItem(key)
+		item.Close()
+		item, position, err = r.readItem(ctx, key)
 		return position, err
 	})
 	if err != nil {
+		item.Close()
 		return Item{}, Session{}, err
 	}
 	return item, session, nil
 }
 
 // readItem returns a key, and how far the log must be synced to show it.
-func (r *Replica) readItem(key string) (item Item, position uint64, err error) {
+func (r *Replica) readItem(ctx context.Context, key string) (item Item, position uint64, err error) {
 	record, err := r.readAndRemember(key)
 	if err != nil {
 		return Item{}, 0, err
 	}
-	item, err = r.item(key, record)
-	return item, r.slot(key).Load(), err
+	position = r.slot(key).Load()
+	item, err = r.item(ctx, key, record, 0)
+	return item, position, err
 }

@@ -24,9 +24,11 @@ type Repair struct {
 	// Ask is what to ask of a peer. Its range shrinks to what the answers cover.
 	Ask RangeAsk
 
-	r        *Replica
-	known    store.Holes
-	landings uint64
+	r         *Replica
+	known     store.Holes
+	landings  uint64
+	reapplied uint64
+	patching  bool // what it has patched would be undone if the log were applied again
 
 	// These need the turn.
 	watched store.Range
@@ -35,6 +37,7 @@ type Repair struct {
 
 	// What the answers say together.
 	records   map[string]causal.Record
+	through   causal.Dot // the last that they speak of, in the first record
 	pending   []causal.Pending
 	exact     causal.Cover
 	clock     causal.Clock
@@ -55,12 +58,16 @@ func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants boo
 	if remnants {
 		keys = d.evenPart(keys)
 	}
-	d.repair = &Repair{
-		Ask: RangeAsk{Range: keys, Clock: r.history.Clock.Clone(), Remnants: remnants}, r: r, known: r.store.Holes(), landings: r.landings.Load(),
-		watched: keys, removed: map[string]causal.Change{}, records: map[string]causal.Record{},
-		exact: causal.Cover{Clock: causal.Clock{}}, clock: causal.Clock{}, watermark: causal.Clock{},
-	}
+	d.repair = &Repair{Ask: RangeAsk{Range: keys, Remnants: remnants}, r: r, known: r.store.Holes(), landings: r.landings.Load(), watermark: causal.Clock{}}
+	d.repair.begin()
 	return d.repair, nil
+}
+
+// begin makes ready for answers from this moment on. It needs the turn.
+func (p *Repair) begin() {
+	p.Ask.Clock, p.watched, p.removed, p.edits = p.r.history.Clock.Clone(), p.Ask.Range, map[string]causal.Change{}, 0
+	p.records, p.through, p.pending = map[string]causal.Record{}, causal.LastDot, nil
+	p.exact, p.clock = causal.Cover{Clock: causal.Clock{}}, causal.Clock{}
 }
 
 // observe is told what an edit has done. It needs the turn.
@@ -94,7 +101,9 @@ func (p *Repair) Add(c RangeCopy) error {
 	sent := map[string]causal.Record{}
 	err := c.Records.Each(c.Clock.Origins(), func(d causal.Delta) error {
 		sent[d.Key] = causal.Record{Versions: d.Lacked}
-		include(p.records, d.Key)
+		if include(p.records, d.Key); d.Last().Compare(p.through) < 0 {
+			p.through = d.Last()
+		}
 		for _, removal := range d.Pending {
 			p.pending = append(p.pending, causal.Pending{Key: d.Key, Removal: removal})
 		}
@@ -102,6 +111,9 @@ func (p *Repair) Add(c RangeCopy) error {
 	})
 	if err != nil {
 		return err
+	}
+	if resumed := p.Ask.After != (causal.Dot{}); resumed && covered != p.Ask.Range || p.piecemeal() && covered.To != keyAfter(covered.From) || p.through == p.Ask.After {
+		return errOvertaken
 	}
 	for key, record := range p.records {
 		p.records[key] = causal.Remnant{Record: record, Exact: p.exact}.Join(causal.Remnant{Record: sent[key], Exact: c.Exact})
@@ -127,16 +139,16 @@ func (p *Repair) Land(ctx context.Context) error {
 	if err := r.damage.awaitClock(ctx, p.clock); err != nil {
 		return err
 	}
-	if err := r.takeTurn(ctx); err != nil {
+	patched, err := p.patchWide(ctx)
+	if err != nil || p.Unfinished() {
+		return err
+	}
+	if err := p.takeTurn(ctx); err != nil {
 		return err
 	}
 	defer r.endTurn()
-	// A stage removes only the versions that it has found here.
-	if r.damage.repair != p || r.landings.Load() != p.landings || r.stage.Load() != nil {
-		return errOvertaken
-	}
 	b := r.store.NewBatch()
-	if err := p.rewrite(b); err != nil {
+	if err := p.rewrite(b, patched); err != nil {
 		return err
 	}
 	joined := causal.History{Pending: maps.Clone(r.history.Pending)}
@@ -161,43 +173,69 @@ func (p *Repair) Land(ctx context.Context) error {
 	return r.markHole()
 }
 
-// rewrite adds to b each record of the range that is not as it should be.
-func (p *Repair) rewrite(b *store.Batch) error {
-	r, left := p.r, map[string]causal.Record{}
-	held := r.store.Remnants(p.Ask.From)
+// takeTurn fails if the repair has been overtaken. A stage removes only the versions that it has found here.
+func (p *Repair) takeTurn(ctx context.Context) error {
+	r := p.r
+	if err := r.takeTurn(ctx); err != nil {
+		return err
+	}
+	if r.damage.repair != p || r.landings.Load() != p.landings || r.stage.Load() != nil || p.patching && r.damage.reapplied != p.reapplied {
+		r.endTurn()
+		return errOvertaken
+	}
+	return nil
+}
+
+// rewrite adds to b each record of the range, apart from those that have been patched.
+func (p *Repair) rewrite(b *store.Batch, patched map[string]bool) error {
+	left := map[string]causal.Record{}
+	held := p.r.store.Remnants(p.Ask.From)
 	for ; held.Valid() && p.Ask.Holds(held.Key()); held.Next() {
-		left[held.Key()] = held.Record()
+		record := held.Record()
+		record.Close()
+		whole, narrow := record.Narrow()
+		if !narrow && !patched[held.Key()] {
+			return errors.Join(errOvertaken, held.Close())
+		}
+		left[held.Key()] = whole
 		include(p.records, held.Key())
 	}
 	if err := held.Close(); err != nil {
 		return err
 	}
-	for _, removal := range p.pending {
-		p.removed[removal.Key] = p.removed[removal.Key].Then(removal.Change())
-	}
-	var exact causal.Cover
-	if p.Ask.Remnants {
-		exact = r.damage.exactIn(p.Ask.Range, p.known)
-	}
 	for key, sent := range p.records {
-		if !p.Ask.Holds(key) {
-			continue
-		}
-		record := causal.Remnant{Record: left[key], Exact: exact}.Join(causal.Remnant{Record: sent, Exact: p.exact})
-		if record = record.After(p.removed[key]); p.Ask.Remnants && !document.IsKey(key) { // whose ancestors may only have been cut
-			record = withoutAncestors(record)
-		}
-		b.Put(key, record)
-		for _, v := range record.Versions {
-			if v.Tombstone {
-				r.damage.queueTombstone(b, v.Dot, key)
-			}
+		if p.Ask.Holds(key) && !patched[key] {
+			b.Put(key, p.mend(b, key, left[key], sent))
 		}
 	}
 	return nil
 }
 
-// withoutAncestors drops the versions that others are known to have replaced, where that removal has been lost.
+// mend returns what some versions that are left here, and those that were sent
+// in their place, should now be. It queues their tombstones, and needs the turn.
+func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) causal.Record {
+	var exact causal.Cover
+	if p.Ask.Remnants {
+		exact = p.r.damage.exactIn(p.Ask.Range, p.known)
+	}
+	record := causal.Remnant{Record: left, Exact: exact}.Join(causal.Remnant{Record: sent, Exact: p.exact}).After(p.removed[key])
+	for _, removal := range p.pending {
+		if removal.Key == key {
+			record = record.After(removal.Change())
+		}
+	}
+	if p.Ask.Remnants && !document.IsKey(key) { // whose ancestors may only have been cut
+		record = withoutAncestors(record)
+	}
+	for _, v := range record.Versions {
+		if v.Tombstone {
+			p.r.damage.queueTombstone(b, v.Dot, key)
+		}
+	}
+	return record
+}
+
+// withoutAncestors drops the versions that others are known to have replaced, by edits that have been lost.
 func withoutAncestors(record causal.Record) causal.Record {
 	left := record
 	for _, v := range record.Versions {

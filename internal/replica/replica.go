@@ -95,8 +95,7 @@ type Replica struct {
 	touched     [touchedSlots]atomic.Uint64
 	recent      recentReads
 	documents   documents
-	bulky       *bulkyReads
-	scans       chan struct{} // holds one for each page being read
+	wideKeys    *keyLocks
 	seed        maphash.Seed
 	watermark   atomic.Pointer[causal.Clock] // never changed in place
 	stage       atomic.Pointer[Stage]

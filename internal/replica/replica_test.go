@@ -98,6 +98,8 @@ func (d *depot) get(key string) Item {
 	d.t.Helper()
 	item, _, err := d.Get(d.ctx, key)
 	must(d.t, err)
+	item, err = item.Whole()
+	must(d.t, err)
 	return item
 }
 
@@ -171,7 +173,7 @@ func (d *depot) finish(parts []Part) {
 	d.t.Helper()
 	stage := d.Stage()
 	for _, p := range parts {
-		if !stage.Complete && (p.Last || p.Through > stage.Through) {
+		if !stage.Complete && (p.Last || p.Through > stage.Through || p.Through == "") {
 			must(d.t, stage.Add(p))
 		}
 	}

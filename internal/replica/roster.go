@@ -53,8 +53,9 @@ func (r *Replica) rosterValues(ctx context.Context) (values [][]byte, err error)
 	_, err = r.view(ctx, func() (_ uint64, err error) {
 		records := r.store.Remnants(roster.Prefix)
 		for values = nil; records.Valid() && records.Key() < dictionaryPrefix; records.Next() {
-			for _, v := range records.Record().Siblings() {
-				values = append(values, v.Value)
+			whole, _ := records.Peek().Whole() // the walk has any error
+			for _, v := range whole.Siblings() {
+				values = append(values, bytes.Clone(v.Value))
 			}
 		}
 		damaged = len(overlapping(records.Holes(), store.Range{From: roster.Prefix, To: dictionaryPrefix})) > 0
@@ -86,6 +87,7 @@ func (r *Replica) Declare(ctx context.Context, fact roster.Fact) error {
 	if err != nil {
 		return err
 	}
+	item.Close()
 	if _, _, err := r.Write(ctx, Request{Ops: []Op{{Key: key, Value: value, Context: item.Context}}}); err != nil {
 		return err
 	}

@@ -34,22 +34,36 @@ type Page struct {
 	Next  string
 }
 
+// Close closes the items. Only the last can have a Rest.
+func (p Page) Close() {
+	if len(p.Items) > 0 {
+		p.Items[len(p.Items)-1].Close()
+	}
+}
+
+// Memory estimates what the items hold until they have been sent.
+func (p Page) Memory() (bytes int) {
+	for _, item := range p.Items {
+		bytes += item.Memory()
+	}
+	return bytes
+}
+
 // Scan returns keys that have a value, in order, as they were at one moment.
 func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session, err error) {
 	session, err = r.view(ctx, func() (position uint64, err error) {
-		select {
-		case r.scans <- struct{}{}:
-			defer func() { <-r.scans }()
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-		page, position, err = r.scan(q)
+		page.Close()
+		page, position, err = r.scan(ctx, q)
 		return position, err
 	})
+	if err != nil {
+		page.Close()
+		return Page{}, Session{}, err
+	}
 	return page, session, err
 }
 
-func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
+func (r *Replica) scan(ctx context.Context, q Query) (page Page, position uint64, err error) {
 	records := r.store.Records(max(firstKey(q.Prefix), q.After+"\x00"))
 	position = r.log.Head()
 	siblingsMin := 1
@@ -66,18 +80,21 @@ func (r *Replica) scan(q Query) (page Page, position uint64, err error) {
 			page.Next = last
 			break
 		}
-		if last, passed = key, passed+1; len(records.Peek().Siblings()) >= siblingsMin {
-			item, err := r.item(key, records.Record())
-			if err != nil {
-				return Page{}, 0, errors.Join(err, records.Close())
+		if whole, narrow := records.Peek().Narrow(); !narrow || len(whole.Siblings()) >= siblingsMin {
+			var item Item
+			if item, err = r.item(ctx, key, records.Record(), siblingsMin); err != nil {
+				break
 			}
 			if item.Exists() && (item.Conflicted() || !q.ConflictsOnly) { // a document's patches may agree
 				page.Items = append(page.Items, item)
 			}
-			bytes += item.size()
+			if bytes += item.Memory(); item.Rest != nil {
+				bytes = pageBytesMax
+			}
 		}
+		last, passed = key, passed+1
 	}
-	err = records.Close()
+	err = errors.Join(err, records.Close())
 	switch hole, met := store.HoleMet(err); {
 	case met && hole.From > q.Prefix && !strings.HasPrefix(hole.From, q.Prefix):
 		err = nil // it lies beyond the prefix

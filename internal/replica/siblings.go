@@ -1,34 +1,56 @@
 package replica
 
 import (
-	"slices"
-
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/wide"
 )
 
-// A record is read, compacted and sent whole, and each of those holds a few
-// copies of it. So its siblings may take only this share of the memory budget.
+// A member lets its clients pile up this share of its memory budget under one key. The member
+// could hold any amount, but whoever resolves the conflict has to read them all.
 const (
 	siblingMemoryShare = 64
 	siblingBytesMin    = 8 << 20
 )
 
-func siblingBytesMax(memory int64) int64 { return max(memory/siblingMemoryShare, siblingBytesMin) }
+// An amount is some siblings, and the bytes in their values.
+type amount struct{ siblings, bytes int64 }
 
-// overfills reports whether the put e would take a record past the limit on
-// siblings and resolve nothing, or make it grow past the limit on their bytes.
-// Only local writes are asked: another member's edit is never refused.
+func (a amount) plus(b amount) amount  { return amount{a.siblings + b.siblings, a.bytes + b.bytes} }
+func (a amount) minus(b amount) amount { return amount{a.siblings - b.siblings, a.bytes - b.bytes} }
+
+// A share is an amount of siblings, and the part of that which this member accepted.
+type share struct{ all, own amount }
+
+func (s *share) add(v siblingSize, self causal.MemberID) {
+	if s.all = s.all.plus(amount{1, v.bytes}); v.dot.Origin.Member() == self {
+		s.own = s.own.plus(amount{1, v.bytes})
+	}
+}
+
+// overfills reports whether the put e must be refused for the limits on siblings. Only local
+// writes are asked: another member's edit is never refused.
+//
+// Past a limit a write may not make the record grow. That is not enough, since each
+// member that takes the same write at once adds a sibling. So it may add to this member's
+// own share only by merging, and up to twice the limit, which bounds the sum of all (R19).
 func (r *Replica) overfills(e causal.Edit, held shape) bool {
-	var kept, keptBytes, replaced, replacedBytes int
+	kept, replaced := held.unlisted, share{}
 	for _, v := range held.siblings {
-		_, replaces := slices.BinarySearchFunc(e.Replaces, v.dot, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
-		if replaces {
-			replaced, replacedBytes = replaced+1, replacedBytes+v.bytes
+		if replaces(e.Replaces, v.dot) {
+			replaced.add(v, r.opts.Member)
 		} else {
-			kept, keptBytes = kept+1, keptBytes+v.bytes
+			kept.add(v, r.opts.Member)
 		}
 	}
-	bytes := plainBytes(e.Value)
-	return replaced == 0 && kept >= r.opts.MaxSiblings ||
-		kept > 0 && bytes > replacedBytes && int64(keptBytes+bytes) > siblingBytesMax(r.opts.Memory)
+	if kept.all.siblings == 0 {
+		return false
+	}
+	limit := amount{int64(r.opts.MaxSiblings), max(r.opts.Memory/siblingMemoryShare, siblingBytesMin)}
+	written := amount{1, int64(wide.Length(e.Value))}
+	all, own := kept.all.plus(written), kept.own.plus(written)
+	growth, ownGrowth := written.minus(replaced.all), written.minus(replaced.own)
+	passes := func(of func(amount) int64) bool {
+		return of(all) > of(limit) && (of(growth) > 0 || of(ownGrowth) > 0 && (replaced.all.siblings < 2 || of(own) > 2*of(limit)))
+	}
+	return passes(func(a amount) int64 { return a.siblings }) || passes(func(a amount) int64 { return a.bytes })
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -25,6 +23,8 @@ type Ask struct {
 	Clock  causal.Clock
 	Listed []string // keys with pending removals
 	Full   bool     // a full resync: every key counts as sent
+	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
+	Split store.Queued `json:"-"`
 }
 
 // An Offer describes the snapshot from which a state delta is sent.
@@ -39,7 +39,7 @@ type Offer struct {
 }
 
 // A Part is the state delta for the keys after the previous part's, up to and
-// including Through. The last part covers all the rest.
+// including Through, and perhaps the start of the next. The last part covers all the rest.
 type Part struct {
 	Deltas causal.Columns // which name origins by the Offer's clock
 	// Holes are where the sender could not read (R14). Each comes no later than the first key in it.
@@ -147,81 +147,6 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 		Records:   records,
 		Bytes:     int64(changed * float64(s.store.Size())),
 	}
-}
-
-// Send passes once over the keys after the given one, and calls send with each part of the state
-// delta (R6). A part's bytes last until send returns. It skips what is only in blocks older than the gap.
-func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
-	records := s.store.Remnants(keyAfter(after))
-	if !full {
-		records.Ignore(ask.Clock)
-	}
-	return s.pass(records, ask, full, after, send)
-}
-
-// pass closes records.
-func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string, send func(Part) error) error {
-	// These keys are sent whatever their records hold, even if they have none.
-	named := slices.AppendSeq(slices.Clone(ask.Listed), maps.Keys(s.pending))
-	named = slices.DeleteFunc(named, func(key string) bool { return key <= after })
-	slices.Sort(named)
-	named = slices.Compact(named)
-
-	// The asker may know of more copies, and then ignores some values.
-	asked := causal.Cover{Clock: ask.Clock, Copies: s.Copies}
-	var part Part
-	var saved int // by the envelopes in it
-	deltas := causal.ColumnWriter{Origins: s.Clock.Origins()}
-	var err error
-	told := map[store.Range]bool{}
-	newHoles := func() (holes []store.Range) {
-		for _, h := range records.Holes().Records() {
-			if !told[h.Range] {
-				told[h.Range], holes = true, append(holes, h.Range)
-			}
-		}
-		return holes
-	}
-	skip := func() { part.Read += records.SkipOld(named, partRecordsMax-1-part.Read) }
-	for skip(); err == nil && (records.Valid() || len(named) > 0); skip() {
-		var record causal.Record
-		stored := records.Valid()
-		if stored {
-			part.Through = records.Key()
-		}
-		wanted := full
-		if len(named) > 0 && (!stored || named[0] <= part.Through) {
-			stored = stored && named[0] == part.Through
-			part.Through, named, wanted = named[0], named[1:], true
-		}
-		if stored {
-			record = records.Peek()
-			part.Read++
-		}
-		if err = records.Err(); err != nil {
-			break
-		}
-		if d := causal.NewDelta(part.Through, record, s.pending[part.Through], asked); wanted || len(d.Lacked) > 0 {
-			deltas.Add(d)
-			part.Sent++
-			for _, v := range d.Lacked {
-				saved += plainBytes(v.Value) - len(v.Value)
-			}
-		}
-		if stored {
-			records.Next()
-		}
-		if deltas.Size()+saved >= partBytesMax || part.Read >= partRecordsMax {
-			part.Deltas, part.Holes = deltas.Columns, newHoles()
-			err, part, saved = send(part), Part{}, 0
-			deltas.Reset()
-		}
-	}
-	if err := errors.Join(err, records.Close()); err != nil {
-		return err
-	}
-	part.Deltas, part.Holes, part.Last = deltas.Columns, newHoles(), true
-	return send(part)
 }
 
 // keyAfter returns the first possible key after key, or the first of all.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,9 @@ type Stage struct {
 	// The chunk being written. All of it is lost in a crash, and sent again.
 	table      *store.Table
 	held       *store.Records
-	queue      []byte // encoded dots and keys, for the trimming queue
+	versions   store.Cursor // in the record that held stands at, while that is split
+	joining    bool         // versions is set
+	queue      []byte       // encoded dots and keys, for the trimming queue
 	chunkBytes int
 }
 
@@ -57,11 +60,13 @@ type StageTerms struct {
 
 // StageProgress is how much has been staged.
 type StageProgress struct {
-	Through  string // the last key staged
-	Read     uint64 // of Offer.Records
-	Complete bool
-	Chunks   int
-	Pending  []causal.Pending // the sender's pending removals
+	Through    string       // the last key staged
+	Split      store.Queued // the next key and its last dot staged, if only some have been (R19)
+	SplitBytes int          // of that key so far
+	Read       uint64       // of Offer.Records
+	Complete   bool
+	Chunks     int
+	Pending    []causal.Pending // the sender's pending removals
 	// Holes are the sender's, and Unread this replica's own. The stage removes nothing in the first, and
 	// too little in the second, so all are holes here once it has landed (R14).
 	Holes, Unread []store.Hole
@@ -131,7 +136,7 @@ func (s *Stage) Add(part Part) error {
 	}
 	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies()}
 	err := part.Deltas.Each(s.Offer.Clock.Origins(), func(d causal.Delta) error {
-		if d.Key <= s.Through {
+		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
 			return codec.ErrMalformed
 		}
 		if err := s.passOver(func(key string) bool { return key < d.Key }, own); err != nil {
@@ -142,12 +147,20 @@ func (s *Stage) Add(part Part) error {
 	if err != nil {
 		return err
 	}
+	if s.Split.Key != "" && (part.Last || part.Through >= s.Split.Key) {
+		return codec.ErrMalformed
+	}
 	if err := s.passOver(func(key string) bool { return part.Last || key <= part.Through }, own); err != nil {
 		return err
 	}
 	s.Through, s.Complete = max(s.Through, part.Through), part.Last
 	s.Read += uint64(part.Read)
 	s.chunkBytes += part.Deltas.Size()
+	if s.SplitBytes += part.Deltas.Size(); s.Split.Key == "" {
+		s.SplitBytes = 0
+	} else if s.chunkBytes < s.SplitBytes/2 {
+		return nil // its chunks grow, since each is one more table that every read of it must visit
+	}
 	if part.Last || s.chunkBytes >= int(min(max(s.Offer.Bytes/32, min(s.Offer.Bytes/3, chunkBytesFair), chunkBytesMin), chunkBytesMax)) {
 		return s.closeChunk()
 	}
@@ -165,26 +178,48 @@ func (s *Stage) passOver(skipped func(key string) bool, own causal.Cover) error 
 	return s.held.Err()
 }
 
-// join stages what one key's delta does to the record held here (R7).
+// join stages what one key's delta does to the record held here (R7), a page of that at a time.
 func (s *Stage) join(d causal.Delta, own causal.Cover) error {
-	var held causal.Record
 	s.held.SkipTo(d.Key)
 	found := s.held.Valid() && s.held.Key() == d.Key
-	if found {
-		held = s.held.Peek()
+	if !s.joining {
+		if s.versions = (store.Cursor{}); found {
+			s.versions = s.held.Peek().Cursor()
+		}
+		s.versions.SkipThrough(s.Split.Dot)
 	}
-	if err := s.held.Err(); err != nil {
-		return err
+	split := d.Through != causal.Dot{}
+	if split && d.Through.Compare(s.Split.Dot) <= 0 {
+		return nil // it is being sent again
 	}
+	for _, d = d.SplitAfter(s.Split.Dot); ; {
+		held, piece := s.versions.Page(store.Limit{Through: d.Through, Bytes: partBytesMax}), d
+		more := s.versions.Before(d.Last())
+		if more {
+			piece, d = d.SplitAfter(held.Last())
+		}
+		if err := cmp.Or(s.held.Err(), s.stage(piece, held, own, more || split)); err != nil {
+			return err
+		} else if !more {
+			break
+		}
+	}
+	if s.Split, s.joining = (store.Queued{Key: d.Key, Dot: d.Through}), split; split {
+		return nil
+	}
+	if s.Through, s.Split = d.Key, (store.Queued{}); found {
+		s.held.Next()
+	}
+	return nil
+}
+
+// stage joins a delta with the versions held here that it speaks of.
+func (s *Stage) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
 	offered := causal.Cover{Clock: s.Offer.Clock, Copies: s.Offer.Copies}
 	change := d.Join(held, own, offered)
 	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) }) {
 		change.Removes = nil
 	}
-	if found {
-		s.held.Next()
-	}
-	s.Through = d.Key
 	for _, removal := range d.Pending {
 		s.Pending = append(s.Pending, causal.Pending{Key: d.Key, Removal: removal})
 	}
@@ -194,10 +229,7 @@ func (s *Stage) join(d causal.Delta, own causal.Cover) error {
 			s.enqueue(carrier, d.Key)
 		}
 	}
-	if change.Empty() {
-		return nil
-	}
-	return s.table.Change(d.Key, change)
+	return s.table.ChangeSome(d.Key, change, more)
 }
 
 func (s *Stage) enqueue(d causal.Dot, key string) {
@@ -209,7 +241,7 @@ func (s *Stage) openChunk() (err error) {
 	if s.table != nil {
 		return nil
 	}
-	s.held = s.r.store.Remnants(keyAfter(s.Through))
+	s.held, s.joining = s.r.store.Remnants(keyAfter(s.Through)), false
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
 		return s.r.explain(err)

@@ -159,21 +159,32 @@ func (r *Replica) dropTombstones(queued []store.Queued) (done bool) {
 	return true
 }
 
-// tidy stores a record whole, without what is stable and useless.
+// tidy stores a record whole, without what is stable and useless. It leaves one that is large.
 func (r *Replica) tidy(key string) error {
-	held, err := lookAhead(r, []string{key}, r.readWhole)
+	at := r.moment()
+	record, err := r.store.Read(key)
 	if err != nil {
 		return err
+	}
+	c := record.Cursor()
+	whole := c.Page(store.Limit{Bytes: itemBytesMax, Values: store.AllValues})
+	if record.Close(); c.Valid() || c.Err() != nil {
+		return c.Err()
 	}
 	if err := r.takeTurn(r.ctx); err != nil {
 		return nil // the replica has stopped
 	}
 	defer r.endTurn()
-	if err := held.refresh(r); err != nil {
-		return err
+	if !r.unchangedSince(key, at) {
+		var narrow bool
+		record, err = r.store.Read(key)
+		record.Close()
+		if whole, narrow = record.Narrow(); err != nil || !narrow {
+			return err
+		}
 	}
 	b := r.store.NewBatch()
-	b.Put(key, held.records[0].Trim(r.Watermark()))
+	b.Put(key, whole.Trim(r.Watermark()))
 	b.Commit(0)
 	return nil
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -55,17 +54,6 @@ func (e *encoder) encode(req Request) (causal.Batch, error) {
 	return b, checkLengths(b)
 }
 
-// decode returns siblings with their values as they were written.
-func (v *values) decode(siblings []causal.Version) (_ []causal.Version, err error) {
-	siblings = slices.Clone(siblings) // the store shares its own
-	for i := range siblings {
-		if siblings[i].Value, err = v.Decode(siblings[i].Value); err != nil {
-			return nil, err
-		}
-	}
-	return siblings, nil
-}
-
 // checkLengths keeps out of the log a batch whose values could exhaust the memory of whoever reads them.
 func checkLengths(b causal.Batch) error {
 	for i := range b.Edits {
@@ -74,10 +62,4 @@ func checkLengths(b causal.Batch) error {
 		}
 	}
 	return nil
-}
-
-// plainBytes returns the length of a value that has been through checkLengths.
-func plainBytes(stored []byte) int {
-	n, _ := envelope.Length(stored)
-	return n
 }

@@ -33,6 +33,13 @@ type Change struct {
 	At    Session
 }
 
+// CloseAll closes the items of some changes. Only the last can have a Rest, which counts for over watchBytesMax.
+func CloseAll(changes []Change) {
+	if len(changes) > 0 {
+		changes[len(changes)-1].Item.Close()
+	}
+}
+
 // A Watcher follows the keys with one prefix. It is a cursor into the log, so
 // a slow one costs no memory: it is reset when the log has moved on.
 type Watcher struct {
@@ -160,10 +167,12 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	}
 	// They share one sync. Keys that keep changing would otherwise each wait for their own.
 	_, err = w.r.view(ctx, func() (position uint64, err error) {
-		changes, position, err = w.read()
+		CloseAll(changes)
+		changes, position, err = w.read(ctx)
 		return position, err
 	})
 	if err != nil {
+		CloseAll(changes)
 		return nil, err
 	}
 	if w.keys = w.keys[len(changes):]; len(w.keys) == 0 {
@@ -173,14 +182,14 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 }
 
 // read returns the first of the changed keys, and how far the log must be synced to show them.
-func (w *Watcher) read() (changes []Change, position uint64, err error) {
+func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
-		item, touched, err := w.r.readItem(w.keys[len(changes)])
+		item, touched, err := w.r.readItem(ctx, w.keys[len(changes)])
 		if err != nil {
 			return nil, 0, err
 		}
 		changes = append(changes, Change{Item: item, At: Session{w.r.run, w.done, w.r.opts.Began}})
-		position, bytes = max(position, touched), bytes+item.size()
+		position, bytes = max(position, touched), bytes+item.Memory()
 	}
 	return changes, position, nil
 }

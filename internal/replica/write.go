@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,6 +41,9 @@ type Result struct {
 // any error but ErrOutcomeUnknown, this call has made none of them.
 func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, error) {
 	receipt, position, err := r.accept(ctx, req)
+	for errors.Is(err, errWidened) {
+		receipt, position, err = r.accept(ctx, req)
+	}
 	if err != nil {
 		return nil, Session{}, err
 	}
@@ -65,7 +69,12 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if err != nil {
 		return nil, 0, err
 	}
-	held, err := lookAhead(r, keys, r.readShape)
+	wide := wideShapes{r: r}
+	defer wide.unlock()
+	held, err := lookAhead(r, keys, wide.read)
+	if err == nil {
+		err = wide.measure(ctx, req.Ops, held.records)
+	}
 	if err != nil {
 		return nil, 0, r.explain(err)
 	}
@@ -90,6 +99,9 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	}
 	if err := held.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
+	}
+	if wide.missed(keys, held.records) {
+		return nil, 0, errWidened
 	}
 	if err := r.draft(&batch, enc, req, held.records, receipt); err != nil {
 		return nil, 0, err
@@ -144,14 +156,9 @@ func (r *Replica) draft(b *causal.Batch, enc *encoder, req Request, held []shape
 	for i, op := range req.Ops {
 		e := &b.Edits[i]
 		if document.IsKey(op.Key) {
-			record, err := held[i].record(op.Key, r.readWhole)
+			written, err := r.documents.draft(e, op, b.Dot(i), held[i], enc)
 			if err != nil {
-				return r.explain(err)
-			}
-			w := document.Write{Patch: op.Value, Context: op.Context, Blind: op.Blind, Dot: b.Dot(i), Clock: r.history.Clock, ValuesMax: r.opts.MaxSiblings}
-			written, err := r.documents.draft(e, w, record, enc)
-			if err != nil {
-				return fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
+				return err
 			}
 			receipt.written = append(receipt.written, written)
 			continue

@@ -29,7 +29,7 @@ func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request 
 		return nil, err
 	}
 	defer hangUp()
-	return wire.Expect(conn, wire.KindRange, wire.PartBytesMax)
+	return wire.Expect(conn, wire.KindRange, wire.FrameBytesMax)
 }
 
 func (p rangePeers) serve(conn *transport.Conn, request []byte) error {

@@ -193,6 +193,9 @@ func (m *Member) Delete(key string, seen causal.Context) causal.Context {
 func (m *Member) Get(key string) replica.Item {
 	m.cluster.T.Helper()
 	item, _, err := m.Node().Get(m.cluster.T.Context(), replica.Session{}, key)
+	if err == nil {
+		item, err = item.Whole()
+	}
 	if err != nil {
 		m.cluster.T.Fatalf("read %q at %s: %v", key, m, err)
 	}
@@ -223,7 +226,12 @@ func (m *Member) Items() (items []replica.Item) {
 	for q := (replica.Query{Limit: 10_000}); ; {
 		page, _, err := m.Node().Scan(m.cluster.T.Context(), replica.Session{}, q)
 		m.cluster.Must(err)
-		if items, q.After = append(items, page.Items...), page.Next; page.Next == "" {
+		for _, item := range page.Items {
+			item, err = item.Whole()
+			m.cluster.Must(err)
+			items = append(items, item)
+		}
+		if q.After = page.Next; page.Next == "" {
 			return items
 		}
 	}

@@ -16,10 +16,13 @@ type Budget struct {
 func NewBudget(size int64) *Budget { return &Budget{size: size} }
 
 // Take reports whether n was free, and is now the caller's.
-func (b *Budget) Take(n int64) bool {
+func (b *Budget) Take(n int64) bool { return b.TakeLeaving(n, 0) }
+
+// TakeLeaving is Take, unless that would leave less than spare.
+func (b *Budget) TakeLeaving(n, spare int64) bool {
 	for {
 		used := b.used.Load()
-		if used+n > b.size {
+		if used+n+spare > b.size {
 			return false
 		}
 		if b.used.CompareAndSwap(used, used+n) {

@@ -9,6 +9,7 @@ import (
 
 func appendAsk(b []byte, ask replica.Ask, after string) []byte {
 	b = codec.AppendList(ask.Clock.Append(b), ask.Listed, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
+	b = ask.Split.Dot.AppendOptional(codec.AppendBytes(b, ask.Split.Key))
 	return codec.AppendBytes(codec.AppendBool(b, ask.Full), after)
 }
 
@@ -16,6 +17,7 @@ func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 	r := codec.NewReader(payload)
 	ask.Clock = causal.ReadClock(r)
 	ask.Listed = codec.ReadList(r, 2, func(r *codec.Reader) string { return string(r.Bytes()) })
+	ask.Split.Key, ask.Split.Dot = string(r.Bytes()), causal.ReadOptionalDot(r)
 	ask.Full, after = r.Bool(), string(r.Bytes())
 	return ask, after, r.Done()
 }

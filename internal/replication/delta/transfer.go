@@ -196,7 +196,7 @@ func (r *Receiver) finishTransfer(ctx context.Context, stage *replica.Stage, in 
 // whenever the connection is cut.
 func (r *Receiver) fillStage(ctx context.Context, stage *replica.Stage, in *inbound) (err error) {
 	for hopeful := time.Now(); !stage.Complete; in = nil {
-		through := stage.Through
+		through, split := stage.Through, stage.Split
 		if in == nil {
 			in, err = r.resumeTransfer(ctx, stage)
 		}
@@ -215,7 +215,7 @@ func (r *Receiver) fillStage(ctx context.Context, stage *replica.Stage, in *inbo
 		if err := stage.Pause(); err != nil {
 			return err
 		}
-		if stage.Through != through || !r.host.HasLinkOtherThan(stage.Sender) {
+		if stage.Through != through || stage.Split != split || !r.host.HasLinkOtherThan(stage.Sender) {
 			hopeful = time.Now()
 		}
 		rounds := min(stalledRoundsMin+stage.Read/recordsPerRound, stalledRoundsMax)
@@ -233,7 +233,7 @@ func (r *Receiver) resumeTransfer(ctx context.Context, stage *replica.Stage) (*i
 	}
 	r.follow(in.Conn, stage.Read)
 	ask := stage.Ask
-	ask.Full = stage.Offer.Full
+	ask.Full, ask.Split = stage.Offer.Full, stage.Split
 	offer, err := in.ask(ask, stage.Through)
 	if err != nil {
 		err = connError{err}
@@ -278,11 +278,11 @@ func (r *Receiver) receiveParts(ctx context.Context, stage *replica.Stage, in *i
 }
 
 func (in *inbound) receivePart() (replica.Part, error) {
-	values, err := wire.Expect(in.Conn, wire.KindValues, wire.PartBytesMax)
+	values, err := wire.Expect(in.Conn, wire.KindValues, wire.FrameBytesMax)
 	if err != nil {
 		return replica.Part{}, connError{err}
 	}
-	payload, err := wire.Expect(in.Conn, wire.KindPart, wire.PartBytesMax)
+	payload, err := wire.Expect(in.Conn, wire.KindPart, wire.FrameBytesMax)
 	if err != nil {
 		return replica.Part{}, connError{err}
 	}

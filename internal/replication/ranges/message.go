@@ -60,11 +60,12 @@ func parseReply(reply []byte) (c replica.RangeCopy, err error) {
 }
 
 func appendAsk(b []byte, ask replica.RangeAsk) []byte {
-	return codec.AppendBool(codec.AppendUint(ask.Clock.Append(ask.Append(b)), ask.BytesMax), ask.Remnants)
+	return ask.After.AppendOptional(codec.AppendBool(codec.AppendUint(ask.Clock.Append(ask.Append(b)), ask.BytesMax), ask.Remnants))
 }
 
 func parseAsk(request []byte) (replica.RangeAsk, error) {
 	r := codec.NewReader(request)
 	ask := replica.RangeAsk{Range: store.ReadRange(r), Clock: causal.ReadClock(r), BytesMax: int(min(r.Uint(), replica.RangeBytesMax)), Remnants: r.Bool()}
+	ask.After = causal.ReadOptionalDot(r)
 	return ask, r.Done()
 }

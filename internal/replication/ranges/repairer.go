@@ -166,19 +166,28 @@ func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bo
 		return done, err
 	}
 	defer repair.End()
-	for _, peer := range peers {
-		if err := r.fetch(ctx, repair, peer); err != nil {
-			return done, fmt.Errorf("%s: %w", r.Replica.Roster().Name(peer), err)
+	for err = r.fetchAndLand(ctx, repair, peers); err == nil && repair.Unfinished(); {
+		if err = repair.Continue(ctx); err == nil {
+			err = r.fetchAndLand(ctx, repair, peers)
 		}
 	}
-	landing, cancel := context.WithTimeout(ctx, 2*clockRounds*r.Round)
-	defer cancel()
-	if err := repair.Land(landing); err != nil {
+	if err != nil {
 		return done, err
 	}
 	r.Counters.Parts.Add(1)
 	r.Logger.Info("repaired damaged records", "from", repair.Ask.From, "to", repair.Ask.To, "loss_accepted", remnants)
 	return repair.Ask.Range, nil
+}
+
+func (r *Repairer) fetchAndLand(ctx context.Context, repair *replica.Repair, peers []causal.MemberID) error {
+	for _, peer := range peers {
+		if err := r.fetch(ctx, repair, peer); err != nil {
+			return fmt.Errorf("%s: %w", r.Replica.Roster().Name(peer), err)
+		}
+	}
+	landing, cancel := context.WithTimeout(ctx, 2*clockRounds*r.Round)
+	defer cancel()
+	return repair.Land(landing)
 }
 
 func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causal.MemberID) error {

@@ -41,8 +41,6 @@ const (
 const (
 	// FrameBytesMax holds the largest batch, with its contexts.
 	FrameBytesMax = 32 << 20
-	// PartBytesMax holds a record of a thousand siblings of the largest size.
-	PartBytesMax = 1<<31 - 1
 )
 
 // A Refusal is a peer's reason for saying no.

@@ -78,6 +78,10 @@ func (p *play) get(v visit, key string) {
 	ctx, cancel := p.patience()
 	defer cancel()
 	item, session, err := v.node.Get(ctx, v.client.session, key)
+	long := item.Rest != nil
+	if long {
+		item, err = item.Whole()
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.answered(v, err) {
@@ -89,6 +93,9 @@ func (p *play) get(v visit, key string) {
 	}
 	p.contexts[key] = append(p.contexts[key], item.Context)
 	p.shown(v, p.oracle.Edits(key, v.before), session)
+	if long {
+		p.reached[LongRead]++
+	}
 	if v.node.Replica().PendingRemovals() > 0 {
 		p.reached[PendingRemoval]++
 	}
@@ -98,6 +105,9 @@ func (p *play) scan(v visit) {
 	ctx, cancel := p.patience()
 	defer cancel()
 	page, session, err := v.node.Scan(ctx, v.client.session, replica.Query{Limit: 10_000})
+	if last := len(page.Items) - 1; last >= 0 {
+		page.Items[last], err = page.Items[last].Whole()
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.answered(v, err) || page.Next != "" {

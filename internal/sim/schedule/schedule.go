@@ -35,6 +35,8 @@ type Load struct {
 	Noise, Padding int // the bytes of a value that will not compress, and that will
 	// Words is how many a value has besides, in a language that changes every languageLife.
 	Words int
+	// Wide, unless it is zero, is the most noise in every third value. Half the writes then carry no context.
+	Wide int
 }
 
 type event struct {
@@ -94,6 +96,23 @@ func SlowTransfers(seed uint64) *Schedule {
 		Length: 40 * time.Second,
 	}
 	p.plan(transferFaults)
+	return p.Schedule
+}
+
+// WideRecords returns a schedule of a seed in which large values pile up under a few keys,
+// so that records are stored, read and sent in pieces (R19).
+func WideRecords(seed uint64) *Schedule {
+	p := planner{Rand: rand.New(rand.NewPCG(seed, 19))}
+	p.Schedule = &Schedule{
+		Seed: seed,
+		Config: sim.Config{
+			Members: 3, Round: time.Second, Retention: oneOf(p.Rand, 12*time.Second, 168*time.Hour),
+			LogLimit: oneOf[int64](p.Rand, wal.LimitMin, wal.LimitMin, 64<<20), Memory: 2 << 20, RepairRate: 1 << 20,
+		},
+		Load:   Load{Pause: 100 * time.Millisecond, Keys: 3, Noise: 1500, Wide: 100 << 10},
+		Length: 30 * time.Second,
+	}
+	p.plan(slices.Concat(faults, transferFaults))
 	return p.Schedule
 }
 

@@ -44,6 +44,10 @@ func TestSchedulesOfRottingDisks(t *testing.T) {
 	playMany(t, schedule.Rotting, (*schedules+1)/2, schedule.Damaged, schedule.RangeRepair)
 }
 
+func TestSchedulesOfWideRecords(t *testing.T) {
+	playMany(t, schedule.WideRecords, (*schedules+4)/5, schedule.LongRead, schedule.StateDelta, schedule.FullResync)
+}
+
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {
 	test := t.Name()
 	t.Setenv("GODEBUG", "tracebacklabels=1")          // so that a panic in any goroutine names its seed

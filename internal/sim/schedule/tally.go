@@ -21,6 +21,7 @@ const (
 	Spool              Path = "edits spooled during a transfer"
 	Expiry             Path = "schedules with an expiry"
 	PendingRemoval     Path = "reads beside a pending removal"
+	LongRead           Path = "reads that left siblings on the disk"
 	SessionLost        Path = "sessions lost with a disk"
 	OutcomeUnknown     Path = "writes of unknown outcome"
 	Retry              Path = "retries given the first answer"
@@ -63,7 +64,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

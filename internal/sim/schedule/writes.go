@@ -74,11 +74,14 @@ const languageLife = 12 * time.Second
 // anOp carries a context from any member: mostly a recent one, but of any age.
 func (p *play) anOp(key string) replica.Op {
 	op := replica.Op{Key: key}
-	if past := p.contexts[key]; len(past) > 0 && p.rand.IntN(10) > 0 {
+	load := p.schedule.Load
+	if load.Wide > 0 && p.rand.IntN(3) == 0 {
+		load.Noise = p.rand.IntN(load.Wide)
+	}
+	if past := p.contexts[key]; len(past) > 0 && p.rand.IntN(10) > 0 && (load.Wide == 0 || p.rand.IntN(2) == 0) {
 		op.Context = past[len(past)-1-p.rand.IntN(min(len(past), oneOf(p.rand, 1, 1, 3, len(past))))]
 	}
 	if op.Delete = len(op.Context) > 0 && p.rand.IntN(4) == 0; !op.Delete {
-		load := p.schedule.Load
 		op.Value = make([]byte, 8+load.Noise+load.Padding)
 		for i := range 8 + load.Noise {
 			op.Value[i] = byte(p.rand.Uint32())

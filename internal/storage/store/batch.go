@@ -5,6 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/wide"
 )
 
 // A Batch is a set of writes that readers see all at once.
@@ -41,7 +42,11 @@ func (b *Batch) record(key string, c causal.Change, whole bool) {
 	if len(c.Adds) > 0 || !whole {
 		b.bytes = c.Append(b.bytes)
 	}
-	b.entries = append(b.entries, sstable.Entry{Key: b.bytes[start:middle], Value: b.bytes[middle:], Whole: whole})
+	long := len(b.bytes)-middle > wide.NarrowBytesMax
+	if long {
+		b.bytes = wide.Append(b.bytes[:middle], c)
+	}
+	b.entries = append(b.entries, sstable.Entry{Key: b.bytes[start:middle], Value: b.bytes[middle:], Whole: whole, Long: long})
 }
 
 // Change applies c to a record without reading it. A record that is left empty is gone.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -9,12 +10,14 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/wide"
 )
 
 // A Table is a file of changes being staged outside the store, for Ingest.
 type Table struct {
 	writer     *sstable.Writer
 	key, value []byte
+	wide       *wide.Writer // of key, while more of its change may come
 }
 
 // NewTable starts a table at path, which must be on the store's file system.
@@ -27,20 +30,46 @@ func (s *Store) NewTable(path string) (*Table, error) {
 }
 
 // Change stages a change to a record. Keys must come in increasing order.
-func (t *Table) Change(key string, c causal.Change) error {
-	t.key, t.value = appendRecordKey(t.key[:0], key), c.Append(t.value[:0])
-	return t.writer.Add(sstable.Entry{Key: t.key, Value: t.value})
+func (t *Table) Change(key string, c causal.Change) error { return t.ChangeSome(key, c, false) }
+
+// ChangeSome is Change for some of a record's dots. If more is set, the next call is for higher ones.
+func (t *Table) ChangeSome(key string, c causal.Change, more bool) error {
+	if t.wide == nil {
+		if c.Empty() {
+			return nil
+		}
+		t.key, t.value = appendRecordKey(t.key[:0], key), c.Append(t.value[:0])
+		if !more && len(t.value) <= wide.NarrowBytesMax {
+			return t.writer.Add(sstable.Entry{Key: t.key, Value: t.value})
+		}
+		t.wide = &wide.Writer{Out: t.writer.Long(t.key)}
+	}
+	if err := t.wide.Add(c); err != nil || more {
+		return err
+	}
+	return t.endWide()
+}
+
+func (t *Table) endWide() error {
+	if t.wide == nil {
+		return nil
+	}
+	narrow, err := t.wide.Close()
+	if t.wide = nil; err != nil {
+		return err
+	}
+	return t.writer.Add(sstable.Entry{Key: t.key, Value: narrow, Long: narrow == nil})
 }
 
 // Close finishes and syncs the table.
-func (t *Table) Close() error { return t.writer.Close() }
+func (t *Table) Close() error { return errors.Join(t.endWide(), t.writer.Close()) }
 
 // ErrUnwritten says that an Ingest has changed nothing, because one of its tables was damaged.
 var ErrUnwritten = lsm.ErrUnwritten
 
 // Ingest links tables into the store, raises its progress to p,
-// and adds pending removals and holes, all in one durable step (R9). The tables must not
-// overlap, and scratch begins the names of free paths beside them. No batch may be committed
+// and adds pending removals and holes, all in one durable step (R9). The tables are in the order of
+// their keys, and scratch begins the names of free paths beside them. No batch may be committed
 // meanwhile.
 func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, pending map[causal.Dot]causal.Pending, holes ...Hole) error {
 	for _, side := range sides {

@@ -1,10 +1,14 @@
 package store
 
 import (
+	"errors"
+	"io"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/wide"
 )
 
 // chainMax is how many changes a record may gather before it is worth rewriting whole.
@@ -55,4 +59,43 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread e
 		return b, unread
 	}
 	return folded.Append(b), unread
+}
+
+// longForm is how the tree keeps wide records.
+var longForm = &lsm.LongForm{ShortBytesMax: wide.NarrowBytesMax, Lengthen: lengthen, Fold: foldWide}
+
+func lengthen(narrow []byte) ([]byte, error) {
+	c, err := new(causal.Parser).Change(narrow)
+	return wide.Append(make([]byte, 0, len(narrow)*5/4), c), damaged("record", err)
+}
+
+func foldWide(out io.Writer, changes []lsm.Operand, whole bool) ([]byte, error) {
+	r, w := wide.NewReader(operands(changes)), wide.Writer{Out: out}
+	for r.Next() {
+		c := r.Load()
+		if whole {
+			c.Removes, c.Cuts = nil, nil
+		}
+		if err := w.Add(c); err != nil {
+			return nil, err
+		}
+	}
+	narrow, err := w.Close()
+	return narrow, errors.Join(err, readError(r.Err()))
+}
+
+func operands(changes []lsm.Operand) []wide.Operand {
+	all := make([]wide.Operand, len(changes))
+	for i, o := range changes {
+		all[i] = wide.Operand(o)
+	}
+	return all
+}
+
+// readError marks as damage an error of a wide.Reader's own.
+func readError(err error) error {
+	if errors.Is(err, codec.ErrMalformed) {
+		return damaged("record", err)
+	}
+	return err
 }

@@ -46,7 +46,7 @@ func (w *Records) SkipOld(stops []string, readMax int) (read int) {
 	}
 	lacked := func(v causal.Version) bool { return !w.known.Covers(v.Dot) }
 	for ; w.err == nil && w.news.Valid() && bytes.Compare(w.news.Key(), next) < 0; w.news.Next() {
-		if read >= readMax || slices.ContainsFunc(parseAt(w.news, &w.parser, w.news.Value()).Versions, lacked) {
+		if long := w.news.Value() == nil; long || read >= readMax || slices.ContainsFunc(parseAt(w.news, &w.parser, w.news.Value()).Versions, lacked) {
 			next = w.news.Key()
 			break
 		}

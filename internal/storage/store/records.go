@@ -3,10 +3,12 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 )
 
@@ -15,18 +17,30 @@ func parseRecord(parser *causal.Parser, value []byte) (causal.Record, error) {
 	return causal.Record{Versions: change.Adds}, damaged("record", err)
 }
 
-// Get returns a key's record, which is empty if there is none. Other callers may
-// be given the same memory, so it must not be changed.
+// Get is Read and Whole.
 func (s *Store) Get(key string) (causal.Record, error) {
+	record, err := s.Read(key)
+	if err != nil {
+		return causal.Record{}, err
+	}
+	defer record.Close()
+	return record.Whole()
+}
+
+// Read returns a key's record, which is empty if there is none. Other callers may
+// be given the same memory, so it must not be changed.
+func (s *Store) Read(key string) (Record, error) {
 	last := s.hot.get(key)
 	stored := appendRecordKey(make([]byte, 0, 1+len(key)), key)
 	reading, err := s.tree.GetSince(stored, last.at)
 	if err != nil {
-		return causal.Record{}, err
+		return Record{}, err
+	} else if reading.Long != nil {
+		return Record{long: reading.Long, fail: s.spoiler(key)}, nil
 	}
 	now, err := last.then(reading)
 	if err != nil {
-		return causal.Record{}, s.tree.Spoil(stored, err)
+		return Record{}, s.tree.Spoil(stored, err)
 	}
 	if (reading.Whole || reading.Value != nil) && max(now.entries, last.entries) >= hotEntries {
 		s.hot.put(key, now)
@@ -34,10 +48,20 @@ func (s *Store) Get(key string) (causal.Record, error) {
 	if now.entries/chainMax > (now.entries-reading.Entries)/chainMax && s.opts.OnUntidy != nil {
 		s.opts.OnUntidy(key)
 	}
-	return now.record, nil
+	return Record{narrow: now.record}, nil
 }
 
-// Records walks the records in key order, as they were when it was made.
+// spoiler makes a hole of a wide record that is malformed.
+func (s *Store) spoiler(key string) func(error) error {
+	return func(err error) error {
+		if errors.Is(err, disk.ErrDamaged) {
+			return s.tree.Spoil(appendRecordKey(nil, key), err)
+		}
+		return err
+	}
+}
+
+// Records walks the records in key order, as they were when it was made. A wide one may be empty.
 type Records struct {
 	store  *Store
 	it     *lsm.Walk
@@ -95,12 +119,31 @@ func (w *Records) SkipTo(key string) {
 // Key returns the current key.
 func (w *Records) Key() string { return string(w.it.Key()[1:]) }
 
-// Peek returns the current record, which lasts only until the walk moves.
-func (w *Records) Peek() causal.Record { return parseAt(w.it, &w.parser, w.it.Value()) }
+// Peek returns the current record, which lasts only until the walk moves and needs no closing.
+// If it cannot be read, that is the walk's error or hole.
+func (w *Records) Peek() Record {
+	if long := w.it.Long(); long != nil {
+		long.Close() // the walk has its files
+		return Record{long: long, fail: w.fail}
+	}
+	return Record{narrow: parseAt(w.it, &w.parser, w.it.Value())}
+}
 
-// Record returns a copy of the current record.
-func (w *Records) Record() causal.Record {
-	return parseAt(w.it, new(causal.Parser), bytes.Clone(w.it.Value()))
+func (w *Records) fail(err error) error {
+	if IsHole(err) || errors.Is(err, disk.ErrDamaged) {
+		w.it.Spoil(err)
+	} else {
+		w.err = err
+	}
+	return w.Err()
+}
+
+// Record returns the current record, as Read would have when the walk was made.
+func (w *Records) Record() Record {
+	if long := w.it.Long(); long != nil {
+		return Record{long: long, fail: w.store.spoiler(w.Key())}
+	}
+	return Record{narrow: parseAt(w.it, new(causal.Parser), bytes.Clone(w.it.Value()))}
 }
 
 // parseAt parses the value at which a walk stands.

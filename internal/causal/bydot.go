@@ -1,0 +1,89 @@
+package causal
+
+import "iter"
+
+// What a change does to one dot never depends on another. So a record that is too
+// large for memory can be folded, sent and joined a few dots at a time (R19).
+
+// First returns the least dot that c names. It must not be empty.
+func (c Change) First() Dot {
+	first := LastDot
+	if len(c.Adds) > 0 {
+		first = c.Adds[0].Dot
+	}
+	if len(c.Removes) > 0 && c.Removes[0].before(first) {
+		first = c.Removes[0]
+	}
+	if len(c.Cuts) > 0 && c.Cuts[0].Dot.before(first) {
+		first = c.Cuts[0].Dot
+	}
+	return first
+}
+
+// LastDot is no lower than any dot.
+var LastDot = Dot{^Origin(0), counterMax}
+
+// ByDot yields the part of c that concerns each dot, in order. The parts share c's memory.
+func (c Change) ByDot() iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		for !c.Empty() {
+			var part Change
+			dot := c.First()
+			part.Adds, c.Adds = splitAfter(c.Adds, dot, Version.dot)
+			part.Removes, c.Removes = splitAfter(c.Removes, dot, Dot.dot)
+			part.Cuts, c.Cuts = splitAfter(c.Cuts, dot, Removal.dot)
+			if part.Empty() || !yield(part) {
+				return
+			}
+		}
+	}
+}
+
+// splitAfter parts items that are in dot order into those up to a dot and the rest.
+func splitAfter[T any](items []T, last Dot, dotOf func(T) Dot) (upTo, rest []T) {
+	n := 0
+	for n < len(items) && !last.before(dotOf(items[n])) {
+		n++
+	}
+	return items[:n:n], items[n:]
+}
+
+func (d Dot) dot() Dot     { return d }
+func (v Version) dot() Dot { return v.Dot }
+func (r Removal) dot() Dot { return r.Dot }
+
+// SplitAfter parts d into what it says of the dots up to last, and the rest.
+func (d Delta) SplitAfter(last Dot) (upTo, rest Delta) {
+	upTo, rest = Delta{Key: d.Key, Through: last}, d
+	upTo.Lacked, rest.Lacked = splitAfter(d.Lacked, last, Version.dot)
+	upTo.Shared, rest.Shared = splitAfter(d.Shared, last, Dot.dot)
+	upTo.Cuts, rest.Cuts = splitAfter(d.Cuts, last, Removal.dot)
+	return upTo, rest
+}
+
+// Last returns the highest dot that d speaks of.
+func (d Delta) Last() Dot {
+	if d.Through == (Dot{}) {
+		return LastDot
+	}
+	return d.Through
+}
+
+// inOrder reports whether the dots of some items rise, and end no higher than last.
+func inOrder[T any](items []T, last Dot, dotOf func(T) Dot) bool {
+	for i := 1; i < len(items); i++ {
+		if !dotOf(items[i-1]).before(dotOf(items[i])) {
+			return false
+		}
+	}
+	return len(items) == 0 || !last.before(dotOf(items[len(items)-1]))
+}
+
+// SplitAfter parts r into the versions up to last, and the rest.
+func (r Record) SplitAfter(last Dot) (upTo, rest Record) {
+	upTo.Versions, rest.Versions = splitAfter(r.Versions, last, Version.dot)
+	return upTo, rest
+}
+
+// Last returns the dot of the last version. There must be one.
+func (r Record) Last() Dot { return r.Versions[len(r.Versions)-1].Dot }

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wide"
+)
+
+// Send passes once over the keys after the given one, and calls send with each part of the state
+// delta (R6). A part's bytes last until send returns. It skips what is only in blocks older than the gap.
+func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
+	records := s.store.Remnants(keyAfter(after))
+	if !full {
+		records.Ignore(ask.Clock)
+	}
+	return s.pass(records, ask, full, after, send)
+}
+
+// A pass is a state delta on its way out.
+type pass struct {
+	records *store.Records
+	asked   causal.Cover
+	split   store.Queued
+	send    func(Part) error
+
+	part   Part
+	deltas causal.ColumnWriter
+	saved  int // by the envelopes in the part
+	told   map[store.Range]bool
+}
+
+// pass closes records.
+func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string, send func(Part) error) (err error) {
+	// These keys are sent whatever their records hold, even if they have none.
+	named := slices.AppendSeq(append(slices.Clone(ask.Listed), ask.Split.Key), maps.Keys(s.pending))
+	named = slices.DeleteFunc(named, func(key string) bool { return key <= after })
+	slices.Sort(named)
+	named = slices.Compact(named)
+
+	p := pass{
+		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
+		asked: causal.Cover{Clock: ask.Clock, Copies: s.Copies}, // the asker may know of more copies, and then ignores some values
+	}
+	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
+	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
+		var key string
+		var record store.Record
+		stored, wanted := records.Valid(), full
+		if stored {
+			key = records.Key()
+		}
+		if len(named) > 0 && (!stored || named[0] <= key) {
+			stored = stored && named[0] == key
+			key, named, wanted = named[0], named[1:], true
+		}
+		if stored {
+			record = records.Peek()
+			p.part.Read++
+		}
+		if wanted || p.lacksAny(record) {
+			err = p.add(key, record, s.pending[key])
+		}
+		if p.part.Through = key; stored {
+			records.Next()
+		}
+		if err == nil && (p.full() || p.part.Read >= partRecordsMax) {
+			err = p.flush()
+		}
+	}
+	if err := errors.Join(err, records.Close()); err != nil {
+		return err
+	}
+	p.part.Last = true
+	return p.flush()
+}
+
+func (p *pass) lacks(d causal.Dot) bool { return !p.asked.Covers(d) }
+
+func (p *pass) lacksAny(record store.Record) bool {
+	c := record.Cursor()
+	for c.Valid() && !p.lacks(c.Head().Dot) {
+		c.Next()
+	}
+	return c.Valid()
+}
+
+// add adds a record's delta. One that is larger than a part goes in several, each of some of its dots (R19).
+func (p *pass) add(key string, record store.Record, pending []causal.Removal) error {
+	c := record.Cursor()
+	if key == p.split.Key {
+		c.SkipThrough(p.split.Dot)
+	}
+	for {
+		page := c.Page(store.Limit{Bytes: partBytesMax, Values: p.lacks})
+		if err := p.records.Err(); err != nil {
+			return err
+		}
+		d := causal.NewDelta(key, page, pending, p.asked)
+		if c.Valid() {
+			d.Through, d.Pending = page.Last(), nil
+		}
+		p.deltas.Add(d)
+		for _, v := range d.Lacked {
+			p.saved += wide.Length(v.Value) - len(v.Value)
+		}
+		if !c.Valid() {
+			p.part.Sent++
+			return nil
+		}
+		if err := p.flush(); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *pass) full() bool { return p.deltas.Size()+p.saved >= partBytesMax }
+
+// flush sends the part, with the holes that have been met since the last.
+func (p *pass) flush() error {
+	if err := p.records.Err(); err != nil {
+		return err
+	}
+	for _, h := range p.records.Holes().Records() {
+		if !p.told[h.Range] {
+			p.told[h.Range], p.part.Holes = true, append(p.part.Holes, h.Range)
+		}
+	}
+	p.part.Deltas = p.deltas.Columns
+	err := p.send(p.part)
+	p.part, p.saved = Part{}, 0
+	p.deltas.Reset()
+	return err
+}

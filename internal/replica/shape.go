@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// A shape is all that a write needs of a record. With the values, a small batch
+// could hold a thousand large records in memory.
+type shape struct {
+	siblings   []siblingSize
+	unlisted   share // of a wide record, the siblings that the write cannot replace
+	tombstones causal.Record
+
+	document *store.Record  // a patch needs the whole of it; nil unless that is tiny
+	patch    *preparedPatch // in place of a large one
+
+	// unmeasured says that the record is too large to go through with the write lock, and that nothing else is known.
+	unmeasured bool
+}
+
+type siblingSize struct {
+	dot   causal.Dot
+	bytes int64
+}
+
+// quickShape returns a record's shape, unless that would be slow. It reads no file.
+func (r *Replica) quickShape(key string, record store.Record) shape {
+	if document.IsKey(key) {
+		bytes := documentBytes(record)
+		if bytes <= shapeBytesMax {
+			return shape{document: new(record)}
+		}
+		return shape{unmeasured: bytes > smallDocumentBytes}
+	}
+	if _, narrow := record.Narrow(); !narrow {
+		return shape{unmeasured: true}
+	}
+	s, _ := shapeOf(record, r.opts.Member, func(causal.Dot) bool { return true })
+	return s
+}
+
+// shapeOf lists some siblings, and only counts the rest.
+func shapeOf(record store.Record, self causal.MemberID, listed func(causal.Dot) bool) (s shape, _ error) {
+	c := record.Cursor()
+	for ; c.Valid(); c.Next() {
+		switch v := c.Head(); {
+		case v.Tombstone && len(s.tombstones.Versions) < ContextVersionsMax:
+			s.tombstones.Versions = append(s.tombstones.Versions, causal.Version{Dot: v.Dot, Tombstone: true})
+		case v.Tombstone:
+		case listed(v.Dot):
+			s.siblings = append(s.siblings, siblingSize{v.Dot, int64(c.Length())})
+		default:
+			s.unlisted.add(siblingSize{v.Dot, int64(c.Length())}, self)
+		}
+	}
+	return s, c.Err()
+}
+
+func replaces(replaced []causal.Replaced, d causal.Dot) bool {
+	_, found := slices.BinarySearchFunc(replaced, d, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
+	return found
+}
+
+// errWidened says that a write must begin again, because what it found before it took the turn no longer holds.
+var errWidened = errors.New("the record has become large")
+
+// wideShapes holds the locks of a request's large records, and their shapes (R19). No other
+// client's write can change those meanwhile, and a peer's edit that does is concurrent with this one.
+type wideShapes struct {
+	r      *Replica
+	shapes map[string]shape
+}
+
+// needed reports whether a record must be measured under its own lock.
+func (w *wideShapes) needed(key string, s shape) bool {
+	_, measured := w.shapes[key]
+	return !measured && (s.unmeasured || w.r.wideKeys.busy(key))
+}
+
+// missed reports whether any record is still to be measured. It needs the turn.
+func (w *wideShapes) missed(keys []string, held []shape) bool {
+	for i, key := range keys {
+		if w.needed(key, held[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// measure fills in the shapes that need it. It must not have the turn.
+func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err error) {
+	var places []int
+	for i, op := range ops {
+		if w.needed(op.Key, held[i]) {
+			places = append(places, i)
+		}
+	}
+	if places == nil {
+		return nil
+	}
+	slices.SortFunc(places, func(i, j int) int { return strings.Compare(ops[i].Key, ops[j].Key) })
+	w.shapes = map[string]shape{}
+	for _, i := range places {
+		if err := w.r.wideKeys.lock(ctx, ops[i].Key); err != nil {
+			return err
+		}
+		held[i], err = w.measureOne(ctx, ops[i])
+		if w.shapes[ops[i].Key] = held[i]; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureOne takes the turn only to see the record and the clock at one moment.
+func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
+	r := w.r
+	if err := r.takeTurn(ctx); err != nil {
+		return shape{}, err
+	}
+	clock, origin := r.history.Clock.Clone(), r.Origin()
+	record, err := r.store.Read(op.Key)
+	if r.endTurn(); err != nil {
+		return shape{}, err
+	}
+	defer record.Close()
+	if document.IsKey(op.Key) {
+		patch, err := r.documents.prepare(ctx, op, record, origin, clock)
+		return shape{patch: &patch}, err
+	}
+	named := causal.Replacing(op.Context, causal.Record{}, nil)
+	return shapeOf(record, r.opts.Member, func(d causal.Dot) bool { return replaces(named, d) })
+}
+
+// read returns a record's shape as far as that is quick.
+func (w *wideShapes) read(key string) (shape, error) {
+	if s, measured := w.shapes[key]; measured {
+		return s, nil
+	}
+	return w.r.readShape(key)
+}
+
+func (w *wideShapes) unlock() {
+	for key := range w.shapes {
+		w.r.wideKeys.unlock(key)
+	}
+}
