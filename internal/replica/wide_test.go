@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -82,7 +84,7 @@ func onRealDisk(t *testing.T, member causal.MemberID) *depot {
 
 // heapDuring returns the most by which a collection found the live heap grown while do ran.
 func heapDuring(do func()) (grown int64) {
-	defer debug.SetGCPercent(debug.SetGCPercent(10))
+	defer debug.SetGCPercent(debug.SetGCPercent(30))
 	live := func() int64 {
 		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(sample)
@@ -136,6 +138,18 @@ func (d *depot) repair(peer *depot) {
 }
 
 func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
+	// A concurrent collection counts as live all that is allocated while it runs, which depends on the machine's load.
+	const exact = "gcstoptheworld=1"
+	if os.Getenv("GODEBUG") != exact {
+		again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
+		again.Env = append(os.Environ(), "GODEBUG="+exact, "GOMAXPROCS=2")
+		t.Parallel()
+		said, err := again.CombinedOutput()
+		if t.Logf("%s", said); err != nil {
+			t.Error(err)
+		}
+		return
+	}
 	// Held whole, even once, either would take over twice the bound.
 	const heapMax = 32 << 20
 	for name, crowd := range map[string]struct{ depots, each, size int }{
@@ -189,8 +203,9 @@ func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
 				}},
 			}
 			for _, step := range steps {
-				if grown := heapDuring(step.do); grown > heapMax {
-					t.Errorf("%s took %d MiB", step.name, grown>>20)
+				grown := heapDuring(step.do)
+				if t.Logf("%s took %d MiB", step.name, grown>>20); grown > heapMax {
+					t.Fail()
 				}
 			}
 			for _, d := range []*depot{d, fresh} {
