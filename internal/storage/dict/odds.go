@@ -1,9 +1,6 @@
 package dict
 
 import (
-	"cmp"
-	"slices"
-
 	"depotledger.example/depot/internal/codec"
 )
 
@@ -14,6 +11,8 @@ type odds []share
 type share struct {
 	code code
 	end  uint16
+	// The i-th of n guides is the first share that can hold a point in the i-th n-th of certainty.
+	guide uint16
 }
 
 // A weight is how likely a code is, against the others in its odds.
@@ -47,7 +46,14 @@ func readOdds(r *codec.Reader, codes int) odds {
 	o, spare, end := make(odds, len(weights)), uint64(certainty-1-len(weights)), uint64(0)
 	for i, w := range weights {
 		end += 1 + uint64(w.n)*spare/total
-		o[i] = share{w.code, uint16(end)}
+		o[i] = share{code: w.code, end: uint16(end)}
+	}
+	first := 0
+	for i := range o {
+		for first < len(o) && int(o[first].end) <= i*certainty/len(o) {
+			first++
+		}
+		o[i].guide = uint16(first)
 	}
 	return o
 }
@@ -65,8 +71,11 @@ func (o odds) bounds(i int) (start, end uint32) {
 
 // encode writes c, or else an escape.
 func (o odds) encode(e *rangeEncoder, c code) (found bool) {
-	i, found := slices.BinarySearchFunc(o, c, func(s share, c code) int { return cmp.Compare(s.code, c) })
-	if !found {
+	i := 0
+	for left := len(o); left > 0; left /= 2 { // the processor could not guess a branch, and this compiles to none
+		i += (left - left/2) & ((int(o[i+(left-1)/2].code) - int(c)) >> 31)
+	}
+	if found = i < len(o) && o[i].code == c; !found {
 		i = len(o)
 	}
 	e.narrow(o.bounds(i))
@@ -76,8 +85,11 @@ func (o odds) encode(e *rangeEncoder, c code) (found bool) {
 // decode reads what encode wrote.
 func (o odds) decode(d *rangeDecoder) (_ code, found bool) {
 	point, i := d.point(), 0
-	for n := len(o); n > 0; n /= 2 { // the processor could not guess a branch, and this compiles to none
-		i += (n - n/2) & int(int32(uint32(o[i+(n-1)/2].end)-point-1)>>31)
+	if len(o) > 0 {
+		i = int(o[int(point)*len(o)>>certaintyBits].guide)
+	}
+	for i < len(o) && uint32(o[i].end) <= point {
+		i++
 	}
 	if d.narrow(o.bounds(i)); i == len(o) {
 		return 0, false

@@ -29,6 +29,10 @@ func phraseOf(b []byte) (p phrase) {
 func (p *phrase) length() int   { return int(p[lengthMax] % phraseBytes) }
 func (p *phrase) bytes() []byte { return p[:p.length()] }
 
+func (p *phrase) words() (low, high uint64) {
+	return binary.LittleEndian.Uint64(p[:]), binary.LittleEndian.Uint64(p[8:])
+}
+
 func singleBytes() []phrase {
 	phrases := make([]phrase, singles)
 	for b := range phrases {
@@ -83,13 +87,28 @@ func (m *matcher) split(text []byte) iter.Seq[code] {
 }
 
 func (m *matcher) longest(text []byte) code {
-	var start [8]byte
-	copy(start[:], text)
+	var start phrase
+	if len(text) >= phraseBytes {
+		start = phrase(text)
+	} else {
+		copy(start[:], text)
+	}
+	low, high := start.words()
 	for kind := range startBytes {
-		c := *m.slot(kind, binary.LittleEndian.Uint64(start[:]))
-		if p := m.phrases[c].bytes(); c != 0 && len(p) <= len(text) && string(p) == string(text[:len(p)]) {
+		c := *m.slot(kind, low)
+		p := &m.phrases[c]
+		first, second := p.words()
+		if n := p.length(); c != 0 && n <= len(text) && (low^first)&masks[n].low|(high^second)&masks[n].high == 0 {
 			return c
 		}
 	}
 	return code(text[0])
 }
+
+// masks has, for each length, the bits of a phrase's words that count.
+var masks = func() (masks [phraseBytes]struct{ low, high uint64 }) {
+	for n := range masks {
+		masks[n].low, masks[n].high = 1<<(8*n)-1, 1<<(8*max(n-8, 0))-1
+	}
+	return masks
+}()
