@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -26,11 +28,41 @@ type arrival struct {
 // log and the parking count only the batches, and a returning member can use few of each frame's.
 const sharedBytesMax = 32 << 10
 
-// detached returns a with memory of its own.
-func (a arrival) detached() arrival {
-	a.encoded = bytes.Clone(a.encoded)
+// own returns a with edits of its own, which outlast its frame's, and if detach is set with its own bytes too.
+func (a arrival) own(detach bool) arrival {
+	if detach {
+		a.encoded = bytes.Clone(a.encoded)
+	}
 	a.Batch, _ = causal.ParseBatch(a.encoded) // it has been parsed once
 	return a
+}
+
+// A parsedFrame is one call's arrivals, in memory that is used again.
+type parsedFrame struct{ arrivals []arrival }
+
+var parsedFrames = sync.Pool{New: func() any { return new(parsedFrame) }}
+
+func (f *parsedFrame) parse(batches [][]byte) (size int, err error) {
+	f.arrivals = slices.Grow(f.arrivals[:0], len(batches))[:len(batches)]
+	for i, encoded := range batches {
+		a := &f.arrivals[i]
+		if err = a.Parse(encoded); err == nil {
+			err = checkLengths(a.Batch)
+		}
+		if err != nil {
+			return 0, err
+		}
+		a.encoded, size = encoded, size+len(encoded)
+	}
+	return size, nil
+}
+
+func (f *parsedFrame) recycle() {
+	for i := range f.arrivals {
+		f.arrivals[i].Reset()
+		f.arrivals[i].encoded = nil
+	}
+	parsedFrames.Put(f)
 }
 
 // A Tally says what became of some batches, in edits.
@@ -45,16 +77,11 @@ type Tally struct {
 // It never waits for a dependency, since two links could then deadlock: such a
 // batch is parked, or dropped for a later replay to bring again (R3).
 func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
-	arrivals, size := make([]arrival, len(batches)), 0
-	for i, encoded := range batches {
-		b, err := causal.ParseBatch(encoded)
-		if err == nil {
-			err = checkLengths(b)
-		}
-		if err != nil {
-			return Tally{}, err
-		}
-		arrivals[i], size = arrival{Batch: b, encoded: encoded}, size+len(encoded)
+	parsed := parsedFrames.Get().(*parsedFrame)
+	defer parsed.recycle()
+	size, err := parsed.parse(batches)
+	if err != nil {
+		return Tally{}, err
 	}
 	if err := r.takeTurn(ctx); err != nil {
 		return Tally{}, err
@@ -71,7 +98,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 	}
 
 	d := delivery{r: r, ctx: ctx}
-	for _, a := range arrivals {
+	for _, a := range parsed.arrivals {
 		switch readiness := r.history.Clock.Readiness(a.Batch); {
 		case readiness == causal.Duplicate || a.First.Origin == r.Origin():
 			d.Duplicates += len(a.Edits)
@@ -80,10 +107,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 		case r.parked.holds(a.First):
 			d.Duplicates += len(a.Edits)
 		default:
-			if size > sharedBytesMax {
-				a = a.detached()
-			}
-			r.parked.park(a, readiness)
+			r.parked.park(a.own(size > sharedBytesMax), readiness)
 		}
 	}
 	r.parked.release(r.history.Clock, d.deliver)
