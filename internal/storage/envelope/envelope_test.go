@@ -34,8 +34,12 @@ func findTrained(id ID) (*Dictionary, error) {
 
 func TestADictionaryGivesWayOnlyForAClearGain(t *testing.T) {
 	c := NewCodec(findTrained)
-	if value := records(0, 1)[0]; len(c.Append(nil, value, trained)) > len(value)/3 {
-		t.Errorf("%d bytes are stored in %d", len(value), len(c.Append(nil, value, trained)))
+	var plain, stored int
+	for _, value := range records(0, 1000) {
+		plain, stored = plain+len(value), stored+len(c.Append(nil, value, trained))
+	}
+	if stored > plain/4 {
+		t.Errorf("%d bytes are stored in %d", plain, stored)
 	}
 	noise := make([][]byte, 500)
 	for i := range noise {
