@@ -13,7 +13,7 @@ const wagon = "wagon/7"
 func (d *depot) want(t *testing.T, values ...string) {
 	t.Helper()
 	if got := d.values(wagon); !slices.Equal(got, values) {
-		t.Fatalf("depot %d shows %q, want %q", d.origin.Member(), got, values)
+		t.Fatalf("depot %d shows %q, want %q", d.Origin.Member(), got, values)
 	}
 }
 
@@ -21,22 +21,22 @@ func TestConcurrentEditsAreSiblingsUntilOneWriteHasSeenBoth(t *testing.T) {
 	a, b := newDepot(1), newDepot(2)
 	x, _ := a.write(wagon, "x", nil)
 	y, _ := b.write(wagon, "y", nil)
-	a.deliver(y)
-	b.deliver(x)
+	a.Apply(y)
+	b.Apply(x)
 	a.want(t, "x", "y")
 
 	merged, _ := b.write(wagon, "xy", b.read(wagon))
-	a.deliver(merged)
+	a.Apply(merged)
 	a.want(t, "xy")
 }
 
 func TestADeleteSparesAConcurrentValue(t *testing.T) {
 	a, b := newDepot(1), newDepot(2)
 	x, sawX := a.write(wagon, "x", nil)
-	b.deliver(x)
+	b.Apply(x)
 	deleted, _ := a.write(wagon, "", sawX)
 	b.write(wagon, "y", sawX)
-	b.deliver(deleted)
+	b.Apply(deleted)
 	b.want(t, "y")
 }
 
@@ -44,7 +44,7 @@ func TestAnEditWaitsForItsOriginAndItsDependencies(t *testing.T) {
 	a, b, c := newDepot(1), newDepot(2), newDepot(3)
 	first, sawFirst := a.write(wagon, "first", nil)
 	second, _ := a.write("other", "second", nil)
-	b.deliver(first)
+	b.Apply(first)
 	over, _ := b.write(wagon, "over", sawFirst)
 
 	readiness := func() []causal.Readiness {
@@ -53,7 +53,7 @@ func TestAnEditWaitsForItsOriginAndItsDependencies(t *testing.T) {
 	if got := readiness(); !slices.Equal(got, []causal.Readiness{causal.Ready, causal.Early, causal.Dependent}) {
 		t.Errorf("with nothing delivered: %v", got)
 	}
-	c.deliver(first)
+	c.Apply(first)
 	if got := readiness(); !slices.Equal(got, []causal.Readiness{causal.Duplicate, causal.Ready, causal.Ready}) {
 		t.Errorf("with the first delivered: %v", got)
 	}
@@ -62,7 +62,7 @@ func TestAnEditWaitsForItsOriginAndItsDependencies(t *testing.T) {
 func TestATabletCarriesItsEditsToTheNextDepot(t *testing.T) {
 	cutOff, next := newDepot(1), newDepot(2)
 	x, ctx := next.write(wagon, "x", nil)
-	cutOff.deliver(x)
+	cutOff.Apply(x)
 	y, ctx := cutOff.write(wagon, "y", ctx)
 
 	next.write(wagon, "z", ctx)
@@ -70,7 +70,7 @@ func TestATabletCarriesItsEditsToTheNextDepot(t *testing.T) {
 	if len(next.Pending) != 1 {
 		t.Fatalf("pending removals: %v, want y's", next.Pending)
 	}
-	next.deliver(y)
+	next.Apply(y)
 	next.want(t, "z")
 	if len(next.Pending) != 0 {
 		t.Fatalf("pending removals after y arrived: %v", next.Pending)
@@ -80,7 +80,7 @@ func TestATabletCarriesItsEditsToTheNextDepot(t *testing.T) {
 func TestALongOfflineChainStillNamesItsOldestAncestor(t *testing.T) {
 	cutOff, next := newDepot(1), newDepot(2)
 	x, ctx := next.write(wagon, "x", nil)
-	cutOff.deliver(x)
+	cutOff.Apply(x)
 	for i := range 3 * causal.AncestorsMax {
 		_, ctx = cutOff.write(wagon, fmt.Sprint(i), ctx)
 	}
@@ -101,7 +101,7 @@ func TestTheUsualEditPaysNothingForAncestors(t *testing.T) {
 	if got := b.Edits[0].Replaces; len(got) != 1 {
 		t.Errorf("the fifth edit replaces %v, want only the fourth", got)
 	}
-	if got := d.records[wagon].Context(d.Clock); len(got[0].Ancestors) != 0 {
+	if got := d.Records[wagon].Context(d.Clock); len(got[0].Ancestors) != 0 {
 		t.Errorf("a stable value's context names ancestors: %v", got)
 	}
 }
@@ -111,10 +111,10 @@ func TestRepeatedDeletesLeaveOneTombstoneUntilItIsStable(t *testing.T) {
 	for range 5 {
 		d.write(wagon, "", nil)
 	}
-	if got := d.records[wagon].Trim(causal.Clock{d.origin: 4}).Versions; len(got) != 1 {
+	if got := d.Records[wagon].Trim(causal.Clock{d.Origin: 4}).Versions; len(got) != 1 {
 		t.Errorf("while unstable the record holds %v", got)
 	}
-	if got := d.records[wagon].Trim(d.Clock).Versions; len(got) != 0 {
+	if got := d.Records[wagon].Trim(d.Clock).Versions; len(got) != 0 {
 		t.Errorf("once stable the record holds %v", got)
 	}
 }

@@ -36,10 +36,10 @@ func (w *damagedWorld) place(t *rapid.T) place {
 // Damage leaves any of the versions that the depot has ever had.
 func (w *damagedWorld) Damage(t *rapid.T) {
 	p := w.place(t)
-	p.records[p.key] = causal.Record{}
+	p.Records[p.key] = causal.Record{}
 	for _, b := range w.model {
 		if e := b.Edits[0]; e.Key == p.key && p.Clock.Covers(b.First) && rapid.Bool().Draw(t, "left") {
-			p.change(p.key, causal.Change{Adds: []causal.Version{{Dot: b.Original(0), Value: e.Value, Tombstone: e.Tombstone}}})
+			p.Change(p.key, causal.Change{Adds: []causal.Version{{Dot: b.Original(0), Value: e.Value, Tombstone: e.Tombstone}}})
 		}
 	}
 	w.holes[p] = causal.Clock{}
@@ -62,9 +62,9 @@ func (w *damagedWorld) step(p place, peer *depot) {
 	case r == nil:
 		w.repairs[p] = &repair{asked: p.Clock.Clone()}
 	case r.sent == nil && w.holes[place{peer, p.key}] == nil && peer.Clock.CoversAll(r.asked):
-		r.sent = &causal.Remnant{Record: peer.records[p.key], Exact: causal.Cover{Clock: peer.Clock.Clone(), Copies: peer.Copies}}
+		r.sent = &causal.Remnant{Record: peer.Records[p.key], Exact: causal.Cover{Clock: peer.Clock.Clone(), Copies: peer.Copies}}
 	case r.sent != nil && p.Clock.CoversAll(r.sent.Exact.Clock):
-		p.records[p.key] = causal.Remnant{Record: p.records[p.key]}.Join(*r.sent).After(w.removedSince(r.asked, p.Clock))
+		p.Records[p.key] = causal.Remnant{Record: p.Records[p.key]}.Join(*r.sent).After(w.removedSince(r.asked, p.Clock))
 		delete(w.holes, p)
 		delete(w.repairs, p)
 		*w.mended++
@@ -104,7 +104,7 @@ func (w *damagedWorld) Transfer(t *rapid.T) {
 	kept := map[string]causal.Record{}
 	for _, key := range keys {
 		if p := (place{asker, key}); w.holes[place{sender, key}] != nil {
-			kept[key] = asker.records[key]
+			kept[key] = asker.Records[key]
 			if w.holes[p] == nil {
 				w.holes[p] = asker.Clock.Clone()
 			}
@@ -112,10 +112,10 @@ func (w *damagedWorld) Transfer(t *rapid.T) {
 		delete(w.repairs, place{asker, key})
 	}
 	pending := len(asker.Pending) + len(sender.Pending)
-	asker.join(sender, keys)
+	asker.Join(sender.Depot, keys)
 	for key, r := range kept {
 		if pending == 0 { // or what they removed would be put back
-			asker.change(key, causal.Change{Adds: r.Versions})
+			asker.Change(key, causal.Change{Adds: r.Versions})
 		} else {
 			w.holes[place{asker, key}] = causal.Clock{}
 		}
@@ -136,7 +136,7 @@ func (w *damagedWorld) Restart(t *rapid.T) {
 func (w *damagedWorld) Check(t *rapid.T) {
 	for i, d := range w.depots {
 		for _, key := range keys {
-			got, want := causaltest.Describe(d.records[key].Siblings()), w.model.Siblings(d.Clock, key)
+			got, want := causaltest.Describe(d.Records[key].Siblings()), w.model.Siblings(d.Clock, key)
 			exact := w.holes[place{d, key}]
 			if exact == nil && !slices.Equal(got, want) {
 				t.Fatalf("depot %d shows %s as %v, want %v", i, key, got, want)

@@ -11,67 +11,24 @@ import (
 	"depotledger.example/depot/internal/causal/causaltest"
 )
 
-// A depot is the kernel put together in the simplest way, with maps for a disk.
-type depot struct {
-	causal.History
-	origin    causal.Origin
-	records   map[string]causal.Record
-	watermark causal.Clock
-}
+// A depot is one whose keys hold plain values.
+type depot struct{ *causaltest.Depot }
 
-func newDepot(member causal.MemberID) *depot {
-	return &depot{causal.NewHistory(), causal.NewOrigin(member, 0), map[string]causal.Record{}, causal.Clock{}}
-}
+func newDepot(member causal.MemberID) *depot { return &depot{causaltest.NewDepot(member)} }
 
-func (d *depot) change(key string, c causal.Change) {
-	d.records[key] = causal.Record{Versions: causal.Change{Adds: slices.Clone(d.records[key].Versions)}.Then(c).Adds}
-}
-
-func (d *depot) read(key string) causal.Context { return d.records[key].Context(d.watermark) }
-
-func (d *depot) deliver(b causal.Batch) {
-	for i, e := range b.Edits {
-		d.change(e.Key, d.Deliver(b, i).Change)
-	}
-}
+func (d *depot) read(key string) causal.Context { return d.Records[key].Context(d.Watermark) }
 
 // write makes one edit, and returns it with the context that its writer gets.
 // An empty value deletes.
 func (d *depot) write(key, value string, ctx causal.Context) (causal.Batch, causal.Context) {
-	e := causal.Edit{Key: key, Value: []byte(value), Tombstone: value == "", Replaces: causal.Replacing(ctx, d.records[key], d.Clock)}
-	b := causal.Batch{First: causal.Dot{Origin: d.origin, Counter: d.Clock[d.origin] + 1}, Edits: []causal.Edit{e}}
-	d.deliver(b)
+	e := causal.Edit{Key: key, Value: []byte(value), Tombstone: value == "", Replaces: causal.Replacing(ctx, d.Records[key], d.Clock)}
+	b := causal.Batch{First: d.NextDot(), Edits: []causal.Edit{e}}
+	d.Apply(b)
 	return b, causal.Context{{Dot: b.First, Tombstone: e.Tombstone, Ancestors: ctx.Lineage()}}
 }
 
-// join takes a state delta from sender (R6, R7, R9, R11).
-func (d *depot) join(sender *depot, keys []string) {
-	full := !d.Clock.CoversAll(sender.watermark)
-	listed, pending := d.PendingByKey(), sender.PendingByKey()
-	for _, key := range keys {
-		delta := causal.NewDelta(key, sender.records[key], pending[key], causal.Cover{Clock: d.Clock, Copies: sender.Copies})
-		if !full && len(delta.Lacked)+len(delta.Pending)+len(listed[key]) == 0 {
-			continue
-		}
-		delta = sent(delta, sender.Clock.Origins())
-		d.change(key, delta.Join(d.records[key], d.Cover, sender.Cover))
-		for _, removal := range delta.Pending {
-			d.Pend(causal.Pending{Key: key, Removal: removal})
-		}
-	}
-	d.Clock.Join(sender.Clock)
-	d.Copies = d.Copies.With(sender.Copies...)
-	d.watermark.Join(sender.watermark)
-	for dot, p := range d.Pending {
-		if d.Covers(dot) {
-			d.change(p.Key, p.Change())
-			delete(d.Pending, dot)
-		}
-	}
-}
-
 func (d *depot) values(key string) (values []string) {
-	for _, v := range d.records[key].Siblings() {
+	for _, v := range d.Records[key].Siblings() {
 		values = append(values, string(v.Value))
 	}
 	slices.Sort(values)
@@ -134,44 +91,30 @@ func (w *world) Deliver(t *rapid.T) {
 	d := w.depot(t)
 	for _, b := range rapid.SliceOfN(rapid.SampledFrom(w.model), 1, 8).Draw(t, "edits") {
 		if d.Clock.Readiness(b) == causal.Ready {
-			d.deliver(b)
+			d.Apply(b)
 		}
 	}
 }
 
 func (w *world) Copy(t *rapid.T) { w.model = w.model.WithCopies(t) }
 
-func (w *world) Transfer(t *rapid.T) { w.depot(t).join(w.depot(t), keys) }
+func (w *world) Transfer(t *rapid.T) { w.depot(t).Join(w.depot(t).Depot, keys) }
 
-// Trim waits for only one other depot, as if the rest had expired.
-func (w *world) Trim(t *rapid.T) {
-	d := w.depot(t)
-	stable := d.Clock.Clone()
-	stable.Meet(w.depot(t).Clock)
-	d.watermark.Join(stable)
-	for key, r := range d.records {
-		d.records[key] = r.Trim(d.watermark)
-		for _, v := range d.records[key].Versions {
-			if v.Tombstone && (causal.Cover{Clock: d.watermark, Copies: d.Copies}).Covers(v.Dot) {
-				d.change(key, causal.Change{Removes: []causal.Dot{v.Dot}})
-			}
-		}
-	}
-}
+func (w *world) Trim(t *rapid.T) { w.depot(t).Trim(w.depot(t).Depot) }
 
 // Restart takes a fresh origin, perhaps on an empty disk.
 func (w *world) Restart(t *rapid.T) {
 	d := w.depot(t)
 	if rapid.Bool().Draw(t, "wiped") {
-		*d = *newDepot(d.origin.Member())
+		*d = *newDepot(d.Origin.Member())
 	}
-	d.origin = causal.NewOrigin(d.origin.Member(), uint64(len(w.model))+1)
+	d.Origin = causal.NewOrigin(d.Origin.Member(), uint64(len(w.model))+1)
 }
 
 func (w *world) Check(t *rapid.T) {
 	for i, d := range w.depots {
 		for _, key := range keys {
-			if got, want := causaltest.Describe(d.records[key].Siblings()), w.model.Siblings(d.Clock, key); !slices.Equal(got, want) {
+			if got, want := causaltest.Describe(d.Records[key].Siblings()), w.model.Siblings(d.Clock, key); !slices.Equal(got, want) {
 				t.Fatalf("depot %d shows %s as %v, want %v", i, key, got, want)
 			}
 		}
@@ -186,7 +129,7 @@ func (w *world) heal(t *rapid.T) {
 	for _, d := range w.depots {
 		for _, b := range w.model {
 			if readiness := d.Clock.Readiness(b); readiness == causal.Ready {
-				d.deliver(b)
+				d.Apply(b)
 			} else if readiness != causal.Duplicate {
 				t.Fatalf("%s waits for an edit that was made after it", b.First)
 			}
@@ -222,14 +165,4 @@ func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
 			w.Check(t)
 		})
 	}
-}
-
-// sent returns a delta as it arrives.
-func sent(d causal.Delta, origins []causal.Origin) (arrived causal.Delta) {
-	w := causal.ColumnWriter{Origins: origins}
-	w.Add(d)
-	if err := w.Each(origins, func(d causal.Delta) error { arrived = d; return nil }); err != nil {
-		panic(err)
-	}
-	return arrived
 }

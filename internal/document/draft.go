@@ -119,13 +119,15 @@ func (d *draft) version(text []byte, fields []field) *version {
 	return v
 }
 
-// thinMarkers spends all but one of the markers at a path that the context has not seen.
+// thinMarkers spends all but a few of the markers at a path that the context has not seen.
 // They all say the same, and patches without a context would otherwise pile them up.
 func (d *draft) thinMarkers(path string) {
-	first := true
+	const markersMax = 16
+	unseen := 0
 	for _, p := range d.doc.nodes[path].allParts() {
 		if p.kind == kindMarker && !p.dead && !d.seen.dots[p.of.Dot] {
-			d.spent[p], first = !first, false
+			unseen++
+			d.spent[p] = unseen > markersMax
 		}
 	}
 }

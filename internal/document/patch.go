@@ -31,6 +31,7 @@ type field struct {
 	path   string // a JSON Pointer
 	kind   kind
 	text   []byte // of a value
+	end    int    // where that ends in the patch
 	amount int64  // of an increment
 }
 
@@ -50,6 +51,15 @@ func CheckPatch(body []byte) ([]byte, error) {
 	text := jsontext.Value(bytes.Clone(body))
 	err = text.Compact() // which spells numbers and strings as they were
 	return text, err
+}
+
+// PatchOf returns the patch in an edit's decoded value, or nil if the edit is a delete.
+func PatchOf(value []byte) []byte {
+	text, err := jsontext.NewDecoder(bytes.NewBuffer(value)).ReadValue()
+	if err != nil || text.Kind() != '{' {
+		return nil
+	}
+	return value[:len(text)]
 }
 
 var errNotAnObject = fmt.Errorf("%w: it must be a JSON object", ErrBadPatch)
@@ -86,6 +96,7 @@ func (p *patchParser) value(path string) (hasPart bool, err error) {
 		f.kind, err = kindNull, p.dec.SkipValue()
 	default:
 		f.text, err = p.leaf()
+		f.end = int(p.dec.InputOffset())
 	}
 	if p.fields = append(p.fields, f); err == nil && len(p.fields) > FieldsMax+1 {
 		err = fmt.Errorf("%w: a patch may have at most %d fields", ErrTooLarge, FieldsMax)

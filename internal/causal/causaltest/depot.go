@@ -1,0 +1,88 @@
+package causaltest
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Depot is the kernel put together in the simplest way, with maps for a disk.
+type Depot struct {
+	causal.History
+	Origin    causal.Origin
+	Records   map[string]causal.Record
+	Watermark causal.Clock
+}
+
+// NewDepot returns an empty one.
+func NewDepot(member causal.MemberID) *Depot {
+	return &Depot{causal.NewHistory(), causal.NewOrigin(member, 0), map[string]causal.Record{}, causal.Clock{}}
+}
+
+// NextDot returns the dot of the depot's next edit.
+func (d *Depot) NextDot() causal.Dot {
+	return causal.Dot{Origin: d.Origin, Counter: d.Clock[d.Origin] + 1}
+}
+
+// Change applies c to a record.
+func (d *Depot) Change(key string, c causal.Change) {
+	d.Records[key] = causal.Record{Versions: causal.Change{Adds: slices.Clone(d.Records[key].Versions)}.Then(c).Adds}
+}
+
+// Apply delivers a Ready batch.
+func (d *Depot) Apply(b causal.Batch) {
+	for i, e := range b.Edits {
+		d.Change(e.Key, d.Deliver(b, i).Change)
+	}
+}
+
+// Join takes a state delta of some keys from sender (R6, R7, R9, R11).
+func (d *Depot) Join(sender *Depot, keys []string) {
+	full := !d.Clock.CoversAll(sender.Watermark)
+	listed, pending := d.PendingByKey(), sender.PendingByKey()
+	for _, key := range keys {
+		delta := causal.NewDelta(key, sender.Records[key], pending[key], causal.Cover{Clock: d.Clock, Copies: sender.Copies})
+		if !full && len(delta.Lacked)+len(delta.Pending)+len(listed[key]) == 0 {
+			continue
+		}
+		delta = sent(delta, sender.Clock.Origins())
+		d.Change(key, delta.Join(d.Records[key], d.Cover, sender.Cover))
+		for _, removal := range delta.Pending {
+			d.Pend(causal.Pending{Key: key, Removal: removal})
+		}
+	}
+	d.Clock.Join(sender.Clock)
+	d.Copies = d.Copies.With(sender.Copies...)
+	d.Watermark.Join(sender.Watermark)
+	for dot, p := range d.Pending {
+		if d.Covers(dot) {
+			d.Change(p.Key, p.Change())
+			delete(d.Pending, dot)
+		}
+	}
+}
+
+// sent returns a delta as it arrives.
+func sent(d causal.Delta, origins []causal.Origin) (arrived causal.Delta) {
+	w := causal.ColumnWriter{Origins: origins}
+	w.Add(d)
+	if err := w.Each(origins, func(d causal.Delta) error { arrived = d; return nil }); err != nil {
+		panic(err)
+	}
+	return arrived
+}
+
+// Trim waits for only one other depot, as if the rest had expired (R10).
+func (d *Depot) Trim(other *Depot) {
+	stable := d.Clock.Clone()
+	stable.Meet(other.Clock)
+	d.Watermark.Join(stable)
+	for key, r := range d.Records {
+		d.Records[key] = r.Trim(d.Watermark)
+		for _, v := range d.Records[key].Versions {
+			if v.Tombstone && (causal.Cover{Clock: d.Watermark, Copies: d.Copies}).Covers(v.Dot) {
+				d.Change(key, causal.Change{Removes: []causal.Dot{v.Dot}})
+			}
+		}
+	}
+}

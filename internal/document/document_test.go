@@ -1,0 +1,219 @@
+package document_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+
+	jsonpatch "github.com/evanphx/json-patch/v5"
+	"pgregory.net/rapid"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+// write makes a patch that must be accepted, and returns the writer's context.
+func (d *depot) write(patch string, ctx causal.Context) causal.Context {
+	_, written, err := d.try(patch, ctx)
+	if err != nil {
+		d.t.Fatalf("%.100s: %v", patch, err)
+	}
+	return written
+}
+
+func (d *depot) shows(want string) {
+	if v := d.merge().View(); string(v.JSON) != want || len(v.Conflicts) > 0 {
+		d.t.Fatalf("the document is %.300s with %d conflicts, want %s", v.JSON, len(v.Conflicts), want)
+	}
+}
+
+func (d *depot) take(others ...*depot) {
+	for _, other := range others {
+		d.Join(other.Depot, []string{key})
+	}
+}
+
+func (d *depot) storedBytes() int {
+	return len(causal.Change{Adds: d.Records[key].Versions}.Append(nil))
+}
+
+func anyJSON(depth int) *rapid.Generator[any] {
+	choices := []*rapid.Generator[any]{
+		rapid.Just[any](nil), rapid.Bool().AsAny(), rapid.String().AsAny(),
+		rapid.SampledFrom([]json.Number{"0", "-0", "1.50", "1e400", "123456789012345678901234567890"}).AsAny(),
+		// The other implementation takes the nulls out of objects in an array, which the RFC does not.
+		rapid.SliceOfN(rapid.SampledFrom([]any{nil, 1, []any{}, map[string]any{"$kept": 1}}), 0, 3).AsAny(),
+	}
+	if depth > 0 {
+		choices = append(choices, anyObject(depth-1).AsAny(), anyObject(depth-1).AsAny(), anyObject(depth-1).AsAny())
+	}
+	return rapid.OneOf(choices...)
+}
+
+func anyObject(depth int) *rapid.Generator[map[string]any] {
+	return rapid.MapOfN(rapid.SampledFrom([]string{"a", "b", "", "a/b", "~1", "/", "é\"\x00"}), anyJSON(depth), 0, 4)
+}
+
+func decoded(t fataler, text []byte) (v any) {
+	decoder := json.NewDecoder(strings.NewReader(string(text)))
+	if decoder.UseNumber(); decoder.Decode(&v) != nil {
+		t.Fatalf("%s is not JSON", text)
+	}
+	return v
+}
+
+func TestOneWriterGetsWhatAnotherImplementationOfRFC7396Does(t *testing.T) {
+	for range 5 {
+		rapid.Check(t, func(t *rapid.T) {
+			d, want, ctx := newDepot(t, 1), []byte("{}"), causal.Context{}
+			for _, object := range rapid.SliceOfN(anyObject(2), 1, 12).Draw(t, "patches") {
+				patch, _ := json.MarshalIndent(object, "", " ")
+				var err error
+				if want, err = jsonpatch.MergePatch(want, patch); err != nil {
+					t.Fatal(err)
+				}
+				if ctx = d.write(string(patch), ctx); rapid.Bool().Draw(t, "reads") {
+					ctx = d.read()
+				}
+				if got := d.merge().View(); len(got.Conflicts) > 0 || !reflect.DeepEqual(decoded(t, got.JSON), decoded(t, want)) {
+					t.Fatalf("after %s it is %s with %d conflicts, want %s", patch, got.JSON, len(got.Conflicts), want)
+				}
+			}
+		})
+	}
+}
+
+// Nothing is stable here, as when one depot is away.
+func TestADocumentThatIsPatchedForEverStaysSmall(t *testing.T) {
+	depots := []*depot{newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)}
+	unread := depots[0].write(`{"n":0}`, nil)
+	for i := range 3000 {
+		d := depots[i%3]
+		d.take(depots...)
+		d.write(fmt.Sprintf(`{"f%d":%d,"set":{"e%d":true,"e%d":null}}`, i%7, i, i, i-2), d.read())
+		d.write(`{"n":{"$inc":1},"empty":{}}`, nil)
+		if i%3 == 0 {
+			unread = d.write(fmt.Sprintf(`{"mine":{"e%d":true,"e%d":null},"m":{"$inc":2}}`, i, i-3), unread)
+		}
+	}
+	d := depots[2]
+	d.shows(`{"empty":{},"f0":2996,"f1":2997,"f2":2998,"f3":2999,"f4":2993,"f5":2994,"f6":2995,"m":2000,"mine":{"e2997":true},"n":3000,"set":{"e2998":true,"e2999":true}}`)
+	if stored, read, written := d.storedBytes(), len(d.read().Append(nil)), len(unread.Append(nil)); stored > 4000 || read > 2000 || written > 600 {
+		t.Errorf("it takes %d bytes, a reader's context %d, and that of a writer who never reads %d", stored, read, written)
+	}
+	d.write("", d.read())
+	d.write(`{"n":5}`, depots[2].read())
+	d.shows(`{"n":5}`)
+}
+
+func TestReplacedValuesAreTidiedAway(t *testing.T) {
+	d := newDepot(t, 1)
+	for i := range 100 {
+		d.write(fmt.Sprintf(`{"log":{"%d":1},"photo":"%s"}`, i, strings.Repeat("x", 10_000)), d.read())
+	}
+	before := d.merge().View()
+	if !d.merge().Untidy(d.Watermark) {
+		t.Error("99 replaced photos are not noticed")
+	}
+	if d.tidy(); d.storedBytes() > 20_000 || d.merge().Untidy(d.Watermark) || !reflect.DeepEqual(d.merge().View(), before) {
+		t.Errorf("tidied, it takes %d bytes", d.storedBytes())
+	}
+}
+
+func TestASetReplacesOnlyTheIncrementsThatItSaw(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	for range 5 {
+		leeds.write(`{"n":{"$inc":1}}`, nil)
+	}
+	york.take(leeds)
+	york.write(`{"n":100}`, york.read())
+	leeds.write(`{"n":{"$inc":1}}`, nil)
+	york.Trim(york.Depot) // as if Leeds had expired
+	york.tidy()
+	leeds.take(york)
+	leeds.shows(`{"n":101}`)
+
+	// The context of an increment has not seen another client's, though one sum holds both.
+	mine := leeds.read()
+	leeds.write(`{"n":{"$inc":20}}`, nil)
+	leeds.write(`{"n":0}`, leeds.write(`{"n":{"$inc":3}}`, mine))
+	leeds.shows(`{"n":23}`)
+}
+
+func TestMergedSumsNeverWrap(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	most := fmt.Sprintf(`{"n":{"$inc":%d}}`, math.MaxInt64)
+	york.write(most, nil)
+	leeds.write(most, nil)
+	york.take(leeds)
+	york.shows(`{"n":18446744073709551614}`)
+	if _, _, err := york.try(`{"n":{"$inc":1}}`, nil); !errors.Is(err, document.ErrBadPatch) {
+		t.Errorf("going further: %v", err)
+	}
+	for range 3 { // which no one running sum can hold
+		york.write(strings.Replace(most, ":9", ":-9", 1), nil)
+	}
+	york.shows(`{"n":-9223372036854775807}`)
+}
+
+func TestEqualValuesAreNoConflictHoweverTheyAreSpelled(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	york.write(`{"name":"é","list":[{"a":1,"b":2}]}`, nil)
+	leeds.write(`{"name":"\u00e9","list":[ {"b":2, "a":1} ]}`, nil)
+	leeds.take(york)
+	leeds.shows(`{"list":[{"a":1,"b":2}],"name":"é"}`)
+}
+
+func TestADocumentThatManyDepotsOverfilledIsReadAndDeletedInPieces(t *testing.T) {
+	d := newDepot(t, 1)
+	var fields []string
+	for i := range document.FieldsMax - 1 {
+		fields = append(fields, fmt.Sprintf(`"%d":1`, i))
+	}
+	for member := range causal.MemberID(40) {
+		other := newDepot(t, member+2)
+		other.write(fmt.Sprintf(`{"%0900d":{%s}}`, member, strings.Join(fields, ",")), nil)
+		d.take(other)
+	}
+	if _, _, err := d.try(`{"more":1}`, nil); !errors.Is(err, document.ErrTooLarge) {
+		t.Errorf("adding to it: %v", err)
+	}
+	for left := 40; left > 0; {
+		v := d.merge().View()
+		shown := len(decoded(t, v.JSON).(map[string]any))
+		if left -= shown; shown == 0 || shown > 10 || v.Partial != (left > 0) {
+			t.Fatalf("a read shows %d patches, leaves out %d, and says partial=%v", shown, left, v.Partial)
+		}
+		d.write("", d.read())
+	}
+	d.shows("")
+}
+
+// A peer's version is trusted no further than a client's patch.
+func FuzzVersion(f *testing.F) {
+	d := newDepot(f, 1)
+	for range 3 {
+		d.write(`{"a":{"n":{"$inc":1},"b":[1],"c":{}},"d":null}`, d.read())
+	}
+	other := newDepot(f, 2)
+	other.write("", d.read())
+	for _, v := range append(other.Records[key].Versions, d.Records[key].Versions...) {
+		f.Add(v.Value, string(v.Cut))
+	}
+	f.Fuzz(func(t *testing.T, value []byte, cut string) {
+		record := causal.Record{Versions: []causal.Version{{Dot: causal.Dot{Origin: 1, Counter: 9}, Value: value, Cut: causal.Cut(cut)}}}
+		doc, err := document.Merge(record, func(v causal.Version) ([]byte, error) { return v.Value, nil })
+		if err != nil {
+			return
+		}
+		if v := doc.View(); v.JSON != nil && !json.Valid(v.JSON) {
+			t.Fatalf("it shows %s", v.JSON)
+		}
+		doc.Tidy(causal.Clock{1: 9}, func(b []byte) []byte { return b })
+		doc.Draft(document.Write{Patch: []byte(`{"a":{"n":{"$inc":1}}}`), Context: doc.Context(nil), Dot: causal.Dot{Origin: 1, Counter: 10}})
+	})
+}

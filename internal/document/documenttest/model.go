@@ -1,0 +1,194 @@
+// Package documenttest is the slow model that tests hold documents to. It keeps every
+// write for ever, with all that its client had seen, and works each answer out from the
+// rules in docs/documents.md. It knows nothing of cuts, running sums or offsets.
+package documenttest
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+// A Sight is the writes that a context has seen.
+type Sight map[causal.Dot]bool
+
+// With returns the sight of the context that a write returns.
+func (s Sight) With(written causal.Dot) Sight {
+	with := Sight{written: true}
+	maps.Copy(with, s)
+	return with
+}
+
+// A Write is an accepted patch or delete.
+type Write struct {
+	Dot   causal.Dot
+	Patch string // empty for a delete
+	Saw   Sight
+}
+
+// A Model is every write of one document.
+type Model []Write
+
+// A leaf is what a write did at one path.
+type leaf struct {
+	by   causal.Dot
+	path string
+	// One of these is set, or none for a null.
+	value, increment string
+	object           bool
+}
+
+// within reports whether path is inside another.
+func within(path, other string) bool { return strings.HasPrefix(path, other+"/") }
+
+func (w Write) leaves() (leaves []leaf) {
+	var walk func(path string, text json.RawMessage)
+	walk = func(path string, text json.RawMessage) {
+		var members map[string]json.RawMessage
+		switch l := (leaf{by: w.Dot, path: path}); {
+		case len(text) == 0 || string(text) == "null":
+			leaves = append(leaves, l)
+		case json.Unmarshal(text, &members) != nil:
+			l.value = string(text)
+			leaves = append(leaves, l)
+		case members["$inc"] != nil:
+			l.increment = string(members["$inc"])
+			leaves = append(leaves, l)
+		default:
+			l.object = true
+			leaves = append(leaves, l)
+			for name, member := range members {
+				walk(path+"/"+name, member)
+			}
+		}
+	}
+	walk("", json.RawMessage(w.Patch))
+	return leaves
+}
+
+// Increments reports whether the write increments any field.
+func (w Write) Increments() bool { return strings.Contains(w.Patch, "$inc") }
+
+// Sight returns that of a read at a replica which has had the given writes.
+func (m Model) Sight(has func(causal.Dot) bool) Sight {
+	seen := Sight{}
+	for _, w := range m {
+		if has(w.Dot) {
+			seen[w.Dot] = true
+		}
+	}
+	return seen
+}
+
+// live returns what the given writes wrote, and none of them replaced.
+func (m Model) live(has func(causal.Dot) bool) (live []leaf) {
+	had := slices.DeleteFunc(slices.Clone(m), func(w Write) bool { return !has(w.Dot) })
+	for _, w := range had {
+		live = append(live, w.leaves()...)
+	}
+	for _, w := range had {
+		for _, by := range w.leaves() {
+			live = slices.DeleteFunc(live, func(l leaf) bool {
+				return w.Saw[l.by] && by.increment == "" && (l.path == by.path || !by.object && within(l.path, by.path))
+			})
+		}
+	}
+	return slices.DeleteFunc(live, func(l leaf) bool { return l == leaf{by: l.by, path: l.path} })
+}
+
+// Facts returns the document that the given writes make, in order, as "path value" for each
+// different value of each field. An object's value is {}. Names must not need escaping.
+func (m Model) Facts(has func(causal.Dot) bool) []string {
+	live := m.live(has)
+	totals, counted := map[string]*big.Int{}, map[string]bool{}
+	for _, l := range live {
+		if amount, ok := new(big.Int).SetString(l.increment, 10); ok {
+			if totals[l.path] != nil {
+				amount.Add(amount, totals[l.path])
+			}
+			totals[l.path] = amount
+		}
+	}
+	var facts []string
+	for _, l := range live {
+		for i, c := range l.path {
+			if c == '/' {
+				facts = append(facts, l.path[:i]+" {}")
+			}
+		}
+		if base, ok := new(big.Int).SetString(l.value, 10); ok && totals[l.path] != nil {
+			facts, counted[l.path] = append(facts, l.path+" "+base.Add(base, totals[l.path]).String()), true
+		} else if l.object {
+			facts = append(facts, l.path+" {}")
+		} else if l.value != "" {
+			facts = append(facts, l.path+" "+l.value)
+		}
+	}
+	for path, total := range totals {
+		if !counted[path] {
+			facts = append(facts, path+" "+total.String())
+		}
+	}
+	slices.Sort(facts)
+	return slices.Compact(facts)
+}
+
+// Facts spells a view as [Model.Facts] does. It panics unless the fields that have several values, and only those, are in conflict.
+func Facts(v document.View) (facts []string) {
+	add := func(path string, text []byte) {
+		for _, l := range (Write{Patch: string(text)}).leaves() {
+			if l.object {
+				l.value = "{}"
+			}
+			facts = append(facts, path+l.path+" "+l.value)
+		}
+	}
+	if v.JSON != nil {
+		add("", v.JSON)
+	}
+	several := 0
+	for _, c := range v.Conflicts {
+		several += len(c.Values) - 1
+		for _, value := range c.Values {
+			add(c.Path, value.JSON)
+		}
+	}
+	slices.Sort(facts)
+	paths := map[string]bool{}
+	for _, fact := range facts {
+		path, _, _ := strings.Cut(fact, " ")
+		paths[path] = true
+	}
+	if len(facts)-len(paths) != several || slices.ContainsFunc(v.Conflicts, func(c document.Conflict) bool { return len(c.Values) < 2 }) {
+		panic(fmt.Sprintf("%s has the wrong conflicts for %q", v.JSON, facts))
+	}
+	return facts
+}
+
+// Missing returns the values that facts lack, of those that the given writes made, unless they or any that they saw replaced them.
+// A replica that lacks an edit on which another built may show more for a while, but never less.
+func (m Model) Missing(has func(causal.Dot) bool, facts []string) (missing []string) {
+	known := m.Sight(has)
+	for _, w := range slices.Backward(m) {
+		if known[w.Dot] {
+			maps.Copy(known, w.Saw)
+		}
+	}
+	for _, l := range m.live(func(d causal.Dot) bool { return known[d] }) {
+		_, number := new(big.Int).SetString(l.value, 10)
+		shown := slices.ContainsFunc(facts, func(fact string) bool {
+			path, value, _ := strings.Cut(fact, " ")
+			return path == l.path && (value == l.value || value == "{}" && l.object || number || l.increment != "")
+		})
+		if !shown && !l.object && has(l.by) {
+			missing = append(missing, l.path+" "+l.value+l.increment)
+		}
+	}
+	return missing
+}

@@ -1,0 +1,35 @@
+package documenttest
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Patch makes up a patch over a few paths, so that patches often meet. draw returns
+// a number below its argument. Values that are not numbers contain mark.
+func Patch(draw func(int) int, mark string, increments bool) string {
+	var object func(depth int) string
+	object = func(depth int) string {
+		var members []string
+		for _, name := range []string{"n", "a", "b"}[:3-depth] {
+			value := ""
+			switch choice := draw(12); {
+			case choice < 4 && name == "n" && increments:
+				value = fmt.Sprintf(`{"$inc":%d}`, 1<<draw(8))
+			case choice < 6:
+				continue
+			case choice == 6:
+				value = "null"
+			case choice == 7 || choice < 11 && name == "n":
+				value = fmt.Sprint(1000 * draw(3))
+			case choice < 10 && depth < 2:
+				value = object(depth + 1)
+			default:
+				value = `"` + mark + `"`
+			}
+			members = append(members, `"`+name+`":`+value)
+		}
+		return "{" + strings.Join(members, ",") + "}"
+	}
+	return object(0)
+}

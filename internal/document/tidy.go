@@ -1,0 +1,69 @@
+package document
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// wasteBytesMin is the least of replaced values for which a patch is worth rewriting.
+const wasteBytesMin = 1 << 10
+
+// Untidy reports whether Tidy would change the record.
+func (d *Document) Untidy(stable causal.Clock) bool {
+	return slices.ContainsFunc(d.versions, func(v *version) bool { return v.wasteful() || v.unsettled(stable) })
+}
+
+// Tidy returns the record in less room. No reader can tell it from the one before, and nor can a
+// peer, so each replica tidies when it likes. encode makes the stored form of a value.
+func (d *Document) Tidy(stable causal.Clock, encode func([]byte) []byte) causal.Record {
+	var tidied causal.Record
+	read := d.versions
+	for _, stored := range d.record.Versions {
+		if len(read) > 0 && read[0].Dot == stored.Dot {
+			v, all := read[0], false
+			if read = read[1:]; v.unsettled(stable) {
+				stored.Cut, all = causal.CutParts(len(v.parts), func(i int) bool { return v.parts[i].cut || v.parts[i].described() })
+			}
+			if all {
+				continue
+			} else if v.wasteful() {
+				stored.Value = encode(v.shrunk())
+			}
+		}
+		tidied.Versions = append(tidied.Versions, stored)
+	}
+	return tidied
+}
+
+// unsettled reports whether v has parts that were cut by description, and is stable. Until
+// then it may be all that tells a state delta to send this key (R6), and so must not be dropped.
+func (v *version) unsettled(stable causal.Clock) bool {
+	return stable.Covers(v.Dot) && slices.ContainsFunc(v.parts, func(p part) bool { return p.described() })
+}
+
+// described reports whether only a description has removed p. A sum that an offset has replaced
+// is not the same: it must stay until the edit that removes the offset can cut it everywhere.
+func (p *part) described() bool { return p.dead && !p.cut && p.seenByDot() }
+
+// wasteful reports whether most of v is values that have been replaced.
+func (v *version) wasteful() bool {
+	waste := 0
+	for i := range v.parts {
+		if v.parts[i].dead {
+			waste += max(len(v.parts[i].text)-1, 0)
+		}
+	}
+	return waste >= max(wasteBytesMin, len(v.Value)/2)
+}
+
+// shrunk returns v's value with 0 for each that has been replaced, so that the parts keep their numbers.
+func (v *version) shrunk() (b []byte) {
+	from := 0
+	for _, p := range v.parts {
+		if p.dead && p.kind == kindValue {
+			b, from = append(append(b, v.Value[from:p.end-len(p.text)]...), '0'), p.end
+		}
+	}
+	return append(b, v.Value[from:]...)
+}
