@@ -34,8 +34,17 @@ type call struct {
 }
 
 func jsonCall(method, path string, body any) (call, error) {
-	encoded, err := json.Marshal(body)
+	encoded, err := marshal(body)
 	return call{method: method, path: path, body: encoded, contentType: "application/json"}, err
+}
+
+// marshal leaves the strings in a [json.RawMessage] spelled as they are.
+func marshal(v any) ([]byte, error) {
+	var b bytes.Buffer
+	encoder := json.NewEncoder(&b)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(v)
+	return bytes.TrimSpace(b.Bytes()), err
 }
 
 func (c *Client) get(ctx context.Context, path string, answer any) error {

@@ -4,6 +4,9 @@
 // siblings) and a context. A write replaces exactly what its context had seen.
 // [Update] and [Client.Modify] do the read, the merge and the write for you.
 //
+// A [Document] needs no merging: its fields merge by themselves, and [UpdateDoc]
+// sends only those that changed. Start there if your records are JSON objects.
+//
 // A Client is pinned: it carries the replica's session from call to call, so it
 // reads its own writes and is told, with [ErrSessionLost], if the replica's
 // disk went back in time. Failed calls are retried, and every write carries an

@@ -25,6 +25,7 @@ const (
 	ErrNotFound            Code = "not_found"
 	ErrConflict            Code = "conflict"
 	ErrTooManySiblings     Code = "too_many_siblings"
+	ErrNotACounter         Code = "not_a_counter"
 	ErrSessionLost         Code = "session_lost"
 	ErrTooLarge            Code = "too_large"
 	ErrIdempotencyMismatch Code = "idempotency_mismatch"

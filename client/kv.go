@@ -58,6 +58,8 @@ func (c *Client) Delete(ctx context.Context, key string, seen Context, opts ...W
 
 // An Op is one put or delete in a batch.
 type Op struct {
+	// Doc makes it a patch of a document, whose JSON is the Value, or the delete of one.
+	Doc     bool
 	Key     string
 	Value   []byte
 	Delete  bool
@@ -80,7 +82,12 @@ func (c *Client) Batch(ctx context.Context, ops []Op, opts ...WriteOption) ([]Re
 			return nil, fmt.Errorf("%w: %q is not UTF-8", ErrBadKey, op.Key)
 		}
 		encoded[i] = jsonOp{Op: "delete", Key: op.Key, Context: op.Context}
-		if !op.Delete {
+		switch {
+		case op.Doc && op.Delete:
+			encoded[i].Op = "delete_doc"
+		case op.Doc:
+			encoded[i].Op, encoded[i].JSONValue = "patch", NewJSONValue(op.Value)
+		case !op.Delete:
 			encoded[i].Op, encoded[i].JSONValue = "put", NewJSONValue(op.Value)
 		}
 	}

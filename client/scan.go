@@ -12,17 +12,24 @@ type Query struct {
 	Prefix        string
 	After         string // start after this key
 	PageSize      int    // 100 if zero, 10,000 at most
-	ConflictsOnly bool   // only keys with two or more siblings
+	ConflictsOnly bool   // only keys with two or more siblings, or documents with a conflict
 }
 
-// A Page is part of a scan. It may be short, or empty, before the end.
-type Page struct {
-	Items []Item `json:"items"`
+// A Page is part of a scan of values.
+type Page = PageOf[Item]
+
+// A PageOf is part of a scan. It may be short, or empty, before the end.
+type PageOf[T any] struct {
+	Items []T    `json:"items"`
 	Next  string `json:"next"` // the next Query.After; "" at the end
 }
 
 // ScanPage reads one page.
 func (c *Client) ScanPage(ctx context.Context, q Query) (Page, error) {
+	return scanPage[Item](ctx, c, "/v1/kv", q)
+}
+
+func scanPage[T any](ctx context.Context, c *Client, path string, q Query) (page PageOf[T], err error) {
 	params := url.Values{"prefix": {q.Prefix}, "after": {q.After}}
 	if q.PageSize > 0 {
 		params.Set("limit", strconv.Itoa(q.PageSize))
@@ -30,19 +37,22 @@ func (c *Client) ScanPage(ctx context.Context, q Query) (Page, error) {
 	if q.ConflictsOnly {
 		params.Set("conflicts", "true")
 	}
-	var page Page
-	err := c.get(ctx, "/v1/kv?"+params.Encode(), &page)
+	err = c.get(ctx, path+"?"+params.Encode(), &page)
 	return page, err
 }
 
 // Scan yields the chosen keys in byte order, fetching pages as they are needed.
 // It is not a snapshot: each page is read when it is fetched. An error ends it.
 func (c *Client) Scan(ctx context.Context, q Query) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
+	return scan(ctx, q, c.ScanPage)
+}
+
+func scan[T any](ctx context.Context, q Query, read func(context.Context, Query) (PageOf[T], error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
 		for q := q; ; {
-			page, err := c.ScanPage(ctx, q)
+			page, err := read(ctx, q)
 			if err != nil {
-				yield(Item{}, err)
+				yield(*new(T), err)
 				return
 			}
 			for _, item := range page.Items {
@@ -68,7 +78,10 @@ type Digest struct {
 // Digest summarises at most limit of the keys in (after, until]. An empty until
 // is the end of the keys, and a zero limit is the replica's default.
 func (c *Client) Digest(ctx context.Context, after, until string, limit int) (Digest, error) {
-	params := url.Values{"after": {after}, "until": {until}}
+	return c.digest(ctx, url.Values{"after": {after}, "until": {until}}, limit)
+}
+
+func (c *Client) digest(ctx context.Context, params url.Values, limit int) (Digest, error) {
 	if limit > 0 {
 		params.Set("limit", strconv.Itoa(limit))
 	}

@@ -26,9 +26,10 @@ const (
 
 // An Event is one report from a watch.
 type Event struct {
-	Kind EventKind
-	ID   string // for [Client.WatchFrom]
-	Item Item   // of a Change
+	Kind     EventKind
+	ID       string   // for [Client.WatchFrom]
+	Item     Item     // of a Change to a value
+	Document Document // of a Change, from [Client.WatchDocs]
 }
 
 // Watch yields changes to the keys under prefix, as this replica sees them. It
@@ -40,8 +41,13 @@ func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, erro
 
 // WatchFrom is Watch, resumed after an earlier watch's event.
 func (c *Client) WatchFrom(ctx context.Context, prefix, eventID string) iter.Seq2[Event, error] {
+	return c.events(ctx, watch{prefix: prefix, lastID: eventID})
+}
+
+func (c *Client) events(ctx context.Context, from watch) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		w := watch{client: c, prefix: prefix, lastID: eventID, yield: yield}
+		w := from
+		w.client, w.yield = c, yield
 		for {
 			err := w.follow(ctx)
 			if err == nil {
@@ -62,6 +68,7 @@ func (c *Client) WatchFrom(ctx context.Context, prefix, eventID string) iter.Seq
 type watch struct {
 	client         *Client
 	prefix, lastID string
+	docs           bool
 	yield          func(Event, error) bool
 	announced      bool // Ready has been yielded
 	failures       int  // since the last event
@@ -71,13 +78,16 @@ type watch struct {
 func (w *watch) follow(ctx context.Context) error {
 	resumed := w.lastID != ""
 	path := "/v1/watch?prefix=" + url.QueryEscape(w.prefix)
+	if w.docs {
+		path += "&docs=true"
+	}
 	resp, err := w.client.send(ctx, call{method: http.MethodGet, path: path, lastEventID: w.lastID})
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
 	for stream := bufio.NewReader(resp.Body); ; {
-		event, err := readEvent(stream)
+		event, err := readEvent(stream, w.docs)
 		if err != nil {
 			return fmt.Errorf("watch %s: %w", w.client.base, err)
 		}
@@ -99,7 +109,7 @@ func (w *watch) follow(ctx context.Context) error {
 }
 
 // readEvent returns the next whole server-sent event of a kind that we know.
-func readEvent(stream *bufio.Reader) (Event, error) {
+func readEvent(stream *bufio.Reader, docs bool) (Event, error) {
 	var event Event
 	var data []byte
 	for {
@@ -118,6 +128,9 @@ func readEvent(stream *bufio.Reader) (Event, error) {
 		case string(field) == "data":
 			data = append(data, value...)
 		case len(line) > 0: // a comment
+		case event.Kind == Change && docs:
+			err := json.Unmarshal(data, &event.Document)
+			return event, err
 		case event.Kind == Change:
 			err := json.Unmarshal(data, &event.Item)
 			return event, err

@@ -12,7 +12,7 @@ import (
 type conflictsCmd struct{ listing }
 
 func (*conflictsCmd) Help() string {
-	return help("Lists the keys that were edited concurrently, and that nobody has merged yet. depot resolve settles one.",
+	return help("Lists the keys that were edited concurrently, and that nobody has merged yet, and each conflicting field of a document. depot resolve settles one.",
 		"depot conflicts",
 		"depot conflicts wagon/ --json")
 }
@@ -23,9 +23,23 @@ func (c *conflictsCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 		for _, s := range item.Siblings {
 			members = append(members, s.Member)
 		}
-		slices.Sort(members)
-		return fmt.Sprintf("%s\t%d\t%s\n", item.Key, len(item.Siblings), some(slices.Compact(members)))
+		return conflictRow(item.Key, members)
+	}, func(doc client.Document) (rows string) {
+		for _, conflict := range doc.Conflicts {
+			var members []string
+			for _, v := range conflict.Values {
+				members = append(members, v.Member)
+			}
+			rows += conflictRow(doc.Key+" "+preview([]byte(conflict.Path)), members)
+		}
+		return rows
 	})
+}
+
+// conflictRow takes the member of each value.
+func conflictRow(what string, members []string) string {
+	slices.Sort(members)
+	return fmt.Sprintf("%s\t%d\t%s\n", what, len(members), some(slices.Compact(members)))
 }
 
 // some lists names, or the first few of many.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"depotledger.example/depot/client"
 )
@@ -9,30 +10,47 @@ import (
 type deleteCmd struct {
 	Key     string      `arg:"" help:"The key."`
 	Context contextFlag `help:"Delete exactly what this context, from depot get, had seen."`
+	space
 	remote
 }
 
 func (*deleteCmd) Help() string {
 	return help("Deletes the key's one value, and prints it. If the key has siblings, it refuses, unless --context "+
-		"shows that you have seen them. A value saved concurrently at another depot survives.",
+		"shows that you have seen them. A value saved concurrently at another depot survives. "+
+		"If the key has no value, all this goes for its document.",
 		"depot delete wagon/7",
 		`depot delete wagon/7 --context "$context"`)
 }
 
 func (c *deleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	old := client.Item{Context: client.Context(c.Context)}
-	if c.Context == "" {
-		var err error
-		if old, err = readSingle(ctx, depot, c.Key, "deleting it"); err != nil {
+	done, seen := receipt{Key: c.Key}, client.Context(c.Context)
+	if seen == "" {
+		item, doc, err := c.read(ctx, depot, c.Key)
+		switch {
+		case err != nil:
+			return err
+		case doc != nil && len(doc.Conflicts) > 0:
+			return hasConflicts(*doc, "deleting it would discard every value")
+		case doc != nil && doc.Exists():
+			c.Docs, seen, done.Fields = true, doc.Context, doc.Doc
+		case len(item.Siblings) == 0:
+			return noValue(c.Key)
+		default:
+			seen, done.Replaced = item.Context, item.Siblings
+		}
+		if err := checkSingle(item, "deleting it"); err != nil {
 			return err
 		}
-		if len(old.Siblings) == 0 {
-			return noValue(c.Key)
-		}
 	}
-	result, err := depot.Delete(ctx, c.Key, old.Context)
+	var err error
+	if !c.Docs {
+		done.Result, err = depot.Delete(ctx, c.Key, seen)
+	}
+	if c.Docs || !c.Values && errors.Is(err, client.ErrBadContext) { // a context opens only for what it was read from
+		done.Result, err = depot.DeleteDoc(ctx, c.Key, seen)
+	}
 	if err != nil {
 		return err
 	}
-	return receipt{c.Key, result, old.Siblings}.print(t, "deleted", c.JSON)
+	return done.print(t, "deleted", c.JSON)
 }

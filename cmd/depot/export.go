@@ -15,7 +15,7 @@ type exportCmd struct {
 }
 
 func (*exportCmd) Help() string {
-	return help(`Writes one {"key", "value"} a line, in key order, with a line for each sibling. `+
+	return help(`Writes one {"key", "value"} a line, in key order, with a line for each sibling, and then a {"key", "doc"} for each document. `+
 		"Keys are read a page at a time; for a copy of one moment, use depot backup.",
 		"depot export records.jsonl",
 		"depot export --prefix wagon/7/ | jq -r .value")

@@ -53,6 +53,7 @@ var advice = []failure{
 	{client.ErrBadKey, exitUsage, "a key of 1 to 1,024 bytes of UTF-8, with no control characters"},
 	{client.ErrNotFound, exitNotFound, ""},
 	{client.ErrTooManySiblings, exitSiblings, "depot resolve KEY"},
+	{client.ErrNotACounter, exitFailed, "setting the field to a whole number first"},
 	{client.ErrSyncing, exitUnavailable, "depot status, which shows how far the copy has got"},
 	{client.ErrOverloaded, exitUnavailable, "again with a longer --retry-for"},
 	{client.ErrDamaged, exitUnavailable, "again in a moment, or another member's --url; depot status says how the repair stands"},

@@ -9,21 +9,25 @@ import (
 type getCmd struct {
 	Key string `arg:"" help:"The key."`
 	Raw bool   `help:"Write the value's exact bytes. Fails if there are siblings."`
+	space
 	remote
 }
 
 func (*getCmd) Help() string {
-	return help("Prints the key's value, or all its siblings if it was edited concurrently. Exits with 3 if it has no value.",
+	return help("Prints the key's value, or all its siblings if it was edited concurrently. "+
+		"If it has no value, prints its document and any conflicts in that. Exits with 3 if it has neither.",
 		"depot get wagon/7",
 		"depot get wagon/7 --json | jq -r .context",
 		"depot get wagon/7/photo --raw > photo.jpg")
 }
 
 func (c *getCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	item, err := depot.Get(ctx, c.Key)
+	item, doc, err := c.read(ctx, depot, c.Key)
 	switch {
 	case err != nil:
 		return err
+	case doc != nil:
+		return c.printDocument(t, *doc)
 	case c.JSON:
 		err = t.json(item)
 	case len(item.Siblings) > 1 && c.Raw:
@@ -36,6 +40,24 @@ func (c *getCmd) Run(ctx context.Context, t *terminal, depot *client.Client) err
 		t.printf("%s\n", printable(item.Siblings[0].Value))
 	}
 	if err == nil && len(item.Siblings) == 0 {
+		return noValue(c.Key)
+	}
+	return err
+}
+
+func (c *getCmd) printDocument(t *terminal, doc client.Document) (err error) {
+	switch {
+	case c.JSON:
+		err = t.json(doc)
+	case !doc.Exists():
+	case c.Raw && (len(doc.Conflicts) > 0 || doc.Partial):
+		return hasConflicts(doc, "--raw would leave that out")
+	case c.Raw:
+		_, err = t.out.Write(doc.Doc)
+	default:
+		showDocument(t.out, doc)
+	}
+	if err == nil && !doc.Exists() {
 		return noValue(c.Key)
 	}
 	return err

@@ -21,8 +21,8 @@ type importCmd struct {
 }
 
 func (*importCmd) Help() string {
-	return help(`Reads one {"key", "value"} a line. It replaces nothing: a value that its key already has is skipped, `+
-		"and a different one becomes a sibling. So after an interruption, however long, run it again.",
+	return help(`Reads one {"key", "value"} or {"key", "doc"} a line. It replaces nothing: a value that its key already has is skipped, `+
+		"and a different one becomes a sibling, or a conflict. So after an interruption, however long, run it again.",
 		"depot import records.jsonl",
 		"zstdcat records.jsonl.zst | depot import --parallel 8")
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 
@@ -31,7 +32,9 @@ func (c *putCmd) Run(ctx context.Context, t *terminal, depot *client.Client) err
 	}
 	old := client.Item{Context: client.Context(c.Context)}
 	if c.Context == "" && !c.Add {
-		if old, err = readSingle(ctx, depot, c.Key, "saving over it"); err != nil {
+		if old, err = depot.Get(ctx, c.Key); err != nil {
+			return err
+		} else if err := checkSingle(old, "saving over it"); err != nil {
 			return err
 		}
 	}
@@ -39,7 +42,7 @@ func (c *putCmd) Run(ctx context.Context, t *terminal, depot *client.Client) err
 	if err != nil {
 		return err
 	}
-	return receipt{c.Key, result, old.Siblings}.print(t, "saved", c.JSON)
+	return receipt{Key: c.Key, Result: result, Replaced: old.Siblings}.print(t, "saved", c.JSON)
 }
 
 // A contextFlag cannot be set empty. That would pass for no flag, and so a script
@@ -70,17 +73,16 @@ func readValue(ctx context.Context, t *terminal, arg string) ([]byte, error) {
 	return value, err
 }
 
-// readSingle reads a key that is about to be overwritten, and refuses if that
+// checkSingle passes a key that is about to be overwritten, unless that
 // would settle a conflict which the user has not seen.
-func readSingle(ctx context.Context, depot *client.Client, key, doing string) (client.Item, error) {
-	item, err := depot.Get(ctx, key)
+func checkSingle(item client.Item, doing string) error {
 	switch n := len(item.Siblings); {
 	case n == 2:
-		return item, hasSiblings(item, doing+" would discard both")
+		return hasSiblings(item, doing+" would discard both")
 	case n > 2:
-		return item, hasSiblings(item, doing+" would discard them all")
+		return hasSiblings(item, doing+" would discard them all")
 	}
-	return item, err
+	return nil
 }
 
 // A receipt reports a write, with any value that the command itself chose to
@@ -89,6 +91,7 @@ type receipt struct {
 	Key string `json:"key"`
 	client.Result
 	Replaced []client.Sibling `json:"replaced,omitempty"`
+	Fields   json.RawMessage  `json:"replaced_fields,omitempty"` // of a document
 }
 
 func (r receipt) print(t *terminal, did string, asJSON bool) error {
@@ -96,6 +99,9 @@ func (r receipt) print(t *terminal, did string, asJSON bool) error {
 		return t.json(r)
 	}
 	t.printf("%s %s\n", did, r.Key)
+	if r.Fields != nil {
+		t.printf("it had: %s\n", printable(r.Fields))
+	}
 	for _, s := range r.Replaced {
 		t.printf("it was (from %s at %s): %s\n", s.Member, timestamp(s.Time), printable(s.Value))
 	}

@@ -17,21 +17,25 @@ type resolveCmd struct {
 	Keep    string         `xor:"choice" placeholder:"DOT" help:"Keep the sibling with this dot."`
 	Value   *string        `xor:"choice" help:"Save this merged value. With -, standard input."`
 	Context client.Context `help:"The context that was printed with the siblings. Needed with --keep and --value."`
+	space
 	remote
 }
 
 func (*resolveCmd) Help() string {
 	return help("Shows the key's siblings, and asks which to keep or for a merged value. Only the siblings that were "+
-		"shown are replaced: one that arrives meanwhile stays.",
+		"shown are replaced: one that arrives meanwhile stays. For a document it asks about each conflicting field; "+
+		"a script settles those with depot patch --context.",
 		"depot resolve wagon/7",
 		`depot resolve wagon/7 --context "$context" --keep "$dot"`,
 		`depot resolve wagon/7 --context "$context" --value - < merged.json`)
 }
 
 func (c *resolveCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	item, err := depot.Get(ctx, c.Key)
+	item, doc, err := c.read(ctx, depot, c.Key)
 	if err != nil {
 		return err
+	} else if doc != nil {
+		return c.resolveDocument(ctx, t, depot, *doc)
 	}
 	var value []byte
 	seen := c.Context
@@ -95,20 +99,25 @@ func ask(ctx context.Context, t *terminal, item client.Item) ([]byte, error) {
 	}
 	in := t.input(ctx)
 	defer in.Close()
-	lines := bufio.NewReader(in)
+	if value, chosen := choose(t, bufio.NewReader(in), "Keep which", item.Values()); chosen {
+		return value, nil
+	}
+	return nil, cmp.Or(ctx.Err(), unresolved(item))
+}
+
+// choose asks for one of some values that have been shown, or for a new one.
+func choose(t *terminal, lines *bufio.Reader, question string, values [][]byte) (value []byte, chosen bool) {
 	prompt := func(question string) string {
 		fmt.Fprint(t.err, question)
 		line, _ := lines.ReadString('\n') // No answer changes nothing.
 		return strings.TrimSpace(line)
 	}
-	answer := prompt(fmt.Sprintf("\nKeep which (1-%d), or m to type a merged value? ", len(item.Siblings)))
-	if n, err := strconv.Atoi(answer); err == nil && n >= 1 && n <= len(item.Siblings) {
-		return item.Siblings[n-1].Value, nil
+	answer := prompt(fmt.Sprintf("\n%s (1-%d), or m to type a merged value? ", question, len(values)))
+	if n, err := strconv.Atoi(answer); err == nil && n >= 1 && n <= len(values) {
+		return values[n-1], true
 	}
 	if answer == "m" {
-		if merged := prompt("Merged value: "); merged != "" {
-			return []byte(merged), nil
-		}
+		value = []byte(prompt("Merged value: "))
 	}
-	return nil, cmp.Or(ctx.Err(), unresolved(item))
+	return value, len(value) > 0
 }

@@ -18,13 +18,14 @@ type commands struct {
 	Cluster clusterCmd `cmd:"" group:"Running" help:"Found a cluster, or rotate its keys."`
 	Serve   serveCmd   `cmd:"" group:"Running" help:"Run one member."`
 
-	Get       getCmd       `cmd:"" group:"Records" help:"Show a key's values."`
+	Get       getCmd       `cmd:"" group:"Records" help:"Show a key's values, or its document."`
 	Put       putCmd       `cmd:"" group:"Records" help:"Save a value."`
-	Delete    deleteCmd    `cmd:"" group:"Records" help:"Delete a key's value."`
-	Scan      scanCmd      `cmd:"" group:"Records" help:"List keys and their values."`
+	Patch     patchCmd     `cmd:"" group:"Records" help:"Change some fields of a document."`
+	Delete    deleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`
+	Scan      scanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
 	Watch     watchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
-	Conflicts conflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings."`
-	Resolve   resolveCmd   `cmd:"" group:"Records" help:"Replace a key's siblings with one value."`
+	Conflicts conflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
+	Resolve   resolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`
 	Import    importCmd    `cmd:"" group:"Records" help:"Load records from JSON lines."`
 	Export    exportCmd    `cmd:"" group:"Records" help:"Write records as JSON lines."`
 

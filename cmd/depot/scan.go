@@ -15,13 +15,14 @@ type listing struct {
 	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
 	After  string `placeholder:"KEY" help:"Start after this key."`
 	Limit  uint   `placeholder:"N" help:"Stop after this many keys."`
+	space
 	remote
 }
 
 type scanCmd struct{ listing }
 
 func (*scanCmd) Help() string {
-	return help("Lists keys in byte order, with a row for each sibling. The table shortens values, and --json does not.",
+	return help("Lists keys in byte order, with a row for each sibling and each document. The table shortens values, and --json does not.",
 		"depot scan wagon/7/ --limit 20",
 		"depot scan wagon/ --json | jq -r .key")
 }
@@ -32,10 +33,12 @@ func (c *scanCmd) Run(ctx context.Context, t *terminal, depot *client.Client) er
 			rows += fmt.Sprintf("%s\t%s\t%s\t%s\n", item.Key, s.Member, timestamp(s.Time), preview(s.Value))
 		}
 		return rows
-	})
+	}, func(doc client.Document) string { return fmt.Sprintf("%s\t\t\t%s\n", doc.Key, previewDocument(doc)) })
 }
 
-func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q client.Query, none, header string, rows func(client.Item) string) error {
+func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q client.Query, none, header string,
+	valueRows func(client.Item) string, documentRows func(client.Document) string,
+) error {
 	q.Prefix, q.After, q.PageSize = l.Prefix, l.After, int(min(l.Limit, listPage))
 	if l.Limit == 0 {
 		q.PageSize = listPage
@@ -43,7 +46,13 @@ func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q
 	table := t.table()
 	defer table.Flush()
 	var listed uint
-	for item, err := range depot.Scan(ctx, q) {
+	rows := func(found any) string {
+		if doc, ok := found.(client.Document); ok {
+			return documentRows(doc)
+		}
+		return valueRows(found.(client.Item))
+	}
+	for item, err := range l.scan(ctx, depot, q) {
 		switch {
 		case err != nil:
 		case l.JSON:

@@ -17,7 +17,7 @@ type verifyCmd struct {
 }
 
 func (*verifyCmd) Help() string {
-	return help("Compares every key, dot and value of two replicas by their hashes, and names the keys that differ. "+
+	return help("Compares every key, dot, value and document of two replicas by their hashes, and names the keys that differ. "+
 		"Exits with 9 if the two are still exchanging edits, and with 8 if they have had the same edits and "+
 		"differ all the same, which means damage.",
 		"depot verify https://d002.example:7400",
@@ -67,6 +67,10 @@ func printComparison(t *terminal, result compare.Result) error {
 	table := t.table()
 	fmt.Fprintf(table, "KEY\tDOTS AT %s\tDOTS AT %s\n", result.Here, result.There)
 	for _, d := range result.Differences {
+		if d.Document {
+			fmt.Fprintf(table, "%s\t(a document)\t\n", d.Key)
+			continue
+		}
 		fmt.Fprintf(table, "%s\t[%s]\t[%s]\n", d.Key, some(d.Here), some(d.There))
 	}
 	return table.Flush()

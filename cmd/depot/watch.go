@@ -10,11 +10,12 @@ import (
 type watchCmd struct {
 	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
 	Limit  uint   `placeholder:"N" help:"Stop after this many changes."`
+	space
 	remote
 }
 
 func (*watchCmd) Help() string {
-	return help("Prints keys as they change at this member, until Ctrl-C. If the connection drops, it resumes where it was.",
+	return help("Prints values and documents as they change at this member, until Ctrl-C. If the connection drops, it resumes where it was.",
 		"depot watch wagon/7/",
 		`depot watch --json | jq 'select(.siblings | length > 1)'`)
 }
@@ -25,7 +26,7 @@ func (c *watchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 		return err
 	}
 	var changes uint
-	for event, err := range depot.Watch(ctx, c.Prefix) {
+	for event, err := range c.watch(ctx, depot, c.Prefix) {
 		if ctx.Err() != nil {
 			break
 		}
@@ -46,7 +47,14 @@ func (c *watchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 
 func (c *watchCmd) print(t *terminal, event client.Event) error {
 	item, now := event.Item, time.Now().Format(time.TimeOnly)
-	switch {
+	switch doc := event.Document; {
+	case c.JSON && doc.Key != "":
+		return t.json(struct {
+			Event client.EventKind `json:"event"`
+			client.Document
+		}{event.Kind, doc})
+	case doc.Key != "":
+		t.printf("%s  %s  %s\n", now, doc.Key, previewDocument(doc))
 	case c.JSON && event.Kind == client.Change:
 		return t.json(struct {
 			Event client.EventKind `json:"event"`

@@ -1,5 +1,5 @@
 // Package bulk moves records between a replica and a stream of JSON lines, one
-// {"key", "value"} for each sibling, in bounded memory.
+// {"key", "value"} for each sibling and {"key", "doc"} for each document, in bounded memory.
 //
 // An import replaces nothing and keeps no state of its own: it writes only the
 // values that the replica lacks, so running it again finishes the job.
@@ -19,7 +19,7 @@ const (
 	bufferBytes = 256 << 10
 )
 
-// Export writes every value under prefix to w, and returns how many there were.
+// Export writes every value under prefix to w, then every document, and returns how many lines that took.
 func Export(ctx context.Context, depot *client.Client, prefix string, w io.Writer) (values int64, err error) {
 	type line struct {
 		Key string `json:"key"`
@@ -37,6 +37,14 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 				return values, err
 			}
 			values++
+		}
+	}
+	for doc, err := range depot.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: exportPage}) {
+		if err == nil {
+			err = exportDocument(encoder, doc, &values)
+		}
+		if err != nil {
+			return values, err
 		}
 	}
 	return values, buffered.Flush()

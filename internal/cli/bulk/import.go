@@ -65,11 +65,26 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	return im.tally, err
 }
 
-// importChunk copes with a batch that an interrupted run left in flight. If
+func (im *importer) importChunk(ctx context.Context, chunk []line) error {
+	var values, documents []line
+	for _, l := range chunk {
+		if l.fields == nil {
+			values = append(values, l)
+		} else {
+			documents = append(documents, l)
+		}
+	}
+	return errors.Join(im.importValues(ctx, values), im.importDocuments(ctx, documents))
+}
+
+// importValues copes with a batch that an interrupted run left in flight. If
 // that lands before the lookup, its values are skipped. If it lands after, this
 // run sends the same batch under the same idempotency key. If it lands during
 // the lookup, some values are found and some not, and a second lookup finds all.
-func (im *importer) importChunk(ctx context.Context, chunk []line) (err error) {
+func (im *importer) importValues(ctx context.Context, chunk []line) (err error) {
+	if len(chunk) == 0 {
+		return nil
+	}
 	p := plan{lacking: chunk}
 	if !im.wasEmpty {
 		p, err = im.plan(ctx, chunk)
@@ -124,7 +139,7 @@ func (im *importer) add(t Tally) {
 func puts(batch []line) []client.Op {
 	ops := make([]client.Op, len(batch))
 	for i, l := range batch {
-		ops[i] = client.Op{Key: l.key, Value: l.value}
+		ops[i] = client.Op{Key: l.key, Value: l.value, Doc: l.fields != nil}
 	}
 	return ops
 }

@@ -27,11 +27,12 @@ const (
 	lineOverhead = 64
 )
 
-// A line is one value to import.
+// A line is one value to import, or some fields of a document.
 type line struct {
 	number int64
 	key    string
 	value  []byte
+	fields facts // if it is a document's
 }
 
 func (l line) bytes() int { return len(l.key) + len(l.value) + lineOverhead }
@@ -49,7 +50,7 @@ func readChunks(r io.Reader, emit func([]line) bool) (err error) {
 			continue
 		}
 		l := line{number: number}
-		if l.key, l.value, err = parseLine(scanner.Bytes()); err != nil {
+		if err = l.parse(scanner.Bytes()); err != nil {
 			break
 		}
 		full := len(chunk) >= client.MaxBatchOps || held >= chunkBytes
@@ -76,36 +77,41 @@ func readChunks(r io.Reader, emit func([]line) bool) (err error) {
 	return nil
 }
 
-// parseLine takes a string "value" as its text, and any other JSON as it is spelled.
-func parseLine(text []byte) (key string, value []byte, err error) {
+// parse takes a string "value" as its text, and any other JSON as it is spelled.
+func (l *line) parse(text []byte) (err error) {
 	var fields struct {
 		Key    string          `json:"key"`
 		Value  json.RawMessage `json:"value"`
 		Binary *[]byte         `json:"value_base64"`
+		Doc    json.RawMessage `json:"doc"`
 	}
 	if !utf8.Valid(text) {
-		return "", nil, errors.New(`not UTF-8: put binary values in "value_base64"`)
+		return errors.New(`not UTF-8: put binary values in "value_base64"`)
 	}
 	if err := json.Unmarshal(text, &fields); err != nil {
-		return "", nil, fmt.Errorf(`not a {"key", "value"} object: %w`, err)
+		return fmt.Errorf(`not a {"key", "value"} object: %w`, err)
 	}
 	hasValue := len(fields.Value) > 0 && string(fields.Value) != "null"
 	switch {
 	case fields.Key == "" || len(fields.Key) > client.MaxKeyBytes || strings.ContainsFunc(fields.Key, unicode.IsControl):
-		return "", nil, errors.New(`"key" must be 1 to 1,024 bytes with no control characters`)
-	case hasValue == (fields.Binary != nil):
-		return "", nil, errors.New(`needs one of "value" and "value_base64"`)
+		return errors.New(`"key" must be 1 to 1,024 bytes with no control characters`)
+	case fields.Doc != nil && !hasValue && fields.Binary == nil:
+		l.value, l.fields = fields.Doc, facts{}
+		err = l.fields.addDocument(fields.Doc)
+	case hasValue == (fields.Binary != nil) || fields.Doc != nil:
+		return errors.New(`needs one of "value" and "value_base64", or else "doc"`)
 	case !hasValue:
-		value = *fields.Binary
+		l.value = *fields.Binary
 	case fields.Value[0] == '"':
 		var s string
 		err = json.Unmarshal(fields.Value, &s)
-		value = []byte(s)
+		l.value = []byte(s)
 	default:
-		value = fields.Value
+		l.value = fields.Value
 	}
-	if len(value) > client.MaxValueBytes {
-		return "", nil, fmt.Errorf("the value has %d bytes, and may have 1 MiB", len(value))
+	if len(l.value) > client.MaxValueBytes {
+		return fmt.Errorf("the value has %d bytes, and may have 1 MiB", len(l.value))
 	}
-	return fields.Key, value, err
+	l.key = fields.Key
+	return err
 }

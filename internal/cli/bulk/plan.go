@@ -49,8 +49,8 @@ type plan struct {
 }
 
 func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
-	held, err := lookUp(ctx, im.depot, chunk)
-	if err != nil {
+	held := holdings{}
+	if err := lookUp(ctx, chunk, im.depot.ScanPage, im.depot.Get, held.add); err != nil {
 		return plan{}, err
 	}
 	lacking := slices.DeleteFunc(slices.Clone(chunk), held.take)
@@ -66,21 +66,22 @@ func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
 	return plan{lacking, int64(len(contested))}, nil
 }
 
-// lookUp reads a chunk's keys. Where they lie close together, as in an export,
+// lookUp reads a chunk's keys, and perhaps others, and calls found with each in turn. Where they lie close together, as in an export,
 // one page of a scan answers for nearly all of them.
-func lookUp(ctx context.Context, depot *client.Client, chunk []line) (holdings, error) {
+func lookUp[T any](ctx context.Context, chunk []line,
+	scan func(context.Context, client.Query) (client.PageOf[T], error), get func(context.Context, string) (T, error), found func(T),
+) error {
 	wanted := map[string]bool{}
 	for _, l := range chunk {
 		wanted[l.key] = true
 	}
 	keys := slices.Sorted(maps.Keys(wanted))
-	page, err := depot.ScanPage(ctx, client.Query{After: keys[0], PageSize: len(keys)})
+	page, err := scan(ctx, client.Query{After: keys[0], PageSize: len(keys)})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	held := holdings{}
 	for _, item := range page.Items {
-		held.add(item)
+		found(item)
 	}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -90,12 +91,12 @@ func lookUp(ctx context.Context, depot *client.Client, chunk []line) (holdings, 
 			continue
 		}
 		group.Go(func() error {
-			item, err := depot.Get(ctx, key)
+			item, err := get(ctx, key)
 			mu.Lock()
 			defer mu.Unlock()
-			held.add(item)
+			found(item)
 			return err
 		})
 	}
-	return held, group.Wait()
+	return group.Wait()
 }

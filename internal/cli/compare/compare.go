@@ -7,11 +7,9 @@
 package compare
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,11 +45,12 @@ type Options struct {
 }
 
 // A Difference is a key, and the dots of its siblings at each replica. If those
-// are the same, a value differs.
+// are the same, a value differs. A document has no dots to show.
 type Difference struct {
-	Key   string   `json:"key"`
-	Here  []string `json:"here"`
-	There []string `json:"there"`
+	Key      string   `json:"key"`
+	Document bool     `json:"document,omitempty"`
+	Here     []string `json:"here"`
+	There    []string `json:"there"`
 }
 
 // A Result is a finished comparison of the members Here and There.
@@ -67,6 +66,7 @@ type Result struct {
 type comparison struct {
 	here, there *client.Client
 	opts        Options
+	space       space // being compared
 	suspects    []string
 	result      Result
 }
@@ -84,8 +84,13 @@ func Replicas(ctx context.Context, here, there *client.Client, opts Options) (Re
 		return Result{}, fmt.Errorf("%s and %s are both the member %s", here.URL(), there.URL(), a.Name)
 	}
 	c.result = Result{Here: a.Name, There: b.Name, Verdict: Equal, Differences: []Difference{}}
-	if err = c.walk(ctx, "", "", widestRange); err == nil {
-		err = c.settle(ctx)
+	for _, c.space = range []space{values, documents} {
+		if err == nil {
+			err = c.walk(ctx, "", "", widestRange)
+		}
+		if err == nil {
+			err = c.settle(ctx)
+		}
 	}
 	if errors.Is(err, errEnough) {
 		c.result.Differences, c.result.Truncated = c.result.Differences[:opts.Limit], true
@@ -141,12 +146,12 @@ func (c *comparison) recheck(ctx context.Context) (differences []Difference, pro
 	}
 	var remaining []string
 	for _, key := range c.suspects {
-		a, b, err := both(c, func(depot *client.Client) (client.Item, error) { return depot.Get(ctx, key) })
+		a, b, err := both(c, func(depot *client.Client) (record, error) { return c.space.get(ctx, depot, key) })
 		if err != nil {
 			return nil, false, err
 		}
-		if !same(a, b) {
-			remaining, differences = append(remaining, key), append(differences, Difference{key, dots(a), dots(b)})
+		if a.contents != b.contents {
+			remaining, differences = append(remaining, key), append(differences, Difference{key, c.space.documents, a.dots, b.dots})
 		}
 	}
 	c.suspects = remaining
@@ -179,18 +184,4 @@ func at(depot *client.Client, err error) error {
 		return fmt.Errorf("ask %s: %w", depot.URL(), err)
 	}
 	return nil
-}
-
-func same(a, b client.Item) bool {
-	return slices.EqualFunc(a.Siblings, b.Siblings, func(x, y client.Sibling) bool {
-		return x.Dot == y.Dot && bytes.Equal(x.Value, y.Value)
-	})
-}
-
-func dots(item client.Item) []string {
-	dots := make([]string, len(item.Siblings))
-	for i, s := range item.Siblings {
-		dots[i] = s.Dot
-	}
-	return dots
 }

@@ -47,6 +47,9 @@ func (m *model) after(key string) int {
 
 func (m *model) answer(r *http.Request) any {
 	q := r.URL.Query()
+	if q.Has("docs") {
+		return client.Digest{} // it has none
+	}
 	limit, _ := strconv.Atoi(q.Get("limit"))
 	items, last := m.items[m.after(q.Get("after")):], ""
 	if until := q.Get("until"); until != "" {

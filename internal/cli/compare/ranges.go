@@ -18,7 +18,9 @@ const (
 // until is the end of the keys.
 func (c *comparison) walk(ctx context.Context, after, until string, width int) error {
 	for {
-		a, b, err := both(c, func(depot *client.Client) (client.Digest, error) { return depot.Digest(ctx, after, until, width) })
+		a, b, err := both(c, func(depot *client.Client) (client.Digest, error) {
+			return c.space.digest(depot, ctx, after, until, width)
+		})
 		if err != nil {
 			return err
 		}
@@ -27,7 +29,7 @@ func (c *comparison) walk(ctx context.Context, after, until string, width int) e
 			end = until
 		}
 		if b.Last != a.Last && a.Last != "" { // The two stopped at different keys.
-			if b, err = c.there.Digest(ctx, after, end, width); err != nil {
+			if b, err = c.space.digest(c.there, ctx, after, end, width); err != nil {
 				return at(c.there, err)
 			}
 		}
@@ -51,15 +53,15 @@ func (c *comparison) narrow(ctx context.Context, after, until string, width int)
 	if width > narrowestRange {
 		return c.walk(ctx, after, until, width/fanOut)
 	}
-	here, there := newCursor(ctx, c.here, after, until), newCursor(ctx, c.there, after, until)
+	here, there := c.space.cursor(ctx, c.here, after, until), c.space.cursor(ctx, c.there, after, until)
 	defer here.stop()
 	defer there.stop()
 	for here.err == nil && there.err == nil && (here.ok || there.ok) {
-		key := here.item.Key
-		if !here.ok || there.ok && there.item.Key < key {
-			key = there.item.Key
+		key := here.item.key
+		if !here.ok || there.ok && there.item.key < key {
+			key = there.item.key
 		}
-		if !same(here.take(key), there.take(key)) {
+		if here.take(key).contents != there.take(key).contents {
 			if err := c.suspect(ctx, key); err != nil {
 				return err
 			}
@@ -73,30 +75,30 @@ func (c *comparison) narrow(ctx context.Context, after, until string, width int)
 
 // A cursor stands on the next item of a range, while ok.
 type cursor struct {
-	next  func() (client.Item, error, bool)
+	next  func() (record, error, bool)
 	stop  func()
 	until string
-	item  client.Item
+	item  record
 	ok    bool
 	err   error
 }
 
-func newCursor(ctx context.Context, depot *client.Client, after, until string) *cursor {
+func (s space) cursor(ctx context.Context, depot *client.Client, after, until string) *cursor {
 	c := &cursor{until: until}
-	c.next, c.stop = iter.Pull2(depot.Scan(ctx, client.Query{After: after, PageSize: narrowestRange + 1}))
+	c.next, c.stop = iter.Pull2(s.scan(ctx, depot, client.Query{After: after, PageSize: narrowestRange + 1}))
 	c.advance()
 	return c
 }
 
 func (c *cursor) advance() {
 	c.item, c.err, c.ok = c.next()
-	c.ok = c.ok && c.err == nil && (c.until == "" || c.item.Key <= c.until)
+	c.ok = c.ok && c.err == nil && (c.until == "" || c.item.key <= c.until)
 }
 
 // take returns key's item and moves on, or an item with no value if the range lacks it.
-func (c *cursor) take(key string) client.Item {
-	if !c.ok || c.item.Key != key {
-		return client.Item{}
+func (c *cursor) take(key string) record {
+	if !c.ok || c.item.key != key {
+		return record{}
 	}
 	item := c.item
 	c.advance()

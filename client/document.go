@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// A Document is a JSON object whose fields merge by themselves, as one replica holds it.
+// Documents have keys of their own, apart from those of plain values.
+type Document struct {
+	Key     string  `json:"key"`
+	Context Context `json:"context"`
+	// Doc has the fields that are not in conflict. It is null if there is no document.
+	Doc       json.RawMessage `json:"doc"`
+	Conflicts []Conflict      `json:"conflicts"`
+	// Partial says that concurrent patches have made the document too large to read at once.
+	Partial bool `json:"partial,omitempty"`
+}
+
+// Exists reports whether there is such a document.
+func (d Document) Exists() bool { return len(d.Doc) > 0 && string(d.Doc) != "null" }
+
+// A Conflict is a field that was given different values concurrently. None of them wins.
+type Conflict struct {
+	Path   string       `json:"path"` // a JSON Pointer, such as /brakes/status
+	Values []FieldValue `json:"values"`
+}
+
+// A FieldValue is one side of a conflict. The rest of it says where, by whom
+// and when the value was written, and decides nothing.
+type FieldValue struct {
+	Value  json.RawMessage `json:"value"`
+	Member string          `json:"member"`
+	Author string          `json:"author"`
+	Time   time.Time       `json:"time"`
+}
+
+var (
+	pointerEscaper   = strings.NewReplacer("~", "~0", "/", "~1")
+	pointerUnescaper = strings.NewReplacer("~0", "~", "~1", "/")
+)
+
+// Patch returns the patch that gives the field a value. Sent with the context
+// of the read that showed the conflict, it resolves that.
+func (c Conflict) Patch(value any) any {
+	for path := c.Path; path != ""; {
+		last := max(strings.LastIndexByte(path, '/'), 0)
+		value, path = map[string]any{pointerUnescaper.Replace(path[last+1:]): value}, path[:last]
+	}
+	return value
+}
+
+// Inc, as a field of a patch, adds n to an integer. Increments never conflict, and need no context.
+func Inc(n int64) any { return map[string]int64{"$inc": n} }
+
+// GetDoc reads a document. A missing one is not an error: see [Document.Exists].
+func (c *Client) GetDoc(ctx context.Context, key string) (Document, error) {
+	var doc Document
+	err := c.do(ctx, call{method: http.MethodGet, path: docPath(key), absentOK: true}, &doc)
+	return doc, err
+}
+
+// Patch applies a JSON merge patch (RFC 7396): anything that marshals as an object, such as
+// a map or a [json.RawMessage]. In each field that it names, it replaces the values that seen
+// had seen. With an empty context it may only add fields or increment them.
+func (c *Client) Patch(ctx context.Context, key string, patch any, seen Context, opts ...WriteOption) (Result, error) {
+	var result Result
+	req, err := jsonCall(http.MethodPatch, docPath(key), patch)
+	if err == nil {
+		req.contentType, req.context = "application/merge-patch+json", seen
+		err = c.do(ctx, req.with(opts), &result)
+	}
+	return result, err
+}
+
+// DeleteDoc removes the fields that seen had seen. A concurrent change survives.
+func (c *Client) DeleteDoc(ctx context.Context, key string, seen Context, opts ...WriteOption) (Result, error) {
+	var result Result
+	req := call{method: http.MethodDelete, path: docPath(key), context: seen}
+	err := c.do(ctx, req.with(opts), &result)
+	return result, err
+}
+
+// ScanDocsPage is [Client.ScanPage] for documents.
+func (c *Client) ScanDocsPage(ctx context.Context, q Query) (PageOf[Document], error) {
+	return scanPage[Document](ctx, c, "/v1/docs", q)
+}
+
+// ScanDocs is [Client.Scan] for documents.
+func (c *Client) ScanDocs(ctx context.Context, q Query) iter.Seq2[Document, error] {
+	return scan(ctx, q, c.ScanDocsPage)
+}
+
+// WatchDocs is [Client.WatchFrom] for documents, which come in [Event.Document]. An empty eventID starts now.
+func (c *Client) WatchDocs(ctx context.Context, prefix, eventID string) iter.Seq2[Event, error] {
+	return c.events(ctx, watch{prefix: prefix, lastID: eventID, docs: true})
+}
+
+// DigestDocs is [Client.Digest] for documents.
+func (c *Client) DigestDocs(ctx context.Context, after, until string, limit int) (Digest, error) {
+	return c.digest(ctx, url.Values{"after": {after}, "until": {until}, "docs": {"true"}}, limit)
+}
+
+func docPath(key string) string { return "/v1/docs/" + url.PathEscape(key) }

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"depotledger.example/depot/client"
+)
+
+// space is the flags of the commands that take both values and documents, whose keys are apart.
+type space struct {
+	Docs   bool `xor:"space" aliases:"doc" help:"Documents only."`
+	Values bool `xor:"space" help:"Plain values only."`
+}
+
+// read returns a key's values or, if it has none, its document. It returns
+// the document alone if only those are wanted, even if that is missing.
+func (s space) read(ctx context.Context, depot *client.Client, key string) (item client.Item, _ *client.Document, err error) {
+	if !s.Docs {
+		if item, err = depot.Get(ctx, key); err != nil || s.Values || len(item.Siblings) > 0 {
+			return item, nil, err
+		}
+	}
+	doc, err := depot.GetDoc(ctx, key)
+	if err != nil || !s.Docs && !doc.Exists() {
+		return item, nil, err
+	}
+	return item, &doc, nil
+}
+
+// scan yields each [client.Item] and [client.Document] that is wanted, in the order of their keys.
+func (s space) scan(ctx context.Context, depot *client.Client, q client.Query) iter.Seq2[any, error] {
+	return func(yield func(any, error) bool) {
+		nextDoc, stop := iter.Pull2(depot.ScanDocs(ctx, q))
+		defer stop()
+		var doc client.Document
+		var docErr error
+		more := !s.Values
+		if more {
+			doc, docErr, more = nextDoc()
+		}
+		docsBefore := func(key string) bool {
+			for ; more && (key == "" || doc.Key < key); doc, docErr, more = nextDoc() {
+				if !yield(doc, docErr) {
+					return false
+				}
+			}
+			return true
+		}
+		if !s.Docs {
+			for item, err := range depot.Scan(ctx, q) {
+				if err == nil && !docsBefore(item.Key) || !yield(item, err) {
+					return
+				}
+			}
+		}
+		docsBefore("")
+	}
+}
+
+// watch yields the changes that are wanted, after one Ready for them all.
+func (s space) watch(ctx context.Context, depot *client.Client, prefix string) iter.Seq2[client.Event, error] {
+	type report struct {
+		client.Event
+		err error
+	}
+	return func(yield func(client.Event, error) bool) {
+		var watchers sync.WaitGroup
+		defer watchers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		reports, unready := make(chan report), 0
+		follow := func(wanted bool, events iter.Seq2[client.Event, error]) {
+			if !wanted {
+				return
+			}
+			unready++
+			watchers.Go(func() {
+				for event, err := range events {
+					select {
+					case reports <- report{event, err}:
+					case <-ctx.Done():
+					}
+				}
+			})
+		}
+		follow(!s.Docs, depot.Watch(ctx, prefix))
+		follow(!s.Values, depot.WatchDocs(ctx, prefix, ""))
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case r := <-reports:
+				if r.Kind == client.Ready {
+					unready--
+				}
+				if (r.Kind != client.Ready || unready == 0) && !yield(r.Event, r.err) {
+					return
+				}
+			}
+		}
+	}
+}

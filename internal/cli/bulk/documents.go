@@ -1,0 +1,169 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/client"
+)
+
+// exportDocument writes a line for a document's fields, and one for each value of each conflict.
+func exportDocument(encoder *json.Encoder, doc client.Document, lines *int64) error {
+	if doc.Partial {
+		return fmt.Errorf("the document %s is too large to read whole: remove some of its fields, or take a backup", doc.Key)
+	}
+	patches := []any{doc.Doc}
+	for _, c := range doc.Conflicts {
+		for _, v := range c.Values {
+			patches = append(patches, c.Patch(v.Value))
+		}
+	}
+	for _, patch := range patches {
+		err := encoder.Encode(struct {
+			Key string `json:"key"`
+			Doc any    `json:"doc"`
+		}{doc.Key, patch})
+		if err != nil {
+			return err
+		}
+		*lines++
+	}
+	return nil
+}
+
+// facts are the values that a document's fields have, by a fingerprint of the
+// field's path. That a field is an object is one of them.
+type facts map[fingerprint][]fingerprint
+
+func (f facts) addDocument(doc json.RawMessage) error {
+	if !bytes.HasPrefix(doc, []byte("{")) {
+		return errors.New(`"doc" must be an object`)
+	}
+	return f.add("", doc)
+}
+
+func (f facts) add(path string, value json.RawMessage) error {
+	var members map[string]json.RawMessage
+	var text bytes.Buffer
+	if string(value) == "null" {
+		return nil
+	} else if json.Unmarshal(value, &members) != nil {
+		_ = json.Compact(&text, value) // it has been parsed
+	}
+	field := sha256.Sum256([]byte(path))
+	f[field] = append(f[field], sha256.Sum256(text.Bytes()))
+	for name, member := range members {
+		if strings.HasPrefix(name, "$") { // an increment would count again each time that the file is imported
+			return fmt.Errorf("the name %q begins with $", name)
+		} else if err := f.add(fmt.Sprintf("%s%q", path, name), member); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// has reports whether f has each of other's values.
+func (f facts) has(other facts) bool {
+	for field, values := range other {
+		for _, v := range values {
+			if !slices.Contains(f[field], v) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// contradicts reports whether other would give one of f's fields another value.
+func (f facts) contradicts(other facts) bool {
+	for field, values := range other {
+		if f[field] != nil && !f.has(facts{field: values}) {
+			return true
+		}
+	}
+	return false
+}
+
+// importDocuments writes each line of which the replica lacks a value. Equal values
+// are no conflict, so it does no harm if an interrupted run writes a line as well.
+func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
+	if len(chunk) == 0 {
+		return nil
+	}
+	held := map[string]facts{}
+	err := lookUp(ctx, chunk, im.depot.ScanDocsPage, im.depot.GetDoc, func(doc client.Document) {
+		if doc.Exists() {
+			held[doc.Key] = factsOf(doc)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	given, lines := map[string]facts{}, map[string]int{}
+	for _, l := range chunk {
+		if lines[l.key]++; given[l.key] == nil {
+			given[l.key] = facts{}
+		}
+		for field, values := range l.fields {
+			given[l.key][field] = append(given[l.key][field], values...)
+		}
+	}
+	lacking := slices.DeleteFunc(slices.Clone(chunk), func(l line) bool {
+		return held[l.key].has(l.fields) || im.opts.SkipExisting && !given[l.key].has(held[l.key])
+	})
+	im.add(Tally{Skipped: int64(len(chunk) - len(lacking))})
+
+	// A patch without a context may not name a field that exists. That of an
+	// empty patch has seen nothing else, so a patch with it replaces nothing.
+	var empty []line
+	for _, l := range lacking {
+		if lines[l.key] > 1 || lines[l.key] == 1 && held[l.key] != nil {
+			empty, lines[l.key] = append(empty, line{key: l.key, value: []byte("{}"), fields: facts{}}), 0
+			if held[l.key].contradicts(given[l.key]) && !given[l.key].has(held[l.key]) {
+				im.add(Tally{Conflicts: 1})
+			}
+		}
+	}
+	contexts := map[string]client.Context{}
+	for _, batch := range batches(empty) {
+		results, err := im.depot.Batch(ctx, puts(batch))
+		if err != nil {
+			return err
+		}
+		for i, l := range batch {
+			contexts[l.key] = results[i].Context
+		}
+	}
+	for _, batch := range batches(lacking) {
+		ops := puts(batch)
+		for i := range ops {
+			ops[i].Context = contexts[ops[i].Key]
+		}
+		if _, err := im.depot.Batch(ctx, ops); err != nil {
+			return err
+		}
+		im.add(Tally{Imported: int64(len(batch))})
+	}
+	return nil
+}
+
+func factsOf(doc client.Document) facts {
+	f := facts{}
+	_ = f.add("", doc.Doc) // a replica shows no name that begins with $
+	for _, c := range doc.Conflicts {
+		for _, v := range c.Values {
+			var patch bytes.Buffer
+			encoder := json.NewEncoder(&patch)
+			encoder.SetEscapeHTML(false)
+			_ = encoder.Encode(c.Patch(v.Value)) // it has been parsed
+			_ = f.add("", patch.Bytes())
+		}
+	}
+	return f
+}
