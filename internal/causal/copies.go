@@ -52,6 +52,11 @@ func ReadCopies(r *codec.Reader) Copies {
 	return codec.ReadList(r, 8+dotBytes, func(r *codec.Reader) Stretch { return Stretch{Origin(r.Fixed()), ReadDot(r)} })
 }
 
+// Fit reports whether every copy that clock covers has a dot for its original.
+func (c Copies) Fit(clock Clock) bool {
+	return !slices.ContainsFunc(c, func(s Stretch) bool { return s.Of.Counter+clock[s.Origin]-1 > counterMax })
+}
+
 // A Cover is the edits that a replica has had, as themselves or as copies (R12).
 type Cover struct {
 	Clock  Clock
@@ -77,4 +82,13 @@ func (c Cover) Carrier(d Dot) (_ Dot, covered bool) {
 		}
 	}
 	return d, false
+}
+
+// Admits reports whether b, which must be its origin's next batch, keeps to that origin's stretch.
+// The origin's dots would otherwise stand for edits that they do not carry, or for no dot at all.
+func (c Copies) Admits(b Batch) bool {
+	if b.First.Counter == 1 {
+		return b.Of.Origin != b.First.Origin
+	}
+	return c.Original(b.First) == b.Original(0)
 }

@@ -213,7 +213,7 @@ func (b *Batch) Parse(data []byte) error {
 	for range n {
 		b.AddEdit().read(r)
 	}
-	if n == 0 || !b.Original(n-1).valid() { // no record could hold that dot
+	if n == 0 || !b.Last().valid() || !b.Original(n-1).valid() { // no record could hold that dot
 		r.Fail()
 	}
 	return r.Done()

@@ -2,12 +2,15 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 )
 
 // ErrStaging says that edits are not being delivered, because a state delta is
@@ -115,7 +118,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 		d.group.detach()
 	}
 	d.commit()
-	return d.Tally, d.err
+	return d.Tally, cmp.Or(d.err, d.refused)
 }
 
 // Waits returns what the parked edits are waiting for, apart from each other.
@@ -127,14 +130,19 @@ func (r *Replica) Waits() (waits []Wait) {
 // A delivery cuts one call's batches into groups. After an error it does nothing.
 type delivery struct {
 	Tally
-	r     *Replica
-	ctx   context.Context
-	group *group
-	room  int
-	err   error
+	r       *Replica
+	ctx     context.Context
+	group   *group
+	room    int
+	err     error
+	refused error // a batch that was dropped, which stops no other
 }
 
 func (d *delivery) deliver(a arrival) bool {
+	if !d.r.history.Copies.Admits(a.Batch) {
+		d.refused = fmt.Errorf("%s does not keep to its origin's stretch of copies: %w", a.First, codec.ErrMalformed)
+		return true // so that it leaves the parking
+	}
 	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
 		d.commit()
 	}

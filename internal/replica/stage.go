@@ -96,6 +96,9 @@ func (r *Replica) BeginStage(ctx context.Context, sender causal.MemberID, full b
 
 // Accept takes the sender's offer. From here on the stage outlives a restart.
 func (s *Stage) Accept(ctx context.Context, offer Offer) error {
+	if !offer.Copies.Fit(offer.Clock) {
+		return codec.ErrMalformed
+	}
 	if room := s.r.volume.Room(); offer.Bytes >= room {
 		return fmt.Errorf("%w: it needs %d bytes, and %d are free", ErrNoRoom, offer.Bytes, room)
 	}
