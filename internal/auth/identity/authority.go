@@ -52,7 +52,7 @@ func Found(dir string, members []roster.Member) error {
 	if err := roster.CheckAddresses(members); err != nil {
 		return err
 	}
-	c := cluster{Format: clusterFormat, Secret: make([]byte, secretBytes), Members: members}
+	c := cluster{Secret: make([]byte, secretBytes), Members: members}
 	rand.Read(c.Secret)
 	// The random name lets a trust store hold several clusters' authorities.
 	a, err := newAuthority("Depot Ledger cluster "+rand.Text()[:8], c)

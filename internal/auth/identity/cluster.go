@@ -2,11 +2,9 @@ package identity
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -15,6 +13,8 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 const (
@@ -24,29 +24,22 @@ const (
 
 // A cluster is what all members have in common: the contents of cluster.json.
 type cluster struct {
-	Format    int                 `json:"format"`
 	Secret    []byte              `json:"secret"`
 	TokenKeys []ed25519.PublicKey `json:"token_keys"` // two during a rotation
 	Members   []roster.Member     `json:"members"`
 }
 
 func (c cluster) encode() ([]byte, error) {
-	text, err := json.Marshal(c)
+	text, err := disk.Encode(clusterFormat, c)
 	return append(text, '\n'), err
 }
 
 func readCluster(dir string) (cluster, error) {
 	path := filepath.Join(dir, clusterFile)
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return cluster{}, err
-	}
 	var c cluster
-	switch err := json.Unmarshal(text, &c); {
+	switch err := disk.LoadUpTo(vfs.Default, path, clusterFormat, &c); {
 	case err != nil:
-		return cluster{}, fmt.Errorf("%s: %w", path, err)
-	case c.Format != clusterFormat:
-		return cluster{}, fmt.Errorf("%s has format %d, and this version reads format %d", path, c.Format, clusterFormat)
+		return cluster{}, err
 	case len(c.Secret) != secretBytes || len(c.TokenKeys) == 0 || slices.ContainsFunc(c.TokenKeys, wrongSize):
 		return cluster{}, fmt.Errorf("%s: the cluster's keys are damaged", path)
 	}

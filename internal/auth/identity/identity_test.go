@@ -262,3 +262,21 @@ func BenchmarkFoundAThousand(b *testing.B) {
 		}
 	}
 }
+
+func TestAChangedClusterFileIsNeverLoaded(t *testing.T) {
+	dir := t.TempDir()
+	if err := identity.Found(dir, []roster.Member{{ID: 1, Name: "york", Address: "york:7401"}}); err != nil {
+		t.Fatal(err)
+	}
+	dir = filepath.Join(dir, "york", identity.MemberDir)
+	path := filepath.Join(dir, "cluster.json")
+	whole, _ := os.ReadFile(path)
+	for offset := range len(whole) - 1 { // all but the newline
+		whole[offset] ^= 1
+		err := os.WriteFile(path, whole, 0o600)
+		if _, loadErr := identity.Load(dir); err != nil || loadErr == nil {
+			t.Fatalf("it loaded with byte %d changed: %v", offset, err)
+		}
+		whole[offset] ^= 1
+	}
+}
