@@ -93,13 +93,38 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	defer heaplimit.Start(int64(c.Memory))()
 	opts := c.nodeOptions()
 	opts.Identity, opts.Logger = id, log
-	n, err := node.Start(opts)
+	n, err := startNode(ctx, opts)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}
 	n.AwaitGreeting()
 	err = c.serveClients(ctx, n, id, log)
 	return errors.Join(err, n.Close())
+}
+
+// startNode gives up when ctx ends, since a start can wait on a hung disk. To exit then is as safe as any crash.
+func startNode(ctx context.Context, opts node.Options) (*node.Node, error) {
+	type started struct {
+		*node.Node
+		err error
+	}
+	done := make(chan started)
+	go func() {
+		n, err := node.Start(opts)
+		select {
+		case done <- started{n, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = n.Close() // nobody is left to tell
+			}
+		}
+	}()
+	select {
+	case s := <-done:
+		return s.Node, s.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 func (c *serveCmd) serveClients(ctx context.Context, n *node.Node, id *identity.Identity, log *slog.Logger) error {

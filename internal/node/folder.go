@@ -61,10 +61,20 @@ func (n *Node) inspectFolder() (err error) {
 		return err
 	}
 	n.standing.Change(func(s *standing.Standing) { s.Begin(n.opts.WallClock()) })
-	if err := n.standing.Save(); err != nil {
+	if err := n.saveStandingAtStart(); err != nil {
 		return err
 	}
 	n.renewMarker()
+	return nil
+}
+
+// saveStandingAtStart lets a folder that holds a replica start on a full disk. The next
+// start would find again all that this one has found, and each round tries again to save it.
+func (n *Node) saveStandingAtStart() error {
+	if err := n.standing.Save(); !disk.NoSpace(err) || !n.standing.Get().Used {
+		return err
+	}
+	n.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
 	return nil
 }
 

@@ -46,7 +46,7 @@ func (n *Node) open(acceptStale bool) error {
 	if !n.standing.Get().Used {
 		n.standing.Change(func(s *standing.Standing) { s.Used = true })
 	}
-	if err := n.standing.Save(); err != nil {
+	if err := n.saveStandingAtStart(); err != nil {
 		return errors.Join(err, r.Close())
 	}
 	ln, err := n.listen(r.Roster())

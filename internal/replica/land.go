@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -134,7 +136,7 @@ func (r *Replica) takeLanded(offer Offer) error {
 	r.joinClock(offer.Clock)
 	r.mu.Unlock()
 	r.publishWatermark(offer.Watermark)
-	return r.markHole()
+	return r.markHole(r.ctx)
 }
 
 // settlePending carries out the pending removals whose dots came by a transfer.
@@ -153,10 +155,10 @@ func (r *Replica) settlePending() {
 }
 
 // markHole gives a landing a position of its own, for sessions and watches.
-func (r *Replica) markHole() error {
+func (r *Replica) markHole(ctx context.Context) error {
 	position := r.log.Append(wal.Entry{})
 	r.newGroup().apply(position)
-	return r.log.Sync(r.ctx, position)
+	return r.log.Sync(ctx, position)
 }
 
 // discardLandedStage finishes a landing that a crash or an error cut short. It also
@@ -167,8 +169,10 @@ func (r *Replica) discardLandedStage() error {
 		return nil
 	}
 	if s.Abandoned || r.clock.CoversAll(s.Offer.Clock) {
-		if err := r.markHole(); err != nil {
-			return err
+		ctx, cancel := r.volume.UnlessFull(r.ctx)
+		defer cancel()
+		if err := r.markHole(ctx); err != nil {
+			return fmt.Errorf("finish a state delta: %w", cmp.Or(context.Cause(ctx), err))
 		}
 		return s.Discard()
 	}

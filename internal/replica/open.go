@@ -41,6 +41,9 @@ func Open(opts Options) (*Replica, error) {
 	r.jumps = jumpWatch{began: time.Now(), offset: r.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
+	if r.volume.Spent() {
+		r.volume.DropBallast()
+	}
 	if err := r.recover(); err != nil {
 		if failure := r.Failure(); failure != nil {
 			err = failure
@@ -86,13 +89,35 @@ func (r *Replica) recover() error {
 	if _, err := r.CurrentRoster(r.ctx); err != nil { // before the flush, which then holds its copy
 		return err
 	}
-	if err := r.store.BeginRun(r.ctx, r.run, r.log.Head()); err != nil {
+	if err := r.beginRun(); err != nil {
 		return err
 	}
 	if err := r.discardLandedStage(); err != nil {
 		return err
 	}
 	return r.dequeueUnlanded()
+}
+
+// beginRun records the run in the store, which sessions rely on. On a full disk it
+// does not wait for that, and they go on naming the run before.
+func (r *Replica) beginRun() error {
+	head := r.log.Head()
+	previous, err := r.store.BeginRun(r.run, head)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := r.volume.UnlessFull(r.ctx)
+	defer cancel()
+	if err := r.store.Flush(ctx); err == nil || previous == 0 || !disk.NoSpace(context.Cause(ctx)) {
+		return err
+	}
+	r.earlierRun.Store(&Session{previous, head, r.opts.Began})
+	r.users.Go(func() {
+		if r.store.Flush(r.ctx) == nil {
+			r.earlierRun.Store(nil)
+		}
+	})
+	return nil
 }
 
 func (r *Replica) openStore() (progress store.Progress, err error) {

@@ -15,7 +15,14 @@ type Session struct {
 }
 
 // session returns a moment no earlier than anything shown so far.
-func (r *Replica) session() Session { return Session{r.run, r.log.Synced(), r.opts.Began} }
+func (r *Replica) session() Session { return r.sessionAt(r.log.Synced()) }
+
+func (r *Replica) sessionAt(position uint64) Session {
+	if end := r.earlierRun.Load(); end != nil {
+		return Session{end.Origin, min(position, end.Position), end.Began}
+	}
+	return Session{r.run, position, r.opts.Began}
+}
 
 // Holds reports whether this disk has been through the moment s. A crash loses
 // no such moment, since only synced positions are given out.

@@ -170,7 +170,7 @@ func (p *Repair) Land(ctx context.Context) error {
 		return nil
 	}
 	r.landings.Add(2) // records have changed by no edit
-	return r.markHole()
+	return r.markHole(r.ctx)
 }
 
 // takeTurn fails if the repair has been overtaken. A stage removes only the versions that it has found here.

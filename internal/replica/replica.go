@@ -89,7 +89,8 @@ type Replica struct {
 	uncheckedBytes int
 	lastWrite      uint64 // the log position of the last local write
 
-	applied     atomic.Uint64 // the log position that the store has reached
+	earlierRun  atomic.Pointer[Session] // the end of the run before, until the store durably knows of this one
+	applied     atomic.Uint64           // the log position that the store has reached
 	progressed  signal.Broadcast
 	landings    atomic.Uint64 // odd while a transfer lands
 	touched     [touchedSlots]atomic.Uint64

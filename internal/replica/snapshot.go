@@ -70,7 +70,7 @@ func (r *Replica) TakeSnapshot(ctx context.Context, name string) (dir string, er
 	if r.volume.Full() {
 		return "", ErrDiskFull
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := r.volume.UnlessFull(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 	dir = r.path(SnapshotsDir, name)
@@ -79,7 +79,7 @@ func (r *Replica) TakeSnapshot(ctx context.Context, name string) (dir string, er
 	if err = disk.MakeDir(files, r.path(SnapshotsDir)); err == nil {
 		err = r.store.Checkpoint(ctx, files, dir)
 	}
-	if disk.NoSpace(err) {
+	if disk.NoSpace(err) || err != nil && disk.NoSpace(context.Cause(ctx)) {
 		err = ErrDiskFull
 	} else if errors.Is(err, disk.ErrDamaged) {
 		err = errors.Join(ErrDamaged, err)
@@ -102,10 +102,15 @@ func (r *Replica) DropSnapshot(name string) error {
 	return disk.RemoveGently(r.ctx, r.volume, r.path(SnapshotsDir, name))
 }
 
-// OpenSnapshot opens a snapshot for reading. It must be closed.
+// OpenSnapshot opens a snapshot for reading. It must be closed. One that a full disk had no room to
+// take is the store as it was last flushed. That lacks only edits that are still in the log.
 func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
+	dir := r.path(SnapshotsDir, name)
+	if !disk.Exists(r.volume, dir) && r.volume.Full() {
+		dir = r.path(StoreDir)
+	}
 	db, err := store.Open(store.Options{
-		FS: r.volume, Dir: r.path(SnapshotsDir, name), Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true,
+		FS: r.volume, Dir: dir, Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true,
 		OnDamage: r.damage.noteInSnapshot,
 	})
 	if err != nil {

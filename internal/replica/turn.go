@@ -36,17 +36,21 @@ func (r *Replica) takeTurn(ctx context.Context) error {
 	return r.explain(ctx.Err())
 }
 
-// awaitRoom waits while the store is crowded, and reports whether it can go on.
+// awaitRoom waits while the store is crowded, and reports whether it can go on. A full disk would
+// keep it so for good, and is no reason to wait: edits are then refused, and the rest is small.
 func (r *Replica) awaitRoom(ctx context.Context) bool {
 	for r.ctx.Err() == nil {
 		eased, crowded := r.store.Crowded()
-		if !crowded {
+		if !crowded || r.volume.Waiting() {
 			return true
 		}
+		roomy, cancel := r.volume.UnlessFull(r.ctx)
 		select {
 		case <-eased:
-		case <-r.ctx.Done():
+		case <-roomy.Done():
 		case <-ctx.Done():
+		}
+		if cancel(); ctx.Err() != nil {
 			return false
 		}
 	}

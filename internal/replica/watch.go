@@ -74,7 +74,7 @@ func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watc
 		}
 	}
 	w.cursor = r.log.From(w.done + 1)
-	return w, Session{r.run, w.done, r.opts.Began}, nil
+	return w, r.sessionAt(w.done), nil
 }
 
 // Next waits for changes. It can be called again after ctx's error.
@@ -163,7 +163,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	}
 	if w.reset {
 		w.reset, w.keys, w.cursor = false, nil, w.r.log.From(end+1)
-		return []Change{{Reset: true, At: Session{w.r.run, end, w.r.opts.Began}}}, nil
+		return []Change{{Reset: true, At: w.r.sessionAt(end)}}, nil
 	}
 	// They share one sync. Keys that keep changing would otherwise each wait for their own.
 	_, err = w.r.view(ctx, func() (position uint64, err error) {
@@ -188,7 +188,7 @@ func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, 
 		if err != nil {
 			return nil, 0, err
 		}
-		changes = append(changes, Change{Item: item, At: Session{w.r.run, w.done, w.r.opts.Began}})
+		changes = append(changes, Change{Item: item, At: w.r.sessionAt(w.done)})
 		position, bytes = max(position, touched), bytes+item.Memory()
 	}
 	return changes, position, nil

@@ -77,7 +77,7 @@ func (s *Sender) openLeased(ctx context.Context, conn *transport.Conn, l *lease,
 	defer pinger.Wait()
 	defer stop()
 	if fresh {
-		if _, err := s.Replica.TakeSnapshot(ctx, l.snapshot); err != nil {
+		if _, err := s.Replica.TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) {
 			return nil, err
 		}
 	}

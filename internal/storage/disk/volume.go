@@ -88,6 +88,27 @@ func (v *Volume) KeepBallast() {
 	}
 }
 
+// DropBallast gives the ballast's space back.
+func (v *Volume) DropBallast() {
+	v.ballasted.Store(false)
+	_ = v.Remove(v.PathJoin(v.dir, ballastName)) // it may be spent already
+}
+
+// Waiting reports whether some write is waiting for space.
+func (v *Volume) Waiting() bool { return v.waiting.Load() > 0 }
+
+// UnlessFull returns a context that ends once some write is waiting for space. Whatever
+// waits for such a write can then give up, and leave it to go on by itself.
+func (v *Volume) UnlessFull(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for !v.Waiting() && signal.Sleep(ctx, roomRetry) {
+		}
+		cancel(syscall.ENOSPC)
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
 // patiently repeats op for as long as it fails for lack of space.
 func (v *Volume) patiently(op func() error) error {
 	err := op()
@@ -96,8 +117,7 @@ func (v *Volume) patiently(op func() error) error {
 	}
 	v.waiting.Add(1)
 	defer v.waiting.Add(-1)
-	v.ballasted.Store(false)
-	_ = v.Remove(v.PathJoin(v.dir, ballastName)) // it may be spent already
+	v.DropBallast()
 	for err = op(); NoSpace(err) && signal.Sleep(v.ctx, roomRetry); {
 		err = op()
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -83,20 +82,20 @@ func (s *Store) Pending() (map[causal.Dot]causal.Pending, error) {
 
 func pendingValue(p causal.Pending) []byte { return append(codec.AppendBytes(nil, p.Cut), p.Key...) }
 
-// BeginRun durably notes that the previous run ended at position, and that
-// origin's begins.
-func (s *Store) BeginRun(ctx context.Context, origin causal.Origin, position uint64) error {
-	previous, err := s.getNumber([]byte{tableOrigin})
-	if err != nil {
-		return err
+// BeginRun notes that the previous run ended at position, and that origin's begins.
+// That is durable after a Flush.
+func (s *Store) BeginRun(origin causal.Origin, position uint64) (previous causal.Origin, _ error) {
+	number, err := s.getNumber([]byte{tableOrigin})
+	if previous = causal.Origin(number); err != nil {
+		return 0, err
 	}
 	b := s.NewBatch()
 	if previous != 0 {
-		b.set(numberKey(tableRuns, previous), codec.AppendUint(nil, position))
+		b.set(numberKey(tableRuns, number), codec.AppendUint(nil, position))
 	}
 	b.set([]byte{tableOrigin}, codec.AppendUint(nil, origin))
 	b.Commit(position)
-	return s.Flush(ctx)
+	return previous, nil
 }
 
 // RunEnd returns the position at which an earlier run ended, if this disk has

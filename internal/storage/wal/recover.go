@@ -84,7 +84,7 @@ func (s *stream) open(first uint64, w witness, stored uint64) error {
 			s.segments, s.bytes = append(s.segments, seg), s.bytes+seg.bytes
 		}
 	}
-	if err := s.start(first); err != nil {
+	if err := s.start(disk.Impatient(s.files), first); err != nil {
 		return err
 	}
 	// Until now an empty segment may have been all that said where the log goes on.

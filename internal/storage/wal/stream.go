@@ -40,12 +40,17 @@ func (s *stream) scan(seg *segment) *scanner {
 	return scan(s.files, s.path(seg), place{salt: seg.salt})
 }
 
-func (s *stream) start(first uint64) (err error) {
+// start begins a segment, whose file it makes in files.
+func (s *stream) start(files vfs.FS, first uint64) (err error) {
 	seg := &segment{first: first, next: first, salt: rand.Uint32()}
-	if s.file, err = s.files.Create(s.path(seg)); err != nil {
+	empty, err := files.Create(s.path(seg))
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.file.Sync(), disk.SyncDir(s.files, s.dir)); err != nil {
+	if err := errors.Join(empty.Sync(), empty.Close(), disk.SyncDir(files, s.dir)); err != nil {
+		return err
+	}
+	if s.file, err = s.files.OpenReadWrite(s.path(seg)); err != nil {
 		return err
 	}
 	s.synced, s.allocated = 0, 0
@@ -152,7 +157,7 @@ func (s *stream) roll() error {
 	if err := errors.Join(s.sync(), s.close()); err != nil {
 		return err
 	}
-	return s.start(last.next)
+	return s.start(s.files, last.next)
 }
 
 func (s *stream) close() error {

@@ -1,0 +1,68 @@
+package stories
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+func TestAFullDiskStrandsNoOwnEditThatHasLeftTheLog(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				c.Partition(a)
+				fill(a, 0, 1000)
+				c.Rounds(2)
+				a.Disk.SetCapacity(a.Disk.Used())
+				if c.Rounds(2); restart {
+					a.PowerCutKeeping(100)
+					a.Start()
+				}
+				c.Heal()
+				c.Converge()
+				check(c, len(b.Items()) == 1000 && has(a, "disk_full"), "%d of 1,000 edits have left", len(b.Items()))
+			})
+		})
+	}
+}
+
+func TestAStartOnAFullDiskServesReadsAndKeepsSessions(t *testing.T) {
+	t.Parallel()
+	for name, memory := range map[string]int64{"with the memory that it had": 64 << 20, "with more to replay than its memory holds": tinyMemory} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, Memory: 64 << 20}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				c.Partition(a) // so that its log is kept
+				fill(a, 0, 8000)
+				a.Put(wagon, "x", nil)
+				session, err := tryRead(c, a, replica.Session{})
+				c.Must(err)
+				a.Options.LogLimit, a.Options.Memory = 1<<20, memory
+				a.Disk.SetCapacity(1)
+				for range 3 {
+					a.PowerCut()
+					a.Start()
+					session, err = tryRead(c, a, session)
+					c.Must(err)
+					_, err = tryWrite(c, a, "refused")
+					wantError(c, "a write", err, replica.ErrDiskFull)
+					check(c, len(a.Items()) == 8001 && has(a, "disk_full"), "it shows %d records, or does not say that it is full", len(a.Items()))
+				}
+				c.Must(a.Stop())
+				a.Start()
+
+				a.Disk.Mend()
+				c.Await("it to find the room", 2, func() bool { return !has(a, "disk_full") })
+				a.Put("taken", "x", nil)
+				_, err = tryRead(c, a, session)
+				c.Must(err)
+				c.Heal()
+				c.Converge()
+				b.Want("taken", "x")
+			})
+		})
+	}
+}
