@@ -102,15 +102,16 @@ func TestEverywhereIsWhenTheLastReachableReplicaShowsTheEdit(t *testing.T) {
 		want   time.Duration // for put
 		apart  bool
 	}{
-		"seen last at c":               {second: beside, atC: []load.Sighting{saw(1150*ms, y), saw(1300*ms, x, y)}, want: 300 * ms},
-		"merged into what replaced it": {second: over, atC: []load.Sighting{saw(1400*ms, y)}, want: 400 * ms},
-		"merged into its delete":       {second: remove, atC: []load.Sighting{saw(1500 * ms)}, want: 500 * ms},
-		"a sibling is not the edit":    {second: beside, atC: []load.Sighting{saw(1150*ms, y)}, want: Never},
-		"never seen":                   {second: over, want: Never},
-		"c was away":                   {second: over, away: map[string][]Period{"c": {{0, 5000 * ms}}}, want: 100 * ms},
-		"c went away without it":       {second: over, away: map[string][]Period{"c": {{9000 * ms, 9500 * ms}}}, want: 8000 * ms},
-		"made while cut off":           {second: over, away: map[string][]Period{"a": {{0, 5000 * ms}}}, want: Never, apart: true},
-		"it left just before the cut":  {second: over, away: map[string][]Period{"a": {{1050 * ms, 5000 * ms}}}, want: Never},
+		"seen last at c":                           {second: beside, atC: []load.Sighting{saw(1150*ms, y), saw(1300*ms, x, y)}, want: 300 * ms},
+		"merged into what replaced it":             {second: over, atC: []load.Sighting{saw(1400*ms, y)}, want: 400 * ms},
+		"merged into its delete":                   {second: remove, atC: []load.Sighting{saw(1500 * ms)}, want: 500 * ms},
+		"a sibling is not the edit":                {second: beside, atC: []load.Sighting{saw(1150*ms, y)}, want: Never},
+		"never seen":                               {second: over, want: Never},
+		"c was away":                               {second: over, away: map[string][]Period{"c": {{0, 5000 * ms}}}, want: 100 * ms},
+		"c went away without it":                   {second: over, away: map[string][]Period{"c": {{9000 * ms, 9500 * ms}}}, want: 8000 * ms},
+		"made while cut off":                       {second: over, away: map[string][]Period{"a": {{0, 5000 * ms}}}, want: Never, apart: true},
+		"it reached only b, which was cut off too": {second: over, away: map[string][]Period{"a": {{1050 * ms, 5000 * ms}}, "b": {{1150 * ms, 5000 * ms}}}, want: Never, apart: true},
+		"it left just before the cut":              {second: over, away: map[string][]Period{"a": {{1050 * ms, 5000 * ms}}}, want: Never},
 	} {
 		results := threeDepots()
 		results[0].Edits, results[1].Edits = []load.Edit{put}, []load.Edit{c.second}
@@ -178,8 +179,8 @@ func TestBackToCurrentCountsFromTheReturnAndNotFromTheEndOfSyncing(t *testing.T)
 		}
 	}
 	// a's process was started at 12 s, and took a while to listen. Nobody says when c's was.
-	results[0].Edits = []load.Edit{{ID: x, Due: 6 * s}, {ID: x + 1, Due: 7 * s, Failed: true}}
-	results[1].Sightings = []load.Sighting{{At: 19 * s, Values: []records.ID{x}}}
+	results[0].Edits = []load.Edit{{ID: x, Due: 3900 * ms}, {ID: x + 1, Due: 3950 * ms, Failed: true}, {ID: x + 2, Due: 9 * s}}
+	results[1].Sightings = []load.Sighting{{At: 19 * s, Values: []records.ID{x}}, {At: 25 * s, Values: []records.ID{x + 2}}}
 	run := mustRun(t, results, map[string][]Period{"a": {{4 * s, 12 * s}}})
 	want := []Return{
 		{Member: 0, Away: Period{4 * s, 12 * s}, Level: 18 * s, Offline: 1, Everywhere: 7 * s},

@@ -34,16 +34,21 @@ func (run *Run) Returns(spreads Spreads) (returns []Return) {
 			if a.level != Never {
 				back.Level = a.level - a.back
 			}
-			back.addOffline(spreads)
+			back.addOffline(spreads, r.Readings)
 			returns = append(returns, back)
 		}
 	}
 	return returns
 }
 
-func (r *Return) addOffline(spreads Spreads) {
+func (r *Return) addOffline(spreads Spreads, readings []load.Reading) {
+	accepting := Period{r.Away.From - escapeTime, r.Away.To}
+	// What falls due at a dead member waits in the load, and is made only after the return.
+	if i := slices.IndexFunc(readings, func(at load.Reading) bool { return at.Condition == load.Down && r.Away.Holds(at.At) }); i >= 0 {
+		accepting.To = readings[i].At - load.ReadingInterval
+	}
 	for _, s := range spreads {
-		if s.Writer != r.Member || s.Failed || !s.Apart || s.Due < r.Away.From-escapeTime || s.Due >= r.Away.To {
+		if s.Writer != r.Member || s.Failed || !s.Apart || !accepting.Holds(s.Due) {
 			continue
 		}
 		if r.Offline++; s.Everywhere == Never {

@@ -35,11 +35,13 @@ func (run *Run) Spreads() Spreads {
 	for r := range run.present {
 		for i, at := range l.shown(r.Sightings) {
 			e := l.edits[i]
-			if r.Member != e.ID.Writer() {
+			// To reach only members that went away with its writer is not to escape.
+			left, stays := run.reachableUntil(e.ID.Writer(), e.Due), run.reachableUntil(r.Member, e.Due)
+			if r.Member != e.ID.Writer() && (stays == Never || stays-left > escapeTime) {
 				escaped[i] = min(escaped[i], at)
 			}
 			// A member that goes away meanwhile still counts for as long as it was there.
-			if at = min(at, run.reachableUntil(r.Member, e.Due)); at != Never {
+			if at = min(at, stays); at != Never {
 				at -= e.Due
 			}
 			spreads[i].Everywhere = max(spreads[i].Everywhere, at)
