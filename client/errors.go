@@ -32,6 +32,7 @@ const (
 	ErrContextRequired     Code = "context_required"
 	ErrSyncing             Code = "syncing"
 	ErrOverloaded          Code = "overloaded"
+	ErrUndecodable         Code = "undecodable"
 	ErrDamaged             Code = "damaged"
 	ErrDiskFull            Code = "disk_full"
 	ErrDiskFailed          Code = "disk_failed"

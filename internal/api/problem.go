@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/envelope"
 )
 
 // A code is the stable name of one kind of error.
@@ -37,6 +38,7 @@ const (
 	contextRequired     code = "context_required"
 	outcomeUnknown      code = "outcome_unknown"
 	internalError       code = "internal"
+	undecodable         code = "undecodable"
 	syncing             code = "syncing"
 	overloaded          code = "overloaded"
 	damaged             code = "damaged"
@@ -72,6 +74,7 @@ var problems = []struct {
 	{damaged, 503, []error{replica.ErrDamaged}},
 	{diskFull, 503, []error{replica.ErrDiskFull}},
 	{diskFailed, 503, []error{replica.ErrDiskFailed}},
+	{undecodable, 500, []error{envelope.ErrUndecodable}},
 	{internalError, 500, nil},
 }
 
@@ -104,6 +107,9 @@ type problem struct {
 	Code   code   `json:"code"`
 	Title  string `json:"title"`
 	Detail string `json:"detail"`
+	// These let a client replace a value that cannot be decoded, or scan on after it.
+	Key     string `json:"key,omitempty"`
+	Context string `json:"context,omitempty"`
 }
 
 // problemOf gives a 5xx only the sentence of its cause. What is wrapped with
@@ -117,7 +123,7 @@ func problemOf(err error) (problem, bool) {
 		if i >= 0 && p.status >= http.StatusInternalServerError {
 			err = p.causes[i]
 		}
-		return problem{p.status, p.code, http.StatusText(p.status), err.Error()}, true
+		return problem{Status: p.status, Code: p.code, Title: http.StatusText(p.status), Detail: err.Error()}, true
 	}
 	return problem{}, false
 }
@@ -132,6 +138,9 @@ func (c *call) explain(err error) problem {
 		c.diskErrors.Do(func() { c.logFailure(err) })
 	}
 	p, known := problemOf(err)
+	if u, ok := errors.AsType[replica.Undecodable](err); ok {
+		p.Key, p.Context = clientKey(u.Key), string(c.sealer.AppendContext(nil, u.Key, u.Context))
+	}
 	if known {
 		return p
 	}

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wide"
 )
@@ -42,7 +44,8 @@ func documentBytes(record store.Record) (bytes int) {
 }
 
 // merge calls use with the document in a record. It loads only the patches that the merge has room for.
-func (d documents) merge(ctx context.Context, record store.Record, use func(*document.Document)) error {
+// One that cannot be decoded counts as empty if op is a delete that has seen it, or nothing could remove it.
+func (d documents) merge(ctx context.Context, op Op, record store.Record, use func(*document.Document)) error {
 	if documentBytes(record) > smallDocumentBytes {
 		select {
 		case d.large <- struct{}{}:
@@ -63,7 +66,11 @@ func (d documents) merge(ctx context.Context, record store.Record, use func(*doc
 		if err := patches.Err(); err != nil {
 			return nil, err
 		}
-		return d.r.values.Decode(v.Value)
+		patch, err := d.r.values.of(op.Key, v)
+		if errors.Is(err, envelope.ErrUndecodable) && op.Delete && slices.ContainsFunc(op.Context, func(s causal.Seen) bool { return s.Dot == v.Dot }) {
+			return []byte("{}"), nil
+		}
+		return patch, err
 	})
 	if err = cmp.Or(heads.Err(), err); err != nil {
 		return err
@@ -83,7 +90,7 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 		}
 		defer d.r.wideKeys.unlock(key)
 	}
-	err = d.merge(ctx, record, func(doc *document.Document) {
+	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
 		item = Item{Key: key, Document: doc.View(), Context: doc.Context(stable)}
 	})
 	return item, err
@@ -103,7 +110,7 @@ func (d documents) prepare(ctx context.Context, op Op, record store.Record, orig
 		Clock: clock, ValuesMax: d.r.opts.MaxSiblings,
 	}
 	p.origin = origin
-	err = d.merge(ctx, record, func(doc *document.Document) { p.Drafted, p.refusal = doc.Prepare(w) })
+	err = d.merge(ctx, op, record, func(doc *document.Document) { p.Drafted, p.refusal = doc.Prepare(w) })
 	return p, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -28,7 +29,7 @@ func (r *Replica) explain(err error) error {
 		return context.Cause(r.ctx)
 	case store.IsHole(err):
 		return ErrDamaged // which must not name the range: a token may not see those keys
-	case errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull):
+	case errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull) || errors.Is(err, envelope.ErrUndecodable):
 		return err
 	case errors.Is(err, context.DeadlineExceeded) && r.volume.Full():
 		return ErrDiskFull

@@ -47,6 +47,7 @@ func (i Item) Conflicted() bool {
 
 // A Rest is the siblings that an item has no room for.
 type Rest struct {
+	key    string
 	record store.Record
 	cursor store.Cursor
 	r      *Replica
@@ -132,7 +133,7 @@ func (s *Rest) next() (v causal.Version, err error) {
 		v, _ = s.cursor.Take(true)
 	}
 	if err = s.cursor.Err(); err == nil {
-		v.Value, err = s.r.values.Decode(v.Value)
+		v.Value, err = s.r.values.of(s.key, v)
 	}
 	return v, err
 }
@@ -168,7 +169,7 @@ func (r *Replica) item(ctx context.Context, key string, record store.Record, sib
 	if siblings < siblingsMin && !item.Partial {
 		return item, nil
 	}
-	rest, size := Rest{record, record.Cursor(), r}, 0
+	rest, size := Rest{key, record, record.Cursor(), r}, 0
 	for item.Siblings = make([]causal.Version, 0, min(siblings, itemBytesMax/siblingBytes)); size < itemBytesMax && rest.more(); {
 		v, err := rest.next()
 		if err != nil {

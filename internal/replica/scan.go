@@ -98,7 +98,7 @@ func (r *Replica) scan(ctx context.Context, q Query) (page Page, position uint64
 	switch hole, met := store.HoleMet(err); {
 	case met && hole.From > q.Prefix && !strings.HasPrefix(hole.From, q.Prefix):
 		err = nil // it lies beyond the prefix
-	case met && last != "":
+	case last != "" && (met || errors.As(err, new(Undecodable))):
 		page.Next, err = last, nil // the next page meets it, unless it has been repaired by then
 	}
 	return page, position, err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -35,6 +36,25 @@ func (e *encoder) Append(b, value []byte) []byte { return e.codec.Append(b, valu
 
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (v *values) Decode(stored []byte) ([]byte, error) { return v.codec.Decode(stored) }
+
+// An Undecodable is a version whose envelope does not hold a value. No sound member makes one.
+// Its key cannot be read until a write has replaced it, and every other key can.
+type Undecodable struct {
+	Key     string
+	Context causal.Context // which has seen that version alone
+}
+
+func (u Undecodable) Error() string { return fmt.Sprintf("%q: %v", u.Key, envelope.ErrUndecodable) }
+func (u Undecodable) Unwrap() error { return envelope.ErrUndecodable }
+
+// of returns the value of one of a key's versions.
+func (v *values) of(key string, version causal.Version) ([]byte, error) {
+	value, err := v.Decode(version.Value)
+	if errors.Is(err, envelope.ErrUndecodable) {
+		err = Undecodable{key, causal.Context{{Dot: version.Dot}}}
+	}
+	return value, err
+}
 
 // encode returns a request's batch, as far as that can be made without the turn.
 func (e *encoder) encode(req Request) (causal.Batch, error) {

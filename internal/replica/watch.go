@@ -185,10 +185,11 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
 		item, touched, err := w.r.readItem(ctx, w.keys[len(changes)])
-		if err != nil {
+		skipped := errors.As(err, new(Undecodable))
+		if err != nil && !skipped {
 			return nil, 0, err
 		}
-		changes = append(changes, Change{Item: item, At: w.r.sessionAt(w.done)})
+		changes = append(changes, Change{Item: item, Reset: skipped, At: w.r.sessionAt(w.done)})
 		position, bytes = max(position, touched), bytes+item.Memory()
 	}
 	return changes, position, nil

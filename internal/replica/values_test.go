@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/envelope"
+)
+
+// faulty returns a peer's batch, whose value claims to be that long under zstd.
+func faulty(key string, length int) []byte {
+	const tagZstd = 0xfe
+	value := append(codec.AppendUint([]byte{tagZstd}, length), "no frame"...)
+	return causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(2, 1), Counter: 1}, Edits: []causal.Edit{{Key: key, Value: value}}}.Append(nil)
+}
+
+func TestAnEditThatDeclaresTooLongAValueIsNeverLogged(t *testing.T) {
+	d := newDepot(t, 1)
+	_, err := d.Deliver(t.Context(), [][]byte{faulty(wagon, envelope.BytesMax+1)})
+	if wantError(t, "a delivery", err, codec.ErrMalformed); d.Log().Head() > 0 {
+		t.Error("it is in the log")
+	}
+}
+
+func TestAValueThatCannotBeDecodedCostsOnlyItsKeyUntilItIsDeleted(t *testing.T) {
+	for _, space := range []string{"", document.Prefix} {
+		d, ctx := newDepot(t, 1), t.Context()
+		watcher, _, err := d.Watch(ctx, space, Session{})
+		must(t, err)
+		d.deliver(faulty(space+"b", 100))
+		d.write(Op{Key: space + "a", Value: []byte(`{"n":1}`)}, Op{Key: space + "c", Value: []byte(`{"n":1}`)})
+
+		var changes []Change
+		for len(changes) < 3 {
+			more, err := watcher.Next(ctx)
+			must(t, err)
+			changes = append(changes, more...)
+		}
+		if !changes[0].Reset || changes[2].Item.Key != space+"c" {
+			t.Errorf("a watch gave %+v", changes)
+		}
+		first, _, err := d.Scan(ctx, Query{Prefix: space, Limit: 10})
+		must(t, err)
+		_, _, err = d.Scan(ctx, Query{Prefix: space, After: first.Next, Limit: 10})
+		met, _ := errors.AsType[Undecodable](err)
+		rest, _, err := d.Scan(ctx, Query{Prefix: space, After: met.Key, Limit: 10})
+		if must(t, err); len(first.Items) != 1 || met.Key != space+"b" || len(rest.Items) != 1 {
+			t.Fatalf("a scan gave %+v, then %+v, then %+v", first, met, rest)
+		}
+		_, _, err = d.Get(ctx, met.Key)
+		wantError(t, "a read", err, envelope.ErrUndecodable)
+		if d.write(Op{Key: met.Key, Delete: true, Context: met.Context}); d.get(met.Key).Exists() {
+			t.Error("it has not been deleted")
+		}
+	}
+}
