@@ -32,10 +32,10 @@ const (
 	ErrContextRequired     Code = "context_required"
 	ErrSyncing             Code = "syncing"
 	ErrOverloaded          Code = "overloaded"
-	ErrUndecodable         Code = "undecodable"
 	ErrDamaged             Code = "damaged"
 	ErrDiskFull            Code = "disk_full"
 	ErrDiskFailed          Code = "disk_failed"
+	ErrUndecodable         Code = "undecodable"
 
 	// ErrOutcomeUnknown means that a write may or may not have been made. The
 	// client adds it too, when an attempt was sent and no answer came back.
