@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/envelope"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 const (
@@ -53,7 +54,11 @@ func (d *Dictionaries) find(id envelope.ID) (*envelope.Dictionary, error) {
 		if err != nil {
 			return nil, err
 		}
-		record = stored[id].Value
+		if record = stored[id].Value; record == nil {
+			if _, err := d.r.store.Get(DictionaryKey(id)); err != nil {
+				return nil, err // it is in a hole, and will be repaired
+			}
+		}
 	}
 	found, err := envelope.ParseDictionary(record)
 	if err != nil {
@@ -198,7 +203,7 @@ func (d *Dictionaries) Restore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, d.r.opts.Round)
 	defer cancel()
 	for _, id := range d.files() {
-		if _, err := d.supply(ctx, id); err != nil && !errors.Is(err, envelope.ErrUndecodable) {
+		if _, err := d.supply(ctx, id); err != nil && !errors.Is(err, envelope.ErrUndecodable) && !store.IsHole(err) {
 			return err
 		}
 	}

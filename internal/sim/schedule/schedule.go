@@ -72,12 +72,9 @@ func Random(seed uint64) *Schedule {
 	return p.Schedule
 }
 
-// Dictionaries returns a random schedule whose values teach dictionaries, and then change in kind.
+// Dictionaries returns a schedule of one of three other kinds, whose values teach dictionaries, and then change in kind.
 func Dictionaries(seed uint64) *Schedule {
-	s := Random(seed)
-	if seed%3 == 0 {
-		s = SlowTransfers(seed)
-	}
+	s := [...]func(uint64) *Schedule{SlowTransfers, Random, Rotting}[seed%3](seed)
 	s.Config.SampleBytes, s.Load.Words, s.Load.Noise, s.Load.Padding = 4<<10, 60, s.Load.Noise/4, 0
 	return s
 }

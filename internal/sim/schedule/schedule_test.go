@@ -37,7 +37,7 @@ func TestSchedulesOfUnevenMembers(t *testing.T) {
 }
 
 func TestSchedulesOfDictionaries(t *testing.T) {
-	playMany(t, schedule.Dictionaries, (*schedules+2)/3, schedule.NewDictionary, schedule.StateDelta, schedule.FullResync)
+	playMany(t, schedule.Dictionaries, (*schedules+2)/3, schedule.NewDictionary, schedule.RangeRepair, schedule.StateDelta, schedule.FullResync)
 }
 
 func TestSchedulesOfRottingDisks(t *testing.T) {
