@@ -1,7 +1,6 @@
 package causal
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"maps"
 	"slices"
@@ -120,8 +119,11 @@ func (c Clock) Dots() []Dot {
 
 // Digest is equal for two clocks exactly when they are equal.
 func (c Clock) Digest() string {
-	sum := sha256.Sum256(c.Append(nil))
-	return hex.EncodeToString(sum[:16])
+	var sum Sum
+	for o, n := range c {
+		sum.Raise(Dot{o, n}, 0)
+	}
+	return sum.Digest()
 }
 
 // Append appends c's encoding to b. Equal clocks have equal encodings.

@@ -61,6 +61,8 @@ func (c Copies) Fit(clock Clock) bool {
 type Cover struct {
 	Clock  Clock
 	Copies Copies
+	// Retired, unless it is nil, has the origins that Clock may leave out (R17).
+	Retired Retired
 }
 
 // Covers reports whether the edit that was made as d is among them.
@@ -71,12 +73,12 @@ func (c Cover) Covers(d Dot) bool {
 
 // Carrier returns a dot of the clock's that brought the edit d: d itself, or a copy.
 func (c Cover) Carrier(d Dot) (_ Dot, covered bool) {
-	if c.Clock.Covers(d) {
+	if c.Delivered(d) {
 		return d, true
 	}
 	for _, s := range c.Copies {
 		if s.Of.Origin == d.Origin && s.Of.Counter <= d.Counter {
-			if carrier := (Dot{s.Origin, d.Counter - s.Of.Counter + 1}); c.Clock.Covers(carrier) {
+			if carrier := (Dot{s.Origin, d.Counter - s.Of.Counter + 1}); c.Delivered(carrier) {
 				return carrier, true
 			}
 		}

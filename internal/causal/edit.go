@@ -63,22 +63,22 @@ func (b Batch) Dot(i int) Dot { return Dot{b.First.Origin, b.First.Counter + uin
 func (b Batch) Last() Dot { return b.Dot(len(b.Edits) - 1) }
 
 // Replacing returns what a local write with context ctx replaces, at a replica
-// with the given clock that holds the given record for the key.
-func Replacing(ctx Context, held Record, clock Clock) []Replaced {
+// that has had cover, and holds the given record for the key.
+func Replacing(ctx Context, held Record, cover Cover) []Replaced {
 	var replaces []Replaced
 	for _, s := range ctx {
-		unseen := !clock.Covers(s.Dot)
+		unseen := !cover.Delivered(s.Dot)
 		replaces = append(replaces, Replaced{Dot: s.Dot, Unseen: unseen, Tombstone: s.Tombstone})
 		if !unseen {
 			continue // delivering it has already removed its ancestors
 		}
 		for _, a := range s.Ancestors {
-			replaces = append(replaces, Replaced{Dot: a, Unseen: !clock.Covers(a), Inherited: true})
+			replaces = append(replaces, Replaced{Dot: a, Unseen: !cover.Delivered(a), Inherited: true})
 		}
 	}
 	for _, v := range held.Versions {
 		if v.Tombstone {
-			replaces = append(replaces, Replaced{Dot: v.Dot, Unseen: !clock.Covers(v.Dot), Tombstone: true})
+			replaces = append(replaces, Replaced{Dot: v.Dot, Unseen: !cover.Delivered(v.Dot), Tombstone: true})
 		}
 	}
 	slices.SortStableFunc(replaces, func(a, b Replaced) int {

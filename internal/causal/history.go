@@ -37,9 +37,9 @@ const (
 	Dependent           // it replaces or needs a dot that must come first (R3)
 )
 
-// Readiness says whether a replica whose clock is c can deliver b.
-func (c Clock) Readiness(b Batch) Readiness {
-	switch next := c[b.First.Origin] + 1; {
+// Readiness says whether a replica that has had c can deliver b.
+func (c Cover) Readiness(b Batch) Readiness {
+	switch next := c.Last(b.First.Origin) + 1; {
 	case b.First.Counter < next:
 		return Duplicate
 	case b.First.Counter > next:
@@ -52,13 +52,13 @@ func (c Clock) Readiness(b Batch) Readiness {
 }
 
 // Dependency returns a dot that b must wait for, if c lacks any (R3).
-func (c Clock) Dependency(b Batch) (d Dot, lacks bool) {
-	if !c.Covers(b.Needs) {
+func (c Cover) Dependency(b Batch) (d Dot, lacks bool) {
+	if !c.Delivered(b.Needs) {
 		return b.Needs, true
 	}
 	for _, e := range b.Edits {
 		for _, p := range e.Replaces {
-			if !p.Unseen && !c.Covers(p.Dot) {
+			if !p.Unseen && !c.Delivered(p.Dot) {
 				return p.Dot, true
 			}
 		}
@@ -73,6 +73,8 @@ type Effect struct {
 	Pends []Pending
 	// Preempted is set if the edit's original dot was a pending removal, and no longer is.
 	Preempted bool
+	// Retires has the last dot of each origin that the edit retires (R17).
+	Retires []Dot
 }
 
 // Deliver advances h over the i-th edit of a Ready batch, and returns what
@@ -86,6 +88,7 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 		h.Clock[carrier.Origin] = carrier.Counter
 		return effect
 	}
+	effect.Retires = h.retires(e)
 	var line lineage
 	var older []Dot
 	version := Version{Dot: dot, Time: b.Time, Author: b.Author, Tombstone: e.Tombstone, Value: e.Value}

@@ -48,7 +48,7 @@ func TestAnEditWaitsForItsOriginAndItsDependencies(t *testing.T) {
 	over, _ := b.write(wagon, "over", sawFirst)
 
 	readiness := func() []causal.Readiness {
-		return []causal.Readiness{c.Clock.Readiness(first), c.Clock.Readiness(second), c.Clock.Readiness(over)}
+		return []causal.Readiness{c.Readiness(first), c.Readiness(second), c.Readiness(over)}
 	}
 	if got := readiness(); !slices.Equal(got, []causal.Readiness{causal.Ready, causal.Early, causal.Dependent}) {
 		t.Errorf("with nothing delivered: %v", got)
@@ -130,7 +130,7 @@ func TestAWriteRemembersItsParentsBeforeTheirAncestors(t *testing.T) {
 		}
 		ctx = append(ctx, seen)
 	}
-	edit := causal.Edit{Key: "k", Replaces: causal.Replacing(ctx, causal.Record{}, causal.Clock{})}
+	edit := causal.Edit{Key: "k", Replaces: causal.Replacing(ctx, causal.Record{}, causal.Cover{})}
 	sent, err := causal.ParseBatch(causal.Batch{First: causal.Dot{Origin: 200, Counter: 1}, Edits: []causal.Edit{edit}}.Append(nil))
 	if err != nil {
 		t.Fatal(err)

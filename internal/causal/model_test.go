@@ -21,7 +21,7 @@ func (d *depot) read(key string) causal.Context { return d.Records[key].Context(
 // write makes one edit, and returns it with the context that its writer gets.
 // An empty value deletes.
 func (d *depot) write(key, value string, ctx causal.Context) (causal.Batch, causal.Context) {
-	e := causal.Edit{Key: key, Value: []byte(value), Tombstone: value == "", Replaces: causal.Replacing(ctx, d.Records[key], d.Clock)}
+	e := causal.Edit{Key: key, Value: []byte(value), Tombstone: value == "", Replaces: causal.Replacing(ctx, d.Records[key], d.Cover)}
 	b := causal.Batch{First: d.NextDot(), Edits: []causal.Edit{e}}
 	d.Apply(b)
 	return b, causal.Context{{Dot: b.First, Tombstone: e.Tombstone, Ancestors: ctx.Lineage()}}
@@ -90,7 +90,7 @@ func (w *world) Deliver(t *rapid.T) {
 	}
 	d := w.depot(t)
 	for _, b := range rapid.SliceOfN(rapid.SampledFrom(w.model), 1, 8).Draw(t, "edits") {
-		if d.Clock.Readiness(b) == causal.Ready {
+		if d.Readiness(b) == causal.Ready {
 			d.Apply(b)
 		}
 	}
@@ -114,11 +114,11 @@ func (w *world) Restart(t *rapid.T) {
 func (w *world) Check(t *rapid.T) {
 	for i, d := range w.depots {
 		for _, key := range keys {
-			if got, want := causaltest.Describe(d.Records[key].Siblings()), w.model.Siblings(d.Clock, key); !slices.Equal(got, want) {
+			if got, want := causaltest.Describe(d.Records[key].Siblings()), w.model.Siblings(d.Whole(), key); !slices.Equal(got, want) {
 				t.Fatalf("depot %d shows %s as %v, want %v", i, key, got, want)
 			}
 		}
-		if got, want := len(d.Pending), w.model.Pending(d.Clock); got != want {
+		if got, want := len(d.Pending), w.model.Pending(d.Whole()); got != want {
 			t.Fatalf("depot %d has %d pending removals, want %d", i, got, want)
 		}
 	}
@@ -128,7 +128,7 @@ func (w *world) Check(t *rapid.T) {
 func (w *world) heal(t *rapid.T) {
 	for _, d := range w.depots {
 		for _, b := range w.model {
-			if readiness := d.Clock.Readiness(b); readiness == causal.Ready {
+			if readiness := d.Readiness(b); readiness == causal.Ready {
 				d.Apply(b)
 			} else if readiness != causal.Duplicate {
 				t.Fatalf("%s waits for an edit that was made after it", b.First)

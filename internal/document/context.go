@@ -133,7 +133,7 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 			continue
 		}
 		// Whoever reads the edit here takes its ancestors as seen, so they must have been delivered.
-		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Dot) bool { return !d.Clock.Covers(a) })
+		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Dot) bool { return !d.Cover.Delivered(a) })
 		gone = append(gone, s)
 	}
 	ctx[0].Ancestors = gone.Lineage()

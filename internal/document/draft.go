@@ -19,7 +19,7 @@ type Write struct {
 	Blind bool
 
 	Dot       causal.Dot // that the edit will have
-	Clock     causal.Clock
+	Cover     causal.Cover
 	ValuesMax int // that a field may have before another is refused
 }
 
@@ -170,7 +170,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 			return chosen
 		})
 		if wanted {
-			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Cut: cut, Unseen: !d.Clock.Covers(v.Dot)})
+			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Cut: cut, Unseen: !d.Cover.Delivered(v.Dot)})
 		}
 		if !kept[v.Dot] {
 			d.doc.memory -= v.memory()
@@ -178,7 +178,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 	}
 	for _, v := range d.doc.record.Versions {
 		if v.Tombstone {
-			replaces, kept[v.Dot] = append(replaces, causal.Replaced{Dot: v.Dot, Tombstone: true, Unseen: !d.Clock.Covers(v.Dot)}), false
+			replaces, kept[v.Dot] = append(replaces, causal.Replaced{Dot: v.Dot, Tombstone: true, Unseen: !d.Cover.Delivered(v.Dot)}), false
 		}
 	}
 	return replaces
@@ -193,7 +193,7 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 		if _, done := kept[s.Dot]; done {
 			return
 		}
-		p := causal.Replaced{Dot: s.Dot, Tombstone: s.Tombstone, Unseen: !d.Clock.Covers(s.Dot)}
+		p := causal.Replaced{Dot: s.Dot, Tombstone: s.Tombstone, Unseen: !d.Cover.Delivered(s.Dot)}
 		if !s.Tombstone && (d.Patch != nil || s.Note != "") {
 			if described == "" {
 				described = causal.CutDescribed(d.scope.descriptions()...)
@@ -209,7 +209,7 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 	}
 	for _, s := range d.Context {
 		for _, a := range s.Ancestors {
-			if !d.Clock.Covers(a) {
+			if !d.Cover.Delivered(a) {
 				cut(causal.Seen{Dot: a, Note: "unknown"})
 			}
 		}
@@ -223,5 +223,5 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 // awaits reports whether a version that was not read may still be shown here.
 func (d *draft) awaits(dot causal.Dot) bool {
 	_, unread := slices.BinarySearchFunc(d.doc.record.Versions, dot, func(v causal.Version, dot causal.Dot) int { return v.Dot.Compare(dot) })
-	return unread || !d.Clock.Covers(dot)
+	return unread || !d.Cover.Delivered(dot)
 }

@@ -47,7 +47,7 @@ func (d *depot) facts() []string { return documenttest.Facts(d.merge().View()) }
 
 // try makes a patch, or a delete if that is empty.
 func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written causal.Context, err error) {
-	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Clock: d.Clock, ValuesMax: 1024}
+	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024}
 	if patch != "" {
 		if w.Patch, err = document.CheckPatch([]byte(patch)); err != nil {
 			return b, nil, err
@@ -131,7 +131,7 @@ func (w *world) Deliver(t *rapid.T) {
 	}
 	d := w.depot(t)
 	for _, b := range rapid.SliceOfN(rapid.SampledFrom(w.batches), 1, 12).Draw(t, "edits") {
-		if d.Clock.Readiness(b) == causal.Ready {
+		if d.Readiness(b) == causal.Ready {
 			d.Apply(b)
 		}
 	}
@@ -216,7 +216,7 @@ func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
 				t.Repeat(rapid.StateMachineActions(w))
 				for _, d := range w.depots {
 					for _, b := range w.batches {
-						if d.Clock.Readiness(b) == causal.Ready {
+						if d.Readiness(b) == causal.Ready {
 							d.Apply(b)
 						}
 					}

@@ -25,6 +25,7 @@ func (n *Node) Members() []MemberStatus {
 	for _, p := range view.Peers {
 		peers[p.ID] = p
 	}
+	total := n.Replica().Origins().Total(view.Clock)
 	var all []MemberStatus
 	for _, m := range members.All() {
 		p, isPeer := peers[m.ID]
@@ -40,7 +41,7 @@ func (n *Node) Members() []MemberStatus {
 		case p.Expired:
 			s.State = "expired"
 		case !s.Self && p.Hops == 0:
-			s.State, s.BehindEdits = "away", view.Clock.Total()-min(view.Clock.Total(), p.Delivered)
+			s.State, s.BehindEdits = "away", total-min(total, p.Delivered)
 		case isPeer && (holdsBack(p) || p.Waiting || p.Stranded) || s.Self && (!n.Ready() || view.Unsent.Stranded || view.CatchUp != nil):
 			s.State = "behind"
 		default:

@@ -23,6 +23,9 @@ func (n *Node) roster() *roster.Roster {
 	return r.Roster()
 }
 
+// delivered returns all that a replica has delivered.
+func delivered(r *replica.Replica) causal.Cover { return r.Origins().With(r.Clock()) }
+
 // MemberName returns the name of a member, past or present.
 func (n *Node) MemberName(id causal.MemberID) string { return n.run.Load().replica.Roster().Name(id) }
 
@@ -94,7 +97,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	switch {
 	case !ok:
 		return false, fmt.Errorf("%s: %w", name, ErrNoSuchMember)
-	case members.Forced(m.ID) || members.Removed(m.ID) && !force && !members.Owes(m.ID, n.run.Load().replica.Clock()):
+	case members.Forced(m.ID) || members.Removed(m.ID) && !force && !members.Owes(m.ID, delivered(n.Replica())):
 		return true, nil
 	case m.ID == n.Self().ID:
 		return false, ErrRemoveSelf
@@ -109,7 +112,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID})
 	case members.Removed(m.ID):
 		err = r.Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
-	case drained && r.Clock().CoversAll(edits):
+	case drained && len(delivered(r).Lacking(edits)) == 0:
 		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil)})
 	case !members.Leaving(m.ID):
 		err = r.Declare(ctx, roster.Fact{Leaving: m.ID})
@@ -148,7 +151,7 @@ func (n *Node) drain(ctx context.Context, current *run) {
 		return
 	}
 	// A drain made on an earlier disk may name edits that were lost with it, and would be waited for in vain.
-	if named, drained := members.Drained(self); drained && current.replica.Clock().CoversAll(named) {
+	if named, drained := members.Drained(self); drained && len(delivered(current.replica).Lacking(named)) == 0 {
 		return
 	}
 	err := current.replica.Retire(ctx)

@@ -108,6 +108,7 @@ func (n *Node) keep(ctx context.Context) {
 			n.noteDeclared(current)
 			n.drain(ctx, current)
 			n.learn(ctx, current)
+			n.retireOrigins(ctx, current)
 		}
 		if round%markerRounds == 0 {
 			n.renewMarker()

@@ -36,6 +36,9 @@ type Options struct {
 	MaxSiblings int
 	// SampleBytes of values are gathered to train a dictionary. Zero means envelope.SampleBytes.
 	SampleBytes int
+	// RetireAfter is how many of this member's origins must have ended before they are retired. It
+	// is at least two, since retiring them takes a new one, or zero for the default.
+	RetireAfter int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	AcceptStaleData bool
 
@@ -73,6 +76,7 @@ func (o Options) Check() error {
 func (o Options) withDefaults() Options {
 	o.RepairRate, o.ScrubInterval = cmp.Or(o.RepairRate, DefaultRepairRate), cmp.Or(o.ScrubInterval, DefaultScrubInterval)
 	o.SampleBytes = cmp.Or(o.SampleBytes, envelope.SampleBytes)
+	o.RetireAfter = cmp.Or(o.RetireAfter, defaultRetireAfter)
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}

@@ -146,12 +146,12 @@ type salvager struct {
 }
 
 func (s *salvager) covers(d causal.Dot) (covered bool) {
-	s.replica.Inspect(func(clock causal.Clock) { covered = clock.Covers(d) })
+	s.replica.Inspect(func(clock causal.Clock) { covered = s.replica.Origins().With(clock).Delivered(d) })
 	return covered
 }
 
 func (s *salvager) readiness(b causal.Batch) (readiness causal.Readiness) {
-	s.replica.Inspect(func(clock causal.Clock) { readiness = clock.Readiness(b) })
+	s.replica.Inspect(func(clock causal.Clock) { readiness = s.replica.Origins().With(clock).Readiness(b) })
 	return readiness
 }
 
@@ -165,6 +165,9 @@ func (s *salvager) fits(b causal.Batch) bool {
 // never can be (R2), so a copy is delivered in its place (R12).
 // Another member's is delivered only as itself, in case its own disk has gone too.
 func (s *salvager) putBack(b causal.Batch) error {
+	if b.Retires() { // if it has not spread, it is simply made again (R17)
+		return nil
+	}
 	if b.First.Origin.Member() != s.self {
 		if s.readiness(b) != causal.Ready {
 			return nil

@@ -89,7 +89,7 @@ func (n *Node) Status() Status {
 		Name: n.Self().Name, State: state, Version: n.opts.Version, UptimeSeconds: time.Since(n.started).Seconds(),
 		Members: len(n.roster().Members()), Neighbours: view.Links,
 
-		ClockDigest: clock.Digest(), GossipRounds: c.Rounds.Load(), EditsTotal: clock.Total(),
+		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
 		EditsWritten: n.written.Load(), EditsDelivered: c.Delivered.Load(), EditsDuplicate: c.Duplicates.Load(),
 		UnsentEdits: view.Unsent.Edits, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
@@ -124,7 +124,7 @@ func (n *Node) facts(current *run, view replication.View) health.Facts {
 		Isolated: view.Links == 0 && len(view.Peers) > 0,
 		Leaving:  members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
 		Owes:  disk.Owes || !disk.Removed && !members.Forced(self), // only a refusal says what the others hold
-		Owing: members.Owing(view.Clock), Reopened: members.Reopened(),
+		Owing: members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
 	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.storesSetAside()

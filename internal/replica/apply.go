@@ -22,6 +22,7 @@ type group struct {
 	slots   []*atomic.Uint64
 	bytes   int
 	roster  bool
+	retires []causal.Dot
 }
 
 // newGroup needs the turn, and lasts until the next.
@@ -71,6 +72,10 @@ func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.
 	for _, p := range effect.Pends {
 		g.writes.Pend(p)
 	}
+	if len(effect.Retires) > 0 {
+		g.writes.Retiring(effect.Retires)
+		g.retires = append(g.retires, effect.Retires...)
+	}
 	if effect.Preempted {
 		g.writes.Unpend(original)
 	}
@@ -100,8 +105,11 @@ func (g *group) replay(e wal.Entry) error {
 	if err == nil && len(e.Note) > 0 {
 		note, err = parseReceipt(e.Note)
 	}
-	if err != nil || note != nil && len(note.written) != len(b.Edits) || g.r.history.Clock.Readiness(b) != causal.Ready {
+	if err != nil || note != nil && len(note.written) != len(b.Edits) || g.r.history.Readiness(b) != causal.Ready {
 		return fmt.Errorf("entry %d does not follow from the store: %w", e.Position, disk.ErrDamaged)
+	}
+	if err := g.r.origins.fetch(b); err != nil {
+		return err
 	}
 	g.add(b, e.Batch, note)
 	return nil
@@ -146,6 +154,9 @@ func (g *group) apply(position uint64) {
 		slot.Store(position) // before a reader can see the change
 	}
 	g.writes.Commit(position)
+	if len(g.retires) > 0 {
+		r.origins.note(g.retires)
+	}
 	r.applied.Store(position)
 	r.pending.Store(int64(len(r.history.Pending)))
 	r.progressed.Send()

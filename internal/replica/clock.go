@@ -15,7 +15,8 @@ func (r *Replica) Inspect(look func(causal.Clock)) {
 	look(r.clock)
 }
 
-// Clock returns a copy of the current clock, which may be ahead of the disk.
+// Clock returns a copy of the current clock, which may be ahead of the disk. It leaves out
+// retired origins, so ask about an old dot through Origins().With (R17).
 func (r *Replica) Clock() (c causal.Clock) {
 	r.Inspect(func(clock causal.Clock) { c = clock.Clone() })
 	return c
@@ -42,8 +43,7 @@ func (r *Replica) durableClock(ctx context.Context, gap time.Duration) (causal.C
 	return c, nil
 }
 
-// A clock has an entry for every run that ever made an edit, and each change of
-// route asks for those of a few members. So the replica keeps each member's runs.
+// Each change of route asks for the entries of a few members. So the replica keeps each member's runs.
 
 // raiseClock needs mu.
 func (r *Replica) raiseClock(d causal.Dot) {
@@ -58,6 +58,12 @@ func (r *Replica) joinClock(c causal.Clock) {
 	for _, d := range c.Entries() {
 		r.raiseClock(d)
 	}
+}
+
+// resetClock makes the clock that others see equal to the history's. It needs mu.
+func (r *Replica) resetClock() {
+	r.clock, r.runs = causal.Clock{}, map[causal.MemberID][]causal.Origin{}
+	r.joinClock(r.history.Clock)
 }
 
 // ClockOf returns the chosen members' part of the current clock.

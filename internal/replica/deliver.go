@@ -102,7 +102,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 
 	d := delivery{r: r, ctx: ctx}
 	for _, a := range parsed.arrivals {
-		switch readiness := r.history.Clock.Readiness(a.Batch); {
+		switch readiness := r.history.Readiness(a.Batch); {
 		case readiness == causal.Duplicate || a.First.Origin == r.Origin():
 			d.Duplicates += len(a.Edits)
 		case readiness == causal.Ready:
@@ -113,7 +113,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 			r.parked.park(a.own(size > sharedBytesMax), readiness)
 		}
 	}
-	r.parked.release(r.history.Clock, d.deliver)
+	r.parked.release(r.history.Cover, d.deliver)
 	if size > sharedBytesMax && d.group != nil && d.group.bytes < size/2 {
 		d.group.detach()
 	}
@@ -123,7 +123,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 
 // Waits returns what the parked edits are waiting for, apart from each other.
 func (r *Replica) Waits() (waits []Wait) {
-	r.Inspect(func(clock causal.Clock) { waits = r.parked.waits(clock) })
+	r.Inspect(func(clock causal.Clock) { waits = r.parked.waits(r.origins.With(clock)) })
 	return waits
 }
 
@@ -145,6 +145,9 @@ func (d *delivery) deliver(a arrival) bool {
 	}
 	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
 		d.commit()
+	}
+	if d.err == nil {
+		d.err = d.r.origins.fetch(a.Batch)
 	}
 	if d.group == nil && d.err == nil {
 		d.room = max(len(a.encoded), int(min(groupBytesMax, d.r.opts.LogLimit/16)))

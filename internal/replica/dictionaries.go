@@ -105,7 +105,7 @@ func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]c
 	copies := d.r.store.Copies()
 	d.r.Inspect(func(clock causal.Clock) {
 		for id, v := range versions {
-			v.Dot, _ = causal.Cover{Clock: clock, Copies: copies}.Carrier(v.Dot)
+			v.Dot, _ = causal.Cover{Clock: clock, Copies: copies, Retired: &d.r.origins}.Carrier(v.Dot)
 			versions[id] = v
 		}
 	})

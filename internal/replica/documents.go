@@ -104,10 +104,10 @@ type preparedPatch struct {
 }
 
 // prepare does all the work of a write that does not need its counter.
-func (d documents) prepare(ctx context.Context, op Op, record store.Record, origin causal.Origin, clock causal.Clock) (p preparedPatch, err error) {
+func (d documents) prepare(ctx context.Context, op Op, record store.Record, origin causal.Origin, cover causal.Cover) (p preparedPatch, err error) {
 	w := document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, Dot: causal.Dot{Origin: origin, Counter: clock[origin] + 1},
-		Clock: clock, ValuesMax: d.r.opts.MaxSiblings,
+		Patch: op.Value, Context: op.Context, Blind: op.Blind, Dot: causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
+		Cover: cover, ValuesMax: d.r.opts.MaxSiblings,
 	}
 	p.origin = origin
 	err = d.merge(ctx, op, record, func(doc *document.Document) { p.Drafted, p.refusal = doc.Prepare(w) })
@@ -129,7 +129,7 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 			}
 			record = &read
 		}
-		prepared, err := d.prepare(d.r.ctx, op, *record, dot.Origin, d.r.history.Clock)
+		prepared, err := d.prepare(d.r.ctx, op, *record, dot.Origin, d.r.history.Cover)
 		if p = &prepared; err != nil {
 			return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 		}

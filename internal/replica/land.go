@@ -91,7 +91,7 @@ func (r *Replica) dequeueUnlanded() error {
 			return err
 		}
 		defer r.endTurn()
-		if !r.history.Clock.Covers(d) { // or a client has just made it
+		if !r.history.Delivered(d) { // or a client has just made it
 			b := r.store.NewBatch()
 			b.Dequeue(d)
 			r.tombstones.stale.Store(true)
@@ -110,11 +110,11 @@ func (r *Replica) land(tables []string, s StageState) error {
 		pending[p.Dot] = joined.Pend(p)
 	}
 	r.landings.Add(1)
-	progress := store.Progress{Clock: s.Offer.Clock, Copies: s.Offer.Copies, Watermark: s.Offer.Watermark}
+	progress := r.origins.landing(s.Offer)
 	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "pending"), progress, pending, slices.Concat(s.Holes, s.Unread)...)
 	if err == nil {
 		r.history.Pending = joined.Pending
-		err = r.takeLanded(s.Offer)
+		err = r.takeLanded(progress)
 	}
 	if err != nil && !errors.Is(err, store.ErrUnwritten) {
 		r.fail(err)
@@ -127,7 +127,7 @@ func (r *Replica) land(tables []string, s StageState) error {
 }
 
 // takeLanded brings what is in memory up to an ingest.
-func (r *Replica) takeLanded(offer Offer) error {
+func (r *Replica) takeLanded(offer store.Progress) error {
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
 	r.settlePending()
@@ -136,6 +136,7 @@ func (r *Replica) takeLanded(offer Offer) error {
 	r.joinClock(offer.Clock)
 	r.mu.Unlock()
 	r.publishWatermark(offer.Watermark)
+	r.origins.note(r.store.Progress().Retiring.Entries())
 	return r.markHole(r.ctx)
 }
 
@@ -168,7 +169,7 @@ func (r *Replica) discardLandedStage() error {
 	if s == nil {
 		return nil
 	}
-	if s.Abandoned || r.clock.CoversAll(s.Offer.Clock) {
+	if s.Abandoned || len(r.history.Lacking(s.Offer.Clock)) == 0 {
 		ctx, cancel := r.volume.UnlessFull(r.ctx)
 		defer cancel()
 		if err := r.markHole(ctx); err != nil {

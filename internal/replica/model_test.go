@@ -68,8 +68,8 @@ func (w *world) Trim(t *rapid.T) { w.depots[w.draw(t)].stabilise() }
 
 func (w *world) Crash(t *rapid.T) {
 	i := w.draw(t)
-	shown := w.depots[i].Clock().OfMember(w.depots[i].opts.Member)
-	if w.depots[i] = w.depots[i].crash(); !w.depots[i].Clock().CoversAll(shown) {
+	shown := w.depots[i].whole().OfMember(w.depots[i].opts.Member)
+	if w.depots[i] = w.depots[i].crash(); !w.depots[i].whole().CoversAll(shown) {
 		t.Fatalf("depot %d lost an acknowledged write", i)
 	}
 }
@@ -77,11 +77,11 @@ func (w *world) Crash(t *rapid.T) {
 func (w *world) Check(t *rapid.T) {
 	for i, d := range w.depots {
 		for _, key := range worldKeys {
-			if got, want := causaltest.Describe(d.get(key).Siblings), w.model.Siblings(d.Clock(), key); !slices.Equal(got, want) {
+			if got, want := causaltest.Describe(d.get(key).Siblings), w.model.Siblings(d.whole(), key); !slices.Equal(got, want) {
 				t.Fatalf("depot %d shows %s as %v, want %v", i, key, got, want)
 			}
 		}
-		if got, want := d.PendingRemovals(), w.model.Pending(d.Clock()); got != want {
+		if got, want := d.PendingRemovals(), w.model.Pending(d.whole()); got != want {
 			t.Fatalf("depot %d has %d pending removals, want %d", i, got, want)
 		}
 	}

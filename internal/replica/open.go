@@ -140,9 +140,10 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 		return progress, err
 	}
 	progress = r.store.Progress()
-	r.history.Clock, r.clock, r.runs = progress.Clock, causal.Clock{}, map[causal.MemberID][]causal.Origin{}
-	r.history.Copies = progress.Copies
-	r.joinClock(progress.Clock)
+	r.origins.r = r
+	r.origins.retiring.Store(&progress.Retiring)
+	r.history.Cover = causal.Cover{Clock: progress.Clock, Copies: progress.Copies, Retired: &r.origins}
+	r.resetClock()
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
 	r.history.Pending, err = r.store.Pending()
@@ -224,7 +225,7 @@ func (r *Replica) keepHouse() {
 	r.users.Go(r.trim)
 	r.users.Go(r.damage.tend)
 	eraBegan := time.Now()
-	rest := restState{compacted: r.Clock().Total()}
+	rest := restState{compacted: r.origins.Total(r.Clock())}
 	for r.volume.KeepBallast(); signal.Sleep(r.ctx, r.opts.Round); r.volume.KeepBallast() {
 		if time.Since(eraBegan) >= receiptLife {
 			eraBegan = time.Now()
@@ -232,5 +233,6 @@ func (r *Replica) keepHouse() {
 		}
 		r.dictionaries.review()
 		r.reclaim(&rest)
+		r.origins.tend()
 	}
 }

@@ -21,7 +21,7 @@ func (r *Replica) drawRun() error {
 	for {
 		r.run = DrawOrigin(r.opts.Member)
 		_, ran, err := r.store.RunEnd(r.run)
-		if err != nil || !ran && r.clock[r.run] == 0 {
+		if err != nil || !ran && r.history.Last(r.run) == 0 {
 			r.origin.Store(uint64(r.run))
 			return err
 		}
@@ -41,7 +41,7 @@ func (r *Replica) RenewOrigin() { r.origin.Store(uint64(DrawOrigin(r.opts.Member
 const (
 	// jumpMin is more than a time daemon corrects at once in a clock that it has been keeping.
 	jumpMin = time.Second
-	// Entries stay in every clock for good, so only jumpsAtOnce are heeded, and one more each hour.
+	// Each leaves an origin for good, so only jumpsAtOnce are heeded, and one more each hour.
 	jumpsAtOnce = 16
 )
 
@@ -74,7 +74,7 @@ func (r *Replica) nextDot(now time.Time) causal.Dot {
 		r.RenewOrigin()
 	}
 	origin := writeAs(r.Origin())
-	return causal.Dot{Origin: origin, Counter: r.history.Clock[origin] + 1}
+	return causal.Dot{Origin: origin, Counter: r.history.Last(origin) + 1}
 }
 
 func (r *Replica) unseen() time.Duration {

@@ -29,11 +29,11 @@ func (p *parking) holds(d causal.Dot) bool {
 	return len(q) > 0 && q[0].First.Counter <= d.Counter && d.Counter <= q[len(q)-1].Last().Counter
 }
 
-func (p *parking) waits(clock causal.Clock) (waits []Wait) {
+func (p *parking) waits(cover causal.Cover) (waits []Wait) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for origin, q := range p.queues {
-		if d, lacks := clock.Dependency(q[0].Batch); lacks && !p.holds(d) {
+		if d, lacks := cover.Dependency(q[0].Batch); lacks && !p.holds(d) {
 			waits = append(waits, Wait{origin, d})
 		}
 	}
@@ -57,15 +57,15 @@ func (p *parking) park(a arrival, readiness causal.Readiness) {
 }
 
 // release offers deliver each batch that has become Ready, until it declines.
-func (p *parking) release(clock causal.Clock, deliver func(arrival) bool) {
+func (p *parking) release(cover causal.Cover, deliver func(arrival) bool) {
 	for progress := true; progress; {
 		progress = false
 		for origin, q := range p.queues {
 			n := 0
-			for ; n < len(q) && clock.Covers(q[n].awaited); n++ {
-				readiness := clock.Readiness(q[n].Batch)
+			for ; n < len(q) && cover.Delivered(q[n].awaited); n++ {
+				readiness := cover.Readiness(q[n].Batch)
 				if readiness == causal.Dependent {
-					q[n].awaited, _ = clock.Dependency(q[n].Batch)
+					q[n].awaited, _ = cover.Dependency(q[n].Batch)
 				}
 				if readiness != causal.Duplicate && (readiness != causal.Ready || !deliver(q[n])) {
 					break

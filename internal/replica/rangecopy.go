@@ -72,6 +72,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	}
 	records, pending := walk(ask.From), r.history.PendingByKey()
 	c = RangeCopy{Range: ask.Range, Clock: r.history.Clock.Clone(), Watermark: r.Watermark()}
+	c.Clock.Join(ask.Clock) // some of which may have left this clock (R17)
 	c.Exact = causal.Cover{Clock: c.Clock, Copies: r.history.Copies}
 	r.endTurn()
 
@@ -148,9 +149,12 @@ func (d *Damage) evenPart(keys store.Range) store.Range {
 
 // exactIn returns how far all the records of a damaged range can be believed.
 func (d *Damage) exactIn(keys store.Range, holes store.Holes) causal.Cover {
-	exact := d.r.Clock()
-	for _, h := range overlapping(holes, keys) {
-		exact.Meet(h.Exact)
+	exact := d.r.origins.With(d.r.Clock())
+	for i, h := range overlapping(holes, keys) {
+		if i == 0 { // a hole's clock names the retired origins too, and is no later than this replica's
+			exact = causal.Cover{Clock: h.Exact.Clone()}
+		}
+		exact.Clock.Meet(h.Exact)
 	}
-	return causal.Cover{Clock: exact}
+	return exact
 }

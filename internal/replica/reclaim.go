@@ -1,7 +1,5 @@
 package replica
 
-import "depotledger.example/depot/internal/causal"
-
 // restState is what reclaim remembers from round to round.
 type restState struct {
 	changes   uint64 // edits and trims, as of the last round
@@ -14,9 +12,8 @@ type restState struct {
 func (r *Replica) reclaim(rest *restState) {
 	const roundsToRest, changesMin = 3, 64
 	stable := r.Watermark()
-	var changes uint64
-	var allStable bool
-	r.Inspect(func(c causal.Clock) { changes, allStable = c.Total(), stable.CoversAll(c) })
+	clock := r.Clock()
+	changes, allStable := r.origins.Total(clock), stable.CoversAll(clock)
 	if changes += r.trimmer.removed.Load(); changes != rest.changes {
 		rest.changes, rest.rounds = changes, 0
 	}

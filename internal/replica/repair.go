@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -98,6 +100,9 @@ func (p *Repair) Add(c RangeCopy) error {
 	if !any || !c.Clock.CoversAll(p.Ask.Clock) || !c.Clock.CoversAll(c.Watermark) || !p.Ask.Remnants && !c.Exact.Clock.CoversAll(c.Clock) {
 		return codec.ErrMalformed
 	}
+	if c.Exact.Clock.CoversAll(c.Clock) { // the peer has all that was retired here when it was asked (R17)
+		c.Exact.Retired = &p.r.origins
+	}
 	sent := map[string]causal.Record{}
 	err := c.Records.Each(c.Clock.Origins(), func(d causal.Delta) error {
 		sent[d.Key] = causal.Record{Versions: d.Lacked}
@@ -120,6 +125,7 @@ func (p *Repair) Add(c RangeCopy) error {
 	}
 	p.Ask.Range, p.exact.Copies = covered, p.exact.Copies.With(c.Exact.Copies...)
 	p.exact.Clock.Join(c.Exact.Clock)
+	p.exact.Retired = cmp.Or(p.exact.Retired, c.Exact.Retired)
 	p.clock.Join(c.Clock)
 	p.watermark.Join(c.Watermark)
 	return nil
@@ -157,6 +163,10 @@ func (p *Repair) Land(ctx context.Context) error {
 			b.Pend(joined.Pend(removal))
 		}
 	}
+	if err := r.Failure(); err != nil { // a retired origin could not be looked up
+		return err
+	}
+	p.watermark.Meet(r.history.Clock)
 	b.RaiseWatermark(p.watermark) // the peer has trimmed by it
 	if err := b.Mend(p.Ask.Range, p.known); err != nil {
 		return err
@@ -227,6 +237,10 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 	if p.Ask.Remnants && !document.IsKey(key) { // whose ancestors may only have been cut
 		record = withoutAncestors(record)
 	}
+	h := &p.r.history
+	record.Versions = slices.DeleteFunc(record.Versions, func(v causal.Version) bool { // retired, so no watermark will come for it
+		return v.Tombstone && h.Clock[v.Dot.Origin] == 0 && h.Delivered(v.Dot)
+	})
 	for _, v := range record.Versions {
 		if v.Tombstone {
 			p.r.damage.queueTombstone(b, v.Dot, key)
@@ -247,8 +261,7 @@ func withoutAncestors(record causal.Record) causal.Record {
 }
 
 func (d *Damage) awaitClock(ctx context.Context, clock causal.Clock) error {
-	return d.r.progressed.Until(ctx, func() (covered bool, _ error) {
-		d.r.Inspect(func(own causal.Clock) { covered = own.CoversAll(clock) })
-		return covered, context.Cause(d.r.ctx)
+	return d.r.progressed.Until(ctx, func() (bool, error) {
+		return len(d.r.origins.With(d.r.Clock()).Lacking(clock)) == 0, context.Cause(d.r.ctx)
 	})
 }

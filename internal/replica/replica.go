@@ -105,6 +105,7 @@ type Replica struct {
 	pending     atomic.Int64
 	failure     atomic.Pointer[error]
 	opened      chan struct{} // closed once log is set
+	origins     Origins
 	damage      Damage
 	trimmer     trimmer
 	tombstones  tombstoneCount

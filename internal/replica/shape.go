@@ -125,17 +125,17 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	if err := r.takeTurn(ctx); err != nil {
 		return shape{}, err
 	}
-	clock, origin := r.history.Clock.Clone(), r.Origin()
+	cover, origin := r.origins.With(r.history.Clock.Clone()), r.Origin()
 	record, err := r.store.Read(op.Key)
 	if r.endTurn(); err != nil {
 		return shape{}, err
 	}
 	defer record.Close()
 	if document.IsKey(op.Key) {
-		patch, err := r.documents.prepare(ctx, op, record, origin, clock)
+		patch, err := r.documents.prepare(ctx, op, record, origin, cover)
 		return shape{patch: &patch}, err
 	}
-	named := causal.Replacing(op.Context, causal.Record{}, nil)
+	named := causal.Replacing(op.Context, causal.Record{}, causal.Cover{})
 	return shapeOf(record, r.opts.Member, func(d causal.Dot) bool { return replaces(named, d) })
 }
 

@@ -20,9 +20,9 @@ const (
 
 // An Ask is what the asker of a state delta has, from one moment (R6).
 type Ask struct {
-	Clock  causal.Clock
-	Listed []string // keys with pending removals
-	Full   bool     // a full resync: every key counts as sent
+	Clock  causal.Clock // with the retired origins too
+	Listed []string     // keys with pending removals
+	Full   bool         // a full resync: every key counts as sent
 	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
 	Split store.Queued `json:"-"`
 }
@@ -33,9 +33,11 @@ type Offer struct {
 	Clock     causal.Clock
 	Copies    causal.Copies
 	Watermark causal.Clock
-	Full      bool
-	Records   uint64 // about how many the pass reads
-	Bytes     int64  // about how much disk the asker needs
+	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
+	Retired causal.Clock
+	Full    bool
+	Records uint64 // about how many the pass reads
+	Bytes   int64  // about how much disk the asker needs
 }
 
 // A Part is the state delta for the keys after the previous part's, up to and
@@ -57,6 +59,7 @@ type Snapshot struct {
 	name    string
 	store   *store.Store
 	pending map[string][]causal.Removal
+	retired causal.Clock
 }
 
 // TakeSnapshot makes a snapshot that covers the current clock, and returns its folder.
@@ -121,6 +124,10 @@ func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
 	if history.Pending, err = db.Pending(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	if s.retired, err = db.Retired().All(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	s.retired.Join(s.Retiring)
 	s.pending = history.PendingByKey()
 	return s, nil
 }
@@ -142,13 +149,14 @@ func (s *Snapshot) Close() error { return s.store.Close() }
 // may hold what a trimmed tombstone deleted, so it gets every key (R11).
 func (s *Snapshot) Offer(ask Ask) Offer {
 	records := s.store.Entries()
-	changed := min(1, float64(ask.Clock.Lacks(s.Clock))/float64(max(records, 1)))
+	changed := min(1, float64(ask.Clock.Lacks(s.Clock)+ask.Clock.Lacks(s.retired.Beyond(s.Clock)))/float64(max(records, 1)))
 	return Offer{
 		Snapshot:  s.name,
 		Clock:     s.Clock,
 		Copies:    s.Copies,
 		Watermark: s.Watermark,
-		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark),
+		Retired:   s.retired,
+		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark) || !ask.Clock.CoversAll(s.retired),
 		Records:   records,
 		Bytes:     int64(changed * float64(s.store.Size())),
 	}

@@ -82,7 +82,11 @@ func (r *Replica) BeginStage(ctx context.Context, sender causal.MemberID, full b
 		return nil, err
 	}
 	defer r.endTurn()
-	ask := Ask{Clock: r.history.Clock.Clone(), Listed: slices.Collect(maps.Keys(r.history.PendingByKey())), Full: full}
+	whole, err := r.origins.Whole(r.history.Clock)
+	if err != nil {
+		return nil, err
+	}
+	ask := Ask{Clock: whole, Listed: slices.Collect(maps.Keys(r.history.PendingByKey())), Full: full}
 	if len(ask.Listed) > listedMax {
 		ask.Listed, ask.Full = nil, true
 	}
@@ -137,7 +141,7 @@ func (s *Stage) Add(part Part) error {
 	for _, keys := range part.Holes {
 		s.Holes = withHole(s.Holes, store.Hole{Range: keys, Exact: s.Ask.Clock})
 	}
-	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies()}
+	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies(), Retired: s.Ask.Clock}
 	err := part.Deltas.Each(s.Offer.Clock.Origins(), func(d causal.Delta) error {
 		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
 			return codec.ErrMalformed
@@ -218,7 +222,7 @@ func (s *Stage) join(d causal.Delta, own causal.Cover) error {
 
 // stage joins a delta with the versions held here that it speaks of.
 func (s *Stage) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
-	offered := causal.Cover{Clock: s.Offer.Clock, Copies: s.Offer.Copies}
+	offered := causal.Cover{Clock: s.Offer.Clock, Copies: s.Offer.Copies, Retired: s.Offer.Retired}
 	change := d.Join(held, own, offered)
 	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) }) {
 		change.Removes = nil

@@ -124,6 +124,9 @@ func (r *Replica) refusal(key string) error {
 
 // commitOwn logs and applies a drafted batch, whose encoding is about size bytes.
 func (r *Replica) commitOwn(ctx context.Context, batch causal.Batch, size int, receipt *receipt) (position uint64, err error) {
+	if err := r.origins.fetch(batch); err != nil {
+		return 0, err
+	}
 	encoded := batch.Append(make([]byte, 0, size))
 	receipt.note = receipt.encode()
 	if err := r.log.Reserve(ctx, len(encoded)+len(receipt.note)); err != nil {
@@ -163,7 +166,7 @@ func (r *Replica) draft(b *causal.Batch, enc *encoder, req Request, held []shape
 			receipt.written = append(receipt.written, written)
 			continue
 		}
-		e.Replaces = causal.Replacing(op.Context, held[i].tombstones, r.history.Clock)
+		e.Replaces = causal.Replacing(op.Context, held[i].tombstones, r.history.Cover)
 		if !op.Delete && r.overfills(*e, held[i]) {
 			return fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 		}

@@ -112,6 +112,9 @@ func (l *link) hearMessage(payload []byte) error {
 		return err
 	}
 	g, peer := l.g, l.conn.Peer
+	if s, origins := m.Summary, g.Replica.Origins(); s != nil {
+		s.Clock, s.Watermark = origins.Unretired(s.Clock), origins.Unretired(s.Watermark)
+	}
 	return l.do(func() {
 		first := g.core.Peer(peer).Ahead == nil
 		if g.core.Step(time.Now(), protocol.Received{Peer: peer, Message: m}); m.Summary != nil {

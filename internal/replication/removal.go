@@ -40,8 +40,8 @@ func (g *Gossip) turnAway(conn *transport.Conn) {
 // tell it from a thief, so that opens nothing, and one record serves until an operator acts.
 func (g *Gossip) noteOwed(ctx context.Context, peer causal.MemberID, payload []byte) {
 	r := codec.NewReader(payload)
-	owed, clock := causal.ReadDot(r), g.Replica.Clock()
-	if r.Done() != nil || clock.Covers(owed) || !g.Ready() || g.removed() {
+	owed, clock := causal.ReadDot(r), g.Replica.Origins().With(g.Replica.Clock())
+	if r.Done() != nil || clock.Delivered(owed) || !g.Ready() || g.removed() {
 		return
 	}
 	members, err := g.Replica.CurrentRoster(ctx)
@@ -74,7 +74,7 @@ func (g *Gossip) hearRemoved(conn *transport.Conn, detail []byte) {
 		if salvaging { // the clock does not show those, so it names its next edit, which no peer has
 			held[g.Replica.Origin()]++
 		}
-		owed = held.Beyond(causal.ReadClock(codec.NewReader(detail))).Dots()
+		owed = g.Replica.Origins().With(causal.ReadClock(codec.NewReader(detail))).Lacking(held).Dots()
 	}
 	disk := g.Standing.Get()
 	owes := len(owed) > 0

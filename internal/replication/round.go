@@ -80,7 +80,8 @@ func (g *Gossip) round(spare float64) error {
 	sending := g.sender.Review(deltaHost{g}.asker)
 	round := stability.Round{
 		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(clock), Watermark: g.Replica.Watermark(),
-		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
+		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
+		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
 	}
 	g.change(func() {
 		g.setRoster(roster)
@@ -89,10 +90,10 @@ func (g *Gossip) round(spare float64) error {
 			g.Standing.Change(func(s *standing.Standing) { s.Stability = memory })
 		}
 		r := &g.rounds
-		if round.Watermark.CoversAll(clock) || r.clock != nil && round.Watermark.Total() > r.stable {
+		if round.Watermark.CoversAll(clock) || r.clock != nil && round.Watermark.Total()+round.RetiredEdits > r.stable {
 			r.watermarkMoved = time.Now()
 		}
-		r.clock, r.stable, r.lag = clock, round.Watermark.Total(), time.Duration(g.lag.Swap(0))*time.Millisecond
+		r.clock, r.stable, r.lag = clock, round.Watermark.Total()+round.RetiredEdits, time.Duration(g.lag.Swap(0))*time.Millisecond
 		g.judgeDisk(clock)
 	})
 	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets

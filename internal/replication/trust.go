@@ -89,7 +89,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	if !first {
 		return
 	}
-	if reported > g.Replica.Clock().Total() {
+	if reported > g.Replica.Origins().Total(g.Replica.Clock()) {
 		g.markStale(standing.PeerHeard)
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {
@@ -104,7 +104,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	if g.trust.unvouched = nil; before.Whole() {
 		return
 	}
-	e := standing.Evidence{Clock: clock, Poll: g.tracker.Poll(clock)}
+	e := standing.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}
 	for p := range g.core.Peers {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}

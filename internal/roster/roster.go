@@ -215,14 +215,14 @@ func (r *Roster) Forced(id causal.MemberID) bool { return r.forced[id] }
 // Attempt counts how often an operator has reopened the member's removal.
 func (r *Roster) Attempt(id causal.MemberID) uint64 { return r.attempt[id] }
 
-// Owes reports whether a member that was drained and removed says that it holds edits beyond clock.
-func (r *Roster) Owes(id causal.MemberID, clock causal.Clock) bool {
-	return r.removed[id] && !r.forced[id] && !clock.CoversAll(r.owing[id])
+// Owes reports whether a member that was drained and removed says that it holds edits beyond had.
+func (r *Roster) Owes(id causal.MemberID, had causal.Cover) bool {
+	return r.removed[id] && !r.forced[id] && len(had.Lacking(r.owing[id])) > 0
 }
 
 // Owing names the members that Owes is true of.
-func (r *Roster) Owing(clock causal.Clock) []string {
-	return r.namesForRemoval(maps.Keys(r.owing), func(id causal.MemberID) bool { return r.Owes(id, clock) })
+func (r *Roster) Owing(had causal.Cover) []string {
+	return r.namesForRemoval(maps.Keys(r.owing), func(id causal.MemberID) bool { return r.Owes(id, had) })
 }
 
 // Reopened names the members that are leaving once more, since their removal missed some edits.

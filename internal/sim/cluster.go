@@ -43,6 +43,7 @@ type Config struct {
 	LogLimit    int64         // 64 MiB
 	Memory      int64         // 4 MiB
 	RepairRate  int64         // node.DefaultRepairRate
+	RetireAfter int           // the node's default
 	MaxSiblings int           // 1024
 	SampleBytes int           // envelope.SampleBytes, which few tests write
 
@@ -117,7 +118,7 @@ func (c *Cluster) Recruit() *Member {
 	id := c.identities[len(c.Members)]
 	m := &Member{Member: id.Self(), Disk: newDisk(), cluster: c, Options: node.Options{
 		Dir: DataDir, Identity: id, GossipInterval: c.Config.Round, Retention: c.Config.Retention,
-		LogLimit: c.Config.LogLimit, Memory: c.Config.Memory, RepairRate: c.Config.RepairRate, MaxSiblings: c.Config.MaxSiblings,
+		LogLimit: c.Config.LogLimit, Memory: c.Config.Memory, RepairRate: c.Config.RepairRate, MaxSiblings: c.Config.MaxSiblings, RetireAfter: c.Config.RetireAfter,
 		SampleBytes: c.Config.SampleBytes, ScrubInterval: c.Config.ScrubInterval,
 	}}
 	c.Members = append(c.Members, m)
@@ -226,7 +227,7 @@ func (c *Cluster) String() string {
 		for _, condition := range s.Conditions {
 			fmt.Fprint(&b, " ", condition.Code)
 		}
-		fmt.Fprintf(&b, "\n  clock     %.600s\n  watermark %.600s\n", fmt.Sprint(m.Clock().Dots()), fmt.Sprint(m.Node().Replica().Watermark().Dots()))
+		fmt.Fprintf(&b, "\n  clock     %.600s\n  watermark %.600s\n", fmt.Sprint(m.Clock().Dots()), fmt.Sprint(m.Watermark().Dots()))
 	}
 	return b.String()
 }

@@ -27,7 +27,7 @@ func TestAMemberIsNotTrimmedPastWhileItResyncs(t *testing.T) {
 		lent, writes := away.Node().Replica().Stage().Offer.Clock, 0
 		for ; staging(); c.Rounds(1) {
 			for _, m := range []*sim.Member{a, b} {
-				if past := m.Node().Replica().Watermark().Beyond(lent); len(past) > 0 {
+				if past := m.Watermark().Beyond(lent); len(past) > 0 {
 					c.T.Fatalf("the watermark of %s has passed the snapshot on its way to c: %v", m, past)
 				}
 			}
@@ -62,6 +62,6 @@ func TestASenderLetsGoOfAnAskerThatRebootedBehindACut(t *testing.T) {
 		c.Converge() // from the other, since a second call would end the first
 		c.Heal()
 		a.Put("brake/7", "checked", nil)
-		c.Await("the lease to end", 30, func() bool { return a.Node().Replica().Watermark().CoversAll(a.Clock()) })
+		c.Await("the lease to end", 30, func() bool { return a.Watermark().CoversAll(a.Clock()) })
 	})
 }

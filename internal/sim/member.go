@@ -164,8 +164,17 @@ func (m *Member) Suspend(d time.Duration) {
 // Status returns the node's status.
 func (m *Member) Status() node.Status { return m.Node().Status() }
 
-// Clock returns the replica's clock, without making it sync.
-func (m *Member) Clock() causal.Clock { return m.Node().Replica().Clock() }
+// Clock returns the replica's clock, with its retired origins, and without making it sync.
+func (m *Member) Clock() causal.Clock { return m.whole((*replica.Replica).Clock) }
+
+// Watermark returns what the replica knows to be stable, with its retired origins.
+func (m *Member) Watermark() causal.Clock { return m.whole((*replica.Replica).Watermark) }
+
+func (m *Member) whole(of func(*replica.Replica) causal.Clock) causal.Clock {
+	r := m.Node().Replica()
+	clock, _ := r.Origins().Whole(of(r)) // if that fails, so has the replica
+	return clock
+}
 
 // Write makes a batch.
 func (m *Member) Write(ops ...replica.Op) []replica.Result {

@@ -12,16 +12,27 @@ type Depot struct {
 	Origin    causal.Origin
 	Records   map[string]causal.Record
 	Watermark causal.Clock
+	// Table has the retired origins, which may have left Clock and Watermark (R17).
+	Table causal.Clock
 }
 
 // NewDepot returns an empty one.
 func NewDepot(member causal.MemberID) *Depot {
-	return &Depot{causal.NewHistory(), causal.NewOrigin(member, 0), map[string]causal.Record{}, causal.Clock{}}
+	d := &Depot{causal.NewHistory(), causal.NewOrigin(member, 0), map[string]causal.Record{}, causal.Clock{}, causal.Clock{}}
+	d.Retired = d.Table
+	return d
+}
+
+// Whole returns the clock, with the origins that have left it.
+func (d *Depot) Whole() causal.Clock {
+	whole := d.Clock.Clone()
+	whole.Join(d.Table)
+	return whole
 }
 
 // NextDot returns the dot of the depot's next edit.
 func (d *Depot) NextDot() causal.Dot {
-	return causal.Dot{Origin: d.Origin, Counter: d.Clock[d.Origin] + 1}
+	return causal.Dot{Origin: d.Origin, Counter: d.Last(d.Origin) + 1}
 }
 
 // Change applies c to a record.
@@ -32,16 +43,21 @@ func (d *Depot) Change(key string, c causal.Change) {
 // Apply delivers a Ready batch.
 func (d *Depot) Apply(b causal.Batch) {
 	for i, e := range b.Edits {
-		d.Change(e.Key, d.Deliver(b, i).Change)
+		effect := d.Deliver(b, i)
+		d.Change(e.Key, effect.Change)
+		for _, last := range effect.Retires {
+			d.Table.Raise(last)
+		}
 	}
 }
 
 // Join takes a state delta of some keys from sender (R6, R7, R9, R11).
 func (d *Depot) Join(sender *Depot, keys []string) {
-	full := !d.Clock.CoversAll(sender.Watermark)
+	asked := d.Whole()
+	full := !asked.CoversAll(sender.Watermark) || !asked.CoversAll(sender.Table)
 	listed, pending := d.PendingByKey(), sender.PendingByKey()
 	for _, key := range keys {
-		delta := causal.NewDelta(key, sender.Records[key], pending[key], causal.Cover{Clock: d.Clock, Copies: sender.Copies})
+		delta := causal.NewDelta(key, sender.Records[key], pending[key], causal.Cover{Clock: asked, Copies: sender.Copies})
 		if !full && len(delta.Lacked)+len(delta.Pending)+len(listed[key]) == 0 {
 			continue
 		}
@@ -51,7 +67,12 @@ func (d *Depot) Join(sender *Depot, keys []string) {
 			d.Pend(causal.Pending{Key: key, Removal: removal})
 		}
 	}
-	d.Clock.Join(sender.Clock)
+	d.Clock.Join(d.Lacking(sender.Clock))
+	for _, last := range sender.Table.Entries() {
+		if d.Table.Raise(last); d.Clock[last.Origin] > 0 {
+			d.Clock.Raise(last)
+		}
+	}
 	d.Copies = d.Copies.With(sender.Copies...)
 	d.Watermark.Join(sender.Watermark)
 	for dot, p := range d.Pending {
@@ -80,7 +101,7 @@ func (d *Depot) Trim(other *Depot) {
 	for key, r := range d.Records {
 		d.Records[key] = r.Trim(d.Watermark)
 		for _, v := range d.Records[key].Versions {
-			if v.Tombstone && (causal.Cover{Clock: d.Watermark, Copies: d.Copies}).Covers(v.Dot) {
+			if v.Tombstone && (causal.Cover{Clock: d.Watermark, Copies: d.Copies, Retired: d.Table}).Covers(v.Dot) {
 				d.Change(key, causal.Change{Removes: []causal.Dot{v.Dot}})
 			}
 		}

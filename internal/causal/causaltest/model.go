@@ -22,7 +22,7 @@ func (m Model) WithCopies(t *rapid.T) Model {
 	next := causal.Dot{Origin: causal.NewOrigin(salvager, uint64(len(m))), Counter: 1}
 	of, left := rapid.SampledFrom(m).Draw(t, "first copied").Original(0), rapid.IntRange(1, 3).Draw(t, "copies")
 	for _, b := range m {
-		if b.Original(0) != of || left == 0 {
+		if b.Original(0) != of || left == 0 || b.Retires() {
 			continue
 		}
 		b.First, b.Of, b.Edits = next, of, slices.Clone(b.Edits)

@@ -32,7 +32,7 @@ const (
 )
 
 // Past is the runs of members that ended before a benchmark begins. Each made one
-// edit, which has been replaced since.
+// edit, which has been replaced since, and has been retired, as it would be in a running cluster.
 type Past struct{ Runs, Members int }
 
 // clock returns the entries that the past runs left, the same for every founder.
@@ -61,8 +61,7 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 	}
 
 	origin := causal.NewOrigin(1, catalog.Seed)
-	all := past.clock(catalog.Seed)
-	all[origin] = uint64(catalog.Records)
+	all := causal.Clock{origin: uint64(catalog.Records)}
 	var tables []string
 	dictionary := train(catalog)
 	if dictionary != nil {
@@ -83,7 +82,7 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("seed %s: %w", dataDir, err)
 	}
-	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all}, nil)
+	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all, Retiring: past.clock(catalog.Seed)}, nil)
 }
 
 // train returns the dictionary that a cluster would have learned from the catalog, if any.

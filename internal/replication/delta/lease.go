@@ -100,7 +100,7 @@ func (s *Sender) Review(describe func(causal.MemberID) Asker) (sending int) {
 	s.mu.Lock()
 	for asker, l := range s.leases {
 		a := describe(asker)
-		caughtUp := a.Delivered >= l.clock.Total() || a.Removed
+		caughtUp := a.Delivered >= s.Replica.Origins().Total(l.clock) || a.Removed
 		if l.stop != nil {
 			sending++
 		}

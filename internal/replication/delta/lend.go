@@ -58,7 +58,7 @@ func hearAsk(conn *transport.Conn) (ask replica.Ask, after string, err error) {
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return ask, "", err
 	}
-	payload, err := wire.Expect(conn, wire.KindAsk, wire.FrameBytesMax)
+	payload, err := wire.Expect(conn, wire.KindAsk, termsBytesMax)
 	if err != nil {
 		return ask, "", err
 	}

@@ -7,6 +7,9 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
+// termsBytesMax bounds an ask and an offer, which name every retired origin: some twenty million.
+const termsBytesMax = 256 << 20
+
 func appendAsk(b []byte, ask replica.Ask, after string) []byte {
 	b = codec.AppendList(ask.Clock.Append(b), ask.Listed, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
 	b = ask.Split.Dot.AppendOptional(codec.AppendBytes(b, ask.Split.Key))
@@ -24,14 +27,14 @@ func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 
 func appendOffer(b []byte, o replica.Offer) []byte {
 	b = o.Watermark.Append(o.Copies.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot))))
-	return codec.AppendUint(codec.AppendUint(codec.AppendBool(b, o.Full), o.Records), o.Bytes)
+	return codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Retired.Append(b), o.Full), o.Records), o.Bytes)
 }
 
 func parseOffer(payload []byte) (replica.Offer, error) {
 	r := codec.NewReader(payload)
 	o := replica.Offer{
 		Snapshot: string(r.Bytes()), Clock: causal.ReadClock(r), Copies: causal.ReadCopies(r), Watermark: causal.ReadClock(r),
-		Full: r.Bool(), Records: r.Uint(), Bytes: int64(r.Uint() & (1<<63 - 1)),
+		Retired: causal.ReadClock(r), Full: r.Bool(), Records: r.Uint(), Bytes: int64(r.Uint() & (1<<63 - 1)),
 	}
 	if o.Snapshot == "" || !o.Clock.CoversAll(o.Watermark) {
 		r.Fail()

@@ -158,7 +158,7 @@ func (in *inbound) ask(ask replica.Ask, after string) (replica.Offer, error) {
 	if err := in.Send(wire.KindAsk, appendAsk(nil, ask, after)); err != nil {
 		return replica.Offer{}, err
 	}
-	payload, err := wire.Expect(in.Conn, wire.KindOffer, wire.FrameBytesMax)
+	payload, err := wire.Expect(in.Conn, wire.KindOffer, termsBytesMax)
 	if err != nil {
 		return replica.Offer{}, err
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	Tuning
 	Self    causal.MemberID
 	Replica Replica
+	// Retired, unless it is nil, has the origins that this member's clock and its peers' may leave out (R17).
+	Retired causal.Retired
 	// Tracker holds the members' reports. The caller may read it between calls to the Core.
 	Tracker *stability.Tracker
 	Seed    uint64

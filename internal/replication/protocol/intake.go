@@ -124,7 +124,8 @@ func (c *Core) hearSubscription(l *link, m *Message) {
 	out := &l.owed
 	if s := m.Subscribe; s != nil {
 		// An endless one feeds a spool, and a state delta is always allowed.
-		out.Refused = !s.Endless() && (c.Refuses(l.peer) || !s.From.CoversAll(c.Replica.Watermark()))
+		has := causal.Cover{Clock: s.From, Retired: c.Retired}
+		out.Refused = !s.Endless() && (c.Refuses(l.peer) || len(has.Lacking(c.Replica.Watermark())) > 0)
 		// Nobody else has a returning member's own edits, and the subscriber paces them.
 		out.Urgent = s.Endless() || c.joining && len(s.Until.OfMember(c.Self)) == len(s.Until)
 		out.Serve, out.Grant, l.serving = s, Grant{}, s.ID

@@ -249,6 +249,7 @@ func (r *repair) stepDelta(event Event) {
 			c.Tracker.Resynced(e.Wall)
 			c.standing.Refused = false
 		}
+		c.forgetRetired()
 		c.round.landed = r.clock()
 		for _, l := range c.links {
 			c.checkWatermark(l, c.round.landed)

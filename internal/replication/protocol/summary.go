@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,7 +21,8 @@ type round struct {
 
 // endRound moves the watermark, tells the links what has changed, and looks for gaps.
 func (c *Core) endRound(e Round) {
-	e.Now, c.halted = c.now, e.Stopped
+	e.Now, e.Retired, c.halted = c.now, c.Retired, e.Stopped
+	c.forgetRetired()
 	raised, reported := c.Tracker.Step(e.Round)
 	if reported {
 		c.passOn(c.Self)
@@ -56,6 +58,20 @@ func (c *Core) endRound(e Round) {
 	r.before, r.clock, r.watermark = r.clock, e.Clock, watermark
 }
 
+// forgetRetired drops what was awaited of retired origins. A state delta can bring one without its ever entering the clock.
+func (c *Core) forgetRetired() {
+	if c.Retired == nil {
+		return
+	}
+	awaited := []causal.Clock{c.repair.overdue, c.round.landed}
+	for _, l := range c.links {
+		awaited = append(awaited, l.ahead, l.watermark, l.level, l.lag.lastRound, l.lag.oldest)
+	}
+	for _, clock := range awaited {
+		maps.DeleteFunc(clock, func(origin causal.Origin, counter uint64) bool { return counter <= c.Retired.Last(origin) })
+	}
+}
+
 // Linger returns how long a busy link gathers edits. It trades latency for processor
 // time: see journal/linger-and-neighbours.md.
 func (c *Core) Linger() time.Duration { return max(c.round.linger, c.LingerMin) }
@@ -77,7 +93,7 @@ func joined(a, b []causal.Dot) []causal.Dot {
 	return c.Dots()
 }
 
-// hearSummary compares the peer's clock and watermark with this member's clock.
+// hearSummary compares the peer's clock and watermark with this member's clock. Entries for retired origins have been left out.
 func (c *Core) hearSummary(l *link, s *Summary) {
 	first, stable := l.ahead == nil, c.Replica.Watermark()
 	if first {

@@ -16,6 +16,7 @@ type origins struct {
 	// stable is the watermark by number. What a clock says at or below it does not matter.
 	stable    []uint64
 	watermark causal.Clock
+	retired   causal.Retired
 	// These are only memory to work in.
 	counters []uint64
 	scratch  []byte
@@ -62,9 +63,13 @@ func (b block) unpack(counters []uint64) {
 	}
 }
 
+// dots yields a clock's entries, apart from those that are stable or retired.
 func (o *origins) dots(clock packed) iter.Seq[causal.Dot] {
 	return func(yield func(causal.Dot) bool) {
-		clock.entries(func(e entry) bool { return yield(o.dot(e)) })
+		clock.entries(func(e entry) bool {
+			d := o.dot(e)
+			return d.Counter <= o.stable[e.number] || o.retired != nil && d.Counter <= o.retired.Last(d.Origin) || yield(d)
+		})
 	}
 }
 
@@ -86,8 +91,10 @@ func (o *origins) number(origin causal.Origin) int {
 
 func (o *origins) setWatermark(watermark causal.Clock) {
 	o.watermark = watermark
-	for n, origin := range o.list {
-		o.stable[n] = watermark[origin]
+	for origin, counter := range watermark { // an origin that has left it stays stable
+		if n, known := o.numbers[origin]; known {
+			o.stable[n] = counter
+		}
 	}
 }
 

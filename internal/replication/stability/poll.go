@@ -50,7 +50,7 @@ func (t *Tracker) noteWaiting(waiting bool) {
 
 // Poll returns the state of the poll. No report counts unless the last Round said Waiting.
 func (t *Tracker) Poll(clock causal.Clock) Poll {
-	p, total := Poll{Others: len(t.members)}, clock.Total()
+	p, total := Poll{Others: len(t.members)}, clock.Total()+t.retiredEdits
 	covers := func(s statement) bool {
 		for d := range t.origins.dots(s.clock) {
 			if !clock.Covers(d) {

@@ -33,8 +33,9 @@ type Tracker struct {
 	// resynced is this member's claim; it is expired while condemned is higher.
 	resynced, condemned uint64
 
-	reviewedAt time.Time
-	unsent     Unsent
+	reviewedAt   time.Time
+	retiredEdits uint64 // as of the last round
+	unsent       Unsent
 
 	quorumAt time.Time // when a majority was last known to be heard
 	median   uint64    // edits that a majority has delivered
@@ -206,6 +207,9 @@ type Round struct {
 	// Clock is durable, and SetMembers has been told of every member it admits.
 	Clock     causal.Clock
 	Watermark causal.Clock
+	// Retired, unless it is nil, has the origins that both may leave out, which made RetiredEdits (R17).
+	Retired      causal.Retired
+	RetiredEdits uint64
 	// Claim is what this member may report: Clock, or less while it holds a
 	// snapshot for a peer.
 	Claim causal.Clock
@@ -222,9 +226,10 @@ func (t *Tracker) unstable(r Round) packed {
 // and whether this member has a new report.
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.setWatermark(r.Watermark)
+	t.origins.retired, t.retiredEdits = r.Retired, r.RetiredEdits
 	t.noteWaiting(r.Waiting)
 	t.reviewUnsent(r)
-	total := r.Clock.Total()
+	total := r.Clock.Total() + r.RetiredEdits
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
 	review := t.due(&t.reviewedAt, r.Now, t.reviewInterval())
 	if review {
@@ -255,7 +260,7 @@ func (t *Tracker) due(last *time.Time, now time.Time, interval time.Duration) bo
 
 func (t *Tracker) report(r Round) {
 	clock, c := t.unstable(r), summary{
-		delivered: r.Clock.Total(),
+		delivered: r.Clock.Total() + r.RetiredEdits,
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,
 		waiting:   t.waiting,

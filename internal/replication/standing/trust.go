@@ -55,8 +55,8 @@ func (s *Standing) Forgive(began uint64) { s.Mended = max(s.Mended, began+1) }
 
 // Evidence is what a waiting member knows at the end of a round.
 type Evidence struct {
-	// Clock is its durable clock.
-	Clock causal.Clock
+	// Cover is what it has delivered durably.
+	Cover causal.Cover
 	// Poll compares that with the other members' fresh reports.
 	Poll stability.Poll
 	// LacksOwn says that a neighbour holds edits of this member that it does not.
@@ -75,7 +75,7 @@ func (s *Standing) Review(e Evidence) {
 		return
 	}
 	vouched := e.Poll.Covered > len(e.Poll.Pending)
-	if vouched || e.Poll.Waiting == e.Poll.Others || e.Clock.CoversAll(s.Floor) {
+	if vouched || e.Poll.Waiting == e.Poll.Others || len(e.Cover.Lacking(s.Floor)) == 0 {
 		s.Floor = nil
 	}
 	if s.Stale != "" && !e.LacksOwn && (vouched || e.Poll.Others == 0) {

@@ -31,8 +31,8 @@ func TestWhatEndsAWait(t *testing.T) {
 		"only expired members":                {stale, Evidence{Poll: poll(0, 0, 0, 2)}, false},
 		"everyone, but own edits are to come": {stale, Evidence{Poll: poll(2, 0, 0, 0), LacksOwn: true}, false},
 		"everyone, but no resync":             {Standing{Refused: true}, Evidence{Poll: poll(2, 0, 0, 0)}, false},
-		"a floor that is reached":             {floor, Evidence{Clock: causal.Clock{1: 7}, Poll: poll(0, 2, 0, 0)}, true},
-		"a floor that is not":                 {floor, Evidence{Clock: causal.Clock{1: 6}, Poll: poll(1, 1, 0, 0)}, false},
+		"a floor that is reached":             {floor, Evidence{Cover: causal.Cover{Clock: causal.Clock{1: 7}}, Poll: poll(0, 2, 0, 0)}, true},
+		"a floor that is not":                 {floor, Evidence{Cover: causal.Cover{Clock: causal.Clock{1: 6}}, Poll: poll(1, 1, 0, 0)}, false},
 		"a floor that most others lack":       {floor, Evidence{Poll: poll(2, 1, 0, 0)}, true},
 		"a floor, and only stale disks":       {floor, Evidence{Poll: poll(0, 0, 2, 0)}, true},
 		"a floor that one expired may hold":   {floor, Evidence{Poll: poll(0, 0, 1, 1)}, false},
@@ -48,7 +48,7 @@ func TestAResyncFromAStalePeerEndsOnlyTheRefusal(t *testing.T) {
 	s.Refuse(causal.Clock{1: 7})
 	s.Refuse(causal.Clock{2: 3})
 	s.Resynced()
-	if s.Review(Evidence{Clock: causal.Clock{2: 3}, Poll: poll(0, 3, 1, 0)}); s.NeedsResync() || s.Whole() {
+	if s.Review(Evidence{Cover: causal.Cover{Clock: causal.Clock{2: 3}}, Poll: poll(0, 3, 1, 0)}); s.NeedsResync() || s.Whole() {
 		t.Errorf("%+v", s)
 	}
 	if s.Accept(time.Hour); !s.Whole() {

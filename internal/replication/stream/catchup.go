@@ -102,7 +102,7 @@ func (c *CatchUp) seek() bool {
 		clock.Meet(c.until)
 	}
 	var missing []causal.Dot
-	c.until = clock.Beyond(c.has)
+	c.until = c.had().Lacking(clock)
 	if c.cursor, missing = log.Seek(c.nextDots(clock), 0); c.endless && c.cursor.Position() > head {
 		c.cursor = log.From(head + 1) // edits may have come since the clock was read
 	}
@@ -115,12 +115,12 @@ func (c *CatchUp) seek() bool {
 // deliverable reports whether the subscriber wants an entry, and will not have to park it.
 func (c *CatchUp) deliverable(e *wal.Entry) bool {
 	origin := e.First.Origin
-	if !c.endless && c.until[origin] == 0 || c.has.Covers(e.First) {
+	if !c.endless && c.until[origin] == 0 || c.had().Delivered(e.First) {
 		return false
 	}
 	// An origin that comes to a hole, or depends on one, can go no further.
 	defer c.batch.Reset()
-	ready := c.batch.Parse(e.Batch) == nil && c.has.Readiness(c.batch) == causal.Ready
+	ready := c.batch.Parse(e.Batch) == nil && c.had().Readiness(c.batch) == causal.Ready
 	if !ready || c.until[origin] <= e.Last().Counter {
 		delete(c.until, origin)
 	}

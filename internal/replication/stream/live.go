@@ -30,7 +30,7 @@ type Live struct {
 func NewLive(r *replica.Replica) *Live {
 	l := &Live{members: map[causal.MemberID]bool{}}
 	l.stream = stream{replica: r, self: r.Origin().Member(), has: causal.Clock{}, wants: func(e *wal.Entry) bool {
-		return l.members[e.First.Origin.Member()] && e.First.Counter == l.has[e.First.Origin]+1
+		return l.members[e.First.Origin.Member()] && e.First.Counter == l.had().Last(e.First.Origin)+1
 	}}
 	l.skipToEnd()
 	return l

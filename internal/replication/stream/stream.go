@@ -84,10 +84,14 @@ func (s *stream) appendSynced(frame []byte, l limits) []byte {
 	return frame
 }
 
+// had is has, with the retired origins, which the peer may have left out (R17).
+func (s *stream) had() causal.Cover { return s.replica.Origins().With(s.has) }
+
 // nextDots returns, for each origin, the first dot that until covers and the peer does not have.
 func (s *stream) nextDots(until causal.Clock) (next []causal.Dot) {
-	for origin := range until.Beyond(s.has) {
-		next = append(next, causal.Dot{Origin: origin, Counter: s.has[origin] + 1})
+	had := s.had()
+	for origin := range had.Lacking(until) {
+		next = append(next, causal.Dot{Origin: origin, Counter: had.Last(origin) + 1})
 	}
 	return next
 }

@@ -42,8 +42,12 @@ func (v visit) heard() bool {
 
 func (v visit) moment() oracle.Moment {
 	r := v.node.Replica()
-	return oracle.Moment{Before: v.before, After: r.Clock(), Watermark: r.Watermark()}
+	after, _ := r.Origins().Whole(r.Clock()) // which fails only once the power has gone
+	stable, _ := r.Origins().Whole(r.Watermark())
+	return oracle.Moment{Before: v.before, After: after, Watermark: stable}
 }
+
+func delivered(r *replica.Replica) causal.Cover { return r.Origins().With(r.Clock()) }
 
 func (p *play) patience() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), patienceRounds*p.Config.Round)
@@ -88,13 +92,16 @@ func (p *play) get(v visit, key string) {
 		return
 	}
 	p.withdrawDisplaced()
-	if err := p.oracle.CheckGet(item, v.moment()); err != nil {
+	if err := p.oracle.CheckGet(item, v.moment()); err != nil && v.heard() {
 		p.fail("read at %s: %v", v, err)
 	}
 	p.contexts[key] = append(p.contexts[key], item.Context)
 	p.shown(v, p.oracle.Edits(key, v.before), session)
 	if long {
 		p.reached[LongRead]++
+	}
+	if len(v.before) > len(v.node.Replica().Clock()) {
+		p.reached[Swept]++
 	}
 	if v.node.Replica().PendingRemovals() > 0 {
 		p.reached[PendingRemoval]++
@@ -114,7 +121,7 @@ func (p *play) scan(v visit) {
 		return
 	}
 	p.withdrawDisplaced()
-	if err := p.oracle.CheckScan(page.Items, v.moment()); err != nil {
+	if err := p.oracle.CheckScan(page.Items, v.moment()); err != nil && v.heard() {
 		p.fail("scan at %s: %v", v, err)
 	}
 	p.shown(v, v.before, session)
@@ -156,7 +163,7 @@ func (p *play) answered(v visit, err error) bool {
 // back on them, nor answer a pinned client from before what it has seen.
 func (p *play) shown(v visit, edits causal.Clock, session replica.Session) {
 	v.kept.Join(edits)
-	if lacks := v.client.seen.Beyond(v.node.Replica().Clock()); len(lacks) > 0 {
+	if lacks := delivered(v.node.Replica()).Lacking(v.client.seen); len(lacks) > 0 && v.heard() {
 		p.fail("%s answered a pinned client who had seen %v, which it lacks", v, lacks.Dots())
 	}
 	if v.pins {

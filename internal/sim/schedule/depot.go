@@ -135,7 +135,7 @@ func (d *depot) began() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := n.Replica()
-	clock := r.Clock()
+	clock, _ := r.Origins().Whole(r.Clock())
 	d.blank = d.blank || len(clock) == 0
 	if lost := d.kept.Beyond(clock); len(lost) > 0 {
 		p.fail("%s has lost %v, which it had acknowledged or shown", d, lost.Dots())

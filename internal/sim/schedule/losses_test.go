@@ -255,7 +255,7 @@ func (l *losses) settle() {
 			calm = calm && removed
 		}
 		for _, m := range staying {
-			calm = calm && m.Node().Replica().Watermark().CoversAll(m.Clock())
+			calm = calm && m.Watermark().CoversAll(m.Clock())
 		}
 		if !calm {
 			calmSince = time.Now()

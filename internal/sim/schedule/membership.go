@@ -50,7 +50,7 @@ func (p *play) dismiss(d *depot, force bool) {
 		removed, _ := n.RemoveMember(ctx, d.Name, force)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		switch stranded := d.acked.Beyond(n.Replica().Clock()); {
+		switch stranded := delivered(n.Replica()).Lacking(d.acked); {
 		case !removed:
 		case force:
 			p.reached[ForcedRemoval]++

@@ -117,7 +117,7 @@ func (p *play) watchWatermarks() {
 	var waitedFor []*depot
 	for _, d := range p.depots {
 		if d.Up() {
-			p.stable.Join(d.Node().Replica().Watermark())
+			p.stable.Join(d.Watermark())
 			if d.founder() && d.disks == 0 && !d.dismissed {
 				waitedFor = append(waitedFor, d)
 			}

@@ -48,6 +48,10 @@ func TestSchedulesOfWideRecords(t *testing.T) {
 	playMany(t, schedule.WideRecords, (*schedules+4)/5, schedule.LongRead, schedule.StateDelta, schedule.FullResync)
 }
 
+func TestSchedulesOfAgingClusters(t *testing.T) {
+	playMany(t, schedule.Aging, (*schedules+3)/4, schedule.Swept, schedule.StateDelta, schedule.FullResync, schedule.Expiry)
+}
+
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {
 	test := t.Name()
 	t.Setenv("GODEBUG", "tracebacklabels=1")          // so that a panic in any goroutine names its seed

@@ -39,6 +39,9 @@ const (
 	RangeRepair  Path = "parts of damaged ranges repaired"
 	LossAccepted Path = "schedules that ended with no good copy of some keys"
 
+	// Aging schedules reach this.
+	Swept Path = "reads where origins have left the clock"
+
 	slowestConvergence Path = "rounds to converge, at most"
 )
 
@@ -64,7 +67,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

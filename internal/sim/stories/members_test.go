@@ -586,7 +586,7 @@ func TestFinishingAReopenedRemovalSparesANewMemberOfTheSameName(t *testing.T) {
 		c.Net.Mend(a, leaving)
 		c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") })
 		c.Partition(leaving)
-		_, err := a.Node().RemoveMember(c.T.Context(), a.Node().Replica().Roster().Owing(a.Clock())[0], false)
+		_, err := a.Node().RemoveMember(c.T.Context(), a.Node().Replica().Roster().Owing(causal.Cover{Clock: a.Clock()})[0], false)
 		c.Must(err)
 		check(c, has(a, "removal_reopened"), "it was not let in")
 		advised := a.Node().Replica().Roster().Reopened()[0]

@@ -65,7 +65,7 @@ func settle(c *sim.Cluster, members ...*sim.Member) {
 		members = c.Up()
 	}
 	c.Await("every edit to be stable", 40, every(members, func(m *sim.Member) bool {
-		return m.Node().Replica().Watermark().CoversAll(m.Clock()) && m.Status().Tombstones == 0
+		return m.Watermark().CoversAll(m.Clock()) && m.Status().Tombstones == 0
 	}))
 }
 

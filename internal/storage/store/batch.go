@@ -14,6 +14,9 @@ type Batch struct {
 	bytes            []byte // of the records' keys and values
 	clock, watermark []causal.Dot
 	copies           causal.Copies
+	retiring         []causal.Dot
+	swept            causal.Clock
+	retired          *retiredChange
 	store            *Store
 }
 
@@ -104,7 +107,11 @@ func (b *Batch) Commit(position uint64) {
 // applied follows the batch's entries into the memtable. It needs the store's mu.
 func (b *Batch) applied(position uint64, memtableBytes int64) {
 	s := b.store
-	if s.progress.raise(position, b.clock, b.watermark, b.copies); memtableBytes >= s.flushAt {
+	if b.retired != nil {
+		s.retired.take(b.retired)
+		s.progress.sweep(b.swept, b.retired.sum)
+	}
+	if s.progress.raise(position, b.clock, b.watermark, b.retiring, b.copies); memtableBytes >= s.flushAt {
 		s.tree.Freeze(s.progress.append(nil))
 		s.flushAt = s.memtableBytes
 	}

@@ -70,8 +70,20 @@ var ErrUnwritten = lsm.ErrUnwritten
 // Ingest links tables into the store, raises its progress to p,
 // and adds pending removals and holes, all in one durable step (R9). The tables are in the order of
 // their keys, and scratch begins the names of free paths beside them. No batch may be committed
-// meanwhile.
+// meanwhile. Origins that are in p.Retiring, and in neither clock, go straight to the table of retired ones.
 func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, pending map[causal.Dot]causal.Pending, holes ...Hole) error {
+	own, retiring, ended := s.Progress().Clock, causal.Clock{}, causal.Clock{}
+	for o, n := range p.Retiring {
+		if own[o] > 0 || p.Clock[o] > 0 {
+			retiring[o] = n
+		} else {
+			ended[o] = n
+		}
+	}
+	retired, err := s.retired.change(ended)
+	if err != nil {
+		return err
+	}
 	for _, side := range sides {
 		path := scratch + "-" + string(side) + disk.TableSuffix
 		t, err := s.NewTable(path)
@@ -82,6 +94,9 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		for _, d := range slices.SortedFunc(maps.Keys(pending), causal.Dot.Compare) {
 			_ = t.writer.Add(sstable.Entry{Key: onSide(side, dotKey(tablePending, d)), Value: pendingValue(pending[d]), Whole: true})
 		}
+		retired.each(func(key, value []byte) {
+			_ = t.writer.Add(sstable.Entry{Key: onSide(side, key), Value: value, Whole: true})
+		})
 		if err := t.Close(); err != nil {
 			return err
 		}
@@ -92,19 +107,21 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		added = append(added, h.inTree())
 	}
 	// A flush that began meanwhile would land later, with the clock as it was before.
-	_, err := s.beginFlush(ctx, func(earlier lsm.Flush) error {
+	_, err = s.beginFlush(ctx, func(earlier lsm.Flush) error {
 		// An ingest could otherwise outlive, in a crash, writes that came before it.
 		if err := s.tree.Await(ctx, earlier); err != nil {
 			return err
 		}
 		raised := s.Progress()
-		raised.raise(p.Position, p.Clock.Entries(), p.Watermark.Entries(), p.Copies)
+		raised.raise(p.Position, p.Clock.Entries(), p.Watermark.Entries(), retiring.Entries(), p.Copies)
+		raised.retired = retired.sum
 		if err := s.tree.Ingest(tables, raised.append(nil), added...); err != nil {
 			return err
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.progress = raised
+		s.retired.take(retired)
 		return nil
 	})
 	return err

@@ -17,10 +17,15 @@ const chainMax = 32
 var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}
 
 // A folder folds changes, and drops the ancestors of what is stable.
-type folder struct{ stable causal.Clock }
+type folder struct{ Progress }
+
+// stable also knows that an origin which has a version here, and has left the clock, is retired (R17).
+func (f folder) stable(d causal.Dot) bool {
+	return f.Watermark.Covers(d) || f.retired.Edits > 0 && f.Clock[d.Origin] == 0 && !f.Copies.Carry(d.Origin)
+}
 
 // foldUnder goes by a note's watermark, since a crash may lose any later one (R10).
-func foldUnder(note []byte) lsm.Fold { return folder{progressOf(note).Watermark}.fold }
+func foldUnder(note []byte) lsm.Fold { return folder{progressOf(note)}.fold }
 
 // fold is a lsm.Fold. Only records have changes: all else is set whole.
 func (f folder) fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread error) {
@@ -50,7 +55,7 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread e
 	if whole {
 		// Nobody needs a stable version's ancestors (R10), and they are a tenth of the disk.
 		for i := range folded.Adds {
-			if v := &folded.Adds[i]; len(v.Ancestors) > 0 && f.stable.Covers(v.Dot) {
+			if v := &folded.Adds[i]; len(v.Ancestors) > 0 && f.stable(v.Dot) {
 				v.Ancestors = nil
 			}
 		}

@@ -15,17 +15,18 @@ const newsShare, gapShare = 4, 64
 func (w *Records) Ignore(known causal.Clock) {
 	t := w.store.tree
 	note, past := t.Past()
-	then := progressOf(note).Clock
+	now := progressOf(note)
+	then := now.Clock
 	gap := known.Lacks(then)
 	for _, s := range parsePast(past, then) {
 		if !known.CoversAll(then) {
 			s.undo(then)
 		}
 	}
-	if !w.Valid() || !known.CoversAll(then) || gap > t.Entries()/gapShare && t.SizeSince(then.Total()) > t.Size()/newsShare {
+	if !w.Valid() || !known.CoversAll(then) || gap > t.Entries()/gapShare && t.SizeSince(then.Total()+now.swept) > t.Size()/newsShare {
 		return
 	}
-	w.news, w.known = t.WalkSince(then.Total()), known
+	w.news, w.known = t.WalkSince(then.Total()+now.swept), known
 	w.news.Lenient = w.it.Lenient
 	w.news.Seek(w.it.Key(), afterRecords)
 }

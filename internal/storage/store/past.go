@@ -18,13 +18,25 @@ const (
 	pastBytesMax = 128 << 10
 )
 
-// tally orders a store's notes. Its clock only rises, so the lower total is the covered clock.
-func tally(note []byte) uint64 { return progressOf(note).Clock.Total() }
+// tally orders a store's notes. Its clock only rises, but for what is swept, so the lower total is the covered clock.
+func tally(note []byte) uint64 {
+	p := progressOf(note)
+	return p.Clock.Total() + p.swept
+}
 
 // A step counts each origin's edits between two clocks.
 type step map[causal.Origin]uint64
 
 func (s step) edits() uint64 { return causal.Clock(s).Total() }
+
+func (s step) names(origins causal.Clock) bool {
+	for o := range origins {
+		if s[o] > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 func (s step) undo(c causal.Clock) {
 	for o, n := range s {
@@ -36,12 +48,21 @@ func (s step) undo(c causal.Clock) {
 
 // remember is a tree's Remember.
 func remember(past, earlier, note []byte) []byte {
-	before, now := progressOf(earlier).Clock, progressOf(note)
+	was, now := progressOf(earlier), progressOf(note)
+	before, steps := was.Clock, parsePast(past, was.Clock)
+	// A step cannot name an origin that has left the clock. Every asker has that origin's edits, so the past may end there.
+	gone := before.Beyond(now.Clock)
+	if gone.Total() != now.swept-was.swept {
+		return nil
+	}
+	if i := slices.IndexFunc(steps, func(s step) bool { return s.names(gone) }); i >= 0 {
+		steps = steps[:i]
+	}
 	latest := step{}
 	for o, n := range now.Clock.Beyond(before) {
 		latest[o] = n - before[o]
 	}
-	steps := thin(slices.Insert(parsePast(past, before), 0, latest))
+	steps = thin(slices.Insert(steps, 0, latest))
 	// An asker that lacks part of the watermark is sent everything.
 	then, needed := now.Clock.Clone(), 0
 	for ; needed < len(steps) && !now.Watermark.CoversAll(then); needed++ {

@@ -7,15 +7,20 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// Progress says how far a store has come. Each part only rises.
+// Progress says how far a store has come. Each part only rises, but for the origins that move to the table of retired ones.
 type Progress struct {
 	Position  uint64 // in the edit log
 	Clock     causal.Clock
 	Watermark causal.Clock
 	Copies    causal.Copies
+	// Retiring has the origins that have been retired, and have yet to leave the clock (R17).
+	Retiring causal.Clock
+
+	retired causal.Sum // of the table
+	swept   uint64     // edits that have left the clock
 }
 
-func (p *Progress) raise(position uint64, clock, watermark []causal.Dot, copies causal.Copies) {
+func (p *Progress) raise(position uint64, clock, watermark, retiring []causal.Dot, copies causal.Copies) {
 	p.Position, p.Copies = max(p.Position, position), p.Copies.With(copies...)
 	for _, d := range clock {
 		p.Clock.Raise(d)
@@ -23,17 +28,22 @@ func (p *Progress) raise(position uint64, clock, watermark []causal.Dot, copies 
 	for _, d := range watermark {
 		p.Watermark.Raise(d)
 	}
+	for _, d := range retiring {
+		p.Retiring.Raise(d)
+	}
 }
 
 // append appends the note that the tree keeps with a flush.
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
-	return p.Copies.Append(p.Watermark.Append(p.Clock.Append(b)))
+	b = p.Retiring.Append(p.Copies.Append(p.Watermark.Append(p.Clock.Append(b))))
+	b = codec.AppendUint(codec.AppendUint(b, p.swept), p.retired.Edits)
+	return codec.AppendFixed(codec.AppendFixed(b, p.retired.Hash[0]), p.retired.Hash[1])
 }
 
 func parseProgress(note []byte) (Progress, error) {
 	if len(note) == 0 {
-		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}}, nil
+		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}, Retiring: causal.Clock{}}, nil
 	}
 	r := codec.NewReader(note)
 	found := r.Uint()
@@ -41,6 +51,7 @@ func parseProgress(note []byte) (Progress, error) {
 		return Progress{}, wrongFormat(found)
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Copies: causal.ReadCopies(r)}
+	p.Retiring, p.swept, p.retired = causal.ReadClock(r), r.Uint(), causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
 	return p, damaged("clock", r.Done())
 }
 
@@ -53,7 +64,9 @@ func progressOf(note []byte) Progress {
 func (s *Store) Progress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Progress{s.progress.Position, s.progress.Clock.Clone(), s.progress.Watermark.Clone(), s.progress.Copies}
+	p := s.progress
+	p.Clock, p.Watermark, p.Retiring = p.Clock.Clone(), p.Watermark.Clone(), p.Retiring.Clone()
+	return p
 }
 
 // Copies returns that part of the progress.

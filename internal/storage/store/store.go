@@ -51,7 +51,8 @@ type Store struct {
 	opts          Options
 	memtableBytes int64
 	lastFlush     chan lsm.Flush // holds one, unless a flush is being begun or tables ingested
-	era           atomic.Uint64  // of receipts
+	retired       Retired
+	era           atomic.Uint64 // of receipts
 
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
@@ -91,6 +92,8 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
+	s.retired.store = s
+	s.retired.take(&retiredChange{sum: s.progress.retired})
 	era, err := s.getNumber([]byte{tableEra})
 	if s.era.Store(era); err != nil {
 		s.tree.Close()
@@ -100,6 +103,7 @@ func (s *Store) open() (err error) {
 
 // Close releases the store. What was not flushed is left to the edit log.
 func (s *Store) Close() error {
+	s.retired.close()
 	s.tree.Close()
 	return nil
 }

@@ -105,6 +105,13 @@ func (s *Store) mendSide(side byte, from, to []byte) error {
 		}
 	}
 	maps.Copy(left, copies)
+	for number := range uint64(retiredPages) { // an origin that is forgotten would be delivered again
+		key := numberKey(tableRetired, number)
+		if here := onSide(side, key); !s.retired.Empty() && left[string(key)] == nil && bytes.Compare(from, here) <= 0 && bytes.Compare(here, to) < 0 &&
+			overlap(holes, onSide(other, key), onSide(other, append(key, 0))) {
+			left[string(key)] = lostPage
+		}
+	}
 	var entries []sstable.Entry
 	for key, value := range left {
 		entries = append(entries, sstable.Entry{Key: onSide(side, []byte(key)), Value: value, Whole: true})

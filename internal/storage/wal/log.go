@@ -233,5 +233,12 @@ func (l *Log) Synced() uint64 {
 // Size returns the bytes that the log takes on disk.
 func (l *Log) Size() int64 { return l.window.size() + l.kept.size() }
 
+// Clock returns each origin's last edit that the log still holds.
+func (l *Log) Clock() causal.Clock {
+	c := l.window.clock() // first, since own edits move from there to the other
+	c.Join(l.kept.clock())
+	return c
+}
+
 // Damaged reports whether the log holds entries that have been found unreadable.
 func (l *Log) Damaged() bool { return l.window.damaged() || l.kept.damaged() }

@@ -1,0 +1,238 @@
+package store
+
+import (
+	"encoding/binary"
+	"io/fs"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// The table of retired origins is cut into pages by the origins' random bits. A page is read when
+// it is first needed and then kept, so an idle member holds almost none, and a busy one 16 bytes an origin.
+const retiredPages, retiredEntryBytes = 4096, 16
+
+// A page is origins and their last counters, in order.
+type page []byte
+
+// lostPage stands in for a page of which both copies are damaged.
+var lostPage = page{0}
+
+func pageOf(o causal.Origin) uint64 { return uint64(o) % retiredPages }
+
+func (p page) entry(i int) causal.Dot {
+	e := p[i*retiredEntryBytes:]
+	return causal.Dot{Origin: causal.Origin(binary.BigEndian.Uint64(e)), Counter: binary.BigEndian.Uint64(e[8:])}
+}
+
+func (p page) last(o causal.Origin) uint64 {
+	n := len(p) / retiredEntryBytes
+	if i := sort.Search(n, func(i int) bool { return p.entry(i).Origin >= o }); i < n && p.entry(i).Origin == o {
+		return p.entry(i).Counter
+	}
+	return 0
+}
+
+func (p page) addTo(c causal.Clock) {
+	for i := range len(p) / retiredEntryBytes {
+		c.Raise(p.entry(i))
+	}
+}
+
+// with returns a new page that has some more entries.
+func (p page) with(entries causal.Clock) (longer page) {
+	p.addTo(entries)
+	longer = make(page, 0, len(entries)*retiredEntryBytes)
+	for _, d := range entries.Dots() {
+		longer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(longer, uint64(d.Origin)), d.Counter)
+	}
+	return longer
+}
+
+// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise.
+type Retired struct {
+	store *Store
+	// mu keeps pages and sum in step. A lookup does without it.
+	mu    sync.Mutex
+	pages atomic.Pointer[[retiredPages]atomic.Pointer[page]] // nil while the table is empty
+	sum   causal.Sum
+	// Unlike the rest of the store, the table may be asked about while that closes.
+	closed  bool
+	readers sync.WaitGroup
+}
+
+// Retired returns the store's table of retired origins.
+func (s *Store) Retired() *Retired { return &s.retired }
+
+// Empty reports whether no origin has left the clock yet.
+func (t *Retired) Empty() bool { return t.pages.Load() == nil }
+
+// read calls from, unless the store has been closed.
+func (t *Retired) read(from func(*Store) error) error {
+	t.mu.Lock()
+	if t.closed {
+		t.mu.Unlock()
+		return fs.ErrClosed
+	}
+	t.readers.Add(1)
+	t.mu.Unlock()
+	defer t.readers.Done()
+	return from(t.store)
+}
+
+func (t *Retired) close() {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	t.readers.Wait()
+}
+
+func (t *Retired) page(number uint64) (page, error) {
+	pages := t.pages.Load()
+	if pages == nil {
+		return nil, nil
+	}
+	if pages[number].Load() == nil {
+		var read []byte
+		err := t.read(func(s *Store) (err error) {
+			read, err = s.get(numberKey(tableRetired, number))
+			return err
+		})
+		if err != nil {
+			return nil, err
+		} else if len(read)%retiredEntryBytes != 0 {
+			return nil, damaged("retired origins", codec.ErrMalformed)
+		}
+		pages[number].CompareAndSwap(nil, (*page)(&read)) // unless a newer one has come meanwhile
+	}
+	return *pages[number].Load(), nil
+}
+
+// Last returns the counter at which an origin was retired, or zero.
+func (t *Retired) Last(o causal.Origin) (uint64, error) {
+	p, err := t.page(pageOf(o))
+	return p.last(o), err
+}
+
+// All returns the whole table. It keeps none of the pages that it reads.
+func (t *Retired) All() (causal.Clock, error) {
+	all, sound := causal.Clock{}, true
+	err := t.read(func(s *Store) error {
+		return s.each([]byte{tableRetired}, func(_, value []byte) {
+			sound = sound && len(value)%retiredEntryBytes == 0
+			page(value).addTo(all)
+		})
+	})
+	if err == nil && !sound {
+		err = damaged("retired origins", codec.ErrMalformed)
+	}
+	return all, err
+}
+
+// SumWith returns the sum of the table and a clock together. Unless hashed, only its Edits are right.
+func (t *Retired) SumWith(clock causal.Clock, hashed bool) (causal.Sum, error) {
+	for {
+		before := t.currentSum()
+		sum := before
+		for o, n := range clock {
+			last, err := t.Last(o)
+			if err != nil {
+				return sum, err
+			} else if hashed {
+				sum.Raise(causal.Dot{Origin: o, Counter: n}, last)
+			} else {
+				sum.Edits += n - min(n, last)
+			}
+		}
+		if t.currentSum() == before { // or the table has changed meanwhile
+			return sum, nil
+		}
+	}
+}
+
+func (t *Retired) currentSum() causal.Sum {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.sum
+}
+
+// A retiredChange is some new pages, and the sum of the table once it has them.
+type retiredChange struct {
+	pages map[uint64]page
+	sum   causal.Sum
+}
+
+// change works out what some entries do to the table. One change at a time may be under way.
+func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
+	c, added := &retiredChange{pages: map[uint64]page{}, sum: t.sum}, map[uint64]causal.Clock{}
+	for o, n := range entries {
+		last, err := t.Last(o)
+		if err != nil {
+			return nil, err
+		}
+		if number := pageOf(o); n > last {
+			if added[number] == nil {
+				added[number] = causal.Clock{}
+			}
+			added[number][o] = n
+			c.sum.Raise(causal.Dot{Origin: o, Counter: n}, last)
+		}
+	}
+	for number, entries := range added {
+		p, _ := t.page(number) // it has just been read
+		c.pages[number] = p.with(entries)
+	}
+	return c, nil
+}
+
+func (c *retiredChange) each(visit func(key, value []byte)) {
+	for _, number := range slices.Sorted(maps.Keys(c.pages)) {
+		visit(numberKey(tableRetired, number), c.pages[number])
+	}
+}
+
+// take brings what is in memory up to a change that the tree has.
+func (t *Retired) take(c *retiredChange) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.sum = c.sum; t.sum.Edits > 0 && t.Empty() {
+		t.pages.Store(new([retiredPages]atomic.Pointer[page]))
+	}
+	for number, p := range c.pages {
+		t.pages.Load()[number].Store(&p)
+	}
+}
+
+// Retiring notes origins that an edit has retired. They are stable, and stay in the clock until Sweep.
+func (b *Batch) Retiring(last []causal.Dot) {
+	b.retiring, b.watermark = append(b.retiring, last...), append(b.watermark, last...)
+}
+
+// Sweep moves retiring entries to the table. Each origin leaves the clock, unless it has made more edits since.
+func (b *Batch) Sweep(entries causal.Clock) (err error) {
+	if b.retired, err = b.store.retired.change(entries); err == nil {
+		b.swept = entries
+		b.retired.each(b.set)
+	}
+	return err
+}
+
+// sweep is the progress's part of that.
+func (p *Progress) sweep(entries causal.Clock, sum causal.Sum) {
+	for o, n := range entries {
+		if p.Retiring[o] <= n {
+			delete(p.Retiring, o)
+		}
+		if p.Clock[o] == n {
+			p.swept += n
+			delete(p.Clock, o)
+			delete(p.Watermark, o)
+		}
+	}
+	p.retired = sum
+}
