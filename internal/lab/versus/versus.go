@@ -54,8 +54,8 @@ type Node interface {
 	edits(ctx context.Context) (int64, error)
 }
 
-// pool is the one HTTP client of both systems.
-var pool = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callsAtOnce, IdleConnTimeout: 10 * time.Second}}
+// pool is the one HTTP client of both systems. A server that compressed its feed would hold changes back.
+var pool = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callsAtOnce, IdleConnTimeout: 10 * time.Second, DisableCompression: true}}
 
 // A Trial is the nodes of one system, and the records that they hold.
 type Trial struct {
