@@ -8,7 +8,7 @@ This is the first choice, which was made on Pebble. Blind merges and the log hav
 
 ## Options
 
-Throwaway experiments before the first commit, one run each on shared machines: read them as ratios. One core, Pebble
+Throwaway experiments before the first commit, whose code is `prototypes/storage-layouts` in `d8ba17b`. One run each on shared machines: read them as ratios. One core, Pebble
 v2.1.7, 40 million records of 24 + 250 bytes, 10% of edits on 1,000 keys. All but the first Pebble run ended 6 to 8 GB
 behind on compaction, so their steady cost is somewhat higher.
 
@@ -25,6 +25,7 @@ behind on compaction, so their steady cost is somewhat higher.
 The textbook layout needs more than the core. Folding in a hash table halved the cost at a million records and saved
 nothing at 40 million, where compaction dominates. The last layout is three times cheaper again, but that experiment had
 no key order, siblings or recovery, and it would be a storage engine of our own to get right. We chose blind merges.
+It was [built in full later](the-log-as-the-store.md), and lost again.
 
 ## Choices within it
 
