@@ -22,7 +22,7 @@ We lost on memory, by nearly three times, because a member took its budget whate
 ## In the lab
 
 Those figures came from a throwaway program. `depot-lab versus` is the same method, so that [anyone with a CouchDB can repeat it](../docs/lab.md#against-couchdb). It starts no server, since we would set up a rival badly.
-It differs from the throwaway in using the standard workload's records, and Go's own HTTP client for both systems, which costs more CPU and so lowers the peak that it can offer. The settings that the sweep chose for CouchDB were not kept.
+It differs from the throwaway in using the standard workload's records, and Go's own HTTP client for both systems, which costs more CPU and so lowers the peak that it can offer. The settings that the sweep chose for CouchDB are not recorded.
 
 **The lab's version has not been run against CouchDB itself,** which could not be installed where it was written. Its calls are those that the throwaway made. All four steps were run against two nodes of
 `pouchdb-server` 4.2.0, which speaks CouchDB's API, and one load there merged 62 conflicts. That found one mistake: Go's client asks for compression, and a server that compresses its change feed holds the changes back.

@@ -67,6 +67,9 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 					t.Fatalf("%v\n%s", err, out)
 				}
 				wantFigures(t, out, "seed everywhere_p50 "+figures)
+				if name == "depot" && !regexp.MustCompile(`origins_seen: \d\d`).MatchString(out) {
+					t.Errorf("the real member did not hear from many origins:\n%s", out)
+				}
 			})
 			return nil
 		})

@@ -45,7 +45,7 @@ type Setting struct {
 	Memory   string        `default:"${memory=1GiB}" group:"Members" help:"Each member's --memory."`
 	LogLimit string        `default:"${log_limit=8GiB}" group:"Members" help:"Each member's --log-limit."`
 	Round    time.Duration `default:"1s" group:"Members" help:"Each member's --gossip-interval."`
-	Serve    []string      `sep:"none" placeholder:"FLAG" group:"Members" help:"One more flag for depot serve, as in --serve=--linger=5ms."`
+	Serve    []string      `sep:"none" placeholder:"FLAG" group:"Members" help:"One more flag for depot serve, as in --serve=--log-level=debug."`
 	Pin      bool          `default:"true" negatable:"" group:"Members" help:"Give one-core members cores of their own, if there are enough."`
 
 	Dir           string        `type:"existingdir" help:"Where to make the members' folders (default: the temporary folder)."`

@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"strings"
 
 	"depotledger.example/depot/internal/lab/cluster"
+	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/shaper"
 )
 
@@ -51,4 +53,20 @@ func (r *rig) heal() {
 			r.Network.Partition(state, []int{first}, []int{second})
 		}
 	}
+}
+
+// originsSeen counts the origins of a member's values of the hot records. Too few mean that the stand-ins wrote only as themselves.
+func (r *rig) originsSeen(ctx context.Context, member int) (int, error) {
+	origins := map[string]bool{}
+	for i := range uint64(records.HotRecords) {
+		item, err := r.clients[member].Get(ctx, r.plan.Key(r.plan.Hot(i)).String())
+		if err != nil {
+			return 0, err
+		}
+		for _, sibling := range item.Siblings {
+			origin, _, _ := strings.Cut(sibling.Dot, "-")
+			origins[origin] = true
+		}
+	}
+	return len(origins), nil
 }

@@ -55,6 +55,11 @@ func (b Depot) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 		if err != nil {
 			return nil, err
 		}
+		origins, err := r.originsSeen(ctx, last)
+		if err != nil {
+			return nil, err
+		}
+		o.Add("origins_seen", float64(origins), "among the hot records")
 		o.Add("bare_fsync_p99", syncs.Millis(0.99), "ms")
 		o.Add("save_p99_over_fsync", report.Quantile(0.99, o.Results[last].Save)-syncs.Millis(0.99), "ms").Targets(20, 5)
 		o.Add("data_folder", float64(folder)/(1<<30), "GiB").Targets(16, 0)

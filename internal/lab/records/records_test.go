@@ -79,9 +79,9 @@ func TestASampleHoldsItsShareOfRecordsAndOfHotOnes(t *testing.T) {
 				all += float64(step) / float64(c.Records)
 			}
 		}
-		for h := range uint64(hotRecords) {
+		for h := range uint64(HotRecords) {
 			if sample.Holds(c.Key(c.Hot(h))) {
-				hot += 1.0 / hotRecords
+				hot += 1.0 / HotRecords
 			}
 		}
 		if want := sample.Share(); math.Abs(all/want-1) > 0.03 || math.Abs(hot/want-1) > 0.03 {
