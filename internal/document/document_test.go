@@ -217,3 +217,28 @@ func FuzzVersion(f *testing.F) {
 		doc.Draft(document.Write{Patch: []byte(`{"a":{"n":{"$inc":1}}}`), Context: doc.Context(nil), Dot: causal.Dot{Origin: 1, Counter: 10}})
 	})
 }
+
+// Leeds's next write removes the offset, and so must cut the sum at York, which has not tidied.
+func TestTidyingLeavesASumThatAnOffsetHasReplaced(t *testing.T) {
+	york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	leeds.write(`{"n":{"$inc":1}}`, nil)
+	leeds.write(`{"n":{"$inc":1}}`, nil)
+	crewe.write(`{"n":null}`, leeds.read())
+	leeds.take(crewe)
+	york.take(leeds)
+	leeds.Trim(leeds.Depot)
+	leeds.tidy()
+	b, _, _ := leeds.try(`{"n":{"$inc":10}}`, nil)
+	york.Apply(b)
+	york.shows(`{"n":10}`)
+}
+
+// York has the patch that was made with a carried context, and has never seen the note.
+func TestAContextHasNotSeenTheRestOfAPatchThatWasCutFromUnseen(t *testing.T) {
+	york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	b, _, _ := crewe.try(`{"status":"fit"}`, leeds.write(`{"status":"stopped","note":"hot axle box"}`, nil))
+	york.Apply(b)
+	york.write(`{"note":null}`, york.read())
+	york.take(leeds)
+	york.shows(`{"note":"hot axle box","status":"fit"}`)
+}

@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// memoryMax bounds the versions that one Merge reads. Hundreds of replicas can each
+	// MemoryMax bounds the versions that one Merge reads. Hundreds of replicas can each
 	// add a megabyte at once, and then the document is read, and mended, a piece at a time.
-	memoryMax = 32 << 20
+	MemoryMax = 32 << 20
 	// ownMemoryMax is how far the patches at one replica may take it.
-	ownMemoryMax = memoryMax / 2
+	ownMemoryMax = MemoryMax / 2
 	// partBytes is about the memory that a part and its node take, apart from their text.
 	partBytes = 256
 )
@@ -55,7 +55,7 @@ func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_
 	for _, v := range record.Versions {
 		if v.Tombstone {
 			continue
-		} else if d.partial = d.memory > memoryMax; d.partial {
+		} else if d.partial = d.memory > MemoryMax; d.partial {
 			break
 		}
 		if v.Value, err = decode(v); err != nil {

@@ -1,11 +1,9 @@
 package document_test
 
 import (
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -43,8 +41,6 @@ func (d *depot) read() causal.Context {
 	return append(causal.Context{}, ctx...) // only a blind write has a nil one
 }
 
-func (d *depot) facts() []string { return documenttest.Facts(d.merge().View()) }
-
 // try makes a patch, or a delete if that is empty.
 func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written causal.Context, err error) {
 	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024}
@@ -73,52 +69,30 @@ func (d *depot) tidy() {
 	d.Records[key] = d.merge().Tidy(d.Watermark, func(value []byte) []byte { return value })
 }
 
-// A held context is one that a client may use at any depot, at any time.
-type held struct {
-	causal.Context
-	sight documenttest.Sight
-}
-
 // A world is some depots, and clients who carry contexts of any age between them.
 type world struct {
-	depots   []*depot
-	batches  causaltest.Model
-	model    documenttest.Model
-	builtOn  map[causal.Dot]documenttest.Sight // all that a write's replica or its client had
-	contexts []held
-	// A copied running sum brings increments that no clock covers, which the
-	// model cannot know. With both, depots are held only to each other.
-	copies, increments bool
+	depots  []*depot
+	batches causaltest.Model
+	history documenttest.History
+	copies  bool
 }
 
 func (w *world) depot(t *rapid.T) *depot { return rapid.SampledFrom(w.depots).Draw(t, "depot") }
 
-func (w *world) readAt(d *depot) held { return held{d.read(), w.model.Sight(d.Covers)} }
-
-func (w *world) Read(t *rapid.T) { w.contexts = append(w.contexts, w.readAt(w.depot(t))) }
+func (w *world) Read(t *rapid.T) {
+	d := w.depot(t)
+	w.history.Offer(d.read(), d.Covers)
+}
 
 func (w *world) Write(t *rapid.T) {
 	d := w.depot(t)
-	choices := append([]held{w.readAt(d), {}}, w.contexts...)
-	slices.Reverse(choices[2:]) // small draws are likelier, and so are recent contexts
-	choice := rapid.IntRange(0, len(choices)-1).Draw(t, "context")
-	write := documenttest.Write{Dot: d.NextDot(), Saw: choices[choice].sight}
-	if choice == 1 || rapid.IntRange(0, 7).Draw(t, "deletes") < 7 {
-		mark := fmt.Sprint(len(w.model), strings.Repeat("x", 1200*(len(w.model)%5/4))) // some are worth tidying away
-		write.Patch = documenttest.Patch(func(n int) int { return int(rapid.Uint32().Draw(t, "choice") % uint32(n)) }, mark, w.increments)
-	}
-	builtOn := w.model.Sight(func(dot causal.Dot) bool { return d.Covers(dot) || write.Saw[dot] })
-	b, written, err := d.try(write.Patch, choices[choice].Context)
-	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) {
-		return
-	} else if err != nil {
-		t.Fatal(err)
-	}
-	t.Logf("%s with %v: %.200s", write.Dot, write.Saw, write.Patch)
-	w.batches, w.model, w.builtOn[write.Dot] = append(w.batches, b), append(w.model, write), builtOn
-	if choice == 0 || !write.Increments() { // otherwise it may not have seen its own increment
-		w.contexts = append(w.contexts, held{written, write.Saw.With(write.Dot)})
-	}
+	w.history.Write(t, d.read(), d.Covers, func(patch string, ctx causal.Context) (causal.Context, error) {
+		b, written, err := d.try(patch, ctx)
+		if err == nil {
+			w.batches = append(w.batches, b)
+		}
+		return written, err
+	})
 }
 
 // WriteMore makes writes twice as likely.
@@ -179,29 +153,10 @@ func (w *world) Check(t *rapid.T) {
 		if got, want := d.merge().View(), w.replayed(t, d).merge().View(); !reflect.DeepEqual(got, want) {
 			t.Fatalf("depot %d shows %.200q, and the same edits replayed give %.200q", i, documenttest.Facts(got), documenttest.Facts(want))
 		}
-		if w.copies && w.increments {
-			continue
-		}
-		got := d.facts()
-		if missing := w.model.Missing(d.Covers, got); missing != nil {
-			t.Fatalf("lost update: depot %d shows %.200q, without %.200q", i, got, missing)
-		}
-		if want := w.model.Facts(d.Covers); w.lacksNoCause(d) && !slices.Equal(got, want) {
-			t.Fatalf("depot %d shows %.200q, want %.200q", i, got, want)
+		if err := w.history.Judge(d.merge().View(), d.Covers); err != nil && !(w.copies && w.history.Increments) {
+			t.Fatalf("depot %d: %v", i, err)
 		}
 	}
-}
-
-// lacksNoCause reports whether d has every write on which one that it has was built.
-func (w *world) lacksNoCause(d *depot) bool {
-	for dot := range w.model.Sight(d.Covers) {
-		for cause := range w.builtOn[dot] {
-			if !d.Covers(cause) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
@@ -209,7 +164,7 @@ func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
 			rapid.Check(t, func(t *rapid.T) {
-				w := &world{builtOn: map[causal.Dot]documenttest.Sight{}, copies: i%4 < 2, increments: i%4 > 0}
+				w := &world{copies: i%4 < 2, history: documenttest.History{Increments: i%4 > 0}}
 				for member := range rapid.IntRange(2, 4).Draw(t, "depots") {
 					w.depots = append(w.depots, newDepot(t, causal.MemberID(member+1)))
 				}
@@ -220,7 +175,7 @@ func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
 							d.Apply(b)
 						}
 					}
-					if len(w.model.Sight(d.Covers)) < len(w.model) {
+					if slices.ContainsFunc(w.batches, func(b causal.Batch) bool { return !d.Clock.Covers(b.First) }) {
 						t.Fatal("an edit waits for one that was made after it")
 					}
 				}

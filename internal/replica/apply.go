@@ -69,6 +69,7 @@ func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.
 	g.r.damage.observe(e.Key, effect)
 	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
+	g.r.documents.notice(dot, e)
 	for _, p := range effect.Pends {
 		g.writes.Pend(p)
 	}

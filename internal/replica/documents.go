@@ -32,28 +32,48 @@ type documents struct {
 func newDocuments(r *Replica) documents { return documents{r, make(chan struct{}, 1)} }
 
 // documentBytes returns the length of a record's patches, which for a wide one is only known to be large.
-func documentBytes(record store.Record) (bytes int) {
+func documentBytes(record store.Record) int {
 	whole, narrow := record.Narrow()
 	if !narrow {
 		return math.MaxInt
 	}
-	for _, v := range whole.Versions {
+	return patchBytes(whole)
+}
+
+func patchBytes(record causal.Record) (bytes int) {
+	for _, v := range record.Versions {
 		bytes += wide.Length(v.Value)
 	}
 	return bytes
 }
 
+// admit waits until a document of some size may be merged. dismiss must follow.
+func (d documents) admit(ctx context.Context, bytes int) error {
+	if bytes <= smallDocumentBytes {
+		return nil
+	}
+	select {
+	case d.large <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (d documents) dismiss(bytes int) {
+	if bytes > smallDocumentBytes {
+		<-d.large
+	}
+}
+
 // merge calls use with the document in a record. It loads only the patches that the merge has room for.
 // One that cannot be decoded counts as empty if op is a delete that has seen it, or nothing could remove it.
 func (d documents) merge(ctx context.Context, op Op, record store.Record, use func(*document.Document)) error {
-	if documentBytes(record) > smallDocumentBytes {
-		select {
-		case d.large <- struct{}{}:
-			defer func() { <-d.large }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	bytes := documentBytes(record)
+	if err := d.admit(ctx, bytes); err != nil {
+		return err
 	}
+	defer d.dismiss(bytes)
 	heads, patches := record.Cursor(), record.Cursor()
 	first := heads.Page(store.Limit{Versions: documentVersionsMax})
 	doc, err := document.Merge(first, func(v causal.Version) ([]byte, error) {
@@ -92,8 +112,38 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 	}
 	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
 		item = Item{Key: key, Document: doc.View(), Context: doc.Context(stable)}
+		if doc.Untidy(stable) {
+			d.r.trimmer.tidySoon(key)
+		}
 	})
 	return item, err
+}
+
+// tidyEveryBytes is how much is written to a document, on average, between two looks for what to tidy.
+const tidyEveryBytes = 256 << 10
+
+// notice is told of every edit. A patch stays whole while any of its fields lives, and most replicas
+// never read a given document, so they choose patches by lot, the large ones more often.
+func (d documents) notice(dot causal.Dot, e *causal.Edit) {
+	const spread = 0x9e3779b97f4a7c15
+	if lot := (uint64(dot.Origin) + dot.Counter) * spread >> 32 % tidyEveryBytes; document.IsKey(e.Key) && len(e.Replaces) > 0 && lot < uint64(len(e.Value)) {
+		d.r.trimmer.tidySoon(e.Key)
+	}
+}
+
+// tidy returns a document's record in less room, and whether that is worth storing.
+func (d documents) tidy(record causal.Record) (_ causal.Record, worthwhile bool) {
+	bytes := patchBytes(record)
+	if d.admit(d.r.ctx, bytes) != nil {
+		return record, false
+	}
+	defer d.dismiss(bytes)
+	doc, err := document.Merge(record, func(v causal.Version) ([]byte, error) { return d.r.values.Decode(v.Value) })
+	stable := d.r.Watermark()
+	if err != nil || !doc.Untidy(stable) { // a read reports the error
+		return record, bytes <= itemBytesMax
+	}
+	return doc.Tidy(stable, func(value []byte) []byte { return d.r.values.codec.Append(nil, value, nil) }), true
 }
 
 // A preparedPatch is the draft of a write to a document, or why that is refused.

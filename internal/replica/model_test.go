@@ -9,6 +9,8 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/causaltest"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/document/documenttest"
 )
 
 // A world is real replicas, and a test that plays the network between them.
@@ -85,6 +87,70 @@ func (w *world) Check(t *rapid.T) {
 			t.Fatalf("depot %d has %d pending removals, want %d", i, got, want)
 		}
 	}
+}
+
+// A documentWorld is the same replicas and network, with one document in place of the values.
+type documentWorld struct {
+	*world
+	documenttest.History
+}
+
+const worldDocument = document.Prefix + "wagon"
+
+func (d *depot) covers(dot causal.Dot) bool {
+	has, err := d.Has(d.ctx, dot)
+	must(d.t, err)
+	return has
+}
+
+func (w *documentWorld) Write(t *rapid.T) {
+	reader, d := w.depots[w.draw(t)], w.depots[w.draw(t)]
+	w.Offer(reader.get(worldDocument).Context, reader.covers)
+	w.History.Write(t, d.get(worldDocument).Context, d.covers, func(patch string, ctx causal.Context) (causal.Context, error) {
+		op := Op{Key: worldDocument, Delete: patch == "", Context: ctx, Blind: ctx == nil}
+		if !op.Delete {
+			op.Value = []byte(patch)
+		}
+		results, _, err := d.Write(d.ctx, Request{Ops: []Op{op}})
+		if err != nil {
+			return nil, err
+		}
+		b, err := causal.ParseBatch(d.batches(d.log.Head())[0])
+		w.model = append(w.model, b)
+		return results[0].Context, err
+	})
+}
+
+func (w *documentWorld) Copy(t *rapid.T) {
+	if w.Increments {
+		t.Skip() // see documenttest.History
+	}
+	w.world.Copy(t)
+}
+
+func (w *documentWorld) Tidy(t *rapid.T) { must(t, w.depots[w.draw(t)].tidy(worldDocument)) }
+
+func (w *documentWorld) Check(t *rapid.T) {
+	for i, d := range w.depots {
+		if err := w.Judge(d.get(worldDocument).Document, d.covers); err != nil {
+			t.Fatalf("depot %d: %v", i, err)
+		}
+	}
+}
+
+func TestRealReplicasShowTheDocumentsThatTheSlowModelDoes(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		w := &documentWorld{world: &world{sending: map[int][]Part{}}}
+		w.Increments = rapid.Bool().Draw(t, "increments")
+		for member := range causal.MemberID(3) {
+			w.depots = append(w.depots, newDepot(t, member+1))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"": w.Check, "write": w.Write, "write more": w.Write, "deliver": w.Deliver, "copy": w.Copy,
+			"transfer": w.Transfer, "trim": w.Trim, "tidy": w.Tidy, "crash": w.Crash,
+		})
+	})
 }
 
 func TestRealReplicasShowWhatTheSlowModelDoes(t *testing.T) {

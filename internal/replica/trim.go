@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -159,17 +160,27 @@ func (r *Replica) dropTombstones(queued []store.Queued) (done bool) {
 	return true
 }
 
-// tidy stores a record whole, without what is stable and useless. It leaves one that is large.
+// tidy stores a record whole, without what is stable and useless. It leaves one that is large,
+// unless that is a document which has much to lose.
 func (r *Replica) tidy(key string) error {
 	at := r.moment()
 	record, err := r.store.Read(key)
 	if err != nil {
 		return err
 	}
-	c := record.Cursor()
-	whole := c.Page(store.Limit{Bytes: itemBytesMax, Values: store.AllValues})
+	c, limit := record.Cursor(), store.Limit{Bytes: itemBytesMax, Values: store.AllValues}
+	if document.IsKey(key) {
+		limit.Bytes = document.MemoryMax
+	}
+	whole := c.Page(limit)
 	if record.Close(); c.Valid() || c.Err() != nil {
 		return c.Err()
+	}
+	if document.IsKey(key) {
+		var worthwhile bool
+		if whole, worthwhile = r.documents.tidy(whole); !worthwhile {
+			return nil
+		}
 	}
 	if err := r.takeTurn(r.ctx); err != nil {
 		return nil // the replica has stopped

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -230,9 +231,14 @@ func (m *Member) Want(key string, values ...string) {
 }
 
 // Items returns every key that has a value.
-func (m *Member) Items() (items []replica.Item) {
+func (m *Member) Items() []replica.Item {
 	m.cluster.T.Helper()
-	for q := (replica.Query{Limit: 10_000}); ; {
+	return m.scan("")
+}
+
+func (m *Member) scan(prefix string) (items []replica.Item) {
+	m.cluster.T.Helper()
+	for q := (replica.Query{Prefix: prefix, Limit: 10_000}); ; {
 		page, _, err := m.Node().Scan(m.cluster.T.Context(), replica.Session{}, q)
 		m.cluster.Must(err)
 		for _, item := range page.Items {
@@ -252,6 +258,9 @@ func (m *Member) contents() (lines []string) {
 		for _, v := range item.Siblings {
 			lines = append(lines, fmt.Sprintf("%s %s %s", item.Key, v.Dot, v.Value))
 		}
+	}
+	for _, item := range m.scan(document.Prefix) {
+		lines = append(lines, fmt.Sprintf("%q %s", item.Key, describe(item.Document)))
 	}
 	return lines
 }

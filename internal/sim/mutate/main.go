@@ -22,7 +22,7 @@ import (
 // of any rule's mechanism, and judge only what clients could see.
 var suites = [][]string{
 	{"./internal/sim/schedule", "-run", "Schedules", "-schedules", "300"},
-	{"./internal/causal", "./internal/storage/wal", "./internal/storage/lsm", "./internal/storage/store", "./internal/replica", "./internal/replication/stability", "./internal/replication/standing", "./internal/replication/progress", "./internal/node",
+	{"./internal/causal", "./internal/document", "./internal/storage/wal", "./internal/storage/lsm", "./internal/storage/store", "./internal/replica", "./internal/replication/stability", "./internal/replication/standing", "./internal/replication/progress", "./internal/node",
 		"./internal/replication", "./internal/sim", "./internal/sim/stories"},
 }
 

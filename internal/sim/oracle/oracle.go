@@ -8,11 +8,14 @@ package oracle
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/document/documenttest"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -22,6 +25,10 @@ type Oracle struct {
 	byKey map[string][]*edit
 	// good holds, for each key whose loss has been accepted, how far each good copy went.
 	good map[string][]causal.Clock
+	// sights holds what each context of a document has seen.
+	sights map[sighting]documenttest.Sight
+	// ExactDocuments counts the reads of patched documents that were held to one answer.
+	ExactDocuments int
 }
 
 type edit struct {
@@ -30,6 +37,7 @@ type edit struct {
 	batch *Batch
 	// replaces is all that its context names: versions, and their ancestors.
 	replaces []causal.Dot
+	saw      documenttest.Sight // if it is of a document
 }
 
 // A Batch is the edits of one request.
@@ -43,7 +51,7 @@ type Batch struct {
 
 // New returns an oracle that knows of no edit.
 func New() *Oracle {
-	return &Oracle{edits: map[causal.Dot]*edit{}, byKey: map[string][]*edit{}, good: map[string][]causal.Clock{}}
+	return &Oracle{edits: map[causal.Dot]*edit{}, byKey: map[string][]*edit{}, good: map[string][]causal.Clock{}, sights: map[sighting]documenttest.Sight{}}
 }
 
 // Expect notes that ops are about to be given the dots from first on.
@@ -55,6 +63,9 @@ func (o *Oracle) Expect(first causal.Dot, ops []replica.Op) (*Batch, error) {
 			return nil, fmt.Errorf("dot %s is given to a second edit", b.Last)
 		}
 		e := &edit{Op: op, dot: b.Last, batch: b}
+		if len(op.Context) > 0 {
+			e.saw = o.sights[sightingOf(op.Key, op.Context)]
+		}
 		for _, seen := range op.Context {
 			e.replaces = append(append(e.replaces, seen.Dot), seen.Ancestors...)
 		}
@@ -95,8 +106,8 @@ func (o *Oracle) Edits(key string, clock causal.Clock) causal.Clock {
 	return seen
 }
 
-// CheckScan judges a scan of every key, which must show each batch whole.
-func (o *Oracle) CheckScan(items []replica.Item, m Moment) error {
+// CheckScan judges a scan of every value or every document, which must show each batch whole.
+func (o *Oracle) CheckScan(items []replica.Item, documents bool, m Moment) error {
 	m.Before = m.Before.Clone()
 	for _, last := range slices.Concat(m.Before.Dots(), m.After.Dots()) {
 		if e := o.edits[last]; e != nil && e.batch.Last != last {
@@ -113,7 +124,17 @@ func (o *Oracle) CheckScan(items []replica.Item, m Moment) error {
 		}
 	}
 	for _, key := range slices.Concat(slices.Collect(maps.Keys(o.byKey)), slices.Collect(maps.Keys(shown))) {
-		if err := o.checkSiblings(key, shown[key].Siblings, m); err != nil {
+		var err error
+		switch _, listed := shown[key]; {
+		case document.IsKey(key) != documents && listed:
+			err = errors.New("it is in a scan of the other kind")
+		case document.IsKey(key) != documents:
+		case documents:
+			err = o.checkDocument(key, shown[key], m)
+		default:
+			err = o.checkSiblings(key, shown[key].Siblings, m)
+		}
+		if err != nil {
 			return fmt.Errorf("key %s: %w", key, err)
 		}
 	}
@@ -122,8 +143,10 @@ func (o *Oracle) CheckScan(items []replica.Item, m Moment) error {
 
 // CheckGet judges a read of one key, and its context.
 func (o *Oracle) CheckGet(item replica.Item, m Moment) error {
-	err := o.checkSiblings(item.Key, item.Siblings, m)
-	if err == nil {
+	var err error
+	if document.IsKey(item.Key) {
+		err = o.checkDocument(item.Key, item, m)
+	} else if err = o.checkSiblings(item.Key, item.Siblings, m); err == nil {
 		err = o.checkContext(item, m)
 	}
 	if err != nil {
@@ -243,6 +266,12 @@ func (o *Oracle) CheckResults(b *Batch, results []replica.Result) error {
 	}
 	for i, e := range b.edits {
 		r := results[i]
+		if document.IsKey(e.Key) && r.Dot == e.dot {
+			if !e.write().Increments() {
+				o.noteSight(e.Key, r.Context, e.saw.With(e.dot))
+			}
+			continue
+		}
 		if r.Dot != e.dot || len(r.Context) != 1 || r.Context[0].Dot != e.dot {
 			return fmt.Errorf("the write of %s was answered with %v", e.dot, r)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim/oracle"
@@ -57,7 +58,7 @@ func keyName(i int) string { return fmt.Sprintf("k%02d", i) }
 
 // aKey favours a few, so that some are hot and others lie untouched.
 func (p *play) aKey() string {
-	return keyName(p.rand.IntN(1 + p.rand.IntN(p.schedule.Load.Keys)))
+	return p.keyName(p.rand.IntN(1 + p.rand.IntN(p.schedule.Load.Keys)))
 }
 
 // request starts one call at a member.
@@ -69,7 +70,8 @@ func (p *play) request(d *depot) {
 	switch roll := p.rand.IntN(100); {
 	case roll < 10:
 		p.noteExpiries()
-		p.calls.Go(func() { p.scan(v) })
+		documents := p.schedule.Load.Documents && roll < 7
+		p.calls.Go(func() { p.scan(v, documents) })
 	case roll < 50:
 		key := p.aKey()
 		p.calls.Go(func() { p.get(v, key) })
@@ -95,7 +97,7 @@ func (p *play) get(v visit, key string) {
 	if err := p.oracle.CheckGet(item, v.moment()); err != nil && v.heard() {
 		p.fail("read at %s: %v", v, err)
 	}
-	p.contexts[key] = append(p.contexts[key], item.Context)
+	p.offer(key, item.Context)
 	p.shown(v, p.oracle.Edits(key, v.before), session)
 	if long {
 		p.reached[LongRead]++
@@ -108,10 +110,14 @@ func (p *play) get(v visit, key string) {
 	}
 }
 
-func (p *play) scan(v visit) {
+func (p *play) scan(v visit, documents bool) {
 	ctx, cancel := p.patience()
 	defer cancel()
-	page, session, err := v.node.Scan(ctx, v.client.session, replica.Query{Limit: 10_000})
+	q := replica.Query{Limit: 10_000}
+	if documents {
+		q.Prefix = document.Prefix
+	}
+	page, session, err := v.node.Scan(ctx, v.client.session, q)
 	if last := len(page.Items) - 1; last >= 0 {
 		page.Items[last], err = page.Items[last].Whole()
 	}
@@ -121,7 +127,7 @@ func (p *play) scan(v visit) {
 		return
 	}
 	p.withdrawDisplaced()
-	if err := p.oracle.CheckScan(page.Items, v.moment()); err != nil && v.heard() {
+	if err := p.oracle.CheckScan(page.Items, documents, v.moment()); err != nil && v.heard() {
 		p.fail("scan at %s: %v", v, err)
 	}
 	p.shown(v, v.before, session)
@@ -153,6 +159,7 @@ func (p *play) answered(v visit, err error) bool {
 		p.reached[DiskFull]++
 	case is(replica.ErrDiskFailed) && v.mayFail, is(node.ErrRemoved) && v.dismissed:
 	case is(replica.ErrOverloaded, replica.ErrTooManySiblings, replica.ErrOutcomeUnknown):
+	case is(document.ErrContextRequired, document.ErrNotACounter):
 	default:
 		p.fail("%s answered: %v", v, err)
 	}

@@ -53,6 +53,7 @@ func (s *Schedule) Play(t *testing.T) Tally {
 		p.misbehave()
 		p.settle()
 		p.countRepairs()
+		p.reached[ExactDocument] = p.oracle.ExactDocuments
 	})
 	return p.reached
 }
@@ -206,10 +207,13 @@ func (p *play) audit(members []*sim.Member) {
 	for _, m := range members {
 		d := p.depots[m.ID-1]
 		p.step(0)
-		p.scan(d.visit(true))
+		p.scan(d.visit(true), false)
+		if p.schedule.Load.Documents {
+			p.scan(d.visit(true), true)
+		}
 		for i := range p.schedule.Load.Keys {
 			p.step(0)
-			p.get(d.visit(true), keyName(i))
+			p.get(d.visit(true), p.keyName(i))
 		}
 	}
 	p.step(0)
@@ -218,7 +222,7 @@ func (p *play) audit(members []*sim.Member) {
 // checkTrimmed looks for tombstones that never got into the trimming queue.
 func (p *play) checkTrimmed(m *sim.Member) {
 	for i := range p.schedule.Load.Keys {
-		if item := m.Get(keyName(i)); len(item.Context) != len(item.Siblings) {
+		if item := m.Get(p.keyName(i)); hasTombstone(item) {
 			p.fail("%s has finished trimming, and still has a tombstone for %s: %v\n%s", m, item.Key, item.Context, p.Cluster)
 		}
 	}

@@ -125,7 +125,7 @@ func (p *play) watchGoodCopies() {
 		p.mu.Unlock()
 		damaged := d.Node().Damaged()
 		for i := range p.schedule.Load.Keys {
-			if key := keyName(i); !holds(damaged, key) {
+			if key := p.keyName(i); !holds(damaged, key) {
 				d.goodCopy[key] = kept
 			}
 		}
@@ -159,11 +159,11 @@ func (p *play) mend(members []*sim.Member) {
 		var good []causal.Clock
 		for _, m := range members {
 			if d := p.depots[m.ID-1]; d.rots == 0 {
-				good = append(good, d.goodCopy[keyName(i)])
+				good = append(good, d.goodCopy[p.keyName(i)])
 			}
 		}
-		if holds(lost, keyName(i)) {
-			p.oracle.AcceptLoss(keyName(i), good)
+		if holds(lost, p.keyName(i)) {
+			p.oracle.AcceptLoss(p.keyName(i), good)
 		}
 	}
 	p.Await("the others to copy the result", mendRounds, alike)

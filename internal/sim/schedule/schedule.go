@@ -37,6 +37,8 @@ type Load struct {
 	Words int
 	// Wide, unless it is zero, is the most noise in every third value. Half the writes then carry no context.
 	Wide int
+	// Documents makes three keys in four those of documents.
+	Documents bool
 }
 
 type event struct {

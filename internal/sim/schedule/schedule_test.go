@@ -52,6 +52,10 @@ func TestSchedulesOfAgingClusters(t *testing.T) {
 	playMany(t, schedule.Aging, (*schedules+3)/4, schedule.Swept, schedule.StateDelta, schedule.FullResync, schedule.Expiry)
 }
 
+func TestSchedulesOfDocuments(t *testing.T) {
+	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
+}
+
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {
 	test := t.Name()
 	t.Setenv("GODEBUG", "tracebacklabels=1")          // so that a panic in any goroutine names its seed

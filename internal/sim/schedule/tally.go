@@ -34,6 +34,9 @@ const (
 	// Only the schedules of Dictionaries reach this.
 	NewDictionary Path = "runs that came to use a second dictionary"
 
+	// Only the schedules of Documents reach this.
+	ExactDocument Path = "reads of patched documents that had one right answer"
+
 	// Only Rotting schedules reach these.
 	Damaged      Path = "requests refused as damaged"
 	RangeRepair  Path = "parts of damaged ranges repaired"
@@ -67,7 +70,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, ExactDocument, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

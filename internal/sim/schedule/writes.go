@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
@@ -88,6 +89,9 @@ func (p *play) anOp(key string) replica.Op {
 		}
 		op.Value = sim.AppendProse(op.Value, p.rand, uint64(time.Now().UnixNano()/int64(languageLife)), load.Words)
 	}
+	if document.IsKey(key) {
+		p.asPatch(&op)
+	}
 	return op
 }
 
@@ -110,7 +114,7 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 		p.fail("write at %s: %v", v, err)
 	}
 	for i, op := range w.Ops {
-		p.contexts[op.Key] = append(p.contexts[op.Key], results[i].Context)
+		p.offer(op.Key, results[i].Context)
 	}
 	v.acked.Raise(w.made.Last)
 	p.shown(v, causal.Clock{w.made.Last.Origin: w.made.Last.Counter}, session)

@@ -1,0 +1,84 @@
+package documenttest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgregory.net/rapid"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+// A History is clients who write one document with contexts of any age, from any replica.
+// Its methods take a replica as the function that says which edits it has had.
+type History struct {
+	// Increments lets patches have them. A running sum that comes as a copy (R12) brings
+	// increments that no clock covers, so the model cannot judge a history that has both.
+	Increments bool
+
+	model    Model
+	builtOn  []Sight // for each write, all that its replica or its client had
+	contexts []held  // the newest first
+}
+
+type held struct {
+	causal.Context
+	sight Sight
+}
+
+func (h *History) read(ctx causal.Context, has func(causal.Dot) bool) held {
+	return held{append(causal.Context{}, ctx...), h.model.Sight(has)} // only a blind write has a nil one
+}
+
+// Offer gives clients the context of a read that has just been made.
+func (h *History) Offer(ctx causal.Context, has func(causal.Dot) bool) {
+	h.contexts = slices.Insert(h.contexts, 0, h.read(ctx, has))
+}
+
+// Write has a replica, whose read would give the context current, make a patch or, if that is empty, a delete.
+func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot) bool, accept func(patch string, ctx causal.Context) (causal.Context, error)) {
+	choices := append([]held{h.read(current, has), {}}, h.contexts...) // small draws are likelier
+	choice := rapid.IntRange(0, len(choices)-1).Draw(t, "context")
+	w := Write{Saw: choices[choice].sight}
+	if choice == 1 || rapid.IntRange(0, 7).Draw(t, "deletes") < 7 {
+		mark := fmt.Sprint(len(h.model), strings.Repeat("x", 1200*(len(h.model)%5/4))) // some are worth tidying away
+		w.Patch = Patch(func(n int) int { return int(rapid.Uint32().Draw(t, "choice") % uint32(n)) }, mark, h.Increments)
+	}
+	builtOn := h.model.Sight(func(dot causal.Dot) bool { return has(dot) || w.Saw[dot] })
+	written, err := accept(w.Patch, choices[choice].Context)
+	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) {
+		return
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	w.Dot = written[0].Dot
+	t.Logf("%s with %v: %.200s", w.Dot, w.Saw, w.Patch)
+	h.model, h.builtOn = append(h.model, w), append(h.builtOn, builtOn)
+	if choice == 0 || !w.Increments() { // otherwise it may not have seen its own increment
+		h.contexts = slices.Insert(h.contexts, 0, held{written, w.Saw.With(w.Dot)})
+	}
+}
+
+// Judge holds what a replica shows to the model: exactly, if it has every write on which one that it has was built.
+func (h *History) Judge(v document.View, has func(causal.Dot) bool) error {
+	had := h.model.Sight(has)
+	has = func(d causal.Dot) bool { return had[d] }
+	got := Facts(v)
+	if missing := h.model.Missing(has, got); missing != nil {
+		return fmt.Errorf("lost update: it shows %.40q, without %.40q", got, missing)
+	}
+	for i, w := range h.model {
+		for cause := range h.builtOn[i] {
+			if had[w.Dot] && !had[cause] {
+				return nil
+			}
+		}
+	}
+	if want := h.model.Facts(has); !slices.Equal(got, want) {
+		return fmt.Errorf("it shows %.40q, want %.40q", got, want)
+	}
+	return nil
+}

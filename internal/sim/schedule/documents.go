@@ -1,0 +1,46 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/document/documenttest"
+	"depotledger.example/depot/internal/replica"
+)
+
+// Documents returns a schedule of one of the other kinds, in which most keys are those of documents.
+func Documents(seed uint64) *Schedule {
+	kinds := []func(uint64) *Schedule{Random, Random, SlowTransfers, Rotting, Dictionaries, Aging}
+	s := kinds[seed%uint64(len(kinds))](seed)
+	s.Load.Documents = true
+	return s
+}
+
+func (p *play) keyName(i int) string {
+	if p.schedule.Load.Documents && i%4 < 3 {
+		return document.Prefix + keyName(i)
+	}
+	return keyName(i)
+}
+
+// asPatch turns the put of a value into a patch, whose strings are as hard to compress.
+func (p *play) asPatch(op *replica.Op) {
+	if op.Blind = op.Context == nil; !op.Delete {
+		noise := op.Value[:min(len(op.Value), 8+p.schedule.Load.Noise/2)]
+		op.Value = []byte(documenttest.Patch(p.rand.IntN, fmt.Sprintf("%x", noise), true))
+	}
+}
+
+// offer gives clients a context to use.
+func (p *play) offer(key string, ctx causal.Context) {
+	if p.oracle.Knows(key, ctx) {
+		p.contexts[key] = append(p.contexts[key], ctx)
+	}
+}
+
+func hasTombstone(item replica.Item) bool {
+	return slices.ContainsFunc(item.Context, func(s causal.Seen) bool { return s.Tombstone }) ||
+		!document.IsKey(item.Key) && len(item.Context) != len(item.Siblings)
+}
