@@ -21,14 +21,15 @@ type Benchmark interface {
 
 // Size is the size of a run. Each benchmark gives its own defaults.
 type Size struct {
-	Members  int           `default:"${members}" help:"Members in the cluster."`
-	Records  int           `default:"${records}" help:"Records at the start."`
-	Rate     float64       `default:"${rate}" help:"Edits a second, at all members together."`
-	Warmup   time.Duration `default:"${warmup=5s}" help:"Load before the timing starts."`
-	Duration time.Duration `default:"${duration}" help:"Timed load."`
-	Skew     float64       `default:"10" help:"The busiest depot's edits over the median's."`
-	Values   string        `default:"generated" placeholder:"generated|random|FILE" help:"The workload's JSON, random bytes, or the objects in a file of JSON lines."`
-	Sample   float64       `default:"${sample=250}" help:"Follow at most this many edits a second to every replica."`
+	Members   int           `default:"${members}" help:"Members in the cluster."`
+	Records   int           `default:"${records}" help:"Records at the start."`
+	Rate      float64       `default:"${rate}" help:"Edits a second, at all members together."`
+	Warmup    time.Duration `default:"${warmup=5s}" help:"Load before the timing starts."`
+	Duration  time.Duration `default:"${duration}" help:"Timed load."`
+	Skew      float64       `default:"10" help:"The busiest depot's edits over the median's."`
+	Values    string        `default:"generated" placeholder:"generated|random|FILE" help:"The workload's JSON, random bytes, or the objects in a file of JSON lines."`
+	Documents bool          `help:"Store the records as documents, and edit them by patches. It is --values documents."`
+	Sample    float64       `default:"${sample=250}" help:"Follow at most this many edits a second to every replica."`
 }
 
 // Setting is what every benchmark can be told.

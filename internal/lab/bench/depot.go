@@ -94,6 +94,7 @@ func addRealMember(o outcome, measured *load.Result) {
 	}
 	rates, onward := report.RatesOf(measured, whole), report.RatesOf(o.Results[0], whole)
 	o.Add("own_read_p99", report.Quantile(0.99, measured.Read), "ms").Targets(20, 5)
+	o.Add("store", float64(measured.Readings[len(measured.Readings)-1].StoreMiB), "MiB")
 	o.Add("resident", float64(measured.PeakResident)/(1<<20), "MiB").Targets(1536, 0)
 	o.Add("written_per_edit", rates.DiskBytes/(rates.Delivered+own), "bytes").Targets(450, 0)
 	o.Add("relayed_over_received", (onward.Delivered+onward.Duplicate-own)/(rates.Delivered+rates.Duplicate), "x in edits")
@@ -101,7 +102,9 @@ func addRealMember(o outcome, measured *load.Result) {
 	raw, _ := o.Plan.Sizes(false)
 	o.Add("raw_bytes_per_edit", raw, "bytes of key and value")
 	wire := o.Add("wire_bytes_per_edit", rates.Received/rates.Delivered, "bytes")
-	if wire.Targets(130, 115); o.Plan.Values != records.Generated {
+	if wire.Targets(130, 115); o.Plan.Values == records.Documents {
+		wire.Targets(130, 70)
+	} else if o.Plan.Values != records.Generated {
 		wire.Targets(raw+40, 0)
 	}
 	// The halves differ if compaction had not settled.

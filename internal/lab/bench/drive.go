@@ -106,7 +106,7 @@ func (r *rig) conclude(ctx context.Context) (outcome, error) {
 	err := r.each(ctx, func(ctx context.Context, i int) (err error) {
 		var steady bool
 		results[i] = r.depots[i].Close()
-		if results[i].Final, steady, err = load.FinalOf(ctx, r.clients[i]); err == nil && !steady {
+		if results[i].Final, steady, err = load.FinalOf(ctx, r.clients[i], r.plan.Values); err == nil && !steady {
 			err = fmt.Errorf("%s delivered more edits after all had stopped", r.members[i].Name)
 		}
 		return err

@@ -47,6 +47,9 @@ type rig struct {
 
 // Plan returns the standard workload at this size, with no start time.
 func (s Size) Plan(seed uint64) load.Plan {
+	if s.Documents {
+		s.Values = string(records.Documents)
+	}
 	return load.Plan{
 		Catalog: records.Catalog{Seed: seed, Records: s.Records, Values: records.Values(s.Values)}, Members: s.Members,
 		Rate: s.Rate, Skew: s.Skew, Sample: load.SampleFor(s.Rate, s.Sample), Warmup: s.Warmup, Duration: s.Duration,

@@ -9,10 +9,12 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/load"
+	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/report"
 )
 
 // Storm has every depot edit one record, through the second half of the timed load.
+// With documents, they all increment one counter.
 type Storm struct {
 	Setting   `embed:""`
 	StormRate float64 `default:"200" help:"Edits a second on the one record."`
@@ -25,6 +27,9 @@ func (b Storm) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 		o, err := r.contend(ctx, load.Storm)
 		if err != nil {
 			return nil, err
+		}
+		if r.plan.Values == records.Documents {
+			return o.Sheet, r.addCounter(ctx, o)
 		}
 		addSiblings(o)
 		return o.Sheet, r.addResolved(ctx, o)

@@ -22,14 +22,18 @@ const (
 
 // FinalOf digests all that a replica holds. It means something only if the
 // replica's clock is the same afterwards, which steady reports.
-func FinalOf(ctx context.Context, c *client.Client) (final Final, steady bool, err error) {
+func FinalOf(ctx context.Context, c *client.Client, values records.Values) (final Final, steady bool, err error) {
 	before, err := c.Status(ctx)
 	if err != nil {
 		return Final{}, false, err
 	}
 	contents := sha256.New()
+	digest := c.Digest
+	if values == records.Documents {
+		digest = c.DigestDocs
+	}
 	for after := ""; ; {
-		part, err := c.Digest(ctx, after, "", digestKeys)
+		part, err := digest(ctx, after, "", digestKeys)
 		if err != nil {
 			return Final{}, false, fmt.Errorf("digest %s: %w", before.Name, err)
 		}
@@ -74,21 +78,16 @@ func AuditAll(ctx context.Context, replicas []*client.Client, results []*Result)
 }
 
 func scan(ctx context.Context, c *client.Client, catalog records.Catalog, prefix string, mark func(records.ID) bool) error {
-	for item, err := range c.Scan(ctx, client.Query{Prefix: prefix, PageSize: auditPage}) {
+	for found, err := range (space{c, catalog}).scan(ctx, client.Query{Prefix: prefix, PageSize: auditPage}) {
 		if err != nil {
 			return fmt.Errorf("scan %s: %w", prefix, err)
 		}
-		key, err := records.ParseKey(item.Key)
-		if err != nil {
-			return err
+		if found.wrong != nil {
+			return found.wrong
 		}
-		ids, err := Identify(catalog, key, item)
-		if err != nil {
-			return err
-		}
-		for _, id := range ids {
+		for _, id := range found.writes {
 			if !mark(id) {
-				return fmt.Errorf("%s holds write %s, which was never made", key, id)
+				return fmt.Errorf("%s holds write %s, which was never made", found.key, id)
 			}
 		}
 	}
@@ -107,24 +106,23 @@ func (d *Depot) auditOwn(ctx context.Context) error {
 	reads.SetLimit(auditCalls)
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(d.keys))) {
 		reads.Go(func() error {
-			item, err := d.crews.Get(ctx, key.String())
+			found, err := d.crews.get(ctx, key)
 			if err != nil {
 				return fmt.Errorf("audit %s: %w", key, err)
 			}
-			d.auditKey(key, item)
+			d.auditKey(key, found)
 			return nil
 		})
 	}
 	return reads.Wait()
 }
 
-func (d *Depot) auditKey(key records.Key, item client.Item) {
+func (d *Depot) auditKey(key records.Key, found record) {
 	ledger := &d.result.Ledger
-	ids, err := Identify(d.plan.Catalog, key, item)
-	if err != nil {
-		d.wrong(err)
+	if found.wrong != nil {
+		d.wrong(found.wrong)
 	}
-	for _, id := range ids {
+	for _, id := range found.writes {
 		if _, replaced := slices.BinarySearch(ledger.Replaced, id); replaced {
 			d.wrong(fmt.Errorf("%s still holds write %s, which a write here replaced", key, id))
 		}

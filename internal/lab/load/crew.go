@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,28 +59,42 @@ func (d *Depot) Work(ctx context.Context) error {
 
 // edit reads a record, and replaces all that it read.
 func (d *Depot) edit(ctx context.Context, j job) {
+	if j.storm && d.crews.documents() {
+		d.count(ctx)
+		return
+	}
 	e := Edit{ID: d.nextID(j.key), Key: j.key, Due: j.due}
 	key, began := j.key.String(), d.plan.Now()
-	item, err := client.Item{}, errNoTurn
+	found, err := record{}, errNoTurn
 	if began-j.due < retryFor {
-		item, err = d.crews.Get(ctx, key)
+		found, err = d.crews.get(ctx, j.key)
 	}
 	readAt := d.plan.Now()
 	if err == nil {
-		e.Read, err = d.checkRead(j.key, item, began)
+		e.Read, err = found.writes, d.checkRead(found, began)
 	}
-	switch {
-	case err != nil:
-	case j.delete && len(e.Read) > 0:
-		e.Delete = true
-		_, err = d.crews.Delete(ctx, key, item.Context)
-	default:
-		_, err = d.crews.Put(ctx, key, d.plan.AppendValue(make([]byte, 0, 320), j.key, e.ID), item.Context)
+	if err == nil {
+		e.Delete = j.delete && len(e.Read) > 0
+		err = d.crews.save(ctx, e, found.context)
 	}
 	if errors.Is(err, client.ErrSessionLost) || errors.Is(err, client.ErrBadContext) {
 		d.wrong(fmt.Errorf("edit %s: %w", key, err))
 	}
 	d.record(e, readAt, err)
+}
+
+// CounterKey is the document that a storm increments, in a run of documents.
+const CounterKey = "storm"
+
+func (d *Depot) count(ctx context.Context) {
+	_, err := d.crews.Patch(ctx, CounterKey, map[string]any{"count": client.Inc(1)}, "")
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil {
+		d.result.Counted++
+	} else if d.result.Failed++; errors.Is(err, client.ErrOutcomeUnknown) {
+		d.result.CountedInDoubt++
+	}
 }
 
 func (d *Depot) nextID(key records.Key) records.ID {
@@ -92,9 +105,9 @@ func (d *Depot) nextID(key records.Key) records.ID {
 	return records.NewID(d.site.Member, len(d.keys)-1)
 }
 
-// checkRead identifies the values of a read that began at the given time.
-func (d *Depot) checkRead(key records.Key, item client.Item, began time.Duration) ([]records.ID, error) {
-	ids, err := Identify(d.plan.Catalog, key, item)
+// checkRead judges a read that began at the given time.
+func (d *Depot) checkRead(found record, began time.Duration) error {
+	key, ids, err := found.key, found.writes, found.wrong
 	d.mu.Lock()
 	for _, id := range ids {
 		if gone := d.gone[id%goneSlots]; gone.id == id && 0 < gone.at && gone.at < began {
@@ -105,27 +118,7 @@ func (d *Depot) checkRead(key records.Key, item client.Item, began time.Duration
 	if err != nil {
 		d.wrong(err)
 	}
-	return ids, err
-}
-
-// Identify returns the writes that made an item's values, or an error if the
-// item is not one that key could hold.
-func Identify(catalog records.Catalog, key records.Key, item client.Item) ([]records.ID, error) {
-	if item.Key != key.String() {
-		return nil, fmt.Errorf("asked for %s, and was given %s", key, item.Key)
-	}
-	ids := make([]records.ID, 0, len(item.Siblings))
-	for _, sibling := range item.Siblings {
-		id, err := catalog.Identify(key, sibling.Value)
-		if err != nil {
-			return nil, err
-		}
-		if slices.Contains(ids, id) {
-			return nil, fmt.Errorf("%s shows write %s twice", key, id)
-		}
-		ids = append(ids, id)
-	}
-	return ids, nil
+	return err
 }
 
 // record enters an edit that has ended with err.

@@ -30,8 +30,8 @@ type Site struct {
 type Depot struct {
 	plan   Plan
 	site   Site
-	crews  *client.Client // as an application would set it up
-	probe  *client.Client // one attempt, no session
+	crews  space // as an application would set it up
+	probe  space // one attempt, no session
 	cancel context.CancelFunc
 	owned  sync.WaitGroup
 
@@ -54,7 +54,7 @@ func Open(ctx context.Context, plan Plan, site Site) (*Depot, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Depot{plan: plan, site: site, crews: crews, probe: probe, read: NewHistogram(), save: NewHistogram()}
+	d := &Depot{plan: plan, site: site, crews: space{crews, plan.Catalog}, probe: space{probe, plan.Catalog}, read: NewHistogram(), save: NewHistogram()}
 	d.result = Result{Plan: plan, Member: site.Member, Machine: process.Machine()}
 	d.reserve()
 	ctx, d.cancel = context.WithCancel(ctx)

@@ -8,7 +8,6 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/process"
-	"depotledger.example/depot/internal/lab/records"
 )
 
 const (
@@ -20,7 +19,7 @@ const (
 // watch records the changes to the sample, until ctx ends.
 func (d *Depot) watch(ctx context.Context) {
 	for last := ""; ctx.Err() == nil; _ = Sleep(ctx, rewatchAfter) {
-		for event, err := range d.probe.WatchFrom(ctx, d.plan.Sample.Prefix(), last) {
+		for event, err := range d.probe.watch(ctx, d.plan.Sample.Prefix(), last) {
 			if err != nil {
 				break
 			}
@@ -38,16 +37,13 @@ func (d *Depot) sight(event client.Event) {
 	case client.Reset:
 		d.result.Resets++
 	case client.Change:
-		key, err := records.ParseKey(event.Item.Key)
-		if err == nil {
-			s.Values, err = Identify(d.plan.Catalog, key, event.Item)
-		}
-		if err != nil {
-			d.wrong(err)
+		found := d.probe.ofChange(event)
+		if found.wrong != nil {
+			d.wrong(found.wrong)
 			return
 		}
-		if len(s.Values) == 0 {
-			s.Key = key
+		if s.Values = found.writes; len(s.Values) == 0 {
+			s.Key = found.key
 		}
 		d.result.Sightings = append(d.result.Sightings, s)
 	}

@@ -21,6 +21,9 @@ type Result struct {
 	Made    int      // edits due after the warm-up that were acknowledged
 	Failed  int      // and those that were not
 
+	// Increments of the CounterKey that were acknowledged, and that were never answered.
+	Counted, CountedInDoubt int64
+
 	// Microseconds from when an edit was due until its read, and its write, was answered.
 	Read, Save *hdrhistogram.Snapshot
 	Saves      []Timing // of each of those edits, at a Cast's real member

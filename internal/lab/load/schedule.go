@@ -23,6 +23,7 @@ type job struct {
 	due    time.Duration
 	key    records.Key
 	delete bool
+	storm  bool
 }
 
 // schedule draws one depot's jobs.
@@ -58,9 +59,10 @@ func (s *schedule) jobs() iter.Seq[job] {
 			if due < s.PatternAt {
 				pattern = Standard
 			}
-			j := job{due: due, key: s.StormKey()}
+			j := job{due: due, key: s.StormKey(), storm: true}
 			if s.random.Float64()*rate < s.Rate {
 				j.key, j.delete = s.ordinary(pattern)
+				j.storm = false
 			} else if pattern != Storm {
 				continue
 			}

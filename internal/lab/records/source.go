@@ -17,6 +17,8 @@ type Values string
 const (
 	// Generated is the workload's own JSON. It is also what the zero Values means.
 	Generated Values = "generated"
+	// Documents is the same JSON, stored as documents and changed by patches.
+	Documents Values = "documents"
 	// Random is bytes that nothing can compress.
 	Random Values = "random"
 
@@ -27,7 +29,7 @@ const (
 var files sync.Map
 
 func (v Values) check() error {
-	if v == "" || v == Generated || v == Random {
+	if v == "" || v == Generated || v == Documents || v == Random {
 		return nil
 	}
 	_, err := v.lines()

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -116,12 +117,16 @@ func writeTable(s *store.Store, path string, catalog records.Catalog, d *envelop
 	change := causal.Change{Adds: []causal.Version{{Time: writtenAt}}}
 	version, codec := &change.Adds[0], envelope.NewCodec(nil)
 	var value []byte
+	prefix := ""
+	if catalog.Values == records.Documents {
+		prefix = document.Prefix
+	}
 	for i := first; i < min(first+tableRecords, catalog.Records) && err == nil; i++ {
 		key := catalog.Key(i)
 		version.Dot = causal.Dot{Origin: origin, Counter: uint64(i) + 1}
 		value = catalog.AppendValue(value[:0], key, records.NewID(records.Founder, i))
 		version.Value = codec.Append(version.Value[:0], value, d)
-		err = table.Change(key.String(), change)
+		err = table.Change(prefix+key.String(), change)
 	}
 	return errors.Join(err, table.Close())
 }
