@@ -137,10 +137,14 @@ func (g *Gossip) step(e protocol.Event) { g.change(func() { g.core.Step(time.Now
 func (g *Gossip) change(alter func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	before := g.core.Phase()
 	alter()
 	for g.carryOut(g.core.Ready()); g.reviewStanding(); {
 		g.core.Step(time.Now(), g.standing)
 		g.carryOut(g.core.Ready())
+	}
+	if phase := g.core.Phase(); phase != before {
+		g.Logger.Debug("the phase has changed", "from", before, "to", phase)
 	}
 }
 

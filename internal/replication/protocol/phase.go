@@ -22,6 +22,10 @@ const (
 	Halted
 )
 
+var phaseNames = [...]string{"live", "joining", "catching_up", "refused", "receiving_delta", "halted"}
+
+func (p Phase) String() string { return phaseNames[min(p, Halted)] }
+
 func (p Phase) paused() bool { return p > Joining }
 
 // Phase returns this member's phase.
