@@ -103,9 +103,12 @@ func forTests(name string) bool {
 func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
 	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "strconv", "strings"}
 	all := packages(t)
-	for name, also := range map[string]string{"internal/codec": "", "internal/causal": "", "internal/replication/stability": "time", "internal/replication/progress": "time"} {
+	for name, also := range map[string][]string{
+		"internal/codec": nil, "internal/causal": nil, "internal/replication/stability": {"time"}, "internal/replication/progress": {"time"},
+		"internal/replication/protocol": {"time", "math/rand/v2", "github.com/cespare/xxhash/v2", module + "internal/replication/stability"},
+	} {
 		for _, imported := range all[name].Imports {
-			if !slices.Contains(pure, imported) && imported != also && !strings.HasPrefix(imported, module+"internal/causal") && imported != module+"internal/codec" {
+			if !slices.Contains(pure, imported) && !slices.Contains(also, imported) && !strings.HasPrefix(imported, module+"internal/causal") && imported != module+"internal/codec" {
 				t.Errorf("%s imports %s", name, imported)
 			}
 		}
@@ -118,7 +121,7 @@ func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
 }
 
 // impure matches what the allowed imports could still be misused for.
-var impure = regexp.MustCompile(`\btime\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|New\w+)\(|\bfmt\.(Print|Scan)|(?m)^\s*go \w`)
+var impure = regexp.MustCompile(`\btime\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|New\w+)\(|[^.\w]rand\.(N|Int\w*|Uint\w*|Float\w+|Shuffle|Perm)\(|\bfmt\.(Print|Scan)|(?m)^\s*go \w`)
 
 func TestThePromisesCiteOnlyTestsThatExist(t *testing.T) {
 	var sources []byte

@@ -143,14 +143,14 @@ func (c *Core) Ready() Ready {
 func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
 	c.now = now
 	l := c.link(peer)
+	c.takeRoutes(l, &l.owed.Message)
 	out := l.owed
-	l.owed = Outbound{}
+	l.owed, l.woken = Outbound{}, false
 	m := &out.Message
 	m.Status, m.SentAt = c.status, now.Sub(l.opened)
 	if l.serving != 0 {
 		m.Serving-- // the peer knows of its own
 	}
-	c.takeRoutes(l, m)
 	c.takeReports(l, m)
 	out.Send = !m.empty() || m.Status != l.statusTold
 	l.statusTold = m.Status

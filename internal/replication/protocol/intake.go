@@ -63,60 +63,70 @@ func (r *repair) grant() {
 		}
 	})
 	for i, l := range c.links {
-		in := l.intake
-		if in == nil {
-			continue
-		}
-		window, credit := c.Window, in.received+c.Window
-		if in.isReplay() {
-			window /= shares
-			credit = in.received - parked[i] + least + window
-		} else if in.isBacklog() {
-			window, credit = 0, min(credit, uint64(in.allowed))
-		}
-		// Small steps are left out, unless the sender is waiting.
-		if credit > in.granted && (credit > in.granted+window/8 || in.received >= in.granted) {
-			in.granted, l.owed.Message.Grant.Edits, l.woken = credit, credit, true
+		switch in := l.intake; {
+		case in.isReplay():
+			window := c.Window / shares
+			l.grant(in.received-parked[i]+least+window, window/8)
+		case in.isBacklog():
+			l.grant(min(in.received+c.Window, uint64(in.allowed)), 0)
+		case in.isSpool():
+			l.grant(in.received+c.Window, c.Window/8)
 		}
 	}
 }
 
-// takeBacklog subscribes to the edits that a neighbour made while it was away. Every member
-// must take and relay them on top of the live edits, so they come at a pace. That lasts some
-// seconds, and holds up no other repair. See journal/returning-depots.md.
-func (r *repair) takeBacklog(l *link, clock, own causal.Clock) {
+// grant leaves out a rise of no more than step, unless the sender is waiting.
+func (l *link) grant(credit, step uint64) {
+	if in := l.intake; credit > in.granted+step || credit > in.granted && in.received >= in.granted {
+		in.granted, l.owed.Message.Grant.Edits, l.woken = credit, credit, true
+	}
+}
+
+// reviewBacklog is told whether a peer is the source of its own edits. If it has many
+// from while it was away, they go in the catch-up lane. Every member must take and relay
+// them on top of the live edits, so they come at a pace. That lasts some seconds, and holds
+// up no other repair. See journal/returning-depots.md.
+func (r *repair) reviewBacklog(l *link, wanted bool) {
 	c := r.c
-	r.subscribe(l, Subscription{From: clock, Until: own, Whole: true})
-	in := l.intake
-	in.rate, in.pacedAt = max(c.BacklogRate, float64(in.edits)/c.BacklogSpread.Seconds()), c.now.Add(-c.HedgeTick)
-	c.resubscribe(l.peer)
-	r.paceBacklogs()
+	if !wanted && l.intake.isBacklog() {
+		l.cancel()
+	}
+	if !wanted || l.intake != nil {
+		return
+	}
+	clock, own := r.clock(), l.ahead.OfMember(l.peer)
+	if l.pastBacklog = clock.Lacks(own) <= c.BacklogEdits || c.Phase() != Live || c.Refuses(l.peer); !l.pastBacklog {
+		r.subscribe(l, Subscription{From: clock, Until: own, Whole: true})
+		in := l.intake
+		in.rate, in.pacedAt = max(c.BacklogRate, float64(in.edits)/c.BacklogSpread.Seconds()), c.now.Add(-c.HedgeTick)
+		r.paceBacklogs()
+	}
 }
 
 func (r *repair) paceBacklogs() {
-	c, some := r.c, false
-	for _, l := range c.links {
-		in := l.intake
-		if !in.isBacklog() || in.cancelled {
-			continue
+	for _, l := range r.c.links {
+		if l.intake.isBacklog() && !l.intake.cancelled {
+			r.pace(l)
+			r.grant()
 		}
-		othersWrite := false
-		c.Replica.Inspect(func(clock causal.Clock) {
-			if clock.CoversAll(in.Until) && in.received < in.edits { // a hedge has brought the rest
-				l.cancel()
-			}
-			for origin, counter := range clock {
-				othersWrite = othersWrite || counter > c.round.before[origin] && origin.Member() != l.peer
-			}
-		})
-		if in.allowed = min(in.allowed, float64(in.granted+1)) + in.rate*c.now.Sub(in.pacedAt).Seconds(); !othersWrite {
-			in.allowed = float64(in.edits)
+	}
+}
+
+// pace raises what a backlog is allowed: by its rate while others write, and else to all of it.
+func (r *repair) pace(l *link) {
+	c, in, othersWrite := r.c, l.intake, false
+	c.Replica.Inspect(func(clock causal.Clock) {
+		if clock.CoversAll(in.Until) && in.received < in.edits { // a hedge has brought the rest
+			l.cancel()
 		}
-		in.pacedAt, some = c.now, true
+		for origin, counter := range clock {
+			othersWrite = othersWrite || counter > c.round.before[origin] && origin.Member() != l.peer
+		}
+	})
+	if in.allowed = min(in.allowed, float64(in.granted+1)) + in.rate*c.now.Sub(in.pacedAt).Seconds(); !othersWrite {
+		in.allowed = float64(in.edits)
 	}
-	if some {
-		r.grant()
-	}
+	in.pacedAt = c.now
 }
 
 // hearSubscription takes in what a peer wants of the catch-up lane.

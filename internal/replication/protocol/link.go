@@ -34,6 +34,8 @@ type link struct {
 	intake  *intake
 	record  *record
 	serving uint64
+	// pastBacklog says that the peer has had its one chance to send a backlog.
+	pastBacklog bool
 
 	// What the peer wants: each member whose reports it subscribes to, with the one it has.
 	subscribers map[causal.MemberID]stability.Stamp

@@ -45,7 +45,11 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 			m.Distances = append(m.Distances, Distance{member, hops})
 		}
 		route, _ := c.routes.To(member)
-		switch wanted := route.Via == l.peer || c.hedges.active[member].via == l.peer; {
+		wanted := route.Via == l.peer || c.hedges.active[member].via == l.peer
+		if member == l.peer && !l.pastBacklog {
+			c.repair.reviewBacklog(l, wanted)
+		}
+		switch {
 		case wanted && (l.unsettled[member] || !l.subscribed[member]):
 			l.subscribed[member], subscribing[member] = true, member != l.peer || !l.intake.isBacklog()
 			m.Interests = append(m.Interests, Interest{member, subscribing[member], true, c.Tracker.Stamp(member)})

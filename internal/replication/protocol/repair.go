@@ -69,8 +69,6 @@ func (r *repair) meet(l *link) {
 	}
 	if c.joining && r.isWide(clock, l.ahead) {
 		r.overdue.Join(l.ahead)
-	} else if own := l.ahead.OfMember(l.peer); c.Phase() == Live && clock.Lacks(own) > c.BacklogEdits && !c.Refuses(l.peer) {
-		r.takeBacklog(l, clock, own)
 	}
 }
 
@@ -189,7 +187,7 @@ func (r *repair) ended(l *link, failed bool) {
 	}
 	switch {
 	case in.isBacklog():
-		l.lag = lag{}
+		l.lag, l.pastBacklog = lag{}, failed || !in.cancelled
 		c.resubscribe(l.peer)
 	case in.Endless():
 		l.record.short = !failed && !in.cancelled
