@@ -9,9 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	mathrand "math/rand/v2"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -31,6 +33,10 @@ type call struct {
 	lastEventID    string
 	// absentOK takes a 404 that is not a problem document as an answer.
 	absentOK bool
+	header   http.Header
+	// These, unless nil, receive the answer's headers of the same names.
+	etag   *string
+	copies *int
 }
 
 func jsonCall(method, path string, body any) (call, error) {
@@ -118,6 +124,7 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 		}
 	}
 	set("Authorization", "Bearer "+token)
+	maps.Copy(r.Header, req.header)
 	set("Content-Type", req.contentType)
 	set("Depot-Context", string(req.context))
 	set("Idempotency-Key", req.idempotencyKey)
@@ -142,6 +149,13 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 	}
 	if session := resp.Header.Get("Depot-Session"); session != "" {
 		c.SetSession(session)
+	}
+	c.behind.Store(resp.Header.Get("Depot-Behind"))
+	if req.etag != nil {
+		*req.etag = resp.Header.Get("ETag")
+	}
+	if req.copies != nil {
+		*req.copies, _ = strconv.Atoi(resp.Header.Get("Depot-Copies"))
 	}
 	return resp, nil
 }

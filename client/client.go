@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,7 @@ type Client struct {
 	base    string
 	opts    Options
 	session atomic.Value // string
+	behind  atomic.Value // string: the last answer's header
 }
 
 // New returns a client for the replica at baseURL, such as
@@ -133,6 +135,13 @@ func (c *Client) Session() string {
 
 // SetSession resumes a saved session. After [ErrSessionLost], "" starts afresh.
 func (c *Client) SetSession(session string) { c.session.Store(session) }
+
+// Behind reports whether the replica, in its last answer, said that it was cut off or catching up, and for how long.
+func (c *Client) Behind() (time.Duration, bool) {
+	header, _ := c.behind.Load().(string)
+	seconds, err := strconv.Atoi(header)
+	return time.Duration(seconds) * time.Second, err == nil
+}
 
 // Close drops idle connections, those of its forks too.
 func (c *Client) Close() { c.opts.HTTPClient.CloseIdleConnections() }

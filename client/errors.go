@@ -27,6 +27,8 @@ const (
 	ErrTooManySiblings     Code = "too_many_siblings"
 	ErrNotACounter         Code = "not_a_counter"
 	ErrSessionLost         Code = "session_lost"
+	ErrPositionGone        Code = "position_gone"
+	ErrPreconditionFailed  Code = "precondition_failed"
 	ErrTooLarge            Code = "too_large"
 	ErrIdempotencyMismatch Code = "idempotency_mismatch"
 	ErrContextRequired     Code = "context_required"

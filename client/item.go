@@ -16,6 +16,8 @@ type Item struct {
 	Key      string    `json:"key"`
 	Context  Context   `json:"context"`
 	Siblings []Sibling `json:"siblings"`
+	// ETag is set by Get, for [IfMatch].
+	ETag string `json:"-"`
 }
 
 // Values returns the siblings' values, in the same order at every replica.
@@ -33,6 +35,7 @@ type Sibling struct {
 	Dot    string
 	Value  []byte
 	Member string
+	Author string // the name in the writer's token
 	Time   time.Time
 }
 
@@ -63,12 +66,13 @@ type jsonSibling struct {
 	Dot string `json:"dot"`
 	JSONValue
 	Member string    `json:"member"`
+	Author string    `json:"author"`
 	Time   time.Time `json:"time"`
 }
 
 // MarshalJSON writes s as the API does.
 func (s Sibling) MarshalJSON() ([]byte, error) {
-	return json.Marshal(jsonSibling{s.Dot, NewJSONValue(s.Value), s.Member, s.Time})
+	return json.Marshal(jsonSibling{s.Dot, NewJSONValue(s.Value), s.Member, s.Author, s.Time})
 }
 
 // UnmarshalJSON reads a sibling as the API writes it.
@@ -77,6 +81,6 @@ func (s *Sibling) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &j); err != nil {
 		return err
 	}
-	*s = Sibling{j.Dot, j.Bytes(), j.Member, j.Time}
+	*s = Sibling{j.Dot, j.Bytes(), j.Member, j.Author, j.Time}
 	return nil
 }

@@ -21,21 +21,14 @@ const (
 type Result struct {
 	Dot     string  `json:"dot"`
 	Context Context `json:"context"`
-}
-
-// A WriteOption changes one write.
-type WriteOption func(*call)
-
-// IdempotencyKey names a write, so that the caller can send it again after
-// [ErrOutcomeUnknown] or its own restart: to the same replica, within ten minutes.
-func IdempotencyKey(key string) WriteOption {
-	return func(req *call) { req.idempotencyKey = key }
+	// Siblings counts the values that a put left under its key. More than one is a conflict.
+	Siblings int `json:"siblings,omitempty"`
 }
 
 // Get reads key. A key with no value is not an error: its item has no siblings.
 func (c *Client) Get(ctx context.Context, key string) (Item, error) {
 	var item Item
-	err := c.do(ctx, call{method: http.MethodGet, path: keyPath(key), absentOK: true}, &item)
+	err := c.do(ctx, call{method: http.MethodGet, path: keyPath(key), absentOK: true, etag: &item.ETag}, &item)
 	return item, err
 }
 
@@ -100,13 +93,6 @@ func (c *Client) Batch(ctx context.Context, ops []Op, opts ...WriteOption) ([]Re
 	}
 	err = c.do(ctx, req.with(opts), &answer)
 	return answer.Results, err
-}
-
-func (req call) with(opts []WriteOption) call {
-	for _, opt := range opts {
-		opt(&req)
-	}
-	return req
 }
 
 func keyPath(key string) string { return "/v1/kv/" + url.PathEscape(key) }

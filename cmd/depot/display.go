@@ -43,10 +43,17 @@ func preview(value []byte) string {
 func showSiblings(w io.Writer, item client.Item) {
 	fmt.Fprintf(w, "%s has %s\n", item.Key, count(len(item.Siblings), "sibling"))
 	for i, s := range item.Siblings {
-		fmt.Fprintf(w, "\n[%d] from %s at %s, dot %s\n", i+1, s.Member, timestamp(s.Time), s.Dot)
+		fmt.Fprintf(w, "\n[%d] from %s at %s, dot %s\n", i+1, s.Member+byAuthor(s.Author), timestamp(s.Time), s.Dot)
 		fmt.Fprintf(w, "    %s\n", strings.ReplaceAll(printable(s.Value), "\n", "\n    "))
 	}
 	fmt.Fprintf(w, "\ncontext: %s\n", item.Context)
+}
+
+func byAuthor(name string) string {
+	if name == "" {
+		return ""
+	}
+	return " (" + name + ")"
 }
 
 func timestamp(t time.Time) string { return t.Local().Format(time.DateTime) }

@@ -24,6 +24,7 @@ type commands struct {
 	Delete    deleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`
 	Scan      scanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
 	Watch     watchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
+	Changes   changesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
 	Conflicts conflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
 	Resolve   resolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`
 	Import    importCmd    `cmd:"" group:"Records" help:"Load records from JSON lines."`

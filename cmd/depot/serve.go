@@ -28,6 +28,7 @@ type serveCmd struct {
 	GossipInterval  time.Duration `env:"DEPOT_GOSSIP_INTERVAL" default:"1s" help:"One gossip round."`
 	Retention       time.Duration `env:"DEPOT_RETENTION" default:"7d" help:"How long a silent member may hold back trimming."`
 	LogLimit        byteSize      `env:"DEPOT_LOG_LIMIT" default:"8GiB" help:"Disk for recent edits kept in order."`
+	KeepChanges     time.Duration `env:"DEPOT_KEEP_CHANGES" default:"0s" help:"How long the feed of changes keeps edits that every member has, within --log-limit."`
 	Memory          byteSize      `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
 	MaxSiblings     int           `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
 	Linger          time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
@@ -71,6 +72,7 @@ func (c *serveCmd) nodeOptions() node.Options {
 		Memory:          int64(c.Memory),
 		RepairRate:      int64(c.RepairRate),
 		Machine:         budget.ThisMachine(),
+		KeepChanges:     c.KeepChanges,
 		MaxSiblings:     c.MaxSiblings,
 		AcceptStaleData: c.AcceptStaleData,
 		Version:         version(),

@@ -123,6 +123,9 @@ func (a *answer) context(key string, seen causal.Context) {
 
 func (a *answer) result(key string, r replica.Result) {
 	a.raw("{").dot(r.Dot).raw(",").context(key, r.Context)
+	if r.Siblings > 0 {
+		a.buf = strconv.AppendInt(a.raw(`,"siblings":`).buf, int64(r.Siblings), 10)
+	}
 	a.raw("}")
 }
 
@@ -166,14 +169,18 @@ func (a *answer) abort(err error) {
 }
 
 func (a *answer) sibling(v *causal.Version) {
-	a.raw("{").dot(v.Dot)
-	if utf8.Valid(v.Value) {
-		a.raw(`,"value":"`).text(v.Value)
-	} else {
-		a.raw(`,"value_base64":"`).binary(v.Value)
-	}
-	a.raw(`"`).source(v)
+	a.raw("{").dot(v.Dot).value(v.Value).source(v)
 	a.raw("}")
+}
+
+// value writes bytes as one more member of an object.
+func (a *answer) value(value []byte) *answer {
+	if utf8.Valid(value) {
+		a.raw(`,"value":"`).text(value)
+	} else {
+		a.raw(`,"value_base64":"`).binary(value)
+	}
+	return a.raw(`"`)
 }
 
 // source writes the members that say where, by whom and when a version was made.

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -35,7 +36,10 @@ type Node interface {
 	Write(ctx context.Context, after replica.Session, r replica.Request) ([]replica.Result, replica.Session, error)
 	Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error)
 	Watch(ctx context.Context, after replica.Session, prefix string, from replica.Session) (*replica.Watcher, replica.Session, error)
+	Changes(ctx context.Context, after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error)
+	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
+	Behind() (time.Duration, bool)
 	Ready() bool
 	Status() node.Status
 	Members() []node.MemberStatus
@@ -82,6 +86,7 @@ type server struct {
 	writes   *admission.Gate
 	watchers *admission.Budget
 	backups  *admission.Budget
+	awaiting *admission.Budget // writes that wait for copies
 }
 
 // New returns the API of a node.
@@ -98,6 +103,7 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 		writes:   admission.NewGate(l.writes, l.queue),
 		watchers: admission.NewBudget(l.watchers),
 		backups:  admission.NewBudget(1),
+		awaiting: admission.NewBudget(int64(l.writes)),
 	}
 	s.metrics = metrics.New(metrics.Sources{
 		Status: n.Status, Members: n.Members, CertificateExpiry: id.Expiry,

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -47,11 +46,11 @@ func (c *call) batch() error {
 	if err != nil {
 		return err
 	}
-	results, err := c.write(ops)
+	results, status, err := c.write(ops)
 	if err != nil {
 		return err
 	}
-	a := c.begin(http.StatusOK, jsonType)
+	a := c.begin(status, jsonType)
 	a.raw(`{"results":`).list(len(results), func(i int) { a.result(ops[i].Key, results[i]) })
 	a.raw("}\n").end()
 	return nil

@@ -18,6 +18,10 @@ import (
 const (
 	contextHeader     = "Depot-Context"
 	sessionHeader     = "Depot-Session"
+	copiesHeader      = "Depot-Copies"
+	behindHeader      = "Depot-Behind"
+	ifMatchHeader     = "If-Match"
+	ifNoneMatchHeader = "If-None-Match"
 	idempotencyHeader = "Idempotency-Key"
 )
 

@@ -22,6 +22,6 @@ func allowOrigins(h http.Handler, origins []string) http.Handler {
 	}
 	return cors.New(cors.Options{
 		AllowedOrigins: origins, AllowedMethods: methods, AllowedHeaders: headers, MaxAge: preflightSeconds,
-		ExposedHeaders: []string{sessionHeader, "Depot-Behind", "Depot-Copies", "ETag", "Retry-After"},
+		ExposedHeaders: []string{sessionHeader, behindHeader, copiesHeader, "ETag", "Retry-After"},
 	}).Handler(h)
 }

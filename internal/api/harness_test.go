@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -184,11 +185,24 @@ type reply struct {
 	Count    int
 	Items    []reply
 	Results  []reply
-	Siblings []struct {
-		Dot, Value, Member string
-		Binary             []byte `json:"value_base64"`
-		Time               time.Time
+	Siblings siblings
+}
+
+// siblings are those of a read. The answer to a put has their number under the same name.
+type siblings []sibling
+
+type sibling struct {
+	Dot, Value, Member, Author string
+	Binary                     []byte `json:"value_base64"`
+	Time                       time.Time
+}
+
+func (s *siblings) UnmarshalJSON(text []byte) error {
+	if n, err := strconv.Atoi(string(text)); err == nil {
+		*s = make(siblings, n)
+		return nil
 	}
+	return json.Unmarshal(text, (*[]sibling)(s))
 }
 
 func (r *reply) is(status int) *reply {

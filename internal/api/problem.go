@@ -33,6 +33,8 @@ const (
 	tooManySiblings     code = "too_many_siblings"
 	notACounter         code = "not_a_counter"
 	sessionLost         code = "session_lost"
+	positionGone        code = "position_gone"
+	preconditionFailed  code = "precondition_failed"
 	tooLarge            code = "too_large"
 	idempotencyMismatch code = "idempotency_mismatch"
 	contextRequired     code = "context_required"
@@ -66,6 +68,8 @@ var problems = []struct {
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{notACounter, 409, []error{document.ErrNotACounter}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
+	{positionGone, 410, []error{replica.ErrPositionGone}},
+	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
 	{tooLarge, 413, []error{document.ErrTooLarge}},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
 	{contextRequired, 428, []error{document.ErrContextRequired}},

@@ -28,6 +28,7 @@ func (c *call) get() error {
 		c.metrics.Siblings.Observe(float64(item.Context.Values()))
 	}
 	c.setSession(at)
+	c.setETag(item)
 	status := http.StatusOK
 	if !item.Exists() {
 		status = http.StatusNotFound

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"math"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,18 +30,21 @@ const (
 	memberPath = "/v1/members/"
 )
 
+var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHeader}
+
 var routes = []route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},
-	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: (*call).put, headers: terms{contextHeader}},
-	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: (*call).delete, headers: terms{contextHeader}},
+	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: (*call).put, headers: writeTerms},
+	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: (*call).delete, headers: writeTerms},
 	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get},
-	{method: "PATCH", path: docPath, space: documents, right: token.Write, name: "patch", handle: (*call).patch, headers: terms{contextHeader}},
-	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: (*call).delete, headers: terms{contextHeader}},
+	{method: "PATCH", path: docPath, space: documents, right: token.Write, name: "patch", handle: (*call).patch, headers: writeTerms},
+	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: (*call).delete, headers: writeTerms},
 	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: (*call).scan, query: terms{"prefix", "after", "limit", "conflicts"}},
-	{method: "POST", path: "/v1/batch", right: token.Write, name: "batch", handle: (*call).batch},
+	{method: "POST", path: "/v1/batch", right: token.Write, name: "batch", handle: (*call).batch, headers: terms{copiesHeader}},
 	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: (*call).scan, query: terms{"prefix", "after", "limit", "conflicts"}},
 	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs"}},
+	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: (*call).changes, query: terms{"after", "prefix", "limit"}},
 	{method: "GET", path: "/v1/status", handle: (*call).status},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: (*call).addMember},
@@ -98,6 +103,9 @@ func (c *call) dispatch() error {
 	if guarded {
 		if err := c.authenticate(); err != nil {
 			return err
+		}
+		if since, behind := c.node.Behind(); behind {
+			c.w.Header().Set(behindHeader, strconv.Itoa(int(math.Ceil(since.Seconds()))))
 		}
 	}
 	rt, err := c.match(path)

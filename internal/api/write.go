@@ -1,9 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"net/http"
+	"strings"
 
 	"depotledger.example/depot/internal/replica"
 )
@@ -42,7 +45,7 @@ func (c *call) newOp(in space, key, context string, deletes bool) (op replica.Op
 	}
 	if context != "" {
 		op.Context, err = c.sealer.OpenContext(op.Key, context)
-	} else if deletes {
+	} else if deletes && !strings.Contains(c.header(ifMatchHeader), `"`) { // a matching tag serves as one
 		err = contextRequired.with("a delete removes what its context has seen: read the key, and send the context that you get")
 	}
 	return op, err
@@ -50,29 +53,37 @@ func (c *call) newOp(in space, key, context string, deletes bool) (op replica.Op
 
 func (c *call) writeOne(op replica.Op) error {
 	c.op[0] = op
-	results, err := c.write(c.op[:])
+	results, status, err := c.write(c.op[:])
 	if err != nil {
 		return err
 	}
-	a := c.begin(http.StatusOK, jsonType)
+	a := c.begin(status, jsonType)
 	a.result(op.Key, results[0])
 	a.raw("\n").end()
 	return nil
 }
 
-// write hands checked ops to the node. Once it has succeeded, nothing may refuse the call.
-func (c *call) write(ops []replica.Op) ([]replica.Result, error) {
-	after, err := c.session()
-	if err != nil {
-		return nil, err
+// write makes checked ops, and returns the status to answer with. Once it has succeeded, nothing may refuse the call.
+func (c *call) write(ops []replica.Op) (results []replica.Result, status int, err error) {
+	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.header(idempotencyHeader)}
+	after, sessionErr := c.session()
+	copies, copiesErr := c.copiesWanted()
+	if request.If, err = c.precondition(); cmp.Or(sessionErr, copiesErr, err) != nil {
+		return nil, 0, cmp.Or(sessionErr, copiesErr, err)
 	}
-	request := replica.Request{Ops: ops, IdempotencyKey: c.header(idempotencyHeader)}
 	if len(request.IdempotencyKey) > idempotencyKeyBytesMax {
-		return nil, badRequest.with("%s is over %d bytes", idempotencyHeader, idempotencyKeyBytesMax)
+		return nil, 0, badRequest.with("%s is over %d bytes", idempotencyHeader, idempotencyKeyBytesMax)
 	}
 	if request.IdempotencyKey != "" {
-		request.Fingerprint = fingerprint(ops)
+		request.Fingerprint = fingerprint(request)
 	}
+	if results, err = c.save(after, request); err != nil || copies == 0 {
+		return results, http.StatusOK, err
+	}
+	return results, c.awaitCopies(results[len(results)-1].Dot, copies), nil
+}
+
+func (c *call) save(after replica.Session, request replica.Request) ([]replica.Result, error) {
 	if !c.writes.Enter(c.r.Context(), 1) {
 		return nil, overloaded.with("too many writes are in progress")
 	}
@@ -84,10 +95,13 @@ func (c *call) write(ops []replica.Op) ([]replica.Result, error) {
 
 // fingerprint hashes what a request means. A retry may spell its JSON another
 // way, or carry a newer session or token, and still be the same request.
-func fingerprint(ops []replica.Op) [16]byte {
+func fingerprint(request replica.Request) [16]byte {
 	hash := sha256.New()
 	head := make([]byte, 0, 1024)
-	for _, op := range ops {
+	if p := request.If; p != nil {
+		fmt.Fprintf(hash, "if %t %t %x", p.Exists, p.Tags == nil, p.Tags)
+	}
+	for _, op := range request.Ops {
 		kind := byte('p')
 		if op.Delete {
 			kind = 'd'

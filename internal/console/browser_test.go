@@ -7,13 +7,14 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"depotledger.example/depot/internal/console/browsertest"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder to save pictures of the console in")
@@ -27,33 +28,10 @@ type tab struct {
 	ctx context.Context
 }
 
-func findBrowser(t *testing.T) string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	if os.Getenv("CI") == "true" {
-		t.Fatal("CI must test the console in a browser: install chromium")
-	}
-	t.Skip("there is no chromium on PATH")
-	return ""
-}
-
 func newTab(t *testing.T) *tab {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(patience))
-	if os.Geteuid() == 0 {
-		options = append(options, chromedp.NoSandbox) // Chromium will not start as root otherwise
-	}
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	ctx, closeTab := chromedp.NewContext(ctx)
 	var listener sync.WaitGroup
-	t.Cleanup(func() {
-		closeTab()
-		stopBrowser()
-		listener.Wait()
-	})
+	t.Cleanup(listener.Wait) // once the browser has stopped
+	ctx := browsertest.NewTab(t)
 	must(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 800)))
 	messages := chromedp.Console(ctx)
 	listener.Go(func() {

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -65,6 +67,16 @@ func (n *Node) Watch(ctx context.Context, after replica.Session, prefix string, 
 	return watcher, session, syncingIfDamaged(err)
 }
 
+// Changes returns a page of the feed of edits.
+func (n *Node) Changes(ctx context.Context, after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error) {
+	r, err := n.admit(after)
+	if err != nil {
+		return replica.FeedPage{}, replica.Session{}, err
+	}
+	page, session, err := r.Feed().Read(ctx, q)
+	return page, session, syncingIfDamaged(err)
+}
+
 // Write makes a request's edits, whose keys and sizes the caller has checked.
 func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Request) ([]replica.Result, replica.Session, error) {
 	departing := n.departing()
@@ -83,3 +95,12 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 	results, session, err := r.Write(ctx, req)
 	return results, session, syncingIfDamaged(err)
 }
+
+// AwaitCopies returns how many disks are known to hold an edit that was made here,
+// as soon as that is wanted, or when ctx ends.
+func (n *Node) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int {
+	return n.run.Load().gossip.AwaitCopies(ctx, edit, wanted)
+}
+
+// Behind reports whether this member is cut off or catching up, and for how long it has been.
+func (n *Node) Behind() (time.Duration, bool) { return n.run.Load().gossip.Behind() }

@@ -33,6 +33,7 @@ type Options struct {
 	RepairRate                int64         // bytes a second; zero means DefaultRepairRate
 	ScrubInterval             time.Duration // between two scrubs; zero means DefaultScrubInterval
 	budget.Machine
+	KeepChanges time.Duration // how long the feed keeps stable edits
 	MaxSiblings int
 	// SampleBytes of values are gathered to train a dictionary. Zero means envelope.SampleBytes.
 	SampleBytes int
@@ -64,6 +65,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("the log limit must be at least %d KiB", wal.LimitMin>>10)
 	case o.Memory < 1<<20:
 		return errors.New("the memory budget must be at least 1 MiB")
+	case o.KeepChanges < 0:
+		return errors.New("changes cannot be kept for a negative time")
 	case o.MaxSiblings < 1:
 		return errors.New("the limit on siblings must be at least 1")
 	case o.Linger < 0 || o.RepairRate < 0:

@@ -79,7 +79,7 @@ func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
 func (n *Node) openReplica() (*replica.Replica, error) {
 	return replica.Open(replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.standing.Get().Used,
-		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, Round: n.opts.GossipInterval,
+		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
 		Suspended: n.opts.Suspended, Began: n.standing.Get().Began, Budget: &n.budget,
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {

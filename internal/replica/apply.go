@@ -53,7 +53,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 		effect := g.r.history.Deliver(b, i)
 		if receipt != nil && len(effect.Change.Adds) > 0 {
 			// The accepting replica knows more of the lineage than the edit carries.
-			effect.Change.Adds[0].Ancestors = receipt.written[i][0].Ancestors
+			effect.Change.Adds[0].Ancestors = receipt.results[i].Context[0].Ancestors
 		}
 		g.record(b.Dot(i), b.Original(i), &b.Edits[i], &effect)
 	}
@@ -106,7 +106,7 @@ func (g *group) replay(e wal.Entry) error {
 	if err == nil && len(e.Note) > 0 {
 		note, err = parseReceipt(e.Note)
 	}
-	if err != nil || note != nil && len(note.written) != len(b.Edits) || g.r.history.Readiness(b) != causal.Ready {
+	if err != nil || note != nil && len(note.results) != len(b.Edits) || g.r.history.Readiness(b) != causal.Ready {
 		return fmt.Errorf("entry %d does not follow from the store: %w", e.Position, disk.ErrDamaged)
 	}
 	if err := g.r.origins.fetch(b); err != nil {

@@ -85,10 +85,10 @@ func TestOneMalformedBatchSpoilsItsWholeFrame(t *testing.T) {
 
 func FuzzReceipt(f *testing.F) {
 	d := newDepot(f, 1)
-	f.Add((&receipt{id: make([]byte, receiptIDBytes), written: []causal.Context{d.put(wagon, "y", d.put(wagon, "x", nil))}}).encode())
+	f.Add((&receipt{id: make([]byte, receiptIDBytes), results: []Result{{Context: d.put(wagon, "y", d.put(wagon, "x", nil))}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if c, err := parseReceipt(data); err == nil {
-			if again, err := parseReceipt(c.encode()); err != nil || len(again.results()) != len(c.written) {
+			if again, err := parseReceipt(c.encode()); err != nil || len(again.results) != len(c.results) {
 				t.Fatalf("%v reads back as %v, %v", c, again, err)
 			}
 		}

@@ -35,6 +35,7 @@ func Open(opts Options) (*Replica, error) {
 	}
 	r.trimmer.init()
 	r.documents = newDocuments(r)
+	r.feed.r = r
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
 	r.dictionaries.r = r
 	r.values.init(&r.dictionaries)

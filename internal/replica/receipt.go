@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -22,8 +21,8 @@ const receiptIDBytes = 16
 type receipt struct {
 	id          []byte // a hash of the idempotency key, if there was one
 	fingerprint []byte
-	written     []causal.Context // one for each op, which starts with its edit
-	note        []byte           // all of that, encoded
+	results     []Result // one for each op, whose context starts with its edit
+	note        []byte   // all of that, encoded
 }
 
 func newReceipt(req Request) *receipt {
@@ -35,17 +34,9 @@ func newReceipt(req Request) *receipt {
 	return &receipt{id: both[:receiptIDBytes], fingerprint: both[receiptIDBytes:]}
 }
 
-func (c *receipt) results() []Result {
-	results := make([]Result, len(c.written))
-	for i, w := range c.written {
-		results[i] = Result{Dot: w[0].Dot, Context: w}
-	}
-	return results
-}
-
 func (c *receipt) encode() []byte {
 	b := codec.AppendBytes(codec.AppendBytes(make([]byte, 0, 128), c.id), c.fingerprint)
-	return codec.AppendList(b, c.written, causal.Context.Append)
+	return codec.AppendList(b, c.results, func(r Result, b []byte) []byte { return codec.AppendUint(r.Context.Append(b), r.Siblings) })
 }
 
 func parseReceipt(data []byte) (*receipt, error) {
@@ -54,10 +45,14 @@ func parseReceipt(data []byte) (*receipt, error) {
 	if len(c.id) != 0 && len(c.id) != receiptIDBytes {
 		r.Fail()
 	}
-	c.written = codec.ReadList(r, 1, causal.ReadContext)
-	if slices.ContainsFunc(c.written, func(w causal.Context) bool { return len(w) == 0 }) {
-		r.Fail()
-	}
+	c.results = codec.ReadList(r, 2, func(r *codec.Reader) Result {
+		written, siblings := causal.ReadContext(r), r.Uint()
+		if len(written) == 0 {
+			r.Fail()
+			return Result{}
+		}
+		return Result{Dot: written[0].Dot, Context: written, Siblings: int(siblings)}
+	})
 	return c, r.Done()
 }
 

@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // restState is what reclaim remembers from round to round.
 type restState struct {
 	changes   uint64 // edits and trims, as of the last round
@@ -20,6 +22,7 @@ func (r *Replica) reclaim(rest *restState) {
 	rest.rounds++
 	resting := rest.rounds >= roundsToRest && !r.volume.Full()
 	logBytes := r.log.Size()
+	r.log.KeepAfter(r.feed.keepAfter(time.Now(), r.log.Head()))
 	if len(r.damage.Ranges()) == 0 { // or the log may have the only good copy of a write
 		r.log.Trim(stable, resting && allStable && logBytes > 0 && logBytes >= r.store.Size()/256)
 	}

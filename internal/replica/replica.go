@@ -46,6 +46,7 @@ type Options struct {
 	LogLimit    int64
 	Memory      int64
 	MaxSiblings int
+	KeepChanges time.Duration // for the feed, within LogLimit
 	Round       time.Duration // the pace of housekeeping
 	Founders    []roster.Member
 	// OnFailure is told when the replica stops taking edits. It must not block.
@@ -107,6 +108,7 @@ type Replica struct {
 	opened      chan struct{} // closed once log is set
 	origins     Origins
 	damage      Damage
+	feed        Feed
 	trimmer     trimmer
 	tombstones  tombstoneCount
 

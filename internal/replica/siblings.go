@@ -27,21 +27,26 @@ func (s *share) add(v siblingSize, self causal.MemberID) {
 	}
 }
 
+// split divides the siblings into those that an edit leaves, and those that it replaces.
+func (s shape) split(by []causal.Replaced, self causal.MemberID) (kept, replaced share) {
+	kept = s.unlisted
+	for _, v := range s.siblings {
+		if replaces(by, v.dot) {
+			replaced.add(v, self)
+		} else {
+			kept.add(v, self)
+		}
+	}
+	return kept, replaced
+}
+
 // overfills reports whether the put e must be refused for the limits on siblings. Only local
 // writes are asked: another member's edit is never refused.
 //
 // Past a limit a write may not make the record grow. That is not enough, since each
 // member that takes the same write at once adds a sibling. So it may add to this member's
 // own share only by merging, and up to twice the limit, which bounds the sum of all (R19).
-func (r *Replica) overfills(e causal.Edit, held shape) bool {
-	kept, replaced := held.unlisted, share{}
-	for _, v := range held.siblings {
-		if replaces(e.Replaces, v.dot) {
-			replaced.add(v, r.opts.Member)
-		} else {
-			kept.add(v, r.opts.Member)
-		}
-	}
+func (r *Replica) overfills(e causal.Edit, kept, replaced share) bool {
 	if kept.all.siblings == 0 {
 		return false
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,8 @@ type Op struct {
 // A Request is one or more ops on distinct keys, made all together or not at all.
 type Request struct {
 	Ops            []Op
-	Author         string // at most causal.AuthorBytesMax
+	If             *Precondition // only with one op
+	Author         string        // at most causal.AuthorBytesMax
 	IdempotencyKey string
 	// Fingerprint tells a retry from another request under the same key.
 	Fingerprint [16]byte
@@ -35,6 +37,8 @@ type Request struct {
 type Result struct {
 	Dot     causal.Dot
 	Context causal.Context
+	// Siblings counts the values that a put left under its key, its own included. It is zero for other ops.
+	Siblings int
 }
 
 // Write makes the request's edits, and returns once they are on the disk. On
@@ -50,7 +54,7 @@ func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, er
 	if err := r.log.Sync(ctx, position); err != nil {
 		return nil, Session{}, fmt.Errorf("%w: %v", ErrOutcomeUnknown, err)
 	}
-	return receipt.results(), r.session(), nil
+	return receipt.results, r.session(), nil
 }
 
 // accept applies a request, or finds that it already has been, and returns the
@@ -69,6 +73,8 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if err != nil {
 		return nil, 0, err
 	}
+	checked := r.moment()
+	req, unmet := r.checkPrecondition(ctx, req) // which a retry need not meet
 	wide := wideShapes{r: r}
 	defer wide.unlock()
 	held, err := lookAhead(r, keys, wide.read)
@@ -94,13 +100,13 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if first, err := receipt.first(earlier.records); first != nil || err != nil {
 		return first, r.applied.Load(), err
 	}
-	if err := r.refusal(keys[0]); err != nil {
+	if err := cmp.Or(r.refusal(keys[0]), unmet); err != nil {
 		return nil, 0, err
 	}
 	if err := held.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
 	}
-	if wide.missed(keys, held.records) {
+	if wide.missed(keys, held.records) || req.If != nil && !r.unchangedSince(keys[0], checked) {
 		return nil, 0, errWidened
 	}
 	if err := r.draft(&batch, enc, req, held.records, receipt); err != nil {
@@ -163,14 +169,18 @@ func (r *Replica) draft(b *causal.Batch, enc *encoder, req Request, held []shape
 			if err != nil {
 				return err
 			}
-			receipt.written = append(receipt.written, written)
+			receipt.results = append(receipt.results, Result{Dot: b.Dot(i), Context: written})
 			continue
 		}
 		e.Replaces = causal.Replacing(op.Context, held[i].tombstones, r.history.Cover)
-		if !op.Delete && r.overfills(*e, held[i]) {
-			return fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
+		result := Result{Dot: b.Dot(i), Context: causal.Context{{Dot: b.Dot(i), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}}}
+		if !op.Delete {
+			kept, replaced := held[i].split(e.Replaces, r.opts.Member)
+			if result.Siblings = int(kept.all.siblings) + 1; r.overfills(*e, kept, replaced) {
+				return fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
+			}
 		}
-		receipt.written = append(receipt.written, causal.Context{{Dot: b.Dot(i), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}})
+		receipt.results = append(receipt.results, result)
 	}
 	return nil
 }

@@ -75,6 +75,8 @@ type Gossip struct {
 	receiver  *delta.Receiver
 	lag       atomic.Int64 // the worst in this round, in milliseconds
 	ready     atomic.Bool
+	level     atomic.Bool // as of the last look: see Behind
+	acked     signal.Broadcast
 
 	// mu guards the rest. No I/O is done under it.
 	mu       sync.Mutex
@@ -97,7 +99,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
 		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
-		rounds: lastRound{watermarkMoved: time.Now()},
+		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts)},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	g.connector = transport.NewConnector(g.Endpoint, g.locate)

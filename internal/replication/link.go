@@ -26,6 +26,7 @@ type link struct {
 	toSend signal.Nudge
 	// address is where the peer said it can be called, if it made this call.
 	address string
+	acks    acks
 
 	// The reader's.
 	clocks        causal.Abridger
@@ -97,6 +98,8 @@ func (l *link) read() error {
 			err = l.hearLive(payload)
 		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:
 			err = l.hearCatchUp(kind, payload)
+		case kind == wire.KindHolds || kind == wire.KindHeld:
+			err = l.hearAck(kind, payload)
 		default:
 			err = wire.Unexpected(kind)
 		}

@@ -17,6 +17,7 @@ type lastRound struct {
 	raised         causal.Clock // the entries by which the watermark can rise
 	stable         uint64       // edits under the watermark
 	watermarkMoved time.Time
+	levelAt        time.Time // when this member was last seen to be neither cut off nor catching up
 	lag            time.Duration
 }
 
@@ -95,6 +96,7 @@ func (g *Gossip) round(spare float64) error {
 		}
 		r.clock, r.stable, r.lag = clock, round.Watermark.Total()+round.RetiredEdits, time.Duration(g.lag.Swap(0))*time.Millisecond
 		g.judgeDisk(clock)
+		g.judgeLevel()
 	})
 	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets
 }

@@ -75,12 +75,13 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		return false, p, err
 	}
 	w.serve(ctx, out)
+	question, answer := w.acks.take() // before the edits, so that a question follows its own
 	m := &out.Message
 	m.Gap = w.live.Subscribe(out.Live, out.Paused) || m.Gap
 	w.frame, p = w.live.Next(w.frame[:0])
 	m.Gap = m.Gap || p.Gap
 
-	sends := out.Send || m.Gap || len(w.frame) > 0
+	sends := out.Send || m.Gap || len(w.frame) > 0 || question.Counter+answer.Counter > 0
 	if now := time.Now(); sends || now.Sub(w.sentAt) >= out.Heartbeat {
 		w.turn <- struct{}{}
 		if out.Send || m.Gap {
@@ -91,6 +92,8 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		} else if !sends {
 			w.conn.Queue(wire.KindPing, nil)
 		}
+		w.queueDot(wire.KindHolds, question)
+		w.queueDot(wire.KindHeld, answer)
 		w.sentAt, err = now, w.conn.Flush()
 		<-w.turn
 	}
@@ -98,6 +101,12 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		w.frame = nil
 	}
 	return sends || p.Moved && !p.AwaitsSync, p, err
+}
+
+func (w *writer) queueDot(kind byte, d causal.Dot) {
+	if d.Counter > 0 {
+		w.conn.Queue(kind, d.Append(nil))
+	}
 }
 
 func (w *writer) take() (protocol.Outbound, error) {

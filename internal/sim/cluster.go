@@ -47,6 +47,7 @@ type Config struct {
 	MaxSiblings int           // 1024
 	SampleBytes int           // envelope.SampleBytes, which few tests write
 
+	KeepChanges   time.Duration
 	ScrubInterval time.Duration // node.DefaultScrubInterval
 }
 
@@ -118,7 +119,7 @@ func (c *Cluster) Recruit() *Member {
 	id := c.identities[len(c.Members)]
 	m := &Member{Member: id.Self(), Disk: newDisk(), cluster: c, Options: node.Options{
 		Dir: DataDir, Identity: id, GossipInterval: c.Config.Round, Retention: c.Config.Retention,
-		LogLimit: c.Config.LogLimit, Memory: c.Config.Memory, RepairRate: c.Config.RepairRate, MaxSiblings: c.Config.MaxSiblings, RetireAfter: c.Config.RetireAfter,
+		LogLimit: c.Config.LogLimit, Memory: c.Config.Memory, RepairRate: c.Config.RepairRate, MaxSiblings: c.Config.MaxSiblings, RetireAfter: c.Config.RetireAfter, KeepChanges: c.Config.KeepChanges,
 		SampleBytes: c.Config.SampleBytes, ScrubInterval: c.Config.ScrubInterval,
 	}}
 	c.Members = append(c.Members, m)

@@ -1,6 +1,7 @@
 package stability
 
 import (
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -52,3 +53,15 @@ func (t *Tracker) reviewUnsent(r Round) {
 
 // Unsent returns them as of the last round.
 func (t *Tracker) Unsent() Unsent { return t.unsent }
+
+// Holders returns the other members whose reports show an edit of this one's. Reports leave out what is stable.
+func (t *Tracker) Holders(own causal.Dot, stable bool) map[causal.MemberID]bool {
+	holders := map[causal.MemberID]bool{}
+	shows := func(d causal.Dot) bool { return d.Origin == own.Origin && d.Counter >= own.Counter }
+	for id, m := range t.members {
+		if !m.Expired && (stable || slices.ContainsFunc(m.holdsOwn, shows)) {
+			holders[id] = true
+		}
+	}
+	return holders
+}

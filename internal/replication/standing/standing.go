@@ -42,6 +42,8 @@ type Standing struct {
 	// Began numbers the latest run, and Mended is above the runs whose losses are known of.
 	Began  uint64 `json:"began,omitempty"`
 	Mended uint64 `json:"mended,omitempty"`
+	// LevelAt is about when the node was last neither cut off nor catching up, in Unix seconds.
+	LevelAt int64 `json:"level_at,omitempty"`
 	// Used says that the log and the store have been made.
 	Used bool `json:"used,omitempty"`
 	// Clear names folders that must be removed before the replica is opened.

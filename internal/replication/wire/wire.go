@@ -26,6 +26,8 @@ const (
 	KindCatchUp // a subscription's ID, and edits of the catch-up lane
 	KindSpool   // the same, for an endless subscription
 	KindEnd     // its ID, and whether it was refused
+	KindHolds   // an edit of the sender's own: is it on the peer's disk?
+	KindHeld    // the last edit of that origin which is
 	KindAsk
 	KindOffer
 	KindPart

@@ -47,6 +47,9 @@ func (l *Log) Trim(stable causal.Clock, flush bool) {
 	l.toShed.Send()
 }
 
+// KeepAfter makes the log keep the entries after position, though they are stable, while it has room.
+func (l *Log) KeepAfter(position uint64) { l.keepAfter.Store(position) }
+
 func (l *Log) shed() error {
 	l.witness.settle()
 	if l.flushWanted.Swap(false) { // the store's memory may have all that is left of some entries
@@ -81,7 +84,7 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 	switch {
 	case !kept.empty() && !kept.beyond(stable, anyMember):
 		return true, l.dropKept()
-	case !oldest.empty() && !oldest.beyond(stable, anyMember) && (sealed || flush || crowded):
+	case !oldest.empty() && !oldest.beyond(stable, anyMember) && (crowded || (sealed || flush) && oldest.next-1 <= l.keepAfter.Load()):
 		return l.dropFromWindow(stable, flush || crowded)
 	case !crowded:
 		return false, nil

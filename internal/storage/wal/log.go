@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,8 @@ type Log struct {
 	stop                 context.CancelFunc
 	workers              sync.WaitGroup
 
+	keepAfter atomic.Uint64
+
 	mu                    sync.Mutex
 	tail                  tail // ends at head, and has every unwritten entry
 	unwritten             int64
@@ -128,6 +131,7 @@ func Open(opts Options) (*Log, error) {
 	}
 	l.witness = openWitness(opts.FS, opts.Dir)
 	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
+	l.keepAfter.Store(math.MaxUint64)
 	l.keptClock = l.kept.clock()
 	l.head = l.window.last().next - 1
 	l.written, l.synced = l.head, l.head

@@ -1,0 +1,147 @@
+//go:build linux
+
+package clients_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/client"
+)
+
+// A goDriver makes the suite's calls through the Go client.
+type goDriver struct {
+	*client.Client
+	ctx   context.Context
+	event func() (client.Event, error, bool)
+}
+
+func goClient(t *testing.T, _ *stage) driver {
+	d := &goDriver{ctx: t.Context()}
+	return func(q request) answer {
+		a, err := d.answer(t, q)
+		problem, answered := errors.AsType[*client.Error](err)
+		switch {
+		case errors.Is(err, client.ErrOutcomeUnknown):
+			return answer{Error: "outcome_unknown"}
+		case errors.Is(err, client.ErrUnseenConflict):
+			return answer{Error: "unseen_conflict"}
+		case answered:
+			return answer{Error: string(problem.Code)}
+		}
+		return withError(a, err)
+	}
+}
+
+func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
+	switch q.Call {
+	case "connect":
+		d.Client, err = client.New(q.URL, client.Options{Token: q.Token, RetryFor: time.Duration(q.RetrySeconds * float64(time.Second))})
+	case "set_session":
+		d.SetSession(q.After)
+	case "state":
+		_, a.Behind = d.Behind()
+		a.Session = d.Session()
+	case "get":
+		item, err := d.Get(d.ctx, q.Key)
+		return ofItem(item), err
+	case "get_doc":
+		doc, err := d.GetDoc(d.ctx, q.Key)
+		return ofDocument(doc), err
+	case "scan":
+		query := client.Query{Prefix: q.Key, PageSize: 2, ConflictsOnly: q.Conflicts}
+		if q.Docs {
+			return keysOf(d.ScanDocs(d.ctx, query), ofDocument)
+		}
+		return keysOf(d.Scan(d.ctx, query), ofItem)
+	case "changes":
+		page, err := d.Changes(d.ctx, q.After, q.Key, 0)
+		for _, e := range page.Edits {
+			a.Keys = append(a.Keys, e.Key)
+		}
+		a.Next = page.Next
+		return a, err
+	case "watch":
+		events := d.Watch(d.ctx, q.Key)
+		if q.Docs {
+			events = d.WatchDocs(d.ctx, q.Key, "")
+		}
+		var stop func()
+		d.event, stop = iter.Pull2(events)
+		t.Cleanup(stop)
+		fallthrough
+	case "next":
+		event, err, _ := d.event()
+		a = ofItem(event.Item)
+		a.Kind, a.Doc = string(event.Kind), event.Document.Doc
+		return a, err
+	default:
+		return d.write(q)
+	}
+	return a, err
+}
+
+func (d *goDriver) write(q request) (a answer, err error) {
+	opts := []client.WriteOption{client.IdempotencyKey(q.Options.IdempotencyKey), client.Copies(max(q.Options.Copies, 1), &a.Copies)}
+	if q.Options.IfMatch != "" {
+		opts = append(opts, client.IfMatch(q.Options.IfMatch))
+	} else if q.Options.IfAbsent {
+		opts = append(opts, client.IfAbsent())
+	}
+	var result client.Result
+	switch q.Call {
+	case "put":
+		result, err = d.Put(d.ctx, q.Key, q.Value, q.Context, opts...)
+	case "delete":
+		result, err = d.Delete(d.ctx, q.Key, q.Context, opts...)
+	case "patch":
+		result, err = d.Patch(d.ctx, q.Key, q.Patch, q.Context, opts...)
+	case "delete_doc":
+		result, err = d.DeleteDoc(d.ctx, q.Key, q.Context, opts...)
+	case "update":
+		result, err = client.UpdateDoc(d.ctx, d.Client, q.Key, func(doc *map[string]json.RawMessage) error { return json.Unmarshal(q.Patch, doc) })
+	case "batch":
+		var ops []client.Op
+		for _, op := range q.Ops {
+			ops = append(ops, client.Op{Doc: op.Call == "patch", Key: op.Key, Value: append(op.Value, op.Patch...)})
+		}
+		results, err := d.Batch(d.ctx, ops)
+		return answer{Keys: make([]string, len(results))}, err
+	}
+	a.Context, a.Siblings = result.Context, result.Siblings
+	return a, err
+}
+
+func ofItem(item client.Item) answer {
+	a := answer{Key: item.Key, Context: item.Context, ETag: item.ETag, Values: item.Values()}
+	for _, s := range item.Siblings {
+		a.Authors = append(a.Authors, s.Author)
+	}
+	return a
+}
+
+func ofDocument(doc client.Document) answer {
+	a := answer{Key: doc.Key, Context: doc.Context, ETag: doc.ETag, Doc: doc.Doc, Conflicts: map[string][]string{}}
+	for _, c := range doc.Conflicts {
+		for _, v := range c.Values {
+			var text string
+			_ = json.Unmarshal(v.Value, &text) // the suite's are all strings
+			a.Conflicts[c.Path] = append(a.Conflicts[c.Path], text)
+		}
+	}
+	return a
+}
+
+func keysOf[T any](records iter.Seq2[T, error], of func(T) answer) (a answer, _ error) {
+	for record, err := range records {
+		if err != nil {
+			return a, err
+		}
+		a.Keys = append(a.Keys, of(record).Key)
+	}
+	return a, nil
+}

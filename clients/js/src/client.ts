@@ -1,0 +1,198 @@
+import { DepotError } from "./errors.js";
+import { diff, touches } from "./patch.js";
+import type { Changes, Document, Item, JsonObject, Op, WatchEvent, Written } from "./records.js";
+import { backoff, type ClientOptions, sleep, Transport, worthRetrying } from "./transport.js";
+import { encode, encodeOp, keyPath, parseDocument, parseEvents, parseItem, query } from "./wire.js";
+
+export interface ReadOptions {
+  signal?: AbortSignal;
+}
+
+export interface WriteOptions extends ReadOptions {
+  /** Names the write, so that it can be sent again after an {@link OutcomeUnknown}. */
+  idempotencyKey?: string;
+  /** Waits up to five seconds for that many disks to hold it. The answer's `copies` says how many do. */
+  copies?: number;
+  /** Writes only if this replica still holds the record with that `etag`. */
+  ifMatch?: string;
+  /** Writes only if this replica holds nothing for the key. */
+  ifAbsent?: boolean;
+}
+
+export interface ScanOptions extends ReadOptions {
+  prefix?: string;
+  after?: string;
+  /** Only records that have a conflict. */
+  conflicts?: boolean;
+  pageSize?: number;
+}
+
+export interface WatchOptions extends ReadOptions {
+  prefix?: string;
+  /** An earlier event's ID, to resume from. */
+  after?: string;
+}
+
+/**
+ * A client that is pinned to one replica. It carries the replica's session from call to call,
+ * so it reads its own writes. Failed calls are retried, and a retry never makes a second version.
+ */
+export class Client {
+  readonly #transport: Transport;
+
+  constructor(url: string, options: ClientOptions) {
+    this.#transport = new Transport(url, options);
+  }
+
+  /** The latest session that the replica gave. After "session_lost", set it to "" and read again. */
+  get session(): string {
+    return this.#transport.session;
+  }
+
+  set session(session: string) {
+    this.#transport.session = session;
+  }
+
+  /** The seconds by which the replica last said that it was behind, or undefined if it was current. */
+  get behind(): number | undefined {
+    return this.#transport.behind;
+  }
+
+  /** Reads a document. One that does not exist is not an error: its `doc` is null. */
+  async getDoc(key: string, options?: ReadOptions): Promise<Document> {
+    return this.#read(keyPath("docs", key), parseDocument, options);
+  }
+
+  /** Applies a JSON merge patch. With no context it may only add fields, or increment. */
+  async patch(key: string, patch: JsonObject, context?: string, options?: WriteOptions): Promise<Written> {
+    return this.#write("PATCH", keyPath("docs", key), encode(patch), context, options);
+  }
+
+  /**
+   * Reads a document, lets `change` edit it in place, and sends only the fields that changed.
+   * It returns undefined if none did. To add to a number, set the field to `inc(n)`.
+   *
+   * A field in conflict is missing from what `change` sees. Setting it throws "unseen_conflict", since
+   * that would discard values that nobody was shown: resolve it with {@link getDoc} and {@link patch}.
+   */
+  async update<T = JsonObject>(key: string, change: (doc: T) => unknown, options?: WriteOptions): Promise<Written | undefined> {
+    const read = await this.getDoc(key, options);
+    const after = structuredClone(read.doc ?? {});
+    await change(after as T);
+    const patch = diff(read.doc ?? {}, after);
+    if (Object.keys(patch).length === 0) return undefined;
+    const hidden = read.conflicts.find(({ path }) => touches(patch, path));
+    if (hidden) throw new DepotError("unseen_conflict", `${hidden.path} of ${key} has values that were not shown`);
+    return this.patch(key, patch, read.context, options);
+  }
+
+  /** Removes the fields that the context had seen. A concurrent change survives. */
+  async deleteDoc(key: string, context: string, options?: WriteOptions): Promise<Written> {
+    return this.#write("DELETE", keyPath("docs", key), undefined, context, options);
+  }
+
+  /** Yields documents as {@link scan} does values. */
+  scanDocs(options: ScanOptions = {}): AsyncGenerator<Document> {
+    return this.#scan("docs", parseDocument, options);
+  }
+
+  /** Yields changes to documents as {@link watch} does for values. */
+  watchDocs(options: WatchOptions = {}): AsyncGenerator<WatchEvent<Document>> {
+    return this.#watch(true, parseDocument, options);
+  }
+
+  /** Reads a key. One with no value is not an error: it has no siblings. */
+  async get(key: string, options?: ReadOptions): Promise<Item> {
+    return this.#read(keyPath("kv", key), parseItem, options);
+  }
+
+  /** Stores a value in place of exactly those that the context had seen. */
+  async put(key: string, value: string | Uint8Array, context?: string, options?: WriteOptions): Promise<Written> {
+    return this.#write("PUT", keyPath("kv", key), value, context, options);
+  }
+
+  /** Removes exactly the values that the context had seen. */
+  async delete(key: string, context: string, options?: WriteOptions): Promise<Written> {
+    return this.#write("DELETE", keyPath("kv", key), undefined, context, options);
+  }
+
+  /** Yields keys in byte order, fetching pages as they are needed. It is not a snapshot. */
+  scan(options: ScanOptions = {}): AsyncGenerator<Item> {
+    return this.#scan("kv", parseItem, options);
+  }
+
+  /** Yields changes until the signal aborts or the loop is left. It reconnects and resumes by itself. */
+  watch(options: WatchOptions = {}): AsyncGenerator<WatchEvent<Item>> {
+    return this.#watch(false, parseItem, options);
+  }
+
+  /** Makes writes to distinct keys, all or none. Every replica shows them all at once. */
+  async batch(ops: Op[], options?: WriteOptions): Promise<Written[]> {
+    const { results, copies } = await this.#write("POST", "/v1/batch", encode({ ops: ops.map(encodeOp) }), undefined, options);
+    return results.map((result: Written) => ({ ...result, copies }));
+  }
+
+  /** Returns a page of every edit after a position. An empty position is the oldest edit still kept. */
+  async changes(after = "now", options: ReadOptions & { prefix?: string; limit?: number } = {}): Promise<Changes> {
+    return this.#get("/v1/changes" + query({ after, prefix: options.prefix, limit: options.limit }), options);
+  }
+
+  /** Returns the replica's account of itself. It answers while syncing too. */
+  async status(options?: ReadOptions): Promise<JsonObject> {
+    return this.#get("/v1/status", options);
+  }
+
+  async #get(path: string, options?: ReadOptions) {
+    return (await this.#transport.call({ method: "GET", path, signal: options?.signal })).data;
+  }
+
+  async #read<T>(path: string, parse: (data: unknown) => T, options?: ReadOptions): Promise<T> {
+    const { data, headers } = await this.#transport.call({ method: "GET", path, signal: options?.signal });
+    return { ...parse(data), etag: headers.get("ETag") ?? undefined };
+  }
+
+  async #write(method: string, path: string, body: string | Uint8Array | undefined, context?: string, options: WriteOptions = {}) {
+    // Or the write would be made unconditionally.
+    if ("ifMatch" in options && !options.ifMatch) throw new TypeError("ifMatch needs the etag of a record from get or getDoc");
+    const { data, headers } = await this.#transport.call({
+      method,
+      path,
+      body,
+      signal: options.signal,
+      headers: {
+        "Depot-Context": context,
+        "Idempotency-Key": options.idempotencyKey,
+        "Depot-Copies": options.copies?.toString(),
+        "If-Match": options.ifMatch,
+        "If-None-Match": options.ifAbsent ? "*" : undefined,
+      },
+    });
+    return { ...data, copies: Number(headers.get("Depot-Copies") ?? 1) };
+  }
+
+  async *#scan<T>(space: string, parse: (data: unknown) => T, options: ScanOptions): AsyncGenerator<T> {
+    let { after } = options;
+    do {
+      const page = await this.#get(`/v1/${space}` + query({ prefix: options.prefix, after, conflicts: options.conflicts, limit: options.pageSize }), options);
+      yield* page.items.map(parse);
+      after = page.next;
+    } while (after);
+  }
+
+  async *#watch<T>(docs: boolean, parse: (data: unknown) => T, { prefix, after = "", signal }: WatchOptions): AsyncGenerator<WatchEvent<T>> {
+    const path = "/v1/watch" + query({ prefix, docs });
+    for (let failures = 0, announced = false; ; failures++) {
+      try {
+        for await (const { event, id, data } of parseEvents(this.#transport.lines({ method: "GET", path, signal, headers: { "Last-Event-ID": after } }))) {
+          [after, failures] = [id ?? after, 0];
+          if (event === "change") yield { kind: event, id: after, record: parse(JSON.parse(data)) };
+          else if (event === "reset" || (event === "ready" && !announced)) yield { kind: event, id: after };
+          announced = true;
+        }
+      } catch (error) {
+        if (!worthRetrying(error)) throw error;
+        await sleep(backoff(failures, error), signal);
+      }
+    }
+  }
+}

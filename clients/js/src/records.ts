@@ -1,0 +1,74 @@
+export type Json = null | boolean | number | string | Json[] | JsonObject;
+export type JsonObject = { [name: string]: Json };
+
+/** Where, by whom and when something was written. These decide nothing. */
+export interface Accepted {
+  member: string;
+  author: string;
+  time: string;
+}
+
+/** One value that nothing has overwritten. `text` is set if the bytes are UTF-8. */
+export interface Sibling extends Accepted {
+  dot: string;
+  bytes: Uint8Array;
+  text?: string;
+}
+
+/** A key's values: none if it has no value, and several if it was edited concurrently. */
+export interface Item {
+  key: string;
+  context: string;
+  siblings: Sibling[];
+  etag?: string;
+}
+
+/** A field with different concurrent values. The path is a JSON pointer. */
+export interface Conflict {
+  path: string;
+  values: (Accepted & { value: Json })[];
+}
+
+/** A document. `doc` is null if there is none, and leaves out the fields in `conflicts`. */
+export interface Document {
+  key: string;
+  context: string;
+  doc: JsonObject | null;
+  conflicts: Conflict[];
+  etag?: string;
+}
+
+/** A write that is on the replica's disk. Its context has seen it, and nothing concurrent. */
+export interface Written {
+  context: string;
+  dot?: string;
+  /** How many values a put left. More than one is a conflict. */
+  siblings?: number;
+  /** How many disks are known to hold it. */
+  copies: number;
+}
+
+/** One report from a watch. To mirror a prefix, scan it at "ready" and at each "reset". */
+export type WatchEvent<T> = { kind: "ready" | "reset"; id: string } | { kind: "change"; id: string; record: T };
+
+/** One edit from the feed, as the API spells it. */
+export interface Change extends Accepted {
+  key: string;
+  dot: string;
+  op: string;
+  value?: Json;
+  value_base64?: string;
+}
+
+/** A page of the feed. Ask again from `next`: at once if there is `more`, and otherwise after a pause. */
+export interface Changes {
+  changes: Change[];
+  next: string;
+  more: boolean;
+}
+
+/** One write in a batch. */
+export type Op =
+  | { op: "put"; key: string; value: string | Uint8Array; context?: string }
+  | { op: "patch"; key: string; patch: JsonObject; context?: string }
+  | { op: "delete" | "delete_doc"; key: string; context: string };

@@ -1,0 +1,151 @@
+// HTTP to one replica: its session, and retries that never write twice.
+import { DepotError, OutcomeUnknown } from "./errors.js";
+
+export interface ClientOptions {
+  /** The bearer token sent with every call. */
+  token: string;
+  /** How long a failing call is tried again: 30 seconds unless given, and five minutes at most. */
+  retryForMs?: number;
+  /** The limit on each attempt: 30 seconds unless given. */
+  timeoutMs?: number;
+  /** Replaces the global fetch, for instance with one that trusts the cluster's authority. */
+  fetch?: typeof fetch;
+}
+
+export interface Call {
+  method: string;
+  path: string;
+  body?: string | Uint8Array;
+  headers?: Record<string, string | undefined>;
+  signal?: AbortSignal;
+}
+
+// A replica remembers an idempotency key for ten minutes. Retrying for half of
+// that leaves room for a last attempt that is slow to arrive.
+const retryForMaxMs = 300_000;
+
+// A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
+const streamSilenceMs = 45_000;
+
+export function worthRetrying(error: unknown): error is DepotError {
+  return error instanceof DepotError && (error.code === "unreachable" || error.status >= 500);
+}
+
+/** Returns a wait with jitter, so that clients refused together do not return together. */
+export function backoff(failures: number, error: DepotError): number {
+  return error.retryAfterMs + (Math.min(25 * 2 ** failures, 2000) * (1 + Math.random())) / 2;
+}
+
+/** Waits for ms, or until the signal aborts. */
+export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, signal?.aborted ? 0 : ms);
+    signal?.addEventListener("abort", wake);
+  });
+}
+
+/** Only the replica's own refusal shows that a write was not made. fetch does not say whether a request left. */
+function mayHaveLanded(error: DepotError): boolean {
+  return worthRetrying(error) && !(error.status === 503 && error.code !== "http_error");
+}
+
+/** crypto.randomUUID is missing from pages that are served over plain HTTP. */
+function randomKey(): string {
+  return Array.from(crypto.getRandomValues(new Uint32Array(4)), (n) => n.toString(36)).join("-");
+}
+
+async function problem(response: Response): Promise<DepotError> {
+  const { code, detail } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
+  const waitMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
+  return new DepotError(code ?? "http_error", detail ?? `HTTP ${response.status}`, response.status, waitMs);
+}
+
+export class Transport {
+  session = "";
+  behind?: number;
+  readonly #url: string;
+  readonly #options: ClientOptions;
+
+  constructor(url: string, options: ClientOptions) {
+    if (!/^https?:\/\/[^/]/.test(url)) throw new TypeError(`"${url}" is not a URL like http://127.0.0.1:7400`);
+    this.#url = url.replace(/\/+$/, "");
+    this.#options = options;
+  }
+
+  /** Sends a request until it is answered, refused for good, or out of time. */
+  async call(call: Call): Promise<{ data: any; headers: Headers }> {
+    const key = call.method === "GET" ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
+    call = { ...call, headers: { ...call.headers, "Idempotency-Key": key } };
+    call.signal?.throwIfAborted();
+    // By the wall clock, which goes on while a tablet sleeps, as the replica's ten minutes do.
+    const giveUp = Date.now() + Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs);
+    for (let failures = 0, inDoubt = false; ; failures++) {
+      try {
+        const response = await this.#send(call, AbortSignal.timeout(this.#options.timeoutMs ?? 30_000));
+        return { data: await response.json(), headers: response.headers };
+      } catch (thrown) {
+        const error = this.#explain(thrown);
+        inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared
+        const wait = backoff(failures, error);
+        if (worthRetrying(error) && Date.now() + wait < giveUp) {
+          await sleep(wait, call.signal);
+          if (!call.signal?.aborted && Date.now() < giveUp) continue;
+        }
+        if (key && inDoubt) throw new OutcomeUnknown(error, key);
+        call.signal?.throwIfAborted();
+        throw error;
+      }
+    }
+  }
+
+  /** Yields a stream's whole lines. It ends only by throwing. */
+  async *lines(call: Call): AsyncGenerator<string> {
+    const hangUp = new AbortController();
+    const unlessSilent = async <T>(next: Promise<T>) => {
+      const timer = setTimeout(() => hangUp.abort(), streamSilenceMs);
+      return next.finally(() => clearTimeout(timer));
+    };
+    try {
+      const response = await unlessSilent(this.#send(call, hangUp.signal));
+      const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+      for (let rest = ""; ; ) {
+        const { value, done } = await unlessSilent(reader.read());
+        if (done) throw new Error("the stream ended");
+        const lines = value.split("\n");
+        lines[0] = rest + lines[0];
+        rest = lines.pop()!;
+        yield* lines;
+      }
+    } catch (thrown) {
+      call.signal?.throwIfAborted();
+      throw this.#explain(thrown);
+    } finally {
+      hangUp.abort();
+    }
+  }
+
+  #explain(thrown: unknown): DepotError {
+    return thrown instanceof DepotError ? thrown : new DepotError("unreachable", `no answer from ${this.#url}: ${thrown}`);
+  }
+
+  async #send(call: Call, limit: AbortSignal): Promise<Response> {
+    const headers = { Authorization: `Bearer ${this.#options.token.trim()}`, "Depot-Session": this.session, ...call.headers };
+    const response = await (this.#options.fetch ?? fetch)(this.#url + call.path, {
+      method: call.method,
+      body: call.body as BodyInit | undefined,
+      headers: Object.entries(headers).filter(([, value]) => value),
+      signal: call.signal ? AbortSignal.any([call.signal, limit]) : limit,
+      redirect: "manual", // following one could read or write a different key
+    });
+    const absent = response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");
+    if (!response.ok && !absent) throw await problem(response);
+    const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
+    if (session) [this.session, this.behind] = [session, behind === null ? undefined : Number(behind)];
+    return response;
+  }
+}

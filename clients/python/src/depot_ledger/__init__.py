@@ -1,0 +1,11 @@
+"""A client for one Depot Ledger replica. Start with :class:`Client`."""
+
+from .client import Client
+from .errors import DepotError, OutcomeUnknown, SessionLost
+from .patch import inc
+from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Sibling, Written
+
+__all__ = [
+    "Change", "Changes", "Client", "Conflict", "DepotError", "Document", "Event", "FieldValue",
+    "Item", "Op", "OutcomeUnknown", "SessionLost", "Sibling", "Written", "inc",
+]

@@ -1,0 +1,206 @@
+"""The client's calls."""
+
+from __future__ import annotations
+
+import copy
+import json
+import time
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from . import records
+from .errors import DepotError
+from .patch import diff, touches
+from .records import Changes, Document, Event, Item, Json, Op, Written
+from .transport import Transport, backoff, worth_retrying
+
+# A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
+WATCH_SILENCE_SECONDS = 45
+
+
+class Client:
+    """A client that is pinned to one replica.
+
+    It carries the replica's session from call to call, so it reads its own writes. Failed calls are
+    retried for ``retry_for`` seconds, and a retry never makes a second version. Threads may share it.
+    ``ca`` is the path of the cluster authority's certificate, for an https URL.
+
+    Every write takes these options:
+
+    * ``idempotency_key`` names it, so that it can be sent again after :class:`OutcomeUnknown`.
+    * ``copies`` waits up to five seconds for that many disks to hold it. See ``Written.copies``.
+    * ``if_match`` (a record's ``etag``) or ``if_absent`` makes it conditional, at this replica only.
+    """
+
+    def __init__(self, url: str, token: str, *, ca: str | None = None, retry_for: float = 30, timeout: float = 30) -> None:
+        self._transport = Transport(url, token.strip(), ca, retry_for, timeout)
+
+    @property
+    def session(self) -> str:
+        """The latest session that the replica gave. Keep it across restarts of the program."""
+        return self._transport.session
+
+    @session.setter
+    def session(self, session: str) -> None:
+        self._transport.session = session
+
+    @property
+    def behind(self) -> float | None:
+        """The seconds by which the replica last said that it was behind, or None if it was current."""
+        return self._transport.behind
+
+    def close(self) -> None:
+        """Closes the calling thread's connection."""
+        self._transport.close()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    # Documents
+
+    def get_doc(self, key: str) -> Document:
+        """Reads a document. One that does not exist is not an error: its ``doc`` is None."""
+        data, headers = self._transport.call("GET", _path("docs", key))
+        return records.parse_document(data, headers.get("ETag", ""))
+
+    def patch(self, key: str, patch: Json, context: str = "", **options: Any) -> Written:
+        """Applies a JSON merge patch. With no context it may only add fields, or increment."""
+        return self._write("PATCH", _path("docs", key), _encode(patch), context, **options)
+
+    def update(self, key: str, change: Callable[[Json], object], **options: Any) -> Written | None:
+        """Reads a document, lets ``change`` edit it in place, and sends only the fields that changed.
+
+        It returns None if none did. To add to a number, set the field to ``inc(n)``. A field in conflict
+        is missing from what ``change`` sees. Setting it raises ``unseen_conflict``, since that would
+        discard values that nobody was shown: resolve it with :meth:`get_doc` and :meth:`patch`.
+        """
+        read = self.get_doc(key)
+        after = copy.deepcopy(read.doc or {})
+        change(after)
+        if not (patch := diff(read.doc or {}, after)):
+            return None
+        for conflict in read.conflicts:
+            if touches(patch, conflict.path):
+                raise DepotError("unseen_conflict", f"{conflict.path} of {key} has values that were not shown")
+        return self.patch(key, patch, read.context, **options)
+
+    def delete_doc(self, key: str, context: str, **options: Any) -> Written:
+        """Removes the fields that the context had seen. A concurrent change survives."""
+        return self._write("DELETE", _path("docs", key), None, context, **options)
+
+    def scan_docs(self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100) -> Iterator[Document]:
+        """Yields documents as :meth:`scan` does values."""
+        return map(records.parse_document, self._scan("docs", prefix, after, conflicts, page_size))
+
+    # Values
+
+    def get(self, key: str) -> Item:
+        """Reads a key. One with no value is not an error: it has no siblings."""
+        data, headers = self._transport.call("GET", _path("kv", key))
+        return records.parse_item(data, headers.get("ETag", ""))
+
+    def put(self, key: str, value: bytes | str, context: str = "", **options: Any) -> Written:
+        """Stores a value in place of exactly those that the context had seen."""
+        return self._write("PUT", _path("kv", key), records.as_bytes(value), context, **options)
+
+    def delete(self, key: str, context: str, **options: Any) -> Written:
+        """Removes exactly the values that the context had seen."""
+        return self._write("DELETE", _path("kv", key), None, context, **options)
+
+    def scan(self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100) -> Iterator[Item]:
+        """Yields keys in byte order, fetching pages as they are needed. It is not a snapshot."""
+        return map(records.parse_item, self._scan("kv", prefix, after, conflicts, page_size))
+
+    # Both
+
+    def batch(self, ops: Iterable[Op], **options: Any) -> list[Written]:
+        """Makes writes to distinct keys, all or none. Every replica shows them all at once."""
+        data, copies = self._send("POST", "/v1/batch", _encode({"ops": [op.encoded for op in ops]}), "", **options)
+        return [records.parse_written(result, copies) for result in data["results"]]
+
+    def watch(self, prefix: str = "", *, docs: bool = False, after: str = "") -> Iterator[Event]:
+        """Yields changes for ever, from now or after an earlier event's ID. It reconnects by itself.
+
+        To mirror a prefix, scan it at ``"ready"`` and at each ``"reset"``.
+        """
+        path = "/v1/watch?" + _query(prefix=prefix, docs=docs)
+        parse: Callable[[Json], Item | Document] = records.parse_item
+        if docs:
+            parse = records.parse_document
+        announced, failures = False, 0
+        while True:
+            try:
+                for fields in _events(self._transport.lines(path, {"Last-Event-ID": after}, WATCH_SILENCE_SECONDS)):
+                    kind, after, failures = fields["event"], fields.get("id", after), 0
+                    if kind != "ready" or not announced:
+                        announced = True
+                        yield Event(kind, after, parse(json.loads(fields["data"])) if kind == "change" else None)
+            except DepotError as error:
+                if not worth_retrying(error):
+                    raise
+                time.sleep(backoff(failures, error))
+                failures += 1
+
+    def changes(self, after: str = "now", *, prefix: str = "", limit: int = 1000) -> Changes:
+        """Returns a page of every edit after a position. An empty position is the oldest edit still kept."""
+        data, _ = self._transport.call("GET", "/v1/changes?" + _query(after=after, prefix=prefix, limit=limit))
+        return Changes([records.parse_change(change) for change in data["changes"]], data["next"], data["more"])
+
+    def status(self) -> Json:
+        """Returns the replica's account of itself. It answers while syncing too."""
+        status: Json = self._transport.call("GET", "/v1/status")[0]
+        return status
+
+    def _scan(self, space: str, prefix: str, after: str, conflicts: bool, limit: int) -> Iterator[Json]:
+        while True:
+            page, _ = self._transport.call("GET", f"/v1/{space}?" + _query(prefix=prefix, after=after, conflicts=conflicts, limit=limit))
+            yield from page["items"]
+            if not (after := page.get("next", "")):
+                return
+
+    def _write(self, method: str, path: str, body: bytes | None, context: str, **options: Any) -> Written:
+        return records.parse_written(*self._send(method, path, body, context, **options))
+
+    def _send(
+        self, method: str, path: str, body: bytes | None, context: str, *,
+        idempotency_key: str = "", copies: int = 0, if_match: str | None = None, if_absent: bool = False,
+    ) -> tuple[Json, int]:
+        if if_match == "":  # or the write would be made unconditionally
+            raise ValueError("if_match needs the etag of a record from get or get_doc")
+        data, headers = self._transport.call(method, path, body, {
+            "Depot-Context": context,
+            "Idempotency-Key": idempotency_key,
+            "Depot-Copies": str(copies or ""),
+            "If-Match": if_match or "",
+            "If-None-Match": "*" if if_absent else "",
+        })
+        return data, int(headers.get("Depot-Copies", 1))
+
+
+def _path(space: str, key: str) -> str:
+    return f"/v1/{space}/" + quote(key, safe="")
+
+
+def _query(**parameters: str | int | bool) -> str:
+    return urlencode({name: "true" if value is True else value for name, value in parameters.items() if value})
+
+
+def _encode(value: Json) -> bytes:
+    return json.dumps(value, ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode()
+
+
+def _events(lines: Iterator[str]) -> Iterator[dict[str, str]]:
+    """Groups the lines of a stream of server-sent events."""
+    fields: dict[str, str] = {}
+    for line in lines:
+        if line:
+            name, _, value = line.partition(":")
+            fields[name] = value.removeprefix(" ")
+        else:
+            if "event" in fields:
+                yield fields
+            fields = {}

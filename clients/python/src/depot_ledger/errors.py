@@ -1,0 +1,31 @@
+"""What a call raises."""
+
+from __future__ import annotations
+
+
+class DepotError(Exception):
+    """A call failed. A write that raises this was not made, unless it is an :class:`OutcomeUnknown`.
+
+    Branch on ``code``: it is one of the API's codes, or ``"unreachable"`` if no answer came.
+    """
+
+    def __init__(self, code: str, detail: str, status: int = 0, retry_after: float = 0) -> None:
+        super().__init__(f"{detail} ({code})")
+        self.code = code
+        self.status = status
+        self.retry_after = retry_after
+
+
+class OutcomeUnknown(DepotError):
+    """A write may or may not have been made.
+
+    To find out, send it again with ``idempotency_key``: to the same replica, within ten minutes.
+    """
+
+    def __init__(self, detail: str, idempotency_key: str) -> None:
+        super().__init__("outcome_unknown", detail)
+        self.idempotency_key = idempotency_key
+
+
+class SessionLost(DepotError):
+    """The replica's disk went back in time. Set ``client.session = ""``, and read again what you depend on."""

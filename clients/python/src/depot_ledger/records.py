@@ -1,0 +1,167 @@
+"""What the API sends and takes, as Python values."""
+
+from __future__ import annotations
+
+import base64
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any
+
+Json = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Sibling:
+    """One value that nothing has overwritten. Member, author and time decide nothing."""
+
+    dot: str
+    value: bytes
+    member: str
+    author: str
+    time: datetime
+
+
+@dataclass(frozen=True)
+class Item:
+    """A key's values: none if it has no value, and several if it was edited concurrently."""
+
+    key: str
+    context: str
+    siblings: list[Sibling]
+    etag: str = ""
+
+    @property
+    def values(self) -> list[bytes]:
+        return [sibling.value for sibling in self.siblings]
+
+
+@dataclass(frozen=True)
+class FieldValue:
+    """One of a field's conflicting values."""
+
+    value: Any
+    member: str
+    author: str
+    time: datetime
+
+
+@dataclass(frozen=True)
+class Conflict:
+    """A field with different concurrent values. The path is a JSON pointer."""
+
+    path: str
+    values: list[FieldValue]
+
+
+@dataclass(frozen=True)
+class Document:
+    """A document. ``doc`` is None if there is none, and leaves out the fields in ``conflicts``."""
+
+    key: str
+    context: str
+    doc: Json | None
+    conflicts: list[Conflict]
+    etag: str = ""
+
+
+@dataclass(frozen=True)
+class Written:
+    """A write that is on the replica's disk. Its context has seen it, and nothing concurrent."""
+
+    context: str
+    dot: str = ""
+    siblings: int = 0  # that a put left; more than one is a conflict
+    copies: int = 1  # disks known to hold it
+
+
+@dataclass(frozen=True)
+class Event:
+    """One report from a watch: ``"ready"``, ``"change"`` with a record, or ``"reset"``."""
+
+    kind: str
+    id: str
+    record: Item | Document | None = None
+
+
+@dataclass(frozen=True)
+class Change:
+    """One edit from the feed. The value is bytes for a put, and JSON for a patch."""
+
+    key: str
+    dot: str
+    op: str
+    value: Any
+    member: str
+    author: str
+    time: datetime
+
+
+@dataclass(frozen=True)
+class Changes:
+    """A page of the feed. Ask again from ``next``: at once if there is ``more``, and otherwise after a pause."""
+
+    changes: list[Change]
+    next: str
+    more: bool
+
+
+@dataclass(frozen=True)
+class Op:
+    """One write in a batch. Make it with a class method."""
+
+    encoded: Json
+
+    @classmethod
+    def put(cls, key: str, value: bytes | str, context: str = "") -> Op:
+        data = base64.b64encode(as_bytes(value)).decode()
+        return cls._make("put", key, context, value_base64=data)
+
+    @classmethod
+    def delete(cls, key: str, context: str) -> Op:
+        return cls._make("delete", key, context)
+
+    @classmethod
+    def patch(cls, key: str, patch: Json, context: str = "") -> Op:
+        return cls._make("patch", key, context, patch=patch)
+
+    @classmethod
+    def delete_doc(cls, key: str, context: str) -> Op:
+        return cls._make("delete_doc", key, context)
+
+    @classmethod
+    def _make(cls, op: str, key: str, context: str, **rest: Any) -> Op:
+        return cls({"op": op, "key": key, **({"context": context} if context else {}), **rest})
+
+
+def as_bytes(value: bytes | str) -> bytes:
+    return value.encode() if isinstance(value, str) else value
+
+
+def _value(data: Json) -> bytes:
+    return base64.b64decode(data["value_base64"]) if "value_base64" in data else as_bytes(data["value"])
+
+
+def _accepted(data: Json) -> tuple[str, str, datetime]:
+    return data["member"], data.get("author", ""), datetime.strptime(data["time"], "%Y-%m-%dT%H:%M:%S.%f%z")
+
+
+def parse_item(data: Json, etag: str = "") -> Item:
+    siblings = [Sibling(s["dot"], _value(s), *_accepted(s)) for s in data["siblings"]]
+    return Item(data["key"], data["context"], siblings, etag)
+
+
+def parse_document(data: Json, etag: str = "") -> Document:
+    conflicts = [
+        Conflict(c["path"], [FieldValue(v.get("value"), *_accepted(v)) for v in c["values"]])
+        for c in data.get("conflicts") or []
+    ]
+    return Document(data["key"], data["context"], data.get("doc"), conflicts, etag)
+
+
+def parse_written(data: Json, copies: int) -> Written:
+    return Written(data["context"], data.get("dot", ""), data.get("siblings", 0), copies)
+
+
+def parse_change(data: Json) -> Change:
+    value = data.get("value") if data["op"] == "patch" or not {"value", "value_base64"} & data.keys() else _value(data)
+    return Change(data["key"], data["dot"], data["op"], value, *_accepted(data))

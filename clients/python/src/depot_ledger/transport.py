@@ -1,0 +1,149 @@
+"""HTTP to one replica: its session, and retries that never write twice."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import random
+import ssl
+import threading
+import time
+import uuid
+from collections.abc import Iterator
+from typing import Any
+from urllib.parse import urlsplit
+
+from .errors import DepotError, OutcomeUnknown, SessionLost
+
+# A replica remembers an idempotency key for ten minutes. Retrying for half of
+# that leaves room for a last attempt that is slow to arrive.
+RETRY_SECONDS_MAX = 300
+
+# What a connection that breaks, or an answer that is cut short, raises.
+BROKEN = (OSError, http.client.HTTPException, ValueError)
+
+
+class NotSent(DepotError):
+    """No connection could be made, so the request never left."""
+
+
+def backoff(failures: int, error: DepotError) -> float:
+    """Returns a wait with jitter, so that clients refused together do not return together."""
+    return error.retry_after + min(0.025 * 2.0 ** min(failures, 16), 2) * random.uniform(0.5, 1)
+
+
+def worth_retrying(error: DepotError) -> bool:
+    return error.code == "unreachable" or error.status >= 500
+
+
+def _may_have_landed(error: DepotError) -> bool:
+    refused = error.status == 503 and error.code != "http_error"
+    return worth_retrying(error) and not refused and not isinstance(error, NotSent)
+
+
+def _problem(response: http.client.HTTPResponse) -> DepotError:
+    try:
+        problem = json.loads(response.read(64 << 10))
+        code, detail = problem["code"], problem.get("detail") or response.reason
+    except (*BROKEN, KeyError, TypeError):  # a proxy's own page, perhaps
+        code, detail = "http_error", f"HTTP {response.status} {response.reason}"
+    wait = response.headers.get("Retry-After", "")
+    kind = SessionLost if code == "session_lost" else DepotError
+    return kind(code, detail, response.status, int(wait) if wait.isdigit() else 0)
+
+
+class Transport:
+    """Keeps one connection for each thread."""
+
+    def __init__(self, url: str, token: str, ca: str | None, retry_for: float, timeout: float) -> None:
+        self.url = urlsplit(url)
+        if self.url.scheme not in ("http", "https") or not self.url.netloc:
+            raise ValueError(f"{url!r} is not a URL like http://127.0.0.1:7400")
+        self.token = token
+        self.tls = ssl.create_default_context(cafile=ca) if self.url.scheme == "https" else None
+        self.retry_for = min(retry_for, RETRY_SECONDS_MAX)
+        self.timeout = timeout
+        self.session = ""
+        self.behind: float | None = None
+        self.local = threading.local()
+
+    def call(
+        self, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+    ) -> tuple[Any, http.client.HTTPMessage]:
+        """Sends a request until it is answered, refused for good, or out of time."""
+        headers, write = dict(headers or {}), method != "GET"
+        if write and not headers.get("Idempotency-Key"):
+            headers["Idempotency-Key"] = uuid.uuid4().hex
+        # By the wall clock, which goes on while a laptop sleeps, as the replica's ten minutes do.
+        give_up, failures, in_doubt = time.time() + self.retry_for, 0, False
+        while True:
+            try:
+                return self._attempt(method, path, body, headers)
+            except DepotError as error:
+                # A refusal speaks only for its own attempt, so doubt is never cleared.
+                in_doubt = in_doubt or write and _may_have_landed(error)
+                wait, failures = backoff(failures, error), failures + 1
+                if worth_retrying(error) and time.time() + wait < give_up:
+                    time.sleep(wait)
+                    if time.time() < give_up:
+                        continue
+                if in_doubt:
+                    raise OutcomeUnknown(f"the write may have been made: {error}", headers["Idempotency-Key"]) from error
+                raise
+
+    def _attempt(
+        self, method: str, path: str, body: bytes | None, headers: dict[str, str]
+    ) -> tuple[Any, http.client.HTTPMessage]:
+        connection = getattr(self.local, "connection", None) or self._new_connection(self.timeout)
+        self.local.connection = connection
+        try:
+            response = self._send(connection, method, path, body, headers)
+            return json.loads(response.read()), response.headers
+        except BaseException as error:
+            connection.close()
+            if isinstance(error, BROKEN):
+                raise DepotError("unreachable", f"no answer from {self.url.netloc}: {error}") from error
+            raise
+
+    def lines(self, path: str, headers: dict[str, str], silence: float) -> Iterator[str]:
+        """Yields a stream's whole lines, on a connection of its own. It ends only by raising."""
+        connection = self._new_connection(silence)
+        try:
+            for line in self._send(connection, "GET", path, None, headers):
+                if line.endswith(b"\n"):
+                    yield line.decode().rstrip("\r\n")
+            raise DepotError("unreachable", f"{self.url.netloc} ended the stream")
+        except BROKEN as error:
+            raise DepotError("unreachable", f"the stream from {self.url.netloc} broke: {error}") from error
+        finally:
+            connection.close()
+
+    def close(self) -> None:
+        if connection := getattr(self.local, "connection", None):
+            connection.close()
+
+    def _new_connection(self, timeout: float) -> http.client.HTTPConnection:
+        if self.tls:
+            return http.client.HTTPSConnection(self.url.netloc, timeout=timeout, context=self.tls)
+        return http.client.HTTPConnection(self.url.netloc, timeout=timeout)
+
+    def _send(
+        self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
+    ) -> http.client.HTTPResponse:
+        try:
+            if connection.sock is None:
+                connection.connect()
+        except ssl.SSLCertVerificationError as error:
+            raise NotSent("untrusted", f"the certificate of {self.url.netloc} is not trusted: {error}") from error
+        except OSError as error:
+            raise NotSent("unreachable", f"cannot connect to {self.url.netloc}: {error}") from error
+        headers = {"Authorization": f"Bearer {self.token}", "Depot-Session": self.session, **headers}
+        connection.request(method, self.url.path.rstrip("/") + path, body, {k: v for k, v in headers.items() if v})
+        response = connection.getresponse()
+        absent = response.status == 404 and response.headers.get_content_type() == "application/json"
+        if response.status // 100 != 2 and not absent:
+            raise _problem(response)
+        if session := response.headers.get("Depot-Session"):
+            behind = response.headers.get("Depot-Behind")
+            self.session, self.behind = session, None if behind is None else float(behind)
+        return response

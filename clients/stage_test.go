@@ -1,0 +1,256 @@
+//go:build linux
+
+package clients_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/lab/cluster"
+	"depotledger.example/depot/internal/lab/shaper"
+)
+
+const (
+	// patience only ends a test that has failed.
+	patience = 90 * time.Second
+	// impatience is shorter than any Retry-After.
+	impatience = 500 * time.Millisecond
+)
+
+// A stage is York and Leeds, a proxy through which the client calls York, and a web site of another origin.
+type stage struct {
+	*cluster.Cluster
+	york  *cluster.Member
+	leeds *client.Client
+	proxy *proxy
+	site  *httptest.Server
+	pages *http.ServeMux
+}
+
+func newStage(t *testing.T) *stage {
+	s := &stage{pages: http.NewServeMux()}
+	s.site = httptest.NewServer(s.pages)
+	t.Cleanup(s.site.Close)
+	binary, err := cluster.Build(t.Context(), t.TempDir())
+	must(t, err)
+	s.Cluster, err = cluster.Found(t.Context(), cluster.Config{
+		Binary: binary, Dir: t.TempDir(), Members: 2, Names: []string{"york", "leeds"}, Links: &shaper.Links{},
+		Flags: []string{"--gossip-interval", "100ms", "--memory", "64MiB", "--keep-changes", "1h", "--cors-origin", s.site.URL},
+	})
+	must(t, err)
+	t.Cleanup(s.Close)
+	must(t, s.Start(t.Context()))
+	s.york = s.Members()[0]
+	s.leeds, err = s.Client(s.Members()[1])
+	must(t, err)
+	s.proxy = newProxy(t, s.york.URL)
+	return s
+}
+
+// A proxy passes calls on to a member, and makes chosen writes and all watches fail.
+type proxy struct {
+	*httptest.Server
+	member http.Handler
+
+	mu      sync.Mutex
+	faults  []fault // for the next writes
+	body    []byte  // of the last write
+	streams context.Context
+	cut     context.CancelFunc
+}
+
+// A fault answers a write in place of the member.
+type fault func(member http.Handler, w http.ResponseWriter, r *http.Request)
+
+func newProxy(t *testing.T, member string) *proxy {
+	target, err := url.Parse(member)
+	must(t, err)
+	reverse := httputil.NewSingleHostReverseProxy(target)
+	reverse.ErrorLog = log.New(io.Discard, "", 0)
+	p := &proxy{member: reverse}
+	p.mendStreams()
+	p.Server = httptest.NewServer(p)
+	t.Cleanup(func() {
+		p.breakStreams()
+		p.Close()
+	})
+	return p
+}
+
+func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	answer := fault(http.Handler.ServeHTTP)
+	p.mu.Lock()
+	if r.URL.Path == "/v1/watch" && r.Method == http.MethodGet {
+		ctx, cancel := context.WithCancel(p.streams)
+		defer context.AfterFunc(r.Context(), cancel)()
+		r = r.WithContext(ctx)
+	} else if r.Method != http.MethodGet && r.Method != http.MethodOptions {
+		p.body, _ = io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(p.body))
+		if len(p.faults) > 0 {
+			answer, p.faults = p.faults[0], p.faults[1:]
+		}
+	}
+	p.mu.Unlock()
+	answer(p.member, w, r)
+}
+
+func (p *proxy) locked(change func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change()
+}
+
+func (p *proxy) next(faults ...fault) { p.locked(func() { p.faults = faults }) }
+func (p *proxy) breakStreams()        { p.locked(func() { p.cut() }) }
+func (p *proxy) mendStreams() {
+	p.locked(func() { p.streams, p.cut = context.WithCancel(context.Background()) })
+}
+
+func (p *proxy) lastBody() (body string) {
+	p.locked(func() { body = string(p.body) })
+	return body
+}
+
+// loseAnswer is a gateway's timeout, after the member has made the write.
+func loseAnswer(member http.Handler, w http.ResponseWriter, r *http.Request) {
+	member.ServeHTTP(httptest.NewRecorder(), r)
+	http.Error(w, "the gateway gave up", http.StatusGatewayTimeout)
+}
+
+func cutAnswerShort(member http.Handler, w http.ResponseWriter, r *http.Request) {
+	member.ServeHTTP(httptest.NewRecorder(), r)
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	io.WriteString(w, `{"dot":`)
+	http.NewResponseController(w).Flush()
+	panic(http.ErrAbortHandler)
+}
+
+func overload(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, `{"status":503,"code":"overloaded"}`, http.StatusServiceUnavailable)
+}
+
+func revoke(member http.Handler, w http.ResponseWriter, r *http.Request) {
+	r.Header.Del("Authorization")
+	member.ServeHTTP(w, r)
+}
+
+// A request is one call of a client. Key is also the prefix of a scan, and After a session.
+type request struct {
+	Call      string          `json:"call"`
+	Key       string          `json:"key,omitempty"`
+	Value     []byte          `json:"value,omitempty"`
+	Patch     json.RawMessage `json:"patch,omitempty"` // for an update, the fields that it assigns
+	Context   client.Context  `json:"context,omitempty"`
+	After     string          `json:"after,omitempty"`
+	Docs      bool            `json:"docs,omitempty"`
+	Conflicts bool            `json:"conflicts,omitempty"`
+	Ops       []request       `json:"ops,omitempty"`
+	Options   options         `json:"options,omitzero"`
+
+	URL          string  `json:"url,omitempty"`
+	Token        string  `json:"token,omitempty"`
+	RetrySeconds float64 `json:"retry_seconds,omitempty"`
+}
+
+type options struct {
+	IdempotencyKey string `json:"idempotency_key,omitempty"`
+	IfMatch        string `json:"if_match,omitempty"`
+	IfAbsent       bool   `json:"if_absent,omitempty"`
+	Copies         int    `json:"copies,omitempty"`
+}
+
+// An answer has the fields of every kind of result.
+type answer struct {
+	Error, Key, ETag, Kind, Next, Session string
+
+	Context          client.Context
+	Values           [][]byte
+	Authors, Keys    []string
+	Doc              json.RawMessage
+	Conflicts        map[string][]string
+	Siblings, Copies int
+	Behind           bool
+}
+
+type driver func(request) answer
+
+// A user makes calls through one client.
+type user struct {
+	t *testing.T
+	*stage
+	driver driver
+}
+
+func (u *user) connect(token string, retryFor time.Duration) {
+	u.do(request{Call: "connect", URL: u.proxy.URL, Token: token, RetrySeconds: retryFor.Seconds()})
+}
+
+func (u *user) do(q request) answer {
+	u.t.Helper()
+	return u.refused("", q)
+}
+
+func (u *user) refused(code string, q request) answer {
+	u.t.Helper()
+	a := u.driver(q)
+	if a.Error != code {
+		u.t.Fatalf("%s %.40q: got the error %q, want %q", q.Call, q.Key, a.Error, code)
+	}
+	return a
+}
+
+// want compares two values as JSON.
+func (u *user) want(what string, got, want any) {
+	u.t.Helper()
+	var plain [2]any
+	for i, v := range []any{got, want} {
+		text, err := json.Marshal(v)
+		must(u.t, err)
+		must(u.t, json.Unmarshal(text, &plain[i]))
+	}
+	if !reflect.DeepEqual(plain[0], plain[1]) {
+		u.t.Errorf("%s: got %v, want %v", what, plain[0], plain[1])
+	}
+}
+
+func (u *user) wantValues(a answer, want ...string) {
+	u.t.Helper()
+	if !slices.EqualFunc(a.Values, want, func(got []byte, want string) bool { return string(got) == want }) {
+		u.t.Errorf("%s holds %q, want %q", a.Key, a.Values, want)
+	}
+}
+
+func (u *user) converge() { must(u.t, u.Converge(u.t.Context(), u.Members())) }
+
+func (u *user) await(what string, done func() bool) {
+	u.t.Helper()
+	for giveUp := time.Now().Add(patience); !done(); time.Sleep(25 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			u.t.Fatal("gave up waiting for " + what)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,182 @@
+//go:build linux
+
+// Package clients_test holds the Go, Python and TypeScript clients to one suite, against a real cluster.
+// A small driver in each language turns a request into a call of its client.
+package clients_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/internal/lab/shaper"
+)
+
+func TestEveryClientPassesTheSuite(t *testing.T) {
+	for name, start := range map[string]func(*testing.T, *stage) driver{"go": goClient, "python": python, "node": node, "browser": browser} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t)
+			d := start(t, s)
+			for _, story := range []struct {
+				name string
+				tell func(*user)
+			}{
+				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
+				{"retries", retries}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
+			} {
+				t.Run(story.name, func(t *testing.T) {
+					u := &user{t, s, d}
+					u.connect(s.Token, patience)
+					story.tell(u)
+				})
+			}
+		})
+	}
+}
+
+func values(u *user) {
+	everyByte := make([]byte, 256)
+	for i := range everyByte {
+		everyByte[i] = byte(i)
+	}
+	for _, key := range []string{"a//b/../c", "50% off?&#+ é🚂"} {
+		u.wantValues(u.do(request{Call: "get", Key: key}))
+		first := u.do(request{Call: "put", Key: key, Value: everyByte})
+		second := u.do(request{Call: "put", Key: key, Value: []byte("grüße\n")})
+		u.want("siblings after a put with no context", second.Siblings, 2)
+		read := u.do(request{Call: "get", Key: key})
+		u.wantValues(read, string(everyByte), "grüße\n")
+		u.want("key and authors", []any{read.Key, read.Authors}, []any{key, []string{"admin", "admin"}})
+		u.do(request{Call: "put", Key: key, Context: first.Context})
+		u.do(request{Call: "delete", Key: key, Context: second.Context})
+		u.wantValues(u.do(request{Call: "get", Key: key}), "")
+	}
+}
+
+func documents(u *user) {
+	const key = "wagon/1"
+	u.want("a missing document", u.do(request{Call: "get_doc", Key: key}).Doc, nil)
+	u.do(request{Call: "patch", Key: key, Patch: raw(`{"serial":9007199254740993,"ok":1,"parts":{"axle":{},"hose":{}},"stock":10}`)})
+	u.do(request{Call: "update", Key: key, Patch: raw(`{"ok":true,"parts":{"axle":{},"pad":{}},"stock":{"$inc":-3}}`)})
+	u.want("the update's patch", raw(u.proxy.lastBody()), raw(`{"ok":true,"parts":{"hose":null,"pad":{}},"stock":{"$inc":-3}}`))
+	read := u.do(request{Call: "get_doc", Key: key})
+	u.want("the document", read.Doc, raw(`{"ok":true,"parts":{"axle":{},"pad":{}},"serial":9007199254740993,"stock":7}`))
+	u.refused("context_required", request{Call: "patch", Key: key, Patch: raw(`{"ok":false}`)})
+	u.do(request{Call: "delete_doc", Key: key, Context: read.Context})
+	u.want("a deleted document", u.do(request{Call: "get_doc", Key: key}).Doc, nil)
+}
+
+// In conflicts, York and Leeds edit one wagon while their link is down.
+func conflicts(u *user) {
+	const key = "wagon/2"
+	u.do(request{Call: "patch", Key: key, Patch: raw(`{"status":"in service","pads":"worn"}`)})
+	u.converge()
+	u.Network.Isolate(shaper.Reset, u.york.Index)
+	u.do(request{Call: "update", Key: key, Patch: raw(`{"status":"in works","pads":"replaced"}`)})
+	seen, err := u.leeds.GetDoc(u.t.Context(), key)
+	must(u.t, err)
+	_, err = u.leeds.Patch(u.t.Context(), key, raw(`{"status":"stopped"}`), seen.Context)
+	must(u.t, err)
+	u.await("York to say that it is behind", func() bool {
+		u.do(request{Call: "get_doc", Key: key})
+		return u.do(request{Call: "state"}).Behind
+	})
+	u.Network.Isolate(shaper.Open, u.york.Index)
+	u.converge()
+
+	u.refused("unseen_conflict", request{Call: "update", Key: key, Patch: raw(`{"status":"new"}`)})
+	u.do(request{Call: "update", Key: key, Patch: raw(`{"wheels":"turned"}`)})
+	u.want("documents in conflict", u.do(request{Call: "scan", Key: "wagon/", Docs: true, Conflicts: true}).Keys, []string{key})
+	read := u.do(request{Call: "get_doc", Key: key})
+	slices.Sort(read.Conflicts["/status"])
+	u.want("the conflict", []any{read.Doc, read.Conflicts}, raw(`[{"pads":"replaced","wheels":"turned"},{"/status":["in works","stopped"]}]`))
+	u.do(request{Call: "patch", Key: key, Patch: raw(`{"status":"stopped"}`), Context: read.Context})
+	u.want("conflicts once resolved", len(u.do(request{Call: "get_doc", Key: key}).Conflicts), 0)
+}
+
+func pages(u *user) {
+	position := u.do(request{Call: "changes", After: "now"}).Next
+	var ops []request
+	var keys []string
+	for i := range 5 {
+		keys = append(keys, fmt.Sprint("page & ", i))
+		ops = append(ops, request{Call: "put", Key: keys[i], Value: []byte{0xff}}, request{Call: "patch", Key: keys[i], Patch: raw(`{"a":1}`)})
+	}
+	u.want("results of a batch", len(u.do(request{Call: "batch", Ops: ops}).Keys), len(ops))
+	u.want("values", u.do(request{Call: "scan", Key: "page & "}).Keys, keys)
+	u.want("documents", u.do(request{Call: "scan", Key: "page & ", Docs: true}).Keys, keys)
+	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)
+}
+
+func conditions(u *user) {
+	const key = "bay/3"
+	create := request{Call: "put", Key: key, Value: []byte("booked"), Options: options{IfAbsent: true, Copies: 2}}
+	u.want("copies", u.do(create).Copies, 2)
+	u.refused("precondition_failed", create)
+	free := request{Call: "put", Key: key, Value: []byte("free"), Options: options{IfMatch: u.do(request{Call: "get", Key: key}).ETag}}
+	u.do(free)
+	u.refused("precondition_failed", free)
+	u.wantValues(u.do(request{Call: "get", Key: key}), "free")
+}
+
+// In retries, increments are made and their answers lost. Each must count once.
+func retries(u *user) {
+	add := request{Call: "patch", Key: "stock", Patch: raw(`{"n":{"$inc":1}}`)}
+	u.proxy.next(loseAnswer, overload, cutAnswerShort)
+	u.do(add)
+
+	// A refusal after a lost answer does not mean that the write was not made.
+	u.proxy.next(loseAnswer, revoke)
+	add.Options.IdempotencyKey = "the second"
+	u.refused("outcome_unknown", add)
+	u.do(add)
+	u.want("the count", u.do(request{Call: "get_doc", Key: "stock"}).Doc, raw(`{"n":2}`))
+
+	u.connect(u.Token, impatience)
+	u.proxy.next(overload)
+	u.refused("overloaded", request{Call: "put", Key: "stock"})
+}
+
+func watches(u *user) {
+	u.want("the first event", u.do(request{Call: "watch", Key: "watched/"}).Kind, "ready")
+	u.do(request{Call: "put", Key: "watched/1", Value: []byte("one")})
+	u.wantValues(u.do(request{Call: "next"}), "one")
+
+	// What is written while the stream is broken comes once it has been resumed.
+	u.proxy.breakStreams()
+	u.do(request{Call: "put", Key: "unwatched"})
+	u.do(request{Call: "put", Key: "watched/2", Value: []byte("two")})
+	u.proxy.mendStreams()
+	event := u.do(request{Call: "next"})
+	u.want("the next event", []string{event.Kind, event.Key}, []string{"change", "watched/2"})
+
+	u.do(request{Call: "watch", Key: "watched/", Docs: true})
+	u.do(request{Call: "patch", Key: "watched/3", Patch: raw(`{"a":1}`)})
+	u.want("a document's event", u.do(request{Call: "next"}).Doc, raw(`{"a":1}`))
+}
+
+func refusals(u *user) {
+	u.refused("bad_context", request{Call: "put", Key: "k", Context: "forged"})
+	u.refused("bad_key", request{Call: "get", Key: strings.Repeat("k", 1025)})
+	u.connect("not.a.token", patience)
+	u.refused("unauthenticated", request{Call: "get", Key: "k"})
+	u.refused("unauthenticated", request{Call: "watch"})
+}
+
+func sessions(u *user) {
+	u.do(request{Call: "put", Key: "kept", Value: []byte("v"), Options: options{Copies: 2}})
+	session := u.do(request{Call: "state"}).Session
+	u.york.Kill()
+	must(u.t, u.york.Wipe())
+	must(u.t, u.york.Start(u.t.Context()))
+	u.refused("session_lost", request{Call: "get", Key: "kept"})
+	u.do(request{Call: "set_session"})
+	u.wantValues(u.do(request{Call: "get", Key: "kept"}), "v")
+	u.do(request{Call: "set_session", After: session})
+	u.refused("session_lost", request{Call: "get", Key: "kept"})
+}
+
+func raw(text string) json.RawMessage { return json.RawMessage(text) }

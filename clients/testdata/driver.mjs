@@ -1,0 +1,67 @@
+// Makes the suite's calls through the TypeScript client, in Node or in a browser.
+import { Client, DepotError } from "depot-ledger";
+
+let client, watch;
+
+const toBase64 = (bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+const fromBase64 = (text = "") => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
+
+function record({ key, context, etag, siblings, doc, conflicts }) {
+  if (siblings) return { key, context, etag, values: siblings.map((s) => toBase64(s.bytes)), authors: siblings.map((s) => s.author) };
+  return { key, context, etag, doc, conflicts: Object.fromEntries(conflicts.map((c) => [c.path, c.values.map((v) => v.value)])) };
+}
+
+function options(q) {
+  const camel = (name) => name.replace(/_(.)/, (_, letter) => letter.toUpperCase());
+  return Object.fromEntries(Object.entries(q.options ?? {}).map(([name, value]) => [camel(name), value]));
+}
+
+const calls = {
+  connect: (q) => void (client = new Client(q.url, { token: q.token, retryForMs: 1000 * q.retry_seconds })),
+  set_session: (q) => void (client.session = q.after ?? ""),
+  state: () => ({ session: client.session, behind: client.behind !== undefined }),
+  get: async (q) => record(await client.get(q.key)),
+  get_doc: async (q) => record(await client.getDoc(q.key)),
+  put: (q) => client.put(q.key, fromBase64(q.value), q.context, options(q)),
+  delete: (q) => client.delete(q.key, q.context, options(q)),
+  delete_doc: (q) => client.deleteDoc(q.key, q.context, options(q)),
+  patch: (q) => client.patch(q.key, q.patch, q.context, options(q)),
+  update: (q) => client.update(q.key, (doc) => Object.assign(doc, q.patch)),
+  async batch(q) {
+    const ops = q.ops.map(({ call, value, ...rest }) => ({ op: call, ...rest, ...(call === "put" && { value: fromBase64(value) }) }));
+    return { keys: (await client.batch(ops)).map((_, i) => ops[i].key) };
+  },
+  async scan(q) {
+    const keys = [];
+    for await (const r of client[q.docs ? "scanDocs" : "scan"]({ prefix: q.key, pageSize: 2, conflicts: q.conflicts })) keys.push(r.key);
+    return { keys };
+  },
+  async changes(q) {
+    const { changes, next } = await client.changes(q.after, { prefix: q.key });
+    return { keys: changes.map((c) => c.key), next };
+  },
+  async watch(q) {
+    await watch?.return();
+    watch = client[q.docs ? "watchDocs" : "watch"]({ prefix: q.key });
+    return calls.next();
+  },
+  async next() {
+    const { value: event } = await watch.next();
+    return { kind: event.kind, ...(event.record && record(event.record)) };
+  },
+};
+
+export async function answer(line) {
+  const q = JSON.parse(line);
+  try {
+    return JSON.stringify((await calls[q.call](q)) ?? {});
+  } catch (error) {
+    return JSON.stringify({ error: error instanceof DepotError ? error.code : error.stack });
+  }
+}
+
+if (globalThis.process) {
+  const { createInterface } = await import("node:readline");
+  for await (const line of createInterface({ input: process.stdin })) console.log(await answer(line));
+  process.exit();
+}

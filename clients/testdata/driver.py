@@ -1,0 +1,66 @@
+"""Makes the suite's calls through the Python client: one JSON request and one answer a line."""
+
+import base64
+import json
+import sys
+
+from depot_ledger import Client, DepotError, Item, Op
+
+client = watch = None
+
+
+def record(r):
+    shown = {"key": r.key, "context": r.context, "etag": r.etag}
+    if isinstance(r, Item):
+        return {**shown, "values": [base64.b64encode(v).decode() for v in r.values], "authors": [s.author for s in r.siblings]}
+    return {**shown, "doc": r.doc, "conflicts": {c.path: [v.value for v in c.values] for c in r.conflicts}}
+
+
+def written(w):
+    return vars(w) if w else {}
+
+
+def op(o):
+    value = {"put": [base64.b64decode(o.get("value", ""))], "patch": [o.get("patch")]}.get(o["call"], [])
+    return getattr(Op, o["call"])(o["key"], *value, o.get("context", ""))
+
+
+def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, after="", options={}, **q):
+    global client, watch
+    if call == "connect":
+        client = Client(q["url"], q["token"], retry_for=q["retry_seconds"])
+        return {}
+    if call == "set_session":
+        client.session = after
+        return {}
+    if call == "state":
+        return {"session": client.session, "behind": client.behind is not None}
+    if call in ("get", "get_doc"):
+        return record(getattr(client, call)(key))
+    if call == "put":
+        return written(client.put(key, base64.b64decode(value), context, **options))
+    if call in ("delete", "delete_doc"):
+        return written(getattr(client, call)(key, context, **options))
+    if call == "patch":
+        return written(client.patch(key, patch, context, **options))
+    if call == "update":
+        return written(client.update(key, lambda doc: doc.update(patch)))
+    if call == "batch":
+        return {"keys": [o["key"] for o, _ in zip(ops, client.batch(map(op, ops)))]}
+    if call == "scan":
+        return {"keys": [r.key for r in (client.scan_docs if docs else client.scan)(key, page_size=2, conflicts=q.get("conflicts", False))]}
+    if call == "changes":
+        page = client.changes(after, prefix=key)
+        return {"keys": [c.key for c in page.changes], "next": page.next}
+    if call == "watch":
+        watch = client.watch(key, docs=docs)
+    event = next(watch)
+    return {"kind": event.kind, **(record(event.record) if event.record else {})}
+
+
+for line in sys.stdin:
+    try:
+        reply = answer(**json.loads(line))
+    except DepotError as error:
+        reply = {"error": error.code}
+    print(json.dumps(reply), flush=True)

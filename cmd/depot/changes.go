@@ -1,0 +1,50 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/signal"
+)
+
+const (
+	changesPage = 1000
+	changesPoll = 200 * time.Millisecond
+)
+
+type changesCmd struct {
+	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
+	After  string `placeholder:"POSITION" help:"Start after a position that an earlier run printed, or after now. Otherwise the oldest edit still kept comes first."`
+	Follow bool   `help:"Go on printing edits as they come, until Ctrl-C."`
+	remote
+}
+
+func (*changesCmd) Help() string {
+	return help("Prints every edit in the order that this member delivered them, and then the position to go on from. "+
+		"The member keeps edits for as long as its --keep-changes says.",
+		"depot changes wagon/7",
+		"depot changes --after now --follow --json")
+}
+
+func (c *changesCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	for {
+		page, err := depot.Changes(ctx, c.After, c.Prefix, changesPage)
+		if err != nil && !(c.Follow && ctx.Err() != nil) {
+			return err
+		}
+		for _, e := range page.Edits {
+			if !c.JSON {
+				t.printf("%s  %s  %s  %s  %s  %s\n", timestamp(e.Time), e.Member, cmp.Or(e.Author, "-"), e.Op, e.Key, preview(e.Value()))
+			} else if err := t.json(e); err != nil {
+				return err
+			}
+		}
+		c.After = cmp.Or(page.Next, c.After)
+		if ctx.Err() != nil || !page.More && (!c.Follow || !signal.Sleep(ctx, changesPoll)) {
+			t.notef("to go on from here: --after %s", c.After)
+			return nil
+		}
+	}
+}

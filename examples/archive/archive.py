@@ -1,0 +1,100 @@
+"""Keeps every edit of the wagons' documents in SQLite, long after the depots have trimmed it.
+
+A wagon is a document such as {"status": "in service", "parts": {"BP-4471": {"kind": "brake pad"}}}.
+
+    archive.py FILE follow         keeps the archive up to date, until Ctrl-C
+    archive.py FILE update         does so once
+    archive.py FILE who PART       who fitted or removed this part?
+    archive.py FILE where PART     which wagons have it?
+
+It needs the Python client, and DEPOT_URL and DEPOT_TOKEN in the environment. Keep it at
+one member, and start that with a --keep-changes longer than the archive is ever stopped.
+"""
+
+import json
+import os
+import sqlite3
+import sys
+import time
+
+from depot_ledger import Client, DepotError
+
+PREFIX = "wagon/"
+
+SCHEMA = """
+    create table if not exists edits (dot text primary key, wagon, op, patch, member, author, time);
+    create table if not exists wagons (wagon text primary key, doc);
+    create table if not exists gaps (noticed);
+    create table if not exists position (only integer primary key check (only = 1), next);
+"""
+
+# In a merge patch a null removes its field.
+WHO = """
+    select author, iif(part.type = 'null', 'removed', 'fitted'), wagon, member, time
+    from edits, json_each(patch, '$.parts') part where part.key = ? order by edits.rowid
+"""
+WHERE = "select wagon from wagons, json_each(doc, '$.parts') part where part.key = ? order by wagon"
+
+
+def save_wagon(db, wagon):
+    db.execute("replace into wagons values (?, ?)", (wagon.key, json.dumps(wagon.doc)))
+
+
+def start_afresh(db, depot):
+    """Copies the wagons as they are. The position is taken first, so that no edit falls between the two."""
+    position = depot.changes("now").next
+    db.execute("delete from wagons")
+    for wagon in depot.scan_docs(PREFIX, page_size=1000):
+        save_wagon(db, wagon)
+    return position
+
+
+def take_page(db, depot, position):
+    page = depot.changes(position, prefix=PREFIX)
+    edits = [c for c in page.changes if c.op in ("patch", "delete_doc")]
+    for c in edits:
+        row = c.dot, c.key, c.op, json.dumps(c.value), c.member, c.author, c.time.isoformat()
+        db.execute("insert or ignore into edits values (?, ?, ?, ?, ?, ?, ?)", row)
+    for key in {c.key for c in edits}:  # concurrent patches do not simply apply in turn, so the depot merges them
+        save_wagon(db, depot.get_doc(key))
+    return page.next, page.more
+
+
+def update(db, depot):
+    more = True
+    while more:
+        with db:  # a page and its position are saved together, so a crash repeats nothing and misses nothing
+            saved = db.execute("select next from position").fetchone()
+            try:
+                position, more = take_page(db, depot, saved[0]) if saved else (start_afresh(db, depot), True)
+            except DepotError as error:
+                if error.code != "position_gone":
+                    raise
+                db.execute("insert into gaps values (datetime('now'))")
+                position = start_afresh(db, depot)
+            db.execute("replace into position values (1, ?)", (position,))
+
+
+def main(file, command, part=None):
+    db = sqlite3.connect(file)
+    db.executescript(SCHEMA)
+    if command == "who":
+        for row in db.execute(WHO, (part,)):
+            print("{} {} it on {}, at {}, {}".format(*row))
+        for (noticed,) in db.execute("select noticed from gaps"):
+            print(f"some edits from before {noticed} are missing")
+    elif command == "where":
+        for (wagon,) in db.execute(WHERE, (part,)):
+            print(wagon)
+    else:
+        depot = Client(os.environ["DEPOT_URL"], os.environ["DEPOT_TOKEN"])
+        update(db, depot)
+        while command == "follow":
+            time.sleep(1)
+            update(db, depot)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 3 or sys.argv[2] not in ("follow", "update", "who", "where"):
+        sys.exit(__doc__)
+    main(*sys.argv[1:])

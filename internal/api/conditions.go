@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/roster"
+)
+
+// copiesWait is the longest that a write waits for the copies that it asked for.
+const copiesWait = 5 * time.Second
+
+func (c *call) setETag(item replica.Item) {
+	if tag, ok := item.Tag(); ok {
+		c.w.Header().Set("ETag", `"`+hex.EncodeToString(tag[:])+`"`)
+	}
+}
+
+// precondition returns what the request's If-Match or If-None-Match demands, or nil.
+func (c *call) precondition() (*replica.Precondition, error) {
+	match, noneMatch := c.r.Header[ifMatchHeader], c.r.Header[ifNoneMatchHeader]
+	star := []string{"*"}
+	switch {
+	case match == nil && noneMatch == nil:
+		return nil, nil
+	case match != nil && noneMatch != nil:
+		return nil, badRequest.with("send %s or %s, not both", ifMatchHeader, ifNoneMatchHeader)
+	case noneMatch != nil && !slices.Equal(noneMatch, star):
+		return nil, badRequest.with("a write understands only %s: *", ifNoneMatchHeader)
+	case noneMatch != nil || slices.Equal(match, star):
+		return &replica.Precondition{Exists: match != nil}, nil
+	}
+	// A tag that is weak, or not of our making, is understood, and matches nothing.
+	p := &replica.Precondition{Exists: true, Tags: []replica.Tag{}}
+	for given := range strings.SplitSeq(strings.Join(match, ","), ",") {
+		opaque, weak := strings.CutPrefix(strings.TrimSpace(given), "W/")
+		if len(opaque) < 2 || opaque[0] != '"' || opaque[len(opaque)-1] != '"' {
+			return nil, badRequest.with("%s takes the ETag of a read, with its quotes, or *", ifMatchHeader)
+		}
+		if tag, err := hex.DecodeString(opaque[1 : len(opaque)-1]); err == nil && len(tag) == len(replica.Tag{}) && !weak {
+			p.Tags = append(p.Tags, replica.Tag(tag))
+		}
+	}
+	return p, nil
+}
+
+// copiesWanted returns how many disks should hold a write before it is answered, or zero if the client has not said.
+func (c *call) copiesWanted() (int, error) {
+	given := c.r.Header[copiesHeader]
+	if given == nil {
+		return 0, nil
+	}
+	n, err := strconv.Atoi(strings.Join(given, ","))
+	if err != nil || n < 1 || n > roster.MembersMax {
+		return 0, badRequest.with("%s must be a number from 1 to %d", copiesHeader, roster.MembersMax)
+	}
+	return n, nil
+}
+
+// awaitCopies returns the status for a write that has been saved here. A cut-off depot's
+// writes all wait in vain, so they hold no place that a write which need not wait could use.
+func (c *call) awaitCopies(last causal.Dot, wanted int) (status int) {
+	ctx, stop := admission.UntilStop(c.r)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, copiesWait)
+	defer cancel()
+	if c.awaiting.Take(1) {
+		defer c.awaiting.Give(1)
+	} else {
+		cancel()
+	}
+	copies := c.node.AwaitCopies(ctx, last, wanted)
+	if c.w.Header().Set(copiesHeader, strconv.Itoa(copies)); copies < wanted {
+		return http.StatusAccepted
+	}
+	return http.StatusOK
+}

@@ -1,0 +1,43 @@
+package replication
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/replication/standing"
+)
+
+// levelSavedEvery is how exactly the disk says when this member was last level.
+const levelSavedEvery = 10 * time.Minute
+
+// Behind reports whether this member is cut off or catching up, and for how long it has been.
+func (g *Gossip) Behind() (since time.Duration, behind bool) {
+	if g.level.Load() {
+		return 0, false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	behind = !g.judgeLevel()
+	return time.Since(g.rounds.levelAt), behind
+}
+
+// judgeLevel needs mu.
+func (g *Gossip) judgeLevel() bool {
+	level := g.core.Level()
+	if g.level.Store(level); !level {
+		return false
+	}
+	g.rounds.levelAt = time.Now()
+	if wall := g.WallClock(); wall.Sub(time.Unix(g.Standing.Get().LevelAt, 0)).Abs() > levelSavedEvery {
+		g.Standing.Change(func(s *standing.Standing) { s.LevelAt = wall.Unix() })
+	}
+	return true
+}
+
+// lastLevel returns when an earlier run was last level, since the time that the member was down counts too.
+func lastLevel(opts Options) time.Time {
+	saved := opts.Standing.Get().LevelAt
+	if saved == 0 {
+		return time.Now()
+	}
+	return time.Now().Add(-max(0, opts.WallClock().Sub(time.Unix(saved, 0))))
+}

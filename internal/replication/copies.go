@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/wire"
+)
+
+// A write may wait until other disks hold it. Reports would show that in the end, but they
+// are seconds or minutes apart. So the waiting member asks each neighbour, over the link, and
+// the neighbour syncs its log and answers with how far it has that origin.
+
+// askEvery is how often a neighbour is asked again. It may have had the question before the edit.
+const askEvery = 100 * time.Millisecond
+
+// acks is one link's part in that.
+type acks struct {
+	answering atomic.Bool // a sync for the peer is under way
+
+	mu               sync.Mutex
+	question, answer causal.Dot // to be sent, unless zero
+	held             causal.Dot // the peer's last answer
+}
+
+// AwaitCopies returns how many disks are known to hold an edit of this member's, as soon as that is
+// wanted, or when ctx ends. This one counts, and must hold it already.
+func (g *Gossip) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int {
+	again := time.NewTicker(min(askEvery, g.Round))
+	defer again.Stop()
+	for ask := true; ; {
+		acked := g.acked.Next()
+		copies := g.countCopies(edit, ask)
+		if copies >= wanted {
+			return copies
+		}
+		select {
+		case <-acked:
+			ask = false
+		case <-again.C:
+			ask = true
+		case <-ctx.Done():
+			return copies
+		case <-g.ctx.Done():
+			return copies
+		}
+	}
+}
+
+// countCopies can also ask the neighbours that have yet to say.
+func (g *Gossip) countCopies(edit causal.Dot, ask bool) int {
+	stable := g.Replica.Watermark().Covers(edit)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	holders := g.tracker.Holders(edit, stable)
+	for peer, l := range g.links {
+		if !holders[peer] && l.holds(edit, ask) {
+			holders[peer] = true
+		}
+	}
+	return 1 + len(holders)
+}
+
+func includes(upTo, d causal.Dot) bool { return upTo.Origin == d.Origin && upTo.Counter >= d.Counter }
+
+func (l *link) holds(edit causal.Dot, ask bool) bool {
+	l.acks.mu.Lock()
+	defer l.acks.mu.Unlock()
+	held := includes(l.acks.held, edit)
+	if !held && ask {
+		l.acks.question = edit
+		l.toSend.Send()
+	}
+	return held
+}
+
+// take returns what is to be sent.
+func (a *acks) take() (question, answer causal.Dot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	question, answer, a.question, a.answer = a.question, a.answer, causal.Dot{}, causal.Dot{}
+	return question, answer
+}
+
+func (l *link) hearAck(kind byte, payload []byte) error {
+	r := codec.NewReader(payload)
+	d := causal.ReadDot(r)
+	switch {
+	case r.Done() != nil:
+		return r.Done()
+	case kind == wire.KindHeld:
+		l.acks.mu.Lock()
+		l.acks.held = d
+		l.acks.mu.Unlock()
+		l.g.acked.Send()
+	case l.acks.answering.CompareAndSwap(false, true): // otherwise it will ask again
+		l.g.workers.Go(func() {
+			defer l.acks.answering.Store(false)
+			l.answerHeld(d.Origin)
+		})
+	}
+	return nil
+}
+
+func (l *link) answerHeld(origin causal.Origin) {
+	held := causal.Dot{Origin: origin}
+	l.g.Replica.Inspect(func(clock causal.Clock) { held.Counter = clock[origin] })
+	if log := l.g.Replica.Log(); held.Counter == 0 || log.Sync(l.g.ctx, log.Head()) != nil {
+		return
+	}
+	l.acks.mu.Lock()
+	defer l.acks.mu.Unlock()
+	l.acks.answer = held
+	l.toSend.Send()
+}
