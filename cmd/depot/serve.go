@@ -96,6 +96,9 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	opts := c.nodeOptions()
 	opts.Identity, opts.Logger = id, log
 	n, err := startNode(ctx, opts)
+	if err != nil && ctx.Err() != nil {
+		return nil // a signal is a clean stop, however early it comes
+	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}

@@ -53,7 +53,7 @@ func (g *Gossip) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) i
 
 // countCopies can also ask the neighbours that have yet to say.
 func (g *Gossip) countCopies(edit causal.Dot, ask bool) int {
-	stable := g.Replica.Watermark().Covers(edit)
+	stable := g.Replica.Origins().With(g.Replica.Watermark()).Covers(edit)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	holders := g.tracker.Holders(edit, stable)
