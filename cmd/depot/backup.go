@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -32,6 +33,9 @@ func (c *backupCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		return err
 	})
 	switch {
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return fail(exitUnavailable, "again in a moment: a member that meets damage breaks off its backup, and repairs that first. Its log says why",
+			"back up %s: %w", c.URL, err)
 	case err != nil:
 		return fmt.Errorf("back up %s: %w", c.URL, err)
 	case c.File == standardStream:

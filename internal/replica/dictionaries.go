@@ -61,7 +61,9 @@ func (d *Dictionaries) find(id envelope.ID) (*envelope.Dictionary, error) {
 		}
 	}
 	found, err := envelope.ParseDictionary(record)
-	if err != nil {
+	if err != nil && slices.ContainsFunc(d.r.damage.Ranges(), func(keys store.Range) bool { return keys.Holds(DictionaryKey(id)) }) {
+		return nil, fmt.Errorf("%w: %w without dictionary %s", ErrDamaged, envelope.ErrUndecodable, id)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w without dictionary %s", envelope.ErrUndecodable, id)
 	}
 	d.parsed.Store(id, found)

@@ -27,7 +27,7 @@ func (r *Replica) explain(err error) error {
 	switch {
 	case r.ctx.Err() != nil:
 		return context.Cause(r.ctx)
-	case store.IsHole(err):
+	case store.IsHole(err) || errors.Is(err, ErrDamaged):
 		return ErrDamaged // which must not name the range: a token may not see those keys
 	case errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull) || errors.Is(err, envelope.ErrUndecodable):
 		return err

@@ -16,11 +16,14 @@ import (
 // mendRounds is how long repairs may take once all are level and have found their damage.
 const mendRounds = 15
 
-// Rotting returns the schedule of a seed, with disks that break their word beside its other faults.
+// Rotting returns a schedule of any other kind, with disks that break their word beside its other faults.
 func Rotting(seed uint64) *Schedule {
-	p := planner{Schedule: Random(seed), Rand: rand.New(rand.NewPCG(seed, 4))}
+	base := []func(uint64) *Schedule{Random, Random, Dictionaries, SlowTransfers, UnevenMembers}[seed%5]
+	p := planner{Schedule: base(seed), Rand: rand.New(rand.NewPCG(seed, 4))}
 	p.Config.ScrubInterval = oneOf(p.Rand, 2*time.Second, 8*time.Second, time.Hour)
-	p.Load.Noise, p.Load.Keys = oneOf(p.Rand, 400, 1200, 3000), oneOf(p.Rand, 16, 40) // so that a table has several blocks
+	if p.Load.Keys = oneOf(p.Rand, 16, 40); p.Load.Words == 0 {
+		p.Load.Noise = oneOf(p.Rand, 400, 1200, 3000) // so that a table has several blocks
+	}
 	victims := []who{p.anyone()}
 	for range p.IntN(2 * p.Config.Members) {
 		victims = append(victims, p.anyone())
@@ -33,7 +36,7 @@ func Rotting(seed uint64) *Schedule {
 }
 
 func (p *planner) aPath() string {
-	return oneOf(p.Rand, "", "", ".sst", ".sst", ".sst", "/store/", "MANIFEST", "/stage/", "/snapshots/", ".json")
+	return oneOf(p.Rand, "", "", ".sst", ".sst", ".sst", "/store/", "MANIFEST", "/stage/", "/snapshots/", ".json", "/dictionaries/")
 }
 
 // mayRot leaves out what would lose the member's disk altogether, which other faults do:
