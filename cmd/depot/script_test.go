@@ -54,6 +54,7 @@ func TestScripts(t *testing.T) {
 			"term":       onMembers(func(_ *stage, m *cluster.Member) error { return m.Stop() }),
 			"cut":        onMembers(func(s *stage, m *cluster.Member) error { s.Network.Isolate(shaper.Reset, m.Index); return nil }),
 			"heal":       onMembers(func(s *stage, m *cluster.Member) error { s.Network.Isolate(shaper.Open, m.Index); return nil }),
+			"rot":        onMembers(rot),
 			"exits":      exits,
 			"eventually": eventually,
 			"capture":    capture,
@@ -122,6 +123,25 @@ func (s *stage) add(ts *testscript.TestScript, _ []string) {
 	ts.Check(err)
 	ts.Setenv(m.Name, m.URL)
 	ts.Setenv("ADDRESS", m.Address.String())
+}
+
+// rot flips a bit in the middle of a member's largest table.
+func rot(_ *stage, m *cluster.Member) error {
+	var largest []byte
+	var path string
+	tables, _ := filepath.Glob(filepath.Join(m.Dir, "data", "store", "*.sst"))
+	for _, table := range tables {
+		if data, _ := os.ReadFile(table); len(data) > len(largest) {
+			largest, path = data, table
+		}
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	middle := len(largest) / 2
+	_, err = f.WriteAt([]byte{largest[middle] ^ 1}, int64(middle))
+	return errors.Join(err, f.Close())
 }
 
 // exits CODE PROGRAM ARG... runs a program that must end with that exit code.

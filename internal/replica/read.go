@@ -25,7 +25,8 @@ func (r *Replica) sessionAt(position uint64) Session {
 }
 
 // Holds reports whether this disk has been through the moment s. A crash loses
-// no such moment, since only synced positions are given out.
+// no such moment, since only synced positions are given out. If damage has left it
+// unable to tell, it returns ErrSessionLost: that is no sign that the disk is old.
 func (r *Replica) Holds(s Session) (bool, error) {
 	if s.Origin == r.run {
 		return s.Position <= r.log.Synced(), nil
@@ -35,8 +36,14 @@ func (r *Replica) Holds(s Session) (bool, error) {
 	}
 	defer r.leave()
 	end, ran, err := r.store.RunEnd(s.Origin)
+	var forgotten uint64
+	if err == nil && !ran {
+		forgotten, err = r.store.Forgotten()
+	}
 	if err != nil {
 		return false, r.explain(err)
+	} else if forgotten > 0 && s.Position <= forgotten {
+		return false, ErrSessionLost
 	}
 	return ran && s.Position <= end, nil
 }

@@ -66,7 +66,7 @@ func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watc
 	}
 	if from != (Session{}) {
 		held, err := r.Holds(from)
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrSessionLost) {
 			return nil, Session{}, err
 		}
 		if w.reset = !held; held {

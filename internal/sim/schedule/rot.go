@@ -21,8 +21,8 @@ func Rotting(seed uint64) *Schedule {
 	base := []func(uint64) *Schedule{Random, Random, Dictionaries, SlowTransfers, UnevenMembers}[seed%5]
 	p := planner{Schedule: base(seed), Rand: rand.New(rand.NewPCG(seed, 4))}
 	p.Config.ScrubInterval = oneOf(p.Rand, 2*time.Second, 8*time.Second, time.Hour)
-	if p.Load.Keys = oneOf(p.Rand, 16, 40); p.Load.Words == 0 {
-		p.Load.Noise = oneOf(p.Rand, 400, 1200, 3000) // so that a table has several blocks
+	if p.Load.Words == 0 && p.Config.RepairRate != slowRate {
+		p.Load.Keys, p.Load.Noise = oneOf(p.Rand, 16, 40), oneOf(p.Rand, 400, 1200, 3000) // so that a table has several blocks
 	}
 	victims := []who{p.anyone()}
 	for range p.IntN(2 * p.Config.Members) {

@@ -81,6 +81,9 @@ func Dictionaries(seed uint64) *Schedule {
 	return s
 }
 
+// slowRate, in bytes a second, just lets the records of SlowTransfers through within the bound.
+const slowRate = 12 << 10
+
 // SlowTransfers returns a schedule of a seed in which state deltas are frequent,
 // and last for some rounds, so that faults and edits fall in the middle of them.
 func SlowTransfers(seed uint64) *Schedule {
@@ -89,7 +92,7 @@ func SlowTransfers(seed uint64) *Schedule {
 		Seed: seed,
 		Config: sim.Config{
 			Members: oneOf(p.Rand, 3, 3, 4), Round: time.Second, Retention: oneOf(p.Rand, 12*time.Second, 168*time.Hour),
-			LogLimit: wal.LimitMin, Memory: 4 << 20, RepairRate: 12 << 10,
+			LogLimit: wal.LimitMin, Memory: 4 << 20, RepairRate: slowRate,
 		},
 		Load:   Load{Pause: 60 * time.Millisecond, Keys: 30, Noise: 600, Padding: 8 << 10},
 		Length: 40 * time.Second,

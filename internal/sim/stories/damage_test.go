@@ -382,3 +382,22 @@ func TestABackupThatSucceedsCanBeRestored(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberThatHasLostBothCopiesOfItsRunsGoesOnAnswering(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put("first", "x", nil)
+		session, err := tryRead(c, a, replica.Session{})
+		c.Must(errors.Join(err, a.Stop()))
+		for _, f := range a.Disk.Files(disk.TableSuffix) { // as yet it has no records there
+			a.Disk.Flip(f.Path, 0)
+		}
+		a.Start()
+		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
+		c.Partition(a)
+		_, err = tryRead(c, a, session)
+		wantError(c, "a session of the forgotten run", err, replica.ErrSessionLost)
+		a.Put(wagon, "still taken", nil)
+	})
+}

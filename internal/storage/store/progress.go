@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"math"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -102,7 +104,14 @@ func (s *Store) BeginRun(origin causal.Origin, position uint64) (previous causal
 	if previous = causal.Origin(number); err != nil {
 		return 0, err
 	}
+	forgotten, err := s.Forgotten()
+	if err != nil {
+		return err
+	}
 	b := s.NewBatch()
+	if forgotten == untilNextRun {
+		b.set([]byte{tableForgotten}, codec.AppendUint(nil, position))
+	}
 	if previous != 0 {
 		b.set(numberKey(tableRuns, number), codec.AppendUint(nil, position))
 	}
@@ -110,6 +119,11 @@ func (s *Store) BeginRun(origin causal.Origin, position uint64) (previous causal
 	b.Commit(position)
 	return previous, nil
 }
+
+const untilNextRun uint64 = math.MaxUint64
+
+// Forgotten returns the position up to which RunEnd may have lost some runs to damage. It is usually zero.
+func (s *Store) Forgotten() (uint64, error) { return s.getNumber([]byte{tableForgotten}) }
 
 // RunEnd returns the position at which an earlier run ended, if this disk has
 // been through that run.

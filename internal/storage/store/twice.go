@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
 )
@@ -116,8 +117,16 @@ func (s *Store) mendSide(side byte, from, to []byte) error {
 	for key, value := range left {
 		entries = append(entries, sstable.Entry{Key: onSide(side, []byte(key)), Value: value, Whole: true})
 	}
-	first, end := later(mirror(from), []byte{other, tablePending}), earlier(mirror(to), []byte{other, tablePending + 1})
-	if bytes.Compare(first, end) < 0 && overlap(holes, first, end) {
+	lostTwice := func(table byte) bool {
+		first, end := later(mirror(from), []byte{other, table}), earlier(mirror(to), []byte{other, table + 1})
+		return bytes.Compare(first, end) < 0 && overlap(holes, first, end)
+	}
+	if lostTwice(tableForgotten) || lostTwice(tableOrigin) || lostTwice(tableRuns) {
+		for _, side := range sides {
+			entries = append(entries, sstable.Entry{Key: []byte{side, tableForgotten}, Value: codec.AppendUint(nil, untilNextRun), Whole: true})
+		}
+	}
+	if lostTwice(tablePending) {
 		s.tree.AddHole(Hole{}.inTree(), errors.New("both copies of some pending removals may be lost"))
 	}
 	_, err = s.tree.Mend(from, to, entries, known)
