@@ -71,7 +71,25 @@ type file struct {
 
 func (f *file) Write(p []byte) (n int, err error) {
 	op := Op{"write", f.path}
-	err = f.mount.do(op, len(p), func() error { n, err = f.File.Write(f.mount.divert(op, p)); return err })
+	err = f.mount.do(op, len(p), func() error {
+		left, _ := f.mount.divert(op, p)
+		n, err = f.File.Write(left)
+		return err
+	})
+	return n, err
+}
+
+// WriteAt is taken to need no room. If it goes astray, the bytes that were there stay.
+func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
+	op := Op{"write", f.path}
+	err = f.mount.do(op, 0, func() error {
+		left, astray := f.mount.divert(op, p)
+		if astray {
+			_, _ = f.File.ReadAt(left, offset)
+		}
+		n, err = f.File.WriteAt(left, offset)
+		return err
+	})
 	return n, err
 }
 

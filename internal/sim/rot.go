@@ -68,6 +68,9 @@ func (d *Disk) Unreadable(path string, offset int64) {
 	overwrite(d.files, path, offset/SectorBytes*SectorBytes, badSector)
 }
 
+// Faulty returns the files as a member finds them, with their unreadable sectors.
+func (d *Disk) Faulty() vfs.FS { return d.mount(func() {}) }
+
 // overwrite durably changes some bytes of a file, and never makes it longer.
 func overwrite(files vfs.FS, path string, offset int64, data []byte) {
 	if info, err := files.Stat(path); err == nil && offset < info.Size() {
@@ -84,7 +87,7 @@ type stray struct {
 	to     *File // where it goes instead, with Size for the offset
 }
 
-// LoseWriteAt makes the next chosen write leave zeros where its bytes should be.
+// LoseWriteAt makes the next chosen write leave the file's bytes as they were, which at its end is zeros.
 func (d *Disk) LoseWriteAt(chosen func(Op) bool) { d.addStray(stray{chosen, nil}) }
 
 // MisdirectWriteAt is LoseWriteAt, but the bytes land at an offset in some other file.
@@ -99,17 +102,17 @@ func (d *Disk) addStray(s stray) {
 }
 
 // divert returns the bytes that a write leaves in its own file. It needs Disk.mu.
-func (m *mount) divert(op Op, p []byte) []byte {
+func (m *mount) divert(op Op, p []byte) (left []byte, astray bool) {
 	d := m.disk
 	i := slices.IndexFunc(d.strays, func(s stray) bool { return d.files == m.MemFS && s.chosen(op) })
 	if i < 0 {
-		return p
+		return p, false
 	}
 	if to := d.strays[i].to; to != nil {
 		overwrite(d.files, to.Path, to.Size, p)
 	}
 	d.strays = slices.Delete(d.strays, i, i+1)
-	return make([]byte, len(p))
+	return make([]byte, len(p)), true
 }
 
 // A hang holds up the syncs of some files.

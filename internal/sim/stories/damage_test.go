@@ -179,7 +179,8 @@ func TestAWriteWhoseOnlyGoodCopyIsInTheLogComesBack(t *testing.T) {
 	lose := func(c *sim.Cluster, a *sim.Member) {
 		fill(a, 0, stocked)
 		c.Must(a.Stop())
-		a.Start() // which flushes
+		a.Start()                       // which flushes
+		c.Sleep(100 * time.Millisecond) // and compacts
 		rotAt(a, 50)
 		check(c, len(refusedKeys(c, a)) > 0, "it did not notice")
 	}
