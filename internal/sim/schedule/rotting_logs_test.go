@@ -79,10 +79,16 @@ func (l *losses) spoilLog(m *sim.Member) {
 	}
 }
 
-// restart cuts a member's power. That may lose only its writes that neither its store nor its log has a good copy of.
+// restart cuts a member's power. The start may set off a misdirected write, so what is left is looked at twice.
 func (l *losses) restart(m *sim.Member) {
 	m.PowerCut()
-	defer m.Start()
+	l.excuseUnreadable(m)
+	m.Start()
+	l.excuseUnreadable(m)
+}
+
+// excuseUnreadable allows the loss of a member's writes that neither its store nor its log has a good copy of.
+func (l *losses) excuseUnreadable(m *sim.Member) {
 	if m == l.Members[0] {
 		return
 	}
