@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"math"
 	"slices"
 
@@ -106,7 +105,7 @@ func (s *Store) BeginRun(origin causal.Origin, position uint64) (previous causal
 	}
 	forgotten, err := s.Forgotten()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	b := s.NewBatch()
 	if forgotten == untilNextRun {
