@@ -28,6 +28,7 @@ type Damage struct {
 
 	repair    *Repair // the one in progress; it needs the turn
 	replay    logReplay
+	withheld  withholding
 	reapplied uint64 // edits that replay has put back; it needs the turn
 }
 
@@ -86,22 +87,14 @@ func (d *Damage) Save(ctx context.Context) error {
 
 // tend does the repairs that need no peer, until the replica stops.
 func (d *Damage) tend() {
-	// Most holes are gone within patienceRounds, and the log need not be read for them.
-	const patienceRounds = 5
-	r := d.r
-	for soundAt := time.Now(); r.ctx.Err() == nil; {
+	for r := d.r; r.ctx.Err() == nil; {
 		changed := d.Changed()
 		err := errors.Join(d.recheck(), d.mendTables())
 		var again <-chan time.Time
-		if len(d.Ranges()) == 0 {
-			soundAt = time.Time{}
-		} else if soundAt.IsZero() {
-			soundAt = time.Now()
-		} else if time.Since(soundAt) >= patienceRounds*r.opts.Round {
-			err = errors.Join(err, d.ReplayLog())
-		}
-		if err != nil || !soundAt.IsZero() {
+		if err != nil || len(d.Ranges()) > 0 {
 			again = time.After(r.opts.Round)
+		} else {
+			d.withheld.extend(true)
 		}
 		select {
 		case <-changed:

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -110,8 +109,16 @@ func (r *Replica) land(tables []string, s StageState) error {
 		pending[p.Dot] = joined.Pend(p)
 	}
 	r.landings.Add(1)
-	progress := r.origins.landing(s.Offer)
-	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "pending"), progress, pending, slices.Concat(s.Holes, s.Unread)...)
+	progress, exact := r.origins.landing(s.Offer), s.Ask.Clock.Clone()
+	exact.Join(r.history.Clock)
+	var holes []store.Hole
+	for _, h := range s.Holes {
+		holes = append(holes, store.Hole{Range: h.Range, Exact: exact})
+	}
+	for _, h := range s.Unread {
+		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock})
+	}
+	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "pending"), progress, pending, holes...)
 	if err == nil {
 		r.history.Pending = joined.Pending
 		err = r.takeLanded(progress)

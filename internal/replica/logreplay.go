@@ -68,9 +68,11 @@ func reapply(r *Replica, entries []wal.Entry) error {
 	for _, entry := range entries {
 		b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it marks a landing
 		for i, e := range b.Edits {
-			if !slices.ContainsFunc(holes, func(h store.Hole) bool { return h.Holds(e.Key) }) {
+			in := slices.IndexFunc(holes, func(h store.Hole) bool { return h.Holds(e.Key) })
+			if in < 0 {
 				continue
 			}
+			r.store.Unlayer(holes[in].Range, nil)
 			var left store.Record
 			held := r.store.Remnants(e.Key)
 			if held.Valid() && held.Key() == e.Key {

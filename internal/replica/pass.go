@@ -26,6 +26,7 @@ type pass struct {
 	asked   causal.Cover
 	split   store.Queued
 	send    func(Part) error
+	damage  *Damage
 
 	part   Part
 	deltas causal.ColumnWriter
@@ -42,7 +43,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	named = slices.Compact(named)
 
 	p := pass{
-		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
+		records: records, split: ask.Split, send: send, damage: s.damage, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
 		asked: causal.Cover{Clock: ask.Clock, Copies: s.Copies}, // the asker may know of more copies, and then ignores some values
 	}
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
@@ -123,6 +124,9 @@ func (p *pass) full() bool { return p.deltas.Size()+p.saved >= partBytesMax }
 func (p *pass) flush() error {
 	if err := p.records.Err(); err != nil {
 		return err
+	}
+	if p.damage.withholds(p.records.Holes()) {
+		return ErrDamaged
 	}
 	for _, h := range p.records.Holes().Records() {
 		if !p.told[h.Range] {

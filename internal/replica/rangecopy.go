@@ -32,7 +32,7 @@ type RangeAsk struct {
 type RangeCopy struct {
 	store.Range
 	Clock, Watermark causal.Clock
-	// Exact is as in a causal.Remnant. It is the whole clock unless remnants were asked for.
+	// Exact is as in a causal.Remnant. It covers the clock that was asked with, unless remnants were asked for.
 	Exact   causal.Cover
 	Records causal.Columns // which name origins by Clock
 }
@@ -50,15 +50,21 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 			return c, err
 		}
 	}
-	for _, hole := range d.Ranges() {
-		if hole.Holds(ask.From) && !ask.Remnants {
-			if ask.From = hole.To; hole.To == "" || !ask.Holds(ask.From) {
-				return c, ErrNoGoodCopy
-			}
+	// A sender's hole has cost this replica nothing up to some clock, and that may be all that is asked for.
+	suffices := func(exact causal.Clock) bool { return ask.Remnants || len(exact) > 0 && exact.CoversAll(ask.Clock) }
+	lenient := ask.Remnants
+	for wanted := ask.Range; ; ask.Range = (store.Range{From: ask.To, To: wanted.To}) {
+		even := d.evenPart(ask.Range)
+		holes := r.store.Holes()
+		if len(overlapping(holes, even)) == 0 && !ask.Remnants {
+			break
 		}
-	}
-	if ask.Remnants {
-		ask.Range = d.evenPart(ask.Range)
+		if ask.Range = even; suffices(d.exactIn(even, holes).Clock) {
+			lenient = true
+			break
+		} else if even.To == wanted.To {
+			return c, ErrNoGoodCopy
+		}
 	}
 	if err := d.awaitClock(ctx, ask.Clock); err != nil {
 		return c, err
@@ -67,7 +73,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 		return c, err
 	}
 	walk := r.store.Records
-	if ask.Remnants {
+	if lenient {
 		walk = r.store.Remnants
 	}
 	records, pending := walk(ask.From), r.history.PendingByKey()
@@ -77,12 +83,12 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	r.endTurn()
 
 	c.fill(records, pending, ask)
-	if holes := records.Holes(); ask.Remnants && len(overlapping(holes, c.Range)) > 0 {
+	if holes := records.Holes(); lenient && len(overlapping(holes, c.Range)) > 0 {
 		c.Exact = d.exactIn(c.Range, holes)
 	}
 	if err := records.Close(); err != nil && !store.IsHole(err) {
 		return c, err
-	} else if hole, met := store.HoleMet(err); met && hole.From <= c.From {
+	} else if hole, met := store.HoleMet(err); met && hole.From <= c.From || lenient && !suffices(c.Exact.Clock) {
 		return c, ErrNoGoodCopy
 	}
 	return c, r.log.Sync(ctx, r.log.Head()) // R5
@@ -152,7 +158,7 @@ func (d *Damage) exactIn(keys store.Range, holes store.Holes) causal.Cover {
 	exact := d.r.origins.With(d.r.Clock())
 	for i, h := range overlapping(holes, keys) {
 		if i == 0 { // a hole's clock names the retired origins too, and is no later than this replica's
-			exact = causal.Cover{Clock: h.Exact.Clone()}
+			exact = causal.Cover{Clock: h.Exact.Clone(), Copies: d.r.store.Copies()}
 		}
 		exact.Clock.Meet(h.Exact)
 	}

@@ -30,6 +30,7 @@ type Repair struct {
 	known     store.Holes
 	landings  uint64
 	reapplied uint64
+	back      *backdate
 	patching  bool // what it has patched would be undone if the log were applied again
 
 	// These need the turn.
@@ -86,6 +87,9 @@ func (d *Damage) observe(key string, effect *causal.Effect) {
 
 // End stops remembering removals.
 func (p *Repair) End() {
+	if p.back != nil {
+		p.back.later.Close()
+	}
 	if r := p.r; r.takeTurn(r.ctx) == nil {
 		if r.damage.repair == p {
 			r.damage.repair = nil
@@ -97,7 +101,7 @@ func (p *Repair) End() {
 // Add takes an answer to p.Ask.
 func (p *Repair) Add(c RangeCopy) error {
 	covered, any := p.Ask.Within(c.Range)
-	if !any || !c.Clock.CoversAll(p.Ask.Clock) || !c.Clock.CoversAll(c.Watermark) || !p.Ask.Remnants && !c.Exact.Clock.CoversAll(c.Clock) {
+	if !any || !c.Clock.CoversAll(p.Ask.Clock) || !c.Clock.CoversAll(c.Watermark) || !p.Ask.Remnants && !c.Exact.Clock.CoversAll(p.Ask.Clock) {
 		return codec.ErrMalformed
 	}
 	if c.Exact.Clock.CoversAll(c.Clock) { // the peer has all that was retired here when it was asked (R17)
@@ -145,6 +149,9 @@ func (p *Repair) Land(ctx context.Context) error {
 	if err := r.damage.awaitClock(ctx, p.clock); err != nil {
 		return err
 	}
+	if err := p.recall(); err != nil {
+		return err
+	}
 	patched, err := p.patchWide(ctx)
 	if err != nil || p.Unfinished() {
 		return err
@@ -176,6 +183,7 @@ func (p *Repair) Land(ctx context.Context) error {
 	r.rosterEdits.Add(1)
 	r.publishWatermark(p.watermark)
 	r.damage.requeued()
+	r.damage.withheld.extend(false)
 	if !p.Ask.Remnants {
 		return nil
 	}
@@ -189,7 +197,8 @@ func (p *Repair) takeTurn(ctx context.Context) error {
 	if err := r.takeTurn(ctx); err != nil {
 		return err
 	}
-	if r.damage.repair != p || r.landings.Load() != p.landings || r.stage.Load() != nil || p.patching && r.damage.reapplied != p.reapplied {
+	if r.damage.repair != p || r.landings.Load() != p.landings || r.stage.Load() != nil || p.patching && r.damage.reapplied != p.reapplied ||
+		p.back != nil && p.back.later.Outdated() {
 		r.endTurn()
 		return errOvertaken
 	}
@@ -228,7 +237,11 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 	if p.Ask.Remnants {
 		exact = p.r.damage.exactIn(p.Ask.Range, p.known)
 	}
-	record := causal.Remnant{Record: left, Exact: exact}.Join(causal.Remnant{Record: sent, Exact: p.exact}).After(p.removed[key])
+	record := causal.Remnant{Record: left, Exact: exact}.Join(causal.Remnant{Record: sent, Exact: p.exact})
+	if p.back != nil {
+		record = p.back.sift(key, record, left, p.r.history.Cover)
+	}
+	record = record.After(p.removed[key])
 	for _, removal := range p.pending {
 		if removal.Key == key {
 			record = record.After(removal.Change())

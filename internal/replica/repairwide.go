@@ -55,6 +55,9 @@ func (p *Repair) patchWide(ctx context.Context) (patched map[string]bool, err er
 // patch makes the dots that the answers speak of, in one record, what they should be. It reads
 // the record without the turn: what it holds can only have been removed since, which the repair remembers.
 func (p *Repair) patch(key string, record store.Record) error {
+	if p.known = p.r.store.Unlayer(store.Range{From: key, To: keyAfter(key)}, p.known); p.back != nil {
+		return errOvertaken // the next is not backdated
+	}
 	versions := record.Cursor()
 	versions.SkipThrough(p.Ask.After)
 	_, rest := p.records[key].SplitAfter(p.Ask.After)

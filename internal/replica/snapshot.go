@@ -58,6 +58,7 @@ type Snapshot struct {
 	store.Progress
 	name    string
 	store   *store.Store
+	damage  *Damage
 	pending map[string][]causal.Removal
 	retired causal.Clock
 }
@@ -72,6 +73,8 @@ func (r *Replica) TakeSnapshot(ctx context.Context, name string) (dir string, er
 	defer r.leave()
 	if r.volume.Full() {
 		return "", ErrDiskFull
+	} else if r.damage.withholds(r.store.Holes()) {
+		return "", ErrDamaged
 	}
 	ctx, cancel := r.volume.UnlessFull(ctx)
 	defer cancel()
@@ -119,7 +122,7 @@ func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{Progress: db.Progress(), name: name, store: db}
+	s := &Snapshot{Progress: db.Progress(), name: name, store: db, damage: &r.damage}
 	history := causal.NewHistory()
 	if history.Pending, err = db.Pending(); err != nil {
 		return nil, errors.Join(err, db.Close())

@@ -138,8 +138,9 @@ func (s *Stage) Add(part Part) error {
 	if err := s.openChunk(); err != nil {
 		return err
 	}
+	s.r.damage.withheld.extend(false)
 	for _, keys := range part.Holes {
-		s.Holes = withHole(s.Holes, store.Hole{Range: keys, Exact: s.Ask.Clock})
+		s.Holes = withHole(s.Holes, store.Hole{Range: keys})
 	}
 	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies(), Retired: s.Ask.Clock}
 	err := part.Deltas.Each(s.Offer.Clock.Origins(), func(d causal.Delta) error {
@@ -267,7 +268,7 @@ func withHole(holes []store.Hole, h store.Hole) []store.Hole {
 func (s *Stage) closeChunk() error {
 	for _, h := range s.held.Holes().Records() {
 		if len(h.Exact) == 0 { // the others were made durable by an earlier landing
-			s.Unread = withHole(s.Unread, h)
+			s.Unread = withHole(s.Unread, store.Hole{Range: h.Range})
 		}
 	}
 	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue))

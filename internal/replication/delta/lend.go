@@ -48,6 +48,10 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	}
 	lasts, keep = s.leaseTime(), true
 	if err := s.sendParts(ctx, conn, snapshot, ask, offer.Full, after); err != nil {
+		if errors.Is(err, replica.ErrDamaged) { // a later snapshot may have been repaired
+			lasts, keep = 0, false
+			return errors.Join(err, wire.RefusedGone.Send(conn))
+		}
 		return err
 	}
 	lasts, keep = graceRounds*s.Round, false

@@ -28,6 +28,9 @@ const (
 	clockRounds, partRounds = 2, 20
 	// stuckRounds is the rest between searches once no peer in reach has a good copy.
 	stuckRounds = 4
+	// After patienceRounds with no good copy the log is applied again, before that drops what may be an only copy.
+	// It is not done sooner, since no repair of those keys can be backdated afterwards.
+	patienceRounds = 60
 )
 
 // Peers is what a Repairer needs of the network.
@@ -72,7 +75,7 @@ func (r *Repairer) Stuck() bool { return r.stuck.Load() && len(r.damage.Ranges()
 
 // Run repairs damage as it is found, until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for soundAt := time.Now(); ctx.Err() == nil; {
 		changed := r.damage.Changed()
 		if len(r.damage.Ranges()) == 0 {
 			r.stuck.Store(false)
@@ -80,9 +83,14 @@ func (r *Repairer) Run(ctx context.Context) {
 			case <-changed:
 			case <-ctx.Done():
 			}
+			soundAt = time.Now()
 			continue
 		}
-		if err := r.exclusively(ctx, r.search); err != nil {
+		err := r.exclusively(ctx, r.search)
+		if r.Stuck() && time.Since(soundAt) > patienceRounds*r.Round {
+			err = errors.Join(err, r.damage.ReplayLog())
+		}
+		if err != nil {
 			r.Logger.Debug("damage is not repaired yet", "error", err)
 		}
 		if r.Stuck() {
@@ -166,6 +174,11 @@ func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bo
 		return done, err
 	}
 	defer repair.End()
+	if !remnants {
+		if err := repair.Backdate(ctx); err != nil {
+			return done, err
+		}
+	}
 	for err = r.fetchAndLand(ctx, repair, peers); err == nil && repair.Unfinished(); {
 		if err = repair.Continue(ctx); err == nil {
 			err = r.fetchAndLand(ctx, repair, peers)

@@ -402,3 +402,33 @@ func TestAMemberThatHasLostBothCopiesOfItsRunsGoesOnAnswering(t *testing.T) {
 		a.Put(wagon, "still taken", nil)
 	})
 }
+
+// Its edits can leave only by a state delta, and it needs one itself. No member has both those and the damaged block.
+func TestOldDamageAtADepotWhoseEditsHaveLeftItsLogIsRepairedByItself(t *testing.T) {
+	t.Parallel()
+	for _, found := range []bool{true, false} {
+		t.Run(fmt.Sprint("found while it is cut off: ", found), func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				stock(c)
+				c.Partition(a)
+				for i := 0; i < stocked; i += 20 {
+					fill(a, i, 1)
+					fill(a, i, 1)
+					erase(a, i+1, 1)
+					fill(b, i+2, 1)
+					erase(b, i+3, 1)
+				}
+				if rotAt(a, 50); found {
+					scrub(c, a)
+					check(c, !sound(a), "it did not notice")
+				}
+				c.Heal()
+				c.Await("the members to be level", sim.ConvergeRounds, func() bool { return c.Level() })
+				scrub(c, a)
+				wantRepaired(c, stocked*9/10)
+				check(c, a.Status().Damage.RepairedParts > 0 && len(b.Values(key(stocked/2))) == 1, "the block was not met, or a replaced value is back")
+			})
+		})
+	}
+}

@@ -67,6 +67,7 @@ type job struct {
 	*partition
 	first int           // of the pieces to merge
 	lasts time.Duration // if there is no hurry
+	asked bool          // for by Compact
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
@@ -188,7 +189,7 @@ func (t *Tree) compactOnce() (worked bool, err error) {
 	switch {
 	case reshaped:
 		return true, t.install(change{partitions: func(current []partition) []partition { return t.reshape(current, bytesMax) }})
-	case due.partition != nil:
+	case due.partition != nil && !t.spares(due.partition):
 		return true, t.compact(t.ctx, due, bytesMax)
 	}
 	return false, nil
@@ -209,7 +210,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 		v.release()
 		var err error
 		if len(p.pieces) > 0 {
-			_, err = retried(func() (bool, error) { return true, t.compact(ctx, job{partition: p}, bytesMax) })
+			_, err = retried(func() (bool, error) { return true, t.compact(ctx, job{partition: p, asked: true}, bytesMax) })
 		}
 		if <-t.compacting; err != nil {
 			return err
@@ -223,11 +224,11 @@ func (t *Tree) Compact(ctx context.Context) error {
 func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
 	out := &output{tree: t, ctx: ctx, style: freshStyle, rest: t.compactionRest(p.pieces[first:], j.lasts)}
-	out.fold, out.tally = t.foldUnder(t.Note()), newestTally(p.pieces[first:])
+	out.fold, out.tally, out.merged = t.foldUnder(t.Note()), newestTally(p.pieces[first:]), true
 	if first == 0 {
 		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
 	}
-	if err := t.writeMerged(p.pieces[first:], first == 0, out); err != nil {
+	if err := t.writeMerged(p.pieces[first:], first == 0, out); err != nil || !j.asked && t.spares(p) { // it may just have found a hole
 		out.discard()
 		return err
 	}

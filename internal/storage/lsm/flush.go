@@ -74,7 +74,8 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 	for _, p := range older.partitions {
 		for m.next(p.to) {
 			own := len(m.stack.values)
-			hot := (own >= hotEntries || m.stack.summarized) && !t.opts.Long.tooLong(&m.stack)
+			sound := len(known.open) == 0 || firstHole(known.open, only(m.key)) == nil // or it must stay a change
+			hot := sound && (own >= hotEntries || m.stack.summarized) && !t.opts.Long.tooLong(&m.stack)
 			if whole := m.stack.whole; hot {
 				// A long value is not worth rewriting at every flush.
 				if err := older.find(m.key, &m.stack, &cursor, known); errors.As(err, new(*HoleError)) || err == nil && t.opts.Long.tooLong(&m.stack) {
@@ -83,7 +84,7 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 					return err
 				}
 			}
-			if err := t.writeFolded(&m, hot, len(p.pieces) == 0, out); err != nil {
+			if err := t.writeFolded(&m, hot, sound && len(p.pieces) == 0, out); err != nil {
 				return err
 			}
 		}

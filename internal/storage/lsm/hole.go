@@ -17,6 +17,8 @@ type Hole struct {
 	From, To []byte
 	// Note is the caller's. It is empty if the tree's own damage made the hole.
 	Note []byte `json:",omitempty"`
+	// Layer, unless it is zero, is above the tally of all that may have been lost.
+	Layer uint64 `json:",omitempty"`
 
 	serial int // tells it from a later hole in the same place
 }
@@ -40,6 +42,9 @@ type damage struct {
 	lost  map[uint64][]int64
 	found int // holes so far
 }
+
+// summaryOffset stands for a table's summary among its lost blocks.
+const summaryOffset int64 = -1
 
 // A mendedHole is still a hole on the disk, until the flush that holds its new values.
 type mendedHole struct {
@@ -96,12 +101,14 @@ func (t *Tree) Holes() []Hole {
 }
 
 // AddHole makes a hole of keys that the caller has its own reason to doubt. The next flush makes it durable.
-func (t *Tree) AddHole(h Hole, cause error) {
+func (t *Tree) AddHole(h Hole, cause error) Hole {
 	t.mu.Lock()
 	t.damage = t.damage.clone()
 	t.damage.add(h)
+	h.serial = t.damage.found
 	t.mu.Unlock()
 	t.tell(cause)
+	return h
 }
 
 // Spoil makes a hole of one key, whose value the caller or its Fold cannot make sense of.
@@ -119,22 +126,22 @@ func (t *Tree) Spoil(key []byte, cause error) *HoleError {
 // Nothing is written at once, since a crash would only leave the damage to be found again.
 func (t *Tree) lose(f *file, cause error) (hole Hole) {
 	block, isBlock := errors.AsType[*sstable.BlockError](cause)
+	offset := summaryOffset
 	if isBlock {
-		hole = Hole{From: block.From, To: block.To}
+		hole, offset = Hole{From: block.From, To: block.To}, block.Offset
 	}
 	t.mu.Lock()
-	offsets, known := t.damage.lost[f.id]
-	if t.current.files[f.id] == nil || known && (!isBlock || slices.Contains(offsets, block.Offset)) {
+	offsets := t.damage.lost[f.id]
+	if t.current.files[f.id] == nil || slices.Contains(offsets, offset) {
 		t.mu.Unlock()
 		return hole
 	}
 	t.damage = t.damage.clone()
-	if t.damage.lost[f.id] = offsets; isBlock {
-		t.damage.lost[f.id] = append(slices.Clip(offsets), block.Offset)
+	if t.damage.lost[f.id] = append(slices.Clip(offsets), offset); isBlock {
 		for _, p := range t.current.partitions {
 			for _, piece := range p.pieces {
 				if s := piece.within(hole.span()); piece.file == f && piece.overlaps(hole.span()) {
-					t.damage.add(Hole{From: s.from, To: s.to})
+					t.damage.add(Hole{From: s.from, To: s.to, Layer: f.tally + 1})
 				}
 			}
 		}
@@ -146,7 +153,7 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 }
 
 func (t *Tree) tell(damage error) {
-	if t.opts.OnDamage != nil {
+	if t.opts.OnDamage != nil && damage != nil {
 		t.opts.OnDamage(damage)
 	}
 }

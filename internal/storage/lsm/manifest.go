@@ -44,6 +44,7 @@ type savedPiece struct {
 	Stamp    sstable.Stamp
 	Age      uint64 `json:",omitempty"` // the note's tally, less the table's
 	From, To []byte
+	Merged   bool `json:",omitempty"`
 }
 
 func tableName(id uint64) string { return fmt.Sprintf("%06d%s", id, disk.TableSuffix) }
@@ -56,7 +57,7 @@ func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest 
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
 		for _, piece := range p.pieces {
-			saved.Pieces = append(saved.Pieces, savedPiece{piece.file.id, piece.file.Stamp(), less(v.tally, piece.file.tally), piece.from, piece.to})
+			saved.Pieces = append(saved.Pieces, savedPiece{piece.file.id, piece.file.Stamp(), less(v.tally, piece.file.tally), piece.from, piece.to, piece.file.merged})
 		}
 		m.Partitions = append(m.Partitions, saved)
 	}
@@ -129,7 +130,7 @@ func (t *Tree) load() (_ *version, err error) {
 			}
 			if errors.Is(err, disk.ErrDamaged) {
 				t.damage.lost[s.Table] = nil
-				t.damage.add(Hole{From: s.From, To: s.To})
+				t.damage.add(Hole{From: s.From, To: s.To, Layer: less(a.tally, s.Age) + 1})
 				t.tell(err)
 				err = nil
 				continue
@@ -139,7 +140,7 @@ func (t *Tree) load() (_ *version, err error) {
 				}
 				return nil, err
 			}
-			files[s.Table], f.tally = f, less(a.tally, s.Age)
+			files[s.Table], f.tally, f.merged = f, less(a.tally, s.Age), s.Merged
 			pieces = append(pieces, newPiece(f, f.span().within(span{s.From, s.To})))
 		}
 		*p = p.with(pieces...)

@@ -25,6 +25,7 @@ type output struct {
 	style    sstable.Style
 	fold     Fold
 	tally    uint64                        // of the newest that it may hold
+	merged   bool                          // it is a compaction's
 	bytesMax int64                         // of a table, if not zero
 	rest     func(taken int) time.Duration // after a slice of work
 
@@ -98,7 +99,7 @@ func (o *output) open(id uint64) error {
 		_ = f.Close()
 		return o.tree.opts.FS.Remove(o.tree.path(tableName(id)))
 	}
-	f.tally = o.tally
+	f.tally, f.merged = o.tally, o.merged
 	o.pieces = append(o.pieces, newPiece(f, f.span()))
 	return nil
 }

@@ -98,6 +98,7 @@ type Walk struct {
 	// Lenient makes it go on through holes, with what is left of their keys.
 	Lenient bool
 
+	above       *uint64 // see Above
 	fold        Fold
 	version     *version
 	memtables   []*memView
@@ -134,7 +135,7 @@ func (w *Walk) Seek(from, to []byte) bool {
 
 func (w *Walk) enter(from []byte) {
 	w.partition = w.version.partitionOf(from)
-	w.merge.start(from, w.memtables, w.partition.pieces)
+	w.merge.start(from, w.memtables, w.pieces())
 }
 
 // Next moves to the next key, and reports whether there is one.
@@ -147,12 +148,12 @@ func (w *Walk) Next() bool {
 				w.value, w.valid = nil, true
 				continue
 			}
-			w.value, w.err = w.merge.stack.fold(w.fold, true)
+			w.value, w.err = w.merge.stack.fold(w.fold, w.above == nil)
 			spoilt := errors.Is(w.err, disk.ErrDamaged)
 			if spoilt {
 				w.Spoil(w.err)
 			}
-			w.valid = (len(w.value) > 0 || spoilt) && w.err == nil
+			w.valid = (len(w.value) > 0 || spoilt || w.above != nil) && w.err == nil
 		case last:
 			w.checkHoles(w.to)
 			return false

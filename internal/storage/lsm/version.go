@@ -36,6 +36,7 @@ type file struct {
 	*sstable.Table
 	id       uint64
 	tally    uint64 // its blocks' ages count back from this
+	merged   bool   // by a compaction
 	versions atomic.Int32
 }
 

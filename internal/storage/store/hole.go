@@ -44,18 +44,20 @@ type Hole struct {
 	Range
 	// Exact is the clock up to which nothing has been lost. It is empty unless the damage was a sender's (R14).
 	Exact causal.Clock
+	// Missed is the clock of a state delta that has landed on a hole, and could not tell what to remove.
+	Missed causal.Clock
 }
 
 // MarshalText is for files of JSON, which would spoil a bound that ends inside a character.
 func (h Hole) MarshalText() ([]byte, error) {
-	return hex.AppendEncode(nil, h.Exact.Append(h.Append(nil))), nil
+	return hex.AppendEncode(nil, h.Missed.Append(h.Exact.Append(h.Append(nil)))), nil
 }
 
 // UnmarshalText reads what MarshalText wrote.
 func (h *Hole) UnmarshalText(text []byte) error {
 	encoded, err := hex.AppendDecode(nil, text)
 	r := codec.NewReader(encoded)
-	*h = Hole{ReadRange(r), causal.ReadClock(r)}
+	*h = Hole{ReadRange(r), causal.ReadClock(r), causal.ReadClock(r)}
 	return errors.Join(err, r.Done())
 }
 
@@ -64,8 +66,8 @@ func (h Hole) inTree() lsm.Hole {
 	if h.To != "" {
 		hole.To = appendRecordKey(nil, h.To)
 	}
-	if len(h.Exact) > 0 {
-		hole.Note = h.Exact.Append(nil)
+	if hole.Note = h.Missed.Append(h.Exact.Append(nil)); len(h.Missed) > 0 {
+		hole.Layer = 1 // it has lost nothing itself
 	}
 	return hole
 }
@@ -80,7 +82,8 @@ func (s *Store) Holes() Holes { return s.tree.Holes() }
 func (holes Holes) Records() (found []Hole) {
 	for _, h := range holes {
 		if from, to := within(h, tableRecords); from != nil {
-			found = append(found, Hole{Range{string(from[1:]), string(to[1:])}, causal.ReadClock(codec.NewReader(h.Note))})
+			note := codec.NewReader(h.Note)
+			found = append(found, Hole{Range{string(from[1:]), string(to[1:])}, causal.ReadClock(note), causal.ReadClock(note)})
 		}
 	}
 	return found

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// A repair is backdated where the store still knows what has been done since the flush whose table is damaged.
+// It is then as if it had begun at that flush, so a peer that lacks this member's later edits will do.
+// Those may have left the log, and could otherwise reach the peer only with the hole (R14).
+type backdate struct {
+	later *store.Later
+	since causal.Cover
+	whole map[string]bool // the records that have been replaced since, and so have lost nothing
+}
+
+// Backdate does that if it can. It must come before any answer, and is not for remnants.
+func (p *Repair) Backdate(ctx context.Context) error {
+	if err := p.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer p.r.endTurn()
+	if later := p.r.store.Later(p.Ask.Range); later != nil {
+		p.back = &backdate{later, causal.Cover{Clock: later.Since, Copies: p.r.history.Copies, Retired: &p.r.origins}, map[string]bool{}}
+		p.Ask.Clock = later.Since.Clone()
+		p.Ask.Clock.Join(later.Missed)
+		p.Ask.Clock.Join(p.r.Watermark()) // so the peer has the origins that clocks here leave out (R17)
+	}
+	return nil
+}
+
+// recall adds what was removed between that flush and the beginning to what the repair remembers.
+func (p *Repair) recall() error {
+	if p.back == nil {
+		return nil
+	}
+	removed := map[string]causal.Change{}
+	err := p.back.later.Each(p.Ask.Range, func(key string, c causal.Change, whole bool) {
+		p.back.whole[key], removed[key] = whole, causal.Change{Removes: c.Removes, Cuts: c.Cuts}
+	})
+	if err == nil {
+		err = p.takeTurn(p.r.ctx)
+	} else if errors.Is(err, store.ErrUnlayered) {
+		p.r.store.Unlayer(p.Ask.Range, nil) // so the next repair is not backdated
+	}
+	if err != nil {
+		return err
+	}
+	defer p.r.endTurn()
+	for key, c := range removed {
+		p.removed[key] = p.removed[key].Then(c)
+	}
+	return nil
+}
+
+// sift drops the peer's versions that the store would still have, if nothing had removed them.
+func (b *backdate) sift(key string, joined, left causal.Record, own causal.Cover) causal.Record {
+	joined.Versions = slices.DeleteFunc(joined.Versions, func(v causal.Version) bool {
+		unharmed := b.whole[key] || own.Covers(v.Dot) && !b.since.Covers(v.Dot)
+		return unharmed && !slices.ContainsFunc(left.Versions, func(held causal.Version) bool { return held.Dot == v.Dot })
+	})
+	return joined
+}
+
+// withholdRounds is how long a repair that is getting nowhere may keep state deltas from being sent.
+const withholdRounds = 6
+
+// A withholding puts off sending holes. Every member that took one would have it too,
+// though a backdated repair from any of them would soon have ended it.
+type withholding struct {
+	mu    sync.Mutex
+	until time.Time // zero until the first refusal
+}
+
+// refuses reports whether a state delta that would name holes must wait.
+func (w *withholding) refuses(round time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.until.IsZero() {
+		w.until = time.Now().Add(withholdRounds * round)
+	}
+	return time.Now().Before(w.until)
+}
+
+// extend is told of progress towards a repair, and that there are no holes left.
+func (w *withholding) extend(sound bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if sound || time.Now().Before(w.until) {
+		w.until = time.Time{}
+	}
+}
+
+// withholds reports whether some holes are this disk's own, and must not be sent yet.
+func (d *Damage) withholds(holes store.Holes) bool {
+	own := slices.ContainsFunc(holes.Records(), func(h store.Hole) bool { return len(h.Exact) == 0 })
+	return own && d.withheld.refuses(d.r.opts.Round)
+}
