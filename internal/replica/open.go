@@ -109,8 +109,10 @@ func (r *Replica) beginRun() error {
 	}
 	ctx, cancel := r.volume.UnlessFull(r.ctx)
 	defer cancel()
-	if err := r.store.Flush(ctx); err == nil || previous == 0 || !disk.NoSpace(context.Cause(ctx)) {
+	if err := r.store.Flush(ctx); err == nil || !disk.NoSpace(context.Cause(ctx)) {
 		return err
+	} else if previous == 0 {
+		return context.Cause(ctx)
 	}
 	r.earlierRun.Store(&Session{previous, head, r.opts.Began})
 	r.users.Go(func() {

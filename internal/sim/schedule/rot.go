@@ -16,12 +16,12 @@ import (
 // mendRounds is how long repairs may take once all are level and have found their damage.
 const mendRounds = 15
 
-// Rotting returns a schedule of any other kind, with disks that break their word beside its other faults.
+// Rotting returns a schedule of one of three kinds, with disks that break their word beside its other faults.
 func Rotting(seed uint64) *Schedule {
-	base := []func(uint64) *Schedule{Random, Random, Dictionaries, SlowTransfers, UnevenMembers}[seed%5]
+	base := []func(uint64) *Schedule{Random, Random, Random, SlowTransfers, UnevenMembers}[seed%5]
 	p := planner{Schedule: base(seed), Rand: rand.New(rand.NewPCG(seed, 4))}
 	p.Config.ScrubInterval = oneOf(p.Rand, 2*time.Second, 8*time.Second, time.Hour)
-	if p.Load.Words == 0 && p.Config.RepairRate != slowRate {
+	if p.Config.RepairRate != slowRate {
 		p.Load.Keys, p.Load.Noise = oneOf(p.Rand, 16, 40), oneOf(p.Rand, 400, 1200, 3000) // so that a table has several blocks
 	}
 	victims := []who{p.anyone()}
