@@ -10,7 +10,14 @@ import (
 
 var tarType = []string{"application/x-tar"}
 
-func (c *call) addMember() error {
+// An adminCall is a call that changes the cluster, or copies or repairs a whole replica.
+type adminCall struct{ *call }
+
+func admin(handle func(adminCall) error) func(*call) error {
+	return func(c *call) error { return handle(adminCall{c}) }
+}
+
+func (c adminCall) addMember() error {
 	var m roster.Member
 	if err := c.readJSON(adminBytesMax, &m); err != nil {
 		return err
@@ -26,7 +33,7 @@ func (c *call) addMember() error {
 	return nil
 }
 
-func (c *call) setAddress() error {
+func (c adminCall) setAddress() error {
 	var move struct {
 		Address string `json:"address"`
 	}
@@ -44,7 +51,7 @@ func (c *call) setAddress() error {
 	return nil
 }
 
-func (c *call) removeMember() error {
+func (c adminCall) removeMember() error {
 	q := c.query()
 	force := q.flag("force")
 	if q.err != nil {
@@ -67,12 +74,12 @@ func (c *call) removeMember() error {
 	return nil
 }
 
-func (c *call) revocations() error {
+func (c adminCall) revocations() error {
 	c.sendJSON(http.StatusOK, jsonType, map[string][]string{"ids": append([]string{}, c.node.Revocations()...)})
 	return nil
 }
 
-func (c *call) revoke() error {
+func (c adminCall) revoke() error {
 	var revocation struct {
 		ID string `json:"id"`
 	}
@@ -90,7 +97,7 @@ func (c *call) revoke() error {
 	return nil
 }
 
-func (c *call) backup() error {
+func (c adminCall) backup() error {
 	if !c.backups.Take(1) {
 		return overloaded.with("another backup is in progress")
 	}
@@ -98,7 +105,7 @@ func (c *call) backup() error {
 	ctx, cancel := admission.UntilStop(c.r)
 	defer cancel()
 	c.setType(tarType)
-	out := &backupWriter{call: c}
+	out := &backupWriter{call: c.call}
 	err := c.node.Backup(ctx, out)
 	if err != nil && out.bytes > 0 {
 		// Only a broken connection can tell the client that what it has is not whole.
@@ -126,6 +133,6 @@ func (b *backupWriter) Write(p []byte) (int, error) {
 }
 
 // audit records who used the admin right, and for what.
-func (c *call) audit(what string, attrs ...any) {
+func (c adminCall) audit(what string, attrs ...any) {
 	c.log.Info(what, append(attrs, "token", c.grant.ID, "client", c.r.RemoteAddr)...)
 }

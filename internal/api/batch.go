@@ -41,7 +41,7 @@ func (ops *batchOps) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 	return err
 }
 
-func (c *call) batch() error {
+func (c writeCall) batch() error {
 	ops, err := c.readBatch()
 	if err != nil {
 		return err
@@ -56,7 +56,7 @@ func (c *call) batch() error {
 	return nil
 }
 
-func (c *call) readBatch() ([]replica.Op, error) {
+func (c writeCall) readBatch() ([]replica.Op, error) {
 	var body struct {
 		Ops batchOps `json:"ops"`
 	}
@@ -80,7 +80,7 @@ func (c *call) readBatch() ([]replica.Op, error) {
 	return ops, nil
 }
 
-func (c *call) checkOp(given batchOp) (replica.Op, error) {
+func (c writeCall) checkOp(given batchOp) (replica.Op, error) {
 	kind, known := opKinds[given.Op]
 	if !known {
 		return replica.Op{}, badRequest.with(`op must be "put", "delete", "patch" or "delete_doc"`)

@@ -25,7 +25,7 @@ func (c *call) setETag(item replica.Item) {
 }
 
 // precondition returns what the request's If-Match or If-None-Match demands, or nil.
-func (c *call) precondition() (*replica.Precondition, error) {
+func (c writeCall) precondition() (*replica.Precondition, error) {
 	match, noneMatch := c.r.Header[ifMatchHeader], c.r.Header[ifNoneMatchHeader]
 	star := []string{"*"}
 	switch {
@@ -53,7 +53,7 @@ func (c *call) precondition() (*replica.Precondition, error) {
 }
 
 // copiesWanted returns how many disks should hold a write before it is answered, or zero if the client has not said.
-func (c *call) copiesWanted() (int, error) {
+func (c writeCall) copiesWanted() (int, error) {
 	given := c.r.Header[copiesHeader]
 	if given == nil {
 		return 0, nil
@@ -67,7 +67,7 @@ func (c *call) copiesWanted() (int, error) {
 
 // awaitCopies returns the status for a write that has been saved here. A cut-off depot's
 // writes all wait in vain, so they hold no place that a write which need not wait could use.
-func (c *call) awaitCopies(last causal.Dot, wanted int) (status int) {
+func (c writeCall) awaitCopies(last causal.Dot, wanted int) (status int) {
 	ctx, stop := admission.UntilStop(c.r)
 	defer stop()
 	ctx, cancel := context.WithTimeout(ctx, copiesWait)

@@ -7,20 +7,20 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-func (c *call) scrub() error {
+func (c adminCall) scrub() error {
 	c.node.Scrub()
 	c.audit("began a scrub")
 	c.sendJSON(http.StatusAccepted, jsonType, c.node.Status().Scrub)
 	return nil
 }
 
-func (c *call) listDamage() error {
+func (c adminCall) listDamage() error {
 	c.sendRanges(c.node.Damaged())
 	return nil
 }
 
 // acceptLoss asks every member, so it takes as long as it needs.
-func (c *call) acceptLoss() error {
+func (c adminCall) acceptLoss() error {
 	ctx, cancel := admission.UntilStop(c.r)
 	defer cancel()
 	lost, err := c.node.AcceptLoss(ctx)
@@ -33,7 +33,7 @@ func (c *call) acceptLoss() error {
 	return err
 }
 
-func (c *call) sendRanges(ranges []store.Range) {
+func (c adminCall) sendRanges(ranges []store.Range) {
 	type keyRange struct {
 		From string `json:"from"`
 		To   string `json:"to"`

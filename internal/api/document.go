@@ -28,7 +28,7 @@ func (q *query) space() space {
 	return values
 }
 
-func (c *call) patch() error {
+func (c writeCall) patch() error {
 	op, err := c.pathOp(false)
 	if err != nil {
 		return err

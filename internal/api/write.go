@@ -11,7 +11,14 @@ import (
 	"depotledger.example/depot/internal/replica"
 )
 
-func (c *call) put() error {
+// A writeCall is a call that makes edits.
+type writeCall struct{ *call }
+
+func writing(handle func(writeCall) error) func(*call) error {
+	return func(c *call) error { return handle(writeCall{c}) }
+}
+
+func (c writeCall) put() error {
 	op, err := c.pathOp(false)
 	if err != nil {
 		return err
@@ -22,7 +29,7 @@ func (c *call) put() error {
 	return c.writeOne(op)
 }
 
-func (c *call) delete() error {
+func (c writeCall) delete() error {
 	op, err := c.pathOp(true)
 	if err != nil {
 		return err
@@ -30,7 +37,7 @@ func (c *call) delete() error {
 	return c.writeOne(op)
 }
 
-func (c *call) pathOp(deletes bool) (replica.Op, error) {
+func (c writeCall) pathOp(deletes bool) (replica.Op, error) {
 	if len(c.r.Header[contextHeader]) > 1 {
 		return replica.Op{}, badContext.with("send one %s header, not several", contextHeader)
 	}
@@ -38,7 +45,7 @@ func (c *call) pathOp(deletes bool) (replica.Op, error) {
 }
 
 // newOp checks the parts that a put and a delete have in common.
-func (c *call) newOp(in space, key, context string, deletes bool) (op replica.Op, err error) {
+func (c writeCall) newOp(in space, key, context string, deletes bool) (op replica.Op, err error) {
 	op = replica.Op{Key: in.stored(key), Delete: deletes, Blind: in == documents && context == ""}
 	if err := c.checkKey(key); err != nil {
 		return op, err
@@ -51,7 +58,7 @@ func (c *call) newOp(in space, key, context string, deletes bool) (op replica.Op
 	return op, err
 }
 
-func (c *call) writeOne(op replica.Op) error {
+func (c writeCall) writeOne(op replica.Op) error {
 	c.op[0] = op
 	results, status, err := c.write(c.op[:])
 	if err != nil {
@@ -64,7 +71,7 @@ func (c *call) writeOne(op replica.Op) error {
 }
 
 // write makes checked ops, and returns the status to answer with. Once it has succeeded, nothing may refuse the call.
-func (c *call) write(ops []replica.Op) (results []replica.Result, status int, err error) {
+func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int, err error) {
 	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.header(idempotencyHeader)}
 	after, sessionErr := c.session()
 	copies, copiesErr := c.copiesWanted()
@@ -83,7 +90,7 @@ func (c *call) write(ops []replica.Op) (results []replica.Result, status int, er
 	return results, c.awaitCopies(results[len(results)-1].Dot, copies), nil
 }
 
-func (c *call) save(after replica.Session, request replica.Request) ([]replica.Result, error) {
+func (c writeCall) save(after replica.Session, request replica.Request) ([]replica.Result, error) {
 	if !c.writes.Enter(c.r.Context(), 1) {
 		return nil, overloaded.with("too many writes are in progress")
 	}

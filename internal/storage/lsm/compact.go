@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/storage/sstable"
@@ -44,20 +45,30 @@ const (
 // BaseStyle is how to write the tables that will be the bulk of a tree, and freshStyle those that lie over others.
 var BaseStyle, freshStyle = sstable.Style{BlockBytes: blockBytes}, sstable.Style{BlockBytes: blockBytes, Filtered: true}
 
-func (t *Tree) partitionBytesMax(v *version) int64 {
-	return max(t.opts.MemtableBytes/2, t.smallSlack(), max(v.baseBytes, v.freshBytes)/partitionsMin)
+// A compactor chooses, paces and runs a tree's compactions, one at a time.
+type compactor struct {
+	tree *Tree
+	// compacting is held to take pieces away or change partitions' bounds. It is a channel so that a wait can be given up.
+	compacting chan struct{}
+	intake     intake
+	queued     atomic.Int32 // calls to Compact
+	fellDue    atomic.Bool  // for its fresh bytes, since the tree was opened
 }
 
-func (t *Tree) smallSlack() int64 { return min(t.opts.MemtableBytes*3/2, smallSlackBytes) }
+func (c *compactor) partitionBytesMax(v *version) int64 {
+	return max(c.tree.opts.MemtableBytes/2, c.smallSlack(), max(v.baseBytes, v.freshBytes)/partitionsMin)
+}
+
+func (c *compactor) smallSlack() int64 { return min(c.tree.opts.MemtableBytes*3/2, smallSlackBytes) }
 
 // excess returns the fresh bytes that v has beyond a share of its base.
-func (t *Tree) excess(v *version, percent int64) int64 {
+func (c *compactor) excess(v *version, percent int64) int64 {
 	// A tree no larger than its memtable would otherwise be rewritten after every flush.
-	slack := t.smallSlack()
-	if !t.fellDue.Load() {
-		slack -= int64(t.opts.Phase * float64(slack))
+	slack := c.smallSlack()
+	if !c.fellDue.Load() {
+		slack -= int64(c.tree.opts.Phase * float64(slack))
 	}
-	slack = max(slack, t.opts.MemtableBytes/8)
+	slack = max(slack, c.tree.opts.MemtableBytes/8)
 	// After a split, a table takes its whole size until both halves have been compacted.
 	return min(v.fileBytes-v.baseBytes, 2*v.freshBytes) - v.baseBytes*percent/100 - slack
 }
@@ -71,11 +82,11 @@ type job struct {
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
-func (t *Tree) pick(v *version) job {
+func (c *compactor) pick(v *version) job {
 	share := func(p *partition) float64 { return float64(p.freshBytes) / float64(p.baseBytes+1) }
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	in, large := &t.intake, v.baseBytes >= largeMemtables*t.opts.MemtableBytes
+	c.tree.mu.Lock()
+	defer c.tree.mu.Unlock()
+	in, large := &c.intake, v.baseBytes >= largeMemtables*c.tree.opts.MemtableBytes
 	paced := func(p *partition, first int, pace float64) job {
 		if !large || first > 0 {
 			return job{partition: p, first: first}
@@ -89,7 +100,7 @@ func (t *Tree) pick(v *version) job {
 			return paced(p, p.newestTier(), hurriedPace)
 		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
 			return paced(p, 0, hurriedPace)
-		case t.worn(p) || t.mostlyExpired(p): // nothing may ever be written there again
+		case c.worn(p) || c.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, hurriedPace)
 		case share(p) > share(freshest):
 			freshest = p
@@ -98,16 +109,16 @@ func (t *Tree) pick(v *version) job {
 	gathers := freshest.baseBytes * gatherPercent / 100
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
 	switch deepest, pace := v.paceForDepth(); {
-	case t.excess(v, freshPercent) > 0:
+	case c.excess(v, freshPercent) > 0:
 		if freshest.isBulkOf(v) {
-			t.fellDue.Store(true)
+			c.fellDue.Store(true)
 		}
 		in.credit = min(in.credit, 0)
 		return job{partition: freshest, lasts: in.timeFor(freshest.freshBytes * 2 / 3)}
 	case large && pace < 1:
 		in.credit = min(in.credit, 0) - min(deepest.baseBytes*gatherPercent/100, deepest.freshBytes)
 		return paced(deepest, 0, max(pace, hurriedPace))
-	case large && in.credit > 0 && t.excess(v, earlyPercent) > 0:
+	case large && in.credit > 0 && c.excess(v, earlyPercent) > 0:
 		in.credit -= gathers
 		return job{partition: freshest, lasts: in.timeFor(gathers * 9 / 10)}
 	}
@@ -147,10 +158,10 @@ func (p *partition) churns() bool {
 // say when those are compacted, since every member would reach it together.
 func (p *partition) isBulkOf(v *version) bool { return p.bytes() > v.fileBytes/3 }
 
-func (t *Tree) mostlyExpired(p *partition) bool {
+func (c *compactor) mostlyExpired(p *partition) bool {
 	var expired int64
 	for _, piece := range p.pieces {
-		if t.opts.Expired != nil && t.opts.Expired(piece.from) && t.opts.Expired(piece.to) {
+		if c.tree.opts.Expired != nil && c.tree.opts.Expired(piece.from) && c.tree.opts.Expired(piece.to) {
 			expired += piece.bytes
 		}
 	}
@@ -175,44 +186,44 @@ func (p *partition) newestTier() (first int) {
 }
 
 // compactOnce does the one thing that is most due, if any is.
-func (t *Tree) compactOnce() (worked bool, err error) {
-	t.compacting <- struct{}{}
-	defer func() { <-t.compacting }()
-	v := t.useCurrent()
-	bytesMax := t.partitionBytesMax(v)
-	reshaped := !slices.EqualFunc(v.partitions, t.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
+func (c *compactor) compactOnce() (worked bool, err error) {
+	c.compacting <- struct{}{}
+	defer func() { <-c.compacting }()
+	v := c.tree.useCurrent()
+	bytesMax := c.partitionBytesMax(v)
+	reshaped := !slices.EqualFunc(v.partitions, c.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
 	var due job
 	if !reshaped {
-		due = t.pick(v)
+		due = c.pick(v)
 	}
 	v.release() // only a compaction takes pieces away
 	switch {
 	case reshaped:
-		return true, t.install(change{partitions: func(current []partition) []partition { return t.reshape(current, bytesMax) }})
-	case due.partition != nil && !t.spares(due.partition):
-		return true, t.compact(t.ctx, due, bytesMax)
+		return true, c.tree.install(change{partitions: func(current []partition) []partition { return c.reshape(current, bytesMax) }})
+	case due.partition != nil && !c.spares(due.partition):
+		return true, c.compact(c.tree.ctx, due, bytesMax)
 	}
 	return false, nil
 }
 
 // Compact rewrites every partition, giving back the space of all that is dead.
 func (t *Tree) Compact(ctx context.Context) error {
-	t.queued.Add(1)
-	defer t.queued.Add(-1)
+	t.compactor.queued.Add(1)
+	defer t.compactor.queued.Add(-1)
 	for from := []byte{}; from != nil; {
 		select {
-		case t.compacting <- struct{}{}:
+		case t.compactor.compacting <- struct{}{}:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 		v := t.useCurrent()
-		p, bytesMax := v.partitionOf(from), t.partitionBytesMax(v)
+		p, bytesMax := v.partitionOf(from), t.compactor.partitionBytesMax(v)
 		v.release()
 		var err error
 		if len(p.pieces) > 0 {
-			_, err = retried(func() (bool, error) { return true, t.compact(ctx, job{partition: p, asked: true}, bytesMax) })
+			_, err = retried(func() (bool, error) { return true, t.compactor.compact(ctx, job{partition: p, asked: true}, bytesMax) })
 		}
-		if <-t.compacting; err != nil {
+		if <-t.compactor.compacting; err != nil {
 			return err
 		}
 		from = p.to
@@ -220,34 +231,34 @@ func (t *Tree) Compact(ctx context.Context) error {
 	return nil
 }
 
-// compact needs t.compacting.
-func (t *Tree) compact(ctx context.Context, j job, partitionBytes int64) error {
+// compact needs t.compactor.compacting.
+func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
-	out := &output{tree: t, ctx: ctx, style: freshStyle, rest: t.compactionRest(p.pieces[first:], j.lasts)}
-	out.fold, out.tally, out.merged = t.foldUnder(t.Note()), newestTally(p.pieces[first:]), true
+	out := &output{tree: c.tree, ctx: ctx, style: freshStyle, rest: c.compactionRest(p.pieces[first:], j.lasts)}
+	out.fold, out.tally, out.merged = c.tree.opts.foldUnder(c.tree.Note()), newestTally(p.pieces[first:]), true
 	if first == 0 {
 		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
 	}
-	if err := t.writeMerged(p.pieces[first:], first == 0, out); err != nil || !j.asked && t.spares(p) { // it may just have found a hole
+	if err := c.writeMerged(p.pieces[first:], first == 0, out); err != nil || !j.asked && c.spares(p) { // it may just have found a hole
 		out.discard()
 		return err
 	}
-	return t.install(change{partitions: func(current []partition) []partition {
+	return c.tree.install(change{partitions: func(current []partition) []partition {
 		now := &current[slices.IndexFunc(current, func(q partition) bool { return bytes.Equal(q.from, p.from) })]
 		*now = partition{span: p.span}.with(slices.Concat(p.pieces[:first], out.pieces, now.pieces[len(p.pieces):])...)
 		return current
 	}})
 }
 
-func (t *Tree) writeMerged(pieces []piece, alone bool, out *output) (err error) {
-	v, known := t.useKnown()
+func (c *compactor) writeMerged(pieces []piece, alone bool, out *output) (err error) {
+	v, known := c.tree.useKnown()
 	v.release()
-	m := merge{tree: t, lost: known.lost}
+	m := merge{tree: c.tree, lost: known.lost}
 	for m.start(nil, nil, pieces); m.next(nil); {
-		if alone && t.opts.Expired != nil && t.opts.Expired(m.key) {
+		if alone && c.tree.opts.Expired != nil && c.tree.opts.Expired(m.key) {
 			err = out.pace(&m, nil)
 		} else {
-			err = t.writeFolded(&m, false, alone, out)
+			err = c.tree.writeFolded(&m, false, alone, out)
 		}
 		if err != nil {
 			return err

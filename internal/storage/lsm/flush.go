@@ -54,7 +54,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
 	out := &output{tree: t, ctx: t.ctx, style: freshStyle, rest: t.flushRest(view.memtable)}
-	out.fold, out.tally = t.foldUnder(view.memtable.note), t.tally(view.memtable.note)
+	out.fold, out.tally = t.opts.foldUnder(view.memtable.note), t.opts.tally(view.memtable.note)
 	err = t.writeMemtable(view, v, known, out)
 	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
@@ -63,7 +63,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 		out.discard()
 		return false, err
 	}
-	t.tookIn(out.pieces, view.memtable.filledIn)
+	t.compactor.tookIn(out.pieces, view.memtable.filledIn)
 	return true, t.install(change{partitions: over(out.pieces), note: view.memtable.note, flushed: true})
 }
 

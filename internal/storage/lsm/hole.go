@@ -212,9 +212,9 @@ func (t *Tree) settleDamage(added []Hole) (unkept []uint64) {
 }
 
 // worn reports whether p has a damaged table. It needs mu.
-func (t *Tree) worn(p *partition) bool {
-	return len(t.damage.lost) > 0 && slices.ContainsFunc(p.pieces, func(piece piece) bool {
-		_, listed := t.damage.lost[piece.file.id]
+func (c *compactor) worn(p *partition) bool {
+	return len(c.tree.damage.lost) > 0 && slices.ContainsFunc(p.pieces, func(piece piece) bool {
+		_, listed := c.tree.damage.lost[piece.file.id]
 		return listed
 	})
 }

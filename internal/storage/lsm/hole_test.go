@@ -18,7 +18,7 @@ func (s *subject) tables() (paths []string) {
 	names, _ := s.opts.FS.List(dir)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if isTable(name) {
-			paths = append(paths, s.path(name))
+			paths = append(paths, s.opts.path(name))
 		}
 	}
 	return paths
@@ -165,18 +165,18 @@ func TestADamagedTableIsKeptUntilItsHoleIsMended(t *testing.T) {
 func TestEitherManifestWillDoAndTheOtherIsWrittenAgain(t *testing.T) {
 	files := disktest.New()
 	s := newSubject(t, options(files), 1)
-	stale, err := disk.ReadFile(files, s.path(manifestNames[0]))
+	stale, err := disk.ReadFile(files, s.opts.path(manifestNames[0]))
 	must(t, err)
 	s.edit(100, damagedKeys)
 	s.flush()
 	for _, name := range append(slices.Clone(manifestNames), manifestNames...) {
 		s.Close()
-		disktest.Flip(t, files, s.path(name), 100)
+		disktest.Flip(t, files, s.opts.path(name), 100)
 		s.open(options(files))
 		wantAll(t, s.Walk(), s.want)
 	}
 	s.Close()
-	must(t, disk.WriteFile(files, s.path(manifestNames[0]), stale)) // as after a lost write
+	must(t, disk.WriteFile(files, s.opts.path(manifestNames[0]), stale)) // as after a lost write
 	s.open(options(files))
 	wantAll(t, s.Walk(), s.want)
 }

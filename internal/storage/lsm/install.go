@@ -24,7 +24,7 @@ func (t *Tree) install(c change) error {
 	t.installing <- struct{}{}
 	defer func() { <-t.installing }()
 	old := t.current
-	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), t.annalsAfter(old.annals, c.note))
+	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), t.opts.annalsAfter(old.annals, c.note))
 	t.mu.RLock()
 	known, flushed := t.damage, t.flushed
 	if t.mu.RUnlock(); c.flushed {
@@ -63,7 +63,7 @@ func (t *Tree) install(c change) error {
 // remove durably removes tables. Readers keep them open.
 func (t *Tree) remove(ids []uint64) error {
 	for _, id := range ids {
-		if err := t.opts.FS.Remove(t.path(tableName(id))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := t.opts.FS.Remove(t.opts.path(tableName(id))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -87,10 +87,10 @@ func over(pieces []piece) func([]partition) []partition {
 // durable step. The tables are linked, and so must be on the tree's file system.
 // The memtables must be empty, and stay so meanwhile.
 func (t *Tree) Ingest(paths []string, note []byte, holes ...Hole) error {
-	out := output{tree: t, tally: t.tally(note)}
+	out := output{tree: t, tally: t.opts.tally(note)}
 	for _, path := range paths {
 		id := out.newID()
-		err := vfs.LinkOrCopy(t.opts.FS, path, t.path(tableName(id)))
+		err := vfs.LinkOrCopy(t.opts.FS, path, t.opts.path(tableName(id)))
 		if err == nil {
 			err = out.open(id)
 		}
@@ -119,7 +119,7 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 		return err
 	}
 	for id := range t.current.files {
-		if err := vfs.LinkOrCopy(files, t.path(tableName(id)), files.PathJoin(dir, tableName(id))); err != nil {
+		if err := vfs.LinkOrCopy(files, t.opts.path(tableName(id)), files.PathJoin(dir, tableName(id))); err != nil {
 			return err
 		}
 	}

@@ -49,13 +49,13 @@ func (w *Walk) pieces() []piece {
 
 // spares reports whether p's compaction should wait, so as to keep the layers above a hole.
 // It waits only while the tree can afford that, and not for a table that could not be opened again.
-func (t *Tree) spares(p *partition) bool {
-	v, known := t.useKnown()
+func (c *compactor) spares(p *partition) bool {
+	v, known := c.tree.useKnown()
 	defer v.release()
 	layered := slices.ContainsFunc(known.open, func(h Hole) bool {
 		return h.span().overlaps(p.span) && h.Layer > p.mergedUpTo(h.span())
 	})
-	return layered && t.behind(v) < 0.5 && !slices.ContainsFunc(p.pieces, func(piece piece) bool {
+	return layered && c.behind(v) < 0.5 && !slices.ContainsFunc(p.pieces, func(piece piece) bool {
 		return slices.Contains(known.lost[piece.file.id], summaryOffset)
 	})
 }

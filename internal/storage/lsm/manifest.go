@@ -49,7 +49,7 @@ type savedPiece struct {
 
 func tableName(id uint64) string { return fmt.Sprintf("%06d%s", id, disk.TableSuffix) }
 
-func (t *Tree) path(name string) string { return t.opts.FS.PathJoin(t.opts.Dir, name) }
+func (o *Options) path(name string) string { return o.FS.PathJoin(o.Dir, name) }
 
 // manifest describes v as it is once a flush is durable, with some more holes.
 func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest {
@@ -82,7 +82,7 @@ func (t *Tree) readManifest() (latest manifest, both bool, err error) {
 	var other error // such as a later format, which must not pass for damage
 	for _, name := range manifestNames {
 		var m manifest
-		switch failure := disk.LoadUpTo(t.opts.FS, t.path(name), manifestFormat, &m); {
+		switch failure := disk.LoadUpTo(t.opts.FS, t.opts.path(name), manifestFormat, &m); {
 		case failure == nil:
 			sound = append(sound, m)
 		case errors.Is(failure, fs.ErrNotExist):
@@ -115,7 +115,7 @@ func (t *Tree) load() (_ *version, err error) {
 	t.oneManifest = !both
 	t.damage.add(m.Holes...)
 	maps.Copy(t.damage.lost, m.Lost)
-	files, a := map[uint64]*file{}, annals{m.Note, m.Past, t.tally(m.Note)}
+	files, a := map[uint64]*file{}, annals{m.Note, m.Past, t.opts.tally(m.Note)}
 	partitions := make([]partition, len(m.Partitions))
 	for i, saved := range m.Partitions {
 		p := &partitions[i]
@@ -126,7 +126,7 @@ func (t *Tree) load() (_ *version, err error) {
 		for _, s := range saved.Pieces {
 			f := files[s.Table]
 			if f == nil {
-				f, err = t.openSaved(s)
+				f, err = t.opts.openSaved(s)
 			}
 			if errors.Is(err, disk.ErrDamaged) {
 				t.damage.lost[s.Table] = nil
@@ -168,15 +168,15 @@ func (t *Tree) create(missing error) (*version, error) {
 
 func isTable(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }
 
-func (t *Tree) openFile(id uint64) (*file, error) {
-	opened, err := sstable.Open(t.opts.FS, t.path(tableName(id)))
+func (o *Options) openFile(id uint64) (*file, error) {
+	opened, err := sstable.Open(o.FS, o.path(tableName(id)))
 	return &file{Table: opened, id: id}, err
 }
 
-func (t *Tree) openSaved(s savedPiece) (*file, error) {
-	f, err := t.openFile(s.Table)
+func (o *Options) openSaved(s savedPiece) (*file, error) {
+	f, err := o.openFile(s.Table)
 	if err == nil && f.Stamp() != s.Stamp {
-		return nil, errors.Join(fmt.Errorf("%s is not the table that was written there: %w", t.path(tableName(s.Table)), disk.ErrDamaged), f.Close())
+		return nil, errors.Join(fmt.Errorf("%s is not the table that was written there: %w", o.path(tableName(s.Table)), disk.ErrDamaged), f.Close())
 	}
 	return f, err
 }
@@ -199,7 +199,7 @@ func (t *Tree) sweep() error {
 	names, err := t.opts.FS.List(t.opts.Dir)
 	for _, name := range names {
 		if isTable(name) && !used[name] {
-			err = errors.Join(err, t.opts.FS.Remove(t.path(name)))
+			err = errors.Join(err, t.opts.FS.Remove(t.opts.path(name)))
 		}
 	}
 	return err

@@ -21,11 +21,11 @@ func FuzzManifest(f *testing.F) {
 	}
 	s.Close()
 	var sound json.RawMessage
-	must(f, disk.LoadUpTo(files, s.path(manifestNames[0]), manifestFormat, &sound))
+	must(f, disk.LoadUpTo(files, s.opts.path(manifestNames[0]), manifestFormat, &sound))
 	f.Add([]byte(sound))
 	f.Add([]byte(`{"Partitions":[{"Pieces":[{"Table":1}]},{"From":"MQ=="},{"From":"MA=="}]}`)) // "1", and then "0"
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if disk.Save(files, s.path(manifestNames[0]), json.RawMessage(text)) != nil {
+		if disk.Save(files, s.opts.path(manifestNames[0]), json.RawMessage(text)) != nil {
 			return
 		}
 		opts := options(files)

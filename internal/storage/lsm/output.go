@@ -44,7 +44,7 @@ func (o *output) newID() uint64 {
 // create begins a table, unless one is being written.
 func (o *output) create() (err error) {
 	if o.writer == nil {
-		o.writer, err = sstable.Create(o.tree.opts.FS, o.tree.path(tableName(o.newID())), o.style)
+		o.writer, err = sstable.Create(o.tree.opts.FS, o.tree.opts.path(tableName(o.newID())), o.style)
 	}
 	return err
 }
@@ -89,7 +89,7 @@ func (o *output) cut() error {
 }
 
 func (o *output) open(id uint64) error {
-	f, err := o.tree.openFile(id)
+	f, err := o.tree.opts.openFile(id)
 	if errors.Is(err, disk.ErrDamaged) {
 		return fmt.Errorf("%w: %v", ErrUnwritten, err)
 	} else if err != nil {
@@ -97,7 +97,7 @@ func (o *output) open(id uint64) error {
 	}
 	if f.Count() == 0 {
 		_ = f.Close()
-		return o.tree.opts.FS.Remove(o.tree.path(tableName(id)))
+		return o.tree.opts.FS.Remove(o.tree.opts.path(tableName(id)))
 	}
 	f.tally, f.merged = o.tally, o.merged
 	o.pieces = append(o.pieces, newPiece(f, f.span()))
@@ -113,6 +113,6 @@ func (o *output) discard() {
 		_ = p.file.Close()
 	}
 	for _, id := range o.ids {
-		_ = o.tree.opts.FS.Remove(o.tree.path(tableName(id)))
+		_ = o.tree.opts.FS.Remove(o.tree.opts.path(tableName(id)))
 	}
 }

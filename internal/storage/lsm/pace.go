@@ -25,14 +25,14 @@ type intake struct {
 	credit int64
 }
 
-func (t *Tree) tookIn(flushed []piece, took time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.intake.bytes, t.intake.took = 0, took
+func (c *compactor) tookIn(flushed []piece, took time.Duration) {
+	c.tree.mu.Lock()
+	defer c.tree.mu.Unlock()
+	c.intake.bytes, c.intake.took = 0, took
 	for _, p := range flushed {
-		t.intake.bytes += p.bytes
+		c.intake.bytes += p.bytes
 	}
-	t.intake.credit += t.intake.bytes
+	c.intake.credit += c.intake.bytes
 }
 
 // timeFor returns how long that many more bytes will take to come.
@@ -54,8 +54,8 @@ func (tt timetable) rest(taken int) time.Duration {
 	return min(max(time.Until(due), tt.restMin), restMax)
 }
 
-func (t *Tree) ifShared(rest time.Duration) time.Duration {
-	if t.opts.Budget.Shared() {
+func (o *Options) ifShared(rest time.Duration) time.Duration {
+	if o.Budget.Shared() {
 		return rest
 	}
 	return 0
@@ -64,7 +64,7 @@ func (t *Tree) ifShared(rest time.Duration) time.Duration {
 // flushRest gives a flush most of the time that the next memtable should take to fill,
 // and hurries it if that fills sooner.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
-	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.chains)), t.ifShared(restMin)}
+	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.chains)), t.opts.ifShared(restMin)}
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()
@@ -72,7 +72,7 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 		case t.awaited.Load() > 0 || len(t.frozen) > 1:
 			return 0
 		case t.active.bytes > t.opts.MemtableBytes*7/8:
-			return t.ifShared(restMin)
+			return t.opts.ifShared(restMin)
 		}
 		return tt.rest(taken)
 	}
@@ -80,31 +80,31 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 
 // compactionRest shortens as compactions fall behind, and is none well before
 // the tree is Crowded.
-func (t *Tree) compactionRest(pieces []piece, lasts time.Duration) func(taken int) time.Duration {
-	tt := timetable{began: time.Now(), lasts: lasts, restMin: t.ifShared(restMin)}
+func (c *compactor) compactionRest(pieces []piece, lasts time.Duration) func(taken int) time.Duration {
+	tt := timetable{began: time.Now(), lasts: lasts, restMin: c.tree.opts.ifShared(restMin)}
 	for _, p := range pieces {
 		tt.entries += float64(p.file.Count()) * float64(p.bytes) / float64(p.file.Size())
 	}
 	return func(taken int) time.Duration {
-		t.mu.RLock()
-		defer t.mu.RUnlock()
-		v, rest := t.current, tt.rest(taken)
-		behind := t.behind(v)
+		c.tree.mu.RLock()
+		defer c.tree.mu.RUnlock()
+		v, rest := c.tree.current, tt.rest(taken)
+		behind := c.behind(v)
 		switch {
 		case behind >= 1:
 			return 0
-		case t.excess(v, freshPercent*3/2) > t.intake.bytes:
-			rest = t.ifShared(restMin / 4)
-		case t.excess(v, freshPercent) > t.intake.bytes || t.queued.Load() > 0:
-			rest = t.ifShared(restMin)
+		case c.excess(v, freshPercent*3/2) > c.intake.bytes:
+			rest = c.tree.opts.ifShared(restMin / 4)
+		case c.excess(v, freshPercent) > c.intake.bytes || c.queued.Load() > 0:
+			rest = c.tree.opts.ifShared(restMin)
 		}
-		return max(rest, t.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, shareMax*behind))
+		return max(rest, c.tree.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, shareMax*behind))
 	}
 }
 
 // behind is 0 while the tree is within its bounds, and 1 when live edits are no reason to wait any longer.
-func (t *Tree) behind(v *version) float64 {
+func (c *compactor) behind(v *version) float64 {
 	deep := float64(v.depth-depthMax) / (depthMax * 3 / 4)
-	over := t.excess(v, freshPercent)
-	return max(deep, float64(over)/float64(over-t.excess(v, 3*freshPercent)+1), 0)
+	over := c.excess(v, freshPercent)
+	return max(deep, float64(over)/float64(over-c.excess(v, 3*freshPercent)+1), 0)
 }

@@ -6,10 +6,10 @@ import (
 )
 
 // reshape splits large partitions and joins small ones. It rewrites no table.
-func (t *Tree) reshape(partitions []partition, bytesMax int64) (reshaped []partition) {
+func (c *compactor) reshape(partitions []partition, bytesMax int64) (reshaped []partition) {
 	for _, p := range partitions {
 		last := len(reshaped) - 1
-		if last >= 0 && t.joinable(&reshaped[last], &p, bytesMax) {
+		if last >= 0 && c.joinable(&reshaped[last], &p, bytesMax) {
 			reshaped[last] = partition{span: span{reshaped[last].from, p.to}}.with(slices.Concat(reshaped[last].pieces, p.pieces)...)
 		} else {
 			reshaped = p.appendSplit(reshaped, bytesMax)
@@ -18,9 +18,9 @@ func (t *Tree) reshape(partitions []partition, bytesMax int64) (reshaped []parti
 	return reshaped
 }
 
-func (t *Tree) joinable(low, high *partition, bytesMax int64) bool {
+func (c *compactor) joinable(low, high *partition, bytesMax int64) bool {
 	return low.bytes()+high.bytes() < bytesMax/4 &&
-		!slices.ContainsFunc(t.opts.Fences, func(fence []byte) bool { return bytes.Equal(fence, high.from) })
+		!slices.ContainsFunc(c.tree.opts.Fences, func(fence []byte) bool { return bytes.Equal(fence, high.from) })
 }
 
 // appendSplit splits only where a piece begins, so that little of a base table is

@@ -72,7 +72,7 @@ func (t *Tree) Scrub(s *Scrub, bytesMax int64) (read int64, err error) {
 // readTail checks that a table could be opened again. If not, it is rewritten while it is still open.
 func (t *Tree) readTail(f *file, buf []byte) ([]byte, error) {
 	buf, err := f.ReadTail(buf)
-	if _, missing := t.opts.FS.Stat(t.path(tableName(f.id))); errors.Is(missing, fs.ErrNotExist) {
+	if _, missing := t.opts.FS.Stat(t.opts.path(tableName(f.id))); errors.Is(missing, fs.ErrNotExist) {
 		t.installing <- struct{}{} // so that one which has only been compacted away is known to be
 		<-t.installing
 		t.lose(f, errors.Join(disk.ErrDamaged, missing))

@@ -10,22 +10,22 @@ type annals struct {
 	tally      uint64
 }
 
-func (t *Tree) annalsAfter(earlier annals, note []byte) annals {
+func (o *Options) annalsAfter(earlier annals, note []byte) annals {
 	if note == nil {
 		return earlier
 	}
-	a := annals{note: note, tally: t.tally(note)}
-	if t.opts.Remember != nil {
-		a.past = t.opts.Remember(earlier.past, earlier.note, note)
+	a := annals{note: note, tally: o.tally(note)}
+	if o.Remember != nil {
+		a.past = o.Remember(earlier.past, earlier.note, note)
 	}
 	return a
 }
 
-func (t *Tree) tally(note []byte) uint64 {
-	if t.opts.Tally == nil {
+func (o *Options) tally(note []byte) uint64 {
+	if o.Tally == nil {
 		return 0
 	}
-	return t.opts.Tally(note)
+	return o.Tally(note)
 }
 
 func newestTally(pieces []piece) (tally uint64) {

@@ -42,13 +42,13 @@ func (s *subject) forgetAges() {
 	s.flush()
 	s.Close()
 	var m manifest
-	must(s.t, disk.LoadUpTo(s.opts.FS, s.path(manifestNames[0]), manifestFormat, &m))
+	must(s.t, disk.LoadUpTo(s.opts.FS, s.opts.path(manifestNames[0]), manifestFormat, &m))
 	for _, p := range m.Partitions {
 		for i := range p.Pieces {
 			p.Pieces[i].Age = 0
 		}
 	}
-	must(s.t, disk.SaveAs(s.opts.FS, s.path(manifestNames[0]), manifestFormat, m))
+	must(s.t, disk.SaveAs(s.opts.FS, s.opts.path(manifestNames[0]), manifestFormat, m))
 	s.open(s.opts)
 }
 

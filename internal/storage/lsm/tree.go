@@ -78,10 +78,10 @@ var (
 type Tree struct {
 	opts        Options
 	oneManifest bool // was found at the start, in place of two alike
+	compactor   compactor
 
-	// These are held across I/O, and are channels so that a wait can be given up.
-	compacting chan struct{} // to take pieces away or change partitions' bounds
-	installing chan struct{} // to change current
+	// installing is held to change current. It is a channel so that a wait for the I/O can be given up.
+	installing chan struct{}
 
 	mu      sync.RWMutex
 	active  *memtable
@@ -89,12 +89,10 @@ type Tree struct {
 	flushed Flush
 	current *version
 	damage  *damage
-	intake  intake
 	epoch   uint64 // from 1, and raised whenever active or current is replaced
 
 	lastID             atomic.Uint64
-	awaited, queued    atomic.Int32 // calls to Await and to Compact
-	fellDue            atomic.Bool  // for its fresh bytes, in this run
+	awaited            atomic.Int32 // calls to Await
 	toFlush, toCompact signal.Nudge
 	installed          signal.Broadcast
 	ctx                context.Context // ends when the tree closes or fails
@@ -106,9 +104,10 @@ type Tree struct {
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
 	t := &Tree{
-		opts: opts, epoch: 1, damage: new(damage).clone(), compacting: make(chan struct{}, 1), installing: make(chan struct{}, 1),
+		opts: opts, epoch: 1, damage: new(damage).clone(), installing: make(chan struct{}, 1),
 		active: newMemtable(&opts, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
+	t.compactor = compactor{tree: t, compacting: make(chan struct{}, 1)}
 	if t.current, err = t.load(); err != nil {
 		return nil, err
 	}
@@ -128,7 +127,7 @@ func Open(opts Options) (_ *Tree, err error) {
 	}
 	t.toCompact.Send()
 	t.workers.Go(func() { t.work(t.toFlush, t.flushOldest) })
-	t.workers.Go(func() { t.work(t.toCompact, t.compactOnce) })
+	t.workers.Go(func() { t.work(t.toCompact, t.compactor.compactOnce) })
 	return t, nil
 }
 
@@ -180,11 +179,11 @@ func (t *Tree) Close() {
 	})
 }
 
-func (t *Tree) foldUnder(note []byte) Fold {
-	if t.opts.FoldUnder == nil {
-		return t.opts.Fold
+func (o *Options) foldUnder(note []byte) Fold {
+	if o.FoldUnder == nil {
+		return o.Fold
 	}
-	return t.opts.FoldUnder(note)
+	return o.FoldUnder(note)
 }
 
 // use returns the current version, which must be released. It needs mu.

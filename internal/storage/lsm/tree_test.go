@@ -329,13 +329,13 @@ func TestLosingBothManifestsIsDamageAndAStrayTableIsRemoved(t *testing.T) {
 	s.Close()
 	without := files.Crash(0, 0)
 	for _, name := range manifestNames {
-		must(t, without.Remove(s.path(name)))
+		must(t, without.Remove(s.opts.path(name)))
 	}
 	if _, err := Open(options(without)); !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("without a manifest: %v", err)
 	}
-	must(t, disk.WriteFile(files, s.path(tableName(7)), nil))
-	if s.open(options(files)); disk.Exists(files, s.path(tableName(7))) {
+	must(t, disk.WriteFile(files, s.opts.path(tableName(7)), nil))
+	if s.open(options(files)); disk.Exists(files, s.opts.path(tableName(7))) {
 		t.Error("a table that a crash left is still there")
 	}
 }
@@ -348,7 +348,7 @@ func TestATableUnderAnothersNameIsDamage(t *testing.T) {
 		s.flush()
 	}
 	s.Close()
-	must(t, vfs.Copy(files, s.path(tableName(1)), s.path(tableName(2))))
+	must(t, vfs.Copy(files, s.opts.path(tableName(1)), s.opts.path(tableName(2))))
 	s.open(options(files))
 	if _, err := s.Get(key(1)); !errors.As(err, new(*HoleError)) {
 		t.Errorf("reading gave %v", err)
@@ -572,7 +572,7 @@ func TestAnOlderBinaryRefusesTheManifest(t *testing.T) {
 	s := newSubject(t, options(files), 1)
 	s.Apply([]sstable.Entry{{Key: key(1), Value: key(1)}})
 	s.flush()
-	if err := disk.Load(files, s.path(manifestNames[0]), new(manifest)); err == nil || errors.Is(err, disk.ErrDamaged) {
+	if err := disk.Load(files, s.opts.path(manifestNames[0]), new(manifest)); err == nil || errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("loading gave %v", err)
 	}
 }
