@@ -11,6 +11,7 @@ type Status struct {
 	Name          string  `json:"name"`
 	State         string  `json:"state"` // "ready" or "syncing"
 	Version       string  `json:"version"`
+	Format        Format  `json:"format"`
 	UptimeSeconds float64 `json:"uptime_seconds"`
 	Members       int     `json:"members"`
 	Neighbours    int     `json:"neighbours"`
@@ -47,6 +48,13 @@ type Status struct {
 
 	// Document is the whole answer, with any fields that this package does not know.
 	Document json.RawMessage `json:"-"`
+}
+
+// Format says how far an upgrade has come at one replica.
+type Format struct {
+	InUse  int `json:"in_use"` // by the cluster, as far as the replica knows
+	Pinned int `json:"pinned"` // a release must read this one to open the replica's data
+	Reads  int `json:"reads"`  // the newest that its release reads
 }
 
 // Repair counts the work done to fill gaps, for this replica and for its peers.

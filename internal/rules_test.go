@@ -52,6 +52,7 @@ var layers = [][]string{
 	{"codec", "signal", "node/health", "auth/token", "storage/vfs"},
 	{"budget"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
+	{"format"},
 	{"replication/frame", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm", "storage/wide"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/seal"},

@@ -45,4 +45,4 @@ That last was timed with only this change on top of `6a2452c`, and its quartiles
   that dot into edits, and it could be lost in its turn.
 - Such a value keeps its ancestors, 16 at most, since no watermark covers its dot.
 - Salvage still waits to hear from every member. No longer for safety: it spares copies that are not needed, and values that a delete is already on its way to remove.
-- Copies made before format 5 [lose their tie](../docs/runbook.md#upgrading) to their originals.
+- Copies made before format 5 lose their tie to their originals.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -42,13 +43,13 @@ func (c *memberListCmd) Run(ctx context.Context, t *terminal, depot *client.Clie
 		return t.json(map[string]any{"members": members})
 	}
 	table := t.table()
-	fmt.Fprintln(table, "NAME\tADDRESS\tSTATE\tEDITS BEHIND\tHOLDING BACK TRIMMING\tLINK")
+	fmt.Fprintln(table, "NAME\tADDRESS\tSTATE\tEDITS BEHIND\tHOLDING BACK TRIMMING\tVERSION\tLINK")
 	for _, m := range members {
 		holding := "-"
 		if m.HoldingBackSeconds >= 1 {
 			holding = span(m.HoldingBackSeconds).String()
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", m.Name, m.Address, m.State, humanize.Comma(m.BehindEdits), holding, link(m))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", m.Name, m.Address, m.State, humanize.Comma(m.BehindEdits), holding, cmp.Or(m.Version, "-"), link(m))
 	}
 	return table.Flush()
 }

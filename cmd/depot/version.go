@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strings"
+
+	"depotledger.example/depot/internal/format"
 )
 
 // release is the version of this source, so that a build needs no tag to know it.
@@ -21,7 +23,7 @@ func version() string {
 	if buildSetting("vcs.modified") == "true" {
 		v += ".modified"
 	}
-	return v
+	return v + format.ReleaseSuffix
 }
 
 func buildSetting(key string) string {
@@ -42,7 +44,10 @@ type versionCmd struct {
 func (c *versionCmd) Run(t *terminal) error {
 	platform := runtime.GOOS + "/" + runtime.GOARCH
 	if c.JSON {
-		return t.json(map[string]any{"version": version(), "go": runtime.Version(), "platform": platform})
+		return t.json(map[string]any{
+			"version": version(), "go": runtime.Version(), "platform": platform,
+			"oldest_format": format.Supported.Oldest, "newest_format": format.Supported.Newest,
+		})
 	}
 	t.printf("depot %s (%s, %s)\n", version(), runtime.Version(), platform)
 	return nil

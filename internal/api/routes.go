@@ -52,6 +52,7 @@ var routes = []route{
 	{method: "DELETE", path: memberPath, right: token.Admin, handle: admin(adminCall.removeMember), query: terms{"force"}},
 	{method: "GET", path: "/v1/revocations", right: token.Admin, handle: admin(adminCall.revocations)},
 	{method: "POST", path: "/v1/revocations", right: token.Admin, handle: admin(adminCall.revoke)},
+	{method: "POST", path: "/v1/finalize", right: token.Admin, handle: admin(adminCall.finalize)},
 	{method: "GET", path: "/v1/backup", right: token.Admin, handle: admin(adminCall.backup)},
 	{method: "POST", path: "/v1/scrub", right: token.Admin, handle: admin(adminCall.scrub)},
 	{method: "GET", path: "/v1/damage", right: token.Admin, handle: admin(adminCall.listDamage)},

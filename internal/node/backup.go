@@ -9,11 +9,13 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/storage/disk"
@@ -21,10 +23,12 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// A backup is the store's files between two empty entries.
+// A backup is the store's files between empty entries.
 const (
 	// backupOf is the folder of the first entry, whose name is the cluster's.
 	backupOf = "cluster/"
+	// backupIn is the folder of the second, whose name is the format in use.
+	backupIn = "format/"
 	// backupEnd names the format, and shows that the archive was not cut short
 	// between two files.
 	backupEnd = "depot-backup-v2"
@@ -55,7 +59,9 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 	defer snapshot.Close()
 	archive := tar.NewWriter(w)
 	begin := sync.OnceValue(func() error { // late, so that damage which is known already is a plain refusal
-		return archive.WriteHeader(&tar.Header{Name: backupOf + n.opts.Identity.Cluster(), Mode: 0o600})
+		return errors.Join(
+			archive.WriteHeader(&tar.Header{Name: backupOf + n.opts.Identity.Cluster(), Mode: 0o600}),
+			archive.WriteHeader(&tar.Header{Name: backupIn + strconv.Itoa(n.format.InUse()), Mode: 0o600}))
 	})
 	err = snapshot.Export(func(file string, size int64) (io.Writer, error) {
 		return archive, errors.Join(begin(), archive.WriteHeader(&tar.Header{Name: path.Join(replica.StoreDir, file), Size: size, Mode: 0o600, ModTime: time.Now()}))
@@ -81,6 +87,10 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	if err := checkCluster(archive, id.Cluster()); err != nil {
 		return err
 	}
+	inUse, err := readFormat(archive)
+	if err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
 	lock, err := lockFolder(files, dataDir)
 	if err != nil {
 		return err
@@ -92,6 +102,9 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 		return err
 	} else if slices.Contains(names, replica.StoreDir) || slices.Contains(names, replica.LogDir) {
 		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first", dataDir)
+	}
+	if err := markFormat(files, dataDir, inUse); err != nil {
+		return err
 	}
 	// Until the end, a start would find only an empty disk.
 	file := standing.New(files, dataDir, standing.Standing{Stale: standing.Empty, Refill: true, Clear: replicaFolders(true)})
@@ -123,6 +136,20 @@ func checkCluster(archive *tar.Reader, ours string) error {
 		return fmt.Errorf("%w: it names %q, and this member is of %q", ErrForeignBackup, theirs, ours)
 	}
 	return nil
+}
+
+// readFormat returns a backup's format, if this program reads it.
+func readFormat(archive *tar.Reader) (int, error) {
+	header, err := archive.Next()
+	if err != nil {
+		return 0, errors.Join(errNoBackup, err)
+	}
+	digits, named := strings.CutPrefix(header.Name, backupIn)
+	inUse, err := strconv.Atoi(digits)
+	if !named || err != nil {
+		return 0, errors.New("it names no format, so it is from before release 1.0")
+	}
+	return inUse, format.Supported.Check(inUse)
 }
 
 func unpack(files vfs.FS, dir string, archive *tar.Reader) error {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/storage/disk"
@@ -24,7 +25,26 @@ func FoundOn(files vfs.FS, dataDir string) error {
 	if err := disk.MakeDir(files, dataDir); err != nil {
 		return err
 	}
+	if err := markFormat(files, dataDir, format.Supported.Newest); err != nil {
+		return err
+	}
 	return standing.New(files, dataDir, standing.Standing{}).Save()
+}
+
+// openFormat comes before anything judges or changes a folder, since a later format would look like damage.
+func openFormat(files vfs.FS, dir string, reads format.Range) (*format.Markers, error) {
+	was, err := standing.Load(files, dir)
+	unfilled := err == nil && was.Get().Stale == standing.Empty
+	return format.Open(files, dir, reads, !unfilled && disk.Exists(files, files.PathJoin(dir, replica.StoreDir)))
+}
+
+// markFormat sets the format of a folder that has no replica yet.
+func markFormat(files vfs.FS, dir string, inUse int) error {
+	markers, err := format.Open(files, dir, format.Supported, false)
+	if err != nil {
+		return err
+	}
+	return markers.Use(inUse, func() {})
 }
 
 func lockFolder(files vfs.FS, dir string) (io.Closer, error) {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/ranges"
@@ -41,6 +42,7 @@ type Node struct {
 	started  time.Time
 	lock     io.Closer
 	standing *standing.File
+	format   *format.Markers
 	endpoint *transport.Endpoint
 	counters replication.Counters
 	budget   budget.Budget
@@ -72,7 +74,11 @@ func Start(opts Options) (*Node, error) {
 	if n.lock, err = lockFolder(opts.FS, opts.Dir); err != nil {
 		return nil, err
 	}
-	if err = n.inspectFolder(); err == nil {
+	if n.format, err = openFormat(opts.FS, opts.Dir, opts.Formats); err == nil {
+		n.endpoint.Format = n.format
+		err = n.inspectFolder()
+	}
+	if err == nil {
 		err = n.open(opts.AcceptStaleData)
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -44,6 +45,7 @@ type Options struct {
 	AcceptStaleData bool
 
 	Version string
+	Formats format.Range // format.Supported, unless it is set
 	Logger  *slog.Logger
 
 	Suspended func() time.Duration // as in replica.Options
@@ -80,6 +82,7 @@ func (o Options) withDefaults() Options {
 	o.RepairRate, o.ScrubInterval = cmp.Or(o.RepairRate, DefaultRepairRate), cmp.Or(o.ScrubInterval, DefaultScrubInterval)
 	o.SampleBytes = cmp.Or(o.SampleBytes, envelope.SampleBytes)
 	o.RetireAfter = cmp.Or(o.RetireAfter, defaultRetireAfter)
+	o.Formats = cmp.Or(o.Formats, format.Supported)
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}

@@ -14,12 +14,13 @@ import (
 
 // Status is a node's account of itself. Counts are since this start.
 type Status struct {
-	Name          string  `json:"name"`
-	State         string  `json:"state"`
-	Version       string  `json:"version"`
-	UptimeSeconds float64 `json:"uptime_seconds"`
-	Members       int     `json:"members"`
-	Neighbours    int     `json:"neighbours"`
+	Name          string       `json:"name"`
+	State         string       `json:"state"`
+	Version       string       `json:"version"`
+	Format        FormatStatus `json:"format"`
+	UptimeSeconds float64      `json:"uptime_seconds"`
+	Members       int          `json:"members"`
+	Neighbours    int          `json:"neighbours"`
 
 	ClockDigest           string  `json:"clock_digest"`
 	GossipRounds          uint64  `json:"gossip_rounds"`
@@ -86,7 +87,7 @@ func (n *Node) Status() Status {
 	facts := n.facts(current, view)
 	usage, _ := n.opts.FS.GetDiskUsage(n.opts.Dir)
 	return Status{
-		Name: n.Self().Name, State: state, Version: n.opts.Version, UptimeSeconds: time.Since(n.started).Seconds(),
+		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: n.formatStatus(), UptimeSeconds: time.Since(n.started).Seconds(),
 		Members: len(n.roster().Members()), Neighbours: view.Links,
 
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
@@ -125,7 +126,7 @@ func (n *Node) facts(current *run, view replication.View) health.Facts {
 		Leaving:  members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
 		Owes:  disk.Owes || !disk.Removed && !members.Forced(self), // only a refusal says what the others hold
 		Owing: members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
-		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
+		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),
 	}
 	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.storesSetAside()
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))

@@ -59,6 +59,8 @@ type Options struct {
 	Began uint64
 	// Suspended, if set, is the time that only the wall clock has counted. Fake time has just one clock.
 	Suspended func() time.Duration
+	// Format, if set, returns the cluster's format, which is the one to write in.
+	Format func() int
 	// Budget, if not nil, holds compaction and trimming to the time that is spare.
 	Budget *budget.Budget
 }

@@ -133,11 +133,12 @@ func (g *Gossip) locate(id causal.MemberID) (roster.Member, bool) {
 	return roster.Member{}, false
 }
 
-// track is Conn.CloseWith, and also closes conn if its peer is removed.
+// track is Conn.CloseWith, and also closes conn if its peer is removed, or its format goes out of use.
 func (g *Gossip) track(ctx context.Context, conn *transport.Conn) (hangUp func()) {
+	g.followPeer(conn)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.conns[conn] = true; g.roster.Removed(conn.Peer) { // since the call began
+	if g.conns[conn] = true; g.roster.Removed(conn.Peer) || conn.Format < g.formatMin { // since the call began
 		conn.Close()
 	}
 	closeConn := conn.CloseWith(ctx)

@@ -32,6 +32,8 @@ type Options struct {
 	Standing *standing.File
 	Counters *Counters
 	Logger   *slog.Logger
+	// Release is the program's version, which peers only show.
+	Release string
 
 	Round, Retention time.Duration
 	// Linger is how long a busy link gathers edits. Zero chooses by the rate of edits.
@@ -79,16 +81,17 @@ type Gossip struct {
 	acked     signal.Broadcast
 
 	// mu guards the rest. No I/O is done under it.
-	mu       sync.Mutex
-	core     *protocol.Core
-	tracker  *stability.Tracker
-	standing protocol.Standing // as the core was last told
-	roster   *roster.Roster
-	conns    map[*transport.Conn]bool // links and all other calls
-	links    map[causal.MemberID]*link
-	dialer   dialer
-	trust    trust
-	rounds   lastRound
+	mu        sync.Mutex
+	core      *protocol.Core
+	tracker   *stability.Tracker
+	standing  protocol.Standing // as the core was last told
+	roster    *roster.Roster
+	conns     map[*transport.Conn]bool // links and all other calls
+	links     map[causal.MemberID]*link
+	formatMin int // of a connection that may stay open
+	dialer    dialer
+	trust     trust
+	rounds    lastRound
 }
 
 // Start begins replicating, and takes peers' calls on ln until Close.

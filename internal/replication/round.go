@@ -46,6 +46,7 @@ func (g *Gossip) keepRounds() {
 			g.step(protocol.Halt{})
 		}
 		g.saveStanding()
+		g.followFormats()
 		if !g.toTell.Await(g.ctx, time.Until(due)) {
 			return
 		}
@@ -81,6 +82,7 @@ func (g *Gossip) round(spare float64) error {
 	sending := g.sender.Review(deltaHost{g}.asker)
 	round := stability.Round{
 		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(clock), Watermark: g.Replica.Watermark(),
+		Software:     g.software(),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
 		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
 	}

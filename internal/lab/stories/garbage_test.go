@@ -17,6 +17,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/replication/transport"
 )
@@ -71,7 +72,7 @@ func (s *stage) dialAs(caller, to depot) net.Conn {
 	callee, err := identity.Load(filepath.Join(to.Dir, "identity"))
 	s.must(err)
 	config := own.PeerClientTLS(callee.Self().ID)
-	config.NextProtos = []string{transport.Protocol}
+	config.NextProtos = []string{transport.Protocol(format.First)}
 	conn := tls.Client(s.dial(to), config)
 	s.must(conn.HandshakeContext(s.ctx))
 	return conn

@@ -27,7 +27,7 @@ func setAside(f Facts) *Condition {
 	if len(f.SetAside) == 0 {
 		return nil
 	}
-	return &Condition{"store_set_aside", Warning, "a store that could not be opened has been kept as " + list(f.SetAside) + " in the data folder",
+	return &Condition{"store_set_aside", Warning, "a store that could not be opened has been kept as " + List(f.SetAside) + " in the data folder",
 		"it takes space, and may hold this member's edits that had left its log before they reached a peer",
 		"once this member is ready and nothing is missing, delete that folder"}
 }

@@ -72,6 +72,8 @@ type Facts struct {
 	Expired []string
 	// OtherProtocol names the members that refused this one's protocol.
 	OtherProtocol []string
+	// Unpinned names the members that a finalized upgrade is waiting for.
+	Unpinned []string
 }
 
 // Certificates warn early enough for a slow procedure across 600 depots.
@@ -80,7 +82,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, logDamage, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, logDamage, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -107,7 +109,7 @@ func syncing(f Facts) *Condition {
 	case f.Stale != "":
 		consequence := "the node answers 503 about keys until it has caught up with most of the other members"
 		if len(f.Unvouched) > 0 {
-			consequence += ", and it has yet to with " + list(f.Unvouched)
+			consequence += ", and it has yet to with " + List(f.Unvouched)
 		}
 		return &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + f.Stale, consequence,
 			"make sure that it can reach them, and that no disk is full; if it must answer without them, start it with --accept-stale-data"}
@@ -129,7 +131,7 @@ func salvaging(f Facts) *Condition {
 	}
 	problem := "some of this member's edits are still in a log that was set aside after damage"
 	if len(f.MayHoldOwn) > 0 {
-		problem += ", until it has heard from " + list(f.MayHoldOwn)
+		problem += ", until it has heard from " + List(f.MayHoldOwn)
 	}
 	return &Condition{"salvage_waits", Warning, problem,
 		"they are not shown, and this member cannot be drained",
@@ -179,7 +181,7 @@ func owing(f Facts) *Condition {
 	if len(f.Owing) == 0 {
 		return nil
 	}
-	return &Condition{"removal_incomplete", Warning, "whoever has the key of " + list(f.Owing) + ", which was removed, says that it holds edits that this member lacks",
+	return &Condition{"removal_incomplete", Warning, "whoever has the key of " + List(f.Owing) + ", which was removed, says that it holds edits that this member lacks",
 		"it stays shut out, and those edits stay there, until it is removed again, which lets it in to drain",
 		"if that is your own depot, depot member remove " + f.Owing[0] + "; if its disk may be in other hands, add --force"}
 }
@@ -188,7 +190,7 @@ func reopened(f Facts) *Condition {
 	if len(f.Reopened) == 0 {
 		return nil
 	}
-	return &Condition{"removal_reopened", Warning, "the removal of " + list(f.Reopened) + " has been reopened, since it may hold writes that it has not handed over",
+	return &Condition{"removal_reopened", Warning, "the removal of " + List(f.Reopened) + " has been reopened, since it may hold writes that it has not handed over",
 		"it is leaving once more: its certificate is accepted, and trimming waits for it",
 		"depot member remove " + f.Reopened[0] + ", with --force if it is gone for good or was stolen"}
 }
@@ -230,9 +232,18 @@ func otherProtocol(f Facts) *Condition {
 	if len(f.OtherProtocol) == 0 {
 		return nil
 	}
-	return &Condition{"protocol_mismatch", Warning, "another version of the peer protocol is spoken by " + list(f.OtherProtocol),
+	return &Condition{"protocol_mismatch", Warning, "this member has no format in common with " + List(f.OtherProtocol),
 		"no edits pass between this member and them; both sides go on taking writes, as in a partition",
-		"bring every member to the same release, well within the retention"}
+		"install the release that the rest of the cluster runs, wherever depot version shows another"}
+}
+
+func upgradeWaits(f Facts) *Condition {
+	if len(f.Unpinned) == 0 {
+		return nil
+	}
+	return &Condition{"upgrade_waits", Info, "an upgrade has been finalized, and is waiting for " + List(f.Unpinned),
+		"the earlier format stays in use, and all members go on replicating",
+		"see that they are in reach and run the new release, or remove them"}
 }
 
 func retention(f Facts) *Condition {
@@ -253,7 +264,7 @@ func holding(f Facts) *Condition {
 	}
 	longest := f.Holding[0]
 	return &Condition{"trimming_waits", severity,
-		fmt.Sprintf("trimming is waiting for %s; %s has held it back for %s", list(f.Holding), longest, rough(f.HeldFor)),
+		fmt.Sprintf("trimming is waiting for %s; %s has held it back for %s", List(f.Holding), longest, rough(f.HeldFor)),
 		fmt.Sprintf("tombstones and own edits are kept meanwhile; %s expires in %s and will then need a full resync", longest, rough(f.Retention-f.HeldFor)),
 		fmt.Sprintf("if %[1]s is gone for good: depot member remove %[1]s --force", longest)}
 }
@@ -262,7 +273,7 @@ func expired(f Facts) *Condition {
 	if len(f.Expired) == 0 {
 		return nil
 	}
-	return &Condition{"members_expired", Warning, "past the retention limit: " + list(f.Expired),
+	return &Condition{"members_expired", Warning, "past the retention limit: " + List(f.Expired),
 		"trimming no longer waits for them, and each must complete a full resync when it is back",
 		"bring them back, or remove those that are gone for good"}
 }
@@ -276,7 +287,8 @@ func congestion(f Facts) *Condition {
 		"modprobe tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control"}
 }
 
-func list(names []string) string {
+// List joins the first few names, and counts the rest.
+func List(names []string) string {
 	const shown = 5
 	if len(names) <= shown {
 		return strings.Join(names, ", ")

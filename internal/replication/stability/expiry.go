@@ -74,6 +74,7 @@ type View struct {
 	Held    time.Duration
 	// Delivered and Behind count the edits it had and lacked at its last report.
 	Delivered, Behind uint64
+	Software          Software
 }
 
 // View returns how a member looks from here.
@@ -82,5 +83,8 @@ func (t *Tracker) View(id causal.MemberID) View {
 	if m == nil {
 		return View{}
 	}
-	return View{Expired: m.Expired, Waiting: m.claims.waiting, Stranded: m.claims.stranded, Stalled: m.Held > t.patience(), Held: m.Held, Delivered: m.claims.delivered, Behind: m.behind}
+	return View{
+		Expired: m.Expired, Waiting: m.claims.waiting, Stranded: m.claims.stranded, Stalled: m.Held > t.patience(), Held: m.Held,
+		Delivered: m.claims.delivered, Behind: m.behind, Software: m.claims.software,
+	}
 }

@@ -59,6 +59,7 @@ type summary struct {
 	waiting   bool   // the author does not answer clients, and vouches for nobody (R16)
 	stranded  bool   // its own edits have stopped leaving
 	retention time.Duration
+	software  Software
 	verdicts  []verdict
 }
 
@@ -108,7 +109,7 @@ func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 func (s summary) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.delivered), s.foreign), s.resynced)
 	b = codec.AppendUint(codec.AppendBool(codec.AppendBool(b, s.waiting), s.stranded), s.retention.Milliseconds())
-	return codec.AppendList(b, s.verdicts, func(v verdict, b []byte) []byte {
+	return codec.AppendList(s.software.append(b), s.verdicts, func(v verdict, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(b, v.member), v.resynced)
 	})
 }
@@ -116,6 +117,7 @@ func (s summary) append(b []byte) []byte {
 func readSummary(r *codec.Reader) summary {
 	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint(), waiting: r.Bool(), stranded: r.Bool()}
 	s.retention = time.Duration(min(r.Uint(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+	s.software = readSoftware(r)
 	s.verdicts = codec.ReadList(r, 2, func(r *codec.Reader) verdict { return verdict{causal.ReadMember(r), r.Uint()} })
 	return s
 }

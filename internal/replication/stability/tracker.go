@@ -36,6 +36,8 @@ type Tracker struct {
 	reviewedAt   time.Time
 	retiredEdits uint64 // as of the last round
 	unsent       Unsent
+	software     Software // this member's own
+	allPinned    int      // the lowest pin, at the last review
 
 	quorumAt time.Time // when a majority was last known to be heard
 	median   uint64    // edits that a majority has delivered
@@ -56,10 +58,11 @@ type statement struct {
 
 type member struct {
 	statement
-	counted packed // the clock of the last report that could be counted
-	waiting bool   // the latest report is yet to be counted
-	heardAt time.Time
-	alive   bool // it has reported again since the first that was heard, which may have been old
+	counted    packed // the clock of the last report that could be counted
+	countedPin int    // and its pinned format
+	waiting    bool   // the latest report is yet to be counted
+	heardAt    time.Time
+	alive      bool // it has reported again since the first that was heard, which may have been old
 	// clearedAt is when Held was last forgiven.
 	clearedAt time.Time
 	behind    uint64
@@ -216,6 +219,7 @@ type Round struct {
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
+	Software         Software
 }
 
 func (t *Tracker) unstable(r Round) packed {
@@ -228,6 +232,7 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.setWatermark(r.Watermark)
 	t.origins.retired, t.retiredEdits = r.Retired, r.RetiredEdits
 	t.noteWaiting(r.Waiting)
+	t.urgent, t.software = t.urgent || t.software.Pinned > 0 && t.software != r.Software, r.Software
 	t.reviewUnsent(r)
 	total := r.Clock.Total() + r.RetiredEdits
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
@@ -241,7 +246,9 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	if mayRaise := t.knowsTheMembers(r); !review || !mayRaise {
 		return causal.Clock{}, reported
 	}
-	return t.minimum(r), reported
+	raised = t.minimum(r)
+	t.allPinned = t.lowestPin()
+	return raised, reported
 }
 
 // due reports whether an interval has ended since last, and if so begins the next. Each member's
@@ -266,6 +273,7 @@ func (t *Tracker) report(r Round) {
 		waiting:   t.waiting,
 		stranded:  t.unsent.Stranded,
 		retention: t.setting,
+		software:  t.software,
 	}
 	for _, id := range t.Expired() {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})

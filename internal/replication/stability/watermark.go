@@ -23,7 +23,7 @@ func (t *Tracker) minimum(r Round) causal.Clock {
 	for id, m := range t.members {
 		// A report counts once its author's edits are here, and so whom the author has admitted.
 		if m.waiting && t.authorDelivered(id, m.clock, r.Clock) {
-			m.counted, m.waiting = m.clock, false
+			m.counted, m.countedPin, m.waiting = m.clock, m.claims.software.Pinned, false
 		}
 		if !m.Expired && len(lowest) > 0 {
 			lowest = meet(lowest, m.counted)

@@ -21,6 +21,8 @@ import (
 // A frame is its kind, its length and its bytes.
 type Conn struct {
 	Peer causal.MemberID
+	// Format is that of all that is sent on it, as the handshake agreed.
+	Format int
 
 	wire   *wire
 	out    sharedWriter

@@ -10,16 +10,10 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
-
-// Protocol names this version of everything sent between members, and must change
-// when any of that does. It is agreed in the TLS handshake, where a later version can offer both.
-const Protocol = "depot/4"
-
-// ErrOtherProtocol says that a peer is of a release that this one cannot talk to.
-var ErrOtherProtocol = errors.New("the peer does not speak " + Protocol)
 
 const (
 	// answeringMax bounds what strangers can make a node hold.
@@ -39,6 +33,7 @@ type Network interface {
 type Endpoint struct {
 	Identity *identity.Identity
 	Network  Network
+	Format   *format.Markers
 	// ConnectTimeout bounds reaching a peer, and AnswerTimeout the handshake that
 	// follows: a proxy may take a call and pass nothing on. Timeout bounds a
 	// caller's handshake, and the silence on a connection.
@@ -91,7 +86,7 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	config = config.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{Protocol}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = protocols(e.Format), true
 	w := &wire{Conn: socket, total: &e.Traffic, timeout: e.Timeout, opened: time.Now()}
 	secured := side(w, config)
 	var peer causal.MemberID
@@ -99,19 +94,17 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 	if err == nil {
 		peer, err = identity.PeerID(secured.ConnectionState())
 	}
-	if err == nil && secured.ConnectionState().NegotiatedProtocol != Protocol || refusedProtocol(err) {
+	var agreed int
+	if err == nil {
+		agreed, err = agreedFormat(e.Format, secured.ConnectionState())
+	} else if refusedProtocol(err) {
 		err = ErrOtherProtocol
 	}
 	if err != nil {
 		_ = socket.Close()
 		return nil, err
 	}
-	return newConn(peer, w, secured), nil
-}
-
-// refusedProtocol compares texts, since the type of an alert that was received is not exported.
-func refusedProtocol(err error) bool {
-	const noApplicationProtocol = tls.AlertError(120)
-	remote, ok := errors.AsType[*net.OpError](err)
-	return ok && remote.Err.Error() == noApplicationProtocol.Error()
+	conn := newConn(peer, w, inFormat(agreed, secured))
+	conn.Format = agreed
+	return conn, nil
 }

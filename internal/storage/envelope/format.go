@@ -1,0 +1,9 @@
+//go:build !nextformat
+
+package envelope
+
+// inFormat puts the envelope at b[start:] into the format in use. This release has only one.
+func (c *Codec) inFormat(b []byte, _ int) []byte { return b }
+
+// fromFormat undoes inFormat.
+func fromFormat(stored []byte) []byte { return stored }
