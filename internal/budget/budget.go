@@ -32,6 +32,8 @@ const (
 	chargeMax = 20 * Slice
 	// restMax bounds a rest, however many tasks share an allowance.
 	restMax = 250 * Slice
+	// intakeLeast is the share of a core that taking in a repair has, however full it is.
+	intakeLeast = 0.75
 	// roomyCores is enough that a task can have one to itself.
 	roomyCores = 3
 )
@@ -81,6 +83,12 @@ func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
 // Charge counts some work against a priority, and returns how long its task must now rest.
 func (b *Budget) Charge(p Priority, worked time.Duration) time.Duration {
 	return b.ChargeUrgent(p, worked, 0)
+}
+
+// ChargeIntake is Charge for taking in what this member lacks. That work replaces live work, which
+// nothing holds back, so with a sender's floor a full core would fall ever further behind.
+func (b *Budget) ChargeIntake(worked time.Duration) time.Duration {
+	return b.ChargeUrgent(Repair, worked, intakeLeast)
 }
 
 // ChargeUrgent is Charge for a task that needs at least the given share of a core.

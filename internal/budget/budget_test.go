@@ -86,3 +86,11 @@ func TestAWildReadingLeavesNoLessThanNothingSpare(t *testing.T) {
 		t.Errorf("%v of a core is spare", spare)
 	}
 }
+
+func TestAMemberThatIsCatchingUpHasMostOfAFullCore(t *testing.T) {
+	b := &Budget{Cores: 1}
+	b.Review(0, time.Second)
+	if rest := b.ChargeIntake(3 * Slice); rest != Slice {
+		t.Errorf("after three slices it rests for %s", rest)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
@@ -169,7 +168,7 @@ func (l *link) hearCatchUp(kind byte, payload []byte) error {
 	g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
 	err = errors.Join(err, l.step(applied))
 	// Without a rest this depot's own crews would queue for as long as it was catching up.
-	signal.Sleep(g.ctx, g.Budget.Charge(budget.Repair, time.Since(began)))
+	signal.Sleep(g.ctx, g.Budget.ChargeIntake(time.Since(began)))
 	return err
 }
 

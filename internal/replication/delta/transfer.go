@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/progress"
@@ -294,5 +293,5 @@ func (in *inbound) receivePart() (replica.Part, error) {
 // giveWay follows each piece that has been taken in. Without it this depot's own crews
 // would queue for as long as it was catching up, and for a while after.
 func (r *Receiver) giveWay(ctx context.Context, began time.Time) {
-	signal.Sleep(ctx, r.Budget.Charge(budget.Repair, time.Since(began)))
+	signal.Sleep(ctx, r.Budget.ChargeIntake(time.Since(began)))
 }
