@@ -273,3 +273,13 @@ func TestTheSameEventsGiveTheSameDecisions(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberThatWasCutOffWithAnotherCatchesUpAtItsFirstSummary(t *testing.T) {
+	for each, want := range map[uint64]Phase{100_000: CatchingUp, 5000: Live} {
+		r := newRig(t)
+		r.connect(9, Status{}, nil)
+		if r.connect(2, Status{}, outage(each)); r.Phase() != want {
+			t.Errorf("%d edits behind each member it is %s", each, r.Phase())
+		}
+	}
+}

@@ -96,11 +96,29 @@ func (r *repair) reviewBacklog(l *link, wanted bool) {
 	}
 	clock, own := r.clock(), l.ahead.OfMember(l.peer)
 	if l.pastBacklog = clock.Lacks(own) <= c.BacklogEdits || c.Phase() != Live || c.Refuses(l.peer); !l.pastBacklog {
-		r.subscribe(l, Subscription{From: clock, Until: own, Whole: true})
-		in := l.intake
-		in.rate, in.pacedAt = max(c.BacklogRate, float64(in.edits)/c.BacklogSpread.Seconds()), c.now.Add(-c.HedgeTick)
-		r.paceBacklogs()
+		r.takeBacklog(l, clock, own)
 	}
+}
+
+func (r *repair) takeBacklog(l *link, clock, until causal.Clock) {
+	r.subscribe(l, Subscription{From: clock, Until: until, Whole: true})
+	c, in := r.c, l.intake
+	in.rate, in.pacedAt = max(c.BacklogRate, float64(in.edits)/c.BacklogSpread.Seconds()), c.now.Add(-c.HedgeTick)
+	r.paceBacklogs()
+}
+
+// backlogEnded hands a peer's edits back to the live lane. But if a returning peer's have stopped
+// short, they wait for those of members that were away with it (R3), so it asks for all of them together.
+func (r *repair) backlogEnded(l *link, in *intake, failed bool) {
+	clock := r.clock()
+	all := l.ahead.Beyond(clock)
+	onlyOwn := func(c causal.Clock) bool { return len(c.OfMember(l.peer)) == len(c) }
+	if !failed && !in.cancelled && in.received < in.edits && l.status.Phase != Live && onlyOwn(in.Until) && !onlyOwn(all) {
+		r.takeBacklog(l, clock, all)
+		return
+	}
+	l.lag, l.pastBacklog = lag{}, failed || !in.cancelled
+	r.c.resubscribe(l.peer)
 }
 
 func (r *repair) paceBacklogs() {
@@ -137,7 +155,7 @@ func (c *Core) hearSubscription(l *link, m *Message) {
 		has := causal.Cover{Clock: s.From, Retired: c.Retired}
 		out.Refused = !s.Endless() && (c.Refuses(l.peer) || len(has.Lacking(c.Replica.Watermark())) > 0)
 		// Nobody else has a returning member's own edits, and the subscriber paces them.
-		out.Urgent = s.Endless() || c.joining && len(s.Until.OfMember(c.Self)) == len(s.Until)
+		out.Urgent = s.Endless() || c.joining && len(s.Until.OfMember(c.Self)) > 0
 		out.Serve, out.Grant, l.serving = s, Grant{}, s.ID
 	}
 	out.Grant = Grant{max(out.Grant.Edits, m.Grant.Edits), out.Grant.Cancel || m.Grant.Cancel}

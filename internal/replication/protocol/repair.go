@@ -67,7 +67,8 @@ func (r *repair) meet(l *link) {
 	if r.replay != nil {
 		r.replay.reviewAt = c.now
 	}
-	if c.joining && r.isWide(clock, l.ahead) {
+	// One that was cut off together with others is not joining. But a live one may only be a moment late.
+	if r.isWide(clock, l.ahead) && (c.joining || clock.Lacks(l.ahead) > uint64(c.LagRounds)*c.WideEdits) {
 		r.overdue.Join(l.ahead)
 	}
 }
@@ -181,14 +182,13 @@ func (r *repair) interrupt() { r.cancel((*intake).isReplay) }
 
 // ended takes in the end of a link's subscription.
 func (r *repair) ended(l *link, failed bool) {
-	c, in := r.c, l.intake
+	in := l.intake
 	if l.intake = nil; failed {
 		r.fail(l.peer, false)
 	}
 	switch {
 	case in.isBacklog():
-		l.lag, l.pastBacklog = lag{}, failed || !in.cancelled
-		c.resubscribe(l.peer)
+		r.backlogEnded(l, in, failed)
 	case in.Endless():
 		l.record.short = !failed && !in.cancelled
 	default:

@@ -34,3 +34,38 @@ func TestAnOutagesGapComesFromSeveralNeighboursAtOnce(t *testing.T) {
 		check(c, slices.Equal(away.Values(wagon), []string{"d"}), "it shows %q", away.Values(wagon))
 	})
 }
+
+// Each has overwritten the other's edits, so neither's own can be delivered without the other's.
+func TestTheBacklogsOfMembersThatWereAwayTogetherComeAtAPace(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 6, Memory: 256 << 20}, func(c *sim.Cluster) {
+		const turns, editsEach = 40, 100
+		stayed, away := c.Members[:4], c.Members[4:]
+		c.Converge()
+		c.Partition(away...)
+		c.Rounds(10)
+		for _, m := range stayed {
+			writeEmpty(m, m.Name, 35_000)
+		}
+		for turn := range turns {
+			for i, m := range away {
+				m.Write(replica.Op{Key: wagon, Value: []byte(m.Name), Context: m.Get(wagon).Context})
+				fill(m, (2*turn+i)*editsEach, editsEach)
+				c.Await("the other to have them", 5, func() bool { return c.Level(away...) })
+			}
+		}
+		c.Heal()
+		live := 2 * turns * editsEach
+		arrives := func(i int) float64 {
+			return c.Await("the backlogs", 10, func() bool {
+				fill(stayed[0], live, 100)
+				live += 100
+				return len(stayed[1].Values(key(i))) == 1
+			})
+		}
+		arrives(0)
+		rounds := arrives(2*turns*editsEach - 1)
+		check(c, rounds > 2 && rounds < 7, "the backlogs took %.1f rounds", rounds)
+		c.Converge()
+	})
+}
