@@ -3,6 +3,7 @@ module depotledger.example/depot
 go 1.26.8
 
 require (
+	depotledger.example/depot/client v0.0.0
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/alecthomas/kong v1.17.0
 	github.com/cespare/xxhash/v2 v2.3.0
@@ -66,3 +67,5 @@ require (
 )
 
 tool honnef.co/go/tools/cmd/staticcheck
+
+replace depotledger.example/depot/client => ./client

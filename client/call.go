@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,7 +65,11 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 	}
 	write := req.method != http.MethodGet
 	if write && req.idempotencyKey == "" && !c.opts.NoRetry {
-		req.idempotencyKey = rand.Text()
+		var key [16]byte
+		if _, err := rand.Read(key[:]); err != nil {
+			return fmt.Errorf("draw an idempotency key: %w", err)
+		}
+		req.idempotencyKey = base64.RawURLEncoding.EncodeToString(key[:])
 	}
 	giveUp := time.Now().Add(c.opts.RetryFor)
 	inDoubt := false
@@ -164,24 +169,24 @@ func (c *Client) shouldRetry(ctx context.Context, err error) bool {
 	if c.opts.NoRetry || ctx.Err() != nil || badHandshake(err) {
 		return false
 	}
-	problem, answered := errors.AsType[*Error](err)
+	problem, answered := asType[*Error](err)
 	return !answered || problem.Status >= 500
 }
 
 // mayHaveLanded reports whether a write that failed with err could have been made.
 func mayHaveLanded(err error) bool {
-	if problem, ok := errors.AsType[*Error](err); ok {
+	if problem, ok := asType[*Error](err); ok {
 		refused := problem.Status == http.StatusServiceUnavailable && problem.Code != ""
 		return problem.Status >= 500 && !refused
 	}
-	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+	if op, ok := asType[*net.OpError](err); ok && op.Op == "dial" {
 		return false
 	}
 	return !badHandshake(err)
 }
 
 func badHandshake(err error) bool {
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, untrusted := asType[*tls.CertificateVerificationError](err)
 	return untrusted || errors.Is(err, http.ErrSchemeMismatch)
 }
 
@@ -189,7 +194,7 @@ func badHandshake(err error) bool {
 func backoff(failures int, err error) time.Duration {
 	wait := min(firstBackoff<<min(failures, 16), maxBackoff)
 	wait = wait/2 + mathrand.N(wait/2)
-	if problem, ok := errors.AsType[*Error](err); ok {
+	if problem, ok := asType[*Error](err); ok {
 		wait += problem.RetryAfter
 	}
 	return wait

@@ -72,7 +72,7 @@ var saved = answer("s1", `{"dot":"d1","context":"c1"}`)
 func TestARetriedWriteKeepsItsIdempotencyKey(t *testing.T) {
 	c, s := play(t, client.Options{}, hangUp, refuse(500, client.ErrOutcomeUnknown), refuse(503, client.ErrOverloaded), saved)
 	for range 2 {
-		if result, err := c.Put(t.Context(), "k", []byte("v"), ""); err != nil || result.Dot != "d1" {
+		if result, err := c.Put(context.Background(), "k", []byte("v"), ""); err != nil || result.Dot != "d1" {
 			t.Fatal(result, err)
 		}
 	}
@@ -98,10 +98,10 @@ func TestAFailedWriteSaysWhetherItMayHaveBeenMade(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			// The first call leaves a connection to reuse, on which net/http would retry unasked.
 			c, _ := play(t, client.Options{}, append(answers{saved}, tc.answers...)...)
-			if _, err := c.Delete(t.Context(), "k", "c0"); err != nil {
+			if _, err := c.Delete(context.Background(), "k", "c0"); err != nil {
 				t.Fatal(err)
 			}
-			_, err := c.Delete(t.Context(), "k", "c1")
+			_, err := c.Delete(context.Background(), "k", "c1")
 			if !errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrOutcomeUnknown) != tc.inDoubt {
 				t.Errorf("got %v; want forbidden, and in doubt = %v", err, tc.inDoubt)
 			}
@@ -111,13 +111,13 @@ func TestAFailedWriteSaysWhetherItMayHaveBeenMade(t *testing.T) {
 
 func TestAWriteThatNeverConnectedIsNotInDoubt(t *testing.T) {
 	c, _ := client.New("http://127.0.0.1:1", client.Options{RetryFor: 50 * time.Millisecond})
-	if _, err := c.Put(t.Context(), "k", nil, ""); err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+	if _, err := c.Put(context.Background(), "k", nil, ""); err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestAWriteCancelledInFlightIsInDoubt(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(context.Background())
 	c, _ := play(t, client.Options{}, func(_ http.ResponseWriter, r *http.Request) {
 		cancel()
 		<-r.Context().Done()
@@ -129,8 +129,8 @@ func TestAWriteCancelledInFlightIsInDoubt(t *testing.T) {
 
 func TestNoRetryMakesOneBareAttempt(t *testing.T) {
 	c, s := play(t, client.Options{NoRetry: true}, refuse(503, client.ErrDiskFull), saved)
-	_, err := c.Put(t.Context(), "k", nil, "")
-	if problem, ok := errors.AsType[*client.Error](err); !ok || problem.Status != 503 || problem.Code != client.ErrDiskFull {
+	_, err := c.Put(context.Background(), "k", nil, "")
+	if problem := (*client.Error)(nil); !errors.As(err, &problem) || problem.Status != 503 || problem.Code != client.ErrDiskFull {
 		t.Errorf("got %v", err)
 	}
 	if keys := s.sent("Idempotency-Key"); !slices.Equal(keys, []string{""}) {
@@ -140,14 +140,14 @@ func TestNoRetryMakesOneBareAttempt(t *testing.T) {
 
 func TestTheSessionIsCarriedUntilItIsDropped(t *testing.T) {
 	c, s := play(t, client.Options{}, answer("s1", "{}"), answer("s2", "{}"), refuse(409, client.ErrSessionLost))
-	c.Get(t.Context(), "k")
-	c.Fork().Get(t.Context(), "k")
-	if _, err := c.Get(t.Context(), "k"); !errors.Is(err, client.ErrSessionLost) {
+	c.Get(context.Background(), "k")
+	c.Fork().Get(context.Background(), "k")
+	if _, err := c.Get(context.Background(), "k"); !errors.Is(err, client.ErrSessionLost) {
 		t.Errorf("got %v", err)
 	}
-	c.Get(t.Context(), "k")
+	c.Get(context.Background(), "k")
 	c.SetSession("")
-	c.Get(t.Context(), "k")
+	c.Get(context.Background(), "k")
 	if got, want := s.sent("Depot-Session"), []string{"", "s1", "s1", "s1", ""}; !slices.Equal(got, want) {
 		t.Errorf("sent the sessions %q, want %q", got, want)
 	}
@@ -155,7 +155,7 @@ func TestTheSessionIsCarriedUntilItIsDropped(t *testing.T) {
 
 func TestAStrangers404IsNotAnAbsentKey(t *testing.T) {
 	c, _ := play(t, client.Options{}, http.NotFound)
-	if item, err := c.Get(t.Context(), "k"); err == nil {
+	if item, err := c.Get(context.Background(), "k"); err == nil {
 		t.Errorf("got %+v and no error", item)
 	}
 }
@@ -164,7 +164,7 @@ func TestScanGoesOnPastAnEmptyPage(t *testing.T) {
 	c, _ := play(t, client.Options{},
 		answer("", `{"items":[{"key":"a"}],"next":"a"}`), answer("", `{"items":[],"next":"m"}`), answer("", `{"items":[{"key":"z"}]}`))
 	var keys string
-	for item, err := range c.Scan(t.Context(), client.Query{}) {
+	for item, err := range c.Scan(context.Background(), client.Query{}) {
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -184,7 +184,7 @@ func TestWatchResumesAfterItsLastWholeEvent(t *testing.T) {
 		refuse(401, client.ErrUnauthenticated))
 	var got []string
 	var last error
-	for event, err := range c.Watch(t.Context(), "") {
+	for event, err := range c.Watch(context.Background(), "") {
 		got, last = append(got, string(event.Kind)+event.Item.Key), err
 	}
 	// The first connection gave no place to resume from, hence the reset.
@@ -200,7 +200,7 @@ func TestUpdateRereadsACrowdedKey(t *testing.T) {
 	c, s := play(t, client.Options{},
 		answer("", `{"context":"c1","siblings":[{"value":"1"}]}`), refuse(409, client.ErrTooManySiblings),
 		answer("", `{"context":"c2","siblings":[{"value":"7"},{"value":"3"}]}`), saved)
-	got, err := client.Update(t.Context(), c, "k", func(a, b int) int { return max(a, b) }, func(n *int) error { *n++; return nil })
+	got, err := client.Update(context.Background(), c, "k", func(a, b int) int { return max(a, b) }, func(n *int) error { *n++; return nil })
 	if contexts := s.sent("Depot-Context"); got != 8 || err != nil || !slices.Equal(contexts, []string{"", "c1", "", "c2"}) {
 		t.Errorf("got %d and %v, with the contexts %q", got, err, contexts)
 	}
@@ -208,7 +208,7 @@ func TestUpdateRereadsACrowdedKey(t *testing.T) {
 
 func TestUpdateNeverDropsASiblingItCannotRead(t *testing.T) {
 	c, s := play(t, client.Options{}, answer("", `{"context":"c1","siblings":[{"value":"1"},{"value":"pad replaced"}]}`), saved)
-	_, err := client.Update(t.Context(), c, "k", func(a, b int) int { return a }, func(*int) error { return nil })
+	_, err := client.Update(context.Background(), c, "k", func(a, b int) int { return a }, func(*int) error { return nil })
 	if calls := len(s.sent("")); err == nil || calls != 1 {
 		t.Errorf("got %v after %d calls", err, calls)
 	}

@@ -49,7 +49,8 @@ type JSONValue struct {
 // NewJSONValue spells value.
 func NewJSONValue(value []byte) JSONValue {
 	if utf8.Valid(value) {
-		return JSONValue{Text: new(string(value))}
+		text := string(value)
+		return JSONValue{Text: &text}
 	}
 	return JSONValue{Binary: value}
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -48,7 +49,7 @@ func TestUpdateDocSendsOnlyWhatChanged(t *testing.T) {
 			io.WriteString(w, read)
 		}))
 		depot, _ := client.New(server.URL, client.Options{})
-		_, err := client.UpdateDoc(t.Context(), depot, "k", func(w *wagon) error { c.change(w); return nil })
+		_, err := client.UpdateDoc(context.Background(), depot, "k", func(w *wagon) error { c.change(w); return nil })
 		server.Close()
 		close(sent)
 		if got := <-sent; got != c.sends || !errors.Is(err, c.err) {

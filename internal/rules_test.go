@@ -97,6 +97,16 @@ func TestTheProgramDoesNotLinkPebble(t *testing.T) {
 	}
 }
 
+// Vet refuses whatever in the language or the standard library is later than the module's go line.
+func TestTheClientNeedsOnlyAnOlderGo(t *testing.T) {
+	if mod := string(read(t, "../client/go.mod")); !strings.HasSuffix(mod, "client\n\ngo 1.23\n") {
+		t.Errorf("the client must need Go 1.23 and no other module:\n%s", mod)
+	}
+	if said, err := exec.Command("go", "-C", "../client", "vet", "./...").CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, said)
+	}
+}
+
 func forTests(name string) bool {
 	return strings.HasPrefix(name, "internal/sim") || strings.HasSuffix(path.Base(name), "test")
 }

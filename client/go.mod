@@ -1,0 +1,3 @@
+module depotledger.example/depot/client
+
+go 1.23
