@@ -40,6 +40,7 @@ type Status struct {
 	PeerBytesReceived     int64   `json:"peer_bytes_received"`
 
 	FullResyncs int64       `json:"full_resyncs"`
+	Forks       int64       `json:"forks"`
 	Repair      Repair      `json:"repair"`
 	Damage      Damage      `json:"damage"`
 	Scrub       Scrub       `json:"scrub"`

@@ -59,7 +59,7 @@ var layers = [][]string{
 	{"replica", "replication/standing", "auth/identity"},
 	{"replication/transport", "replication/protocol", "replication/ranges", "node/scrub"},
 	{"replication/wire"},
-	{"replication/stream", "replication/delta"},
+	{"replication/stream", "replication/fork", "replication/delta"},
 	{"replication"},
 	{"node"},
 	{"api/metrics"},

@@ -14,6 +14,8 @@ type Context []Seen
 type Seen struct {
 	Dot       Dot
 	Tombstone bool
+	// Mark tells the version from another that was made under the same dot (R15). Zero says nothing.
+	Mark uint16
 	// Ancestors are versions that this one replaced. A replica that has not
 	// heard of Dot yet needs them to know that they are overwritten too.
 	Ancestors []Dot
@@ -31,6 +33,20 @@ func (c Context) Values() (n int) {
 	return n
 }
 
+// MarkOf returns the mark of a version that was made at some time.
+func MarkOf(time int64) uint16 { return max(1, uint16(time)) }
+
+// Mistakes reports whether s stands for another edit than the one with its dot that has that mark.
+func (s Seen) Mistakes(mark uint16) bool { return s.Mark != 0 && s.Mark != mark }
+
+// Without returns c less what is chosen, and leaves c as it is.
+func (c Context) Without(chosen func(Seen) bool) Context {
+	if !slices.ContainsFunc(c, chosen) {
+		return c
+	}
+	return slices.DeleteFunc(slices.Clone(c), chosen)
+}
+
 // Append appends c's encoding to b.
 func (c Context) Append(b []byte) []byte {
 	const usualDotBytes = dotBytes + 4
@@ -41,7 +57,7 @@ func (c Context) Append(b []byte) []byte {
 	b = slices.Grow(b, dots*usualDotBytes) // a hot record's has hundreds
 	b = codec.AppendUint(b, len(c))
 	for _, s := range c {
-		b = appendDots(appendFlags(s.Dot.Append(b), tombstoneFlag(s.Tombstone), s.Note), s.Ancestors)
+		b = appendDots(appendFlags(append(s.Dot.Append(b), byte(s.Mark>>8), byte(s.Mark)), tombstoneFlag(s.Tombstone), s.Note), s.Ancestors)
 	}
 	return b
 }
@@ -60,9 +76,9 @@ func ReadContext(r *codec.Reader) (c Context) {
 	var p Parser
 	c = slices.Grow(c, count)
 	for range count {
-		dot := ReadDot(r)
+		dot, mark := ReadDot(r), uint16(r.Narrow(2))
 		flags, note := readFlags(r)
-		c = append(c, Seen{Dot: dot, Tombstone: flags&flagTombstone != 0, Note: string(note), Ancestors: p.readDots(r)})
+		c = append(c, Seen{Dot: dot, Mark: mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Ancestors: p.readDots(r)})
 	}
 	return c
 }

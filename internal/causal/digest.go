@@ -1,4 +1,83 @@
 package causal
 
-// A Digest is a running hash of an origin's batches. That of none is zero.
+import (
+	"encoding/binary"
+	"maps"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Digest is a running hash of an origin's batches. Two replicas with different
+// digests at one counter hold different edits under the same dots (R15).
+// It is zero before the first batch, and wherever it is not known.
 type Digest uint32
+
+// Differs reports whether both are known, and are not the same.
+func (d Digest) Differs(other Digest) bool { return d != 0 && other != 0 && d != other }
+
+// Then returns the digest after a batch that has some hash, and begins at a counter.
+func (d Digest) Then(counter, hash uint64) Digest {
+	if d == 0 && counter > 1 {
+		return 0
+	}
+	const odd = 0x9e3779b97f4a7c15
+	return max(1, Digest((uint64(d)^hash)*odd>>32))
+}
+
+// Append appends d's encoding to b.
+func (d Digest) Append(b []byte) []byte { return binary.BigEndian.AppendUint32(b, uint32(d)) }
+
+// ReadDigest reads what Digest.Append wrote.
+func ReadDigest(r *codec.Reader) Digest { return Digest(r.Narrow(4)) }
+
+// A Head is the last dot of a batch, and the digest up to there.
+type Head struct {
+	Dot
+	Digest Digest
+}
+
+// Append appends h's encoding to b.
+func (h Head) Append(b []byte) []byte { return h.Digest.Append(h.Dot.Append(b)) }
+
+// ReadHead reads what Head.Append wrote.
+func ReadHead(r *codec.Reader) Head { return Head{ReadDot(r), ReadDigest(r)} }
+
+// Branches says which edits a clock's dots stand for. It goes wherever a store's clock does.
+type Branches struct {
+	Digests map[Origin]Digest // at the clock's counters
+	Forks   Forks
+}
+
+// Clone returns a copy whose map is never nil.
+func (b Branches) Clone() Branches {
+	clone := Branches{make(map[Origin]Digest, len(b.Digests)), b.Forks}
+	maps.Copy(clone.Digests, b.Digests)
+	return clone
+}
+
+// Join takes in the branches of a clock that is about to be joined with b's own.
+func (b *Branches) Join(own Clock, other Branches, theirs Clock) {
+	for o, n := range theirs {
+		if n > own[o] || n == own[o] && b.Digests[o] == 0 {
+			b.Digests[o] = other.Digests[o]
+		}
+	}
+	b.Forks = b.Forks.With(other.Forks...)
+}
+
+// Append appends the encoding of the branches of a clock, which the reader must have.
+func (b Branches) Append(buf []byte, of Clock) []byte {
+	for _, o := range of.Origins() {
+		buf = b.Digests[o].Append(buf)
+	}
+	return b.Forks.Append(buf)
+}
+
+// ReadBranches reads what Branches.Append wrote.
+func ReadBranches(r *codec.Reader, of Clock) Branches {
+	digests := make(map[Origin]Digest, len(of))
+	for _, o := range of.Origins() {
+		digests[o] = ReadDigest(r)
+	}
+	return Branches{digests, ReadForks(r)}
+}

@@ -117,7 +117,9 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 	if waiting, effect.Preempted = h.Pending[dot]; effect.Preempted {
 		delete(h.Pending, dot)
 	}
-	if version.Cut = waiting.Cut; !effect.Preempted || version.Cut != "" {
+	if waiting.Key != e.Key { // any that there was meant another edit, made under the same dot (R15)
+		effect.Change.Adds = []Version{version}
+	} else if version.Cut = waiting.Cut; version.Cut != "" {
 		effect.Change.Adds = []Version{version}
 	}
 	h.Clock[carrier.Origin] = carrier.Counter

@@ -82,7 +82,7 @@ func TestAContextFitsInAHeaderHoweverLongItsHistory(t *testing.T) {
 		record.Versions = append(record.Versions, causal.Version{Dot: dot, Ancestors: slices.Repeat([]causal.Dot{dot}, causal.AncestorsMax)})
 	}
 	encoded := record.Context(nil).Append(nil)
-	if len(encoded) > 20<<10 {
+	if len(encoded) > 22<<10 {
 		t.Errorf("the context of 1,024 siblings takes %d bytes", len(encoded))
 	}
 	if ctx, err := causal.ParseContext(encoded); err != nil || len(ctx) != 1024 || !bytes.Equal(ctx.Append(nil), encoded) {

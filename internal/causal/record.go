@@ -51,13 +51,19 @@ func (r Record) Context(stable Clock) Context {
 	ctx := make(Context, len(r.Versions))
 	room := contextAncestorsMax
 	for i, v := range r.Versions {
-		ctx[i] = Seen{Dot: v.Dot, Tombstone: v.Tombstone}
+		ctx[i] = Seen{Dot: v.Dot, Mark: MarkOf(v.Time), Tombstone: v.Tombstone}
 		if !stable.Covers(v.Dot) {
 			ctx[i].Ancestors = v.Ancestors[max(0, len(v.Ancestors)-room):] // the parents are last
 			room -= len(ctx[i].Ancestors)
 		}
 	}
 	return ctx
+}
+
+// Mistaken reports whether r holds another edit under s's dot (R15).
+func (r Record) Mistaken(s Seen) bool {
+	i, held := findVersion(r.Versions, s.Dot)
+	return held && s.Mistakes(MarkOf(r.Versions[i].Time))
 }
 
 // Trim returns r without what stability has made useless: stable tombstones,

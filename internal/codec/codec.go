@@ -74,6 +74,14 @@ func (r *Reader) Fixed() uint64 {
 	return 0
 }
 
+// Narrow reads a big-endian number of fewer bytes than Fixed does.
+func (r *Reader) Narrow(bytes uint64) (n uint64) {
+	for _, b := range r.Take(bytes) {
+		n = n<<8 | uint64(b)
+	}
+	return n
+}
+
 // Bytes reads what AppendBytes wrote, without copying it.
 func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
 

@@ -35,7 +35,7 @@ func (d *Document) Context(stable causal.Clock) causal.Context {
 		if room -= seenBytes + len(note); room < 0 {
 			break
 		}
-		seen := causal.Version{Dot: v.Dot, Tombstone: v.Tombstone}
+		seen := causal.Version{Dot: v.Dot, Time: v.Time, Tombstone: v.Tombstone}
 		for _, a := range v.Ancestors {
 			if !named[a] { // most are still in the record, or another version's too
 				seen.Ancestors, named[a] = append(seen.Ancestors, a), true
@@ -60,7 +60,11 @@ func noteOf(parts []part, seen func(*part) bool, room int) string {
 				note = []byte{0}
 			}
 			if p.kind == kindSum && !p.cut && seen(p) && len(note) < room/2 {
-				note = p.sum.append(codec.AppendBytes(note, p.path))
+				if p.restored {
+					note = p.sum.appendApart(note, apartMark+p.path)
+				} else {
+					note = p.sum.append(codec.AppendBytes(note, p.path))
+				}
 			}
 		}
 	}
@@ -74,7 +78,12 @@ func sums(s causal.Seen) func(func(string, sum) bool) {
 			return
 		}
 		for r := codec.NewReader([]byte(s.Note[1:])); r.More(); {
-			if path, noted := string(r.Bytes()), readSum(r, s.Dot); r.Failed() || !yield(path, noted) {
+			path, apart := strings.CutPrefix(string(r.Bytes()), apartMark)
+			last := s.Dot
+			if apart {
+				last = causal.ReadDot(r)
+			}
+			if noted := readSum(r, last); r.Failed() || !yield(path, noted) {
 				return
 			}
 		}

@@ -29,6 +29,13 @@ func readSum(r *codec.Reader, last causal.Dot) sum {
 	return sum{causal.Dot{Origin: last.Origin, Counter: last.Counter - back}, last, int64(amount>>1) ^ -int64(amount&1)}
 }
 
+// apartMark begins the stored path of a sum that is not of the version which holds it, and so spells out its last dot (R15).
+const apartMark = "+"
+
+func (s sum) appendApart(b []byte, path string) []byte {
+	return s.append(s.last.Append(codec.AppendBytes(b, path)))
+}
+
 // A series is a field's path, and the first dot of some of its sums.
 type series struct {
 	path  string
@@ -74,6 +81,9 @@ func increments(parts []*part) (total *big.Int, newest *part) {
 		}
 		if p.dead || p.kind != kindSum && p.kind != kindIncrement {
 			continue
+		}
+		if p.kind == kindSum {
+			delete(sums, series{p.path, p.sum.first}) // several replicas may have restored it (R15)
 		}
 		if total == nil {
 			total = new(big.Int) // many sums of 64 bits need more

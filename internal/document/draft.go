@@ -57,6 +57,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	if err != nil {
 		return Drafted{}, err
 	}
+	w.Context = w.Context.Without(d.record.Mistaken)
 	dr := &draft{Write: w, doc: d, scope: scopeOf(fields), seen: sightOf(w.Context), spent: map[*part]bool{}, inherited: map[string]bool{}}
 	for _, f := range fields {
 		if err := dr.check(f); err != nil {

@@ -17,6 +17,7 @@ type part struct {
 	// cut says that an edit has removed the part by its number. A part that
 	// has been replaced in any way, by a description or an offset too, is dead.
 	cut, dead bool
+	restored  bool // it is a sum that two branches share, and no increment of this patch (R15)
 }
 
 // A version is a patch as a record holds it: its text, and then whatever its
@@ -24,7 +25,7 @@ type part struct {
 //
 //	patch                                   a JSON object, or null for a delete
 //	count, (part's number, sum)...          its increments that are running sums
-//	(path, origin, last counter, sum)...    its offsets
+//	(path, origin, last counter, sum)...    its offsets, and restored sums
 //
 // A patch that has neither is only its text.
 type version struct {
@@ -67,11 +68,15 @@ func (v *version) readCounters(r *codec.Reader) error {
 		v.parts[number].kind, v.parts[number].sum = kindSum, s
 	}
 	for r.More() {
-		path := string(r.Bytes())
+		path, restored := strings.CutPrefix(string(r.Bytes()), apartMark)
 		if !strings.HasPrefix(path, "/") || len(path) > PathBytesMax || strings.Count(path, "/") > DepthMax {
 			return codec.ErrMalformed
 		}
-		v.parts = append(v.parts, part{field: field{path: path, kind: kindOffset}, of: v, sum: readSum(r, causal.ReadDot(r))})
+		p := part{field: field{path: path, kind: kindOffset}, of: v, sum: readSum(r, causal.ReadDot(r)), restored: restored}
+		if restored {
+			p.kind = kindSum
+		}
+		v.parts = append(v.parts, p)
 	}
 	return r.Done()
 }
@@ -81,11 +86,13 @@ func appendCounters(b []byte, parts []part) []byte {
 	var sums, offsets []byte
 	count := 0
 	for i, p := range parts {
-		switch p.kind {
-		case kindSum:
+		switch {
+		case p.restored:
+			offsets = p.sum.appendApart(offsets, apartMark+p.path)
+		case p.kind == kindSum:
 			sums, count = p.sum.append(codec.AppendUint(sums, i)), count+1
-		case kindOffset:
-			offsets = p.sum.append(p.sum.last.Append(codec.AppendBytes(offsets, p.path)))
+		case p.kind == kindOffset:
+			offsets = p.sum.appendApart(offsets, p.path)
 		}
 	}
 	if len(sums)+len(offsets) == 0 {

@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/storage/disk"
 )
 
 // admit returns the replica, if it may answer a client whose last answer came
@@ -31,7 +29,7 @@ func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 }
 
 func syncingIfDamaged(err error) error {
-	if errors.Is(err, disk.ErrDamaged) {
+	if reopens(err) {
 		return ErrSyncing
 	}
 	return err

@@ -48,8 +48,9 @@ type Node struct {
 	budget   budget.Budget
 	repairs  ranges.Counters
 	written  atomic.Uint64
+	renamed  atomic.Pointer[renaming] // the last
 
-	// run is replaced if the replica is found damaged. A closed one stays until
+	// run is replaced if the replica is found damaged, or forked. A closed one stays until
 	// then, and answers only with errors.
 	run     atomic.Pointer[run]
 	failure signal.Nudge
@@ -108,6 +109,10 @@ func (n *Node) keep(ctx context.Context) {
 		if failure := current.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
 			if err := n.reopen(current, failure); err != nil {
 				n.opts.Logger.Error("cannot start afresh after damage", "error", err)
+			}
+		} else if forked, ok := errors.AsType[replica.Forked](failure); ok {
+			if err := n.rename(current, forked); err != nil {
+				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)
 			}
 		} else if current.gossip.Ready() {
 			n.putBackSalvage(ctx, current)

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -49,6 +50,7 @@ type Options struct {
 	Logger  *slog.Logger
 
 	Suspended func() time.Duration // as in replica.Options
+	Resumed   causal.Origin        // likewise
 
 	// FS, Network and WallClock are the real ones unless set.
 	WallClock func() time.Time

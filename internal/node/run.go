@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/standing"
@@ -31,7 +33,7 @@ func (n *Node) open(acceptStale bool) error {
 	for attempt := 1; r == nil; attempt++ {
 		err := n.clearFolder()
 		if err == nil {
-			r, err = n.openReplica()
+			r, err = replica.Open(n.replicaOptions())
 		}
 		if errors.Is(err, disk.ErrDamaged) && attempt < attempts {
 			err = n.condemn(err)
@@ -76,17 +78,21 @@ func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
 	return n.opts.Network.Listen()
 }
 
-func (n *Node) openReplica() (*replica.Replica, error) {
-	return replica.Open(replica.Options{
+func (n *Node) replicaOptions() replica.Options {
+	var resumed causal.Origin
+	if n.run.Load() == nil {
+		resumed = n.opts.Resumed
+	}
+	return replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.standing.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Suspended: n.opts.Suspended, Began: n.standing.Get().Began, Budget: &n.budget, Format: n.format.InUse,
+		Suspended: n.opts.Suspended, Resumed: resumed, Began: n.standing.Get().Began, Budget: &n.budget, Format: n.format.InUse,
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)
 		},
 		OnWrite: func(edits int) { n.written.Add(uint64(edits)) },
-	})
+	}
 }
 
 func (r *run) close() error {
@@ -101,7 +107,13 @@ func (r *run) close() error {
 }
 
 func (r *run) ready() bool {
-	return r.gossip.Ready() && !r.salvage.urgent.Load() && !errors.Is(r.replica.Failure(), disk.ErrDamaged)
+	return r.gossip.Ready() && !r.salvage.urgent.Load() && !reopens(r.replica.Failure())
+}
+
+// reopens reports whether a replica that has failed in this way is about to be opened again.
+func reopens(failure error) bool {
+	_, forked := errors.AsType[replica.Forked](failure)
+	return forked || errors.Is(failure, disk.ErrDamaged)
 }
 
 // mayRetire reports whether no own edit is still to come back, from a peer or from salvage.
@@ -113,4 +125,26 @@ func (n *Node) reopen(damaged *run, why error) error {
 		return err
 	}
 	return n.open(false) // nobody has yet been asked about this damage
+}
+
+// A renaming is when a branch was renamed here, and whose it was. It is a condition for renamingShown.
+type renaming struct {
+	at     time.Time
+	member string
+}
+
+const renamingShown = 24 * time.Hour
+
+// rename ends a run whose replica holds a branch that must be renamed, and begins another (R15).
+// If the rename fails, the next link finds the fork again.
+func (n *Node) rename(old *run, forked replica.Forked) error {
+	member := old.replica.Roster().Name(forked.Origin.Member())
+	n.renamed.Store(&renaming{time.Now(), member})
+	n.opts.Logger.Error("a member was resumed from a snapshot of its memory, or has a clone; the writes of both are kept",
+		"member", member, "detail", forked.Error(), "action", "stop any clone")
+	_ = old.close() // it has failed already
+	if err := replica.Rename(n.replicaOptions(), forked.Fork); err != nil {
+		n.opts.Logger.Error("cannot rename the branch", "error", err)
+	}
+	return n.open(n.opts.AcceptStaleData)
 }

@@ -3,11 +3,13 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/node/scrub"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/transport"
 )
@@ -44,6 +46,7 @@ type Status struct {
 	DiskFreeBytes       uint64   `json:"disk_free_bytes"`
 
 	FullResyncs uint64               `json:"full_resyncs"`
+	Forks       int                  `json:"forks"` // ever mended in the cluster (R15)
 	Repair      Repair               `json:"repair"`
 	Damage      DamageStatus         `json:"damage"`
 	Scrub       scrub.Status         `json:"scrub"`
@@ -99,7 +102,7 @@ func (n *Node) Status() Status {
 		Tombstones: r.Tombstones(), PendingRemovals: r.PendingRemovals(),
 		LogBytes: r.Log().Size(), StoreBytes: r.StoreBytes(), DiskFreeBytes: usage.AvailBytes,
 
-		FullResyncs: c.FullResyncs.Load(), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
+		FullResyncs: c.FullResyncs.Load(), Forks: len(r.Branches().Forks()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),
 		Repair: Repair{
 			Replays: c.Replays.Load(), ReplayEdits: c.ReplayEdits.Load(), ReplayBytes: c.ReplayBytes.Load(),
@@ -134,6 +137,12 @@ func (n *Node) facts(current *run, view replication.View) health.Facts {
 		f.Salvaging, f.MayHoldOwn = true, current.gossip.MayHoldOwn()
 	}
 	f.LogDamaged, f.SalvageKept = current.replica.Log().Damaged(), int(current.salvage.kept.Load())
+	if last := n.renamed.Load(); last != nil && time.Since(last.at) < renamingShown {
+		f.Forked = last.member
+	}
+	if _, forked := errors.AsType[replica.Forked](f.Failure); forked {
+		f.Failure = nil // it has stopped to rename a branch
+	}
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 	}

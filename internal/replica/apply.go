@@ -42,6 +42,8 @@ func (r *Replica) slot(key string) *atomic.Uint64 {
 // add delivers a Ready batch. Only this replica's own writes have a receipt.
 func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
+	head := causal.Head{Dot: b.Last()}
+	entry.Prior, head.Digest = g.r.branches.extend(b)
 	if receipt != nil {
 		entry.Note = receipt.note
 		if len(receipt.id) > 0 {
@@ -60,7 +62,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 	if b.IsCopy() && b.First.Counter == 1 {
 		g.writes.NoteCopies(g.r.history.Copies)
 	}
-	g.writes.RaiseClock(b.Last())
+	g.writes.RaiseClock(head)
 	g.entries = append(g.entries, entry)
 	g.bytes += len(encoded)
 }

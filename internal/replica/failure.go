@@ -40,11 +40,12 @@ func (r *Replica) explain(err error) error {
 }
 
 // fail stops all further edits. What is already durable can still be read.
-func (r *Replica) fail(err error) {
+func (r *Replica) fail(err error) { r.halt(fmt.Errorf("%w: %w", ErrDiskFailed, err)) }
+
+func (r *Replica) halt(err error) {
 	if errors.Is(context.Cause(r.ctx), ErrClosed) {
 		return
 	}
-	err = fmt.Errorf("%w: %w", ErrDiskFailed, err)
 	first := r.failure.CompareAndSwap(nil, &err)
 	r.stop(err)
 	r.progressed.Send()

@@ -110,6 +110,7 @@ func (r *Replica) land(tables []string, s StageState) error {
 	}
 	r.landings.Add(1)
 	progress, exact := r.origins.landing(s.Offer), s.Ask.Clock.Clone()
+	progress.Branches = s.Offer.Branches
 	exact.Join(r.history.Clock)
 	var holes []store.Hole
 	for _, h := range s.Holes {
@@ -137,6 +138,7 @@ func (r *Replica) land(tables []string, s StageState) error {
 func (r *Replica) takeLanded(offer store.Progress) error {
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
+	r.branches.digests = r.store.Progress().Branches.Digests
 	r.settlePending()
 	r.rosterEdits.Add(1)
 	r.mu.Lock()

@@ -34,6 +34,7 @@ func Open(opts Options) (*Replica, error) {
 		parked:   parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.trimmer.init()
+	r.branches.r, r.branches.left = r, causal.Clock{}
 	r.documents = newDocuments(r)
 	r.feed.r = r
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
@@ -74,7 +75,7 @@ func (r *Replica) recover() error {
 	if err != nil {
 		return blameStore(err)
 	}
-	if err := r.openLog(progress.Position); err != nil {
+	if err := r.openLog(progress.Position, progress.Renamed); err != nil {
 		return err
 	}
 	if err := r.recoverStage(); err != nil {
@@ -146,6 +147,7 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 	r.origins.r = r
 	r.origins.retiring.Store(&progress.Retiring)
 	r.history.Cover = causal.Cover{Clock: progress.Clock, Copies: progress.Copies, Retired: &r.origins}
+	r.branches.digests = progress.Branches.Digests
 	r.resetClock()
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
@@ -168,7 +170,7 @@ func (r *Replica) syncLogFirst() error {
 	}
 }
 
-func (r *Replica) openLog(stored uint64) (err error) {
+func (r *Replica) openLog(stored, renamed uint64) (err error) {
 	if r.opts.Used && !wal.Exists(r.volume, r.path(LogDir)) {
 		return fmt.Errorf("the log is missing: %w", disk.ErrDamaged)
 	}
@@ -179,6 +181,7 @@ func (r *Replica) openLog(stored uint64) (err error) {
 		Limit:     r.opts.LogLimit,
 		Memory:    min(r.opts.Memory*logMemoryPercent/100, r.opts.LogLimit),
 		First:     stored + 1,
+		VoidAt:    renamed,
 		Stored:    r.stored,
 		OnFailure: r.fail,
 	})

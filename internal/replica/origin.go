@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"time"
@@ -22,7 +23,7 @@ func (r *Replica) drawRun() error {
 		r.run = DrawOrigin(r.opts.Member)
 		_, ran, err := r.store.RunEnd(r.run)
 		if err != nil || !ran && r.history.Last(r.run) == 0 {
-			r.origin.Store(uint64(r.run))
+			r.origin.Store(uint64(cmp.Or(r.opts.Resumed, r.run)))
 			return err
 		}
 	}
@@ -33,10 +34,6 @@ func (r *Replica) Run() causal.Origin { return r.run }
 
 // Origin returns the origin of this run's next edit.
 func (r *Replica) Origin() causal.Origin { return causal.Origin(r.origin.Load()) }
-
-// RenewOrigin is for any sign that the process was resumed from a snapshot of its memory,
-// and so may have used its next dots already (R1). A false alarm costs an entry in the clock.
-func (r *Replica) RenewOrigin() { r.origin.Store(uint64(DrawOrigin(r.opts.Member))) }
 
 const (
 	// jumpMin is more than a time daemon corrects at once in a clock that it has been keeping.
@@ -71,7 +68,7 @@ var writeAs = func(own causal.Origin) causal.Origin { return own }
 func (r *Replica) nextDot(now time.Time) causal.Dot {
 	// Only a run that has ended is salvaged, so a copy of this one's edit is a sign too.
 	if r.jumps.jumped(now, r.unseen()) || r.history.Copies.Carry(r.Origin()) {
-		r.RenewOrigin()
+		r.origin.Store(uint64(DrawOrigin(r.opts.Member)))
 	}
 	origin := writeAs(r.Origin())
 	return causal.Dot{Origin: origin, Counter: r.history.Last(origin) + 1}

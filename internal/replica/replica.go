@@ -61,6 +61,8 @@ type Options struct {
 	Suspended func() time.Duration
 	// Format, if set, returns the cluster's format, which is the one to write in.
 	Format func() int
+	// Resumed, if set, is the origin to go on with. Only a simulation sets it, to stand for a snapshot of memory.
+	Resumed causal.Origin
 	// Budget, if not nil, holds compaction and trimming to the time that is spare.
 	Budget *budget.Budget
 }
@@ -92,6 +94,7 @@ type Replica struct {
 	uncheckedBytes int
 	lastWrite      uint64 // the log position of the last local write
 
+	branches    Branches
 	earlierRun  atomic.Pointer[Session] // the end of the run before, until the store durably knows of this one
 	applied     atomic.Uint64           // the log position that the store has reached
 	progressed  signal.Broadcast

@@ -209,6 +209,7 @@ func (o *Origins) move(ready causal.Clock) error {
 		if r.history.Clock[origin] == n {
 			delete(r.history.Clock, origin)
 			delete(stable, origin)
+			delete(r.branches.digests, origin)
 		}
 	}
 	o.retiring.Store(&retiring)

@@ -28,6 +28,13 @@ type shape struct {
 type siblingSize struct {
 	dot   causal.Dot
 	bytes int64
+	mark  uint16
+}
+
+// mistaken reports whether the record holds another edit under the dot of something seen (R15).
+func (s shape) mistaken(seen causal.Seen) bool {
+	i, held := slices.BinarySearchFunc(s.siblings, seen.Dot, func(v siblingSize, d causal.Dot) int { return v.dot.Compare(d) })
+	return held && seen.Mistakes(s.siblings[i].mark)
 }
 
 // quickShape returns a record's shape, unless that would be slow. It reads no file.
@@ -55,9 +62,9 @@ func shapeOf(record store.Record, self causal.MemberID, listed func(causal.Dot) 
 			s.tombstones.Versions = append(s.tombstones.Versions, causal.Version{Dot: v.Dot, Tombstone: true})
 		case v.Tombstone:
 		case listed(v.Dot):
-			s.siblings = append(s.siblings, siblingSize{v.Dot, int64(c.Length())})
+			s.siblings = append(s.siblings, siblingSize{v.Dot, int64(c.Length()), causal.MarkOf(v.Time)})
 		default:
-			s.unlisted.add(siblingSize{v.Dot, int64(c.Length())}, self)
+			s.unlisted.add(siblingSize{dot: v.Dot, bytes: int64(c.Length())}, self)
 		}
 	}
 	return s, c.Err()

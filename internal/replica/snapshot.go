@@ -32,6 +32,7 @@ type Offer struct {
 	Snapshot  string
 	Clock     causal.Clock
 	Copies    causal.Copies
+	Branches  causal.Branches
 	Watermark causal.Clock
 	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
 	Retired causal.Clock
@@ -157,6 +158,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 		Snapshot:  s.name,
 		Clock:     s.Clock,
 		Copies:    s.Copies,
+		Branches:  s.Branches,
 		Watermark: s.Watermark,
 		Retired:   s.retired,
 		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark) || !ask.Clock.CoversAll(s.retired),

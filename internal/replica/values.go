@@ -52,7 +52,7 @@ func (u Undecodable) Unwrap() error { return envelope.ErrUndecodable }
 func (v *values) of(key string, version causal.Version) ([]byte, error) {
 	value, err := v.Decode(version.Value)
 	if errors.Is(err, envelope.ErrUndecodable) {
-		err = Undecodable{key, causal.Context{{Dot: version.Dot}}}
+		err = Undecodable{key, causal.Context{{Dot: version.Dot, Mark: causal.MarkOf(version.Time)}}}
 	}
 	return value, err
 }

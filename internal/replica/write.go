@@ -64,6 +64,10 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 		return nil, 0, err
 	}
 	defer r.leave()
+	var err error
+	if req.Ops, err = r.branches.resolve(req.Ops); err != nil {
+		return nil, 0, r.explain(err)
+	}
 	keys := make([]string, len(req.Ops))
 	for i, op := range req.Ops {
 		keys[i] = op.Key
@@ -161,6 +165,7 @@ func (r *Replica) fullForWrite() bool {
 // draft makes a request's encoded batch this origin's next edits, and fills in their receipt.
 func (r *Replica) draft(b *causal.Batch, enc *encoder, req Request, held []shape, receipt *receipt) error {
 	now := time.Now()
+	r.branches.heed(req.Ops)
 	b.First, b.Time = r.nextDot(now), max(0, now.UnixMilli())
 	for i, op := range req.Ops {
 		e := &b.Edits[i]
@@ -169,11 +174,13 @@ func (r *Replica) draft(b *causal.Batch, enc *encoder, req Request, held []shape
 			if err != nil {
 				return err
 			}
+			written[0].Mark = causal.MarkOf(b.Time)
 			receipt.results = append(receipt.results, Result{Dot: b.Dot(i), Context: written})
 			continue
 		}
+		op.Context = op.Context.Without(held[i].mistaken)
 		e.Replaces = causal.Replacing(op.Context, held[i].tombstones, r.history.Cover)
-		result := Result{Dot: b.Dot(i), Context: causal.Context{{Dot: b.Dot(i), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}}}
+		result := Result{Dot: b.Dot(i), Context: causal.Context{{Dot: b.Dot(i), Mark: causal.MarkOf(b.Time), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}}}
 		if !op.Delete {
 			kept, replaced := held[i].split(e.Replaces, r.opts.Member)
 			if result.Siblings = int(kept.all.siblings) + 1; r.overfills(*e, kept, replaced) {

@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
@@ -35,6 +36,12 @@ type link struct {
 
 // runLink carries a link until it fails.
 func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string) error {
+	g.mu.Lock()
+	links := len(g.links)
+	g.mu.Unlock()
+	if err := fork.Meet(g.ctx, conn, g.Replica, dialed, links); err != nil {
+		return err
+	}
 	clock, err := g.Replica.DurableClock(g.ctx)
 	if err != nil {
 		return err
@@ -93,6 +100,8 @@ func (l *link) read() error {
 		case err != nil:
 		case kind == wire.KindMessage:
 			err = l.hearMessage(payload)
+		case kind == wire.KindHeads:
+			err = fork.Hear(l.g.Replica, payload)
 		case kind == wire.KindEdits:
 			err = l.hearLive(payload)
 		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:

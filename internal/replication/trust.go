@@ -38,9 +38,9 @@ func (g *Gossip) saveStanding() {
 
 // noteResumed is for proof that this very process has made more than it remembers.
 func (g *Gossip) noteResumed(witness string) {
-	g.Replica.RenewOrigin()
-	g.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone; if it has taken writes since, replicas may differ",
-		"witness", witness, "action", "stop any clone, and run depot verify against the other members")
+	g.Replica.Branches().Renew()
+	g.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone",
+		"witness", witness, "action", "stop any clone")
 }
 
 // Distrust notes that a client has seen more of a run than this disk holds. Unless

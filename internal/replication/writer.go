@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stream"
 	"depotledger.example/depot/internal/replication/wire"
@@ -19,6 +20,7 @@ type writer struct {
 	turn chan struct{}
 
 	clocks         causal.Abridger
+	forks          fork.Watch
 	live           *stream.Live
 	frame          []byte
 	linger         time.Duration
@@ -84,6 +86,11 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 	sends := out.Send || m.Gap || len(w.frame) > 0 || question.Counter+answer.Counter > 0
 	if now := time.Now(); sends || now.Sub(w.sentAt) >= out.Heartbeat {
 		w.turn <- struct{}{}
+		if m.Summary != nil { // first, so that no summary from another branch is heard
+			if heads := w.forks.Tell(w.g.Replica, m.Summary.Clock); heads != nil {
+				w.conn.Queue(wire.KindHeads, heads)
+			}
+		}
 		if out.Send || m.Gap {
 			w.conn.Queue(wire.KindMessage, m.Append(nil, &w.clocks))
 		}

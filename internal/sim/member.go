@@ -137,6 +137,28 @@ func (m *Member) RollBack(to Image) {
 	m.Disk.load(to)
 }
 
+// A Snapshot is a running machine at one moment: its disk, and the origin in its memory.
+type Snapshot struct {
+	disk   Image
+	origin causal.Origin
+}
+
+// Snapshot takes one, as a hypervisor would. No write may be in progress.
+func (m *Member) Snapshot() Snapshot {
+	_, err := m.Node().Replica().DurableClock(m.cluster.T.Context())
+	m.cluster.Must(err)
+	return Snapshot{m.Disk.Image(), m.Node().Replica().Origin()}
+}
+
+// Revert takes the machine back to a snapshot. Its connections are dead, and it has no other sign of that.
+func (m *Member) Revert(to Snapshot) {
+	m.cluster.T.Helper()
+	m.RollBack(to.disk)
+	m.Options.Resumed = to.origin
+	m.Start()
+	m.Options.Resumed = 0
+}
+
 // Backup returns a backup of the running member.
 func (m *Member) Backup() []byte {
 	m.cluster.T.Helper()

@@ -59,6 +59,8 @@ type Facts struct {
 	// of logs that were set aside, which may hold edits that are nowhere else.
 	LogDamaged  bool
 	SalvageKept int
+	// Forked names a member whose edits have lately been renamed here, because it used their dots twice.
+	Forked string
 
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int
@@ -82,7 +84,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, logDamage, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -150,6 +152,15 @@ func logDamage(f Facts) *Condition {
 			"check the disk; the condition ends when those entries leave the log"}
 	}
 	return nil
+}
+
+func forked(f Facts) *Condition {
+	if f.Forked == "" {
+		return nil
+	}
+	return &Condition{"dots_used_twice", Warning, f.Forked + " was resumed from a snapshot of its memory, or has a clone, and gave the same dots to different writes",
+		"the writes of both are kept; this member renamed those that it held, and every other needs a state delta to get them",
+		"stop any clone; start a reverted machine from its disk, and never from its memory"}
 }
 
 func noRoom(f Facts) *Condition {

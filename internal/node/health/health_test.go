@@ -42,6 +42,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"removal_incomplete warning":    func(f *Facts) { f.Owing = []string{"d204"} },
 		"removal_reopened warning":      func(f *Facts) { f.Reopened = []string{"d204"} },
 		"log_unreadable critical":       func(f *Facts) { f.SalvageKept = 1 },
+		"dots_used_twice warning":       func(f *Facts) { f.Forked = "d204" },
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },
 		"salvage_waits warning":         func(f *Facts) { f.Salvaging = true },
 		"bbr_missing info":              func(f *Facts) { f.WithoutBBR = true },

@@ -12,7 +12,7 @@ import (
 
 // The kinds of frame. A connection's first frame says what it is for:
 //
-//	link      link (the caller's address) → proceed, then messages and both lanes' edits, both ways
+//	link      link (the caller's address) → proceed, the exchange of package fork, then messages and both lanes' edits, both ways
 //	transfer  transfer → proceed, ask → offer, proceed → (values, part)... , done
 //
 // Any request may get a refusal instead, and a ping may come at any time.
@@ -37,6 +37,9 @@ const (
 	KindResync      // a transfer that will ask for every record
 	KindRetiredLink // a link whose caller has been told that it is removed
 	KindOwed        // its answer to being refused: one edit that it holds and the peer lacks
+	KindHeads       // each origin's digest, in full at a link's start and a few each round (R15)
+	KindSteps       // some of an origin's history, and what the peer finds of it
+	KindTurn        // the end of one end's questions
 	KindRange       // a request for damaged records, and its reply
 )
 

@@ -13,6 +13,7 @@ type Batch struct {
 	entries          []sstable.Entry
 	bytes            []byte // of the records' keys and values
 	clock, watermark []causal.Dot
+	heads            []causal.Head
 	copies           causal.Copies
 	retiring         []causal.Dot
 	swept            causal.Clock
@@ -76,8 +77,10 @@ func (b *Batch) Unpend(d causal.Dot) { b.delete(dotKey(tablePending, d)) }
 // SaveReceipt keeps the answer to an idempotent write.
 func (b *Batch) SaveReceipt(era uint64, id, receipt []byte) { b.set(receiptKey(era, id), receipt) }
 
-// RaiseClock makes the stored clock cover d.
-func (b *Batch) RaiseClock(d causal.Dot) {
+// RaiseClock makes the stored clock cover a head.
+func (b *Batch) RaiseClock(h causal.Head) {
+	d := h.Dot
+	b.heads = append(b.heads, h)
 	if last := len(b.clock) - 1; last >= 0 && b.clock[last].Origin == d.Origin {
 		b.clock = b.clock[:last]
 	}
@@ -99,7 +102,7 @@ func (b *Batch) Commit(position uint64) {
 	s.mu.Unlock()
 	if cap(b.bytes) <= reusedBytesMax {
 		clear(b.entries)
-		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], clock: b.clock[:0]}
+		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], clock: b.clock[:0], heads: b.heads[:0]}
 		batches.Put(b)
 	}
 }
@@ -110,6 +113,9 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 	if b.retired != nil {
 		s.retired.take(b.retired)
 		s.progress.sweep(b.swept, b.retired.sum)
+	}
+	for _, h := range b.heads {
+		s.progress.Branches.Digests[h.Origin] = h.Digest
 	}
 	if s.progress.raise(position, b.clock, b.watermark, b.retiring, b.copies); memtableBytes >= s.flushAt {
 		s.tree.Freeze(s.progress.append(nil))

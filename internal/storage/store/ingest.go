@@ -106,14 +106,22 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 	for _, h := range holes {
 		added = append(added, h.inTree())
 	}
+	return s.ingest(ctx, tables, added, retired, func(raised *Progress) {
+		raised.Branches.Join(raised.Clock, p.Branches, p.Clock)
+		raised.raise(p.Position, p.Clock.Entries(), p.Watermark.Entries(), retiring.Entries(), p.Copies)
+	})
+}
+
+// ingest links in tables and holes, and changes the progress, in one durable step.
+func (s *Store) ingest(ctx context.Context, tables []string, added []lsm.Hole, retired *retiredChange, change func(*Progress)) error {
 	// A flush that began meanwhile would land later, with the clock as it was before.
-	_, err = s.beginFlush(ctx, func(earlier lsm.Flush) error {
+	_, err := s.beginFlush(ctx, func(earlier lsm.Flush) error {
 		// An ingest could otherwise outlive, in a crash, writes that came before it.
 		if err := s.tree.Await(ctx, earlier); err != nil {
 			return err
 		}
 		raised := s.Progress()
-		raised.raise(p.Position, p.Clock.Entries(), p.Watermark.Entries(), retiring.Entries(), p.Copies)
+		change(&raised)
 		raised.retired = retired.sum
 		if err := s.tree.Ingest(tables, raised.append(nil), added...); err != nil {
 			return err

@@ -27,7 +27,7 @@ const (
 )
 
 // format is the version of the layout above, and of the log that goes with the store.
-const format = 8
+const format = 9
 
 func wrongFormat(found uint64) error {
 	return fmt.Errorf("it has format %d, and this version reads only %d", found, format)

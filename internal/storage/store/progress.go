@@ -8,7 +8,7 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// Progress says how far a store has come. Each part only rises, but for the origins that move to the table of retired ones.
+// Progress says how far a store has come. Each part only rises, but for a Rename, and the origins that move to the table of retired ones.
 type Progress struct {
 	Position  uint64 // in the edit log
 	Clock     causal.Clock
@@ -16,6 +16,8 @@ type Progress struct {
 	Copies    causal.Copies
 	// Retiring has the origins that have been retired, and have yet to leave the clock (R17).
 	Retiring causal.Clock
+	Branches causal.Branches
+	Renamed  uint64 // the position at which a branch was last renamed (R15)
 
 	retired causal.Sum // of the table
 	swept   uint64     // edits that have left the clock
@@ -38,13 +40,14 @@ func (p *Progress) raise(position uint64, clock, watermark, retiring []causal.Do
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
 	b = p.Retiring.Append(p.Copies.Append(p.Watermark.Append(p.Clock.Append(b))))
+	b = codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed)
 	b = codec.AppendUint(codec.AppendUint(b, p.swept), p.retired.Edits)
 	return codec.AppendFixed(codec.AppendFixed(b, p.retired.Hash[0]), p.retired.Hash[1])
 }
 
 func parseProgress(note []byte) (Progress, error) {
 	if len(note) == 0 {
-		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}, Retiring: causal.Clock{}}, nil
+		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}, Retiring: causal.Clock{}, Branches: causal.Branches{}.Clone()}, nil
 	}
 	r := codec.NewReader(note)
 	found := r.Uint()
@@ -52,7 +55,8 @@ func parseProgress(note []byte) (Progress, error) {
 		return Progress{}, wrongFormat(found)
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Copies: causal.ReadCopies(r)}
-	p.Retiring, p.swept, p.retired = causal.ReadClock(r), r.Uint(), causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
+	p.Retiring, p.Branches, p.Renamed = causal.ReadClock(r), causal.ReadBranches(r, p.Clock), r.Uint()
+	p.swept, p.retired = r.Uint(), causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
 	return p, damaged("clock", r.Done())
 }
 
@@ -67,6 +71,7 @@ func (s *Store) Progress() Progress {
 	defer s.mu.Unlock()
 	p := s.progress
 	p.Clock, p.Watermark, p.Retiring = p.Clock.Clone(), p.Watermark.Clone(), p.Retiring.Clone()
+	p.Branches = p.Branches.Clone()
 	return p
 }
 

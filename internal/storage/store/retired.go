@@ -232,6 +232,7 @@ func (p *Progress) sweep(entries causal.Clock, sum causal.Sum) {
 			p.swept += n
 			delete(p.Clock, o)
 			delete(p.Watermark, o)
+			delete(p.Branches.Digests, o)
 		}
 	}
 	p.retired = sum

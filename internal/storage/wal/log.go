@@ -69,6 +69,8 @@ type Options struct {
 	Memory int64 // bytes of recent entries
 	// First is the first position that the store lacks, and so the first of a new log.
 	First uint64
+	// VoidAt makes Open drop every entry, if the log ends there. The store must hold them all.
+	VoidAt uint64
 	// Stored returns the position up to which the store is durable without the
 	// log. If flush is set it first makes that as high as it can.
 	Stored func(flush bool) (uint64, error)
@@ -128,6 +130,11 @@ func Open(opts Options) (*Log, error) {
 	// The store has every edit that has left the window.
 	if err := errors.Join(l.kept.open(1, witness{}, unknown), l.window.open(opts.First, readWitness(opts.FS, opts.Dir), opts.First-1)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
+	}
+	if l.window.last().next-1 == opts.VoidAt {
+		if err := errors.Join(l.kept.dropSealed(), l.window.dropSealed()); err != nil {
+			return nil, errors.Join(fmt.Errorf("drop the log's entries: %w", err), l.closeFiles())
+		}
 	}
 	l.witness = openWitness(opts.FS, opts.Dir)
 	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))

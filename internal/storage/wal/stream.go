@@ -194,6 +194,13 @@ func (s *stream) dropOldest() error {
 	return nil
 }
 
+func (s *stream) dropSealed() (err error) {
+	for _, sealed := s.oldest(); sealed && err == nil; _, sealed = s.oldest() {
+		err = s.dropOldest()
+	}
+	return err
+}
+
 func (s *stream) size() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

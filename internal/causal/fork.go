@@ -1,0 +1,132 @@
+package causal
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Fork says that an origin used some dots twice, and that one of the two branches has been
+// given another origin (R15). Its edits keep their counters, so the new origin's earlier dots name nothing.
+type Fork struct {
+	Origin Origin
+	// Common is the last counter that the branches are known to share, and may be zero. Shared is the digest there.
+	Common uint64
+	Shared Digest
+	As     Origin
+	// Witness is on the branch that was renamed, so a replica that has been through it holds that branch.
+	Witness Head
+}
+
+// NewFork renames the branch that parts at common, and whose next batch ends at first.
+// Every replica that holds that branch comes to the same name.
+func NewFork(common, first, witness Head) Fork {
+	random := uint64(first.Origin) ^ uint64(first.Digest)<<8 ^ first.Counter&0xff
+	return Fork{first.Origin, common.Counter, common.Digest, NewOrigin(first.Origin.Member(), random), witness}
+}
+
+// Doubles reports whether d may name an edit of each branch.
+func (f Fork) Doubles(d Dot) bool { return d.Origin == f.Origin && d.Counter > f.Common }
+
+// Dot returns the new name of a dot, at a replica that holds the renamed branch.
+func (f Fork) Dot(d Dot) Dot {
+	if f.Doubles(d) {
+		d.Origin = f.As
+	}
+	return d
+}
+
+// Rename changes such a replica's clock or watermark.
+func (f Fork) Rename(c Clock) {
+	if last := (Dot{f.Origin, c[f.Origin]}); f.Doubles(last) {
+		c.Raise(f.Dot(last))
+		if c[f.Origin] = f.Common; f.Common == 0 {
+			delete(c, f.Origin)
+		}
+	}
+}
+
+// Touches reports whether a version at such a replica names a dot of the branch.
+func (f Fork) Touches(v *Version) bool {
+	return f.Doubles(v.Dot) || slices.ContainsFunc(v.Ancestors, f.Doubles)
+}
+
+// Change returns the change that renames the versions of one record that name dots of the branch. The
+// replica may have had some of them under the new name already, and then only drops the old.
+func (f Fork) Change(touched []Version, had Cover) (c Change) {
+	for _, v := range touched {
+		c.Removes = append(c.Removes, v.Dot)
+		if f.Doubles(v.Dot) && had.Covers(f.Dot(v.Dot)) {
+			continue
+		}
+		v.Dot, v.Ancestors = f.Dot(v.Dot), slices.Clone(v.Ancestors)
+		for i, d := range v.Ancestors {
+			v.Ancestors[i] = f.Dot(d)
+		}
+		c.Adds = append(c.Adds, v)
+	}
+	slices.SortFunc(c.Adds, func(a, b Version) int { return a.Dot.Compare(b.Dot) })
+	return c
+}
+
+// Forks are those that a replica has heard of. Most clusters never have one. It is never changed in place.
+type Forks []Fork
+
+// With returns f, and those of others that it lacks.
+func (f Forks) With(others ...Fork) Forks {
+	for _, fork := range others {
+		if !slices.Contains(f, fork) {
+			f = append(slices.Clip(f), fork)
+		}
+	}
+	return f
+}
+
+// Doubles reports whether d may name more than one edit.
+func (f Forks) Doubles(d Dot) bool {
+	return slices.ContainsFunc(f, func(fork Fork) bool { return fork.Doubles(d) })
+}
+
+// Resolve returns a context that names what c's reader saw, though it may have read before a fork was mended.
+// held is the key's versions. A dot that may name two edits stands for the one that has its mark, or else for none.
+func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
+	for _, s := range c {
+		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), f.Doubles)
+		if !f.Doubles(s.Dot) {
+			resolved = append(resolved, s)
+			continue
+		}
+		var meant []Dot
+		for _, v := range held {
+			twin := slices.ContainsFunc(f, func(fork Fork) bool { return fork.Doubles(s.Dot) && fork.Dot(s.Dot) == v.Dot })
+			named := slices.ContainsFunc(c, func(other Seen) bool { return other.Dot == v.Dot })
+			if MarkOf(v.Time) == s.Mark && (v.Dot == s.Dot || twin && !named) {
+				meant = append(meant, v.Dot)
+			}
+		}
+		if len(meant) == 1 {
+			s.Dot = meant[0]
+			resolved = append(resolved, s)
+		}
+	}
+	slices.SortStableFunc(resolved, func(a, b Seen) int { return a.Dot.Compare(b.Dot) })
+	return resolved
+}
+
+// Append appends f's encoding to b.
+func (f Forks) Append(b []byte) []byte {
+	return codec.AppendList(b, f, func(f Fork, b []byte) []byte {
+		return f.Witness.Append(codec.AppendFixed(f.Shared.Append(codec.AppendUint(b, f.Common)), uint64(f.As)))
+	})
+}
+
+// ReadForks reads what Forks.Append wrote.
+func ReadForks(r *codec.Reader) Forks {
+	return codec.ReadList(r, 2*dotBytes, func(r *codec.Reader) Fork {
+		f := Fork{Common: r.Uint(), Shared: ReadDigest(r), As: Origin(r.Fixed()), Witness: ReadHead(r)}
+		if f.Origin = f.Witness.Origin; !f.Doubles(f.Witness.Dot) || f.As == f.Origin {
+			r.Fail()
+		}
+		return f
+	})
+}

@@ -1,0 +1,277 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// Branches tells whether a peer means the same edits by its dots as this replica does. It
+// may not, if a member was resumed from a snapshot of its memory, or has a clone (R15).
+type Branches struct {
+	r       *Replica
+	digests map[causal.Origin]causal.Digest // at the history's clock; needs the turn
+
+	mu sync.Mutex
+	// left has the last counter that this process made of each origin that it gave up on proof of a resume.
+	left causal.Clock
+}
+
+// Branches returns what the replica knows of which edits its dots stand for.
+func (r *Replica) Branches() *Branches { return &r.branches }
+
+// fingerprint hashes what an edit leaves in a record, apart from its dot.
+func fingerprint(key string, time int64, value []byte) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	return (xxhash.Sum64String(key)^uint64(time))*odd ^ xxhash.Sum64(value)
+}
+
+// lastingPrint is the fingerprint of a version however long it has been stored. A document's value may have been tidied.
+func lastingPrint(key string, time int64, value []byte) uint64 {
+	if document.IsKey(key) {
+		value = nil
+	}
+	return fingerprint(key, time, value)
+}
+
+// digestAfter leaves out what the edits replace, which a salvage may change.
+func digestAfter(prior causal.Digest, b causal.Batch) causal.Digest {
+	var hash uint64
+	for i := range b.Edits {
+		hash = hash*31 + fingerprint(b.Edits[i].Key, b.Time, b.Edits[i].Value)
+	}
+	return prior.Then(b.First.Counter, hash)
+}
+
+// extend takes in a batch that is being delivered, and returns its origin's digests before and after. It needs the turn.
+func (b *Branches) extend(batch causal.Batch) (prior, after causal.Digest) {
+	prior = b.digests[batch.First.Origin]
+	after = digestAfter(prior, batch)
+	b.digests[batch.First.Origin] = after
+	return prior, after
+}
+
+// Heads returns where the replica stands in the origins of a clock.
+func (b *Branches) Heads(of causal.Clock) []causal.Head { return b.r.store.Heads(of) }
+
+// Forks returns those that are known to have been mended.
+func (b *Branches) Forks() causal.Forks { return b.r.store.Forks() }
+
+// Compare sorts a peer's heads into those that this replica has been through, and those that are of another branch.
+// It says nothing of one that is ahead, or that lies further back than its memory and so many segments of its log.
+func (b *Branches) Compare(heads []causal.Head, segments int) (same, other []causal.Head, err error) {
+	theirs, asked := map[causal.Origin]causal.Head{}, causal.Clock{}
+	for _, h := range heads {
+		theirs[h.Origin], asked[h.Origin] = h, h.Counter
+	}
+	judge := func(h causal.Head, own causal.Digest) {
+		if own.Differs(h.Digest) {
+			other = append(other, h)
+		} else if own != 0 && h.Digest != 0 {
+			same = append(same, h)
+		}
+	}
+	passed := map[causal.Origin]bool{}
+	for _, own := range b.Heads(asked) {
+		if passed[own.Origin] = own.Counter > asked[own.Origin]; own.Counter == asked[own.Origin] {
+			judge(theirs[own.Origin], own.Digest)
+		}
+	}
+	var next []causal.Dot
+	for _, h := range heads {
+		if passed[h.Origin] {
+			next = append(next, causal.Dot{Origin: h.Origin, Counter: h.Counter + 1})
+		}
+	}
+	entries, err := b.r.log.Find(next, segments)
+	for _, e := range entries {
+		if h := theirs[e.First.Origin]; e.First.Counter <= h.Counter {
+			other = append(other, h) // no batch ends there on this branch
+		} else {
+			judge(h, e.Prior)
+		}
+	}
+	return same, other, err
+}
+
+// Renew is for proof that the process was resumed from a snapshot of its memory, and so may have used its next
+// dots already (R1). A false alarm costs an entry in the clock.
+func (b *Branches) Renew() {
+	origin := causal.Origin(b.r.origin.Swap(uint64(DrawOrigin(b.r.opts.Member))))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.r.Inspect(func(clock causal.Clock) { b.left[origin] = clock[origin] })
+}
+
+// heed looks for proof in the contexts of a write: a dot of the present origin that it has yet to make. It also
+// leaves an origin that is known to have forked, whose every later dot would be in doubt. It needs the turn.
+func (b *Branches) heed(ops []Op) {
+	origin := b.r.Origin()
+	next := causal.Dot{Origin: origin, Counter: b.r.history.Last(origin) + 1}
+	unmade := func(s causal.Seen) bool { return s.Dot.Origin == origin && s.Dot.Counter >= next.Counter }
+	if b.Forks().Doubles(next) || slices.ContainsFunc(ops, func(op Op) bool { return slices.ContainsFunc(op.Context, unmade) }) {
+		b.Renew()
+	}
+}
+
+// Resumed is told that a peer holds more of an origin, or has seen it end. It reports whether that proves that
+// this process was resumed, and that its last edits there may be a branch of their own. It then makes no more.
+func (b *Branches) Resumed(ctx context.Context, origin causal.Origin) (bool, error) {
+	if err := b.r.takeTurn(ctx); err != nil {
+		return false, err
+	}
+	defer b.r.endTurn()
+	if origin == b.r.Origin() {
+		b.Renew()
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	made, left := b.left[origin]
+	return left && made == b.r.history.Clock[origin], nil
+}
+
+// A Step is one batch of an origin, with what a peer could recognise it by, if its log no longer has it.
+type Step struct {
+	causal.Head
+	Key         string // of its last edit; empty if only the head is known
+	Fingerprint uint64
+	Replaced    causal.Dot // a version that that edit removed, if there was one
+}
+
+// Append appends s's encoding to b.
+func (s Step) Append(b []byte) []byte {
+	return s.Replaced.AppendOptional(codec.AppendFixed(codec.AppendBytes(s.Head.Append(b), s.Key), s.Fingerprint))
+}
+
+// ReadStep reads what Step.Append wrote.
+func ReadStep(r *codec.Reader) Step {
+	return Step{causal.ReadHead(r), string(r.Bytes()), r.Fixed(), causal.ReadOptionalDot(r)}
+}
+
+// Steps visits an origin's history in order, as far as the log has it, up to a head.
+func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
+	var last uint64
+	step := func(s Step) error {
+		if s.Counter <= last || s.Counter > upTo.Counter {
+			return nil
+		}
+		last = s.Counter
+		return visit(s)
+	}
+	err := b.eachBatch(upTo.Origin, func(e *wal.Entry) error {
+		batch, err := causal.ParseBatch(e.Batch)
+		if err != nil {
+			return err
+		}
+		edit := batch.Edits[len(batch.Edits)-1]
+		s := Step{causal.Head{Dot: e.Last(), Digest: digestAfter(e.Prior, batch)}, edit.Key, lastingPrint(edit.Key, batch.Time, edit.Value), causal.Dot{}}
+		if i := slices.IndexFunc(edit.Replaces, func(p causal.Replaced) bool { return p.Cut == "" && !p.Unseen }); i >= 0 {
+			s.Replaced = edit.Replaces[i].Dot
+		}
+		return errors.Join(step(Step{Head: headBefore(e)}), step(s))
+	})
+	if err != nil {
+		return err
+	}
+	return step(Step{Head: upTo})
+}
+
+func headBefore(e *wal.Entry) causal.Head {
+	return causal.Head{Dot: causal.Dot{Origin: e.First.Origin, Counter: e.First.Counter - 1}, Digest: e.Prior}
+}
+
+// eachBatch visits the log's entries of an origin.
+func (b *Branches) eachBatch(origin causal.Origin, visit func(*wal.Entry) error) error {
+	for cursor, head := b.r.log.Of(origin), b.r.log.Head(); cursor.Position() <= head; {
+		entries, err := cursor.Next()
+		if err != nil {
+			return err
+		}
+		for i := range entries {
+			if e := &entries[i]; !e.Hole() && e.First.Origin == origin {
+				if err := visit(e); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// A Finding is what a replica can say of a peer's Step.
+type Finding byte
+
+// A step is Common if it is on this replica's branch too, and Parted if it is not.
+const (
+	Unknown Finding = iota
+	Common
+	Parted
+)
+
+var errEnough = errors.New("the rest is not needed")
+
+// Judge says what it can of some steps of one origin, in order: by the digests in the log, and else by the records.
+func (b *Branches) Judge(steps []Step) ([]Finding, error) {
+	if err := b.r.enter(); err != nil {
+		return nil, err
+	}
+	defer b.r.leave()
+	origin, digests := steps[0].Origin, map[uint64]causal.Digest{}
+	own := b.Heads(causal.Clock{origin: 1})
+	if len(own) > 0 {
+		digests[own[0].Counter] = own[0].Digest
+	}
+	err := b.eachBatch(origin, func(e *wal.Entry) error {
+		if h := headBefore(e); h.Counter > steps[len(steps)-1].Counter {
+			return errEnough
+		} else if h.Counter >= steps[0].Counter {
+			digests[h.Counter] = h.Digest
+		}
+		return nil
+	})
+	if err != nil && err != errEnough {
+		return nil, err
+	}
+	findings := make([]Finding, len(steps))
+	for i, s := range steps {
+		if digest := digests[s.Counter]; digest.Differs(s.Digest) {
+			findings[i] = Parted
+		} else if digest != 0 && s.Digest != 0 {
+			findings[i] = Common
+		} else if s.Key != "" {
+			findings[i] = b.judgeByRecord(s)
+		}
+	}
+	return findings, nil
+}
+
+// judgeByRecord looks for the step's edit, or for what it would have removed. This replica must cover its dot.
+func (b *Branches) judgeByRecord(s Step) Finding {
+	record, err := b.r.store.Read(s.Key)
+	if err != nil {
+		return Unknown
+	}
+	defer record.Close()
+	for c := record.Cursor(); c.Valid(); c.Next() {
+		if c.Head().Dot == s.Replaced {
+			return Parted
+		} else if c.Head().Dot != s.Dot {
+			continue
+		}
+		if v, ok := c.Take(true); !ok {
+			break
+		} else if lastingPrint(s.Key, v.Time, v.Value) == s.Fingerprint {
+			return Common
+		}
+		return Parted
+	}
+	return Unknown
+}

@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// Forked is the failure of a replica that holds a branch which must be renamed (R15).
+// Its owner closes it, calls Rename, and opens it again.
+type Forked struct{ causal.Fork }
+
+func (f Forked) Error() string {
+	return fmt.Sprintf("origin %s used its dots after %d twice, and the edits that this member holds under them become %s's", f.Origin, f.Common, f.As)
+}
+
+// GiveUp stops the replica with a Forked failure, and returns that. On a full disk, which
+// has no room for a rename, it only returns an error.
+func (b *Branches) GiveUp(f causal.Fork) error {
+	if b.r.volume.Full() {
+		return errors.Join(Forked{f}, ErrDiskFull)
+	}
+	b.r.halt(Forked{f})
+	return Forked{f}
+}
+
+// Rename gives a new origin to a branch in the replica in opts.Dir, which must be closed. That is one pass over
+// the records, and one durable step. The next Open drops the log, whose entries use the old name.
+func Rename(opts Options, f causal.Fork) (err error) {
+	for _, name := range []string{StageDir, SnapshotsDir} { // and so do these
+		if err := disk.RemoveAll(opts.FS, opts.FS.PathJoin(opts.Dir, name)); err != nil {
+			return err
+		}
+	}
+	r, err := Open(opts)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.Close()) }()
+	if err := r.takeTurn(r.ctx); err != nil {
+		return err
+	}
+	defer r.endTurn()
+	defer r.Interrupt() // first, since what is in memory is not renamed
+	if !f.Doubles(causal.Dot{Origin: f.Origin, Counter: r.history.Clock[f.Origin]}) {
+		return nil
+	}
+	path := r.path(StageDir, "renamed"+disk.TableSuffix)
+	if err := disk.MakeDir(r.volume, r.path(StageDir)); err != nil {
+		return err
+	}
+	table, err := r.store.NewTable(path)
+	if err != nil {
+		return err
+	}
+	n := renamer{r: r, fork: f, counters: map[string]*document.Branch{}, made: causal.Dot{Origin: DrawOrigin(opts.Member)}}
+	err = n.learnCounters()
+	records := r.store.Remnants("")
+	for ; records.Valid() && err == nil; records.Next() {
+		err = n.record(records.Key(), records.Peek(), table)
+	}
+	if err := errors.Join(err, records.Close(), table.Close()); err != nil {
+		return err
+	}
+	n.pendAgain()
+	return r.store.Rename(r.ctx, path, f, n.made)
+}
+
+// A renamer is the pass of a Rename.
+type renamer struct {
+	r        *Replica
+	fork     causal.Fork
+	counters map[string]*document.Branch // of the documents whose sums both branches may have gone on with
+	made     causal.Dot                  // the last version that it has added for those
+}
+
+// learnCounters reads the branch's patches, if the log has them from the first.
+func (n *renamer) learnCounters() error {
+	next := n.fork.Common + 1
+	return n.r.branches.eachBatch(n.fork.Origin, func(e *wal.Entry) error {
+		if e.First.Counter != next {
+			return nil
+		}
+		next = e.Last().Counter + 1
+		b, err := causal.ParseBatch(e.Batch)
+		for i, edit := range b.Edits {
+			if !document.IsKey(edit.Key) || edit.Tombstone {
+				continue
+			}
+			branch := cmp.Or(n.counters[edit.Key], document.NewBranch(n.fork))
+			if patch, err := n.r.values.Decode(edit.Value); err == nil && branch.Learn(b.Original(i), patch) {
+				n.counters[edit.Key] = branch
+			}
+		}
+		return err
+	})
+}
+
+// record queues tombstones under their new dots at once. A start drops whichever entries the clock does not cover.
+func (n *renamer) record(key string, record store.Record, table *store.Table) error {
+	var touched []causal.Version
+	var branch *document.Branch
+	if document.IsKey(key) {
+		branch = cmp.Or(n.counters[key], document.NewBranch(n.fork))
+	}
+	c := record.Cursor()
+	for c.Valid() {
+		if branch == nil && !n.fork.Touches(c.Head()) {
+			c.Next()
+		} else if v, ok := c.Take(true); ok && (branch != nil && n.renamePatch(branch, &v) || n.fork.Touches(&v)) {
+			touched = append(touched, v)
+		}
+	}
+	if c.Err() != nil {
+		return c.Err()
+	}
+	change := n.fork.Change(touched, n.r.history.Cover)
+	if branch := n.counters[key]; branch != nil {
+		n.made.Counter++
+		v := causal.Version{Dot: n.made, Time: max(0, time.Now().UnixMilli()), Value: n.r.values.codec.Append(nil, branch.Correction(), nil)}
+		change = change.Then(causal.Change{Adds: []causal.Version{v}})
+	}
+	for _, v := range change.Adds {
+		if v.Tombstone && v.Dot.Origin == n.fork.As {
+			b := n.r.store.NewBatch()
+			b.Enqueue(v.Dot, key)
+			b.Commit(0)
+		}
+	}
+	return table.Change(key, change)
+}
+
+// renamePatch reports whether v's value named dots of the branch. One that cannot be decoded costs only its key, as it did before.
+func (n *renamer) renamePatch(branch *document.Branch, v *causal.Version) (changed bool) {
+	if v.Tombstone {
+		return false
+	}
+	decoded := *v
+	var err error
+	if decoded.Value, err = n.r.values.Decode(v.Value); err != nil {
+		return false
+	}
+	patch := branch.Rename(decoded)
+	if patch != nil {
+		v.Value = n.r.values.codec.Append(nil, patch, nil)
+	}
+	return patch != nil
+}
+
+// pendAgain makes a pending removal wait under both names. Its key says which edit it meant.
+func (n *renamer) pendAgain() {
+	b := n.r.store.NewBatch()
+	for _, p := range n.r.history.Pending {
+		if n.fork.Doubles(p.Dot) {
+			p.Dot = n.fork.Dot(p.Dot)
+			b.Pend(p)
+		}
+	}
+	b.Commit(0)
+}
+
+// resolve returns ops whose contexts name what their readers saw, even if they read before a fork was mended.
+func (b *Branches) resolve(ops []Op) ([]Op, error) {
+	forks := b.Forks()
+	if len(forks) == 0 {
+		return ops, nil
+	}
+	doubled := func(s causal.Seen) bool {
+		return forks.Doubles(s.Dot) || slices.ContainsFunc(s.Ancestors, forks.Doubles)
+	}
+	ops = slices.Clone(ops)
+	for i, op := range ops {
+		if !slices.ContainsFunc(op.Context, doubled) {
+			continue
+		}
+		record, err := b.r.store.Read(op.Key)
+		if err != nil {
+			return nil, err
+		}
+		c := record.Cursor()
+		ops[i].Context = forks.Resolve(op.Context, c.Page(store.Limit{}).Versions)
+		if record.Close(); c.Err() != nil {
+			return nil, c.Err()
+		}
+	}
+	return ops, nil
+}

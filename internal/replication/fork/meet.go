@@ -1,0 +1,161 @@
+// Package fork finds a dot that has been used twice, before any edit or watermark crosses a link (R15).
+//
+// A member that is resumed from a snapshot of its memory, or cloned, goes on with an origin that has gone on
+// without it. The two ends of a new link compare each origin's digest. If they hold different branches, one of
+// them finds where those part, and has its own renamed. Ordinary repair then brings each branch to the other.
+package fork
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/wire"
+)
+
+// segmentsMax bounds what a new link reads of the log. The edits that a returning member lacks begin in one or two segments.
+const segmentsMax = 4
+
+// A hello is what each end says first.
+type hello struct {
+	links int
+	heads []causal.Head
+	forks causal.Forks
+}
+
+func (h hello) append(b []byte) []byte {
+	return h.forks.Append(appendHeads(codec.AppendUint(b, h.links), h.heads))
+}
+
+func appendHeads(b []byte, heads []causal.Head) []byte {
+	return codec.AppendList(b, heads, causal.Head.Append)
+}
+
+func readHeads(r *codec.Reader) []causal.Head { return codec.ReadList(r, 13, causal.ReadHead) }
+
+// A meeting is one end of the exchange that opens a link:
+//
+//	called                       caller
+//	hello                    →
+//	                         ←   hello, turn
+//	(steps, findings)..., turn →
+//	                         ←   (steps, findings)..., turn
+//
+// A turn's end names the origins whose branch the other end must give up, and the other's own that have been retired here.
+type meeting struct {
+	ctx      context.Context
+	conn     *transport.Conn
+	replica  *replica.Replica
+	branches *replica.Branches
+	self     causal.MemberID
+
+	own, peer    hello
+	yours, mine  []causal.Head // the peer's heads that are of another branch, by who gives way
+	retiredThere []causal.Head
+}
+
+// Meet is for both ends of a new link, each with the number of other links that it has. It returns nil
+// if the link may be used. If this end is to give up a branch, the replica has failed with replica.Forked.
+func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller bool, links int) error {
+	m := &meeting{ctx: ctx, conn: conn, replica: r, branches: r.Branches(), self: r.Origin().Member()}
+	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks()}
+	steps := []func() error{m.greet, m.hearHello, m.listen, m.inquire, m.endTurn, m.listen}
+	if caller {
+		steps = []func() error{m.hearHello, m.greet, m.endTurn, m.listen, m.inquire, m.endTurn}
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	if len(m.yours) > 0 {
+		return fmt.Errorf("it has yet to give up its branch of %s", m.yours[0].Origin)
+	}
+	return nil
+}
+
+func (m *meeting) greet() error { return m.conn.Send(wire.KindHeads, m.own.append(nil)) }
+
+func (m *meeting) hearHello() error {
+	payload, err := wire.Expect(m.conn, wire.KindHeads, wire.FrameBytesMax)
+	if err != nil {
+		return err
+	}
+	r := codec.NewReader(payload)
+	if m.peer = (hello{int(r.Uint()), readHeads(r), causal.ReadForks(r)}); r.Done() != nil {
+		return codec.ErrMalformed
+	}
+	for _, f := range m.peer.forks {
+		if same, _, err := m.branches.Compare([]causal.Head{f.Witness}, 1); err != nil {
+			return err
+		} else if len(same) > 0 {
+			return m.branches.GiveUp(f)
+		}
+	}
+	// The log is read for the two members' own origins first.
+	rank := func(h causal.Head) bool { return h.Origin.Member() != m.self && h.Origin.Member() != m.conn.Peer }
+	slices.SortStableFunc(m.peer.heads, func(a, b causal.Head) int { return compareBool(rank(a), rank(b)) })
+	_, other, err := m.branches.Compare(m.peer.heads, segmentsMax)
+	for _, h := range other {
+		if m.givesWay(h.Origin) {
+			m.mine = append(m.mine, h)
+		} else {
+			m.yours = append(m.yours, h)
+		}
+	}
+	return err
+}
+
+// givesWay reports whether this end's branch is the one to rename. Either would do, and all who hold it
+// must follow. So it is that of the end with fewer links, or else of the origin's own member.
+func (m *meeting) givesWay(o causal.Origin) bool {
+	author := o.Member()
+	return cmp.Or(cmp.Compare(m.own.links, m.peer.links), compareBool(m.conn.Peer == author, m.self == author), cmp.Compare(m.conn.Peer, m.self)) < 0
+}
+
+func compareBool(a, b bool) int {
+	if a == b {
+		return 0
+	} else if a {
+		return 1
+	}
+	return -1
+}
+
+func (m *meeting) endTurn() error {
+	var retired []causal.Head
+	for _, h := range m.peer.heads {
+		if h.Origin.Member() == m.conn.Peer {
+			if last := m.replica.Origins().Last(h.Origin); last > 0 {
+				retired = append(retired, causal.Head{Dot: causal.Dot{Origin: h.Origin, Counter: last}})
+			}
+		}
+	}
+	return m.conn.Send(wire.KindTurn, appendHeads(appendHeads(nil, m.yours), retired))
+}
+
+// listen answers the peer's questions, until its turn ends.
+func (m *meeting) listen() error {
+	for {
+		kind, payload, err := wire.Receive(m.conn, wire.FrameBytesMax)
+		r := codec.NewReader(payload)
+		switch {
+		case err != nil:
+		case kind == wire.KindTurn:
+			m.mine, m.retiredThere = append(m.mine, readHeads(r)...), readHeads(r)
+			return r.Done()
+		case kind == wire.KindSteps:
+			err = m.answer(r)
+		default:
+			err = wire.Unexpected(kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

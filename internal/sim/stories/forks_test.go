@@ -1,0 +1,374 @@
+package stories
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// mend waits for a fork to be found and renamed, and for each branch to reach the other's holders.
+func mend(c *sim.Cluster) {
+	c.T.Helper()
+	c.Heal()
+	c.Rounds(sim.ConvergeRounds) // equal clocks say nothing until then
+	settle(c)
+}
+
+// isolate parts some members from the rest, for long enough that their links end.
+func isolate(c *sim.Cluster, side ...*sim.Member) {
+	c.Partition(side...)
+	c.Rounds(7)
+}
+
+// forgetLogs lets the members drop all that is stable from their logs, and from their memory.
+func forgetLogs(c *sim.Cluster, members ...*sim.Member) {
+	settle(c)
+	c.Rounds(10)
+	for _, m := range members {
+		c.Must(m.Stop())
+		m.Start()
+	}
+}
+
+func TestBothWritesSurviveWhenARevertedMachineUsesADotTwice(t *testing.T) {
+	t.Parallel()
+	for _, lengths := range [][2]int{{0, 0}, {30, 0}, {0, 30}, {25, 30}} {
+		for _, logs := range []string{"kept", "gone"} {
+			t.Run(fmt.Sprintf("%d and %d more edits, with the logs %s", lengths[0], lengths[1], logs), func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+					a, b, other := abc(c)
+					seen, doomed := a.Put(wagon, "zero", nil), a.Put("deleted after the revert", "x", nil)
+					settle(c)
+					a.Put("common", "x", nil) // which is not stable in the snapshot
+					snapshot := a.Snapshot()
+					before := a.Put(wagon, "before", seen)
+					fill(a, 0, lengths[0])
+					if c.Converge(); logs == "gone" {
+						forgetLogs(c, b, other)
+					}
+
+					c.Partition(a)
+					a.Revert(snapshot)
+					after := a.Put(wagon, "after", seen)
+					check(c, after[0].Dot == before[0].Dot, "no dot was used twice")
+					a.Delete("deleted after the revert", doomed)
+					fill(a, 1000, lengths[1])
+					mend(c)
+					b.Want(wagon, "before", "after")
+					b.Want("common", "x")
+					b.Want("deleted after the revert")
+					check(c, len(b.Items()) == 2+lengths[0]+lengths[1], "%d records are left", len(b.Items()))
+				})
+			})
+		}
+	}
+}
+
+func TestARevertedMachineThatHasWrittenNothingRenamesNothing(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		c.Partition(a)
+		fill(a, 0, 30)
+		snapshot := a.Snapshot()
+		c.Heal()
+		fill(a, 0, 10)
+		forgetLogs(c, b, other)
+		a.Revert(snapshot)
+		mend(c)
+		check(c, len(a.Node().Replica().Branches().Forks()) == 0, "it renamed edits that the others had")
+	})
+}
+
+// Nothing in its memory then says that the origin was its own, and the others have no digest left to compare.
+func TestAForkIsFoundByTheRecordsAfterTheMachineHasRestarted(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		seen := a.Put(wagon, "zero", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		fill(a, 0, 30)
+		forgetLogs(c, b, other)
+		c.Partition(a)
+		a.Revert(snapshot)
+		a.Put(wagon, "after", seen)
+		a.PowerCut()
+		a.Start()
+		mend(c)
+		b.Want(wagon, "after")
+		check(c, len(b.Items()) == 31, "%d records are left", len(b.Items()))
+	})
+}
+
+// cloneInTwoHalves has one branch of a's reach b and its friend, and another reach the other two members. a is then off.
+func cloneInTwoHalves(c *sim.Cluster) (left, right causal.Context) {
+	a, sides := c.Members[0], [][]*sim.Member{c.Members[1:3], c.Members[3:5]}
+	a.Put("common", "x", nil)
+	settle(c)
+	snapshot := a.Snapshot()
+	var seen []causal.Context
+	for i, side := range sides {
+		c.Partition(a)
+		a.Revert(snapshot)
+		isolate(c, side...)
+		for _, m := range side {
+			c.Net.Mend(a, m)
+		}
+		seen = append(seen, a.Put(wagon, side[0].Name, nil))
+		a.Put("overwritten", "x", nil)
+		fill(a, 100*i, 10+10*i)
+		c.Converge(append(slices.Clip(side), a)...)
+	}
+	for _, side := range sides {
+		side[1].Put("overwritten", side[1].Name, side[1].Get("overwritten").Context)
+	}
+	a.PowerCut()
+	return seen[0], seen[1]
+}
+
+func TestTwoBranchesThatHaveBothSpreadAreMendedWithoutTheirAuthor(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+		cloneInTwoHalves(c)
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		c.Converge()
+		c.Members[0].Start()
+		mend(c)
+		b := c.Members[1]
+		b.Want(wagon, "b", "d")
+		b.Want("overwritten", "c", "e")
+		for _, item := range b.Items() {
+			check(c, len(item.Siblings) == 1 || item.Key == wagon || item.Key == "overwritten", "%s is there twice", item.Key)
+		}
+		check(c, len(b.Items()) == 33, "%d records are left", len(b.Items()))
+	})
+}
+
+func TestAContextFromBeforeAForkWasMendedRemovesOnlyWhatItSaw(t *testing.T) {
+	t.Parallel()
+	for _, survivor := range []string{"b", "d"} {
+		t.Run(survivor, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+				seen, right := cloneInTwoHalves(c)
+				if survivor == "b" {
+					seen = right
+				}
+				c.Members[0].Start()
+				mend(c)
+				b := c.Members[1]
+				b.Put(wagon, "later", seen)
+				b.Want(wagon, "later", survivor)
+				b.Put(wagon, "last", b.Get(wagon).Context)
+				b.Want(wagon, "last")
+			})
+		})
+	}
+}
+
+// The clones' edits are made up, since one address has only one node here.
+func TestTwoBranchesThatArriveAtOnceOverOpenLinksAreFound(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		settle(c)
+		c.Rounds(3)
+		first := causal.Dot{Origin: replica.DrawOrigin(c.Members[0].ID), Counter: 1}
+		for _, m := range c.Members[1:3] {
+			b := causal.Batch{First: first, Edits: []causal.Edit{{Key: wagon, Value: []byte(m.Name)}}}
+			_, err := m.Node().Replica().Deliver(c.T.Context(), [][]byte{b.Append(nil)})
+			c.Must(err)
+		}
+		mend(c)
+		c.Members[3].Want(wagon, "b", "c")
+	})
+}
+
+func TestAPowerCutAtAnyStepOfARenameLosesNeitherBranch(t *testing.T) {
+	t.Parallel()
+	for n := 1; n <= 120; n += 3 {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			a.Put("common", "x", nil)
+			snapshot := a.Snapshot()
+			a.Put(wagon, "before", nil)
+			c.Converge()
+			c.Partition(a)
+			a.Revert(snapshot)
+			a.Put(wagon, "after", nil)
+			a.Put("later", "x", nil)
+			a.Disk.CutPowerAt(sim.Nth(n, sim.On("", "")), 50*(n%3))
+			c.Heal()
+			c.Rounds(5)
+			a.Disk.Mend()
+			a.PowerCut()
+			a.Start()
+			mend(c)
+			b.Want(wagon, "before", "after")
+			b.Want("common", "x")
+		})
+	}
+}
+
+var forkSeeds = flag.Int("forks", 24, "how many random histories with reverted machines to play")
+
+// The model is the slowest there is: a value must be shown in the end exactly if no writer had read it.
+func TestRandomRevertsLoseNoWriteAndShowNoneTwice(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*forkSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3 + int(seed%3)}, func(c *sim.Cluster) {
+				random, a := rand.New(rand.NewPCG(seed, 0)), c.Members[0]
+				written, read := map[string]string{}, map[string]bool{}
+				work := func(side []*sim.Member) {
+					for range random.IntN(12) {
+						m, key, value := side[random.IntN(len(side))], key(random.IntN(4)), fmt.Sprint(len(written))
+						if random.IntN(2) == 0 {
+							m = a
+						}
+						if c.Sleep(c.Config.Round / 20); !m.Node().Ready() {
+							continue
+						}
+						item := m.Get(key)
+						for _, v := range item.Siblings {
+							read[string(v.Value)] = true
+						}
+						m.Put(key, value, item.Context)
+						written[value] = key
+					}
+				}
+				work(c.Members)
+				snapshot := a.Snapshot()
+				c.Converge()
+				// Each life of the machine reaches some members of its own, and the last may reach none.
+				others := slices.Clone(c.Members[1:])
+				for lives := 2 + random.IntN(2); lives > 0; lives-- {
+					n := min(len(others), 1+random.IntN(2))
+					side := append(slices.Clone(others[:n]), a)
+					if others = others[n:]; n == 0 {
+						lives = 1
+					}
+					c.Partition(a)
+					a.Revert(snapshot)
+					isolate(c, side...)
+					for _, m := range side[:n] {
+						c.Net.Mend(a, m)
+					}
+					work(side)
+					c.Converge(side...)
+				}
+				mend(c)
+				for value, key := range written {
+					shown := len(slices.DeleteFunc(a.Values(key), func(v string) bool { return v != value }))
+					check(c, (shown == 1) != read[value] && shown <= 1, "%s=%s is shown %d times, and whether it was overwritten is %v", key, value, shown, read[value])
+				}
+			})
+		})
+	}
+}
+
+func TestACounterThatBothBranchesAddToCountsEachIncrementOnce(t *testing.T) {
+	t.Parallel()
+	add := func(m *sim.Member, amounts ...int) {
+		for _, n := range amounts {
+			m.Patch(wagon, fmt.Sprintf(`{"km":{"$inc":%d}}`, n), nil)
+		}
+	}
+	reset := func(m *sim.Member) { m.Patch(wagon, `{"km":0}`, m.Doc(wagon).Context) }
+	for name, story := range map[string]struct {
+		before, after func(a, b *sim.Member)
+		want          int
+	}{
+		"both add":              {func(a, _ *sim.Member) { add(a, 10, 20) }, func(a, _ *sim.Member) { add(a, 100, 200) }, 337},
+		"only the second adds":  {func(a, _ *sim.Member) { a.Put("other", "x", nil) }, func(a, _ *sim.Member) { add(a, 100) }, 107},
+		"only the first adds":   {func(a, _ *sim.Member) { add(a, 10) }, func(a, _ *sim.Member) { a.Put("other", "x", nil) }, 17},
+		"a peer sets it":        {func(a, b *sim.Member) { reset(b); add(a, 10) }, func(a, _ *sim.Member) { add(a, 100) }, 110},
+		"the second adds, sets": {func(a, _ *sim.Member) { add(a, 10) }, func(a, _ *sim.Member) { add(a, 100); reset(a) }, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				add(a, 1, 2, 4)
+				settle(c)
+				snapshot := a.Snapshot()
+				story.before(a, b)
+				c.Converge()
+				c.Partition(a)
+				a.Revert(snapshot)
+				story.after(a, b)
+				mend(c)
+				check(c, has(a, "dots_used_twice") && b.Status().Forks == 1, "the operator is not told")
+				b.WantDoc(wagon, fmt.Sprintf(`{"km":%d}`, story.want))
+				reset(b)
+				add(a, 5)
+				c.Converge()
+				b.WantDoc(wagon, `{"km":5}`)
+			})
+		})
+	}
+}
+
+// A tablet reads at another depot, and then writes at the reverted one while that is still cut off.
+func TestAContextFromOneBranchRemovesNothingOfTheOther(t *testing.T) {
+	t.Parallel()
+	for _, reused := range []bool{true, false} {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, _ := abc(c)
+			a.Put("common", "x", nil)
+			snapshot := a.Snapshot()
+			seen, seenDoc := a.Put(wagon, "before", nil), a.Patch(wagon, `{"by":"before"}`, nil)
+			c.Converge()
+			c.Partition(a)
+			a.Revert(snapshot)
+			if !reused {
+				a.Put(wagon, "tablet", seen)
+			}
+			a.Put(wagon, "after", nil)
+			a.Patch(wagon, `{"by":"after"}`, nil)
+			if reused {
+				a.Put(wagon, "tablet", seen)
+			}
+			a.Patch(wagon, `{"by":null}`, seenDoc)
+			mend(c)
+			check(c, slices.Contains(b.Values(wagon), "after"), "%s is %q", wagon, b.Values(wagon))
+			b.Patch(wagon, `{"by":null}`, seenDoc)
+			b.WantDoc(wagon, `{"by":"after"}`)
+			b.Patch(wagon, `{"by":"last"}`, b.Doc(wagon).Context)
+			b.WantDoc(wagon, `{"by":"last"}`)
+		})
+	}
+}
+
+func TestAForkOfAnOriginThatTheOthersHaveRetiredIsMended(t *testing.T) {
+	t.Parallel()
+	for _, more := range []int{0, 20} {
+		sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
+			a, b, other := abc(c)
+			origin := a.Put("common", "x", nil)[0].Dot.Origin
+			snapshot := a.Snapshot()
+			a.Put(wagon, "before", nil)
+			for i := range 3 {
+				fill(a, 5*i, 5)
+				forgetLogs(c, a, b, other)
+			}
+			c.Await("the origin to leave the clocks", 60, func() bool { return b.Node().Replica().Clock()[origin]+other.Node().Replica().Clock()[origin] == 0 })
+			c.Partition(a)
+			a.Revert(snapshot)
+			a.Put(wagon, "after", nil)
+			fill(a, 1000, more)
+			mend(c)
+			b.Want(wagon, "before", "after")
+			b.Want("common", "x")
+			check(c, len(b.Items()) == 17+more, "%d records are left", len(b.Items()))
+		})
+	}
+}

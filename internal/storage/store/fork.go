@@ -1,0 +1,54 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// Heads returns where the store stands in some origins, all at one moment. It leaves out those that it has none of.
+func (s *Store) Heads(of causal.Clock) []causal.Head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	heads := make([]causal.Head, 0, len(of))
+	for o := range of {
+		if n := s.progress.Clock[o]; n > 0 {
+			heads = append(heads, causal.Head{Dot: causal.Dot{Origin: o, Counter: n}, Digest: s.progress.Branches.Digests[o]})
+		}
+	}
+	return heads
+}
+
+// Forks returns that part of the progress.
+func (s *Store) Forks() causal.Forks {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress.Branches.Forks
+}
+
+// Rename links in a table that renames a branch in the records, and renames it in the progress,
+// in one durable step (R15). The table may also have new versions, up to the dot made. No batch may be committed meanwhile.
+func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made causal.Dot) error {
+	retired, err := s.retired.change(nil)
+	if err != nil {
+		return err
+	}
+	return s.ingest(ctx, []string{table}, nil, retired, func(p *Progress) {
+		digests := p.Branches.Digests
+		if p.Clock[f.Origin] > p.Clock[f.As] {
+			digests[f.As] = digests[f.Origin]
+		}
+		digests[f.Origin], p.Branches.Forks, p.Renamed = f.Shared, p.Branches.Forks.With(f), p.Position
+		f.Rename(p.Clock)
+		if made.Counter > 0 {
+			p.Clock.Raise(made)
+		}
+		f.Rename(p.Watermark)
+		f.Rename(p.Retiring)
+		p.Copies = slices.Clone(p.Copies)
+		for i := range p.Copies {
+			p.Copies[i].Of = f.Dot(p.Copies[i].Of)
+		}
+	})
+}
