@@ -24,7 +24,9 @@ func (r *Replica) reclaim(rest *restState) {
 	logBytes := r.log.Size()
 	r.log.KeepAfter(r.feed.keepAfter(time.Now(), r.log.Head()))
 	if len(r.damage.Ranges()) == 0 { // or the log may have the only good copy of a write
-		r.log.Trim(stable, resting && allStable && logBytes > 0 && logBytes >= r.store.Size()/256)
+		// A retiring origin cannot leave the clock while the log has its edits, however few.
+		worthFlush := logBytes >= r.store.Size()/256 || len(*r.origins.retiring.Load()) > 0
+		r.log.Trim(stable, resting && allStable && logBytes > 0 && worthFlush)
 	}
 
 	if churn := changes - rest.compacted; resting && allStable && churn >= max(changesMin, r.store.Entries()/4) {
