@@ -27,9 +27,10 @@ type Status struct {
 	PendingRemovals     int64    `json:"pending_removals"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`
 
-	LogBytes      int64 `json:"log_bytes"`
-	StoreBytes    int64 `json:"store_bytes"`
-	DiskFreeBytes int64 `json:"disk_free_bytes"`
+	LogBytes       int64 `json:"log_bytes"`
+	StoreBytes     int64 `json:"store_bytes"`
+	UnflushedBytes int64 `json:"unflushed_bytes"` // of changes that are in the log, and not yet in the store's files
+	DiskFreeBytes  int64 `json:"disk_free_bytes"`
 
 	EditsWritten          int64   `json:"edits_written"`
 	EditsDelivered        int64   `json:"edits_delivered"`

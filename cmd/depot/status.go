@@ -49,7 +49,8 @@ func printFigures(t *terminal, s client.Status) error {
 	}
 	row("lag", "%s, the worst of late", span(s.PropagationLagSeconds))
 	row("clock", "%s", s.ClockDigest)
-	row("disk", "%s of records, %s of log, %s free", size(s.StoreBytes), size(s.LogBytes), size(s.DiskFreeBytes))
+	row("records", "%s, of which %s is still to be flushed from the log", size(s.StoreBytes+s.UnflushedBytes), size(s.UnflushedBytes))
+	row("disk", "%s of store, %s of log, %s free", size(s.StoreBytes), size(s.LogBytes), size(s.DiskFreeBytes))
 	row("traffic", "%s sent, %s received", size(s.PeerBytesSent), size(s.PeerBytesReceived))
 	if row("scrub", "%s without a whole pass", span(s.Scrub.AgeSeconds)); s.Damage.Found > 0 || s.Damage.Ranges > 0 {
 		row("damage", "found in %s places since starting; %d key ranges still to repair", n(s.Damage.Found), s.Damage.Ranges)

@@ -184,3 +184,24 @@ func TestAnotherClustersFolderIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSizeOfTheRecordsIsTrueBeforeAFlush(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		const records, valueBytes = 100, 1000
+		a, value := c.Member("a"), make([]byte, valueBytes)
+		for i := range records {
+			rand.Read(value)
+			a.Put(fmt.Sprint("wagon/", i), string(value), nil)
+		}
+		for _, flushed := range []bool{false, true} {
+			if flushed {
+				c.Must(a.Stop())
+				a.Start()
+			}
+			s := a.Status()
+			if size := s.StoreBytes + s.UnflushedBytes; size < records*valueBytes || size > records*valueBytes*11/10 || flushed != (s.StoreBytes > s.UnflushedBytes) {
+				c.T.Errorf("flushed=%v: %d bytes in the store and %d unflushed, for %d of values", flushed, s.StoreBytes, s.UnflushedBytes, records*valueBytes)
+			}
+		}
+	})
+}

@@ -43,6 +43,7 @@ type Status struct {
 	PendingRemovals     int      `json:"pending_removals"`
 	LogBytes            int64    `json:"log_bytes"`
 	StoreBytes          int64    `json:"store_bytes"`
+	UnflushedBytes      int64    `json:"unflushed_bytes"`
 	DiskFreeBytes       uint64   `json:"disk_free_bytes"`
 
 	FullResyncs uint64               `json:"full_resyncs"`
@@ -88,6 +89,7 @@ func (n *Node) Status() Status {
 		clock = view.Clock
 	}
 	facts := n.facts(current, view)
+	flushed, unflushed := r.StoreBytes()
 	usage, _ := n.opts.FS.GetDiskUsage(n.opts.Dir)
 	return Status{
 		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: n.formatStatus(), UptimeSeconds: time.Since(n.started).Seconds(),
@@ -100,7 +102,7 @@ func (n *Node) Status() Status {
 
 		WaitingFor: facts.Holding, Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
 		Tombstones: r.Tombstones(), PendingRemovals: r.PendingRemovals(),
-		LogBytes: r.Log().Size(), StoreBytes: r.StoreBytes(), DiskFreeBytes: usage.AvailBytes,
+		LogBytes: r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
 
 		FullResyncs: c.FullResyncs.Load(), Forks: len(r.Branches().Forks()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),

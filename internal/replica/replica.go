@@ -178,13 +178,13 @@ func (r *Replica) Has(ctx context.Context, d causal.Dot) (bool, error) {
 	return r.history.Covers(d), nil
 }
 
-// StoreBytes returns the disk that the records take.
-func (r *Replica) StoreBytes() int64 {
+// StoreBytes returns the disk that the store's tables take, and the size of the changes that are only in memory and the log.
+func (r *Replica) StoreBytes() (flushed, unflushed int64) {
 	if r.enter() != nil {
-		return 0
+		return 0, 0
 	}
 	defer r.leave()
-	return r.store.Size()
+	return r.store.Size(), r.store.Unflushed()
 }
 
 // Records estimates how many records a pass over the store would read.

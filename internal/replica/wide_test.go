@@ -209,8 +209,8 @@ func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
 				}
 			}
 			for _, d := range []*depot{d, fresh} {
-				if must(t, d.store.Compact(d.ctx)); d.StoreBytes() > 64<<10 {
-					t.Errorf("%d bytes are left of what was replaced", d.StoreBytes())
+				if must(t, d.store.Compact(d.ctx)); d.store.Size() > 64<<10 {
+					t.Errorf("%d bytes are left of what was replaced", d.store.Size())
 				}
 			}
 		})

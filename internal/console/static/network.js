@@ -63,7 +63,7 @@ const Conditions = ({ conditions }) => html`<section class="card conditions">
 
 function Facts({ status }) {
   const facts = {
-    "Records on disk": bytes(status.store_bytes),
+    "Records": bytes(status.store_bytes + status.unflushed_bytes),
     "Edit log": bytes(status.log_bytes),
     "Disk free": bytes(status.disk_free_bytes),
     "Unsent edits": number(status.unsent_edits),

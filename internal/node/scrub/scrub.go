@@ -138,7 +138,8 @@ func (s *Scrubber) pass(ctx context.Context) error {
 		s.state.Pass = &pass
 	}
 	// A pass takes no longer than the rest after it.
-	rate := max(rateMin, float64(r.StoreBytes()+r.Log().Size())/s.opts.Interval.Seconds())
+	tables, _ := r.StoreBytes()
+	rate := max(rateMin, float64(tables+r.Log().Size())/s.opts.Interval.Seconds())
 	task := budget.Task{Budget: s.opts.Budget, Priority: budget.Scrubbing}
 	rest := func(bytes int) {
 		s.mu.Lock()

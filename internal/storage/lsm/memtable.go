@@ -62,6 +62,9 @@ func newMemtable(opts *Options, keys int) *memtable {
 	}
 }
 
+// contentBytes is what the keys and entries take, without the hash table.
+func (m *memtable) contentBytes() int64 { return m.bytes - keyBytes*int64(len(m.chains)) }
+
 func (m *memtable) hash(key []byte) uint64 { return maphash.Bytes(m.seed, key) >> 32 }
 
 // slot returns the slot that holds key, or the empty one that would.

@@ -241,6 +241,17 @@ func (t *Tree) Size() int64 {
 	return t.current.fileBytes
 }
 
+// Unflushed returns the bytes of the keys and entries that are in memtables, and so in no table yet.
+func (t *Tree) Unflushed() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n := t.active.contentBytes()
+	for _, m := range t.frozen {
+		n += m.contentBytes()
+	}
+	return n
+}
+
 // Entries estimates how many entries a walk through the tree would read.
 func (t *Tree) Entries() uint64 {
 	t.mu.RLock()

@@ -159,5 +159,8 @@ func (s *Store) Compact(ctx context.Context) error {
 // Size returns the bytes in the store's tables.
 func (s *Store) Size() int64 { return s.tree.Size() }
 
+// Unflushed returns the bytes of the changes that are in no table yet.
+func (s *Store) Unflushed() int64 { return s.tree.Unflushed() }
+
 // Entries estimates how many entries a pass over the store would read.
 func (s *Store) Entries() uint64 { return s.tree.Entries() }
