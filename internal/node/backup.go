@@ -48,11 +48,11 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 		return err
 	}
 	name := "backup-" + rand.Text()
-	if _, err := r.TakeSnapshot(ctx, name); err != nil {
+	if _, err := r.Transfers().TakeSnapshot(ctx, name); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.DropSnapshot(name)) }()
-	snapshot, err := r.OpenSnapshot(name)
+	defer func() { err = errors.Join(err, r.Transfers().DropSnapshot(name)) }()
+	snapshot, err := r.Transfers().OpenSnapshot(name)
 	if err != nil {
 		return err
 	}

@@ -74,23 +74,23 @@ const setAsidePrefix = "damaged-store-"
 
 // storesSetAside returns the names of the stores that could not be opened. Nothing says what
 // they hold, so only the operator may remove them.
-func (n *Node) storesSetAside() []string {
-	names, _ := n.opts.FS.List(n.opts.Dir)
+func (f *folder) storesSetAside() []string {
+	names, _ := f.opts.FS.List(f.opts.Dir)
 	return slices.Sorted(slices.Values(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, setAsidePrefix) })))
 }
 
 // setStoreAside moves the store's folder out of the way, if it has a table.
-func (n *Node) setStoreAside() error {
-	files := n.opts.FS
-	if names, _ := files.List(n.path(replica.StoreDir)); !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }) {
+func (f *folder) setStoreAside() error {
+	files := f.opts.FS
+	if names, _ := files.List(f.path(replica.StoreDir)); !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }) {
 		return nil
 	}
 	for i := 0; ; i++ {
-		if to := n.path(fmt.Sprintf("%s%04d", setAsidePrefix, i)); !disk.Exists(files, to) {
-			if err := files.Rename(n.path(replica.StoreDir), to); err != nil {
+		if to := f.path(fmt.Sprintf("%s%04d", setAsidePrefix, i)); !disk.Exists(files, to) {
+			if err := files.Rename(f.path(replica.StoreDir), to); err != nil {
 				return err
 			}
-			return disk.SyncDir(files, n.opts.Dir)
+			return disk.SyncDir(files, f.opts.Dir)
 		}
 	}
 }

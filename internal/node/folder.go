@@ -58,62 +58,68 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 	return lock, nil
 }
 
-func (n *Node) path(names ...string) string {
-	return n.opts.FS.PathJoin(append([]string{n.opts.Dir}, names...)...)
+// A folder is a node's data folder, and what the node knows of how far it can be trusted.
+type folder struct {
+	opts     *Options
+	standing *standing.File
 }
 
-// inspectFolder loads the node's standing, and notices an empty or copied disk.
-func (n *Node) inspectFolder() (err error) {
-	files := n.opts.FS
-	n.standing, err = standing.Load(files, n.opts.Dir)
+func (f *folder) path(names ...string) string {
+	return f.opts.FS.PathJoin(append([]string{f.opts.Dir}, names...)...)
+}
+
+// inspect loads the node's standing, and notices an empty or copied disk.
+func (f *folder) inspect() (err error) {
+	files := f.opts.FS
+	f.standing, err = standing.Load(files, f.opts.Dir)
 	switch lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged); {
-	case lost && disk.Exists(files, n.path(replica.StoreDir)):
-		n.standing = standing.New(files, n.opts.Dir, standing.Standing{Stale: standing.Damaged, Used: true})
+	case lost && disk.Exists(files, f.path(replica.StoreDir)):
+		f.standing = standing.New(files, f.opts.Dir, standing.Standing{Stale: standing.Damaged, Used: true})
 	case lost:
-		n.standing = standing.New(files, n.opts.Dir, standing.Standing{Stale: standing.Empty, Refill: true, Clear: replicaFolders(true)})
+		f.standing = standing.New(files, f.opts.Dir, standing.Standing{Stale: standing.Empty, Refill: true, Clear: replicaFolders(true)})
 	case err != nil:
 		return err
 	}
-	if err := n.checkCluster(); err != nil {
+	if err := f.checkCluster(); err != nil {
 		return err
 	}
-	if err := n.checkMarker(); err != nil {
+	if err := f.checkMarker(); err != nil {
 		return err
 	}
-	n.standing.Change(func(s *standing.Standing) { s.Begin(n.opts.WallClock()) })
-	if err := n.saveStandingAtStart(); err != nil {
+	f.standing.Change(func(s *standing.Standing) { s.Begin(f.opts.WallClock()) })
+	if err := f.saveStandingAtStart(); err != nil {
 		return err
 	}
-	n.renewMarker()
+	f.renewMarker()
 	return nil
 }
 
 // saveStandingAtStart lets a folder that holds a replica start on a full disk. The next
 // start would find again all that this one has found, and each round tries again to save it.
-func (n *Node) saveStandingAtStart() error {
-	if err := n.standing.Save(); !disk.NoSpace(err) || !n.standing.Get().Used {
+func (f *folder) saveStandingAtStart() error {
+	if err := f.standing.Save(); !disk.NoSpace(err) || !f.standing.Get().Used {
 		return err
 	}
-	n.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
+	f.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
 	return nil
 }
 
 // acceptStaleData ends a wait for a peer before it has begun.
-func (n *Node) acceptStaleData() {
-	if was := n.standing.Get(); !was.Whole() {
-		n.opts.Logger.Warn("answering from a disk that may be out of date, as asked", "because", cmp.Or(was.Stale, "it has not caught up"))
-		n.standing.Change(func(s *standing.Standing) { s.Accept(n.opts.Retention) })
+func (f *folder) acceptStaleData() {
+	if was := f.standing.Get(); !was.Whole() {
+		f.opts.Logger.Warn("answering from a disk that may be out of date, as asked", "because", cmp.Or(was.Stale, "it has not caught up"))
+		f.standing.Change(func(s *standing.Standing) { s.Accept(f.opts.Retention) })
 	}
 }
 
 // checkCluster refuses another cluster's folder, whose records would spread to every member.
-func (n *Node) checkCluster() error {
-	switch was, is := n.standing.Get().Cluster, n.opts.Identity.Cluster(); was {
+func (f *folder) checkCluster() error {
+	switch was, is := f.standing.Get().Cluster, f.opts.Identity.Cluster(); was {
 	case is:
 	case "":
-		n.standing.Change(func(s *standing.Standing) { s.Cluster = is })
+		f.standing.Change(func(s *standing.Standing) { s.Cluster = is })
 	default:
-		return fmt.Errorf("%s holds the data of cluster %q, and this member belongs to %q", n.opts.Dir, was, is)
+		return fmt.Errorf("%s holds the data of cluster %q, and this member belongs to %q", f.opts.Dir, was, is)
 	}
 	return nil
 }
@@ -128,35 +134,35 @@ func replicaFolders(withStore bool) []string {
 
 // condemn durably decides to set damaged folders aside. A store whose log is
 // damaged is only an old disk. A store that cannot be opened at all must be refilled from a peer.
-func (n *Node) condemn(damage error) error {
-	n.opts.Logger.Error("stored data is damaged, so the node will sync from a peer and keep its own edits that it can still read", "error", damage)
+func (f *folder) condemn(damage error) error {
+	f.opts.Logger.Error("stored data is damaged, so the node will sync from a peer and keep its own edits that it can still read", "error", damage)
 	refill := errors.As(damage, new(replica.StoreDamage))
-	n.standing.Change(func(s *standing.Standing) {
+	f.standing.Change(func(s *standing.Standing) {
 		s.Stale, s.Used, s.Refill = standing.Damaged, false, s.Refill || refill
 		s.Clear = replicaFolders(s.Refill)
 	})
-	return n.standing.Save()
+	return f.standing.Save()
 }
 
-// clearFolder carries out condemn's decision. The log is kept for salvage, and the store for the operator.
-func (n *Node) clearFolder() error {
-	folders := n.standing.Get().Clear
+// clear carries out condemn's decision. The log is kept for salvage, and the store for the operator.
+func (f *folder) clear() error {
+	folders := f.standing.Get().Clear
 	if len(folders) == 0 {
 		return nil
 	}
-	if err := n.setLogAside(); err != nil {
+	if err := f.setLogAside(); err != nil {
 		return err
 	}
-	if slices.Contains(folders, replica.StoreDir) && n.standing.Get().Stale == standing.Damaged {
-		if err := n.setStoreAside(); err != nil {
+	if slices.Contains(folders, replica.StoreDir) && f.standing.Get().Stale == standing.Damaged {
+		if err := f.setStoreAside(); err != nil {
 			return err
 		}
 	}
 	for _, name := range folders {
-		if err := disk.RemoveAll(n.opts.FS, n.path(name)); err != nil {
+		if err := disk.RemoveAll(f.opts.FS, f.path(name)); err != nil {
 			return err
 		}
 	}
-	n.standing.Change(func(s *standing.Standing) { s.Clear = nil })
-	return n.standing.Save()
+	f.standing.Change(func(s *standing.Standing) { s.Clear = nil })
+	return f.standing.Save()
 }

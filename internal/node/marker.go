@@ -21,41 +21,41 @@ const (
 )
 
 // checkMarker notices a folder that is a copy.
-func (n *Node) checkMarker() error {
-	was := n.standing.Get()
+func (f *folder) checkMarker() error {
+	was := f.standing.Get()
 	if was.Marker.Name == "" || was.Stale != "" {
 		return nil
 	}
-	identity, err := identify(n.opts.FS, n.path(was.Marker.Name))
+	identity, err := identify(f.opts.FS, f.path(was.Marker.Name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if identity != was.Marker.Identity {
-		n.standing.Change(func(s *standing.Standing) { s.Stale = standing.Copied })
+		f.standing.Change(func(s *standing.Standing) { s.Stale = standing.Copied })
 	}
 	return nil
 }
 
 // renewMarker removes the old marker only once the standing names the new one. If it
 // fails, as on a full disk, the old one still serves.
-func (n *Node) renewMarker() {
-	files, marker := n.opts.FS, standing.Marker{Name: markerPrefix + rand.Text()}
-	err := disk.WriteFile(files, n.path(marker.Name), nil)
+func (f *folder) renewMarker() {
+	files, marker := f.opts.FS, standing.Marker{Name: markerPrefix + rand.Text()}
+	err := disk.WriteFile(files, f.path(marker.Name), nil)
 	if err == nil {
-		marker.Identity, err = identify(files, n.path(marker.Name))
+		marker.Identity, err = identify(files, f.path(marker.Name))
 	}
 	if err == nil {
-		n.standing.Change(func(s *standing.Standing) { s.Marker = marker })
-		err = n.standing.Save()
+		f.standing.Change(func(s *standing.Standing) { s.Marker = marker })
+		err = f.standing.Save()
 	}
 	if err != nil {
-		n.opts.Logger.Debug("cannot renew the data folder's marker", "error", err)
+		f.opts.Logger.Debug("cannot renew the data folder's marker", "error", err)
 		return
 	}
-	names, _ := files.List(n.opts.Dir) // or the next renewal removes them
+	names, _ := files.List(f.opts.Dir) // or the next renewal removes them
 	for _, name := range names {
 		if strings.HasPrefix(name, markerPrefix) && name != marker.Name {
-			_ = files.Remove(n.path(name))
+			_ = files.Remove(f.path(name))
 		}
 	}
 }

@@ -19,13 +19,13 @@ func TestAFolderThatIsPutBackInPlaceIsSeenToBeACopy(t *testing.T) {
 	}
 	dir, copied := t.TempDir(), t.TempDir()
 	start := func() (stale string) {
-		n := &Node{opts: Options{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler)}}
+		f := &folder{opts: &Options{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler)}}
 		var err error
-		n.standing, err = standing.Load(n.opts.FS, dir)
+		f.standing, err = standing.Load(f.opts.FS, dir)
 		must(err)
-		must(n.checkMarker())
-		n.renewMarker()
-		return n.standing.Get().Stale
+		must(f.checkMarker())
+		f.renewMarker()
+		return f.standing.Get().Stale
 	}
 	must(Found(dir))
 	start()

@@ -12,12 +12,12 @@ import (
 // roster returns the roster, with any change that has just been delivered.
 func (n *Node) roster() *roster.Roster {
 	r := n.run.Load().replica
-	if !r.RosterChanged() {
+	if !r.Membership().RosterChanged() {
 		return r.Roster()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), n.opts.GossipInterval)
 	defer cancel()
-	if current, err := r.CurrentRoster(ctx); err == nil {
+	if current, err := r.Membership().CurrentRoster(ctx); err == nil {
 		return current
 	}
 	return r.Roster()
@@ -41,7 +41,7 @@ func (n *Node) Revoke(ctx context.Context, tokenID string) error {
 	if err != nil || n.Revoked(tokenID) {
 		return err
 	}
-	return r.Declare(ctx, roster.Fact{Revoked: tokenID})
+	return r.Membership().Declare(ctx, roster.Fact{Revoked: tokenID})
 }
 
 // AddMember admits a member. From then on, trimming waits for it.
@@ -64,7 +64,7 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 	if err := roster.CheckAddress(m, members.Members()); err != nil {
 		return err
 	}
-	return r.Declare(ctx, roster.Fact{Admitted: &m})
+	return r.Membership().Declare(ctx, roster.Fact{Admitted: &m})
 }
 
 // SetAddress changes where a member is called, at each other member as soon as it hears.
@@ -84,7 +84,7 @@ func (n *Node) SetAddress(ctx context.Context, name, address string) error {
 	if err := roster.CheckAddress(m, members.Members()); err != nil {
 		return err
 	}
-	return r.Declare(ctx, roster.Fact{Moved: new(members.NextMove(m.ID, address))})
+	return r.Membership().Declare(ctx, roster.Fact{Moved: new(members.NextMove(m.ID, address))})
 }
 
 // RemoveMember takes the next step in removing a member, and reports whether it
@@ -109,13 +109,13 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	attempt := members.Attempt(m.ID)
 	switch edits, drained := members.Drained(m.ID); {
 	case force:
-		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID})
+		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID})
 	case members.Removed(m.ID):
-		err = r.Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
+		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
 	case drained && len(delivered(r).Lacking(edits)) == 0:
-		removed, err = true, r.Declare(ctx, roster.Fact{Removed: m.ID, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil)})
+		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil)})
 	case !members.Leaving(m.ID):
-		err = r.Declare(ctx, roster.Fact{Leaving: m.ID})
+		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID})
 	}
 	return removed && err == nil, err
 }
@@ -141,7 +141,7 @@ func (n *Node) admitFact() (*replica.Replica, error) {
 // departing reports whether this member knows that it is leaving or removed.
 func (n *Node) departing() bool {
 	members, self := n.roster(), n.Self().ID
-	return members.Leaving(self) || members.Removed(self) || n.standing.Get().Removed
+	return members.Leaving(self) || members.Removed(self) || n.folder.standing.Get().Removed
 }
 
 // drain is the leaving member's part in its removal.
@@ -158,7 +158,7 @@ func (n *Node) drain(ctx context.Context, current *run) {
 	if err == nil {
 		// It may hold the only copy of what an earlier leaver handed over.
 		edits := current.replica.ClockOf(func(m causal.MemberID) bool { return members.Leaving(m) || members.Removed(m) })
-		err = current.replica.Declare(ctx, roster.Fact{Drained: self, Attempt: members.Attempt(self), Edits: edits.Append(nil)})
+		err = current.replica.Membership().Declare(ctx, roster.Fact{Drained: self, Attempt: members.Attempt(self), Edits: edits.Append(nil)})
 	}
 	if err != nil {
 		n.opts.Logger.Debug("cannot name this member's last edits yet", "error", err) // each round tries again

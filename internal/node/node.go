@@ -19,7 +19,6 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/ranges"
-	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
@@ -41,7 +40,7 @@ type Node struct {
 	opts     Options
 	started  time.Time
 	lock     io.Closer
-	standing *standing.File
+	folder   folder
 	format   *format.Markers
 	endpoint *transport.Endpoint
 	counters replication.Counters
@@ -65,6 +64,7 @@ func Start(opts Options) (*Node, error) {
 	}
 	opts = opts.withDefaults()
 	n := &Node{budget: budget.Budget{Cores: opts.Cores}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
+	n.folder.opts = &n.opts
 	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,
 		ConnectTimeout: max(opts.GossipInterval*19/10, 500*time.Millisecond), // it ends in time for the next round's calls
@@ -77,7 +77,7 @@ func Start(opts Options) (*Node, error) {
 	}
 	if n.format, err = openFormat(opts.FS, opts.Dir, opts.Formats); err == nil {
 		n.endpoint.Format = n.format
-		err = n.inspectFolder()
+		err = n.folder.inspect()
 	}
 	if err == nil {
 		err = n.open(opts.AcceptStaleData)
@@ -97,7 +97,7 @@ func (n *Node) Close() error {
 	n.run.Load().replica.Interrupt()
 	n.keeper.Wait()
 	err := n.run.Load().close()
-	n.renewMarker()
+	n.folder.renewMarker()
 	return errors.Join(err, n.lock.Close())
 }
 
@@ -122,7 +122,7 @@ func (n *Node) keep(ctx context.Context) {
 			n.retireOrigins(ctx, current)
 		}
 		if round%markerRounds == 0 {
-			n.renewMarker()
+			n.folder.renewMarker()
 		}
 		log.update(n)
 		if !n.failure.Await(ctx, n.opts.GossipInterval-time.Since(began)) {

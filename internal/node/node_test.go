@@ -78,7 +78,7 @@ func TestARemovedMemberLosesItsTransferToo(t *testing.T) {
 				if after := asker.Status().Repair.DeltaRecordsReceived; after > before {
 					c.T.Errorf("%d records passed after the removal", after-before)
 				}
-				if stays.Node().Replica().Stage() != nil {
+				if stays.Node().Replica().Transfers().Stage() != nil {
 					c.T.Error("a stage still waits for the removed member, and holds up trimming")
 				}
 			})

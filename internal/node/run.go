@@ -31,24 +31,24 @@ func (n *Node) open(acceptStale bool) error {
 	const attempts = 3 // the log may be found damaged, and then the store
 	var r *replica.Replica
 	for attempt := 1; r == nil; attempt++ {
-		err := n.clearFolder()
+		err := n.folder.clear()
 		if err == nil {
 			r, err = replica.Open(n.replicaOptions())
 		}
 		if errors.Is(err, disk.ErrDamaged) && attempt < attempts {
-			err = n.condemn(err)
+			err = n.folder.condemn(err)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	if acceptStale {
-		n.acceptStaleData()
+		n.folder.acceptStaleData()
 	}
-	if !n.standing.Get().Used {
-		n.standing.Change(func(s *standing.Standing) { s.Used = true })
+	if !n.folder.standing.Get().Used {
+		n.folder.standing.Change(func(s *standing.Standing) { s.Used = true })
 	}
-	if err := n.saveStandingAtStart(); err != nil {
+	if err := n.folder.saveStandingAtStart(); err != nil {
 		return errors.Join(err, r.Close())
 	}
 	ln, err := n.listen(r.Roster())
@@ -56,11 +56,11 @@ func (n *Node) open(acceptStale bool) error {
 		return errors.Join(fmt.Errorf("listen for peers (--peer-listen says where): %w", err), r.Close())
 	}
 	current := &run{replica: r}
-	if len(n.salvagedLogs()) > 0 {
-		current.salvage.begin(n.standing.Get().Stale != "")
+	if len(n.folder.salvagedLogs()) > 0 {
+		current.salvage.begin(n.folder.standing.Get().Stale != "")
 	}
 	current.gossip = replication.Start(replication.Options{
-		Replica: r, Endpoint: n.endpoint, Standing: n.standing, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
+		Replica: r, Endpoint: n.endpoint, Standing: n.folder.standing, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, AcceptStale: acceptStale,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, Salvaging: current.salvage.unfinished.Load,
 	}, ln)
@@ -84,9 +84,9 @@ func (n *Node) replicaOptions() replica.Options {
 		resumed = n.opts.Resumed
 	}
 	return replica.Options{
-		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.standing.Get().Used,
+		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.standing.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Suspended: n.opts.Suspended, Resumed: resumed, Began: n.standing.Get().Began, Budget: &n.budget, Format: n.format.InUse,
+		Suspended: n.opts.Suspended, Resumed: resumed, Began: n.folder.standing.Get().Began, Budget: &n.budget, Format: n.format.InUse,
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)
@@ -121,7 +121,7 @@ func (r *run) mayRetire() bool { return r.ready() && !r.salvage.unfinished.Load(
 
 func (n *Node) reopen(damaged *run, why error) error {
 	_ = damaged.close() // its files are about to go
-	if err := n.condemn(why); err != nil {
+	if err := n.folder.condemn(why); err != nil {
 		return err
 	}
 	return n.open(false) // nobody has yet been asked about this damage

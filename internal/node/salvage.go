@@ -20,27 +20,27 @@ import (
 const salvagePrefix = "salvage-"
 
 // salvagedLogs returns the names of the logs set aside, oldest first.
-func (n *Node) salvagedLogs() []string {
-	names, _ := n.opts.FS.List(n.opts.Dir) // the next start looks again
+func (f *folder) salvagedLogs() []string {
+	names, _ := f.opts.FS.List(f.opts.Dir) // the next start looks again
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, salvagePrefix) })
 	slices.Sort(names)
 	return names
 }
 
-func (n *Node) setLogAside() error {
-	files := n.opts.FS
-	if !disk.Exists(files, n.path(replica.LogDir)) {
+func (f *folder) setLogAside() error {
+	files := f.opts.FS
+	if !disk.Exists(files, f.path(replica.LogDir)) {
 		return nil
 	}
 	next := 0
-	if older := n.salvagedLogs(); len(older) > 0 {
+	if older := f.salvagedLogs(); len(older) > 0 {
 		last, _ := strconv.Atoi(strings.TrimPrefix(older[len(older)-1], salvagePrefix))
 		next = last + 1
 	}
-	if err := files.Rename(n.path(replica.LogDir), n.path(fmt.Sprintf("%s%04d", salvagePrefix, next))); err != nil {
+	if err := files.Rename(f.path(replica.LogDir), f.path(fmt.Sprintf("%s%04d", salvagePrefix, next))); err != nil {
 		return err
 	}
-	return disk.SyncDir(files, n.opts.Dir)
+	return disk.SyncDir(files, f.opts.Dir)
 }
 
 // salvageRounds is how long a node puts off answering, so as to show all its own edits from the start.
@@ -69,8 +69,8 @@ func (s *salvage) begin(stale bool) {
 
 // noteDeclared remembers, apart from the store, how many members there have been.
 func (n *Node) noteDeclared(current *run) {
-	if declared := current.gossip.Declared(); declared > n.standing.Get().Declared {
-		n.standing.Change(func(s *standing.Standing) { s.Declared = declared })
+	if declared := current.gossip.Declared(); declared > n.folder.standing.Get().Declared {
+		n.folder.standing.Change(func(s *standing.Standing) { s.Declared = declared })
 	}
 }
 
@@ -83,7 +83,7 @@ func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 		return
 	}
 	// An original that has spread may have been deleted since, and its copy would be shown until the delete came.
-	pass := salvager{ctx: ctx, replica: current.replica, self: n.Self().ID, remake: current.gossip.NoneHoldOwn(n.standing.Get().Declared)}
+	pass := salvager{ctx: ctx, replica: current.replica, self: n.Self().ID, remake: current.gossip.NoneHoldOwn(n.folder.standing.Get().Declared)}
 	if s.blocked == nil || pass.remake || slices.ContainsFunc(s.blocked, pass.fits) {
 		err := n.readSalvage(&pass)
 		if errors.Is(err, replica.ErrStaging) || errors.Is(err, replica.ErrDiskFull) || ctx.Err() != nil {
@@ -100,8 +100,8 @@ func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 
 // readSalvage makes one pass over the logs.
 func (n *Node) readSalvage(s *salvager) error {
-	for _, name := range n.salvagedLogs() {
-		remains, err := wal.Salvage(n.opts.FS, n.path(name), s.self, s.putBack)
+	for _, name := range n.folder.salvagedLogs() {
+		remains, err := wal.Salvage(n.opts.FS, n.folder.path(name), s.self, s.putBack)
 		if err != nil {
 			return err
 		}

@@ -122,7 +122,7 @@ func holdsBack(p replication.Peer) bool {
 }
 
 func (n *Node) facts(current *run, view replication.View) health.Facts {
-	members, self, disk := current.replica.Roster(), n.Self().ID, n.standing.Get()
+	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.standing.Get()
 	f := health.Facts{
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
@@ -133,7 +133,7 @@ func (n *Node) facts(current *run, view replication.View) health.Facts {
 		Owing: members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),
 	}
-	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.storesSetAside()
+	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.storesSetAside()
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	if s := &current.salvage; s.unfinished.Load() && !s.urgent.Load() {
 		f.Salvaging, f.MayHoldOwn = true, current.gossip.MayHoldOwn()

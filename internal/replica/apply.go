@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"hash/maphash"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -33,12 +32,6 @@ func (r *Replica) newGroup() *group {
 	return g
 }
 
-// slot holds the log position of the last edit to key, or to another key that
-// hashes alike.
-func (r *Replica) slot(key string) *atomic.Uint64 {
-	return &r.touched[maphash.String(r.seed, key)%touchedSlots]
-}
-
 // add delivers a Ready batch. Only this replica's own writes have a receipt.
 func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
@@ -48,7 +41,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 		entry.Note = receipt.note
 		if len(receipt.id) > 0 {
 			g.writes.SaveReceipt(g.r.store.ReceiptEra(), receipt.id, entry.Note)
-			g.slots = append(g.slots, g.r.slot(string(receipt.id)))
+			g.slots = append(g.slots, g.r.touched.slot(string(receipt.id)))
 		}
 	}
 	for i := range b.Edits {
@@ -92,7 +85,7 @@ func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.
 			g.r.tombstones.stale.Store(true)
 		}
 	}
-	g.slots = append(g.slots, g.r.slot(e.Key))
+	g.slots = append(g.slots, g.r.touched.slot(e.Key))
 	g.roster = g.roster || roster.Reserved(e.Key)
 }
 
@@ -129,7 +122,7 @@ func (g *group) detach() {
 // the position that must be synced before any of it is shown.
 func (g *group) commit() (position uint64) {
 	if g.roster {
-		g.r.rosterEdits.Add(1) // before the clock says so
+		g.r.membership.rosterEdits.Add(1) // before the clock says so
 	}
 	g.r.mu.Lock()
 	position = g.r.log.Append(g.entries...)
@@ -147,7 +140,7 @@ func (g *group) commitAt(position uint64) {
 
 func (g *group) publish() {
 	for i := range g.entries {
-		g.r.raiseClock(g.entries[i].Last())
+		g.r.clock.raise(g.entries[i].Last())
 	}
 }
 

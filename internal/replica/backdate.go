@@ -25,7 +25,7 @@ func (p *Repair) Backdate(ctx context.Context) error {
 	if err := p.takeTurn(ctx); err != nil {
 		return err
 	}
-	defer p.r.endTurn()
+	defer p.r.lock.endTurn()
 	if later := p.r.store.Later(p.Ask.Range); later != nil {
 		p.back = &backdate{later, causal.Cover{Clock: later.Since, Copies: p.r.history.Copies, Retired: &p.r.origins}, map[string]bool{}}
 		p.Ask.Clock = later.Since.Clone()
@@ -52,7 +52,7 @@ func (p *Repair) recall() error {
 	if err != nil {
 		return err
 	}
-	defer p.r.endTurn()
+	defer p.r.lock.endTurn()
 	for key, c := range removed {
 		p.removed[key] = p.removed[key].Then(c)
 	}

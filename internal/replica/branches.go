@@ -125,10 +125,10 @@ func (b *Branches) heed(ops []Op) {
 // Resumed is told that a peer holds more of an origin, or has seen it end. It reports whether that proves that
 // this process was resumed, and that its last edits there may be a branch of their own. It then makes no more.
 func (b *Branches) Resumed(ctx context.Context, origin causal.Origin) (bool, error) {
-	if err := b.r.takeTurn(ctx); err != nil {
+	if err := b.r.lock.takeTurn(ctx); err != nil {
 		return false, err
 	}
-	defer b.r.endTurn()
+	defer b.r.lock.endTurn()
 	if origin == b.r.Origin() {
 		b.Renew()
 	}

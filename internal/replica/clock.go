@@ -12,7 +12,7 @@ import (
 func (r *Replica) Inspect(look func(causal.Clock)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	look(r.clock)
+	look(r.clock.all)
 }
 
 // Clock returns a copy of the current clock, which may be ahead of the disk. It leaves out
@@ -43,27 +43,28 @@ func (r *Replica) durableClock(ctx context.Context, gap time.Duration) (causal.C
 	return c, nil
 }
 
-// Each change of route asks for the entries of a few members. So the replica keeps each member's runs.
+// An indexedClock is a clock with a list of each member's origins, since each change of route asks for those of a few.
+type indexedClock struct {
+	all  causal.Clock
+	runs map[causal.MemberID][]causal.Origin
+}
 
-// raiseClock needs mu.
-func (r *Replica) raiseClock(d causal.Dot) {
-	origins := len(r.clock)
-	if r.clock.Raise(d); len(r.clock) > origins {
-		r.runs[d.Origin.Member()] = append(r.runs[d.Origin.Member()], d.Origin)
+func (c *indexedClock) raise(d causal.Dot) {
+	origins := len(c.all)
+	if c.all.Raise(d); len(c.all) > origins {
+		c.runs[d.Origin.Member()] = append(c.runs[d.Origin.Member()], d.Origin)
 	}
 }
 
-// joinClock needs mu.
-func (r *Replica) joinClock(c causal.Clock) {
-	for _, d := range c.Entries() {
-		r.raiseClock(d)
+func (c *indexedClock) join(other causal.Clock) {
+	for _, d := range other.Entries() {
+		c.raise(d)
 	}
 }
 
-// resetClock makes the clock that others see equal to the history's. It needs mu.
-func (r *Replica) resetClock() {
-	r.clock, r.runs = causal.Clock{}, map[causal.MemberID][]causal.Origin{}
-	r.joinClock(r.history.Clock)
+func (c *indexedClock) reset(to causal.Clock) {
+	c.all, c.runs = causal.Clock{}, map[causal.MemberID][]causal.Origin{}
+	c.join(to)
 }
 
 // ClockOf returns the chosen members' part of the current clock.
@@ -71,10 +72,10 @@ func (r *Replica) ClockOf(chosen func(causal.MemberID) bool) causal.Clock {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	of := causal.Clock{}
-	for m, runs := range r.runs {
+	for m, runs := range r.clock.runs {
 		if chosen(m) {
 			for _, o := range runs {
-				of[o] = r.clock[o]
+				of[o] = r.clock.all[o]
 			}
 		}
 	}

@@ -152,13 +152,13 @@ func (d *Damage) requeue() error {
 			}
 			records.Next()
 		}
-		if err = r.takeTurn(r.ctx); err == nil {
+		if err = r.lock.takeTurn(r.ctx); err == nil {
 			b := r.store.NewBatch()
 			for _, q := range found {
 				d.queueTombstone(b, q.Dot, q.Key)
 			}
 			b.Commit(0)
-			r.endTurn()
+			r.lock.endTurn()
 		}
 		task.Yield(r.ctx)
 	}

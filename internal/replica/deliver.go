@@ -86,18 +86,18 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 	if err != nil {
 		return Tally{}, err
 	}
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return Tally{}, err
 	}
-	defer r.endTurn()
-	if r.stage.Load() != nil {
+	defer r.lock.endTurn()
+	if r.transfers.stage.Load() != nil {
 		return Tally{}, ErrStaging
 	}
-	if r.uncheckedBytes += size; r.uncheckedBytes >= groupBytesMax || r.volume.WasFull() {
+	if r.writer.uncheckedBytes += size; r.writer.uncheckedBytes >= groupBytesMax || r.volume.WasFull() {
 		if r.volume.Full() {
 			return Tally{}, ErrDiskFull
 		}
-		r.uncheckedBytes = 0
+		r.writer.uncheckedBytes = 0
 	}
 
 	d := delivery{r: r, ctx: ctx}

@@ -96,11 +96,11 @@ func (d *Dictionaries) stored(prefix string) (map[envelope.ID]causal.Version, er
 // declared returns the stored versions, each under a dot of the clock's that brought it, which an edit can depend on (R12).
 func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]causal.Version, err error) {
 	// Whoever raised rosterEdits has committed by the time the turn is free.
-	if err := d.r.takeTurn(ctx); err != nil {
+	if err := d.r.lock.takeTurn(ctx); err != nil {
 		return nil, err
 	}
-	d.r.endTurn()
-	_, err = d.r.view(ctx, func() (_ uint64, err error) {
+	d.r.lock.endTurn()
+	_, err = d.r.reader.view(ctx, func() (_ uint64, err error) {
 		versions, err = d.stored(dictionaryPrefix)
 		return 0, err
 	})
@@ -117,7 +117,7 @@ func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]c
 // review gives each stored dictionary a sound file, and then encodes with the latest.
 // After an error the last encoder stays in use, and the next round tries again.
 func (d *Dictionaries) review() {
-	edits := d.r.rosterEdits.Load()
+	edits := d.r.membership.rosterEdits.Load()
 	if edits == d.reviewed.Load() && time.Since(d.reviewedAt) < recheckEvery {
 		return
 	}

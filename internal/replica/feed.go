@@ -84,7 +84,7 @@ func (f *Feed) Read(ctx context.Context, q FeedQuery) (page FeedPage, session Se
 		}
 	}
 	gone, end := false, f.r.applied.Load()
-	session, err = f.r.view(ctx, func() (position uint64, err error) {
+	session, err = f.r.reader.view(ctx, func() (position uint64, err error) {
 		page, err = f.read(q)
 		if gone = errors.Is(err, wal.ErrDropped); gone {
 			return 0, nil

@@ -139,7 +139,8 @@ func (s *Rest) next() (v causal.Version, err error) {
 }
 
 // item makes an item of a record, which it takes over. One with fewer than siblingsMin may come without them.
-func (r *Replica) item(ctx context.Context, key string, record store.Record, siblingsMin int) (item Item, err error) {
+func (rd *reader) item(ctx context.Context, key string, record store.Record, siblingsMin int) (item Item, err error) {
+	r := rd.r
 	defer func() {
 		if item.Rest == nil {
 			record.Close()

@@ -27,7 +27,7 @@ func (s *Stage) Land(ctx context.Context) error {
 	}
 	defer r.leave()
 	if err := s.queueAndLand(ctx); err != nil {
-		return errors.Join(err, r.dequeueUnlanded())
+		return errors.Join(err, r.transfers.dequeueUnlanded())
 	}
 	if err := s.Discard(); err != nil {
 		return err
@@ -51,11 +51,11 @@ func (s *Stage) queueAndLand(ctx context.Context) error {
 	if err := r.store.Flush(r.ctx); err != nil {
 		return err
 	}
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return err
 	}
-	defer r.endTurn()
-	return r.land(tables, s.StageState)
+	defer r.lock.endTurn()
+	return r.transfers.land(tables, s.StageState)
 }
 
 func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
@@ -64,7 +64,7 @@ func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
 		return err
 	}
 	for r := codec.NewReader(queue); r.More(); {
-		if err := s.r.takeTurn(ctx); err != nil {
+		if err := s.r.lock.takeTurn(ctx); err != nil {
 			return err
 		}
 		b := s.r.store.NewBatch()
@@ -73,7 +73,7 @@ func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
 		}
 		b.Commit(0)
 		s.r.tombstones.stale.Store(true)
-		s.r.endTurn()
+		s.r.lock.endTurn()
 	}
 	return nil
 }
@@ -81,15 +81,16 @@ func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
 // dequeueUnlanded drops what a landing queued before it failed. Those edits may
 // be lost with their author's disk, and no watermark would then reach them. Each
 // start does it too, for a landing that a crash, a stop or a backup cut in two.
-func (r *Replica) dequeueUnlanded() error {
+func (t *Transfers) dequeueUnlanded() error {
+	r := t.r
 	if r.ctx.Err() != nil {
 		return nil // the records may have landed, and only a start can tell
 	}
 	return r.store.QueuedBeyond(r.Clock(), func(d causal.Dot) error {
-		if err := r.takeTurn(r.ctx); err != nil {
+		if err := r.lock.takeTurn(r.ctx); err != nil {
 			return err
 		}
-		defer r.endTurn()
+		defer r.lock.endTurn()
 		if !r.history.Delivered(d) { // or a client has just made it
 			b := r.store.NewBatch()
 			b.Dequeue(d)
@@ -102,7 +103,8 @@ func (r *Replica) dequeueUnlanded() error {
 
 // land needs the turn. Readers wait while it runs, and for good if it fails
 // midway, since the records could then show a value that has been replaced.
-func (r *Replica) land(tables []string, s StageState) error {
+func (t *Transfers) land(tables []string, s StageState) error {
+	r := t.r
 	pending := map[causal.Dot]causal.Pending{}
 	joined := causal.History{Pending: maps.Clone(r.history.Pending)}
 	for _, p := range s.Pending {
@@ -122,7 +124,7 @@ func (r *Replica) land(tables []string, s StageState) error {
 	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "pending"), progress, pending, holes...)
 	if err == nil {
 		r.history.Pending = joined.Pending
-		err = r.takeLanded(progress)
+		err = t.takeLanded(progress)
 	}
 	if err != nil && !errors.Is(err, store.ErrUnwritten) {
 		r.fail(err)
@@ -135,23 +137,25 @@ func (r *Replica) land(tables []string, s StageState) error {
 }
 
 // takeLanded brings what is in memory up to an ingest.
-func (r *Replica) takeLanded(offer store.Progress) error {
+func (t *Transfers) takeLanded(offer store.Progress) error {
+	r := t.r
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
 	r.branches.digests = r.store.Progress().Branches.Digests
-	r.settlePending()
-	r.rosterEdits.Add(1)
+	t.settlePending()
+	r.membership.rosterEdits.Add(1)
 	r.mu.Lock()
-	r.joinClock(offer.Clock)
+	r.clock.join(offer.Clock)
 	r.mu.Unlock()
 	r.publishWatermark(offer.Watermark)
 	r.origins.note(r.store.Progress().Retiring.Entries())
-	return r.markHole(r.ctx)
+	return t.markHole(r.ctx)
 }
 
 // settlePending carries out the pending removals whose dots came by a transfer.
 // If a crash undoes it, the next start does it again before anything is read.
-func (r *Replica) settlePending() {
+func (t *Transfers) settlePending() {
+	r := t.r
 	b := r.store.NewBatch()
 	for d, p := range r.history.Pending {
 		if r.history.Covers(d) {
@@ -165,7 +169,8 @@ func (r *Replica) settlePending() {
 }
 
 // markHole gives a landing a position of its own, for sessions and watches.
-func (r *Replica) markHole(ctx context.Context) error {
+func (t *Transfers) markHole(ctx context.Context) error {
+	r := t.r
 	position := r.log.Append(wal.Entry{})
 	r.newGroup().apply(position)
 	return r.log.Sync(ctx, position)
@@ -173,15 +178,16 @@ func (r *Replica) markHole(ctx context.Context) error {
 
 // discardLandedStage finishes a landing that a crash or an error cut short. It also
 // drops a stage that can no longer land; one whose terms are damaged has an empty clock.
-func (r *Replica) discardLandedStage() error {
-	s := r.stage.Load()
+func (rc *recovery) discardLandedStage() error {
+	r := rc.r
+	s := r.transfers.stage.Load()
 	if s == nil {
 		return nil
 	}
 	if s.Abandoned || len(r.history.Lacking(s.Offer.Clock)) == 0 {
 		ctx, cancel := r.volume.UnlessFull(r.ctx)
 		defer cancel()
-		if err := r.markHole(ctx); err != nil {
+		if err := r.transfers.markHole(ctx); err != nil {
 			return fmt.Errorf("finish a state delta: %w", cmp.Or(context.Cause(ctx), err))
 		}
 		return s.Discard()

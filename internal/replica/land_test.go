@@ -75,7 +75,7 @@ func TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone(t *testing.T) {
 		switch {
 		case d.Clock().CoversAll(sender.Clock()) || cut.Promised == 1:
 			outcomes["landed"]++
-		case d.Stage() != nil:
+		case d.Transfers().Stage() != nil:
 			outcomes["resumed"]++
 			d.wantBefore()
 			d.finish(parts)
@@ -84,7 +84,7 @@ func TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone(t *testing.T) {
 			d.wantBefore()
 			d.transfer(sender)
 		}
-		if d.wantAfter(); d.Stage() != nil {
+		if d.wantAfter(); d.Transfers().Stage() != nil {
 			t.Fatalf("cut before %v: the stage outlived its landing", cut.Before)
 		}
 		d = d.crash()
@@ -133,7 +133,7 @@ func TestDuringATransferWritesGoOnAndDeliveryWaits(t *testing.T) {
 
 	_, err := asker.Deliver(t.Context(), sender.batches(1))
 	wantError(t, "a delivery", err, ErrStaging)
-	_, err = asker.BeginStage(t.Context(), 3, false)
+	_, err = asker.Transfers().BeginStage(t.Context(), 3, false)
 	wantError(t, "a second transfer", err, ErrStaging)
 	asker.wantBefore()
 	asker.put("changed", "carried here meanwhile", sender.get("changed").Context)
@@ -163,7 +163,7 @@ func TestAStageResumesFromItsLastChunkAfterACrash(t *testing.T) {
 	must(t, errors.Join(stage.Add(parts[0]), stage.Add(parts[1])))
 
 	asker = asker.crash()
-	if got := asker.Stage().Through; got != parts[1].Through {
+	if got := asker.Transfers().Stage().Through; got != parts[1].Through {
 		t.Fatalf("the stage resumes after %q, want %q", got, parts[1].Through)
 	}
 	asker.finish(parts[2:])
@@ -182,7 +182,7 @@ func FuzzStagedPart(f *testing.F) {
 	f.Fuzz(func(t *testing.T, shapes, numbers, values []byte, through string, last, full bool) {
 		deltas := causal.Columns{Shapes: shapes, Numbers: numbers, Values: values}
 		d := &depot{asker.Replica, t, asker.files}
-		stage, err := d.BeginStage(t.Context(), 2, full)
+		stage, err := d.Transfers().BeginStage(t.Context(), 2, full)
 		offer.Full = full
 		must(t, errors.Join(err, stage.Accept(t.Context(), offer)))
 		if err := stage.Add(Part{Deltas: deltas, Through: through, Last: last}); err != nil {
@@ -195,7 +195,7 @@ func FuzzStagedPart(f *testing.F) {
 
 func TestATransferDoesNotBringBackTheAskersOwnOverwrittenEdit(t *testing.T) {
 	asker, sender := newDepot(t, 1), newDepot(t, 2)
-	stage, err := asker.BeginStage(t.Context(), 2, false)
+	stage, err := asker.Transfers().BeginStage(t.Context(), 2, false)
 	must(t, err)
 	first := asker.put("wagon/7", "pad worn", nil)
 	sender.replay(asker) // after the clock was asked with, and before the snapshot
@@ -214,7 +214,7 @@ func TestAStageDoesNotRelyOnAWriteThatACrashLoses(t *testing.T) {
 		sender.replay(d)
 		sender.put("k", "new", seen)
 		stage, parts := d.ask(sender)
-		_, _, err := d.accept(d.ctx, Request{Ops: []Op{{Key: "k", Delete: true, Context: seen}}}) // and not synced
+		_, _, err := d.writer.accept(d.ctx, Request{Ops: []Op{{Key: "k", Delete: true, Context: seen}}}) // and not synced
 		must(t, err)
 		for _, p := range parts {
 			must(t, stage.Add(p))
@@ -236,7 +236,7 @@ func TestAStageThatIsInterruptedInASyncSaysSoAndResumes(t *testing.T) {
 			}
 			return nil
 		})
-		_, _, err := d.accept(d.ctx, Request{Ops: []Op{{Key: wagon}}}) // and not synced
+		_, _, err := d.writer.accept(d.ctx, Request{Ops: []Op{{Key: wagon}}}) // and not synced
 		must(t, err)
 		time.AfterFunc(time.Second, d.Interrupt)
 		err = stage.Add(parts[0])

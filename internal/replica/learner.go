@@ -46,7 +46,7 @@ func NewLearner(r *Replica, sampleBytes int) *Learner {
 // Round is called once a round. It returns the dictionary that it has declared, if any.
 func (l *Learner) Round(ctx context.Context) (*envelope.Dictionary, error) {
 	dictionaries := &l.r.dictionaries
-	if dictionaries.reviewed.Load() != l.r.rosterEdits.Load() || !l.gather() { // a new one may not be in use yet
+	if dictionaries.reviewed.Load() != l.r.membership.rosterEdits.Load() || !l.gather() { // a new one may not be in use yet
 		return nil, nil
 	}
 	if d := dictionaries.InUse(); d != l.inUse {

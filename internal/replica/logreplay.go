@@ -44,12 +44,12 @@ func (d *Damage) ReplayLog() error {
 		} else if err != nil {
 			return err
 		}
-		if err := r.takeTurn(r.ctx); err != nil {
+		if err := r.lock.takeTurn(r.ctx); err != nil {
 			return err
 		}
 		// No removal may be left to come, or a version that has been put back would outlive it.
 		err, done = reapply(r, entries), len(entries) == 0 && cursor.Position() > r.log.Head()
-		if r.endTurn(); err != nil {
+		if r.lock.endTurn(); err != nil {
 			return err
 		}
 	}

@@ -1,13 +1,33 @@
 package replica
 
+import (
+	"hash/maphash"
+	"sync/atomic"
+)
+
+// touchedSlots is enough that a read rarely waits for another key's sync.
+const touchedSlots = 1 << 15
+
+// touchedKeys knows, to within a hash, where in the log each key was last edited.
+type touchedKeys struct {
+	r     *Replica
+	slots [touchedSlots]atomic.Uint64
+}
+
+// slot holds the log position of the last edit to key, or to another key that
+// hashes alike.
+func (t *touchedKeys) slot(key string) *atomic.Uint64 {
+	return &t.slots[maphash.String(t.r.seed, key)%touchedSlots]
+}
+
 // A moment is how far the store had come when something was read from it.
 type moment struct{ applied, landings uint64 }
 
-func (r *Replica) moment() moment { return moment{r.applied.Load(), r.landings.Load()} }
+func (t *touchedKeys) moment() moment { return moment{t.r.applied.Load(), t.r.landings.Load()} }
 
 // unchangedSince reports whether no edit can have touched key since then.
-func (r *Replica) unchangedSince(key string, then moment) bool {
-	return r.slot(key).Load() <= then.applied && r.landings.Load() == then.landings && then.landings%2 == 0
+func (t *touchedKeys) unchangedSince(key string, then moment) bool {
+	return t.slot(key).Load() <= then.applied && t.r.landings.Load() == then.landings && then.landings%2 == 0
 }
 
 // A lookahead holds records, or receipts, that were read before taking the turn, so that a
@@ -20,7 +40,7 @@ type lookahead[R any] struct {
 }
 
 func lookAhead[R any](r *Replica, keys []string, read func(string) (R, error)) (l lookahead[R], err error) {
-	l = lookahead[R]{at: r.moment(), read: read, keys: keys, records: make([]R, len(keys))}
+	l = lookahead[R]{at: r.touched.moment(), read: read, keys: keys, records: make([]R, len(keys))}
 	for i, key := range keys {
 		if l.records[i], err = read(key); err != nil {
 			break
@@ -32,7 +52,7 @@ func lookAhead[R any](r *Replica, keys []string, read func(string) (R, error)) (
 // refresh reads again the records that may have changed. It needs the turn.
 func (l lookahead[R]) refresh(r *Replica) (err error) {
 	for i, key := range l.keys {
-		if !r.unchangedSince(key, l.at) {
+		if !r.touched.unchangedSince(key, l.at) {
 			if l.records[i], err = l.read(key); err != nil {
 				break
 			}

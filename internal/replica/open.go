@@ -27,12 +27,13 @@ const (
 func Open(opts Options) (*Replica, error) {
 	r := &Replica{
 		opts:     opts,
-		turn:     make(chan struct{}, 1),
 		opened:   make(chan struct{}),
 		seed:     maphash.MakeSeed(),
 		wideKeys: newKeyLocks(opts.Memory),
 		parked:   parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
+	r.lock = writeLock{r: r, turn: make(chan struct{}, 1)}
+	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
 	r.trimmer.init()
 	r.branches.r, r.branches.left = r, causal.Clock{}
 	r.documents = newDocuments(r)
@@ -40,13 +41,13 @@ func Open(opts Options) (*Replica, error) {
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
 	r.dictionaries.r = r
 	r.values.init(&r.dictionaries)
-	r.jumps = jumpWatch{began: time.Now(), offset: r.unseen()}
+	r.writer.jumps = jumpWatch{began: time.Now(), offset: r.writer.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
 	if r.volume.Spent() {
 		r.volume.DropBallast()
 	}
-	if err := r.recover(); err != nil {
+	if err := (&recovery{r}).recover(); err != nil {
 		if failure := r.Failure(); failure != nil {
 			err = failure
 		}
@@ -70,39 +71,44 @@ func blameStore(err error) error {
 	return err
 }
 
-func (r *Replica) recover() error {
-	progress, err := r.openStore()
+// A recovery opens the store and the log, and brings them level.
+type recovery struct{ r *Replica }
+
+func (rc *recovery) recover() error {
+	r := rc.r
+	progress, err := rc.openStore()
 	if err != nil {
 		return blameStore(err)
 	}
-	if err := r.openLog(progress.Position, progress.Renamed); err != nil {
+	if err := rc.openLog(progress.Position, progress.Renamed); err != nil {
 		return err
 	}
-	if err := r.recoverStage(); err != nil {
+	if err := rc.recoverStage(); err != nil {
 		return err
 	}
-	r.settlePending()
-	if err := r.replayLog(); err != nil {
+	r.transfers.settlePending()
+	if err := rc.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)
 	}
-	if err := r.drawRun(); err != nil {
+	if err := rc.drawRun(); err != nil {
 		return err
 	}
-	if _, err := r.CurrentRoster(r.ctx); err != nil { // before the flush, which then holds its copy
+	if _, err := r.membership.CurrentRoster(r.ctx); err != nil { // before the flush, which then holds its copy
 		return err
 	}
-	if err := r.beginRun(); err != nil {
+	if err := rc.beginRun(); err != nil {
 		return err
 	}
-	if err := r.discardLandedStage(); err != nil {
+	if err := rc.discardLandedStage(); err != nil {
 		return err
 	}
-	return r.dequeueUnlanded()
+	return r.transfers.dequeueUnlanded()
 }
 
 // beginRun records the run in the store, which sessions rely on. On a full disk it
 // does not wait for that, and they go on naming the run before.
-func (r *Replica) beginRun() error {
+func (rc *recovery) beginRun() error {
+	r := rc.r
 	head := r.log.Head()
 	previous, err := r.store.BeginRun(r.run, head)
 	if err != nil {
@@ -115,16 +121,17 @@ func (r *Replica) beginRun() error {
 	} else if previous == 0 {
 		return context.Cause(ctx)
 	}
-	r.earlierRun.Store(&Session{previous, head, r.opts.Began})
+	r.reader.earlierRun.Store(&Session{previous, head, r.opts.Began})
 	r.users.Go(func() {
 		if r.store.Flush(r.ctx) == nil {
-			r.earlierRun.Store(nil)
+			r.reader.earlierRun.Store(nil)
 		}
 	})
 	return nil
 }
 
-func (r *Replica) openStore() (progress store.Progress, err error) {
+func (rc *recovery) openStore() (progress store.Progress, err error) {
+	r := rc.r
 	if err := disk.MakeDir(r.volume, r.path(StoreDir)); err != nil {
 		return progress, err
 	}
@@ -134,7 +141,7 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 		Memory:        r.opts.Memory * storeMemoryPercent / 100,
 		Phase:         r.opts.Member.Phase(),
 		MustExist:     r.opts.Used,
-		BeforeFlushed: r.syncLogFirst,
+		BeforeFlushed: rc.syncLogFirst,
 		Budget:        r.opts.Budget,
 		OnUntidy:      r.trimmer.tidySoon,
 		OnFailure:     r.fail,
@@ -148,7 +155,7 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 	r.origins.retiring.Store(&progress.Retiring)
 	r.history.Cover = causal.Cover{Clock: progress.Clock, Copies: progress.Copies, Retired: &r.origins}
 	r.branches.digests = progress.Branches.Digests
-	r.resetClock()
+	r.clock.reset(r.history.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
 	r.history.Pending, err = r.store.Pending()
@@ -158,7 +165,8 @@ func (r *Replica) openStore() (progress store.Progress, err error) {
 // syncLogFirst keeps the store from being durable ahead of the log. Otherwise a
 // crash could leave an own edit in the records and in no log, and every peer
 // would need a state delta to get it.
-func (r *Replica) syncLogFirst() error {
+func (rc *recovery) syncLogFirst() error {
+	r := rc.r
 	if r.ctx.Err() != nil {
 		return context.Cause(r.ctx)
 	}
@@ -170,7 +178,8 @@ func (r *Replica) syncLogFirst() error {
 	}
 }
 
-func (r *Replica) openLog(stored, renamed uint64) (err error) {
+func (rc *recovery) openLog(stored, renamed uint64) (err error) {
+	r := rc.r
 	if r.opts.Used && !wal.Exists(r.volume, r.path(LogDir)) {
 		return fmt.Errorf("the log is missing: %w", disk.ErrDamaged)
 	}
@@ -182,7 +191,7 @@ func (r *Replica) openLog(stored, renamed uint64) (err error) {
 		Memory:    min(r.opts.Memory*logMemoryPercent/100, r.opts.LogLimit),
 		First:     stored + 1,
 		VoidAt:    renamed,
-		Stored:    r.stored,
+		Stored:    rc.stored,
 		OnFailure: r.fail,
 	})
 	if err != nil {
@@ -195,7 +204,8 @@ func (r *Replica) openLog(stored, renamed uint64) (err error) {
 	return nil
 }
 
-func (r *Replica) stored(flush bool) (uint64, error) {
+func (rc *recovery) stored(flush bool) (uint64, error) {
+	r := rc.r
 	if flush {
 		if err := r.store.Flush(r.ctx); err != nil {
 			return 0, err
@@ -205,7 +215,8 @@ func (r *Replica) stored(flush bool) (uint64, error) {
 }
 
 // replayLog applies the entries that the store had not flushed.
-func (r *Replica) replayLog() error {
+func (rc *recovery) replayLog() error {
+	r := rc.r
 	for cursor := r.log.From(r.applied.Load() + 1); ; {
 		entries, err := cursor.Next()
 		if errors.Is(err, wal.ErrDropped) {
@@ -213,7 +224,7 @@ func (r *Replica) replayLog() error {
 		} else if err != nil || len(entries) == 0 {
 			return err
 		}
-		if !r.awaitRoom(r.ctx) {
+		if !r.lock.awaitRoom(r.ctx) {
 			return context.Cause(r.ctx)
 		}
 		g := r.newGroup()
@@ -228,17 +239,17 @@ func (r *Replica) replayLog() error {
 
 // keepHouse does the replica's background work until it closes or fails.
 func (r *Replica) keepHouse() {
-	r.users.Go(r.trim)
+	r.users.Go(r.trimmer.trim)
 	r.users.Go(r.damage.tend)
 	eraBegan := time.Now()
 	rest := restState{compacted: r.origins.Total(r.Clock())}
 	for r.volume.KeepBallast(); signal.Sleep(r.ctx, r.opts.Round); r.volume.KeepBallast() {
 		if time.Since(eraBegan) >= receiptLife {
 			eraBegan = time.Now()
-			r.beginEra()
+			r.writer.beginEra()
 		}
 		r.dictionaries.review()
-		r.reclaim(&rest)
+		r.trimmer.reclaim(&rest)
 		r.origins.tend()
 	}
 }

@@ -18,7 +18,8 @@ func DrawOrigin(m causal.MemberID) causal.Origin {
 
 // drawRun takes a fresh origin, so that no crash, wipe or restore can make
 // this run reuse a dot (R1).
-func (r *Replica) drawRun() error {
+func (rc *recovery) drawRun() error {
+	r := rc.r
 	for {
 		r.run = DrawOrigin(r.opts.Member)
 		_, ran, err := r.store.RunEnd(r.run)
@@ -65,18 +66,19 @@ func (w *jumpWatch) jumped(now time.Time, unseen time.Duration) bool {
 var writeAs = func(own causal.Origin) causal.Origin { return own }
 
 // nextDot returns the dot for an edit that is made now. It needs the turn.
-func (r *Replica) nextDot(now time.Time) causal.Dot {
+func (w *writer) nextDot(now time.Time) causal.Dot {
+	r := w.r
 	// Only a run that has ended is salvaged, so a copy of this one's edit is a sign too.
-	if r.jumps.jumped(now, r.unseen()) || r.history.Copies.Carry(r.Origin()) {
+	if w.jumps.jumped(now, w.unseen()) || r.history.Copies.Carry(r.Origin()) {
 		r.origin.Store(uint64(DrawOrigin(r.opts.Member)))
 	}
 	origin := writeAs(r.Origin())
 	return causal.Dot{Origin: origin, Counter: r.history.Last(origin) + 1}
 }
 
-func (r *Replica) unseen() time.Duration {
-	if r.opts.Suspended == nil {
+func (w *writer) unseen() time.Duration {
+	if w.r.opts.Suspended == nil {
 		return 0
 	}
-	return r.opts.Suspended()
+	return w.r.opts.Suspended()
 }

@@ -44,14 +44,14 @@ type Precondition struct {
 
 // checkPrecondition returns a request of one op as it should be made, or ErrPreconditionFailed.
 // A pass holds only while the key is unchanged.
-func (r *Replica) checkPrecondition(ctx context.Context, req Request) (Request, error) {
+func (w *writer) checkPrecondition(ctx context.Context, req Request) (Request, error) {
 	if req.If == nil {
 		return req, nil
 	}
 	op := req.Ops[0]
-	item, _, err := r.readItem(ctx, op.Key)
+	item, _, err := w.r.reader.readItem(ctx, op.Key)
 	if err != nil {
-		return req, r.explain(err)
+		return req, w.r.explain(err)
 	}
 	item.Close()
 	tag, tagged := item.Tag()

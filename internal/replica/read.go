@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -14,14 +15,20 @@ type Session struct {
 	Began uint64
 }
 
-// session returns a moment no earlier than anything shown so far.
-func (r *Replica) session() Session { return r.sessionAt(r.log.Synced()) }
+// A reader turns records into items for clients, and shows nothing that is not yet on the disk.
+type reader struct {
+	r          *Replica
+	earlierRun atomic.Pointer[Session] // the end of the run before, until the store durably knows of this one
+}
 
-func (r *Replica) sessionAt(position uint64) Session {
-	if end := r.earlierRun.Load(); end != nil {
+// session returns a moment no earlier than anything shown so far.
+func (rd *reader) session() Session { return rd.sessionAt(rd.r.log.Synced()) }
+
+func (rd *reader) sessionAt(position uint64) Session {
+	if end := rd.earlierRun.Load(); end != nil {
 		return Session{end.Origin, min(position, end.Position), end.Began}
 	}
-	return Session{r.run, position, r.opts.Began}
+	return Session{rd.r.run, position, rd.r.opts.Began}
 }
 
 // Holds reports whether this disk has been through the moment s. A crash loses
@@ -50,7 +57,8 @@ func (r *Replica) Holds(s Session) (bool, error) {
 
 // view calls read outside any landing, then waits until the log position that
 // it returns is durable (R5).
-func (r *Replica) view(ctx context.Context, read func() (uint64, error)) (Session, error) {
+func (rd *reader) view(ctx context.Context, read func() (uint64, error)) (Session, error) {
+	r := rd.r
 	if err := r.enter(); err != nil {
 		return Session{}, err
 	}
@@ -72,16 +80,16 @@ func (r *Replica) view(ctx context.Context, read func() (uint64, error)) (Sessio
 			return Session{}, r.explain(err)
 		}
 		if r.landings.Load() == landings {
-			return r.session(), nil
+			return rd.session(), nil
 		}
 	}
 }
 
 // Get returns every value of key that has not been overwritten.
 func (r *Replica) Get(ctx context.Context, key string) (item Item, session Session, err error) {
-	session, err = r.view(ctx, func() (position uint64, err error) {
+	session, err = r.reader.view(ctx, func() (position uint64, err error) {
 		item.Close()
-		item, position, err = r.readItem(ctx, key)
+		item, position, err = r.reader.readItem(ctx, key)
 		return position, err
 	})
 	if err != nil {
@@ -92,12 +100,12 @@ func (r *Replica) Get(ctx context.Context, key string) (item Item, session Sessi
 }
 
 // readItem returns a key, and how far the log must be synced to show it.
-func (r *Replica) readItem(ctx context.Context, key string) (item Item, position uint64, err error) {
-	record, err := r.readAndRemember(key)
+func (rd *reader) readItem(ctx context.Context, key string) (item Item, position uint64, err error) {
+	record, err := rd.r.shapes.readAndRemember(key)
 	if err != nil {
 		return Item{}, 0, err
 	}
-	position = r.slot(key).Load()
-	item, err = r.item(ctx, key, record, 0)
+	position = rd.r.touched.slot(key).Load()
+	item, err = rd.item(ctx, key, record, 0)
 	return item, position, err
 }

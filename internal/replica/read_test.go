@@ -74,7 +74,7 @@ func TestAScanPagesThroughKeysThatHaveAValue(t *testing.T) {
 		d.put(key, "x", nil)
 	}
 	d.delete("w/3")
-	must(t, d.Declare(t.Context(), roster.Fact{Revoked: "a token"}))
+	must(t, d.Membership().Declare(t.Context(), roster.Fact{Revoked: "a token"}))
 
 	for q, want := range map[Query][]string{
 		{}:                            {"a", "w/1", "w/1 ", "w/2", "w/4", "w0"},

@@ -76,7 +76,8 @@ func (c *receipt) first(found []*receipt) (*receipt, error) {
 }
 
 // readReceipt returns the receipt with that ID, or nil.
-func (r *Replica) readReceipt(key string) (*receipt, error) {
+func (w *writer) readReceipt(key string) (*receipt, error) {
+	r := w.r
 	era := r.store.ReceiptEra()
 	data, err := r.store.Receipt(era, []byte(key))
 	if data == nil && err == nil && era > 0 {
@@ -88,10 +89,11 @@ func (r *Replica) readReceipt(key string) (*receipt, error) {
 	return parseReceipt(data)
 }
 
-func (r *Replica) beginEra() {
-	if r.takeTurn(r.ctx) != nil {
+func (w *writer) beginEra() {
+	r := w.r
+	if r.lock.takeTurn(r.ctx) != nil {
 		return
 	}
-	defer r.endTurn()
+	defer r.lock.endTurn()
 	r.store.BeginReceiptEra(r.store.ReceiptEra() + 1)
 }

@@ -63,14 +63,14 @@ func TestASlowReadOfAReceiptHoldsUpNoOtherWrite(t *testing.T) {
 func TestARetryThatOverlapsItsFirstAttemptMakesNoSecondVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)
-		must(t, d.takeTurn(d.ctx))
+		must(t, d.lock.takeTurn(d.ctx))
 		var attempts sync.WaitGroup
 		var answers [2][]Result
 		for i := range answers {
 			attempts.Go(func() { answers[i] = d.send(named("once", wagon)) })
 		}
 		synctest.Wait() // each has looked for a receipt, and found none
-		d.endTurn()
+		d.lock.endTurn()
 		if attempts.Wait(); !reflect.DeepEqual(answers[0], answers[1]) {
 			t.Errorf("one attempt got %v, and the other %v", answers[0], answers[1])
 		}

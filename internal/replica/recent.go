@@ -17,9 +17,12 @@ const (
 	shapeBytesMax = 2 << 10
 )
 
-// recentReads remembers the shape of records that were just read. Nearly every
+// A shapeCache remembers the shape of records that were just read. Nearly every
 // write follows a read of its key, and so need not read the store again.
-type recentReads [recentSlots]atomic.Pointer[recentRead]
+type shapeCache struct {
+	r     *Replica
+	reads [recentSlots]atomic.Pointer[recentRead]
+}
 
 type recentRead struct {
 	key   string
@@ -27,27 +30,27 @@ type recentRead struct {
 	at    moment // before it was read
 }
 
-func (r *Replica) recentSlot(key string) *atomic.Pointer[recentRead] {
-	return &r.recent[maphash.String(r.seed, key)%recentSlots]
+func (c *shapeCache) recentSlot(key string) *atomic.Pointer[recentRead] {
+	return &c.reads[maphash.String(c.r.seed, key)%recentSlots]
 }
 
 // readAndRemember reads a record for a client.
-func (r *Replica) readAndRemember(key string) (store.Record, error) {
-	at := r.moment()
-	record, err := r.store.Read(key)
+func (c *shapeCache) readAndRemember(key string) (store.Record, error) {
+	at := c.r.touched.moment()
+	record, err := c.r.store.Read(key)
 	if whole, narrow := record.Narrow(); err == nil && narrow && (len(whole.Versions) <= recentVersionsMax || document.IsKey(key)) {
-		r.recentSlot(key).Store(&recentRead{key, r.quickShape(key, record), at})
+		c.recentSlot(key).Store(&recentRead{key, c.quickShape(key, record), at})
 	}
 	return record, err
 }
 
 // readShape reads a record for a write. It may include a tombstone that has just
 // been trimmed, which the write then replaces to no effect.
-func (r *Replica) readShape(key string) (shape, error) {
-	if read := r.recentSlot(key).Load(); read != nil && read.key == key && r.unchangedSince(key, read.at) {
+func (c *shapeCache) readShape(key string) (shape, error) {
+	if read := c.recentSlot(key).Load(); read != nil && read.key == key && c.r.touched.unchangedSince(key, read.at) {
 		return read.shape, nil
 	}
-	record, err := r.store.Read(key)
+	record, err := c.r.store.Read(key)
 	record.Close()
-	return r.quickShape(key, record), err
+	return c.quickShape(key, record), err
 }

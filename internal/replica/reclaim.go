@@ -11,12 +11,13 @@ type restState struct {
 
 // reclaim gives back disk space. Under load, flushes and compactions do so as
 // they come. At rest none would come, so it asks for those that are worth it.
-func (r *Replica) reclaim(rest *restState) {
+func (t *trimmer) reclaim(rest *restState) {
+	r := t.r
 	const roundsToRest, changesMin = 3, 64
 	stable := r.Watermark()
 	clock := r.Clock()
 	changes, allStable := r.origins.Total(clock), stable.CoversAll(clock)
-	if changes += r.trimmer.removed.Load(); changes != rest.changes {
+	if changes += t.removed.Load(); changes != rest.changes {
 		rest.changes, rest.rounds = changes, 0
 	}
 	rest.rounds++

@@ -45,10 +45,10 @@ func Rename(opts Options, f causal.Fork) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
-	if err := r.takeTurn(r.ctx); err != nil {
+	if err := r.lock.takeTurn(r.ctx); err != nil {
 		return err
 	}
-	defer r.endTurn()
+	defer r.lock.endTurn()
 	defer r.Interrupt() // first, since what is in memory is not renamed
 	if !f.Doubles(causal.Dot{Origin: f.Origin, Counter: r.history.Clock[f.Origin]}) {
 		return nil

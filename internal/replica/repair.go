@@ -51,11 +51,11 @@ type Repair struct {
 // With remnants, it makes do with what is left of the records.
 func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants bool) (*Repair, error) {
 	r := d.r
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return nil, err
 	}
-	defer r.endTurn()
-	if r.stage.Load() != nil {
+	defer r.lock.endTurn()
+	if r.transfers.stage.Load() != nil {
 		return nil, ErrStaging
 	}
 	if remnants {
@@ -90,11 +90,11 @@ func (p *Repair) End() {
 	if p.back != nil {
 		p.back.later.Close()
 	}
-	if r := p.r; r.takeTurn(r.ctx) == nil {
+	if r := p.r; r.lock.takeTurn(r.ctx) == nil {
 		if r.damage.repair == p {
 			r.damage.repair = nil
 		}
-		r.endTurn()
+		r.lock.endTurn()
 	}
 }
 
@@ -159,7 +159,7 @@ func (p *Repair) Land(ctx context.Context) error {
 	if err := p.takeTurn(ctx); err != nil {
 		return err
 	}
-	defer r.endTurn()
+	defer r.lock.endTurn()
 	b := r.store.NewBatch()
 	if err := p.rewrite(b, patched); err != nil {
 		return err
@@ -180,7 +180,7 @@ func (p *Repair) Land(ctx context.Context) error {
 	}
 	r.history.Pending = joined.Pending
 	r.pending.Store(int64(len(r.history.Pending)))
-	r.rosterEdits.Add(1)
+	r.membership.rosterEdits.Add(1)
 	r.publishWatermark(p.watermark)
 	r.damage.requeued()
 	r.damage.withheld.extend(false)
@@ -188,18 +188,18 @@ func (p *Repair) Land(ctx context.Context) error {
 		return nil
 	}
 	r.landings.Add(2) // records have changed by no edit
-	return r.markHole(r.ctx)
+	return r.transfers.markHole(r.ctx)
 }
 
 // takeTurn fails if the repair has been overtaken. A stage removes only the versions that it has found here.
 func (p *Repair) takeTurn(ctx context.Context) error {
 	r := p.r
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return err
 	}
-	if r.damage.repair != p || r.landings.Load() != p.landings || r.stage.Load() != nil || p.patching && r.damage.reapplied != p.reapplied ||
+	if r.damage.repair != p || r.landings.Load() != p.landings || r.transfers.stage.Load() != nil || p.patching && r.damage.reapplied != p.reapplied ||
 		p.back != nil && p.back.later.Outdated() {
-		r.endTurn()
+		r.lock.endTurn()
 		return errOvertaken
 	}
 	return nil

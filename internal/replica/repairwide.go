@@ -22,7 +22,7 @@ func (p *Repair) Continue(ctx context.Context) error {
 	if err := p.takeTurn(ctx); err != nil {
 		return err
 	}
-	defer p.r.endTurn()
+	defer p.r.lock.endTurn()
 	p.Ask.After = p.through
 	p.begin()
 	return nil
@@ -38,7 +38,7 @@ func (p *Repair) patchWide(ctx context.Context) (patched map[string]bool, err er
 	if !p.patching {
 		p.reapplied = p.r.damage.reapplied
 	}
-	p.r.endTurn()
+	p.r.lock.endTurn()
 	patched = map[string]bool{}
 	for ; err == nil && held.Valid() && p.Ask.Holds(held.Key()); held.Next() {
 		record := held.Peek()
@@ -77,7 +77,7 @@ func (p *Repair) patch(key string, record store.Record) error {
 			b.Change(key, c)
 		}
 		b.Commit(0)
-		p.r.endTurn()
+		p.r.lock.endTurn()
 	}
 	return nil
 }

@@ -67,9 +67,6 @@ type Options struct {
 	Budget *budget.Budget
 }
 
-// touchedSlots is enough that a read rarely waits for another key's sync.
-const touchedSlots = 1 << 15
-
 // A Replica is safe for concurrent use.
 type Replica struct {
 	opts         Options
@@ -81,45 +78,38 @@ type Replica struct {
 	values       values
 	dictionaries Dictionaries
 
-	// turn is held to change the records. It is a channel so that waiting for
-	// it can be given up.
-	turn     chan struct{}
+	// lock guards these four.
+	lock     writeLock
 	history  causal.History
 	parked   parking
 	removals recentRemovals
 	group    group
-	retired  bool
-	jumps    jumpWatch
-	// uncheckedBytes have come since the disk was last found to have room.
-	uncheckedBytes int
-	lastWrite      uint64 // the log position of the last local write
 
-	branches    Branches
-	earlierRun  atomic.Pointer[Session] // the end of the run before, until the store durably knows of this one
-	applied     atomic.Uint64           // the log position that the store has reached
-	progressed  signal.Broadcast
-	landings    atomic.Uint64 // odd while a transfer lands
-	touched     [touchedSlots]atomic.Uint64
-	recent      recentReads
-	documents   documents
-	wideKeys    *keyLocks
-	seed        maphash.Seed
-	watermark   atomic.Pointer[causal.Clock] // never changed in place
-	stage       atomic.Pointer[Stage]
-	rosterEdits atomic.Uint64 // rises before the clock covers a change to the roster
-	roster      atomic.Pointer[rosterAt]
-	pending     atomic.Int64
-	failure     atomic.Pointer[error]
-	opened      chan struct{} // closed once log is set
-	origins     Origins
-	damage      Damage
-	feed        Feed
-	trimmer     trimmer
-	tombstones  tombstoneCount
+	branches   Branches
+	applied    atomic.Uint64 // the log position that the store has reached
+	progressed signal.Broadcast
+	landings   atomic.Uint64 // odd while a transfer lands
+	documents  documents
+	wideKeys   *keyLocks
+	seed       maphash.Seed
+	watermark  atomic.Pointer[causal.Clock] // never changed in place
+	pending    atomic.Int64
+	failure    atomic.Pointer[error]
+	opened     chan struct{} // closed once log is set
+	origins    Origins
+	damage     Damage
+	writer     writer
+	reader     reader
+	touched    touchedKeys
+	shapes     shapeCache
+	transfers  Transfers
+	membership Membership
+	feed       Feed
+	trimmer    trimmer
+	tombstones tombstoneCount
 
 	mu     sync.Mutex
-	clock  causal.Clock                        // history.Clock, as of the log's head
-	runs   map[causal.MemberID][]causal.Origin // those in clock
+	clock  indexedClock // history.Clock, as of the log's head
 	closed bool
 
 	ctx   context.Context // ends when the replica closes or fails
@@ -145,7 +135,7 @@ func (r *Replica) Close() error {
 		errs = append(errs, r.log.Close())
 	}
 	r.users.Wait()
-	if stage := r.stage.Load(); stage != nil {
+	if stage := r.transfers.stage.Load(); stage != nil {
 		stage.release()
 	}
 	if r.store != nil {
@@ -171,10 +161,10 @@ func (r *Replica) PendingRemovals() int { return int(r.pending.Load()) }
 
 // Has reports whether the edit that was made as d has been delivered, as itself or as a copy.
 func (r *Replica) Has(ctx context.Context, d causal.Dot) (bool, error) {
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return false, err
 	}
-	defer r.endTurn()
+	defer r.lock.endTurn()
 	return r.history.Covers(d), nil
 }
 

@@ -145,7 +145,7 @@ func (d *depot) replay(from *depot) Tally {
 // ask begins a state delta, and returns the parts that the sender has for it.
 func (d *depot) ask(sender *depot) (*Stage, []Part) {
 	d.t.Helper()
-	stage, err := d.BeginStage(d.ctx, sender.opts.Member, false)
+	stage, err := d.Transfers().BeginStage(d.ctx, sender.opts.Member, false)
 	must(d.t, err)
 	return stage, d.borrow(stage, sender)
 }
@@ -153,9 +153,9 @@ func (d *depot) ask(sender *depot) (*Stage, []Part) {
 // borrow takes sender's snapshot for a stage that has begun.
 func (d *depot) borrow(stage *Stage, sender *depot) (parts []Part) {
 	d.t.Helper()
-	_, err := sender.TakeSnapshot(d.ctx, "lent")
+	_, err := sender.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
-	snapshot, err := sender.OpenSnapshot("lent")
+	snapshot, err := sender.Transfers().OpenSnapshot("lent")
 	must(d.t, err)
 	offer := snapshot.Offer(stage.Ask)
 	must(d.t, stage.Accept(d.ctx, offer))
@@ -164,14 +164,14 @@ func (d *depot) borrow(stage *Stage, sender *depot) (parts []Part) {
 		parts = append(parts, p)
 		return nil
 	})
-	must(d.t, errors.Join(err, snapshot.Close(), sender.DropSnapshot("lent")))
+	must(d.t, errors.Join(err, snapshot.Close(), sender.Transfers().DropSnapshot("lent")))
 	return parts
 }
 
 // finish adds the parts that the stage still lacks, and lands it.
 func (d *depot) finish(parts []Part) {
 	d.t.Helper()
-	stage := d.Stage()
+	stage := d.Transfers().Stage()
 	for _, p := range parts {
 		if !stage.Complete && (p.Last || p.Through > stage.Through || p.Through == "") {
 			must(d.t, stage.Add(p))

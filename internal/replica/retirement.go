@@ -176,11 +176,11 @@ func (o *Origins) tend() {
 // still holds something: both go by the watermark, which the origins leave too.
 func (o *Origins) sweep(ctx context.Context, entries causal.Clock) error {
 	r := o.r
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return err
 	}
-	defer r.endTurn()
-	if r.stage.Load() != nil || r.damage.repair != nil { // both rely on the table as it was when they asked
+	defer r.lock.endTurn()
+	if r.transfers.stage.Load() != nil || r.damage.repair != nil { // both rely on the table as it was when they asked
 		return ErrStaging
 	}
 	queued, err := r.store.Queue(nil, entries, 1)
@@ -217,6 +217,6 @@ func (o *Origins) move(ready causal.Clock) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.history.Clock = causal.Clock(maps.Collect(maps.All(r.history.Clock))) // a map never gives back its memory
-	r.resetClock()
+	r.clock.reset(r.history.Clock)
 	return nil
 }

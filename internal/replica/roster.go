@@ -5,11 +5,22 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
 )
+
+// Membership reads and writes the roster, which is kept in records under reserved keys.
+type Membership struct {
+	r           *Replica
+	rosterEdits atomic.Uint64 // rises before the clock covers a change to the roster
+	roster      atomic.Pointer[rosterAt]
+}
+
+// Membership returns the keeper of the replica's roster.
+func (r *Replica) Membership() *Membership { return &r.membership }
 
 type rosterAt struct {
 	*roster.Roster
@@ -17,24 +28,24 @@ type rosterAt struct {
 }
 
 // Roster returns the roster as it was last read, without waiting.
-func (r *Replica) Roster() *roster.Roster { return r.roster.Load().Roster }
+func (r *Replica) Roster() *roster.Roster { return r.membership.roster.Load().Roster }
 
 // RosterChanged reports whether Roster may be out of date.
-func (r *Replica) RosterChanged() bool { return r.roster.Load().edits != r.rosterEdits.Load() }
+func (m *Membership) RosterChanged() bool { return m.roster.Load().edits != m.rosterEdits.Load() }
 
 // CurrentRoster returns a roster with every change that the clock covered when
 // it was called.
-func (r *Replica) CurrentRoster(ctx context.Context) (*roster.Roster, error) {
+func (m *Membership) CurrentRoster(ctx context.Context) (*roster.Roster, error) {
 	for {
-		known, edits := r.roster.Load(), r.rosterEdits.Load()
+		known, edits := m.roster.Load(), m.rosterEdits.Load()
 		if known != nil && known.edits == edits {
 			return known.Roster, nil
 		}
-		values, err := r.rosterValues(ctx)
+		values, err := m.rosterValues(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if fresh := (&rosterAt{roster.New(r.opts.Founders, values), edits}); r.roster.CompareAndSwap(known, fresh) {
+		if fresh := (&rosterAt{roster.New(m.r.opts.Founders, values), edits}); m.roster.CompareAndSwap(known, fresh) {
 			return fresh.Roster, nil
 		}
 	}
@@ -42,15 +53,16 @@ func (r *Replica) CurrentRoster(ctx context.Context) (*roster.Roster, error) {
 
 // rosterValues also keeps a copy of them, which stands in for damaged records: a member
 // that had forgotten a removal or a revoked token would let a thief in.
-func (r *Replica) rosterValues(ctx context.Context) (values [][]byte, err error) {
+func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err error) {
+	r := m.r
 	// Whoever raised rosterEdits has committed by the time the turn is free.
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return nil, err
 	}
-	r.endTurn()
+	r.lock.endTurn()
 	var kept []byte
 	var damaged bool
-	_, err = r.view(ctx, func() (_ uint64, err error) {
+	_, err = r.reader.view(ctx, func() (_ uint64, err error) {
 		records := r.store.Remnants(roster.Prefix)
 		for values = nil; records.Valid() && records.Key() < dictionaryPrefix; records.Next() {
 			whole, _ := records.Peek().Whole() // the walk has any error
@@ -71,8 +83,8 @@ func (r *Replica) rosterValues(ctx context.Context) (values [][]byte, err error)
 	for _, v := range values {
 		all = codec.AppendBytes(all, v)
 	}
-	if err == nil && !bytes.Equal(all, kept) && r.takeTurn(ctx) == nil {
-		defer r.endTurn()
+	if err == nil && !bytes.Equal(all, kept) && r.lock.takeTurn(ctx) == nil {
+		defer r.lock.endTurn()
 		b := r.store.NewBatch()
 		b.SaveRoster(all)
 		b.Commit(0)
@@ -81,26 +93,26 @@ func (r *Replica) rosterValues(ctx context.Context) (values [][]byte, err error)
 }
 
 // Declare writes a fact into the roster.
-func (r *Replica) Declare(ctx context.Context, fact roster.Fact) error {
+func (m *Membership) Declare(ctx context.Context, fact roster.Fact) error {
 	key, value := fact.Record()
-	item, _, err := r.Get(ctx, key)
+	item, _, err := m.r.Get(ctx, key)
 	if err != nil {
 		return err
 	}
 	item.Close()
-	if _, _, err := r.Write(ctx, Request{Ops: []Op{{Key: key, Value: value, Context: item.Context}}}); err != nil {
+	if _, _, err := m.r.Write(ctx, Request{Ops: []Op{{Key: key, Value: value, Context: item.Context}}}); err != nil {
 		return err
 	}
-	_, err = r.CurrentRoster(ctx)
+	_, err = m.CurrentRoster(ctx)
 	return err
 }
 
 // Retire refuses clients' writes from now on. The clock then covers all that it took.
 func (r *Replica) Retire(ctx context.Context) error {
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return err
 	}
-	defer r.endTurn()
-	r.retired = true
+	defer r.lock.endTurn()
+	r.writer.retired = true
 	return nil
 }

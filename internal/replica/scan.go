@@ -51,9 +51,9 @@ func (p Page) Memory() (bytes int) {
 
 // Scan returns keys that have a value, in order, as they were at one moment.
 func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session, err error) {
-	session, err = r.view(ctx, func() (position uint64, err error) {
+	session, err = r.reader.view(ctx, func() (position uint64, err error) {
 		page.Close()
-		page, position, err = r.scan(ctx, q)
+		page, position, err = r.reader.scan(ctx, q)
 		return position, err
 	})
 	if err != nil {
@@ -63,9 +63,9 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 	return page, session, err
 }
 
-func (r *Replica) scan(ctx context.Context, q Query) (page Page, position uint64, err error) {
-	records := r.store.Records(max(firstKey(q.Prefix), q.After+"\x00"))
-	position = r.log.Head()
+func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64, err error) {
+	records := rd.r.store.Records(max(firstKey(q.Prefix), q.After+"\x00"))
+	position = rd.r.log.Head()
 	siblingsMin := 1
 	if q.ConflictsOnly {
 		siblingsMin = 2
@@ -82,7 +82,7 @@ func (r *Replica) scan(ctx context.Context, q Query) (page Page, position uint64
 		}
 		if whole, narrow := records.Peek().Narrow(); !narrow || len(whole.Siblings()) >= siblingsMin {
 			var item Item
-			if item, err = r.item(ctx, key, records.Record(), siblingsMin); err != nil {
+			if item, err = rd.item(ctx, key, records.Record(), siblingsMin); err != nil {
 				break
 			}
 			if item.Exists() && (item.Conflicted() || !q.ConflictsOnly) { // a document's patches may agree

@@ -38,7 +38,7 @@ func (s shape) mistaken(seen causal.Seen) bool {
 }
 
 // quickShape returns a record's shape, unless that would be slow. It reads no file.
-func (r *Replica) quickShape(key string, record store.Record) shape {
+func (c *shapeCache) quickShape(key string, record store.Record) shape {
 	if document.IsKey(key) {
 		bytes := documentBytes(record)
 		if bytes <= shapeBytesMax {
@@ -49,7 +49,7 @@ func (r *Replica) quickShape(key string, record store.Record) shape {
 	if _, narrow := record.Narrow(); !narrow {
 		return shape{unmeasured: true}
 	}
-	s, _ := shapeOf(record, r.opts.Member, func(causal.Dot) bool { return true })
+	s, _ := shapeOf(record, c.r.opts.Member, func(causal.Dot) bool { return true })
 	return s
 }
 
@@ -129,12 +129,12 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 // measureOne takes the turn only to see the record and the clock at one moment.
 func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	r := w.r
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return shape{}, err
 	}
 	cover, origin := r.origins.With(r.history.Clock.Clone()), r.Origin()
 	record, err := r.store.Read(op.Key)
-	if r.endTurn(); err != nil {
+	if r.lock.endTurn(); err != nil {
 		return shape{}, err
 	}
 	defer record.Close()
@@ -151,7 +151,7 @@ func (w *wideShapes) read(key string) (shape, error) {
 	if s, measured := w.shapes[key]; measured {
 		return s, nil
 	}
-	return w.r.readShape(key)
+	return w.r.shapes.readShape(key)
 }
 
 func (w *wideShapes) unlock() {

@@ -46,11 +46,11 @@ func (s shape) split(by []causal.Replaced, self causal.MemberID) (kept, replaced
 // Past a limit a write may not make the record grow. That is not enough, since each
 // member that takes the same write at once adds a sibling. So it may add to this member's
 // own share only by merging, and up to twice the limit, which bounds the sum of all (R19).
-func (r *Replica) overfills(e causal.Edit, kept, replaced share) bool {
+func (w *writer) overfills(e causal.Edit, kept, replaced share) bool {
 	if kept.all.siblings == 0 {
 		return false
 	}
-	limit := amount{int64(r.opts.MaxSiblings), max(r.opts.Memory/siblingMemoryShare, siblingBytesMin)}
+	limit := amount{int64(w.r.opts.MaxSiblings), max(w.r.opts.Memory/siblingMemoryShare, siblingBytesMin)}
 	written := amount{1, int64(wide.Length(e.Value))}
 	all, own := kept.all.plus(written), kept.own.plus(written)
 	growth, ownGrowth := written.minus(replaced.all), written.minus(replaced.own)

@@ -65,12 +65,13 @@ type Snapshot struct {
 }
 
 // TakeSnapshot makes a snapshot that covers the current clock, and returns its folder.
-func (r *Replica) TakeSnapshot(ctx context.Context, name string) (dir string, err error) {
+func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (dir string, err error) {
+	r := t.r
 	// Whoever last raised the clock has committed by the time the turn is free.
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return "", err
 	}
-	<-r.turn
+	<-r.lock.turn
 	defer r.leave()
 	if r.volume.Full() {
 		return "", ErrDiskFull
@@ -92,26 +93,28 @@ func (r *Replica) TakeSnapshot(ctx context.Context, name string) (dir string, er
 		err = errors.Join(ErrDamaged, err)
 	}
 	if err != nil {
-		return "", errors.Join(err, r.DropSnapshot(name))
+		return "", errors.Join(err, t.DropSnapshot(name))
 	}
 	return dir, disk.SyncDir(files, r.path(SnapshotsDir))
 }
 
 // Snapshots returns the names of the snapshots on the disk. One that was being
 // taken or dropped during a crash is among them, and fails to open.
-func (r *Replica) Snapshots() []string {
-	names, _ := r.volume.List(r.path(SnapshotsDir)) // there may be no such folder yet
+func (t *Transfers) Snapshots() []string {
+	names, _ := t.r.volume.List(t.r.path(SnapshotsDir)) // there may be no such folder yet
 	return names
 }
 
 // DropSnapshot removes a snapshot that is not open.
-func (r *Replica) DropSnapshot(name string) error {
+func (t *Transfers) DropSnapshot(name string) error {
+	r := t.r
 	return disk.RemoveGently(r.ctx, r.volume, r.path(SnapshotsDir, name))
 }
 
 // OpenSnapshot opens a snapshot for reading. It must be closed. One that a full disk had no room to
 // take is the store as it was last flushed. That lacks only edits that are still in the log.
-func (r *Replica) OpenSnapshot(name string) (*Snapshot, error) {
+func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
+	r := t.r
 	dir := r.path(SnapshotsDir, name)
 	if !disk.Exists(r.volume, dir) && r.volume.Full() {
 		dir = r.path(StoreDir)

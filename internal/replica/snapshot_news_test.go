@@ -41,9 +41,9 @@ func collect(sent *causal.Columns, read *int) func(Part) error {
 
 // lend returns what a state delta sends, and how many records it reads. A whole pass skips none.
 func (d *depot) lend(ask Ask, after string, whole bool) (sent causal.Columns, read int) {
-	_, err := d.TakeSnapshot(d.ctx, "lent")
+	_, err := d.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
-	snapshot, err := d.OpenSnapshot("lent")
+	snapshot, err := d.Transfers().OpenSnapshot("lent")
 	must(d.t, err)
 	send := collect(&sent, &read)
 	if whole {
@@ -51,7 +51,7 @@ func (d *depot) lend(ask Ask, after string, whole bool) (sent causal.Columns, re
 	} else {
 		err = snapshot.Send(ask, false, after, send)
 	}
-	must(d.t, errors.Join(err, snapshot.Close(), d.DropSnapshot("lent")))
+	must(d.t, errors.Join(err, snapshot.Close(), d.Transfers().DropSnapshot("lent")))
 	return sent, read
 }
 
@@ -99,9 +99,9 @@ func TestRecordsThatAreReadAndSkippedStillEndParts(t *testing.T) {
 	}
 	ask := Ask{Clock: d.Clock()}
 	d.put(shelfKey(records), "new, in the same flush", nil)
-	_, err := d.TakeSnapshot(d.ctx, "lent")
+	_, err := d.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(t, err)
-	snapshot, err := d.OpenSnapshot("lent")
+	snapshot, err := d.Transfers().OpenSnapshot("lent")
 	must(t, err)
 	defer snapshot.Close()
 	var reads []int
@@ -166,20 +166,20 @@ func (w *stockedWorld) Compact(t *rapid.T) {
 }
 
 func (w *stockedWorld) Tidy(t *rapid.T) {
-	must(t, w.depots[w.draw(t)].tidy(rapid.SampledFrom(worldKeys).Draw(t, "key")))
+	must(t, w.depots[w.draw(t)].trimmer.tidy(rapid.SampledFrom(worldKeys).Draw(t, "key")))
 }
 
 func (w *stockedWorld) Lend(t *rapid.T) {
 	d := w.depots[w.draw(t)]
 	for _, ask := range rapid.SliceOfN(rapid.SampledFrom(w.asks), 3, 3).Draw(t, "asks") {
-		_, err := d.TakeSnapshot(d.ctx, "compared") // both passes read one, since trimming goes on meanwhile
+		_, err := d.Transfers().TakeSnapshot(d.ctx, "compared") // both passes read one, since trimming goes on meanwhile
 		must(t, err)
-		s, err := d.OpenSnapshot("compared")
+		s, err := d.Transfers().OpenSnapshot("compared")
 		must(t, err)
 		var got, want causal.Columns
 		must(t, s.Send(ask, false, "", collect(&got, new(int))))
 		must(t, s.pass(s.store.Records(""), ask, false, "", collect(&want, new(int))))
-		if must(t, errors.Join(s.Close(), d.DropSnapshot("compared"))); !reflect.DeepEqual(got, want) {
+		if must(t, errors.Join(s.Close(), d.Transfers().DropSnapshot("compared"))); !reflect.DeepEqual(got, want) {
 			t.Fatalf("to %v it sent %v, and a whole pass %v", ask.Clock, got, want)
 		}
 	}

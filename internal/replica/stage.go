@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -72,16 +73,26 @@ type StageProgress struct {
 	Holes, Unread []store.Hole
 }
 
+// Transfers is a replica's part in state deltas: the snapshots that it sends them from, and the one on its way in.
+type Transfers struct {
+	r     *Replica
+	stage atomic.Pointer[Stage]
+}
+
+// Transfers returns the replica's part in state deltas.
+func (r *Replica) Transfers() *Transfers { return &r.transfers }
+
 // Stage returns the state delta on its way in, if there is one.
-func (r *Replica) Stage() *Stage { return r.stage.Load() }
+func (t *Transfers) Stage() *Stage { return t.stage.Load() }
 
 // BeginStage stops delivery, and notes what to ask sender for. The stage must
 // then be landed or discarded.
-func (r *Replica) BeginStage(ctx context.Context, sender causal.MemberID, full bool) (*Stage, error) {
-	if err := r.takeTurn(ctx); err != nil {
+func (t *Transfers) BeginStage(ctx context.Context, sender causal.MemberID, full bool) (*Stage, error) {
+	r := t.r
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return nil, err
 	}
-	defer r.endTurn()
+	defer r.lock.endTurn()
 	whole, err := r.origins.Whole(r.history.Clock)
 	if err != nil {
 		return nil, err
@@ -92,7 +103,7 @@ func (r *Replica) BeginStage(ctx context.Context, sender causal.MemberID, full b
 	}
 	s := &Stage{r: r}
 	s.Sender, s.Ask = sender, ask
-	if !r.stage.CompareAndSwap(nil, s) {
+	if !t.stage.CompareAndSwap(nil, s) {
 		return nil, ErrStaging
 	}
 	return s, nil
@@ -312,7 +323,7 @@ func (s *Stage) Discard() error {
 	defer r.leave()
 	s.release()
 	if s.Complete && r.ctx.Err() != nil {
-		r.stage.Store(nil)
+		r.transfers.stage.Store(nil)
 		s.Abandoned = true
 		return disk.Save(r.volume, r.path(StageDir, termsFile), s.StageTerms)
 	}
@@ -321,12 +332,13 @@ func (s *Stage) Discard() error {
 		r.fail(err)
 		return err
 	}
-	r.stage.Store(nil)
+	r.transfers.stage.Store(nil)
 	r.trimmer.stabler.Send()
 	return nil
 }
 
-func (r *Replica) recoverStage() error {
+func (rc *recovery) recoverStage() error {
+	r := rc.r
 	s := &Stage{r: r}
 	path := r.path(StageDir, termsFile)
 	if !disk.Exists(r.volume, path) {
@@ -340,6 +352,6 @@ func (r *Replica) recoverStage() error {
 	if err != nil && !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	r.stage.Store(s)
+	r.transfers.stage.Store(s)
 	return nil
 }

@@ -28,6 +28,7 @@ const (
 
 // A trimmer is the state of the one goroutine that drops tombstones and rewrites records whole.
 type trimmer struct {
+	r       *Replica
 	stabler signal.Nudge
 	untidy  chan string
 	removed atomic.Uint64 // queue entries dealt with in this run
@@ -56,10 +57,10 @@ func (r *Replica) RaiseWatermark(ctx context.Context, w causal.Clock) error {
 	if r.Watermark().CoversAll(w) {
 		return nil
 	}
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return err
 	}
-	defer r.endTurn()
+	defer r.lock.endTurn()
 	raised := w.Beyond(r.Watermark())
 	for o := range raised.Beyond(r.history.Clock) {
 		delete(raised, o)
@@ -80,8 +81,7 @@ func (r *Replica) publishWatermark(raised causal.Clock) {
 }
 
 // trim drops stable tombstones and tidies records, until the replica stops.
-func (r *Replica) trim() {
-	t := &r.trimmer
+func (t *trimmer) trim() {
 	for restUntil := time.Now(); ; {
 		var err error
 		var rested <-chan time.Time
@@ -90,24 +90,24 @@ func (r *Replica) trim() {
 			stabler, rested = nil, time.After(rest)
 		}
 		select {
-		case <-r.ctx.Done():
+		case <-t.r.ctx.Done():
 			return
 		case key := <-t.untidy:
-			err = r.tidy(key)
+			err = t.tidy(key)
 		case <-rested:
 		case <-stabler:
-			rest, err = r.trimSome()
+			rest, err = t.trimSome()
 			restUntil = time.Now().Add(rest)
 		}
 		if err != nil && !store.IsHole(err) {
-			r.fail(err)
+			t.r.fail(err)
 		}
 	}
 }
 
 // trimSome drops a batch of tombstones, and says how long to rest before the next.
-func (r *Replica) trimSome() (rest time.Duration, err error) {
-	t := &r.trimmer
+func (t *trimmer) trimSome() (rest time.Duration, err error) {
+	r := t.r
 	if landings := r.landings.Load(); t.repaired.Swap(false) || landings != t.landings {
 		t.done, t.landings = causal.Clock{}, landings
 	}
@@ -117,7 +117,7 @@ func (r *Replica) trimSome() (rest time.Duration, err error) {
 		return 0, err
 	}
 	took := time.Since(began)
-	if !r.dropTombstones(queued) {
+	if !t.dropTombstones(queued) {
 		return 0, nil
 	}
 	if t.worked += took; len(queued) < trimBatch {
@@ -138,15 +138,16 @@ func (r *Replica) trimSome() (rest time.Duration, err error) {
 
 // dropTombstones removes each from its record without reading that, and from the
 // queue. It waits out a transfer, whose entries are queued before its records land.
-func (r *Replica) dropTombstones(queued []store.Queued) (done bool) {
+func (t *trimmer) dropTombstones(queued []store.Queued) (done bool) {
+	r := t.r
 	if len(queued) == 0 {
 		return true
 	}
-	if err := r.takeTurn(r.ctx); err != nil {
+	if err := r.lock.takeTurn(r.ctx); err != nil {
 		return false // the replica has stopped
 	}
-	defer r.endTurn()
-	if r.stage.Load() != nil {
+	defer r.lock.endTurn()
+	if r.transfers.stage.Load() != nil {
 		return false
 	}
 	b := r.store.NewBatch()
@@ -154,7 +155,7 @@ func (r *Replica) dropTombstones(queued []store.Queued) (done bool) {
 		b.Change(q.Key, causal.Change{Removes: []causal.Dot{r.history.Copies.Original(q.Dot)}})
 		b.Dequeue(q.Dot)
 	}
-	r.trimmer.removed.Add(uint64(len(queued)))
+	t.removed.Add(uint64(len(queued)))
 	r.tombstones.stale.Store(true)
 	b.Commit(0)
 	return true
@@ -162,8 +163,9 @@ func (r *Replica) dropTombstones(queued []store.Queued) (done bool) {
 
 // tidy stores a record whole, without what is stable and useless. It leaves one that is large,
 // unless that is a document which has much to lose.
-func (r *Replica) tidy(key string) error {
-	at := r.moment()
+func (t *trimmer) tidy(key string) error {
+	r := t.r
+	at := r.touched.moment()
 	record, err := r.store.Read(key)
 	if err != nil {
 		return err
@@ -182,11 +184,11 @@ func (r *Replica) tidy(key string) error {
 			return nil
 		}
 	}
-	if err := r.takeTurn(r.ctx); err != nil {
+	if err := r.lock.takeTurn(r.ctx); err != nil {
 		return nil // the replica has stopped
 	}
-	defer r.endTurn()
-	if !r.unchangedSince(key, at) {
+	defer r.lock.endTurn()
+	if !r.touched.unchangedSince(key, at) {
 		var narrow bool
 		record, err = r.store.Read(key)
 		record.Close()

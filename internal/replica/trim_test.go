@@ -111,7 +111,7 @@ func TestAResumedStageHasTombstonesQueuedOnlyIfItLands(t *testing.T) {
 			stage, parts := d.ask(sender)
 			must(t, errors.Join(stage.Add(parts[0]), stage.fillQueue(d.ctx, 0), d.store.Flush(d.ctx)))
 			d = d.crash()
-			if must(t, end(d.Stage())); d.Tombstones() != want {
+			if must(t, end(d.Transfers().Stage())); d.Tombstones() != want {
 				t.Fatalf("%d tombstones, want %d", d.Tombstones(), want)
 			}
 		})
@@ -123,8 +123,8 @@ func TestAResumedStageHasTombstonesQueuedOnlyIfItLands(t *testing.T) {
 func (d *depot) longChain(key string) bool {
 	d.t.Helper()
 	synctest.Wait()
-	must(d.t, d.takeTurn(d.ctx))
-	defer d.endTurn()
+	must(d.t, d.lock.takeTurn(d.ctx))
+	defer d.lock.endTurn()
 	d.trimmer.tidySoon("another key")
 	synctest.Wait()
 	d.get(key)

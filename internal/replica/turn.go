@@ -18,17 +18,24 @@ func (r *Replica) enter() error {
 
 func (r *Replica) leave() { r.users.Done() }
 
+// A writeLock is held to change the records. It is a channel so that waiting for it can be given up.
+type writeLock struct {
+	r    *Replica
+	turn chan struct{}
+}
+
 // takeTurn waits for the right to change the records, which endTurn gives back.
-func (r *Replica) takeTurn(ctx context.Context) error {
+func (l *writeLock) takeTurn(ctx context.Context) error {
+	r := l.r
 	if err := r.enter(); err != nil {
 		return err
 	}
 	select {
-	case r.turn <- struct{}{}:
-		if r.awaitRoom(ctx) {
+	case l.turn <- struct{}{}:
+		if l.awaitRoom(ctx) {
 			return nil
 		}
-		<-r.turn
+		<-l.turn
 	case <-ctx.Done():
 	case <-r.ctx.Done():
 	}
@@ -38,7 +45,8 @@ func (r *Replica) takeTurn(ctx context.Context) error {
 
 // awaitRoom waits while the store is crowded, and reports whether it can go on. A full disk would
 // keep it so for good, and is no reason to wait: edits are then refused, and the rest is small.
-func (r *Replica) awaitRoom(ctx context.Context) bool {
+func (l *writeLock) awaitRoom(ctx context.Context) bool {
+	r := l.r
 	for r.ctx.Err() == nil {
 		eased, crowded := r.store.Crowded()
 		if !crowded || r.volume.Waiting() {
@@ -57,7 +65,7 @@ func (r *Replica) awaitRoom(ctx context.Context) bool {
 	return false
 }
 
-func (r *Replica) endTurn() {
-	<-r.turn
-	r.leave()
+func (l *writeLock) endTurn() {
+	<-l.turn
+	l.r.leave()
 }

@@ -57,7 +57,7 @@ func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watc
 		return nil, Session{}, ErrDamaged
 	}
 	w := &Watcher{r: r, prefix: prefix}
-	_, err := r.view(ctx, func() (uint64, error) {
+	_, err := r.reader.view(ctx, func() (uint64, error) {
 		w.done = r.applied.Load()
 		return w.done, nil
 	})
@@ -74,7 +74,7 @@ func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watc
 		}
 	}
 	w.cursor = r.log.From(w.done + 1)
-	return w, r.sessionAt(w.done), nil
+	return w, r.reader.sessionAt(w.done), nil
 }
 
 // Next waits for changes. It can be called again after ctx's error.
@@ -158,15 +158,15 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	if err := w.awaitApplied(ctx, end); err != nil {
 		return nil, err
 	}
-	if _, err := w.r.view(ctx, func() (uint64, error) { return end, w.r.log.SyncSoon(ctx, end, 0) }); err != nil {
+	if _, err := w.r.reader.view(ctx, func() (uint64, error) { return end, w.r.log.SyncSoon(ctx, end, 0) }); err != nil {
 		return nil, err
 	}
 	if w.reset {
 		w.reset, w.keys, w.cursor = false, nil, w.r.log.From(end+1)
-		return []Change{{Reset: true, At: w.r.sessionAt(end)}}, nil
+		return []Change{{Reset: true, At: w.r.reader.sessionAt(end)}}, nil
 	}
 	// They share one sync. Keys that keep changing would otherwise each wait for their own.
-	_, err = w.r.view(ctx, func() (position uint64, err error) {
+	_, err = w.r.reader.view(ctx, func() (position uint64, err error) {
 		CloseAll(changes)
 		changes, position, err = w.read(ctx)
 		return position, err
@@ -184,12 +184,12 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 // read returns the first of the changed keys, and how far the log must be synced to show them.
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
-		item, touched, err := w.r.readItem(ctx, w.keys[len(changes)])
+		item, touched, err := w.r.reader.readItem(ctx, w.keys[len(changes)])
 		skipped := errors.As(err, new(Undecodable))
 		if err != nil && !skipped {
 			return nil, 0, err
 		}
-		changes = append(changes, Change{Item: item, Reset: skipped, At: w.r.sessionAt(w.done)})
+		changes = append(changes, Change{Item: item, Reset: skipped, At: w.r.reader.sessionAt(w.done)})
 		position, bytes = max(position, touched), bytes+item.Memory()
 	}
 	return changes, position, nil

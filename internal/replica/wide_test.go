@@ -108,16 +108,16 @@ func heapDuring(do func()) (grown int64) {
 // resync copies a sender's records without keeping the parts.
 func (d *depot) resync(sender *depot, after func(*Snapshot)) {
 	d.t.Helper()
-	stage, err := d.BeginStage(d.ctx, sender.opts.Member, true)
+	stage, err := d.Transfers().BeginStage(d.ctx, sender.opts.Member, true)
 	must(d.t, err)
-	_, err = sender.TakeSnapshot(d.ctx, "lent")
+	_, err = sender.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
-	snapshot, err := sender.OpenSnapshot("lent")
+	snapshot, err := sender.Transfers().OpenSnapshot("lent")
 	must(d.t, err)
 	must(d.t, stage.Accept(d.ctx, snapshot.Offer(stage.Ask)))
 	must(d.t, snapshot.Send(stage.Ask, true, "", stage.Add))
 	after(snapshot)
-	must(d.t, errors.Join(snapshot.Close(), sender.DropSnapshot("lent"), stage.Land(d.ctx)))
+	must(d.t, errors.Join(snapshot.Close(), sender.Transfers().DropSnapshot("lent"), stage.Land(d.ctx)))
 }
 
 // repair takes the whole range of records from a peer.
@@ -316,7 +316,7 @@ func TestATransferResumesInsideARecord(t *testing.T) {
 	}
 	must(t, stage.Pause())
 	asker = asker.crash()
-	if stage = asker.Stage(); stage.Split.Key != wagon {
+	if stage = asker.Transfers().Stage(); stage.Split.Key != wagon {
 		t.Fatalf("the stage had come to %v", stage.Split)
 	}
 	stage.Ask.Split = stage.Split

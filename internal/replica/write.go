@@ -41,12 +41,21 @@ type Result struct {
 	Siblings int
 }
 
+// A writer checks clients' requests, and turns them into this member's edits. The turn guards its fields.
+type writer struct {
+	r              *Replica
+	retired        bool // takes no more writes from clients
+	jumps          jumpWatch
+	uncheckedBytes int    // have come since the disk was last found to have room
+	lastWrite      uint64 // the log position of the last local write
+}
+
 // Write makes the request's edits, and returns once they are on the disk. On
 // any error but ErrOutcomeUnknown, this call has made none of them.
 func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, error) {
-	receipt, position, err := r.accept(ctx, req)
+	receipt, position, err := r.writer.accept(ctx, req)
 	for errors.Is(err, errWidened) {
-		receipt, position, err = r.accept(ctx, req)
+		receipt, position, err = r.writer.accept(ctx, req)
 	}
 	if err != nil {
 		return nil, Session{}, err
@@ -54,12 +63,13 @@ func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, er
 	if err := r.log.Sync(ctx, position); err != nil {
 		return nil, Session{}, fmt.Errorf("%w: %v", ErrOutcomeUnknown, err)
 	}
-	return receipt.results, r.session(), nil
+	return receipt.results, r.reader.session(), nil
 }
 
 // accept applies a request, or finds that it already has been, and returns the
 // position to wait for.
-func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, error) {
+func (w *writer) accept(ctx context.Context, req Request) (*receipt, uint64, error) {
+	r := w.r
 	if err := r.enter(); err != nil {
 		return nil, 0, err
 	}
@@ -77,8 +87,8 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 	if err != nil {
 		return nil, 0, err
 	}
-	checked := r.moment()
-	req, unmet := r.checkPrecondition(ctx, req) // which a retry need not meet
+	checked := r.touched.moment()
+	req, unmet := w.checkPrecondition(ctx, req) // which a retry need not meet
 	wide := wideShapes{r: r}
 	defer wide.unlock()
 	held, err := lookAhead(r, keys, wide.read)
@@ -89,51 +99,52 @@ func (r *Replica) accept(ctx context.Context, req Request) (*receipt, uint64, er
 		return nil, 0, r.explain(err)
 	}
 	receipt := newReceipt(req)
-	earlier, err := lookAhead(r, receipt.keys(), r.readReceipt)
+	earlier, err := lookAhead(r, receipt.keys(), w.readReceipt)
 	if err != nil {
 		return nil, 0, r.explain(err)
 	}
 
-	if err := r.takeTurn(ctx); err != nil {
+	if err := r.lock.takeTurn(ctx); err != nil {
 		return nil, 0, err
 	}
-	defer r.endTurn()
+	defer r.lock.endTurn()
 	if err := earlier.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
 	}
 	if first, err := receipt.first(earlier.records); first != nil || err != nil {
 		return first, r.applied.Load(), err
 	}
-	if err := cmp.Or(r.refusal(keys[0]), unmet); err != nil {
+	if err := cmp.Or(w.refusal(keys[0]), unmet); err != nil {
 		return nil, 0, err
 	}
 	if err := held.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
 	}
-	if wide.missed(keys, held.records) || req.If != nil && !r.unchangedSince(keys[0], checked) {
+	if wide.missed(keys, held.records) || req.If != nil && !r.touched.unchangedSince(keys[0], checked) {
 		return nil, 0, errWidened
 	}
-	if err := r.draft(&batch, enc, req, held.records, receipt); err != nil {
+	if err := w.draft(&batch, enc, req, held.records, receipt); err != nil {
 		return nil, 0, err
 	}
-	position, err := r.commitOwn(ctx, batch, sizeHint(batch), receipt)
+	position, err := w.commitOwn(ctx, batch, sizeHint(batch), receipt)
 	return receipt, position, err
 }
 
 // refusal returns why a write of key cannot be made now, if it cannot.
-func (r *Replica) refusal(key string) error {
+func (w *writer) refusal(key string) error {
 	switch {
-	case r.retired && !roster.Reserved(key):
+	case w.retired && !roster.Reserved(key):
 		return ErrRetired
 	// The roster may use the reserve, so that whoever filled the disk can be shut out.
-	case r.fullForWrite() && (!roster.Reserved(key) || r.volume.Spent()):
+	case w.fullForWrite() && (!roster.Reserved(key) || w.r.volume.Spent()):
 		return ErrDiskFull
 	}
 	return nil
 }
 
 // commitOwn logs and applies a drafted batch, whose encoding is about size bytes.
-func (r *Replica) commitOwn(ctx context.Context, batch causal.Batch, size int, receipt *receipt) (position uint64, err error) {
+func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, size int, receipt *receipt) (position uint64, err error) {
+	r := w.r
 	if err := r.origins.fetch(batch); err != nil {
 		return 0, err
 	}
@@ -148,25 +159,27 @@ func (r *Replica) commitOwn(ctx context.Context, batch causal.Batch, size int, r
 	if r.opts.OnWrite != nil && !roster.Reserved(batch.Edits[0].Key) {
 		r.opts.OnWrite(len(batch.Edits))
 	}
-	r.lastWrite, r.uncheckedBytes = position, r.uncheckedBytes+len(encoded)
+	w.lastWrite, w.uncheckedBytes = position, w.uncheckedBytes+len(encoded)
 	return position, nil
 }
 
 // fullForWrite reports whether the disk is full. Small writes that will share a
 // sync share one question to the kernel too.
-func (r *Replica) fullForWrite() bool {
-	if r.lastWrite > r.log.Synced() && r.uncheckedBytes < groupBytesMax && !r.volume.WasFull() {
+func (w *writer) fullForWrite() bool {
+	r := w.r
+	if w.lastWrite > r.log.Synced() && w.uncheckedBytes < groupBytesMax && !r.volume.WasFull() {
 		return false
 	}
-	r.uncheckedBytes = 0
+	w.uncheckedBytes = 0
 	return r.volume.Full()
 }
 
 // draft makes a request's encoded batch this origin's next edits, and fills in their receipt.
-func (r *Replica) draft(b *causal.Batch, enc *encoder, req Request, held []shape, receipt *receipt) error {
+func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape, receipt *receipt) error {
+	r := w.r
 	now := time.Now()
 	r.branches.heed(req.Ops)
-	b.First, b.Time = r.nextDot(now), max(0, now.UnixMilli())
+	b.First, b.Time = w.nextDot(now), max(0, now.UnixMilli())
 	for i, op := range req.Ops {
 		e := &b.Edits[i]
 		if document.IsKey(op.Key) {
@@ -183,7 +196,7 @@ func (r *Replica) draft(b *causal.Batch, enc *encoder, req Request, held []shape
 		result := Result{Dot: b.Dot(i), Context: causal.Context{{Dot: b.Dot(i), Mark: causal.MarkOf(b.Time), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}}}
 		if !op.Delete {
 			kept, replaced := held[i].split(e.Replaces, r.opts.Member)
-			if result.Siblings = int(kept.all.siblings) + 1; r.overfills(*e, kept, replaced) {
+			if result.Siblings = int(kept.all.siblings) + 1; w.overfills(*e, kept, replaced) {
 				return fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 			}
 		}

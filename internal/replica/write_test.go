@@ -100,7 +100,7 @@ func TestAStartFindsTheReceiptsOfTheEraBefore(t *testing.T) {
 	d := newDepot(t, 1)
 	request := Request{Ops: []Op{{Key: wagon, Value: []byte("x")}}, IdempotencyKey: "once"}
 	_, _, err := d.Write(t.Context(), request)
-	d.beginEra()
+	d.writer.beginEra()
 	must(t, errors.Join(err, d.store.Flush(d.ctx)))
 	d = d.crash()
 	_, _, err = d.Write(t.Context(), request)
@@ -197,7 +197,7 @@ func TestAFailedSyncStopsWritesAndSparesReadsOfWhatIsDurable(t *testing.T) {
 	wantError(t, "the next write", err, ErrDiskFailed)
 	_, _, err = d.Get(t.Context(), wagon)
 	wantError(t, "a read of the unsynced value", err, ErrDiskFailed)
-	if item, _, err := d.Get(t.Context(), "safe"); (err != nil || len(item.Siblings) != 1) && d.slot("safe") != d.slot(wagon) {
+	if item, _, err := d.Get(t.Context(), "safe"); (err != nil || len(item.Siblings) != 1) && d.touched.slot("safe") != d.touched.slot(wagon) {
 		t.Errorf("a read of a durable value: %v, %v", item, err)
 	}
 }

@@ -117,7 +117,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	}
 	g.tracker = stability.NewTracker(g.self, g.Round, g.Retention, g.Standing.Get().Stability)
 	g.core = protocol.New(protocol.Config{
-		Tuning: tuning, Self: g.self, Replica: g.Replica, Retired: g.Replica.Origins(), Tracker: g.tracker, Seed: rand.Uint64(), Staged: g.Replica.Stage() != nil,
+		Tuning: tuning, Self: g.self, Replica: g.Replica, Retired: g.Replica.Origins(), Tracker: g.tracker, Seed: rand.Uint64(), Staged: g.Replica.Transfers().Stage() != nil,
 	})
 	g.change(func() {
 		g.setRoster(g.Replica.Roster())

@@ -44,12 +44,12 @@ func (g *Gossip) noteOwed(ctx context.Context, peer causal.MemberID, payload []b
 	if r.Done() != nil || clock.Delivered(owed) || !g.Ready() || g.removed() {
 		return
 	}
-	members, err := g.Replica.CurrentRoster(ctx)
+	members, err := g.Replica.Membership().CurrentRoster(ctx)
 	if err != nil || !members.Removed(peer) || !members.Removed(owed.Origin.Member()) || members.Owes(peer, clock) || members.Leaving(g.self) {
 		return
 	}
 	fact := roster.Fact{Owing: peer, Attempt: members.Attempt(peer), Edits: causal.Clock{owed.Origin: owed.Counter}.Append(nil)}
-	if err := g.Replica.Declare(ctx, fact); err != nil {
+	if err := g.Replica.Membership().Declare(ctx, fact); err != nil {
 		g.Logger.Debug("cannot record that a removed member holds edits", "error", err) // it calls again
 	}
 }

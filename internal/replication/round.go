@@ -74,7 +74,7 @@ func (g *Gossip) round(spare float64) error {
 		return err
 	}
 	// After the clock, so that no report is counted before whom it admitted.
-	roster, err := g.Replica.CurrentRoster(g.ctx)
+	roster, err := g.Replica.Membership().CurrentRoster(g.ctx)
 	if err != nil {
 		return err
 	}

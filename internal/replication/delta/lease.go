@@ -56,15 +56,15 @@ type Asker struct {
 // NewSender takes up the leases of the last run.
 func NewSender(opts Options) *Sender {
 	s := &Sender{Options: opts, leases: map[causal.MemberID]*lease{}}
-	for _, name := range s.Replica.Snapshots() {
+	for _, name := range s.Replica.Transfers().Snapshots() {
 		prefix, _, _ := strings.Cut(name, "-")
 		asker, err := strconv.ParseUint(prefix, 10, 32)
 		var snapshot *replica.Snapshot
 		if err == nil && s.leases[causal.MemberID(asker)] == nil {
-			snapshot, _ = s.Replica.OpenSnapshot(name)
+			snapshot, _ = s.Replica.Transfers().OpenSnapshot(name)
 		}
 		if snapshot == nil {
-			_ = s.Replica.DropSnapshot(name) // or the next start does
+			_ = s.Replica.Transfers().DropSnapshot(name) // or the next start does
 			continue
 		}
 		s.leases[causal.MemberID(asker)] = &lease{snapshot: name, clock: snapshot.Clock, ends: time.Now().Add(s.leaseTime())}
@@ -127,7 +127,7 @@ func (s *Sender) Review(describe func(causal.MemberID) Asker) (sending int) {
 // dropSnapshot does not wait, since removing a large one takes many rounds.
 func (s *Sender) dropSnapshot(name string) {
 	if name != "" {
-		s.Go(func() { _ = s.Replica.DropSnapshot(name) }) // or the next start does
+		s.Go(func() { _ = s.Replica.Transfers().DropSnapshot(name) }) // or the next start does
 	}
 }
 

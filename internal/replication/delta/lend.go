@@ -81,11 +81,11 @@ func (s *Sender) openLeased(ctx context.Context, conn *transport.Conn, l *lease,
 	defer pinger.Wait()
 	defer stop()
 	if fresh {
-		if _, err := s.Replica.TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) {
+		if _, err := s.Replica.Transfers().TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) {
 			return nil, err
 		}
 	}
-	return s.Replica.OpenSnapshot(l.snapshot)
+	return s.Replica.Transfers().OpenSnapshot(l.snapshot)
 }
 
 // makeOffer returns once the asker has accepted.

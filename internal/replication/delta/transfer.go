@@ -92,7 +92,7 @@ func (r *Receiver) noteNoRoom(err error) {
 func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 	var in *inbound
 	var err error
-	stage := r.Replica.Stage()
+	stage := r.Replica.Transfers().Stage()
 	if stage == nil {
 		stage, in, err = r.beginTransfer(ctx, start.Peer, start.Full)
 		r.noteNoRoom(err)
@@ -106,7 +106,7 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 	}
 	r.host.Step(protocol.DeltaEnded{
 		Sender: start.Peer, Speed: r.unfollow(start.Peer, false),
-		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), Staged: r.Replica.Stage() != nil,
+		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), Staged: r.Replica.Transfers().Stage() != nil,
 	})
 }
 
@@ -122,7 +122,7 @@ func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full
 	if err != nil {
 		return nil, nil, err
 	}
-	stage, err := r.Replica.BeginStage(ctx, peer, full)
+	stage, err := r.Replica.Transfers().BeginStage(ctx, peer, full)
 	if err != nil {
 		in.hangUp()
 		return nil, nil, err

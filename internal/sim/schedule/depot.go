@@ -149,7 +149,7 @@ func (d *depot) began() {
 			}
 		}
 	}
-	if r.Stage() != nil {
+	if r.Transfers().Stage() != nil {
 		p.reached[StageAcrossRestart]++
 	}
 	d.origins, p.nodes = append(d.origins, r.Origin()), append(p.nodes, n)

@@ -103,7 +103,7 @@ func (p *play) spring() bool {
 		if len(p.ambushes) == 0 || !d.Up() {
 			continue
 		}
-		if stage := d.Node().Replica().Stage(); stage != nil && p.rand.IntN(2) == 0 {
+		if stage := d.Node().Replica().Transfers().Stage(); stage != nil && p.rand.IntN(2) == 0 {
 			p.ambushes[0](d, p.depots[stage.Sender-1])
 			p.ambushes = p.ambushes[1:]
 			return true

@@ -79,7 +79,7 @@ func (t Tally) String() string {
 func (p *play) noteExpiries() {
 	for _, m := range p.Up() {
 		// Only a roster that has just changed would make this wait.
-		if n := m.Node(); !n.Replica().RosterChanged() && slices.ContainsFunc(n.Members(), func(m node.MemberStatus) bool { return m.State == "expired" }) {
+		if n := m.Node(); !n.Replica().Membership().RosterChanged() && slices.ContainsFunc(n.Members(), func(m node.MemberStatus) bool { return m.State == "expired" }) {
 			p.mu.Lock()
 			p.reached[Expiry] = 1
 			p.mu.Unlock()

@@ -300,7 +300,7 @@ func loseAFile(c *sim.Cluster, spoil func([]sim.File)) {
 	a, b, away := abc(c)
 	ctx := c.T.Context()
 	fill(a, 0, 50)
-	c.Must(a.Node().Replica().Declare(ctx, roster.Fact{Revoked: "stolen"}))
+	c.Must(a.Node().Replica().Membership().Declare(ctx, roster.Fact{Revoked: "stolen"}))
 	c.Converge()
 	c.Partition(away)
 	erase(a, 0, 5)

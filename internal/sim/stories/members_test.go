@@ -136,7 +136,7 @@ func TestADrainThatNamesEditsWhichWereThenLostIsMadeAgain(t *testing.T) {
 		c.Partition(leaving)
 		leaving.Put(wagon, "lost with its disk", nil)
 		remove(c, a, leaving, false)()
-		c.Must(a.Node().Replica().Declare(c.T.Context(), roster.Fact{Drained: leaving.ID, Edits: leaving.Clock().Append(nil)}))
+		c.Must(a.Node().Replica().Membership().Declare(c.T.Context(), roster.Fact{Drained: leaving.ID, Edits: leaving.Clock().Append(nil)}))
 		check(c, !remove(c, a, leaving, false)(), "it was not waited for")
 		leaving.Wipe()
 		leaving.Start()
@@ -472,7 +472,7 @@ func TestAMemberThatOnlyReadsOfItsRemovalDoesNotSayThatItsDiskMayGo(t *testing.T
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, unaware, leaving := refilledInIgnorance(c, true)
 		check(c, !handedOver(leaving), "it has not even heard")
-		c.Must(leaving.Node().Replica().Declare(c.T.Context(), roster.Fact{Removed: leaving.ID, Edits: causal.Clock{}.Append(nil)}))
+		c.Must(leaving.Node().Replica().Membership().Declare(c.T.Context(), roster.Fact{Removed: leaving.ID, Edits: causal.Clock{}.Append(nil)}))
 		check(c, has(leaving, "member_removed") && !handedOver(leaving), "it says %v", leaving.Status().Conditions)
 
 		c.Net.Mend(a, unaware) // first, or the unaware one may simply take the write

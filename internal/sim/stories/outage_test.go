@@ -277,7 +277,7 @@ func TestATransferLeavesNothingBehindWhereverThePowerIsCut(t *testing.T) {
 
 				c.Await("every stage, spool and snapshot to go", 40, every(c.Members, func(m *sim.Member) bool {
 					names, _ := m.Disk.FS().List(sim.DataDir)
-					return !slices.Contains(names, "spool") && !slices.Contains(names, replica.StageDir) && len(m.Node().Replica().Snapshots()) == 0
+					return !slices.Contains(names, "spool") && !slices.Contains(names, replica.StageDir) && len(m.Node().Replica().Transfers().Snapshots()) == 0
 				}))
 			})
 		})

@@ -48,7 +48,7 @@ func parseDotKey(key []byte) causal.Dot {
 
 // getNumber returns a key's number, or zero.
 func (s *Store) getNumber(key []byte) (uint64, error) {
-	value, err := s.get(key)
+	value, err := s.mirrored.get(key)
 	return codec.NewReader(value).Uint(), err
 }
 

@@ -92,7 +92,7 @@ func (s *Store) Stored() uint64 {
 // Pending returns the pending removals.
 func (s *Store) Pending() (map[causal.Dot]causal.Pending, error) {
 	pending := map[causal.Dot]causal.Pending{}
-	return pending, s.each([]byte{tablePending}, func(key, value []byte) {
+	return pending, s.mirrored.each([]byte{tablePending}, func(key, value []byte) {
 		r := codec.NewReader(value)
 		removal := causal.Removal{Dot: parseDotKey(key), Cut: causal.Cut(r.Bytes())}
 		pending[removal.Dot] = causal.Pending{Key: string(r.Rest()), Removal: removal}
@@ -132,7 +132,7 @@ func (s *Store) Forgotten() (uint64, error) { return s.getNumber([]byte{tableFor
 // RunEnd returns the position at which an earlier run ended, if this disk has
 // been through that run.
 func (s *Store) RunEnd(origin causal.Origin) (position uint64, found bool, err error) {
-	value, err := s.get(numberKey(tableRuns, uint64(origin)))
+	value, err := s.mirrored.get(numberKey(tableRuns, uint64(origin)))
 	return codec.NewReader(value).Uint(), value != nil, err
 }
 
@@ -140,7 +140,7 @@ func (s *Store) RunEnd(origin causal.Origin) (position uint64, found bool, err e
 func (b *Batch) SaveRoster(values []byte) { b.set([]byte{tableRoster}, values) }
 
 // Roster returns what SaveRoster last kept.
-func (s *Store) Roster() ([]byte, error) { return s.get([]byte{tableRoster}) }
+func (s *Store) Roster() ([]byte, error) { return s.mirrored.get([]byte{tableRoster}) }
 
 // ReceiptEra returns the era into which receipts are being written.
 func (s *Store) ReceiptEra() uint64 { return s.era.Load() }
@@ -161,4 +161,6 @@ func (s *Store) expired(key []byte) bool {
 func receiptKey(era uint64, id []byte) []byte { return append(numberKey(tableReceipts, era), id...) }
 
 // Receipt returns what was saved under id in that era, or nil.
-func (s *Store) Receipt(era uint64, id []byte) ([]byte, error) { return s.get(receiptKey(era, id)) }
+func (s *Store) Receipt(era uint64, id []byte) ([]byte, error) {
+	return s.mirrored.get(receiptKey(era, id))
+}

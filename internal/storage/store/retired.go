@@ -100,7 +100,7 @@ func (t *Retired) page(number uint64) (page, error) {
 	if pages[number].Load() == nil {
 		var read []byte
 		err := t.read(func(s *Store) (err error) {
-			read, err = s.get(numberKey(tableRetired, number))
+			read, err = s.mirrored.get(numberKey(tableRetired, number))
 			return err
 		})
 		if err != nil {
@@ -123,7 +123,7 @@ func (t *Retired) Last(o causal.Origin) (uint64, error) {
 func (t *Retired) All() (causal.Clock, error) {
 	all, sound := causal.Clock{}, true
 	err := t.read(func(s *Store) error {
-		return s.each([]byte{tableRetired}, func(_, value []byte) {
+		return s.mirrored.each([]byte{tableRetired}, func(_, value []byte) {
 			sound = sound && len(value)%retiredEntryBytes == 0
 			page(value).addTo(all)
 		})

@@ -52,6 +52,7 @@ type Store struct {
 	memtableBytes int64
 	lastFlush     chan lsm.Flush // holds one, unless a flush is being begun or tables ingested
 	retired       Retired
+	mirrored      mirrored
 	era           atomic.Uint64 // of receipts
 
 	mu       sync.Mutex // keeps progress in step with the memtable
@@ -64,6 +65,7 @@ const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1)}
+	s.mirrored.s = s
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))

@@ -26,36 +26,39 @@ func (b *Batch) set(key, value []byte) {
 	}
 }
 
+// mirrored reads and repairs the tables that are kept twice.
+type mirrored struct{ s *Store }
+
 // fromEither calls read for one side, and for the other if that comes to a hole.
-func (s *Store) fromEither(read func(side byte) error) (err error) {
+func (m *mirrored) fromEither(read func(side byte) error) (err error) {
 	for {
 		for _, side := range sides {
 			if err = read(side); !IsHole(err) {
 				return err
 			}
 		}
-		if s.opts.ReadOnly {
+		if m.s.opts.ReadOnly {
 			return err
 		}
-		if _, err := s.MendTables(); err != nil {
+		if _, err := m.mend(); err != nil {
 			return err
 		}
 	}
 }
 
 // get returns a copy of a key's value, or nil.
-func (s *Store) get(key []byte) (value []byte, err error) {
-	err = s.fromEither(func(side byte) error {
-		value, err = s.tree.Get(onSide(side, key))
+func (m *mirrored) get(key []byte) (value []byte, err error) {
+	err = m.fromEither(func(side byte) error {
+		value, err = m.s.tree.Get(onSide(side, key))
 		return err
 	})
 	return value, err
 }
 
 // each visits the keys of one table, starting at from. After damage it visits some again.
-func (s *Store) each(from []byte, visit func(key, value []byte)) error {
-	return s.fromEither(func(side byte) error {
-		w := s.tree.Walk()
+func (m *mirrored) each(from []byte, visit func(key, value []byte)) error {
+	return m.fromEither(func(side byte) error {
+		w := m.s.tree.Walk()
 		for w.Seek(onSide(side, from), []byte{side, from[0] + 1}); w.Valid(); w.Next() {
 			visit(w.Key()[1:], w.Value())
 		}
@@ -64,11 +67,13 @@ func (s *Store) each(from []byte, visit func(key, value []byte)) error {
 }
 
 // MendTables fills the holes on each side from the other, and reports whether there were any.
-func (s *Store) MendTables() (mended bool, err error) {
+func (s *Store) MendTables() (mended bool, err error) { return s.mirrored.mend() }
+
+func (m *mirrored) mend() (mended bool, err error) {
 	for {
 		var side byte
 		var from, to []byte
-		if !slices.ContainsFunc(s.tree.Holes(), func(h lsm.Hole) bool {
+		if !slices.ContainsFunc(m.s.tree.Holes(), func(h lsm.Hole) bool {
 			for _, side = range sides {
 				if from, to = within(h, side); from != nil {
 					return true
@@ -78,7 +83,7 @@ func (s *Store) MendTables() (mended bool, err error) {
 		}) {
 			return mended, nil
 		}
-		if err := s.mendSide(side, from, to); err != nil && !errors.Is(err, lsm.ErrMoreDamage) {
+		if err := m.mendSide(side, from, to); err != nil && !errors.Is(err, lsm.ErrMoreDamage) {
 			return mended, err
 		}
 		mended = true
@@ -87,16 +92,17 @@ func (s *Store) MendTables() (mended bool, err error) {
 
 // mendSide rewrites the keys between two on one side. Where the other side has a hole too,
 // it keeps what is left of both. Pending removals may then be missing, so no record can be trusted.
-func (s *Store) mendSide(side byte, from, to []byte) error {
+func (m *mirrored) mendSide(side byte, from, to []byte) error {
+	s := m.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	other, known := sides[0]+sides[1]-side, s.tree.Holes()
 	mirror := func(key []byte) []byte { return onSide(key[0]-side+other, key[1:]) }
-	left, _, err := s.leftOf(from, to)
+	left, _, err := m.leftOf(from, to)
 	if err != nil {
 		return err
 	}
-	copies, holes, err := s.leftOf(mirror(from), mirror(to))
+	copies, holes, err := m.leftOf(mirror(from), mirror(to))
 	if err != nil {
 		return err
 	}
@@ -134,8 +140,8 @@ func (s *Store) mendSide(side byte, from, to []byte) error {
 }
 
 // leftOf returns what can be read of the keys between two, without their side, and the tree's holes.
-func (s *Store) leftOf(from, to []byte) (map[string][]byte, []lsm.Hole, error) {
-	left, w := map[string][]byte{}, s.lenientWalk()
+func (m *mirrored) leftOf(from, to []byte) (map[string][]byte, []lsm.Hole, error) {
+	left, w := map[string][]byte{}, m.s.lenientWalk()
 	for w.Seek(from, to); w.Valid(); w.Next() {
 		left[string(w.Key()[1:])] = bytes.Clone(w.Value())
 	}
