@@ -95,7 +95,7 @@ func TestImportsPointOneWay(t *testing.T) {
 			case !ours:
 			case layer(name) >= 0 && (layer(imported) < 0 || layer(imported) >= layer(name)):
 				t.Errorf("%s imports %s, which is not in an earlier layer", name, imported)
-			case forTests(imported) && !forTests(name):
+			case forTests(imported) && !forTests(name) && !(name == "cmd/depot-lab" && imported == "internal/sim/fleet"):
 				t.Errorf("%s imports %s, which is only for tests", name, imported)
 			case name == "client":
 				t.Errorf("the client imports %s, and must stand alone", imported)

@@ -14,13 +14,14 @@ import (
 )
 
 type commands struct {
-	Bench  benchCmd  `cmd:"" help:"Run a standard benchmark on this machine."`
-	Check  checkCmd  `cmd:"" help:"Put real members under load and faults, and check each promise."`
-	Field  fieldCmd  `cmd:"" help:"Run several members on each of many machines."`
-	Report reportCmd `cmd:"" help:"Check the results of a run across machines, and print its figures."`
-	Versus versusCmd `cmd:"" help:"Put the same work on running members or on Apache CouchDB."`
-	Seed   seedCmd   `cmd:"" help:"Fill a founder with the workload's records, before its first start."`
-	Load   loadCmd   `cmd:"" help:"Be one depot's crews and observer, in a run across machines."`
+	Bench    benchCmd    `cmd:"" help:"Run a standard benchmark on this machine."`
+	Check    checkCmd    `cmd:"" help:"Put real members under load and faults, and check each promise."`
+	Field    fieldCmd    `cmd:"" help:"Run several members on each of many machines."`
+	Report   reportCmd   `cmd:"" help:"Check the results of a run across machines, and print its figures."`
+	Simulate simulateCmd `cmd:"" help:"Predict how fast edits spread, with real protocol cores on modelled machines."`
+	Versus   versusCmd   `cmd:"" help:"Put the same work on running members or on Apache CouchDB."`
+	Seed     seedCmd     `cmd:"" help:"Fill a founder with the workload's records, before its first start."`
+	Load     loadCmd     `cmd:"" help:"Be one depot's crews and observer, in a run across machines."`
 }
 
 func main() {

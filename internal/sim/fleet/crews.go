@@ -1,0 +1,77 @@
+package fleet
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// As in the standard workload, some edits go to a few hot records. Only those are
+// likely to replace a version that some member still lacks, and so to wait there (R3).
+const hotShare, hotRecords = 0.09, 1000
+
+// A dot is causal.Dot, in less memory. Its counter is zero if there is none.
+type dot struct{ origin, counter int32 }
+
+// An edit is what all members share of one.
+type edit struct {
+	made     time.Duration
+	replaces dot
+	followed *followed
+}
+
+// crews make the edits.
+type crews struct {
+	f     *fleet
+	edits [][]edit // of each origin, in order
+	hot   [][]dot  // each hot record's versions
+}
+
+func newCrews(f *fleet) crews {
+	return crews{f: f, edits: make([][]edit, f.Members), hot: make([][]dot, hotRecords)}
+}
+
+// begin shares out the rate by the quantiles of a log-normal distribution, as the lab does.
+func (c *crews) begin() {
+	f, shares, sum := c.f, make([]float64, c.f.Members), 0.0
+	quantile := func(rank int) float64 { return math.Erfinv((2*float64(rank)+1)/float64(f.Members) - 1) }
+	for i, rank := range f.rand.Perm(f.Members) {
+		shares[i] = math.Pow(f.Skew, quantile(rank)/quantile(f.Members-1))
+		sum += shares[i]
+	}
+	for i, m := range f.members {
+		c.keepEditing(m, scale(time.Second, sum/shares[i]/f.Rate))
+	}
+}
+
+func (c *crews) keepEditing(m *member, every time.Duration) {
+	due := c.f.now + c.f.exponential(every)
+	c.f.at(due, func() {
+		c.keepEditing(m, every)
+		m.do(func() { c.save(m, due) })
+	})
+}
+
+// save makes an edit, which may leave once it is on the disk (R5).
+func (c *crews) save(m *member, due time.Duration) {
+	f, r := c.f, &m.replica
+	e, made := edit{made: f.now, followed: f.meter.follow(m, due)}, dot{int32(m.index), r.has[m.index] + 1}
+	if f.rand.Float64() < hotShare {
+		versions := &c.hot[f.rand.IntN(hotRecords)]
+		for _, v := range slices.Backward(*versions) {
+			if r.covers(v) {
+				e.replaces = v
+				break
+			}
+		}
+		*versions = append(*versions, made)
+	}
+	c.edits[m.index] = append(c.edits[m.index], e)
+	r.has[m.index], r.received[m.index] = made.counter, made.counter
+	m.machine.charge(f.SaveCost)
+	m.machine.sync(func() {
+		f.meter.saved(due)
+		r.synced = max(r.synced, made.counter)
+		m.writer.offer(made.origin)
+	})
+}

@@ -1,0 +1,137 @@
+// Package fleet predicts how fast edits spread. It runs hundreds of real protocol cores in
+// one goroutine, over a model of their processors, disks and links, and a seed replays
+// exactly. Edits are only counted, so it says nothing about right answers: package sim does.
+// docs/fleet.md describes the model, and how close it comes to real machines.
+package fleet
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/protocol"
+)
+
+const (
+	// settle is the time for links and routes to form, before the first edit.
+	settle = 2 * time.Second
+	// drain is the time that the last timed edit has to get everywhere.
+	drain = 1500 * time.Millisecond
+)
+
+// z99 is the 99th percentile of the standard normal distribution.
+const z99 = 2.326
+
+// epoch is when every run begins, for the cores. All other times count from it.
+var epoch = time.Unix(1_800_000_000, 0)
+
+// A fleet is one run.
+type fleet struct {
+	Setting
+	tuning  protocol.Tuning
+	now     time.Duration
+	agenda  agenda
+	rand    *rand.Rand
+	ids     protocol.Members
+	members []*member
+	crews   crews
+	meter   meter
+}
+
+// Run plays a setting to its end, with every member tuned alike.
+func Run(s Setting, tuning protocol.Tuning) (Result, error) {
+	if err := s.check(); err != nil {
+		return Result{}, err
+	}
+	f := &fleet{Setting: s, tuning: tuning, rand: rand.New(rand.NewPCG(s.Seed, 0))}
+	f.crews, f.meter = newCrews(f), meter{f: f}
+	for i := range s.Members {
+		f.ids = append(f.ids, idOf(i))
+		f.members = append(f.members, newMember(f, i))
+	}
+	for _, m := range f.members {
+		f.at(time.Duration(f.rand.Int64N(int64(tuning.Round))), m.start)
+	}
+	f.at(settle, f.crews.begin)
+	f.at(f.timedFrom(), f.meter.begin)
+	f.at(f.timedUntil(), f.meter.end)
+	f.planFaults()
+	for end := f.timedUntil() + drain; f.agenda.events[0].at <= end; {
+		e := heap.Pop(&f.agenda).(*event)
+		f.now = e.at
+		e.do()
+	}
+	return f.meter.finish(), nil
+}
+
+func (f *fleet) timedFrom() time.Duration  { return settle + f.Warmup }
+func (f *fleet) timedUntil() time.Duration { return f.timedFrom() + f.Duration }
+func (f *fleet) time() time.Time           { return epoch.Add(f.now) }
+
+// planFaults deals the faults out among the members, at most one to each.
+func (f *fleet) planFaults() {
+	order := f.rand.Perm(f.Members)
+	deal := func(n int, begin, lasts time.Duration, leave, comeBack func(*member)) {
+		for _, i := range order[:n] {
+			f.members[i].faulty = true
+			f.at(begin, func() { leave(f.members[i]) })
+			f.at(begin+lasts, func() { comeBack(f.members[i]) })
+		}
+		order = order[n:]
+	}
+	deal(f.Away, 0, f.timedUntil()+2*drain, (*member).cutOff, (*member).heal)
+	deal(f.Cut, f.timedFrom()+f.CutAt, f.CutFor, (*member).cutOff, (*member).heal)
+	deal(f.Kill, f.timedFrom()+f.KillAt, f.KillFor, (*member).kill, (*member).restart)
+}
+
+// A member has one origin, and both are known here by its index.
+func idOf(index int) causal.MemberID   { return causal.MemberID(index + 1) }
+func indexOf(id causal.MemberID) int   { return int(id) - 1 }
+func originOf(index int) causal.Origin { return causal.NewOrigin(idOf(index), 0) }
+
+// exponential draws the time until the next of some events that come by chance.
+func (f *fleet) exponential(mean time.Duration) time.Duration {
+	return scale(mean, f.rand.ExpFloat64())
+}
+
+// logNormal draws a time, given its median and its 99th percentile.
+func (f *fleet) logNormal(median, p99 time.Duration) time.Duration {
+	return scale(median, math.Pow(float64(p99)/float64(median), f.rand.NormFloat64()/z99))
+}
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+
+// at has something done at a time, after all else that is due then.
+func (f *fleet) at(at time.Duration, do func()) {
+	f.agenda.added++
+	heap.Push(&f.agenda, &event{at, f.agenda.added, do})
+}
+
+type event struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+// An agenda is a heap of what is yet to happen.
+type agenda struct {
+	events []*event
+	added  uint64
+}
+
+func (a *agenda) Len() int      { return len(a.events) }
+func (a *agenda) Swap(i, j int) { a.events[i], a.events[j] = a.events[j], a.events[i] }
+func (a *agenda) Push(e any)    { a.events = append(a.events, e.(*event)) }
+
+func (a *agenda) Less(i, j int) bool {
+	x, y := a.events[i], a.events[j]
+	return x.at < y.at || x.at == y.at && x.order < y.order
+}
+
+func (a *agenda) Pop() any {
+	last := a.events[len(a.events)-1]
+	a.events = a.events[:len(a.events)-1]
+	return last
+}

@@ -1,0 +1,241 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/stability"
+)
+
+// A member is a real Core, and a model of the shell that package replication puts around one.
+type member struct {
+	f       *fleet
+	index   int
+	machine *machine
+	nic     nic
+	replica replica
+	writer  writer
+
+	core    *protocol.Core // nil while it is not running
+	began   time.Duration
+	ends    []*end // of its links, by the peer's index
+	links   []*end // the same, with no gaps
+	dialing []bool
+	cut     bool
+	// busyBefore is the core's time that had gone, at the last round.
+	busyBefore time.Duration
+
+	faulty  bool     // some fault is planned for it
+	absence *absence // nil until then
+}
+
+func newMember(f *fleet, index int) *member {
+	m := &member{f: f, index: index, machine: newMachine(f), ends: make([]*end, f.Members), dialing: make([]bool, f.Members)}
+	m.replica = newReplica(m)
+	return m
+}
+
+func (m *member) start() {
+	const retention = 7 * 24 * time.Hour
+	f, id := m.f, idOf(m.index)
+	m.began, m.writer = f.now, newWriter(m)
+	m.core = protocol.New(protocol.Config{
+		Tuning: f.tuning, Self: id, Replica: &m.replica, Seed: f.rand.Uint64(),
+		Tracker: stability.NewTracker(id, f.tuning.Round, retention, stability.Memory{}),
+	})
+	m.do(func() {
+		m.step(f.ids)
+		m.step(protocol.Standing{Ready: true})
+		m.round()
+		m.tick()
+	})
+}
+
+func (m *member) kill() {
+	for len(m.links) > 0 {
+		m.links[0].close()
+	}
+	m.core = nil
+	m.replica.dropParked()
+	clear(m.dialing)
+	m.f.meter.left(m)
+}
+
+func (m *member) restart() {
+	m.start()
+	m.f.meter.returned(m)
+}
+
+func (m *member) cutOff() {
+	m.cut = true
+	m.f.meter.left(m)
+}
+
+func (m *member) heal() {
+	m.cut = false
+	m.f.meter.returned(m)
+}
+
+// do gives the core a job, which is dropped if the member is killed first.
+func (m *member) do(job func()) {
+	core := m.core
+	m.machine.run(func() {
+		if core != nil && m.core == core {
+			job()
+		}
+	})
+}
+
+// doAt is do, at a later time.
+func (m *member) doAt(at time.Duration, job func()) {
+	core := m.core
+	m.f.at(at, func() {
+		if m.core == core {
+			m.do(job)
+		}
+	})
+}
+
+// step passes an event to the core, and does what that decides.
+func (m *member) step(e protocol.Event) {
+	m.core.Step(m.f.time(), e)
+	r := m.core.Ready()
+	for _, peer := range r.Send {
+		m.ends[indexOf(peer)].owed = true
+		m.writer.wake()
+	}
+	for _, peer := range r.Dial {
+		m.dial(m.f.members[indexOf(peer)])
+	}
+	for _, peer := range r.Close {
+		m.drop(m.ends[indexOf(peer)])
+	}
+	if len(r.RaiseWatermark) > 0 {
+		m.replica.watermark = m.replica.watermark.Clone()
+		m.replica.watermark.Join(r.RaiseWatermark)
+	}
+}
+
+func (m *member) tick() {
+	for _, e := range slices.Clone(m.links) {
+		if e.silence() > m.f.tuning.Timeout {
+			m.drop(e)
+		}
+	}
+	m.step(protocol.Tick{
+		Silence: func(peer causal.MemberID) time.Duration { return m.ends[indexOf(peer)].silence() },
+		Blocked: m.replica.blocked(),
+	})
+	m.writer.wake() // for heartbeats
+	m.doAt(m.core.NextTick().Sub(epoch), m.tick)
+}
+
+func (m *member) round() {
+	f, clock, busy := m.f, m.replica.current().Clone(), m.machine.used+m.machine.lost
+	if clock[originOf(m.index)] = uint64(m.replica.synced); m.replica.synced == 0 {
+		delete(clock, originOf(m.index))
+	}
+	spare := 1 - float64(busy-m.busyBefore)/float64(f.tuning.Round) - m.machine.background()
+	m.busyBefore = busy
+	m.nic.review(f)
+	m.replica.noteRound()
+	m.step(protocol.Round{
+		Round: stability.Round{Wall: f.time(), Clock: clock, Claim: clock, Watermark: m.replica.watermark},
+		Spare: max(0, spare),
+	})
+	m.doAt(m.nextMultiple(f.tuning.Round), m.round)
+}
+
+// nextMultiple returns when the member will next have run for a multiple of some period.
+func (m *member) nextMultiple(period time.Duration) time.Duration {
+	return m.f.now + period - (m.f.now-m.began)%period
+}
+
+// dial calls a peer, which takes a round trip each for TCP, TLS and the greeting.
+func (m *member) dial(peer *member) {
+	const handshakeCost = time.Millisecond
+	f := m.f
+	if m.dialing[peer.index] {
+		return
+	}
+	m.dialing[peer.index] = true
+	ended := func() { m.dialing[peer.index] = false }
+	if m.cut || peer.cut || peer.core == nil {
+		m.doAt(f.now+f.tuning.Round*19/10, ended)
+		return
+	}
+	here, there := connect(m, peer)
+	peer.doAt(f.now+f.RoundTrip*5/2, func() {
+		peer.machine.charge(handshakeCost)
+		peer.open(there, false)
+	})
+	m.doAt(f.now+f.RoundTrip*3, func() {
+		ended()
+		m.machine.charge(handshakeCost)
+		m.open(here, true)
+	})
+}
+
+// open makes a new connection the link to its peer, unless it is one too many.
+func (m *member) open(e *end, dialed bool) {
+	peer := e.far.m.index
+	if e.closed || !m.core.Admits(m.f.time(), idOf(peer), dialed) {
+		e.close()
+		return
+	}
+	if old := m.ends[peer]; old != nil {
+		old.close()
+	}
+	m.ends[peer], m.links = e, append(m.links, e)
+	e.heardAt, e.sentAt = m.f.now, m.f.now
+	m.step(protocol.LinkUp{Peer: idOf(peer), Dialed: dialed, Clock: m.replica.current().Clone()})
+	e.read()
+}
+
+// drop closes a connection, which may be nil, and tells the core if it was a link.
+func (m *member) drop(e *end) {
+	if e == nil {
+		return
+	}
+	wasLink := e.isLink()
+	if e.close(); wasLink {
+		m.step(protocol.LinkDown{Peer: idOf(e.far.m.index)})
+	}
+}
+
+// hear handles what one write of a peer has brought.
+func (m *member) hear(e *end, p *packet) {
+	f, peer := m.f, idOf(e.far.m.index)
+	m.machine.charge(f.FrameCost)
+	if p.message != nil {
+		m.machine.charge(f.EntryCost * time.Duration(entries(p.message)))
+		m.step(protocol.Received{Peer: peer, Message: *p.message})
+	}
+	if len(p.spans) > 0 || p.id != 0 {
+		edits, duplicates := m.replica.receive(p.spans)
+		f.meter.received(edits, duplicates)
+		const duplicateShare = 4 // one is only decoded
+		m.machine.charge((f.EditCost+f.ScanCost*time.Duration(len(m.links)))*time.Duration(edits-duplicates) + f.EditCost*time.Duration(duplicates)/duplicateShare)
+		m.step(protocol.Applied{Peer: peer, ID: p.id, Batches: edits, Edits: edits})
+	}
+	if p.last {
+		m.step(protocol.StreamEnded{Peer: peer, ID: p.id, Refused: p.refused})
+	}
+}
+
+// entries counts what a message's bytes and its cost grow with.
+func entries(m *protocol.Message) int {
+	n := len(m.Distances) + len(m.Interests) + len(m.From)
+	if s := m.Summary; s != nil {
+		n += len(s.Clock) + len(s.Watermark)
+	}
+	if s := m.Subscribe; s != nil {
+		n += len(s.From) + len(s.Until)
+	}
+	for _, r := range m.Reports {
+		n += 1 + r.Entries()
+	}
+	return n
+}
