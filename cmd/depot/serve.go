@@ -32,6 +32,7 @@ type serveCmd struct {
 	Memory          byteSize      `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
 	MaxSiblings     int           `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
 	Linger          time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
+	Neighbours      int           `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
 	RepairRate      byteSize      `env:"DEPOT_REPAIR_RATE" default:"9MiB" help:"Bytes a second that may go to peers that are catching up."`
 	TLSCert         string        `env:"DEPOT_TLS_CERT" name:"tls-cert" and:"tls" placeholder:"FILE" predictor:"file" help:"A certificate chain to show to clients, in place of the member's own. It is read again when it changes."`
 	TLSKey          string        `env:"DEPOT_TLS_KEY" name:"tls-key" and:"tls" placeholder:"FILE" predictor:"file" help:"The key of --tls-cert."`
@@ -68,6 +69,7 @@ func (c *serveCmd) nodeOptions() node.Options {
 		GossipInterval:  c.GossipInterval,
 		Retention:       c.Retention,
 		Linger:          c.Linger,
+		Neighbours:      c.Neighbours,
 		LogLimit:        int64(c.LogLimit),
 		Memory:          int64(c.Memory),
 		RepairRate:      int64(c.RepairRate),

@@ -31,6 +31,7 @@ type Options struct {
 
 	GossipInterval, Retention time.Duration
 	Linger                    time.Duration // zero chooses by the rate of edits
+	Neighbours                int           // zero chooses by the number of members
 	LogLimit, Memory          int64
 	RepairRate                int64         // bytes a second; zero means DefaultRepairRate
 	ScrubInterval             time.Duration // between two scrubs; zero means DefaultScrubInterval
@@ -73,6 +74,8 @@ func (o Options) Check() error {
 		return errors.New("changes cannot be kept for a negative time")
 	case o.MaxSiblings < 1:
 		return errors.New("the limit on siblings must be at least 1")
+	case o.Neighbours < 0 || o.Neighbours%2 != 0:
+		return errors.New("the number of neighbours must be even, and not negative")
 	case o.Linger < 0 || o.RepairRate < 0:
 		return errors.New("neither the linger nor the repair rate can be negative")
 	}

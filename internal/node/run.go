@@ -61,7 +61,7 @@ func (n *Node) open(acceptStale bool) error {
 	}
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, Standing: n.folder.standing, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
-		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, AcceptStale: acceptStale,
+		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, Salvaging: current.salvage.unfinished.Load,
 	}, ln)
 	n.startUpkeep(current)

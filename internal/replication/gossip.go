@@ -38,6 +38,8 @@ type Options struct {
 	Round, Retention time.Duration
 	// Linger is how long a busy link gathers edits. Zero chooses by the rate of edits.
 	Linger time.Duration
+	// Neighbours is how many members it keeps links to. Zero chooses by their number.
+	Neighbours int
 	// RepairRate bounds the bytes a second that go to replays and state deltas.
 	RepairRate int64
 	Budget     *budget.Budget
@@ -114,6 +116,9 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	tuning := protocol.DefaultTuning(g.Round, g.Endpoint.Timeout)
 	if g.Linger > 0 {
 		tuning.LingerMin, tuning.LingerMax = g.Linger, g.Linger
+	}
+	if g.Neighbours > 0 {
+		tuning.RingsMin, tuning.RingsPerRoot = g.Neighbours/2, 0
 	}
 	g.tracker = stability.NewTracker(g.self, g.Round, g.Retention, g.Standing.Get().Stability)
 	g.core = protocol.New(protocol.Config{

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"time"
 
 	"depotledger.example/depot/client"
@@ -19,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/lab/report"
 	"depotledger.example/depot/internal/lab/seed"
 	"depotledger.example/depot/internal/lab/shaper"
+	"depotledger.example/depot/internal/replication/protocol"
 )
 
 // spareCores is the least that pinning leaves for the load and the links.
@@ -123,6 +125,12 @@ func (r *rig) found(ctx context.Context) error {
 		}
 	}
 	flags := []string{"--memory", r.Memory, "--log-limit", r.LogLimit, "--gossip-interval", r.Round.String()}
+	if fewer, err := r.fewerNeighbours(); err != nil {
+		return err
+	} else if fewer > 0 {
+		r.say("the lab has descriptors for only %d neighbours each, which is fewer than members would choose", fewer)
+		flags = append(flags, "--neighbours", strconv.Itoa(fewer))
+	}
 	r.Cluster, err = cluster.Found(ctx, cluster.Config{
 		Binary: binary, Dir: filepath.Join(dir, "cluster"), Members: r.plan.Members + r.absent, Flags: append(flags, r.Serve...),
 		Links: &shaper.Links{RoundTrip: r.RoundTrip, BitsPerSecond: int64(r.Mbit * 1e6), Loss: r.Loss / 100},
@@ -143,6 +151,17 @@ func (r *rig) found(ctx context.Context) error {
 		m.Flags = append(m.Flags, "--pprof", m.Pprof.String())
 	}
 	return nil
+}
+
+// fewerNeighbours returns how many neighbours the shaper has room for, or zero if it has for the usual number.
+func (r *rig) fewerNeighbours() (int, error) {
+	const bridges = 2 // for each member, on average, while some are cut off
+	usual := min(2*protocol.DefaultTuning(0, 0).Rings(r.plan.Members+r.absent), r.plan.Members-1)
+	room, err := shaper.LinksEach(r.plan.Members)
+	if err != nil || room-bridges >= usual {
+		return 0, err
+	}
+	return max(2, (room-bridges)/2*2), nil
 }
 
 func (r *rig) fill(ctx context.Context) error {

@@ -8,15 +8,12 @@ package shaper
 import (
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Links describes every link of a network. The zero value adds nothing.
@@ -60,11 +57,11 @@ type Network struct {
 
 // New returns a network with no members.
 func New(links Links) (*Network, error) {
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+	limit, err := descriptorLimit()
+	if err != nil {
 		return nil, fmt.Errorf("start the link shaper: %w", err)
 	}
-	n := &Network{links: links, descriptors: int64(min(limit.Cur, math.MaxInt32)), byIP: map[netip.Addr]*port{}, cuts: map[[2]int]State{}}
+	n := &Network{links: links, descriptors: limit, byIP: map[netip.Addr]*port{}, cuts: map[[2]int]State{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	for range max(1, runtime.GOMAXPROCS(0)/5) {
 		s, err := newShard(n)

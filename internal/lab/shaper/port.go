@@ -2,6 +2,7 @@ package shaper
 
 import (
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -63,6 +64,18 @@ func (n *Network) accept(ln *net.TCPListener, callee *port) {
 			n.owned.Go(func() { n.connect(conn, callee) })
 		}
 	}
+}
+
+// LinksEach returns how many links each of so many members can have, before this process runs out of descriptors.
+func LinksEach(members int) (int, error) {
+	limit, err := descriptorLimit()
+	return 2 * (int(limit) - descriptorsEach*(members+spareMembers)) / callDescriptors / members, err
+}
+
+func descriptorLimit() (int64, error) {
+	var limit unix.Rlimit
+	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return int64(min(limit.Cur, math.MaxInt32)), err
 }
 
 // admitCall waits until there are descriptors for one more call, and reports
