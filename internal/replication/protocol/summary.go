@@ -54,7 +54,8 @@ func (c *Core) endRound(e Round) {
 	}
 	c.load.measure(e.Spare, r.clock.Lacks(newEdits.OfMember(c.Self)))
 	toFill := c.Round * time.Duration(c.FrameEdits*len(c.links)) / time.Duration(r.clock.Lacks(newEdits)+1)
-	r.linger, r.busy, r.sending = min(toFill, c.LingerMax, c.LingerMin+c.LingerPerMember*time.Duration(c.members)), len(newEdits) > 0, e.Sending
+	toSpace := time.Second * time.Duration(len(c.links)) / time.Duration(c.FramesMax)
+	r.linger, r.busy, r.sending = min(max(toFill, toSpace), c.LingerMax, c.LingerMin+c.LingerPerMember*time.Duration(c.members)), len(newEdits) > 0, e.Sending
 	r.before, r.clock, r.watermark = r.clock, e.Clock, watermark
 }
 

@@ -28,9 +28,10 @@ type Tuning struct {
 	// links tries a stranger once in IdleSearchRounds.
 	SearchRounds, IdleSearchRounds int
 
-	// A busy link gathers edits for as long as FrameEdits take to come, within these bounds.
-	// In a small cluster that is no more than LingerMin and LingerPerMember for each member.
-	FrameEdits                            int
+	// A busy link gathers edits for as long as FrameEdits take to come, and long enough that all links
+	// together send at most FramesMax frames a second, so that a heavier load makes only fuller frames.
+	// That is within these bounds, and in a small cluster no more than LingerMin and LingerPerMember for each member.
+	FrameEdits, FramesMax                 int
 	LingerMin, LingerMax, LingerPerMember time.Duration
 
 	// A member's edits are also taken from a second neighbour, for HedgeFor, once others have
@@ -84,11 +85,11 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 	return Tuning{
 		Round: round, Timeout: timeout,
 
-		RingsMin: 4, RingsPerRoot: 0.7, StrangersMax: 24, BridgesMax: 4,
+		RingsMin: 4, RingsPerRoot: 0.9, StrangersMax: 24, BridgesMax: 4,
 		BridgeSettle: 2 * round, BridgeTrial: 10 * round, BridgeLife: 60 * round, BridgeHops: 6,
 		SearchRounds: 12, IdleSearchRounds: 16,
 
-		FrameEdits: 24, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10,
+		FrameEdits: 24, FramesMax: 1100, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10,
 
 		BlockedAfter: 75 * ms, SilentAfter: 130 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
 

@@ -1,0 +1,87 @@
+package fleet
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"depotledger.example/depot/internal/replication/protocol"
+)
+
+// These tests read no clock. Every time in them is the model's, and is the same on any machine.
+const (
+	small = "--members=40 --away=0 --rate=4000 --warmup=2s --duration=2s --sample=100 "
+	// ideal has nothing but the links' delay and the linger.
+	ideal = "--loss=0 --outage-every=0 --stolen=0 --sync=1us --sync-p99=1us --edit-cost=0 --save-cost=0 --frame-cost=0 --entry-cost=0 --mbit=100000 "
+	// faults are long enough that links time out, and gaps are closed in the catch-up lane.
+	faults = "--duration=14s --cut=2 --cut-for=8s --kill=4 --kill-for=8s --outage-every=1m "
+)
+
+func tuning() protocol.Tuning { return protocol.DefaultTuning(time.Second, 5*time.Second) }
+
+func run(t *testing.T, flags string, tuning protocol.Tuning) Result {
+	t.Helper()
+	var s Setting
+	if _, err := kong.Must(&s).Parse(strings.Fields(flags)); err != nil {
+		t.Fatal(err)
+	}
+	r, err := Run(s, tuning)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Followed == 0 || r.Missed > 0 {
+		t.Fatalf("%d of %d edits did not get everywhere", r.Missed, r.Followed)
+	}
+	return r
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	first := run(t, small+faults, tuning())
+	if again := run(t, small+faults, tuning()); !reflect.DeepEqual(first, again) {
+		t.Errorf("one seed gave\n%+v\nand then\n%+v", first, again)
+	}
+	if other := run(t, small+faults+"--seed=2", tuning()); reflect.DeepEqual(first, other) {
+		t.Error("another seed gave the same run")
+	}
+}
+
+func TestAnIdealNetworkTakesItsHopsAndSendsNothingTwice(t *testing.T) {
+	t.Parallel()
+	const hop = 30 * time.Millisecond
+	r := run(t, small+ideal, tuning())
+	hops := time.Duration(len(r.Hops) - 1)
+	if r.Everywhere.P50 < (hops-1)*hop || r.Everywhere.P90 > hops*(hop+r.Linger) || r.Twice > 0 {
+		t.Errorf("with %d hops at most: %+v", hops, r)
+	}
+	if edits := 4000 * 110 * 8 / 1e6 * 39 / 40; r.Mbit < edits*0.95 || r.Mbit > edits*1.3 {
+		t.Errorf("a member sends %.2f Mbit/s, where the edits are %.2f", r.Mbit, edits)
+	}
+}
+
+func TestALostPacketHoldsUpItsLinkForOverARoundTrip(t *testing.T) {
+	t.Parallel()
+	without, with := run(t, small+ideal, tuning()), run(t, small+ideal+"--loss=1", tuning())
+	if with.Everywhere.P90 < without.Everywhere.P90+60*time.Millisecond {
+		t.Errorf("without loss %+v, and with it %+v", without.Everywhere, with.Everywhere)
+	}
+}
+
+func TestReturningMembersGetLevelAndNoFasterThanTheirLinks(t *testing.T) {
+	t.Parallel()
+	r := run(t, small+faults+"--duration=20s --mbit=20 --repair-mbit=15", tuning())
+	const missedMbit = 7 * 4000 * 0.85 * 110 * 8 / 1e6 // all but the last second's, of the members with no fault
+	if r.Behind > 0 || r.Level.P50.Seconds() < missedMbit/20 {
+		t.Errorf("%d are still behind, and the rest were level after %+v", r.Behind, r.Level)
+	}
+}
+
+func TestAHeavierLoadMakesFullerFramesAndNotMore(t *testing.T) {
+	t.Parallel()
+	if r := run(t, small+"--rate=50000 --save-cost=10us --duration=1s", tuning()); r.Frames > 1.05*float64(tuning().FramesMax) {
+		t.Errorf("a member sends %.0f frames a second", r.Frames)
+	}
+}
