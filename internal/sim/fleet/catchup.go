@@ -45,11 +45,8 @@ func (c *catchUp) serve() {
 	if c.busy = false; !e.isLink() || e.catchUp != c || len(c.left) > 0 && c.sent >= c.credit {
 		return
 	}
-	before := c.sent
 	p := &packet{id: c.id, spans: c.fill(), refused: c.refused}
 	p.last = len(c.left) == 0
-	const readShare = 4 // of an edit's cost goes to reading it from the log and sending it
-	m.machine.charge(f.EditCost * time.Duration(c.sent-before) / readShare)
 	bytes := e.send(p)
 	m.nic.repaired += int64(bytes)
 	m.nic.repairFreeAt = max(m.nic.repairFreeAt, f.now) + scale(time.Second, float64(bytes)/m.nic.repairRate)

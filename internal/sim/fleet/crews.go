@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -31,13 +30,10 @@ func newCrews(f *fleet) crews {
 	return crews{f: f, edits: make([][]edit, f.Members), hot: make([][]dot, hotRecords)}
 }
 
-// begin shares out the rate by the quantiles of a log-normal distribution, as the lab does.
 func (c *crews) begin() {
-	f, shares, sum := c.f, make([]float64, c.f.Members), 0.0
-	quantile := func(rank int) float64 { return math.Erfinv((2*float64(rank)+1)/float64(f.Members) - 1) }
-	for i, rank := range f.rand.Perm(f.Members) {
-		shares[i] = math.Pow(f.Skew, quantile(rank)/quantile(f.Members-1))
-		sum += shares[i]
+	f, shares, sum := c.f, c.f.factors(c.f.Skew), 0.0
+	for _, share := range shares {
+		sum += share
 	}
 	for i, m := range f.members {
 		c.keepEditing(m, scale(time.Second, sum/shares[i]/f.Rate))

@@ -47,9 +47,10 @@ func Run(s Setting, tuning protocol.Tuning) (Result, error) {
 	}
 	f := &fleet{Setting: s, tuning: tuning, rand: rand.New(rand.NewPCG(s.Seed, 0))}
 	f.crews, f.meter = newCrews(f), meter{f: f}
+	slowness, stolen := f.factors(s.Slowest), f.factors(s.StolenSkew)
 	for i := range s.Members {
 		f.ids = append(f.ids, idOf(i))
-		f.members = append(f.members, newMember(f, i))
+		f.members = append(f.members, newMember(f, i, newMachine(f, slowness[i], s.Stolen*stolen[i])))
 	}
 	for _, m := range f.members {
 		f.at(time.Duration(f.rand.Int64N(int64(tuning.Round))), m.start)
@@ -90,6 +91,15 @@ func (f *fleet) planFaults() {
 func idOf(index int) causal.MemberID   { return causal.MemberID(index + 1) }
 func indexOf(id causal.MemberID) int   { return int(id) - 1 }
 func originOf(index int) causal.Origin { return causal.NewOrigin(idOf(index), 0) }
+
+// factors deals out the quantiles of a log-normal distribution among the members, as the lab does. Their median is 1.
+func (f *fleet) factors(highest float64) (factors []float64) {
+	quantile := func(rank int) float64 { return math.Erfinv((2*float64(rank)+1)/float64(f.Members) - 1) }
+	for _, rank := range f.rand.Perm(f.Members) {
+		factors = append(factors, math.Pow(highest, quantile(rank)/quantile(f.Members-1)))
+	}
+	return factors
+}
 
 // exponential draws the time until the next of some events that come by chance.
 func (f *fleet) exponential(mean time.Duration) time.Duration {

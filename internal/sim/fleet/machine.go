@@ -20,23 +20,18 @@ type machine struct {
 	// pauseAt is when the next pause begins. Compaction runs until spellEnd, or rests until then.
 	pauseAt, spellEnd time.Duration
 	compacting        bool
-	// used is the time spent on jobs, and lost the time of pauses.
-	used, lost time.Duration
+	allowance         float64 // the share of the core that it may take
+	// used is the time spent on jobs, lost the time of pauses, and reviewed their sum at the last round.
+	used, lost, reviewed time.Duration
 }
 
-func newMachine(f *fleet) *machine {
-	c := &machine{f: f, slowness: f.spread(f.Slowest), pauseAt: math.MaxInt64}
-	if f.Stolen > 0 {
-		c.stolen = f.Stolen * f.spread(f.StolenMax/f.Stolen)
+func newMachine(f *fleet, slowness, stolen float64) *machine {
+	const fastest = 0.75
+	c := &machine{f: f, slowness: max(slowness, fastest), stolen: stolen, pauseAt: math.MaxInt64, allowance: f.Compaction}
+	if stolen > 0 {
 		c.pauseAt = c.betweenPauses()
 	}
 	return c
-}
-
-// spread draws a log-normal factor whose median is 1, and which one machine in some hundreds reaches most.
-func (f *fleet) spread(most float64) float64 {
-	const sigmas = 2.8
-	return math.Pow(most, max(-0.5, min(1, f.rand.NormFloat64()/sigmas)))
 }
 
 // run does a job as soon as the core is free.
@@ -98,9 +93,17 @@ func (c *machine) background() float64 {
 		c.spellEnd += f.exponential(mean)
 	}
 	if c.compacting {
-		return f.Compaction
+		return c.allowance
 	}
 	return 0
+}
+
+// review fits compaction into what the last round left of the core, as package budget does, and returns that share.
+func (c *machine) review() (spare float64) {
+	const idleKept, floor = 0.15, 0.08 // flushes never give way
+	spare = max(0, 1-float64(c.used+c.lost-c.reviewed)/float64(c.f.tuning.Round))
+	c.reviewed, c.allowance = c.used+c.lost, min(c.f.Compaction, max(floor, (spare-idleKept)/(1-idleKept)))
+	return spare
 }
 
 // sync runs a job once all that has been done so far is on the disk.

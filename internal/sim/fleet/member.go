@@ -24,15 +24,13 @@ type member struct {
 	links   []*end // the same, with no gaps
 	dialing []bool
 	cut     bool
-	// busyBefore is the core's time that had gone, at the last round.
-	busyBefore time.Duration
 
 	faulty  bool     // some fault is planned for it
 	absence *absence // nil until then
 }
 
-func newMember(f *fleet, index int) *member {
-	m := &member{f: f, index: index, machine: newMachine(f), ends: make([]*end, f.Members), dialing: make([]bool, f.Members)}
+func newMember(f *fleet, index int, machine *machine) *member {
+	m := &member{f: f, index: index, machine: machine, ends: make([]*end, f.Members), dialing: make([]bool, f.Members)}
 	m.replica = newReplica(m)
 	return m
 }
@@ -133,17 +131,15 @@ func (m *member) tick() {
 }
 
 func (m *member) round() {
-	f, clock, busy := m.f, m.replica.current().Clone(), m.machine.used+m.machine.lost
+	f, clock := m.f, m.replica.current().Clone()
 	if clock[originOf(m.index)] = uint64(m.replica.synced); m.replica.synced == 0 {
 		delete(clock, originOf(m.index))
 	}
-	spare := 1 - float64(busy-m.busyBefore)/float64(f.tuning.Round) - m.machine.background()
-	m.busyBefore = busy
 	m.nic.review(f)
 	m.replica.noteRound()
 	m.step(protocol.Round{
 		Round: stability.Round{Wall: f.time(), Clock: clock, Claim: clock, Watermark: m.replica.watermark},
-		Spare: max(0, spare),
+		Spare: m.machine.review(),
 	})
 	m.doAt(m.nextMultiple(f.tuning.Round), m.round)
 }
@@ -216,8 +212,7 @@ func (m *member) hear(e *end, p *packet) {
 	if len(p.spans) > 0 || p.id != 0 {
 		edits, duplicates := m.replica.receive(p.spans)
 		f.meter.received(edits, duplicates)
-		const duplicateShare = 4 // one is only decoded
-		m.machine.charge((f.EditCost+f.ScanCost*time.Duration(len(m.links)))*time.Duration(edits-duplicates) + f.EditCost*time.Duration(duplicates)/duplicateShare)
+		m.machine.charge((f.EditCost+f.ScanCost*time.Duration(len(m.links)))*time.Duration(edits-duplicates) + f.SendCost*time.Duration(duplicates))
 		m.step(protocol.Applied{Peer: peer, ID: p.id, Batches: edits, Edits: edits})
 	}
 	if p.last {

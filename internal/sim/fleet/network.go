@@ -45,13 +45,9 @@ type packet struct {
 	last, refused bool
 }
 
-func (p *packet) bytes(f *fleet) int {
-	n := writeBytes
-	if p.message != nil {
-		n += entryBytes * entries(p.message)
-	}
+func (p *packet) edits() (n int) {
 	for _, s := range p.spans {
-		n += f.EditBytes * int(s.until-s.from)
+		n += int(s.until - s.from)
 	}
 	return n
 }
@@ -111,10 +107,14 @@ func (e *end) silence() time.Duration {
 
 // send writes a packet, and returns its bytes on the wire.
 func (e *end) send(p *packet) int {
-	m, f, bytes, idle := e.m, e.m.f, p.bytes(e.m.f), e.m.f.now-e.sentAt
+	m, f, edits, idle := e.m, e.m.f, p.edits(), e.m.f.now-e.sentAt
+	bytes := writeBytes + f.EditBytes*edits
+	if p.message != nil {
+		bytes += entryBytes * entries(p.message)
+	}
 	packets := 1 + bytes/f.PacketBytes
 	bytes += packets * packetBytes
-	m.machine.charge(f.FrameCost)
+	m.machine.charge(f.FrameCost + f.SendCost*time.Duration(edits))
 	if e.sentAt, e.severed = f.now, !e.crosses(); e.severed {
 		return bytes
 	}

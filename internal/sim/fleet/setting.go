@@ -45,23 +45,24 @@ type Links struct {
 
 // Machines describes what work costs on a median machine with one core, and what else that core does.
 type Machines struct {
-	EditCost  time.Duration `default:"5us" help:"To receive, apply, log and relay an edit."`
+	EditCost  time.Duration `default:"4us" help:"To receive, apply and log an edit."`
+	SendCost  time.Duration `default:"1us" help:"To put an edit in a frame."`
 	SaveCost  time.Duration `default:"400us" help:"To read and save an edit of the member's own, with its client's share."`
 	FrameCost time.Duration `default:"60us" help:"To send a frame, and again to receive it."`
 	ScanCost  time.Duration `default:"20ns" help:"For each link to pass over an edit in the log."`
 	EntryCost time.Duration `default:"200ns" help:"For each entry of a control message."`
-	Slowest   float64       `default:"1.8" help:"How many times as long as the median the slowest machine takes."`
+	Slowest   float64       `default:"2" help:"How many times as long as the median the slowest machine takes."`
 
 	Compaction      float64       `default:"0.33" help:"The share of the core that flushes and compaction take while they run."`
 	CompactionCost  time.Duration `default:"3us" help:"Their work for each edit."`
 	CompactionSpell time.Duration `default:"5s" help:"How long they run at a time."`
 
-	Stolen    float64       `default:"0.03" help:"The share of time for which the median core is paused, by its host or by the collector."`
-	StolenMax float64       `default:"0.3" help:"The same for the worst."`
-	Pause     time.Duration `default:"3ms" help:"The median pause."`
-	PauseP99  time.Duration `default:"30ms" name:"pause-p99" help:"The 99th percentile of pauses."`
-	Sync      time.Duration `default:"2ms" help:"The median fsync."`
-	SyncP99   time.Duration `default:"20ms" name:"sync-p99" help:"The 99th percentile of fsyncs."`
+	Stolen     float64       `default:"0.03" help:"The share of time for which the median core is paused, by its host or by the collector."`
+	StolenSkew float64       `default:"12" help:"The worst core's share over that."`
+	Pause      time.Duration `default:"3ms" help:"The median pause."`
+	PauseP99   time.Duration `default:"30ms" name:"pause-p99" help:"The 99th percentile of pauses."`
+	Sync       time.Duration `default:"2ms" help:"The median fsync."`
+	SyncP99    time.Duration `default:"20ms" name:"sync-p99" help:"The 99th percentile of fsyncs."`
 }
 
 func (s Setting) check() error {
@@ -72,9 +73,9 @@ func (s Setting) check() error {
 		return errors.New("rates and sizes must be above zero")
 	case min(s.Duration, s.RoundTrip, s.CompactionSpell, s.Pause, s.Sync) <= 0 || min(s.Warmup, s.CutAt, s.CutFor, s.KillAt, s.KillFor, s.OutageEvery) < 0:
 		return errors.New("times must be above zero")
-	case min(s.Skew, s.Slowest) < 1 || s.PauseP99 < s.Pause || s.SyncP99 < s.Sync || s.StolenMax < s.Stolen:
+	case min(s.Skew, s.Slowest, s.StolenSkew) < 1 || s.PauseP99 < s.Pause || s.SyncP99 < s.Sync:
 		return errors.New("the worst of anything cannot be better than its median")
-	case min(s.Loss, s.Stolen, s.Compaction) < 0 || max(s.Loss/100, s.StolenMax, s.Compaction) >= 1:
+	case min(s.Loss, s.Stolen, s.Compaction) < 0 || max(s.Loss/100, s.Stolen*s.StolenSkew, s.Compaction) >= 1:
 		return errors.New("shares must be from zero to less than the whole")
 	}
 	return nil
