@@ -42,7 +42,7 @@ func describeSurveys(surveys []*history.Survey) string {
 			keys = len(view.Items)
 		}
 	}
-	return fmt.Sprintf("surveys %d, most rounds to agree %d, keys at the end %d", len(surveys), rounds, keys)
+	return fmt.Sprintf("surveys %d, most rounds to agree %d, keys and fields at the end %d", len(surveys), rounds, keys)
 }
 
 func reportVerdicts(report io.Writer, verdicts []promise.Verdict) error {
@@ -68,9 +68,9 @@ func reportVerdicts(report io.Writer, verdicts []promise.Verdict) error {
 // path to have been reached.
 func missed(h *history.History, answered, paths tally) error {
 	var missing []string
-	for _, kind := range []history.Kind{history.Get, history.Scan, history.Change, history.Put, history.Delete, history.Batch} {
-		if answered[string(kind)] == 0 {
-			missing = append(missing, "answered "+string(kind))
+	for _, call := range requiredCalls {
+		if answered[call] == 0 {
+			missing = append(missing, "answered "+call)
 		}
 	}
 	for _, path := range requiredPaths {

@@ -21,6 +21,11 @@ const (
 	damageFound  = "damaged places found" // needed only if bits were flipped
 )
 
+var requiredCalls = []string{
+	"get", "scan", "change", "put", "delete", "batch",
+	"document get", "document scan", "document change", "document patch", "document delete", "document batch",
+}
+
 var requiredPaths = []string{stateDeltas, trims, expiries, fullResyncs, lostSessions, quietWatches}
 
 // tally counts things by name.
@@ -39,7 +44,7 @@ func tallyOps(ops []*history.Op) (answered, failed tally) {
 	for _, op := range ops {
 		switch {
 		case op.Answered():
-			answered[string(op.Kind)]++
+			answered[op.Call()]++
 		case op.Status != 0:
 			failed[fmt.Sprint(op.Status, " ", op.Code)]++
 		case op.Unsent:

@@ -18,6 +18,7 @@ const (
 	Put    Kind = "put"
 	Delete Kind = "delete"
 	Batch  Kind = "batch"
+	Patch  Kind = "patch"
 )
 
 // Op is one request and its answer. Each retry is an Op of its own, with the same Writes.
@@ -26,6 +27,8 @@ type Op struct {
 	Member string `json:"member"`
 	Start  Time   `json:"start"`
 	End    Time   `json:"end"`
+	// Documents says that the keys of its writes and items are fields.
+	Documents bool `json:"documents,omitempty"`
 
 	// Session numbers a pinned client's chain of requests, each carrying the header of the last answer.
 	Session        int     `json:"session,omitempty"`
@@ -54,6 +57,8 @@ type Write struct {
 	ID     WriteID `json:"id"`
 	Key    string  `json:"key"`
 	Delete bool    `json:"delete,omitempty"`
+	// Counter says that the key is a counter, which the write increments, sets or removes.
+	Counter bool `json:"counter,omitempty"`
 	// Saw lists the siblings that came with the context that was sent, or the write that returned it.
 	Saw    []WriteID `json:"saw,omitempty"`
 	Source Source    `json:"source,omitzero"`
@@ -86,6 +91,7 @@ type Page struct {
 
 // Spans reports whether key lies in the stretch of keys that the page went through.
 func (p *Page) Spans(key string) bool {
+	key = RecordOf(key)
 	return strings.HasPrefix(key, p.Prefix) && key > p.After && (p.Next == "" || key <= p.Next)
 }
 
@@ -93,14 +99,16 @@ func (p *Page) Spans(key string) bool {
 type Item struct {
 	Key      string    `json:"key"`
 	Siblings []Sibling `json:"siblings,omitempty"`
+	// DocumentSum is a checksum of all that was shown of a field's document, such as its empty objects.
+	DocumentSum uint32 `json:"document_sum,omitempty"`
 }
 
 // Equal reports whether two items have the same key, and the same siblings in the same order.
 func (i Item) Equal(other Item) bool {
-	return i.Key == other.Key && slices.Equal(i.Siblings, other.Siblings)
+	return i.Key == other.Key && i.DocumentSum == other.DocumentSum && slices.Equal(i.Siblings, other.Siblings)
 }
 
-// Sibling is one value. Write is zero if its bytes are not those of any put.
+// Sibling is one value. Write is zero if its bytes are not those of any put. A field's has no Dot, and may have no Member.
 type Sibling struct {
 	Write  WriteID `json:"write"`
 	Dot    string  `json:"dot"`
@@ -120,8 +128,16 @@ func (o *Op) Refused() bool {
 // SessionLost reports whether the member said that it no longer holds the session's history.
 func (o *Op) SessionLost() bool { return o.Code == "session_lost" }
 
+// Call names what was asked.
+func (o *Op) Call() string {
+	if o.Documents {
+		return "document " + string(o.Kind)
+	}
+	return string(o.Kind)
+}
+
 func (o *Op) String() string {
-	text := fmt.Sprintf("%s at %s, %s to %s", o.Kind, o.Member, Stamp(o.Start), Stamp(o.End))
+	text := fmt.Sprintf("%s at %s, %s to %s", o.Call(), o.Member, Stamp(o.Start), Stamp(o.End))
 	if o.Session != 0 {
 		text += fmt.Sprintf(", session %d", o.Session)
 	}

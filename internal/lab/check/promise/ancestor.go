@@ -29,8 +29,7 @@ func (m *model) traceLines(l *lot) {
 	whole := map[*version]bool{}
 	for _, r := range sent {
 		for _, v := range r.versions {
-			whole[v] = earlier[v.Key] <= ancestorsMax
-			earlier[v.Key]++
+			whole[v] = earlier[history.RecordOf(v.Key)] <= ancestorsMax
 			for _, parent := range v.parents {
 				if m.originHad(parent, v) {
 					v.follows = append(v.follows, parent)
@@ -39,6 +38,11 @@ func (m *model) traceLines(l *lot) {
 				for _, a := range m.remembered(parent, v, whole[parent]) {
 					v.name(ancestor{a.version, a.recalled || v.Source.Read()})
 				}
+			}
+		}
+		for i, v := range r.versions {
+			if record := history.RecordOf(v.Key); i == 0 || record != history.RecordOf(r.versions[i-1].Key) {
+				earlier[record]++
 			}
 		}
 	}
@@ -58,6 +62,10 @@ func (m *model) originHad(parent, heir *version) bool {
 func (m *model) remembered(parent, heir *version, whole bool) []ancestor {
 	r, source := parent.request, heir.Source
 	if len(r.attempts) == 0 || len(parent.parents) > ancestorsMax {
+		return nil
+	}
+	// A patch's fields share its ancestors, and an increment that has been replaced is no part of what a read saw.
+	if history.IsField(parent.Key) && !whole || parent.Counter {
 		return nil
 	}
 	atHome := !source.Read() || source.Member == r.member && !m.lostBetween(r.member, r.attempts[0].Start, heir.request.attempts[0].Start)

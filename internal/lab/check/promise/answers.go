@@ -41,10 +41,15 @@ func wellFormed(page *history.Page, items []history.Item) bool {
 	if page.Conflicts {
 		siblingsMin = 2
 	}
+	records := 0
 	for i, item := range items {
-		if !page.Spans(item.Key) || len(item.Siblings) < siblingsMin || i > 0 && items[i-1].Key >= item.Key {
+		enough := len(item.Siblings) >= siblingsMin || history.IsField(item.Key) // a field may be absent
+		if !page.Spans(item.Key) || !enough || i > 0 && items[i-1].Key >= item.Key {
 			return false
 		}
+		if i == 0 || history.RecordOf(items[i-1].Key) != history.RecordOf(item.Key) {
+			records++
+		}
 	}
-	return len(items) <= page.Limit
+	return records <= page.Limit
 }

@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -367,10 +368,12 @@ var stories = map[string]map[string]func(*story){
 
 func TestEachCheckerCatchesDoctoredHistories(t *testing.T) {
 	for _, checker := range checkers {
-		if len(stories[checker.name]) == 0 {
+		all := maps.Collect(maps.All(stories[checker.name]))
+		maps.Copy(all, documentStories[checker.name])
+		if len(all) == 0 {
 			t.Errorf("no story breaks %s", checker.name)
 		}
-		for name, tell := range stories[checker.name] {
+		for name, tell := range all {
 			t.Run(checker.name+"/"+name, func(t *testing.T) {
 				for _, verdict := range brokenBy(tell, false) {
 					t.Errorf("the honest history breaks %s: %s", verdict.Name, verdict.Examples[0])

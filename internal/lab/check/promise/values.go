@@ -31,7 +31,7 @@ func checkValues(m *model, v *Verdict) {
 }
 
 func checkSiblings(m *model, s *sight, item history.Item, v *Verdict) {
-	dots := map[string]bool{}
+	listed := map[history.Sibling]bool{}
 	for _, sibling := range item.Siblings {
 		var wrong string
 		switch w := m.versions[sibling.Write]; {
@@ -39,15 +39,15 @@ func checkSiblings(m *model, s *sight, item history.Item, v *Verdict) {
 			wrong = "no client put that value there"
 		case !w.request.mayPrecede(s.end):
 			wrong = "that is " + w.String()
-		case sibling.Member != w.request.member:
+		case sibling.Member != w.request.member && (sibling.Member != "" || !history.IsField(item.Key)):
 			wrong = "it was accepted by " + w.request.member
-		case dots[sibling.Dot]:
+		case listed[sibling] && !w.Counter:
 			wrong = "it is listed twice"
 		}
 		if wrong != "" {
 			v.broken("key %q: %v shows %+v\nbut %s", item.Key, s, sibling, wrong)
 		}
-		dots[sibling.Dot] = true
+		listed[sibling] = true
 	}
 }
 
@@ -74,7 +74,7 @@ func (m *model) yieldDots(s *sight, yield func(*version, string) bool) bool {
 	}
 	for _, item := range s.items {
 		for _, sibling := range item.Siblings {
-			if w := m.versions[sibling.Write]; w != nil && !yield(w, sibling.Dot) {
+			if w := m.versions[sibling.Write]; w != nil && !history.IsField(item.Key) && !yield(w, sibling.Dot) {
 				return false
 			}
 		}

@@ -16,7 +16,7 @@ func checkWatches(m *model, v *Verdict) {
 
 	events := map[int][]*history.Op{}
 	for _, op := range m.Ops {
-		if op.Stream != 0 && len(op.Items) == 1 {
+		if op.Stream != 0 && len(op.Items) > 0 {
 			events[op.Stream] = append(events[op.Stream], op)
 		}
 	}
@@ -36,21 +36,29 @@ func checkWatches(m *model, v *Verdict) {
 	}
 }
 
-func lastEvents(events []*history.Op, until history.Time) map[string]*history.Op {
-	last := map[string]*history.Op{}
+// event is what a watch said of one key. A document's speaks of all its fields.
+type event struct {
+	op       *history.Op
+	siblings []history.Sibling
+}
+
+func lastEvents(events []*history.Op, until history.Time) map[string]event {
+	last := map[string]event{}
 	for _, op := range events {
-		if op.End <= until {
-			last[op.Items[0].Key] = op
+		for _, item := range op.Items {
+			if op.End <= until {
+				last[item.Key] = event{op, item.Siblings}
+			}
 		}
 	}
 	return last
 }
 
-func checkStream(m *model, stream history.Stream, last map[string]*history.Op, view *history.View, v *Verdict) {
+func checkStream(m *model, stream history.Stream, last map[string]event, view *history.View, v *Verdict) {
 	held := map[string][]history.Sibling{}
 	for _, item := range view.Items {
 		held[item.Key] = item.Siblings
-		if last[item.Key] != nil || !strings.HasPrefix(item.Key, stream.Prefix) {
+		if last[item.Key].op != nil || !strings.HasPrefix(item.Key, stream.Prefix) {
 			continue
 		}
 		for _, sibling := range item.Siblings {
@@ -60,9 +68,9 @@ func checkStream(m *model, stream history.Stream, last map[string]*history.Op, v
 			}
 		}
 	}
-	for key, op := range last {
-		if !slices.Equal(op.Items[0].Siblings, held[key]) {
-			v.broken("key %q: the last event was %v, with %v\nbut the member settled on %v", key, op, op.Items[0].Siblings, held[key])
+	for key, e := range last {
+		if !slices.Equal(e.siblings, held[key]) {
+			v.broken("key %q: the last event was %v, with %v\nbut the member settled on %v", key, e.op, e.siblings, held[key])
 		}
 	}
 }

@@ -10,8 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
-	"strconv"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/lab/check/history"
@@ -24,6 +23,7 @@ type api struct {
 	http   *http.Client
 	token  string
 	record *history.Recorder
+	digits *digits
 }
 
 // call is a request about keys. Its op has only the question filled in.
@@ -32,13 +32,16 @@ type call struct {
 	method, path string
 	context      string
 	body         []byte
+	key          string  // that a get asks for
+	next         []basis // for each record that is written, what the context in the answer will have seen
 }
 
 // reply is a call's op, completed, and what a client needs from the answer to go on.
 type reply struct {
 	*history.Op
-	session string
-	bases   []basis
+	session    string
+	bases      []basis
+	conflicted []string // the documents among them that have a conflict
 }
 
 // wireAnswer has the fields of every kind of answer about keys.
@@ -52,6 +55,7 @@ type wireAnswer struct {
 }
 
 type wireItem struct {
+	wireDocument
 	Key      string `json:"key"`
 	Context  string `json:"context"`
 	Siblings []struct {
@@ -62,28 +66,20 @@ type wireItem struct {
 	} `json:"siblings"`
 }
 
-func (w wireItem) decode() (history.Item, basis) {
+// decode returns the item of a value, or those of a document's fields.
+func (a *api) decode(w wireItem, document bool) ([]history.Item, basis, error) {
+	if w.Context == "" {
+		return nil, basis{}, errors.New("no context")
+	} else if document {
+		return a.digits.decodeDocument(w)
+	}
 	item, b := history.Item{Key: w.Key}, basis{key: w.Key, context: w.Context}
 	for _, sibling := range w.Siblings {
 		id := writerOf(append(sibling.Binary, sibling.Value...))
 		item.Siblings = append(item.Siblings, history.Sibling{Write: id, Dot: sibling.Dot, Member: sibling.Member})
 		b.saw = append(b.saw, id)
 	}
-	return item, b
-}
-
-func keyPath(key string) string { return "/v1/kv/" + url.PathEscape(key) }
-
-func getCall(key string) call {
-	return call{op: history.Op{Kind: history.Get}, method: http.MethodGet, path: keyPath(key)}
-}
-
-func scanCall(page history.Page) call {
-	query := url.Values{"prefix": {page.Prefix}, "after": {page.After}, "limit": {strconv.Itoa(page.Limit)}}
-	if page.Conflicts {
-		query.Set("conflicts", "true")
-	}
-	return call{op: history.Op{Kind: history.Scan, Page: &page}, method: http.MethodGet, path: "/v1/kv?" + query.Encode()}
+	return []history.Item{item}, b, nil
 }
 
 // open sends one request. Headers are in lower case because net/http would otherwise resend a write that has
@@ -121,13 +117,13 @@ func (a *api) send(ctx context.Context, member Member, c call, session string) r
 		return r
 	}
 	op.Status, r.session = response.StatusCode, response.Header.Get("Depot-Session")
-	if err := r.decode(c, response.Header, body); err != nil {
+	if err := r.decode(a, c, response.Header, body); err != nil {
 		op.Flaw = fmt.Sprintf("%v, in %.300q", err, body)
 	}
 	return r
 }
 
-func (r *reply) decode(c call, header http.Header, body []byte) error {
+func (r *reply) decode(a *api, c call, header http.Header, body []byte) error {
 	var answer wireAnswer
 	if err := json.Unmarshal(body, &answer); err != nil {
 		return err
@@ -144,43 +140,53 @@ func (r *reply) decode(c call, header http.Header, body []byte) error {
 	case r.session == "":
 		return errors.New("no Depot-Session")
 	case r.Kind == history.Get:
-		if keyPath(answer.Key) != c.path || (r.Status == http.StatusOK) != (len(answer.Siblings) > 0) {
+		if answer.Key != c.key || (r.Status == http.StatusOK) != (len(answer.Siblings) > 0 || answer.exists()) {
 			return fmt.Errorf("not an answer to %s", c.path)
 		}
-		return r.addItems(answer.wireItem)
+		return r.addItems(a, answer.wireItem)
 	case r.Kind == history.Scan:
 		page := *r.Page
 		page.Next, r.Page = answer.Next, &page
-		return r.addItems(answer.Items...)
+		return r.addItems(a, answer.Items...)
 	case r.Kind == history.Batch:
-		return r.addResults(answer.Results...)
+		return r.addResults(c.next, answer.Results...)
 	default:
-		return r.addResults(answer)
+		return r.addResults(c.next, answer)
 	}
 }
 
-func (r *reply) addItems(items ...wireItem) error {
-	for _, wire := range items {
-		if wire.Context == "" {
-			return errors.New("no context")
+func (r *reply) addItems(a *api, wires ...wireItem) error {
+	for _, wire := range wires {
+		items, b, err := a.decode(wire, r.Documents)
+		if err != nil {
+			return err
 		}
-		item, b := wire.decode()
-		r.Items, r.bases = append(r.Items, item), append(r.bases, b)
+		if wire.conflicted() {
+			r.conflicted = append(r.conflicted, wire.Key)
+		} else if r.Documents && r.Page != nil && (r.Page.Conflicts || !wire.exists()) {
+			return fmt.Errorf("%q does not belong in this list", wire.Key)
+		}
+		r.Items, r.bases = append(r.Items, items...), append(r.bases, b)
 	}
 	return nil
 }
 
-func (r *reply) addResults(results ...wireAnswer) error {
-	if len(results) != len(r.Writes) {
-		return fmt.Errorf("%d results for %d writes", len(results), len(r.Writes))
+// addResults gives each field that was written the result of its document.
+func (r *reply) addResults(next []basis, results ...wireAnswer) error {
+	if len(results) != len(next) {
+		return fmt.Errorf("%d results for %d writes", len(results), len(next))
 	}
-	for i, result := range results {
-		if result.Dot == "" || result.Context == "" {
-			return errors.New("no dot or no context")
+	if slices.ContainsFunc(results, func(result wireAnswer) bool { return result.Dot == "" || result.Context == "" }) {
+		return errors.New("no dot or no context")
+	}
+	for i, b := range next {
+		for _, write := range r.Writes {
+			if history.RecordOf(write.Key) == b.key {
+				r.Results = append(r.Results, history.Result{Dot: results[i].Dot, ContextSum: crc32.ChecksumIEEE([]byte(results[i].Context))})
+			}
 		}
-		write := r.Writes[i]
-		r.Results = append(r.Results, history.Result{Dot: result.Dot, ContextSum: crc32.ChecksumIEEE([]byte(result.Context))})
-		r.bases = append(r.bases, basis{key: write.Key, context: result.Context, saw: []history.WriteID{write.ID}})
+		b.context = results[i].Context
+		r.bases = append(r.bases, b)
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ const (
 // client makes one call at a time.
 type client struct {
 	traffic *Traffic
+	space   *space
 	random  *rand.Rand
 	pace    *rate.Limiter
 	member  Member
@@ -51,7 +52,7 @@ func (c *client) run(ctx context.Context) {
 		if c.session == nil {
 			c.member = pick(c.random, c.traffic.members)
 		}
-		pick(c.random, habits)(c, ctx)
+		pick(c.random, c.space.habits)(c, ctx)
 	}
 }
 
@@ -76,8 +77,8 @@ func (c *client) call(ctx context.Context, member Member, request call) reply {
 		c.session.header = r.session
 	}
 	for i := range r.bases {
-		r.bases[i].source = history.Source{Kind: r.Kind, Member: r.Member, Start: r.Start}
-		c.traffic.contexts.keep(c.random, r.bases[i])
+		r.bases[i] = r.bases[i].from(history.Source{Kind: r.Kind, Member: r.Member, Start: r.Start})
+		c.space.contexts.keep(c.random, r.bases[i])
 	}
 	return r
 }
@@ -87,7 +88,7 @@ func (c *client) write(ctx context.Context, request call) reply {
 	if c.random.IntN(4) == 0 {
 		return c.call(ctx, c.member, request)
 	}
-	request.op.IdempotencyKey = fmt.Sprintf("%s-%d", c.traffic.keys.run, request.op.Writes[0].ID)
+	request.op.IdempotencyKey = fmt.Sprintf("%s-%d", c.space.keys.run, request.op.Writes[0].ID)
 	attempts := roamingAttempts
 	if c.session != nil {
 		attempts = pinnedAttempts
@@ -110,16 +111,20 @@ func (c *client) persist(ctx context.Context, request call, attempts int) reply 
 	}
 }
 
+func (c *client) newID() history.WriteID { return history.WriteID(c.traffic.serial.Add(1)) }
+
 // newWrite is a put or, one time in three if there is a context, a delete.
 func (c *client) newWrite(b basis) history.Write {
-	c.traffic.keys.writes.Add(1)
-	id := history.WriteID(c.traffic.serial.Add(1))
-	return history.Write{ID: id, Key: b.key, Delete: b.context != "" && c.random.IntN(3) == 0, Saw: b.saw, Source: b.source}
+	c.space.keys.writes.Add(1)
+	return history.Write{ID: c.newID(), Key: b.key, Delete: b.context != "" && c.random.IntN(3) == 0, Saw: b.saw, Source: b.source}
 }
 
-func (c *client) writeCall(b basis) call {
+// after returns what the context that a put or a delete returns will have seen.
+func after(write history.Write) basis { return basis{key: write.Key, saw: []history.WriteID{write.ID}} }
+
+func (c *client) valueCall(b basis) call {
 	write := c.newWrite(b)
-	request := call{op: history.Op{Writes: []history.Write{write}}, path: keyPath(b.key), context: b.context}
+	request := call{op: history.Op{Writes: []history.Write{write}}, path: c.space.path(b.key), context: b.context, next: []basis{after(write)}}
 	if write.Delete {
 		request.op.Kind, request.method = history.Delete, http.MethodDelete
 	} else {
@@ -129,11 +134,12 @@ func (c *client) writeCall(b basis) call {
 }
 
 type wireOp struct {
-	Op      string `json:"op"`
-	Key     string `json:"key"`
-	Value   string `json:"value,omitempty"`
-	Binary  []byte `json:"value_base64,omitempty"`
-	Context string `json:"context,omitempty"`
+	Op      string         `json:"op"`
+	Key     string         `json:"key"`
+	Value   string         `json:"value,omitempty"`
+	Binary  []byte         `json:"value_base64,omitempty"`
+	Patch   map[string]any `json:"patch,omitempty"`
+	Context string         `json:"context,omitempty"`
 }
 
 func (c *client) batchCall(bases []basis) call {
@@ -150,7 +156,7 @@ func (c *client) batchCall(bases []basis) call {
 		default:
 			op.Binary = value
 		}
-		ops, request.op.Writes = append(ops, op), append(request.op.Writes, write)
+		ops, request.op.Writes, request.next = append(ops, op), append(request.op.Writes, write), append(request.next, after(write))
 	}
 	request.body, _ = json.Marshal(map[string][]wireOp{"ops": ops}) // strings and bytes always encode
 	return request

@@ -2,7 +2,9 @@ package traffic
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -13,8 +15,9 @@ import (
 )
 
 var (
-	shelves = []string{"a", "z"}
-	slots   = []string{"0", "1 %2F?#+", "2/ø", "3"} // some need escaping
+	shelves       = []string{"a", "z"}
+	slots         = []string{"0", "1 %2F?#+", "2/ø", "3"} // some need escaping
+	documentSlots = []string{"1 %2F?#+ø"}
 )
 
 const (
@@ -31,13 +34,14 @@ const (
 // for good, so a write that was lost or resurrected there is not hidden by the next one.
 type keys struct {
 	run       string
+	slots     []string
 	lotWrites int64
 	writes    atomic.Int64
 }
 
-func newKeys(run string, rate int, duration time.Duration) *keys {
+func newKeys(run string, slots []string, rate int, duration time.Duration) *keys {
 	writes := float64(rate) * duration.Seconds() / 2
-	return &keys{run: run, lotWrites: max(int64(writes/lotsPlanned), lotWritesMin)}
+	return &keys{run: run, slots: slots, lotWrites: max(int64(writes/lotsPlanned), lotWritesMin)}
 }
 
 func (k *keys) lot(random *rand.Rand) int {
@@ -56,7 +60,7 @@ func (k *keys) prefix(random *rand.Rand) string {
 	return history.ShelfPrefix(k.run, pick(random, shelves), k.lot(random))
 }
 
-func (k *keys) key(random *rand.Rand) string { return k.prefix(random) + pick(random, slots) }
+func (k *keys) key(random *rand.Rand) string { return k.prefix(random) + pick(random, k.slots) }
 
 func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
 
@@ -93,6 +97,20 @@ type basis struct {
 	key, context string
 	source       history.Source
 	saw          []history.WriteID
+
+	// A document's has what was seen of each field, by its path.
+	fields      map[string]basis
+	incremented bool // by a write since the document was read
+}
+
+// from returns b as given by source. A field that a patch left alone keeps the source that it had.
+func (b basis) from(source history.Source) basis {
+	b.source, b.fields = source, maps.Clone(b.fields)
+	for path, f := range b.fields {
+		f.source = cmp.Or(f.source, source)
+		b.fields[path] = f
+	}
+	return b
 }
 
 // contextsKept is the size of each sample of old contexts.

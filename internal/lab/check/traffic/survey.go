@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -92,7 +93,7 @@ func (t *Traffic) attended(c census, optional []string) bool {
 func (t *Traffic) presentSessions(ctx context.Context, present census) {
 	t.eachClient(func(c *client) {
 		if c.session != nil && present[c.member.Name] != nil {
-			c.persist(ctx, getCall(t.keys.key(c.random)), pinnedAttempts)
+			c.persist(ctx, c.space.getCall(c.space.keys.key(c.random)), pinnedAttempts)
 		}
 	})
 }
@@ -121,15 +122,26 @@ func (t *Traffic) scanAll(ctx context.Context, survey *history.Survey) {
 func (t *Traffic) scanMember(ctx context.Context, member Member) ([]history.Item, error) {
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
-	var items []history.Item
-	for page := (history.Page{Prefix: t.keys.run + "/", Limit: surveyPageItems}); ; {
-		r := t.api.send(ctx, member, scanCall(page), "")
+	values, _, errValues := t.scanSpace(ctx, member, t.values, false)
+	documents, conflicted, errDocuments := t.scanSpace(ctx, member, t.documents, false)
+	_, listed, errListed := t.scanSpace(ctx, member, t.documents, true)
+	err := cmp.Or(errValues, errDocuments, errListed)
+	if err == nil && !slices.Equal(listed, conflicted) {
+		err = fmt.Errorf("it lists the conflicts %q, but holds %q", listed, conflicted)
+	}
+	return append(values, documents...), err
+}
+
+// scanSpace returns a member's items, and the keys of the documents among them that have a conflict.
+func (t *Traffic) scanSpace(ctx context.Context, member Member, s *space, conflicts bool) (items []history.Item, conflicted []string, _ error) {
+	for page := (history.Page{Prefix: s.keys.run + "/", Limit: surveyPageItems, Conflicts: conflicts}); ; {
+		r := t.api.send(ctx, member, s.scanCall(page), "")
 		if !r.Answered() || r.Flaw != "" {
-			return nil, fmt.Errorf("%v %s%s", r.Op, r.Error, r.Flaw)
+			return nil, nil, fmt.Errorf("%v %s%s", r.Op, r.Error, r.Flaw)
 		}
-		items = append(items, r.Items...)
+		items, conflicted = append(items, r.Items...), append(conflicted, r.conflicted...)
 		if page.After = r.Page.Next; page.After == "" {
-			return items, nil
+			return items, conflicted, nil
 		}
 	}
 }

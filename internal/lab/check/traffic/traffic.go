@@ -19,10 +19,11 @@ import (
 
 const (
 	// Two pinned clients race at each member, and one more roams among them all.
-	pinnedPerMember  = 2
-	clientsPerMember = pinnedPerMember + 1
+	clientsPerMember = 3
 	// watchersMax bounds the record, since each watcher adds an event for about every other write.
 	watchersMax = 3
+	// Each member has two clients of documents as well, of which one is pinned. The first member has a watcher of them.
+	documentClientsPerMember = 2
 )
 
 // Member is a replica that clients can call.
@@ -33,22 +34,21 @@ type Config struct {
 	Members  []Member
 	Token    string
 	Seed     uint64
-	Rate     int           // requests a second, from all clients together
+	Rate     int           // requests a second, from all clients of values together; those of documents add two thirds
 	Duration time.Duration // of the whole run, to size the set of keys
 }
 
 // Traffic is a set of clients, which keep their sessions and contexts from one Run to the next.
 type Traffic struct {
-	api      *api
-	members  []Member
-	keys     *keys
-	contexts *contexts
-	clients  []*client
-	watchers []*watcher
-	sampling map[Member]*sync.Mutex   // keeps each member's samples in order
-	calling  map[Member]*sync.RWMutex // read-locked by each client's call
-	held     sync.RWMutex             // locked to keep clients from starting calls
-	serial   atomic.Uint64            // numbers writes, sessions and streams
+	api               *api
+	members           []Member
+	values, documents *space
+	clients           []*client
+	watchers          []*watcher
+	sampling          map[Member]*sync.Mutex   // keeps each member's samples in order
+	calling           map[Member]*sync.RWMutex // read-locked by each client's call
+	held              sync.RWMutex             // locked to keep clients from starting calls
+	serial            atomic.Uint64            // numbers writes, sessions and streams
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -60,12 +60,19 @@ func Start(config Config, record *history.Recorder) *Traffic {
 	// A power cut closes no connection. Without probes, a watch whose member has
 	// gone would pass for one that is connected and has nothing to say.
 	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 60}}
-	transport := &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 2 * clientsPerMember}
+	transport := &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 2 * (clientsPerMember + documentClientsPerMember)}
+	run := fmt.Sprintf("check-%x", time.Now().UnixMilli())
 	t := &Traffic{
-		api:      &api{http: &http.Client{Transport: transport}, token: config.Token, record: record},
-		members:  config.Members,
-		keys:     newKeys(fmt.Sprintf("check-%x", time.Now().UnixMilli()), config.Rate, config.Duration),
-		contexts: new(contexts),
+		api:     &api{http: &http.Client{Transport: transport}, token: config.Token, record: record, digits: &digits{owners: map[string][]history.WriteID{}}},
+		members: config.Members,
+		values: &space{
+			route: "/v1/kv", keys: newKeys(run, slots, config.Rate, config.Duration),
+			habits: valueHabits, writeCall: (*client).valueCall,
+		},
+		documents: &space{
+			documents: true, route: "/v1/docs", keys: newKeys(run+"-docs", documentSlots, config.Rate, config.Duration),
+			habits: documentHabits, writeCall: (*client).patchCall,
+		},
 		sampling: map[Member]*sync.Mutex{},
 		calling:  map[Member]*sync.RWMutex{},
 		stop:     stop,
@@ -74,21 +81,29 @@ func Start(config Config, record *history.Recorder) *Traffic {
 		t.sampling[member], t.calling[member] = new(sync.Mutex), new(sync.RWMutex)
 	}
 	pace := rate.Limit(config.Rate) / rate.Limit(clientsPerMember*len(config.Members))
-	for i, member := range config.Members {
-		for n := range clientsPerMember {
-			random := rand.New(rand.NewPCG(config.Seed, uint64(len(t.clients))))
-			c := &client{traffic: t, random: random, pace: rate.NewLimiter(pace, burst), member: member}
-			if n < pinnedPerMember {
-				c.session = t.newSession()
+	add := func(s *space, perMember int) {
+		for _, member := range config.Members {
+			for n := range perMember {
+				random := rand.New(rand.NewPCG(config.Seed, uint64(len(t.clients))))
+				c := &client{traffic: t, space: s, random: random, pace: rate.NewLimiter(pace, burst), member: member}
+				if n < perMember-1 {
+					c.session = t.newSession()
+				}
+				t.clients = append(t.clients, c)
 			}
-			t.clients = append(t.clients, c)
 		}
+	}
+	add(t.values, clientsPerMember)
+	add(t.documents, documentClientsPerMember)
+	for i, member := range config.Members {
 		if i < watchersMax {
-			w := &watcher{traffic: t, member: member}
-			t.watchers = append(t.watchers, w)
-			t.background.Go(func() { w.run(ctx) })
+			t.watchers = append(t.watchers, &watcher{traffic: t, space: t.values, member: member})
 		}
 		t.background.Go(func() { t.sample(ctx, member) })
+	}
+	t.watchers = append(t.watchers, &watcher{traffic: t, space: t.documents, member: config.Members[0]})
+	for _, w := range t.watchers {
+		t.background.Go(func() { w.run(ctx) })
 	}
 	return t
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +28,7 @@ const (
 // watcher follows one shelf at one member, and resumes whenever its connection breaks.
 type watcher struct {
 	traffic *Traffic
+	space   *space
 	member  Member
 	lastID  string
 	opened  history.Time // when the connection on which the stream began was asked for
@@ -47,12 +49,12 @@ func (w *watcher) run(ctx context.Context) {
 	}
 }
 
-func (w *watcher) prefix() string { return w.traffic.keys.run + "/" + shelves[0] + "/" }
+func (w *watcher) prefix() string { return w.space.keys.run + "/" + shelves[0] + "/" }
 
 func (w *watcher) follow(ctx context.Context) error {
 	api := w.traffic.api
 	asked, resumed := api.record.Now(), w.lastID != ""
-	path := "/v1/watch?" + url.Values{"prefix": {w.prefix()}}.Encode()
+	path := "/v1/watch?" + url.Values{"prefix": {w.prefix()}, "docs": {strconv.FormatBool(w.space.documents)}}.Encode()
 	response, err := api.open(ctx, http.MethodGet, w.member.URL+path, map[string]string{"last-event-id": w.lastID}, nil)
 	if err != nil {
 		return err
@@ -94,13 +96,12 @@ func (w *watcher) handle(event, data string, asked history.Time, begins bool) {
 		return
 	}
 	// Nothing says how long an event may wait in a queue, so it is only known to be newer than its stream.
-	op := &history.Op{Kind: history.Change, Member: w.member.Name, Start: w.opened, End: w.lastEvent, Stream: w.stream.ID, Status: http.StatusOK}
+	op := &history.Op{Kind: history.Change, Documents: w.space.documents, Member: w.member.Name, Start: w.opened, End: w.lastEvent, Stream: w.stream.ID, Status: http.StatusOK}
 	var wire wireItem
-	if err := json.Unmarshal([]byte(data), &wire); err != nil || wire.Context == "" || !strings.HasPrefix(wire.Key, w.prefix()) {
+	if err := json.Unmarshal([]byte(data), &wire); err != nil || !strings.HasPrefix(wire.Key, w.prefix()) {
 		op.Flaw = "not a key under the watched prefix: " + data
-	} else {
-		item, _ := wire.decode()
-		op.Items = []history.Item{item}
+	} else if op.Items, _, err = w.traffic.api.decode(wire, w.space.documents); err != nil {
+		op.Flaw = fmt.Sprintf("%v, in %s", err, data)
 	}
 	record.Add(history.Entry{Op: op})
 }

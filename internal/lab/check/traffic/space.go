@@ -1,0 +1,34 @@
+package traffic
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"depotledger.example/depot/internal/lab/check/history"
+)
+
+// A space is the values or the documents: their keys, and how clients call for them.
+type space struct {
+	documents bool
+	route     string
+	keys      *keys
+	contexts  contexts
+	habits    []func(*client, context.Context)
+	writeCall func(*client, basis) call
+}
+
+func (s *space) path(key string) string { return s.route + "/" + url.PathEscape(key) }
+
+func (s *space) getCall(key string) call {
+	return call{op: history.Op{Kind: history.Get, Documents: s.documents}, method: http.MethodGet, path: s.path(key), key: key}
+}
+
+func (s *space) scanCall(page history.Page) call {
+	query := url.Values{"prefix": {page.Prefix}, "after": {page.After}, "limit": {strconv.Itoa(page.Limit)}}
+	if page.Conflicts {
+		query.Set("conflicts", "true")
+	}
+	return call{op: history.Op{Kind: history.Scan, Documents: s.documents, Page: &page}, method: http.MethodGet, path: s.route + "?" + query.Encode()}
+}
