@@ -137,13 +137,16 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 			_, continues := live[series{path, noted.first}]
 			needed = needed || continues && d.seen.sums[series{path, noted.first}] == noted
 		}
-		if needed {
-			ctx = append(ctx, s)
-			continue
-		}
 		// Whoever reads the edit here takes its ancestors as seen, so they must have been delivered.
-		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Dot) bool { return !d.Cover.Delivered(a) })
-		gone = append(gone, s)
+		// The writer has seen the others too, and keeps them under the version that named them.
+		delivered := slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Dot) bool { return !d.Cover.Delivered(a) })
+		if needed || len(delivered) < len(s.Ancestors) {
+			ctx = append(ctx, s)
+		}
+		if !needed {
+			s.Ancestors = delivered
+			gone = append(gone, s)
+		}
 	}
 	ctx[0].Ancestors = gone.Lineage()
 	return ctx
