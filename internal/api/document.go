@@ -58,6 +58,15 @@ func (a *answer) document(v document.View) {
 		})
 		a.raw("}")
 	})
+	if v.Sources != nil {
+		a.raw(`,"sources":`).list(len(v.Sources), func(i int) {
+			a.raw(`{"path":`).quote(v.Sources[i].Path).source(&v.Sources[i].From)
+			if v.Sources[i].Counter {
+				a.raw(`,"counter":true`)
+			}
+			a.raw("}")
+		})
+	}
 	if v.Partial {
 		a.raw(`,"partial":true`)
 	}

@@ -164,3 +164,29 @@ func TestAWatchFollowsDocumentsOrValuesAndNotBoth(t *testing.T) {
 	d.patch("third", `{"n":2}`, contextHeader, ofDocuments.change("third", "").Context).is(200)
 	d.doc("third").shows(`{"n":2}`)
 }
+
+func TestSourcesSayWhoLastWroteEachField(t *testing.T) {
+	d := running(t)
+	as := func(name string) *depot { return d.as(d.sign(token.Grant{Name: name, Rights: []token.Right{token.Read, token.Write}})) }
+	as("works").patch("k", `{"a/b":1,"brakes":{"pads":"worn","type":"disc"},"parts":{},"status":"fit","stock":9}`).is(200)
+	seen := d.doc("k").Context
+	as("fitter").patch("k", `{"brakes":{"pads":"new"},"status":"running"}`, contextHeader, seen).is(200)
+	as("shunter").patch("k", `{"status":"stopped","stock":{"$inc":-4}}`, contextHeader, seen).is(200)
+
+	var read struct {
+		Sources []struct {
+			Path, Author string
+			Counter      bool
+		}
+	}
+	if err := json.Unmarshal(d.doc("k?sources=true").is(200).body, &read); err != nil {
+		t.Fatal(err)
+	}
+	const want = "[{/a~1b works false} {/brakes/pads fitter false} {/brakes/type works false} {/parts works false} {/stock shunter true}]"
+	if got := fmt.Sprint(read.Sources); got != want {
+		t.Errorf("the sources are %s, want %s", got, want)
+	}
+	if strings.Contains(string(d.doc("k").body), "sources") {
+		t.Error("a read that did not ask has sources")
+	}
+}

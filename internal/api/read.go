@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -11,12 +12,12 @@ var errTooManyReads = overloaded.with("too many reads are in progress")
 
 func (c *call) get() error {
 	q := c.query()
-	most := q.limit(0, siblingLimitMax)
+	most, sources := q.limit(0, siblingLimitMax), q.flag("sources")
 	after, err := c.session()
 	if err = cmp.Or(c.checkKey(c.subject), q.err, err); err != nil {
 		return err
 	}
-	item, at, err := c.readItem(after)
+	item, at, err := c.readItem(after, sources)
 	if err != nil {
 		return err
 	}
@@ -39,12 +40,16 @@ func (c *call) get() error {
 	return nil
 }
 
-func (c *call) readItem(after replica.Session) (replica.Item, replica.Session, error) {
+func (c *call) readItem(after replica.Session, sources bool) (replica.Item, replica.Session, error) {
 	if !c.reads.Enter(c.r.Context(), 1) {
 		return replica.Item{}, replica.Session{}, errTooManyReads
 	}
 	defer c.reads.Leave(1)
-	return c.node.Get(c.deadlines.next(), after, c.space.stored(c.subject))
+	ctx := c.deadlines.next()
+	if sources {
+		ctx = document.WithSources(ctx)
+	}
+	return c.node.Get(ctx, after, c.space.stored(c.subject))
 }
 
 func (c *call) scan() error {

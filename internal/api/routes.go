@@ -36,7 +36,7 @@ var routes = []route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},
 	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: writing(writeCall.put), headers: writeTerms},
 	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: writing(writeCall.delete), headers: writeTerms},
-	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get},
+	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get, query: terms{"sources"}},
 	{method: "PATCH", path: docPath, space: documents, right: token.Write, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
 	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: writing(writeCall.delete), headers: writeTerms},
 	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: (*call).scan, query: terms{"prefix", "after", "limit", "conflicts"}},

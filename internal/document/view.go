@@ -12,6 +12,8 @@ type View struct {
 	// their paths. It is nil if there is no document.
 	JSON      []byte
 	Conflicts []Conflict // in the same order, an object's before those inside it
+	// Sources is nil unless the reader asked for it.
+	Sources []Source
 	// Partial says that the document is too large to read at once, and that some patches are left out.
 	Partial bool
 }
@@ -35,6 +37,9 @@ func (d *Document) View() View {
 // Size returns about how much memory v holds.
 func (v View) Size() int {
 	size := len(v.JSON)
+	for _, source := range v.Sources {
+		size += partBytes + len(source.Path)
+	}
 	for _, c := range v.Conflicts {
 		for _, value := range c.Values {
 			size += partBytes + len(c.Path) + len(value.JSON)

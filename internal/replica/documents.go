@@ -112,6 +112,9 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 	}
 	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
 		item = Item{Key: key, Document: doc.View(), Context: doc.Context(stable)}
+		if document.WantsSources(ctx) {
+			item.Document.Sources = doc.Sources()
+		}
 		if doc.Untidy(stable) {
 			d.r.trimmer.tidySoon(key)
 		}

@@ -1,0 +1,49 @@
+package document
+
+import (
+	"context"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Source says which patch last wrote a field that has one value, or that is an empty object.
+// Equal values are put down to one of their writers, and a counter to its latest increment.
+type Source struct {
+	Path    string // a JSON Pointer
+	From    causal.Version
+	Counter bool // increments have gone into the value
+}
+
+// Sources returns one for each such field, in the order of their paths.
+func (d *Document) Sources() []Source { return d.nodes[""].appendSources([]Source{}) }
+
+func (n *node) appendSources(sources []Source) []Source {
+	before := len(sources)
+	for _, child := range n.children {
+		if child.present() && !child.conflicted() {
+			sources = child.appendSources(sources)
+		}
+	}
+	switch {
+	case n.path == "" || len(sources) > before:
+	case len(n.values) == 1:
+		source := Source{n.path, n.values[0].From, n.values[0].counted}
+		if _, last := increments(n.parts); source.Counter && last != nil {
+			source.From = last.of.source()
+		}
+		sources = append(sources, source)
+	default:
+		sources = append(sources, Source{Path: n.path, From: n.object.of.source()})
+	}
+	return sources
+}
+
+type sourcesKey struct{}
+
+// WithSources marks a request as one whose reads also want [View.Sources], which most have no use for.
+func WithSources(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sourcesKey{}, true)
+}
+
+// WantsSources reports whether [WithSources] has marked ctx.
+func WantsSources(ctx context.Context) bool { return ctx.Value(sourcesKey{}) != nil }
