@@ -19,7 +19,7 @@ import (
 type checkCmd struct {
 	Seed     uint64        `help:"Decides the faults and the clients' choices. 0 draws a new one."`
 	Duration time.Duration `default:"1m" help:"How long the load lasts."`
-	Rate     int           `default:"1000" help:"Requests a second, from all clients together."`
+	Rate     int           `default:"1000" help:"Requests a second, from all clients of values together. Those of documents add two thirds."`
 	Settle   time.Duration `default:"2m" help:"How long to wait for the members to agree."`
 
 	Members        int           `group:"On this machine" default:"8" help:"How many members to start."`

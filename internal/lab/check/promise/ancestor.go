@@ -35,7 +35,7 @@ func (m *model) traceLines(l *lot) {
 					v.follows = append(v.follows, parent)
 				}
 				v.name(ancestor{version: parent})
-				for _, a := range m.remembered(parent, v, whole[parent]) {
+				for _, a := range m.remembered(parent, v, whole) {
 					v.name(ancestor{a.version, a.recalled || v.Source.Read()})
 				}
 			}
@@ -59,17 +59,18 @@ func (m *model) originHad(parent, heir *version) bool {
 
 // remembered returns what the context of heir named on behalf of parent: the whole line if it came from the
 // disk that accepted parent, and otherwise one generation.
-func (m *model) remembered(parent, heir *version, whole bool) []ancestor {
+func (m *model) remembered(parent, heir *version, whole map[*version]bool) []ancestor {
 	r, source := parent.request, heir.Source
 	if len(r.attempts) == 0 || len(parent.parents) > ancestorsMax {
 		return nil
 	}
-	// A patch's fields share its ancestors, and an increment that has been replaced is no part of what a read saw.
-	if history.IsField(parent.Key) && !whole || parent.Counter {
+	// Of a field, only the context that a patch returns is sure to name what that patch replaced, and never an increment.
+	field := history.IsField(parent.Key)
+	if field && (!whole[heir] || source.Read() || parent.Counter) {
 		return nil
 	}
 	atHome := !source.Read() || source.Member == r.member && !m.lostBetween(r.member, r.attempts[0].Start, heir.request.attempts[0].Start)
-	if whole && atHome {
+	if whole[parent] && atHome && !field {
 		return parent.line
 	}
 	var generation []ancestor

@@ -26,6 +26,7 @@ func checkAnswers(m *model, v *Verdict) {
 		switch {
 		case op.Flaw != "":
 			v.broken("%v: %s", op, op.Flaw)
+		case op.Code == "context_required" && op.Documents && m.forgotAttempt(op):
 		case op.Status != 0 && !op.Answered() && !slices.Contains(excuses[op.Status], op.Code):
 			v.broken("%v: %s", op, op.Error)
 		case op.Code == "idempotency_mismatch" && len(op.Writes) > 0 && senders[op.IdempotencyKey] == m.requestOf(op):
@@ -34,6 +35,16 @@ func checkAnswers(m *model, v *Verdict) {
 			v.broken("%v: the page %+v holds %v", op, *op.Page, op.Items)
 		}
 	}
+}
+
+// forgotAttempt reports whether the member may have made a write before, and lost the memory of that with its disk.
+// A patch that adds a field may then find the field there, brought back by a peer.
+func (m *model) forgotAttempt(op *history.Op) bool {
+	if len(op.Writes) == 0 {
+		return false
+	}
+	r := m.requestOf(op)
+	return r.mayPrecede(op.Start) && m.lostBetween(op.Member, r.attempts[0].Start, op.End)
 }
 
 func wellFormed(page *history.Page, items []history.Item) bool {

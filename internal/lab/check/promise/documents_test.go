@@ -74,6 +74,13 @@ var documentStories = map[string]map[string]func(*story){
 			s.read("b", s.shows([]id{1, 2}, []id{2})...)
 			s.settleOn(1, 2)
 		},
+		"a patch's context, carried on, leaves what that patch replaced": func(s *story) {
+			s.write("a", to(status, 1))
+			s.write("b", to(status, 2, 1))
+			carried(s.write("a", to(status, 3, 2)), either(s, history.Get, history.Patch), "b")
+			s.read("a", 1, 3)
+			s.settleOn(3)
+		},
 		"a resolved field still shows an old value": func(s *story) {
 			s.write("a", to(status, 1))
 			s.write("b", to(status, 2))
@@ -152,6 +159,14 @@ var documentStories = map[string]map[string]func(*story){
 		"a field is put down to the wrong member": func(s *story) {
 			s.write("a", to(pads, 1))
 			s.read("b", 1).Items[0].Siblings[0].Member = either(s, "a", "b")
+			s.settleOn(1)
+		},
+	},
+	"answers": {
+		"a retry is told that its own field exists, though the disk was kept": func(s *story) {
+			unanswered(s.write("a", to(parts, 1)))
+			s.lose(either(s, "a", "b"), 0)
+			fail(s.write("a", to(parts, 1)), 428, "context_required").Documents = true
 			s.settleOn(1)
 		},
 	},

@@ -44,14 +44,17 @@ type reply struct {
 	conflicted []string // the documents among them that have a conflict
 }
 
-// wireAnswer has the fields of every kind of answer about keys.
+// wireAnswer has the fields of a batch's answer, a page and a problem.
 type wireAnswer struct {
-	wireItem
-	Dot     string       `json:"dot"`
-	Results []wireAnswer `json:"results"`
+	Results []wireResult `json:"results"`
 	Items   []wireItem   `json:"items"`
 	Next    string       `json:"next"`
 	Code    string       `json:"code"`
+}
+
+type wireResult struct {
+	Dot     string `json:"dot"`
+	Context string `json:"context"`
 }
 
 type wireItem struct {
@@ -140,10 +143,13 @@ func (r *reply) decode(a *api, c call, header http.Header, body []byte) error {
 	case r.session == "":
 		return errors.New("no Depot-Session")
 	case r.Kind == history.Get:
-		if answer.Key != c.key || (r.Status == http.StatusOK) != (len(answer.Siblings) > 0 || answer.exists()) {
+		var item wireItem
+		if err := json.Unmarshal(body, &item); err != nil {
+			return err
+		} else if item.Key != c.key || (r.Status == http.StatusOK) != (len(item.Siblings) > 0 || item.exists()) {
 			return fmt.Errorf("not an answer to %s", c.path)
 		}
-		return r.addItems(a, answer.wireItem)
+		return r.addItems(a, item)
 	case r.Kind == history.Scan:
 		page := *r.Page
 		page.Next, r.Page = answer.Next, &page
@@ -151,7 +157,11 @@ func (r *reply) decode(a *api, c call, header http.Header, body []byte) error {
 	case r.Kind == history.Batch:
 		return r.addResults(c.next, answer.Results...)
 	default:
-		return r.addResults(c.next, answer)
+		var result wireResult
+		if err := json.Unmarshal(body, &result); err != nil {
+			return err
+		}
+		return r.addResults(c.next, result)
 	}
 }
 
@@ -172,11 +182,11 @@ func (r *reply) addItems(a *api, wires ...wireItem) error {
 }
 
 // addResults gives each field that was written the result of its document.
-func (r *reply) addResults(next []basis, results ...wireAnswer) error {
+func (r *reply) addResults(next []basis, results ...wireResult) error {
 	if len(results) != len(next) {
 		return fmt.Errorf("%d results for %d writes", len(results), len(next))
 	}
-	if slices.ContainsFunc(results, func(result wireAnswer) bool { return result.Dot == "" || result.Context == "" }) {
+	if slices.ContainsFunc(results, func(result wireResult) bool { return result.Dot == "" || result.Context == "" }) {
 		return errors.New("no dot or no context")
 	}
 	for i, b := range next {

@@ -159,7 +159,7 @@ func (d *digits) decodeDocument(w wireItem) ([]history.Item, basis, error) {
 		for _, sibling := range item.Siblings {
 			saw = append(saw, sibling.Write)
 		}
-		items, b.fields[f.path] = append(items, item), basis{saw: saw}
+		items, b.fields[f.path] = append(items, item), basis{saw: saw, elements: saw}
 	}
 	if len(leaves) > 0 {
 		return nil, basis{}, errors.New("a field that no client wrote")

@@ -100,7 +100,8 @@ type basis struct {
 
 	// A document's has what was seen of each field, by its path.
 	fields      map[string]basis
-	incremented bool // by a write since the document was read
+	elements    []history.WriteID // of a field that is a set
+	incremented bool              // by a write since the document was read
 }
 
 // from returns b as given by source. A field that a patch left alone keeps the source that it had.

@@ -73,18 +73,18 @@ func (p *patch) remove(path string) bool {
 }
 
 func (p *patch) change(f field) {
-	random, write, seen := p.client.random, history.Write{ID: p.client.newID()}, p.on.fields[f.path].saw
+	random, write, seen := p.client.random, history.Write{ID: p.client.newID()}, p.on.fields[f.path]
 	switch {
 	case f.kind == register && p.on.context != "":
 		p.put(f.path, textOf(write.ID))
 		p.replace(f, write)
-	case f.kind == set && len(seen) > 0 && random.IntN(2) == 0:
-		write.Delete, write.Saw = true, []history.WriteID{pick(random, seen)}
+	case f.kind == set && len(seen.elements) > 0 && random.IntN(2) == 0:
+		write.Delete, write.Saw = true, []history.WriteID{pick(random, seen.elements)}
 		p.put(f.path+"/"+strconv.FormatUint(uint64(write.Saw[0]), 10), nil)
 		p.add(f, write)
 	case f.kind == set:
 		p.put(f.path+"/"+strconv.FormatUint(uint64(write.ID), 10), true)
-		p.next.fields[f.path] = basis{saw: append(slices.Clip(seen), write.ID)}
+		p.next.fields[f.path] = basis{saw: append(slices.Clip(seen.saw), write.ID), elements: append(slices.Clip(seen.elements), write.ID)}
 		p.add(f, write)
 	case f.kind == counter:
 		amount, ok := p.client.traffic.api.digits.take(history.FieldKey(p.on.key, f.path), write.ID)

@@ -22,7 +22,11 @@ type space struct {
 func (s *space) path(key string) string { return s.route + "/" + url.PathEscape(key) }
 
 func (s *space) getCall(key string) call {
-	return call{op: history.Op{Kind: history.Get, Documents: s.documents}, method: http.MethodGet, path: s.path(key), key: key}
+	request := call{op: history.Op{Kind: history.Get, Documents: s.documents}, method: http.MethodGet, path: s.path(key), key: key}
+	if s.documents {
+		request.path += "?sources=true"
+	}
+	return request
 }
 
 func (s *space) scanCall(page history.Page) call {

@@ -1,0 +1,28 @@
+# Checking documents from outside, a field at a time
+
+2027-01-05. In force.
+
+The five promises are meant to hold for each field of a document, but `depot-lab check` knew only plain values. The slow model and the
+simulator check documents from inside, and share the authors' idea of what a context is.
+
+## The choice
+
+A second set of checkers for documents would have repeated the rules for lost disks, sessions and watches. Instead the record treats a field as a
+key and a patch as a batch, and the existing checkers judge both. A set is a key whose siblings are its elements.
+
+A counter needed more. Comparing its total with bounds (the acknowledged increments, and all that were sent) passes when one increment is lost and
+another is doubled, and the bounds are wide under faults. So each write to a counter adds its own power of four. A total then names the writes in it and how often each
+has counted, and they are siblings like any others. The price is 31 writes to a counter; the traffic moves on to new keys anyway.
+
+The clients of values, their rate and their random streams were left as they were, and the clients of documents were added beside them.
+
+## What it found
+
+The first two runs, both with seed 1801, failed.
+
+| failure | cause | what was done |
+| --- | --- | --- |
+| A value shown beside the patch that had replaced it | A patch's context dropped ancestors that its replica had not been sent. A tablet that deleted at one depot, patched at a second and patched at a third left an old value in conflict there, until the delete arrived | Fixed in the store: `TestAPatchsContextKeepsWhatItsReplicaNeverHad` |
+| The same, with a context from a read | The checker demanded a generation of ancestors, as for values. A context names whole patches, so naming an ancestor that still has other fields would let a reader overwrite what it was never shown | The protocol now states the limit (R21), and the checker demands ancestors only of a patch's context. Nothing is lost, and the conflict goes when the patch in between arrives. Ancestors with paths would close the gap, at the price of larger contexts and records |
+| Removed elements shown | The client removed an element named after a delete, which had never existed | Fixed in the client |
+| 428 on a retry | The member had lost its disk and the memory of the first attempt, and a peer had brought the field back | Excused, only across a lost disk |
