@@ -1,4 +1,4 @@
-// Command partslist shows two crews editing one parts list at once, one of them
+// Command partslist shows two crews editing one document at once, one of them
 // removing a part, with neither edit lost. With depot demo running, and
 // DEPOT_URL and DEPOT_TOKEN set as it says:
 //
@@ -15,6 +15,12 @@ import (
 	"depotledger.example/depot/client"
 )
 
+// Wagon is a document. It needs no merging, since its fields and the elements of its set merge by themselves.
+type Wagon struct {
+	Parts  map[string]bool `json:"parts"`
+	Visits client.Counter  `json:"visits"`
+}
+
 func main() {
 	if err := run(context.Background()); err != nil {
 		log.Fatal(err)
@@ -27,49 +33,35 @@ func run(ctx context.Context) error {
 		return err
 	}
 	key := "example/" + rand.Text()
-	edit := func(crew string, change func(*Parts) error) error {
-		parts, err := client.Update(ctx, depot, key, Merge, change)
-		if err == nil {
-			fmt.Println(crew, "saved", parts.List())
-		}
+	visit := func(work func(*Wagon) error) error {
+		_, err := client.UpdateDoc(ctx, depot, key, func(w *Wagon) error {
+			w.Visits.Add(1)
+			return work(w)
+		})
 		return err
 	}
 
-	err = edit("the works", func(p *Parts) error {
-		p.Fit("brake pad")
-		p.Fit("hose")
+	err = visit(func(w *Wagon) error {
+		w.Parts = map[string]bool{"brake pad": true, "hose": true}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	// The night crew reads and saves while the day crew has the list open.
-	err = edit("the day crew", func(p *Parts) error {
-		p.Fit("buffer")
-		return edit("the night crew", func(p *Parts) error {
-			p.Remove("hose")
+	err = visit(func(day *Wagon) error {
+		day.Parts["buffer"] = true
+		return visit(func(night *Wagon) error {
+			delete(night.Parts, "hose")
 			return nil
 		})
 	})
 	if err != nil {
 		return err
 	}
-	if err := show(ctx, depot, key); err != nil {
-		return err
+	doc, err := depot.GetDoc(ctx, key)
+	if err == nil {
+		fmt.Printf("%s, with %d conflicts\n", doc.Doc, len(doc.Conflicts))
 	}
-	// Any later edit, even one that changes nothing, stores the merged list.
-	if err := edit("the inspector", func(*Parts) error { return nil }); err != nil {
-		return err
-	}
-	return show(ctx, depot, key)
-}
-
-func show(ctx context.Context, depot *client.Client, key string) error {
-	item, err := depot.Get(ctx, key)
-	if err != nil {
-		return err
-	}
-	parts, _, err := client.Read(ctx, depot, key, Merge)
-	fmt.Printf("siblings: %d, read as %v\n", len(item.Siblings), parts.List())
 	return err
 }
