@@ -52,7 +52,7 @@ func (c *demoCmd) welcome(t *terminal, d *demo.Demo, binary string) error {
 	}
 	line("  export DEPOT_URL=%s DEPOT_TOKEN=$(cat %s/admin/token)\n", here.URL, shellWord(d.Dir()))
 	line("  depot status")
-	line(`  depot put %s '{"status":"in service","brake_pads":"new"}'`, demo.SampleKey)
+	line(`  depot patch %s '{"brake_pads":"new","inspections":{"$inc":1}}'`, demo.SampleKey)
 	line("  depot get %s --url %s   # saved at %s, read at %s", demo.SampleKey, there.URL, here.Name, there.Name)
 	line("  depot conflicts")
 	line("  depot resolve %s", demo.ConflictKey)

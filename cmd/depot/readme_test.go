@@ -71,7 +71,7 @@ func TestTheReadmesDemoServesItsConsoleAndCleansUp(t *testing.T) {
 	}
 	address, token, dir := found[1], found[2], found[3]
 	wantPage(t, address+"/", "", "Depot Ledger")
-	wantPage(t, address+"/v1/kv/wagon/7", token, "brake_pads")
+	wantPage(t, address+"/v1/docs/wagon/7", token, "brake_pads")
 
 	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGINT)
 	_, _ = io.Copy(io.Discard, stdout)

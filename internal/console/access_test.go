@@ -21,7 +21,7 @@ func TestTheConsoleCanDoOnlyWhatItsTokenCan(t *testing.T) {
 	b.see(".sign-in [role=alert]", "401")
 	b.screenshot("sign-in")
 	b.replace("#token", "", token+"\r")
-	b.press("Records")
+	b.press("Values")
 	b.want(".keys b", "wagon/1")
 	b.press("wagon/1")
 	b.replace("textarea", "mine", "changed")
@@ -72,4 +72,10 @@ func TestStoredMarkupIsOnlyEverText(t *testing.T) {
 	b.press("3 whole")
 	seeAsText(".siblings pre")
 	b.screenshot("markup")
+
+	d.patch("4"+markup, fmt.Sprintf(`{%q:%[1]q,"note":%[1]q}`, markup), `{"note":""}`)
+	b.press("Documents")
+	b.press("4" + markup)
+	seeAsText(".contested code")
+	b.see(".fields label", "<img id=planted")
 }

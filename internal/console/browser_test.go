@@ -136,6 +136,16 @@ func (b *tab) setHidden(hidden bool) {
 	b.await(`Object.defineProperty(document, "hidden", {value: %t, configurable: true}).dispatchEvent(new Event("visibilitychange"))`, hidden)
 }
 
+// fitsAPhone fails the test if, 375 pixels wide, the page or anything in it must be scrolled sideways.
+func (b *tab) fitsAPhone(name string) {
+	b.t.Helper()
+	b.do("narrow the window", chromedp.EmulateViewport(375, 700))
+	b.await(`innerWidth === 375 && ![...document.querySelectorAll("html, body *")].some((e) =>
+		e.scrollWidth > e.clientWidth + 1 && (e.matches("html") || /auto|scroll/.test(getComputedStyle(e).overflowX)))`)
+	b.screenshot(name)
+	b.do("widen the window", chromedp.EmulateViewport(1280, 800))
+}
+
 func (b *tab) screenshot(name string) {
 	b.t.Helper()
 	if *screenshots == "" {

@@ -4,67 +4,71 @@ package demo
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/lab/records"
 )
 
-// Two records that the crews leave to the user.
+// Two documents that the crews leave to the user.
 const (
 	SampleKey   = "wagon/7"
-	ConflictKey = "wagon/12" // starts with two siblings
+	ConflictKey = "wagon/12" // starts with two values for its status
 )
 
 const arrivalPoll = 25 * time.Millisecond
 
-// crews are the people at the depots, editing the standard workload's records.
+// crews are the people at the depots, who keep a document for each wagon of a fleet.
 type crews struct {
-	depots  []*client.Client
-	catalog records.Catalog
+	depots []*client.Client
+	fleet  int
 }
 
-func newCrews(depots []*client.Client, count int) crews {
-	return crews{depots, records.Catalog{Seed: rand.Uint64(), Records: count}}
-}
+// fleetKey numbers the fleet from 800000, so that a list has it after the user's two.
+func fleetKey(i int) string { return fmt.Sprintf("wagon/%d", 800_000+i) }
 
-// stock loads the sample records, and waits until they are everywhere.
+// stock loads the sample documents, and waits until they are everywhere.
 func (c crews) stock(ctx context.Context) error {
-	for start := 0; start < c.catalog.Records; start += client.MaxBatchOps {
+	york, leeds := c.depots[0], c.depots[1]
+	for start := 0; start < c.fleet; start += client.MaxBatchOps {
 		var ops []client.Op
-		for i := start; i < min(start+client.MaxBatchOps, c.catalog.Records); i++ {
-			key := c.catalog.Key(i)
-			ops = append(ops, client.Op{Key: key.String(), Value: c.catalog.AppendValue(nil, key, records.NewID(records.Founder, i))})
+		for i := start; i < min(start+client.MaxBatchOps, c.fleet); i++ {
+			wagon := fmt.Appendf(nil, `{"status":"in service","brake_pads":"good","inspections":%d,"last_seen":%q,"parts":{"axle-%04d":true,"buffer-%04d":true}}`,
+				rand.N(40), Names[rand.N(len(c.depots))], rand.N(10_000), rand.N(10_000))
+			ops = append(ops, client.Op{Doc: true, Key: fleetKey(i), Value: wagon})
 		}
-		if _, err := c.depots[0].Batch(ctx, ops); err != nil {
+		if _, err := york.Batch(ctx, ops); err != nil {
 			return err
 		}
 	}
-	for _, s := range []struct {
-		depot      int
-		key, value string
-	}{
-		{0, SampleKey, `{"status":"in service","brake_pads":"worn","odometer_km":412300}`},
-		{0, ConflictKey, `{"status":"in service","brake_pads":"replaced","odometer_km":98100}`},
-		{1, ConflictKey, `{"status":"stopped: hot axle box","brake_pads":"worn","odometer_km":98100}`},
-	} {
-		if _, err := c.depots[s.depot].Put(ctx, s.key, []byte(s.value), ""); err != nil {
-			return err
-		}
+	made, err := york.Batch(ctx, []client.Op{
+		{Doc: true, Key: SampleKey, Value: []byte(`{"status":"in service","brake_pads":"worn","inspections":12,"note":"none"}`)},
+		{Doc: true, Key: ConflictKey, Value: []byte(`{"status":"in service","brake_pads":"worn","inspections":3}`)},
+	})
+	if err != nil {
+		return err
+	}
+	// Both crews work from what was there before either of them.
+	seen := made[1].Context
+	if _, err := york.Patch(ctx, ConflictKey, map[string]string{"status": "fit to run", "brake_pads": "replaced"}, seen); err != nil {
+		return err
+	}
+	if _, err := leeds.Patch(ctx, ConflictKey, map[string]string{"status": "stopped: hot axle box"}, seen); err != nil {
+		return err
 	}
 	return c.awaitStock(ctx)
 }
 
-// awaitStock relies on each depot's edits arriving in order: the siblings were written last.
+// awaitStock relies on each depot's edits arriving in order: the two sides of the conflict were written last.
 func (c crews) awaitStock(ctx context.Context) error {
 	for _, depot := range c.depots {
 		for {
-			item, err := depot.Get(ctx, ConflictKey)
+			doc, err := depot.GetDoc(ctx, ConflictKey)
 			if err != nil {
 				return err
 			}
-			if len(item.Siblings) == 2 {
+			if len(doc.Conflicts) > 0 {
 				break
 			}
 			time.Sleep(arrivalPoll)
@@ -73,20 +77,25 @@ func (c crews) awaitStock(ctx context.Context) error {
 	return nil
 }
 
-// work edits random records at random depots until ctx ends.
+// work inspects random wagons at random depots until ctx ends.
 func (c crews) work(ctx context.Context, editsPerSecond int) {
-	ticks := time.Tick(time.Second / time.Duration(editsPerSecond))
-	for serial := 0; ; serial++ {
+	type wagon struct {
+		LastSeen    string         `json:"last_seen"`
+		Inspections client.Counter `json:"inspections"`
+	}
+	for ticks := time.Tick(time.Second / time.Duration(editsPerSecond)); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		at, key := rand.N(len(c.depots)), c.catalog.Key(rand.N(c.catalog.Records))
-		// An edit may fail because the user is breaking things, as they are meant to.
+		at := rand.N(len(c.depots))
+		// An edit may fail because the user is breaking things, as they are meant to, or has a conflict to resolve.
 		edit, cancel := context.WithTimeout(ctx, time.Second)
-		_, _ = c.depots[at].Modify(edit, key.String(), func(client.Item) ([]byte, error) {
-			return c.catalog.AppendValue(nil, key, records.NewID(at, serial)), nil
+		_, _ = client.UpdateDoc(edit, c.depots[at], fleetKey(rand.N(c.fleet)), func(w *wagon) error {
+			w.LastSeen = Names[at]
+			w.Inspections.Add(1)
+			return nil
 		})
 		cancel()
 	}

@@ -94,7 +94,7 @@ func (d *Demo) start(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	crews := newCrews(d.clients, config.Records)
+	crews := crews{d.clients, config.Records}
 	if err := crews.stock(ctx); err != nil {
 		return fmt.Errorf("load the sample records: %w", err)
 	}

@@ -1,7 +1,12 @@
 // The console's client of /v1: one token, pinned to the replica that served the page.
+import { readDocument } from "./fields.js";
+import { compact, elements, fields } from "./json.js";
 
 // answerPatienceMs outlasts the node's own deadline, so its verdict comes first.
 const answerPatienceMs = 30_000;
+
+// A browser resolves these two keys in a path, however they are escaped.
+const isPathless = (key) => key === "." || key === "..";
 
 export class Refusal extends Error {
   constructor(code, detail) {
@@ -11,6 +16,7 @@ export class Refusal extends Error {
 }
 
 export class Client {
+  behindSeconds = null; // as the last answer gave them, if it said that the replica is behind
   #session = "";
   #unanswered = null; // the last write, while its outcome is unknown
 
@@ -26,6 +32,7 @@ export class Client {
       throw new Refusal("unreachable", "This depot is not answering.");
     });
     this.#session = response.headers.get("Depot-Session") ?? this.#session;
+    this.behindSeconds = response.headers.get("Depot-Behind");
     if (response.ok || response.headers.get("Content-Type") === "application/json") return response; // a key's 404 is an answer
     const problem = await response.json().catch(() => ({}));
     const refusal = new Refusal(problem.code, `The depot answered ${response.status}: ${problem.detail ?? response.statusText}`);
@@ -34,27 +41,42 @@ export class Client {
     throw refusal;
   }
 
-  async call(path, { signal, ...options } = {}) {
+  async #text(path, { signal, ...options } = {}) {
     const deadline = AbortSignal.timeout(answerPatienceMs);
     const response = await this.#send(path, { ...options, signal: signal ? AbortSignal.any([signal, deadline]) : deadline });
-    return response.json();
+    return response.text();
   }
 
-  scan(query, signal) {
-    return this.call("/v1/kv?" + new URLSearchParams(query), { signal });
+  async call(path, options) {
+    return JSON.parse(await this.#text(path, options));
+  }
+
+  // scan lists values, or documents if docs is set.
+  async scan({ docs, ...query }, signal) {
+    if (!docs) return this.call("/v1/kv?" + new URLSearchParams(query), { signal });
+    const page = fields(compact(await this.#text("/v1/docs?" + new URLSearchParams(query), { signal })));
+    return { items: elements(page.get("items")).map(readDocument), next: page.has("next") ? JSON.parse(page.get("next")) : undefined };
   }
 
   async get(key, signal) {
-    if (key !== "." && key !== "..") return this.call("/v1/kv/" + encodeURIComponent(key), { signal });
-    // A browser resolves these two in a path, however they are escaped.
-    const { items } = await this.scan({ prefix: key, limit: 1 }, signal);
-    return items.find((item) => item.key === key) ?? { key, siblings: [] };
+    if (isPathless(key)) return (await this.#find({ prefix: key }, signal)) ?? { key, siblings: [] };
+    return this.call("/v1/kv/" + encodeURIComponent(key), { signal });
   }
 
-  // write replaces exactly the siblings of item, with value (a sibling's shape) or with nothing.
+  async getDocument(key, signal) {
+    if (isPathless(key)) return (await this.#find({ prefix: key, docs: true }, signal)) ?? { key, doc: null, conflicts: [] };
+    return readDocument(await this.#text(`/v1/docs/${encodeURIComponent(key)}?sources=true`, { signal }));
+  }
+
+  async #find(query, signal) {
+    return (await this.scan({ ...query, limit: 1 }, signal)).items.find((item) => item.key === query.prefix);
+  }
+
+  // write replaces what item had seen, with value or with nothing. That has a sibling's shape, and for a document holds a patch.
   // Repeating a write that failed is safe: it keeps its idempotency key.
-  async write({ key, context }, value) {
-    const op = { op: value ? "put" : "delete", key, context, value: value?.value, value_base64: value?.value_base64 };
+  async write({ key, context, siblings }, value) {
+    const [save, remove] = siblings ? ["put", "delete"] : ["patch", "delete_doc"];
+    const op = { op: value ? save : remove, key, context, value: value?.value, value_base64: value?.value_base64 };
     const body = JSON.stringify({ ops: [op] });
     if (this.#unanswered?.body !== body) this.#unanswered = { body, id: crypto.getRandomValues(new Uint32Array(4)).join("-") };
     await this.call("/v1/batch", { method: "POST", body, headers: { "Idempotency-Key": this.#unanswered.id } });
@@ -62,8 +84,8 @@ export class Client {
   }
 
   // watch yields {name, data} for each event. EventSource will not do: it cannot send a token.
-  async *watch(prefix, signal) {
-    const response = await this.#send("/v1/watch?" + new URLSearchParams({ prefix }), { signal });
+  async *watch(prefix, docs, signal) {
+    const response = await this.#send("/v1/watch?" + new URLSearchParams({ prefix, docs }), { signal });
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     try {
       for (let rest = "", chunk; !(chunk = await reader.read()).done; ) {

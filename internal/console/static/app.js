@@ -3,12 +3,13 @@ import { render } from "./lib/preact.mjs";
 import { html, link, Problem, submitted, takeFromRoute, useEffect, useMemo, usePoll, useRoute, useState } from "./ui.js";
 import { Client } from "./api.js";
 import { Demo, useDemo } from "./demo.js";
+import { duration, number } from "./format.js";
 import { Network } from "./network.js";
 import { useRates } from "./rate.js";
 import { Records } from "./records.js";
 
 const statusEveryMs = 2000;
-const views = { network: "Network", records: "Records", conflicts: "Conflicts" };
+const views = { network: "Network", documents: "Documents", records: "Values", conflicts: "Conflicts" };
 
 const Brand = () => html`<span class="brand"><img src="/console/icon.svg" alt="" />Depot Ledger</span>`;
 
@@ -43,7 +44,7 @@ const focus = (element) => element?.focus();
 function Console({ api, onSignOut }) {
   const route = useRoute();
   const view = Object.hasOwn(views, route.view) ? route.view : "network";
-  const { value: status, error } = usePoll((signal) => api.call("/v1/status", { signal }), statusEveryMs);
+  const { value: status, error } = usePoll(async (signal) => ({ ...(await api.call("/v1/status", { signal })), behindSeconds: api.behindSeconds }), statusEveryMs);
   const rates = useRates(status);
   const demo = useDemo(api, status?.name);
   useEffect(() => void (document.title = `${views[view]} · ${status?.name ?? "Depot Ledger"}`), [view, status?.name]);
@@ -52,7 +53,9 @@ function Console({ api, onSignOut }) {
     <header class="top">
       <${Brand} />
       <nav aria-label="Views">
-        ${Object.entries(views).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>${name}</a>`)}
+        ${Object.entries(views).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
+          ${name}${id === "conflicts" && status?.conflicts > 0 && html` <span class="badge">${number(status.conflicts)}</span>`}
+        </a>`)}
       </nav>
       <span class="here"><b>${status?.name}</b> <span class="state ${state}">${state}</span></span>
       <button class="plain" onClick=${onSignOut}>Sign out</button>
@@ -60,11 +63,19 @@ function Console({ api, onSignOut }) {
     <main>
       <h1 class="spoken">${views[view]}</h1>
       ${error && html`<p class="notice critical" role="alert">${error.message} What you see may be out of date.</p>`}
-      ${demo && html`<${Demo} demo=${demo} route=${route} />`}
+      ${!error && status && html`<${Caveats} status=${status} />`}
+      ${demo && html`<${Demo} api=${api} demo=${demo} route=${route} />`}
       ${view === "network"
         ? status && html`<${Network} api=${api} status=${status} rates=${rates} />`
-        : html`<${Records} key=${view} api=${api} route=${route} onWritten=${demo?.noteWrite} />`}
+        : html`<${Records} key=${view} api=${api} route=${route} conflictCount=${status?.conflicts} onWritten=${demo?.noteWrite} />`}
     </main>`;
 }
+
+// Caveats says why what this replica shows may not be the whole story.
+const Caveats = ({ status: { name, behindSeconds, damage } }) => html`
+  ${behindSeconds !== null && html`<p class="notice warning caveat" role="status">
+    ${name} is cut off or catching up, and was last level with the others ${duration(Math.max(Number(behindSeconds), 1))} ago. Their newer edits may be missing here.</p>`}
+  ${damage?.ranges > 0 && html`<p class="notice critical caveat" role="status">
+    Part of the disk at ${name} is damaged. Some records cannot be read here until another depot has sent good copies.</p>`}`;
 
 render(html`<${App} />`, document.getElementById("app"));

@@ -26,11 +26,11 @@ export function Conflict({ siblings, write, children }) {
       ${differing.length > 0 ? `Keep one, or choose a value for the ${count(differing.length, "marked field")}.` : "Keep one, or write what replaces them."}</p>
     <div class="siblings" tabindex="0" role="region" aria-label="Siblings">
       <table>
-        <thead><tr><td></td>${siblings.map((s) => html`<th scope="col">${s.member}<time class="quiet" datetime=${s.time}>${moment(s.time)}</time></th>`)}</tr></thead>
+        <thead><tr><td></td>${siblings.map((s) => html`<th scope="col">${s.member}${s.author && html`<span class="quiet"> by ${s.author}</span>`}<time class="quiet" datetime=${s.time}>${moment(s.time)}</time></th>`)}</tr></thead>
         <tbody>
           ${tree
             ? rows.map((row, n) => html`<${Field} row=${row} group="field-${n}" siblings=${siblings} chosen=${choices.get(row)} locked=${draft.edited} choose=${choose} />`)
-            : html`<tr><th scope="row">value</th>${siblings.map((s) => html`<td><pre>${excerpt(s, Infinity)}</pre></td>`)}</tr>`}
+            : html`<tr><th scope="row">value</th>${siblings.map((s) => html`<td data-member=${s.member}><pre>${excerpt(s, Infinity)}</pre></td>`)}</tr>`}
         </tbody>
         <tfoot><tr><td></td>${siblings.map((s) => html`<td><button onClick=${() => write(s)}>Keep ${s.member}'s</button></td>`)}</tr></tfoot>
       </table>
@@ -42,10 +42,10 @@ export function Conflict({ siblings, write, children }) {
 function Field({ row, group, siblings, chosen, locked, choose }) {
   const name = row.path.join(".");
   const text = (value) => (value === undefined ? html`<i class="quiet">absent</i>` : html`<code>${value}</code>`);
-  if (!row.differs) return html`<tr><th scope="row">${name}</th>${row.values.map((value) => html`<td class="quiet">${text(value)}</td>`)}</tr>`;
+  if (!row.differs) return html`<tr><th scope="row">${name}</th>${row.values.map((value, i) => html`<td class="quiet" data-member=${siblings[i].member}>${text(value)}</td>`)}</tr>`;
   return html`<tr class="differs">
     <th scope="row">${name}<span class="spoken"> differs</span></th>
-    ${row.values.map((value, i) => html`<td><label>
+    ${row.values.map((value, i) => html`<td data-member=${siblings[i].member}><label>
       <input type="radio" name=${group} checked=${chosen === i} disabled=${locked} onChange=${() => choose(row, i)} />
       <span class="spoken">${name} from ${siblings[i].member}: </span>${text(value)}
     </label></td>`)}

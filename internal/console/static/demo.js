@@ -1,16 +1,26 @@
 // What only `depot demo` has: a switch for each depot's link, and a guided tour.
 import { go, html, link, Problem, sleep, takeFromRoute, useEffect, useRef, useState, useTask } from "./ui.js";
+import { editsOf, Outcome, tourKey } from "./tour.js";
 
-const tourKey = "wagon/7"; // demo.SampleKey
-const [cutLink, editNear, editFar, healLink, resolve, finished] = [0, 1, 2, 3, 4, 5];
+const [cutLink, editNear, editFar, healLink, outcome] = [0, 1, 2, 3, 4];
+const start = { step: cutLink, edits: [] };
 const depotsEveryMs = 2000;
+
+function readProgress(text) {
+  try {
+    return { ...start, ...JSON.parse(text) };
+  } catch {
+    return start;
+  }
+}
 
 // useDemo returns null on a real node, which has no /demo/depots.
 export function useDemo(api, here) {
   const [depots, setDepots] = useState(null);
   const [error, setError] = useState(null);
-  const [step, setStep] = useState(() => Number(takeFromRoute("step") ?? sessionStorage.getItem("step")));
-  useEffect(() => sessionStorage.setItem("step", step), [step]);
+  // The tour's place, and the last edit that the user made to each field at each depot.
+  const [progress, setProgress] = useState(() => readProgress(takeFromRoute("tour") ?? sessionStorage.getItem("tour")));
+  useEffect(() => sessionStorage.setItem("tour", JSON.stringify(progress)), [progress]);
   const absent = useRef(false);
   useTask(async (signal) => {
     while (!signal.aborted && !absent.current) {
@@ -21,7 +31,7 @@ export function useDemo(api, here) {
   if (!depots || !here) return null;
 
   const [near, far] = depots;
-  const pass = (done) => setStep((now) => (now === done ? now + 1 : now));
+  const pass = (done) => setProgress((now) => (now.step === done ? { ...now, step: done + 1 } : now));
   const setCut = async (depot, cut) => {
     try {
       setDepots((await api.call(`/demo/depots/${depot.name}/${cut ? "cut" : "heal"}`, { method: "POST" })).depots);
@@ -31,26 +41,31 @@ export function useDemo(api, here) {
     setError(null);
     if (depot === far && cut) pass(cutLink);
     // Healing too early lets one edit see the other, so the tour begins again.
-    if (depot === far && !cut) setStep((now) => (now < healLink ? cutLink : Math.max(now, resolve)));
+    if (depot === far && !cut) setProgress((now) => (now.step < healLink ? start : { ...now, step: outcome }));
   };
   // Each depot is another origin, so the token and the tour's place go along in the fragment.
-  const visit = (depot, route) => (depot.name === here ? go(route) : location.assign(`${depot.url}/${link({ ...route, step, token: api.token })}`));
-  const noteWrite = (item) => {
-    if (item.key === tourKey) pass(item.siblings.length > 1 && step === resolve ? resolve : here === far.name ? editFar : editNear);
+  const visit = (depot, route) => (depot.name === here ? go(route) : location.assign(`${depot.url}/${link({ ...route, tour: JSON.stringify(progress), token: api.token })}`));
+  const noteWrite = (item, value) => {
+    if (item.key !== tourKey || !value?.changes || progress.step === cutLink || progress.step === outcome) return;
+    const made = editsOf(here, item, value.changes);
+    const stands = (old) => !made.some((edit) => edit.depot === old.depot && edit.path === old.path && edit.amount === undefined);
+    setProgress((now) => ({ ...now, edits: [...now.edits.filter(stands), ...made] }));
+    pass(here === far.name ? editFar : editNear);
   };
-  return { depots, near, far, here, error, step, setStep, setCut, visit, noteWrite };
+  return { ...progress, depots, near, far, here, error, restart: () => setProgress(start), setCut, visit, noteWrite };
 }
 
-export function Demo({ demo, route }) {
-  const { depots, here, error, step, setCut, visit } = demo;
+export function Demo({ api, demo, route }) {
+  const { depots, here, error, step, edits, setCut, visit } = demo;
   const steps = tour(demo, route), { text, action, run } = steps[step] ?? steps[cutLink];
   return html`<section class="card demo" aria-label="Demo">
     <div class="bar tour">
-      <span class="badge">${step < finished ? `Demo, step ${step + 1} of ${finished}` : "Demo"}</span>
+      <span class="badge">Demo, step ${step + 1} of ${steps.length}</span>
       <span role="status">${text}</span>
       ${action && html`<button class="primary" onClick=${run}>${action}</button>`}
     </div>
-    <ul>${depots.map((depot) => html`<li key=${depot.name} class=${depot.cut ? "cut" : ""}>
+    ${step === outcome && html`<${Outcome} api=${api} edits=${edits} />`}
+    <ul class="depots">${depots.map((depot) => html`<li key=${depot.name} class=${depot.cut ? "cut" : ""}>
       <button class="plain" aria-current=${depot.name === here ? "true" : null} aria-label="Go to ${depot.name}" onClick=${() => visit(depot, route)}>${depot.name}</button>
       <button class="plain" aria-label="${depot.cut ? "Heal" : "Cut"} ${depot.name}" onClick=${() => setCut(depot, !depot.cut)}>${depot.cut ? "link cut: heal" : "cut link"}</button>
     </li>`)}</ul>
@@ -58,21 +73,20 @@ export function Demo({ demo, route }) {
   </section>`;
 }
 
-function tour({ near, far, here, setCut, setStep, visit }, route) {
-  const record = { view: "records", key: tourKey };
-  const open = (depot) => (depot.name !== here || route.key !== tourKey) && `Open ${tourKey} at ${depot.name}`;
+function tour({ near, far, here, setCut, restart, visit }, route) {
+  const record = { view: "documents", key: tourKey };
+  const elsewhere = route.view !== record.view || route.key !== tourKey;
+  const open = (depot) => (depot.name !== here || elsewhere) && `Open ${tourKey} at ${depot.name}`;
   return [
-    { text: `Make a conflict and resolve it, in a minute. First, cut ${far.name} off from the others.`,
+    { text: `See two crews edit one wagon at once, in a minute. First, cut ${far.name} off from the others.`,
       action: `Cut ${far.name}'s link`, run: () => setCut(far, true) },
-    { text: `${far.name} is on its own. At ${near.name}, change the brake pads of ${tourKey}, and save.`,
+    { text: `At ${near.name}, change the brake pads of ${tourKey} to "replaced", write a note, and add 1 to its inspections. Then save.`,
       action: open(near), run: () => visit(near, record) },
-    { text: `${far.name} has not heard of that, and still takes edits. There, change the status of ${tourKey}, and save.`,
+    { text: `${far.name} still takes edits. There, change the status to "stopped", write another note, and add 1 to the inspections. Then save.`,
       action: open(far), run: () => visit(far, record) },
-    { text: "Each side now has an edit that the other has not seen. Bring them together.",
+    { text: "Now bring the two sides together.",
       action: `Heal ${far.name}'s link`, run: () => setCut(far, false) },
-    { text: "In a moment both edits are everywhere, as siblings. Take the new value from each, and save.",
-      action: route.key !== tourKey && `Open ${tourKey}`, run: () => go({ view: "conflicts", key: tourKey }) },
-    { text: `Resolved, and neither edit was lost. Every depot gets the same ${tourKey}: visit one and look.`,
-      action: "Start again", run: () => setStep(cutLink) },
+    { text: `This is what ${here} holds of your edits. The other side's take a moment to arrive.`,
+      action: elsewhere ? `Open ${tourKey}` : "Start again", run: elsewhere ? () => go(record) : restart },
   ];
 }

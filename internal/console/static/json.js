@@ -31,25 +31,32 @@ export function indent(json) {
   }).join("");
 }
 
-// fields maps an object's names to their values' text. It is null for anything else,
-// and for an object that repeats a name, since a merge would drop one of the two.
-function fields(json) {
-  if (!json?.startsWith("{")) return null;
-  const found = new Map();
-  let depth = 0, field = [];
+// split returns the tokens of each member of an object, or of each element of an array.
+function split(json) {
+  const parts = [];
+  let depth = 0, part = [];
   for (const t of json.match(token)) {
-    const ends = depth === 1 && (t === "," || t === "}");
-    if (ends && field.length > 0) {
-      const name = JSON.parse(field[0]);
-      if (found.has(name)) return null;
-      found.set(name, field.slice(2).join(""));
-      field = [];
+    const ends = depth === 1 && (t === "," || step(t) < 0);
+    if (ends && part.length > 0) {
+      parts.push(part);
+      part = [];
     } else if (depth > 0 && !ends) {
-      field.push(t);
+      part.push(t);
     }
     depth += step(t);
   }
-  return found;
+  return parts;
+}
+
+// elements returns the text of each of an array's.
+export const elements = (json) => split(json).map((tokens) => tokens.join(""));
+
+// fields maps an object's names to their values' text. It is null for anything else,
+// and for an object that repeats a name, since a merge would drop one of the two.
+export function fields(json) {
+  if (!json?.startsWith("{")) return null;
+  const members = split(json), found = new Map(members.map((tokens) => [JSON.parse(tokens[0]), tokens.slice(2).join("")]));
+  return found.size === members.length ? found : null;
 }
 
 // compare lines up JSON objects field by field, and is null if any text is something else.

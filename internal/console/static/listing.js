@@ -1,5 +1,6 @@
 // Scans and watches, each bounded so that a console costs a busy node little.
 import { sleep, useRef, useState, useTask } from "./ui.js";
+import { readDocument } from "./fields.js";
 
 const pageItems = 50;
 // Looking for conflicts reads every record, so it goes past a few answers only when asked, and gently.
@@ -11,6 +12,8 @@ const changesPerSecondMax = 200;
 const bytesPerSecondMax = 1 << 20;
 const watchRestMs = 5000;
 const drawEveryMs = 500;
+
+export const isConflicted = (item) => item.siblings?.length > 1 || item.conflicts?.length > 0;
 
 // usePage gathers one page of keys, from as many of the node's answers as that takes.
 export function usePage(api, query) {
@@ -29,12 +32,13 @@ export function usePage(api, query) {
 }
 
 // useChanges returns the keys that changed last, the newest first.
-export function useChanges(api, prefix, conflictsOnly) {
+export function useChanges(api, { prefix, docs, conflicts }) {
   const latest = useRef(new Map()).current;
   const [shown, setShown] = useState({ items: [] });
-  const keep = (item) => {
+  const keep = (data) => {
+    const item = docs ? readDocument(data) : JSON.parse(data);
     latest.delete(item.key);
-    if (!conflictsOnly || item.siblings.length > 1) latest.set(item.key, item);
+    if (!conflicts || isConflicted(item)) latest.set(item.key, item);
     if (latest.size > pageItems) latest.delete(latest.keys().next().value);
   };
   useTask(async (signal) => {
@@ -42,7 +46,7 @@ export function useChanges(api, prefix, conflictsOnly) {
     const drawing = setInterval(() => setShown({ ...state, items: [...latest.values()].reverse() }), drawEveryMs);
     signal.addEventListener("abort", () => clearInterval(drawing));
     while (!signal.aborted) {
-      await follow(api.watch(prefix, signal), state, keep).catch((error) => (state.error = error));
+      await follow(api.watch(prefix, docs, signal), state, keep).catch((error) => (state.error = error));
       await sleep(watchRestMs);
     }
   }, []);
@@ -55,7 +59,7 @@ async function follow(events, state, keep) {
   for await (const { name, data } of events) {
     if (performance.now() - second.start > 1000) second = { start: performance.now(), changes: 0, bytes: 0 };
     if (name === "ready") Object.assign(state, { ready: true, error: null });
-    if (name === "change") keep(JSON.parse(data));
+    if (name === "change") keep(data);
     second.changes++;
     second.bytes += data.length;
     if (name === "reset" || second.changes > changesPerSecondMax || second.bytes > bytesPerSecondMax) {

@@ -1,24 +1,28 @@
-// One record. A write always carries the context of the siblings on the screen,
-// so it can never replace one that its user was not shown.
+// One value or document. A write always carries the context of what is on the screen,
+// so it can never replace a value that its user was not shown.
 import { html, link, Problem, useEffect, useLayoutEffect, usePoll, useRef, useState } from "./ui.js";
 import { count, excerpt, moment } from "./format.js";
 import { Conflict } from "./conflict.js";
+import { Document } from "./document.js";
+import { isConflicted } from "./listing.js";
 import { Editor, useDraft } from "./editor.js";
 
 // Reading one key again is cheaper for the node than a watch, which follows its whole log.
 const rereadEveryMs = 2000;
 
-const dots = (item) => item.siblings.map((s) => s.dot).join(" ");
+// state is the same for two reads that show the same. Their contexts may differ even so.
+const state = (item) => item.siblings?.map((s) => s.dot).join(" ") ?? JSON.stringify([item.doc, item.conflicts, item.sources]);
 
-export function Record({ api, route, onWritten }) {
+export function Record({ api, route, docs, onRead, onWritten }) {
   const [writes, setWrites] = useState(0);
-  const { value: read, error } = usePoll(async (signal) => ({ item: await api.get(route.key, signal), writes }), rereadEveryMs, [writes]);
+  const { value: read, error } = usePoll(async (signal) => ({ item: await (docs ? api.getDocument(route.key, signal) : api.get(route.key, signal)), writes }), rereadEveryMs, [writes]);
+  useEffect(() => onRead(read?.item), [read]);
   const [outcome, setOutcome] = useState({});
   // held is the read that the user is working from. Until they start, the screen follows the replica.
   const [held, setHeld] = useState(null);
   const shown = held?.writes === read?.writes ? held ?? read : read, item = shown?.item;
   const hold = () => setHeld(shown);
-  useEffect(() => void (item?.siblings.length > 1 && hold()), [shown]);
+  useEffect(() => void (item && isConflicted(item) && hold()), [shown]);
 
   // A save takes away the control that had the focus, so the title gets it, unless the user has moved on.
   // An ordinary effect would run after the paint, when they may have.
@@ -37,8 +41,13 @@ export function Record({ api, route, onWritten }) {
     }
     setOutcome({ done: value ? "Saved on this depot's disk." : "Deleted." });
     setWrites(writes + 1);
-    onWritten(item);
+    onWritten(item, value);
   };
+  const edit = () => {
+    hold();
+    if (outcome.done) setOutcome({});
+  };
+  const exists = docs ? item?.doc : item?.siblings.length > 0;
   return html`
     <header>
       <h2 tabindex="-1" ref=${title}><${Path} route=${route} /></h2>
@@ -47,14 +56,14 @@ export function Record({ api, route, onWritten }) {
     <${Problem} error=${outcome.error ?? error} />
     <div role="status">
       ${outcome.done && html`<p class="notice good">${outcome.done}</p>`}
-      ${item && dots(item) !== dots(read.item) && html`<p class="notice warning bar">
-        <span>This record has changed since you opened it. If you save now, any newer value stays beside yours, as a sibling.</span>
+      ${item && state(item) !== state(read.item) && html`<p class="notice warning bar">
+        <span>This record has changed since you opened it. If you save now, ${docs ? "only the fields that you changed are written, and a newer value of one stays beside yours." : "any newer value stays beside yours, as a sibling."}</span>
         <button onClick=${() => setHeld(null)}>Load the latest</button>
       </p>`}
     </div>
-    ${item && html`<fieldset key=${dots(item)} disabled=${outcome.busy || shown.writes !== writes} onInput=${() => { hold(); if (outcome.done) setOutcome({}); }}>
-      <${item.siblings.length > 1 ? Conflict : Single} siblings=${item.siblings} write=${write}>
-        ${item.siblings.length > 0 && html`<${Delete} siblings=${item.siblings.length} onAsk=${hold} onDelete=${() => write(null)} />`}
+    ${item && html`<fieldset key=${state(item) + shown.writes} disabled=${outcome.busy || shown.writes !== writes} onInput=${edit}>
+      <${docs ? Document : isConflicted(item) ? Conflict : Single} item=${item} siblings=${item.siblings} write=${write} onEdit=${edit}>
+        ${exists && html`<${Delete} siblings=${item.siblings?.length} onAsk=${hold} onDelete=${() => write(null)} />`}
       <//>
     </fieldset>`}`;
 }
@@ -64,14 +73,14 @@ function Path({ route }) {
   const parts = route.key.split(/(?<=\/)/);
   return parts.map((part, i) => i === parts.length - 1
     ? part
-    : html`<a href=${link({ ...route, after: "", prefix: parts.slice(0, i + 1).join("") })}>${part}</a>`);
+    : html`<a href=${link({ ...route, after: "", afterDocument: "", prefix: parts.slice(0, i + 1).join("") })}>${part}</a>`);
 }
 
 function Single({ siblings: [sibling], write, children }) {
   const draft = useDraft(sibling?.value ?? "");
   const binary = sibling && sibling.value === undefined;
   return html`
-    <p class="quiet">${sibling ? html`Saved at <b>${sibling.member}</b>, ${moment(sibling.time)}` : "This key has no value. Saving makes the record."}</p>
+    <p class="quiet">${sibling ? html`Saved at <b>${sibling.member}</b>${sibling.author && ` by ${sibling.author}`}, ${moment(sibling.time)}` : "This key has no value. Saving makes the record."}</p>
     ${binary && html`<p class="notice info">The value is not text ${excerpt(sibling)}. Saving here replaces it.</p>`}
     <${Editor} label="Value" draft=${draft} action="Save" ready=${draft.edited || !sibling} write=${write}>${children}<//>`;
 }

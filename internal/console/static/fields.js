@@ -1,0 +1,47 @@
+// A document as a list of fields, and the patch that changes some of them. Values stay JSON text throughout.
+import { compact, elements, fields, isJSON } from "./json.js";
+
+const pointer = (names) => names.map((name) => "/" + name.replaceAll("~", "~0").replaceAll("/", "~1")).join("");
+const namesOf = (path) => path.split("/").slice(1).map((name) => name.replaceAll("~1", "/").replaceAll("~0", "~"));
+export const label = (path) => path.slice(1);
+export const inside = (path, outer) => path.startsWith(outer + "/");
+
+// readDocument takes a document as the API sends it. Its doc, and each value of a conflict, stay as text.
+export function readDocument(json) {
+  const item = JSON.parse(json), text = fields(compact(json));
+  elements(text.get("conflicts")).forEach((conflict, i) => {
+    elements(fields(conflict).get("values")).forEach((value, j) => (item.conflicts[i].values[j].value = fields(value).get("value")));
+  });
+  return { ...item, doc: item.doc ? text.get("doc") : null };
+}
+
+// valuesOf lists {path, value} for each field of an object that has nothing inside it.
+function valuesOf(object, names = []) {
+  return [...fields(object)].flatMap(([name, value]) =>
+    value.startsWith('{"') ? valuesOf(value, [...names, name]) : [{ path: pointer([...names, name]), value }]);
+}
+
+// rowsOf lists the fields that are not in conflict, with their sources if the read had them.
+export function rowsOf({ doc, sources = [] }) {
+  const known = new Map(sources.map((source) => [source.path, source]));
+  return valuesOf(doc ?? "{}").map((row) => ({ ...row, source: known.get(row.path) }));
+}
+
+// isPlain reports whether a value is a string that a text box can hold without changing it.
+export const isPlain = (value) => value.startsWith('"') && !/[\0-\x08\x0b-\x1f]/.test(JSON.parse(value));
+export const isInteger = (value) => /^-?\d+$/.test(value);
+
+// guess takes what was typed as JSON if it can be, and otherwise as a string.
+export const guess = (typed) => (isJSON(typed) ? compact(typed) : JSON.stringify(typed));
+
+// patchOf writes the merge patch that has the value or the amount of each edit at its path.
+export function patchOf(edits) {
+  const root = new Map();
+  for (const { path, value, amount } of edits) {
+    const names = namesOf(path), last = names.pop();
+    const object = names.reduce((outer, name) => outer.get(name) ?? outer.set(name, new Map()).get(name), root);
+    object.set(last, amount === undefined ? value : `{"$inc":${amount}}`);
+  }
+  const write = (node) => (node instanceof Map ? `{${[...node].map(([name, inner]) => `${JSON.stringify(name)}:${write(inner)}`).join(",")}}` : node);
+  return write(root);
+}
