@@ -168,7 +168,7 @@ func TestAWatchFollowsDocumentsOrValuesAndNotBoth(t *testing.T) {
 func TestSourcesSayWhoLastWroteEachField(t *testing.T) {
 	d := running(t)
 	as := func(name string) *depot {
-		return d.as(d.sign(token.Grant{Name: name, Rights: []token.Right{token.Read, token.Write}}))
+		return d.as(d.sign(token.Grant{ID: name, Name: name, Rights: []token.Right{token.Read, token.Write}}))
 	}
 	as("works").patch("k", `{"a/b":1,"brakes":{"pads":"worn","type":"disc"},"parts":{},"status":"fit","stock":9}`).is(200)
 	seen := d.doc("k").Context
