@@ -77,6 +77,8 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 		err := c.attempt(ctx, req, answer)
 		if err == nil {
 			return nil
+		} else if page, streamed := answer.(*valuePage); streamed && page.yielded {
+			return err
 		}
 		// A refusal speaks only for its own attempt, so doubt is never cleared.
 		inDoubt = inDoubt || write && mayHaveLanded(err)
@@ -94,15 +96,20 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 }
 
 func (c *Client) attempt(ctx context.Context, req call, answer any) error {
-	ctx, cancel := context.WithTimeout(ctx, c.opts.AttemptTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(c.opts.AttemptTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	resp, err := c.send(ctx, req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	body, err := io.ReadAll(resp.Body)
-	if err == nil && answer != nil {
+	var body []byte
+	if page, streamed := answer.(*valuePage); streamed {
+		err = page.read(resp.Body, timer, c.opts.AttemptTimeout)
+		_, _ = io.CopyN(io.Discard, resp.Body, 2) // the line's end, so that the connection is used again
+	} else if body, err = io.ReadAll(resp.Body); err == nil && answer != nil {
 		err = json.Unmarshal(body, answer)
 	}
 	if err != nil {

@@ -16,6 +16,8 @@ type Item struct {
 	Key      string    `json:"key"`
 	Context  Context   `json:"context"`
 	Siblings []Sibling `json:"siblings"`
+	// Partial says that Context has seen only the first of the key's siblings, so that a write with it leaves some.
+	Partial bool `json:"partial,omitempty"`
 	// ETag is set by Get, for [IfMatch].
 	ETag string `json:"-"`
 }

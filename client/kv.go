@@ -26,9 +26,17 @@ type Result struct {
 }
 
 // Get reads key. A key with no value is not an error: its item has no siblings.
-func (c *Client) Get(ctx context.Context, key string) (Item, error) {
+func (c *Client) Get(ctx context.Context, key string) (Item, error) { return c.GetFirst(ctx, key, 0) }
+
+// GetFirst is Get for a key that may have more siblings than fit in memory. It reads only the first
+// so many, up to 1,000, or all of them for 0. Its context has seen only those.
+func (c *Client) GetFirst(ctx context.Context, key string, siblings int) (Item, error) {
 	var item Item
-	err := c.do(ctx, call{method: http.MethodGet, path: keyPath(key), absentOK: true, etag: &item.ETag}, &item)
+	path := keyPath(key)
+	if siblings != 0 {
+		path += fmt.Sprint("?limit=", siblings)
+	}
+	err := c.do(ctx, call{method: http.MethodGet, path: path, absentOK: true, etag: &item.ETag}, &item)
 	return item, err
 }
 

@@ -30,6 +30,11 @@ func (c *Client) ScanPage(ctx context.Context, q Query) (Page, error) {
 }
 
 func scanPage[T any](ctx context.Context, c *Client, path string, q Query) (page PageOf[T], err error) {
+	err = c.get(ctx, q.path(path), &page)
+	return page, err
+}
+
+func (q Query) path(space string) string {
 	params := url.Values{"prefix": {q.Prefix}, "after": {q.After}}
 	if q.PageSize > 0 {
 		params.Set("limit", strconv.Itoa(q.PageSize))
@@ -37,8 +42,7 @@ func scanPage[T any](ctx context.Context, c *Client, path string, q Query) (page
 	if q.ConflictsOnly {
 		params.Set("conflicts", "true")
 	}
-	err = c.get(ctx, path+"?"+params.Encode(), &page)
-	return page, err
+	return space + "?" + params.Encode()
 }
 
 // Scan yields the chosen keys in byte order, fetching pages as they are needed.

@@ -18,6 +18,7 @@ func (*conflictsCmd) Help() string {
 }
 
 func (c *conflictsCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	c.bare = !c.JSON // the keys that it is for may have more values than fit in memory
 	return c.list(ctx, t, depot, client.Query{ConflictsOnly: true}, "no conflicts", "KEY\tSIBLINGS\tFROM", func(item client.Item) string {
 		var members []string
 		for _, s := range item.Siblings {

@@ -17,6 +17,7 @@ type resolveCmd struct {
 	Keep    string         `xor:"choice" placeholder:"DOT" help:"Keep the sibling with this dot."`
 	Value   *string        `xor:"choice" help:"Save this merged value. With -, standard input."`
 	Context client.Context `help:"The context that was printed with the siblings. Needed with --keep and --value."`
+	First   int            `placeholder:"N" help:"Show and replace only the first N siblings, of a key that has too many to read at once."`
 	space
 	remote
 }
@@ -31,6 +32,7 @@ func (*resolveCmd) Help() string {
 }
 
 func (c *resolveCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	c.first = c.First
 	item, doc, err := c.read(ctx, depot, c.Key)
 	if err != nil {
 		return err
@@ -44,7 +46,7 @@ func (c *resolveCmd) Run(ctx context.Context, t *terminal, depot *client.Client)
 		value, err = c.chosenValue(ctx, t, item)
 	case len(item.Siblings) == 0:
 		return noValue(c.Key)
-	case !chosen && len(item.Siblings) == 1:
+	case !chosen && len(item.Siblings) == 1 && !item.Partial:
 		t.notef("%s has one value: there is nothing to resolve", c.Key)
 		return nil
 	case chosen || c.JSON:
@@ -60,7 +62,9 @@ func (c *resolveCmd) Run(ctx context.Context, t *terminal, depot *client.Client)
 	if err != nil {
 		return err
 	}
-	if now, err := depot.Get(ctx, c.Key); err == nil && len(now.Siblings) > 1 {
+	if item.Partial {
+		t.notef("%s has more siblings than that context had seen: resolve it again", c.Key)
+	} else if now, err := depot.GetFirst(ctx, c.Key, c.First); err == nil && len(now.Siblings) > 1 {
 		t.notef("%s was edited meanwhile, and still has %d siblings", c.Key, len(now.Siblings))
 	}
 	return receipt{Key: c.Key, Result: result}.print(t, "saved", c.JSON)

@@ -12,13 +12,16 @@ import (
 type space struct {
 	Docs   bool `xor:"space" aliases:"doc" help:"Documents only."`
 	Values bool `xor:"space" help:"Plain values only."`
+
+	first int  // if not zero, read takes only so many siblings
+	bare  bool // scan leaves out the siblings' values and contexts
 }
 
 // read returns a key's values or, if it has none, its document. It returns
 // the document alone if only those are wanted, even if that is missing.
 func (s space) read(ctx context.Context, depot *client.Client, key string) (item client.Item, _ *client.Document, err error) {
 	if !s.Docs {
-		if item, err = depot.Get(ctx, key); err != nil || s.Values || len(item.Siblings) > 0 {
+		if item, err = depot.GetFirst(ctx, key, s.first); err != nil || s.Values || len(item.Siblings) > 0 {
 			return item, nil, err
 		}
 	}
@@ -49,13 +52,38 @@ func (s space) scan(ctx context.Context, depot *client.Client, q client.Query) i
 			return true
 		}
 		if !s.Docs {
-			for item, err := range depot.Scan(ctx, q) {
+			for item, err := range s.items(ctx, depot, q) {
 				if err == nil && !docsBefore(item.Key) || !yield(item, err) {
 					return
 				}
 			}
 		}
 		docsBefore("")
+	}
+}
+
+func (s space) items(ctx context.Context, depot *client.Client, q client.Query) iter.Seq2[client.Item, error] {
+	if !s.bare {
+		return depot.Scan(ctx, q)
+	}
+	return func(yield func(client.Item, error) bool) {
+		var item client.Item
+		for v, err := range depot.ScanValues(ctx, q) {
+			if err != nil {
+				yield(client.Item{}, err)
+				return
+			} else if v.Key != item.Key {
+				if item.Key != "" && !yield(item, nil) {
+					return
+				}
+				item = client.Item{Key: v.Key}
+			}
+			v.Sibling.Value = nil
+			item.Siblings = append(item.Siblings, v.Sibling)
+		}
+		if item.Key != "" {
+			yield(item, nil)
+		}
 	}
 }
 

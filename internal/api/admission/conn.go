@@ -116,7 +116,7 @@ func (c *conn) enter(state http.ConnState) {
 		c.listener.setQuiet(c, false)
 	case http.StateIdle:
 		c.lines = 0
-		c.socket.expectHeaders()
+		c.socket.expectHeaders(c.vouched)
 		c.listener.setQuiet(c, true)
 	case http.StateClosed:
 		c.socket.endTurn()

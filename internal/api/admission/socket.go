@@ -7,9 +7,14 @@ import (
 	"time"
 )
 
-// usualHeaderBytes is what any connection may send before its request is
-// understood: a TLS handshake, a token, and a context of a few hundred siblings.
-const usualHeaderBytes = 24 << 10
+const (
+	// usualHeaderBytes is what a connection may send before its request is
+	// understood: a token, and a context of a few hundred siblings.
+	usualHeaderBytes = 24 << 10
+	// strangerHeaderBytes is the same, with a TLS handshake, for one that has yet to show a token.
+	// Reading it takes net/http several times as much, and every connection may be a stranger's.
+	strangerHeaderBytes = 12 << 10
+)
 
 // A socket is a client's connection beneath any TLS. It fails a write that
 // stalls. It also makes large headers take turns: they are read before any
@@ -20,21 +25,23 @@ type socket struct {
 	open   context.Context // ends when the socket is closed
 	closed context.CancelFunc
 
-	turns       chan struct{}
-	hasTurn     bool
-	inHeaders   bool
-	headerBytes int
+	turns     chan struct{}
+	hasTurn   bool
+	inHeaders bool
+	freeBytes int // of headers, before it needs a turn
 }
 
 func newSocket(raw net.Conn, turns chan struct{}) *socket {
-	s := &socket{Conn: raw, turns: turns, inHeaders: true}
+	s := &socket{Conn: raw, turns: turns, inHeaders: true, freeBytes: strangerHeaderBytes}
 	s.open, s.closed = context.WithCancel(context.Background())
 	return s
 }
 
 // expectHeaders starts the count for another request.
-func (s *socket) expectHeaders() {
-	s.inHeaders, s.headerBytes = true, 0
+func (s *socket) expectHeaders(vouched bool) {
+	if s.inHeaders, s.freeBytes = true, strangerHeaderBytes; vouched {
+		s.freeBytes = usualHeaderBytes
+	}
 	s.endTurn()
 }
 
@@ -42,14 +49,14 @@ func (s *socket) Read(p []byte) (int, error) {
 	if !s.inHeaders {
 		return s.Conn.Read(p)
 	}
-	if s.headerBytes >= usualHeaderBytes && !s.hasTurn {
+	if s.freeBytes <= 0 && !s.hasTurn {
 		if err := s.takeTurn(); err != nil {
 			s.Close()
 			return 0, &net.OpError{Op: "read", Err: err}
 		}
 	}
 	n, err := s.Conn.Read(p)
-	s.headerBytes += n
+	s.freeBytes -= n
 	return n, err
 }
 

@@ -28,16 +28,14 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 	buffered := bufio.NewWriterSize(w, bufferBytes)
 	encoder := json.NewEncoder(buffered)
 	encoder.SetEscapeHTML(false)
-	for item, err := range depot.Scan(ctx, client.Query{Prefix: prefix, PageSize: exportPage}) {
+	for v, err := range depot.ScanValues(ctx, client.Query{Prefix: prefix, PageSize: exportPage}) {
+		if err == nil {
+			err = encoder.Encode(line{v.Key, client.NewJSONValue(v.Sibling.Value)})
+		}
 		if err != nil {
 			return values, err
 		}
-		for _, value := range item.Values() {
-			if err := encoder.Encode(line{item.Key, client.NewJSONValue(value)}); err != nil {
-				return values, err
-			}
-			values++
-		}
+		values++
 	}
 	for doc, err := range depot.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: exportPage}) {
 		if err == nil {

@@ -2,6 +2,7 @@ package compare
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"iter"
 
@@ -15,14 +16,33 @@ type record struct {
 	contents string // empty if it has none
 }
 
-func ofItem(item client.Item) record {
-	r := record{key: item.Key, dots: []string{}}
-	var contents []byte
-	for _, s := range item.Siblings {
-		r.dots, contents = append(r.dots, s.Dot), fmt.Appendf(contents, "%s %d %s", s.Dot, len(s.Value), s.Value)
+// dotsMax bounds the dots that are shown of one key.
+const dotsMax = 1024
+
+// valueRecords yields the keys of a scan. It keeps a hash of each one's siblings, and none of them.
+func valueRecords(values iter.Seq2[client.Value, error]) iter.Seq2[record, error] {
+	return func(yield func(record, error) bool) {
+		var r record
+		for v, err := range values {
+			if err != nil {
+				yield(record{}, err)
+				return
+			}
+			if v.Key != r.key {
+				if r.key != "" && !yield(r, nil) {
+					return
+				}
+				r = record{key: v.Key}
+			}
+			if len(r.dots) < dotsMax {
+				r.dots = append(r.dots, v.Sibling.Dot)
+			}
+			r.contents = fmt.Sprintf("%x", sha256.Sum256(append([]byte(r.contents+v.Sibling.Dot+" "), v.Sibling.Value...)))
+		}
+		if r.key != "" {
+			yield(r, nil)
+		}
 	}
-	r.contents = string(contents)
-	return r
 }
 
 func ofDocument(doc client.Document) record {
@@ -49,19 +69,21 @@ func (s space) get(ctx context.Context, depot *client.Client, key string) (recor
 		doc, err := depot.GetDoc(ctx, key)
 		return ofDocument(doc), err
 	}
-	item, err := depot.Get(ctx, key)
-	return ofItem(item), err
+	for r, err := range valueRecords(depot.GetValues(ctx, key)) {
+		return r, err
+	}
+	return record{key: key, dots: []string{}}, nil
 }
 
 func (s space) scan(ctx context.Context, depot *client.Client, q client.Query) iter.Seq2[record, error] {
 	if s.documents {
-		return records(depot.ScanDocs(ctx, q), ofDocument)
+		return documentRecords(depot.ScanDocs(ctx, q))
 	}
-	return records(depot.Scan(ctx, q), ofItem)
+	return valueRecords(depot.ScanValues(ctx, q))
 }
 
-func records[T any](scan iter.Seq2[T, error], of func(T) record) iter.Seq2[record, error] {
+func documentRecords(scan iter.Seq2[client.Document, error]) iter.Seq2[record, error] {
 	return func(yield func(record, error) bool) {
-		scan(func(found T, err error) bool { return yield(of(found), err) })
+		scan(func(doc client.Document, err error) bool { return yield(ofDocument(doc), err) })
 	}
 }

@@ -118,6 +118,13 @@ func WideRecords(seed uint64) *Schedule {
 	return p.Schedule
 }
 
+// RottingWideRecords returns the schedule of Rotting with such records, which are then repaired in pieces too.
+func RottingWideRecords(seed uint64) *Schedule {
+	s := Rotting(seed)
+	s.Load, s.Config.RepairRate, s.Config.MaxSiblings = WideRecords(seed).Load, 1<<20, 0
+	return s
+}
+
 // Outage returns a schedule in which one of three members is cut off for a long
 // time, and loses power in the middle of it, while clients go on at all three.
 func Outage(length, round time.Duration, logLimit int64) *Schedule {

@@ -48,6 +48,10 @@ func TestSchedulesOfWideRecords(t *testing.T) {
 	playMany(t, schedule.WideRecords, (*schedules+4)/5, schedule.LongRead, schedule.StateDelta, schedule.FullResync)
 }
 
+func TestSchedulesOfRottingWideRecords(t *testing.T) {
+	playMany(t, schedule.RottingWideRecords, (*schedules+4)/5, schedule.LongRead, schedule.Damaged, schedule.RangeRepair)
+}
+
 func TestSchedulesOfAgingClusters(t *testing.T) {
 	playMany(t, schedule.Aging, (*schedules+3)/4, schedule.Swept, schedule.StateDelta, schedule.FullResync, schedule.Expiry)
 }
