@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/store"
@@ -66,39 +64,4 @@ func (b *backdate) sift(key string, joined, left causal.Record, own causal.Cover
 		return unharmed && !slices.ContainsFunc(left.Versions, func(held causal.Version) bool { return held.Dot == v.Dot })
 	})
 	return joined
-}
-
-// withholdRounds is how long a repair that is getting nowhere may keep state deltas from being sent.
-const withholdRounds = 6
-
-// A withholding puts off sending holes. Every member that took one would have it too,
-// though a backdated repair from any of them would soon have ended it.
-type withholding struct {
-	mu    sync.Mutex
-	until time.Time // zero until the first refusal
-}
-
-// refuses reports whether a state delta that would name holes must wait.
-func (w *withholding) refuses(round time.Duration) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.until.IsZero() {
-		w.until = time.Now().Add(withholdRounds * round)
-	}
-	return time.Now().Before(w.until)
-}
-
-// extend is told of progress towards a repair, and that there are no holes left.
-func (w *withholding) extend(sound bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if sound || time.Now().Before(w.until) {
-		w.until = time.Time{}
-	}
-}
-
-// withholds reports whether some holes are this disk's own, and must not be sent yet.
-func (d *Damage) withholds(holes store.Holes) bool {
-	own := slices.ContainsFunc(holes.Records(), func(h store.Hole) bool { return len(h.Exact) == 0 })
-	return own && d.withheld.refuses(d.r.opts.Round)
 }

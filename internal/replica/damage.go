@@ -29,7 +29,8 @@ type Damage struct {
 	repair    *Repair // the one in progress; it needs the turn
 	replay    logReplay
 	withheld  withholding
-	reapplied uint64 // edits that replay has put back; it needs the turn
+	invited   atomic.Pointer[time.Time] // when it was last asked to take holes
+	reapplied uint64                    // edits that replay has put back; it needs the turn
 }
 
 // Damage returns the replica's part in repairing its store.

@@ -26,7 +26,8 @@ type pass struct {
 	asked   causal.Cover
 	split   store.Queued
 	send    func(Part) error
-	damage  *Damage
+	// withheld reports whether the holes that have been met must not be sent.
+	withheld func() bool
 
 	part   Part
 	deltas causal.ColumnWriter
@@ -43,8 +44,9 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	named = slices.Compact(named)
 
 	p := pass{
-		records: records, split: ask.Split, send: send, damage: s.damage, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
-		asked: causal.Cover{Clock: ask.Clock, Copies: s.Copies}, // the asker may know of more copies, and then ignores some values
+		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
+		asked:    causal.Cover{Clock: ask.Clock, Copies: s.Copies}, // the asker may know of more copies, and then ignores some values
+		withheld: func() bool { return s.damage.withholds(records.Holes(), ask) },
 	}
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
 	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
@@ -125,7 +127,7 @@ func (p *pass) flush() error {
 	if err := p.records.Err(); err != nil {
 		return err
 	}
-	if p.damage.withholds(p.records.Holes()) {
+	if p.withheld() {
 		return ErrDamaged
 	}
 	for _, h := range p.records.Holes().Records() {

@@ -23,6 +23,8 @@ type Ask struct {
 	Clock  causal.Clock // with the retired origins too
 	Listed []string     // keys with pending removals
 	Full   bool         // a full resync: every key counts as sent
+	// TakesHoles says that the asker would rather have the sender's holes than go without its edits (R14).
+	TakesHoles bool
 	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
 	Split store.Queued `json:"-"`
 }
@@ -75,8 +77,6 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (dir string, 
 	defer r.leave()
 	if r.volume.Full() {
 		return "", ErrDiskFull
-	} else if r.damage.withholds(r.store.Holes()) {
-		return "", ErrDamaged
 	}
 	ctx, cancel := r.volume.UnlessFull(ctx)
 	defer cancel()

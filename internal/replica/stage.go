@@ -97,7 +97,7 @@ func (t *Transfers) BeginStage(ctx context.Context, sender causal.MemberID, full
 	if err != nil {
 		return nil, err
 	}
-	ask := Ask{Clock: whole, Listed: slices.Collect(maps.Keys(r.history.PendingByKey())), Full: full}
+	ask := Ask{Clock: whole, Listed: slices.Collect(maps.Keys(r.history.PendingByKey())), Full: full, TakesHoles: r.damage.takesHoles()}
 	if len(ask.Listed) > listedMax {
 		ask.Listed, ask.Full = nil, true
 	}

@@ -34,6 +34,8 @@ func (h deltaHost) HasLinkOtherThan(id causal.MemberID) bool {
 	return false
 }
 
+func (h deltaHost) Whole() bool { return h.g.Standing.Get().Whole() }
+
 // Landed tells the neighbours at once, since they may need the same.
 func (h deltaHost) Landed(full bool) {
 	g := h.g

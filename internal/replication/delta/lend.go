@@ -32,6 +32,8 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	ask, after, err := hearAsk(conn)
 	if err != nil {
 		return err
+	} else if resumed == "" && s.Replica.Damage().Withholds(ask) {
+		return errors.Join(replica.ErrDamaged, wire.RefusedGone.Send(conn))
 	}
 	snapshot, err := s.openLeased(ctx, conn, l, resumed == "")
 	if err != nil {

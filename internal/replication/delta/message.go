@@ -13,7 +13,7 @@ const termsBytesMax = 256 << 20
 func appendAsk(b []byte, ask replica.Ask, after string) []byte {
 	b = codec.AppendList(ask.Clock.Append(b), ask.Listed, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
 	b = ask.Split.Dot.AppendOptional(codec.AppendBytes(b, ask.Split.Key))
-	return codec.AppendBytes(codec.AppendBool(b, ask.Full), after)
+	return codec.AppendBytes(codec.AppendBool(codec.AppendBool(b, ask.Full), ask.TakesHoles), after)
 }
 
 func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
@@ -21,7 +21,7 @@ func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 	ask.Clock = causal.ReadClock(r)
 	ask.Listed = codec.ReadList(r, 2, func(r *codec.Reader) string { return string(r.Bytes()) })
 	ask.Split.Key, ask.Split.Dot = string(r.Bytes()), causal.ReadOptionalDot(r)
-	ask.Full, after = r.Bool(), string(r.Bytes())
+	ask.Full, ask.TakesHoles, after = r.Bool(), r.Bool(), string(r.Bytes())
 	return ask, after, r.Done()
 }
 

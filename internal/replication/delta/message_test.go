@@ -36,7 +36,7 @@ func samples() map[byte][]byte {
 	}
 	return map[byte][]byte{
 		wire.KindMessage: n.Append(nil, new(causal.Abridger)),
-		wire.KindAsk:     appendAsk(nil, replica.Ask{Clock: clock, Listed: []string{"k"}, Full: true}, "after"),
+		wire.KindAsk:     appendAsk(nil, replica.Ask{Clock: clock, Listed: []string{"k"}, Full: true, TakesHoles: true}, "after"),
 		wire.KindOffer:   appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Copies: causal.Copies{{Origin: 7, Of: causal.Dot{Origin: 8, Counter: 9}}}, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
 		wire.KindPart:    appendPart(nil, replica.Part{Deltas: causal.Columns{Shapes: []byte("shapes"), Numbers: []byte("numbers")}, Through: "k", Last: true, Read: 2, Sent: 1}),
 	}

@@ -41,6 +41,8 @@ type Host interface {
 	// Call connects to a member, and sends it a request. hangUp must be called.
 	Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (conn *transport.Conn, hangUp func(), err error)
 	HasLinkOtherThan(causal.MemberID) bool
+	// Whole reports whether the member may answer clients (R16).
+	Whole() bool
 	Deliver(batches [][]byte) (replica.Tally, error)
 	Step(protocol.Event)
 	// Landed is told that the stage has become part of the replica.
@@ -126,6 +128,9 @@ func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full
 	if err != nil {
 		in.hangUp()
 		return nil, nil, err
+	}
+	if !r.host.Whole() {
+		stage.Ask.TakesHoles = true // it answers about no key as it is
 	}
 	r.host.Step(protocol.DeltaBegan{})
 	r.follow(in.Conn, 0)

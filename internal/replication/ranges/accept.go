@@ -1,13 +1,25 @@
 package ranges
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
+)
+
+const (
+	// levelRounds is how long AcceptLoss waits for the others to take this member's edits.
+	levelRounds = 120
+	pollsMax    = 64 // at a time
 )
 
 // ErrUnasked says that a loss cannot be accepted yet, since a member that may have a good copy has not answered.
@@ -22,6 +34,9 @@ var ErrUnasked = errors.New("not every member has said that it has no good copy"
 func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err error) {
 	err = r.exclusively(ctx, func(ctx context.Context) error {
 		others := r.others()
+		if err := r.level(ctx, others); err != nil {
+			return err
+		}
 		var unasked []string
 		for _, peer := range others {
 			if err := r.repairFrom(ctx, peer); err != nil && !errors.Is(err, replica.ErrNoGoodCopy) {
@@ -50,4 +65,48 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 		return nil
 	})
 	return lost, err
+}
+
+// level gets this member's edits to every other, since a copy is of use only beside those. Some may be able
+// to leave only with the holes, which sound members are invited to take once all are known to be in reach (R14).
+func (r *Repairer) level(ctx context.Context, others []causal.MemberID) error {
+	clock, began := r.Replica.Clock(), time.Now()
+	for invited := false; len(r.damage.Ranges()) > 0; invited = true {
+		silent, behind := r.poll(ctx, others, appendReach(nil, clock, invited))
+		switch {
+		case len(silent) > 0:
+			return fmt.Errorf("%w: there is no answer from %s", ErrUnasked, strings.Join(silent, ", "))
+		case len(behind) == 0:
+			return nil
+		case time.Since(began) > levelRounds*r.Round || !signal.Sleep(ctx, r.Round/2):
+			return fmt.Errorf("%w: this member's edits are still on their way to %s", ErrUnasked, strings.Join(behind, ", "))
+		}
+	}
+	return nil
+}
+
+// poll sends peers one request, and names those that did not answer, and those that said "not now".
+func (r *Repairer) poll(ctx context.Context, peers []causal.MemberID, request []byte) (silent, behind []string) {
+	replies := make([][]byte, len(peers))
+	var polls errgroup.Group
+	polls.SetLimit(pollsMax)
+	for i, peer := range peers {
+		polls.Go(func() (err error) {
+			asking, cancel := context.WithTimeout(ctx, partRounds*r.Round)
+			defer cancel()
+			replies[i], err = r.Peers.AskRange(asking, peer, request)
+			return err
+		})
+	}
+	if err := polls.Wait(); err != nil {
+		r.Logger.Info("a member did not say whether it has this one's edits", "error", err)
+	}
+	for i, reply := range replies {
+		if name := r.Replica.Roster().Name(peers[i]); len(reply) == 0 {
+			silent = append(silent, name)
+		} else if !bytes.Equal(reply, []byte{replyDone}) {
+			behind = append(behind, name)
+		}
+	}
+	return silent, behind
 }

@@ -11,9 +11,15 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
+// A request begins with one of these.
+const (
+	requestCopy = iota
+	requestReach
+)
+
 // A reply begins with one of these.
 const (
-	replyCopy = iota
+	replyDone = iota
 	replyNoGoodCopy
 	replyNotNow
 )
@@ -22,19 +28,43 @@ var errNotNow = errors.New("it lacks some of this member's edits, or cannot read
 
 // Serve answers a peer's request.
 func Serve(ctx context.Context, r *replica.Replica, round time.Duration, request []byte) (reply []byte, err error) {
-	ask, err := parseAsk(request)
+	ctx, cancel := context.WithTimeout(ctx, clockRounds*round)
+	defer cancel()
+	switch from := codec.NewReader(request); from.Uint() {
+	case requestCopy:
+		return serveCopy(ctx, r.Damage(), from)
+	case requestReach:
+		return serveReach(ctx, r.Damage(), from)
+	}
+	return nil, codec.ErrMalformed
+}
+
+func appendReach(b []byte, clock causal.Clock, invited bool) []byte {
+	return codec.AppendBool(clock.Append(append(b, requestReach)), invited)
+}
+
+func serveReach(ctx context.Context, damage *replica.Damage, request *codec.Reader) (reply []byte, err error) {
+	clock, invited := causal.ReadClock(request), request.Bool()
+	if err := request.Done(); err != nil {
+		return nil, err
+	} else if damage.Reach(ctx, clock, invited) != nil {
+		return []byte{replyNotNow}, nil
+	}
+	return []byte{replyDone}, nil
+}
+
+func serveCopy(ctx context.Context, damage *replica.Damage, request *codec.Reader) (reply []byte, err error) {
+	ask, err := readAsk(request)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, clockRounds*round)
-	defer cancel()
-	c, err := r.Damage().Copy(ctx, ask)
+	c, err := damage.Copy(ctx, ask)
 	if errors.Is(err, replica.ErrNoGoodCopy) {
 		return []byte{replyNoGoodCopy}, nil
 	} else if err != nil {
 		return []byte{replyNotNow}, nil
 	}
-	b := c.Watermark.Append(c.Clock.Append(c.Append([]byte{replyCopy})))
+	b := c.Watermark.Append(c.Clock.Append(c.Append([]byte{replyDone})))
 	if b = c.Exact.Copies.Append(codec.AppendBool(b, c.Exact.Clock.CoversAll(c.Clock))); !c.Exact.Clock.CoversAll(c.Clock) {
 		b = c.Exact.Clock.Append(b)
 	}
@@ -44,7 +74,7 @@ func Serve(ctx context.Context, r *replica.Replica, round time.Duration, request
 func parseReply(reply []byte) (c replica.RangeCopy, err error) {
 	r := codec.NewReader(reply)
 	switch r.Uint() {
-	case replyCopy:
+	case replyDone:
 	case replyNoGoodCopy:
 		return c, replica.ErrNoGoodCopy
 	default:
@@ -60,11 +90,10 @@ func parseReply(reply []byte) (c replica.RangeCopy, err error) {
 }
 
 func appendAsk(b []byte, ask replica.RangeAsk) []byte {
-	return ask.After.AppendOptional(codec.AppendBool(codec.AppendUint(ask.Clock.Append(ask.Append(b)), ask.BytesMax), ask.Remnants))
+	return ask.After.AppendOptional(codec.AppendBool(codec.AppendUint(ask.Clock.Append(ask.Append(append(b, requestCopy))), ask.BytesMax), ask.Remnants))
 }
 
-func parseAsk(request []byte) (replica.RangeAsk, error) {
-	r := codec.NewReader(request)
+func readAsk(r *codec.Reader) (replica.RangeAsk, error) {
 	ask := replica.RangeAsk{Range: store.ReadRange(r), Clock: causal.ReadClock(r), BytesMax: int(min(r.Uint(), replica.RangeBytesMax)), Remnants: r.Bool()}
 	ask.After = causal.ReadOptionalDot(r)
 	return ask, r.Done()

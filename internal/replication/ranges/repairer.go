@@ -28,6 +28,8 @@ const (
 	clockRounds, partRounds = 2, 20
 	// stuckRounds is the rest between searches once no peer in reach has a good copy.
 	stuckRounds = 4
+	// A peer that has lacked the edits for a good copy for behindRounds is taken to have none.
+	behindRounds = 10
 	// After patienceRounds with no good copy the log is applied again, before that drops what may be an only copy.
 	// It is not done sooner, since no repair of those keys can be backdated afterwards.
 	patienceRounds = 60
@@ -59,6 +61,8 @@ type Repairer struct {
 	Options
 	damage *replica.Damage
 	stuck  atomic.Bool
+	// lackingSince is zero unless the last search found no good copy. Only Run's goroutine uses it.
+	lackingSince time.Time
 
 	busy      chan struct{} // is held for a search, and guards the rest
 	partBytes int
@@ -70,27 +74,23 @@ func New(opts Options) *Repairer {
 	return &Repairer{Options: opts, damage: opts.Replica.Damage(), busy: make(chan struct{}, 1), partBytes: partBytesFirst, strangers: rand.IntN(1 << 20)}
 }
 
-// Stuck reports whether some range was damaged too at every peer that the last search reached.
+// Stuck reports whether some range had no good copy at any peer that the last search reached.
 func (r *Repairer) Stuck() bool { return r.stuck.Load() && len(r.damage.Ranges()) > 0 }
 
 // Run repairs damage as it is found, until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	for soundAt := time.Now(); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		changed := r.damage.Changed()
 		if len(r.damage.Ranges()) == 0 {
 			r.stuck.Store(false)
+			r.lackingSince = time.Time{}
 			select {
 			case <-changed:
 			case <-ctx.Done():
 			}
-			soundAt = time.Now()
 			continue
 		}
-		err := r.exclusively(ctx, r.search)
-		if r.Stuck() && time.Since(soundAt) > patienceRounds*r.Round {
-			err = errors.Join(err, r.damage.ReplayLog())
-		}
-		if err != nil {
+		if err := r.exclusively(ctx, r.search); err != nil {
 			r.Logger.Debug("damage is not repaired yet", "error", err)
 		}
 		if r.Stuck() {
@@ -126,15 +126,26 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 		r.strangers++
 		peers = append(peers, strangers[r.strangers%len(strangers)])
 	}
-	lacking := 0
+	damaged, behind := 0, 0
 	for i, peer := range peers {
 		failure := r.repairFrom(ctx, peer)
 		if errors.Is(failure, replica.ErrNoGoodCopy) && i < linked {
-			lacking++
+			damaged++
+		} else if errors.Is(failure, errNotNow) && i < linked {
+			behind++
 		}
 		err = errors.Join(err, failure)
 	}
-	r.stuck.Store(lacking == linked && (linked > 0 || len(others) == 0))
+	lacking := damaged+behind == linked && (linked > 0 || len(others) == 0)
+	if !lacking {
+		r.lackingSince = time.Time{}
+	} else if r.lackingSince.IsZero() {
+		r.lackingSince = time.Now()
+	}
+	r.stuck.Store(lacking && (behind == 0 || time.Since(r.lackingSince) > behindRounds*r.Round))
+	if lacking && time.Since(r.lackingSince) > patienceRounds*r.Round {
+		err = errors.Join(err, r.damage.ReplayLog())
+	}
 	return err
 }
 

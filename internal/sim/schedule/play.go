@@ -156,7 +156,10 @@ func (p *play) settle() {
 		transfers := time.Duration(p.repairBytes()-repaired) * time.Second / time.Duration(p.Config.RepairRate)
 		// A transfer that is made over and over must not buy itself more time.
 		if time.Since(began) > sim.ConvergeRounds*p.Config.Round+min(transfers, sim.ConvergeRounds*p.Config.Round) {
-			p.T.Fatalf("no convergence in %d rounds and %v for transfers:\n%s", sim.ConvergeRounds, transfers, p.Cluster)
+			if !p.rotted || !p.acceptLossOfUnsent(members) {
+				p.T.Fatalf("no convergence in %d rounds and %v for transfers:\n%s", sim.ConvergeRounds, transfers, p.Cluster)
+			}
+			began, repaired = time.Now(), p.repairBytes()
 		}
 	}
 	p.reached[slowestConvergence] = int(time.Since(began) / p.Config.Round)

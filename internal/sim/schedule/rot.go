@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/store"
@@ -142,12 +143,7 @@ func holds(ranges []store.Range, key string) bool {
 // mend has every member look for damage, and demands that all of it is repaired. The operator accepts
 // a loss only where every member has a hole. Even there, all that had a good copy must survive.
 func (p *play) mend(members []*sim.Member) {
-	for _, m := range members {
-		m.Node().Scrub()
-	}
-	p.Await("the scrubs to end", mendRounds, func() bool {
-		return !slices.ContainsFunc(members, func(m *sim.Member) bool { return m.Status().Scrub.Running })
-	})
+	p.scrub(members)
 	first := members[0].Node()
 	alike := func() bool {
 		return !slices.ContainsFunc(members, func(m *sim.Member) bool { return !slices.Equal(m.Node().Damaged(), first.Damaged()) })
@@ -155,8 +151,46 @@ func (p *play) mend(members []*sim.Member) {
 	if p.Await("all that has a good copy to be repaired", mendRounds, alike); len(first.Damaged()) == 0 {
 		return
 	}
+	p.acceptLoss(members[0], members)
+	p.Await("the others to copy the result", mendRounds, alike)
+	p.Converge(members...)
+}
+
+func (p *play) scrub(members []*sim.Member) {
+	for _, m := range members {
+		m.Node().Scrub()
+	}
+	p.Await("the scrubs to end", mendRounds, func() bool {
+		return !slices.ContainsFunc(members, func(m *sim.Member) bool { return m.Status().Scrub.Running })
+	})
+}
+
+// acceptLossOfUnsent is what the operator does about edits that can leave a member only with its holes (R14).
+// It reports whether there are any: a sound member lacks them, and their holder says that there is no good copy.
+func (p *play) acceptLossOfUnsent(members []*sim.Member) bool {
+	holdsBack := func(m *sim.Member) bool {
+		return len(m.Node().Damaged()) > 0 && slices.ContainsFunc(members, func(other *sim.Member) bool {
+			return len(other.Node().Damaged()) == 0 && len(other.Node().Replica().Origins().With(other.Clock()).Lacking(m.Clock())) > 0
+		})
+	}
+	if !slices.ContainsFunc(members, holdsBack) {
+		return false
+	}
+	p.scrub(members)
+	stuck := -1
+	p.Await("a member whose edits cannot leave to say why", 2*mendRounds, func() bool {
+		stuck = slices.IndexFunc(members, func(m *sim.Member) bool {
+			return len(m.Node().Damaged()) > 0 && slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool { return c.Code == "no_good_copy" })
+		})
+		return stuck >= 0
+	})
+	p.acceptLoss(members[stuck], members)
+	return true
+}
+
+func (p *play) acceptLoss(at *sim.Member, members []*sim.Member) {
 	p.count(LossAccepted)
-	lost, err := first.AcceptLoss(context.Background())
+	lost, err := at.Node().AcceptLoss(context.Background())
 	p.Must(err)
 	for i := range p.schedule.Load.Keys {
 		var good []causal.Clock
@@ -169,6 +203,4 @@ func (p *play) mend(members []*sim.Member) {
 			p.oracle.AcceptLoss(p.keyName(i), good)
 		}
 	}
-	p.Await("the others to copy the result", mendRounds, alike)
-	p.Converge(members...)
 }
