@@ -33,7 +33,7 @@ func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request 
 }
 
 func (p rangePeers) serve(conn *transport.Conn, request []byte) error {
-	reply, err := ranges.Serve(p.g.ctx, p.g.Replica, p.g.Round, request)
+	reply, err := ranges.Serve(p.g.ctx, p.g.Replica, p, p.g.Round, request)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package ranges
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -33,20 +32,25 @@ var ErrUnasked = errors.New("not every member has said that it has no good copy"
 // then differ from the rest for good, with an equal clock.
 func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err error) {
 	err = r.exclusively(ctx, func(ctx context.Context) error {
+		if len(r.damage.Ranges()) == 0 {
+			return nil
+		}
 		others := r.others()
+		r.relays = map[causal.MemberID]causal.MemberID{}
+		defer clear(r.relays)
 		if err := r.level(ctx, others); err != nil {
 			return err
 		}
-		var unasked []string
+		var unasked []causal.MemberID
 		for _, peer := range others {
 			if err := r.repairFrom(ctx, peer); err != nil && !errors.Is(err, replica.ErrNoGoodCopy) {
 				r.Logger.Info("a member did not say whether it has a good copy", "error", err)
-				unasked = append(unasked, r.Replica.Roster().Name(peer))
+				unasked = append(unasked, peer)
 			}
 		}
 		ranges := r.damage.Ranges()
 		if len(ranges) > 0 && len(unasked) > 0 {
-			return fmt.Errorf("%w: there is no answer from %s", ErrUnasked, strings.Join(unasked, ", "))
+			return r.noAnswer(unasked)
 		}
 		if err := r.damage.ReplayLog(); err != nil {
 			return err
@@ -70,23 +74,25 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 // level gets this member's edits to every other, since a copy is of use only beside those. Some may be able
 // to leave only with the holes, which sound members are invited to take once all are known to be in reach (R14).
 func (r *Repairer) level(ctx context.Context, others []causal.MemberID) error {
+	if silent := r.findRelays(ctx, others); len(silent) > 0 {
+		return r.noAnswer(silent)
+	}
 	clock, began := r.Replica.Clock(), time.Now()
-	for invited := false; len(r.damage.Ranges()) > 0; invited = true {
-		silent, behind := r.poll(ctx, others, appendReach(nil, clock, invited))
+	for invited := false; ; invited = true {
+		_, behind, silent := r.poll(ctx, others, appendReach(nil, clock, invited))
 		switch {
 		case len(silent) > 0:
-			return fmt.Errorf("%w: there is no answer from %s", ErrUnasked, strings.Join(silent, ", "))
+			return r.noAnswer(silent)
 		case len(behind) == 0:
 			return nil
 		case time.Since(began) > levelRounds*r.Round || !signal.Sleep(ctx, r.Round/2):
-			return fmt.Errorf("%w: this member's edits are still on their way to %s", ErrUnasked, strings.Join(behind, ", "))
+			return fmt.Errorf("%w: this member's edits are still on their way to %s", ErrUnasked, r.names(behind))
 		}
 	}
-	return nil
 }
 
-// poll sends peers one request, and names those that did not answer, and those that said "not now".
-func (r *Repairer) poll(ctx context.Context, peers []causal.MemberID, request []byte) (silent, behind []string) {
+// poll sends peers one request, and sorts them by their answers.
+func (r *Repairer) poll(ctx context.Context, peers []causal.MemberID, request []byte) (done, notNow, silent []causal.MemberID) {
 	replies := make([][]byte, len(peers))
 	var polls errgroup.Group
 	polls.SetLimit(pollsMax)
@@ -94,19 +100,34 @@ func (r *Repairer) poll(ctx context.Context, peers []causal.MemberID, request []
 		polls.Go(func() (err error) {
 			asking, cancel := context.WithTimeout(ctx, partRounds*r.Round)
 			defer cancel()
-			replies[i], err = r.Peers.AskRange(asking, peer, request)
+			replies[i], err = r.ask(asking, peer, request)
 			return err
 		})
 	}
 	if err := polls.Wait(); err != nil {
-		r.Logger.Info("a member did not say whether it has this one's edits", "error", err)
+		r.Logger.Debug("a member did not answer", "error", err)
 	}
-	for i, reply := range replies {
-		if name := r.Replica.Roster().Name(peers[i]); len(reply) == 0 {
-			silent = append(silent, name)
-		} else if !bytes.Equal(reply, []byte{replyDone}) {
-			behind = append(behind, name)
+	for i, peer := range peers {
+		switch {
+		case len(replies[i]) == 0:
+			silent = append(silent, peer)
+		case replies[i][0] == replyDone:
+			done = append(done, peer)
+		default:
+			notNow = append(notNow, peer)
 		}
 	}
-	return silent, behind
+	return done, notNow, silent
+}
+
+func (r *Repairer) noAnswer(from []causal.MemberID) error {
+	return fmt.Errorf("%w: there is no answer from %s", ErrUnasked, r.names(from))
+}
+
+func (r *Repairer) names(members []causal.MemberID) string {
+	names := make([]string, len(members))
+	for i, m := range members {
+		names[i] = r.Replica.Roster().Name(m)
+	}
+	return strings.Join(names, ", ")
 }

@@ -15,6 +15,7 @@ import (
 const (
 	requestCopy = iota
 	requestReach
+	requestRelay
 )
 
 // A reply begins with one of these.
@@ -27,14 +28,16 @@ const (
 var errNotNow = errors.New("it lacks some of this member's edits, or cannot read its store now")
 
 // Serve answers a peer's request.
-func Serve(ctx context.Context, r *replica.Replica, round time.Duration, request []byte) (reply []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, clockRounds*round)
+func Serve(ctx context.Context, r *replica.Replica, peers Peers, round time.Duration, request []byte) (reply []byte, err error) {
+	waiting, cancel := context.WithTimeout(ctx, clockRounds*round)
 	defer cancel()
 	switch from := codec.NewReader(request); from.Uint() {
 	case requestCopy:
-		return serveCopy(ctx, r.Damage(), from)
+		return serveCopy(waiting, r.Damage(), from)
 	case requestReach:
-		return serveReach(ctx, r.Damage(), from)
+		return serveReach(waiting, r.Damage(), from)
+	case requestRelay:
+		return serveRelay(ctx, peers, round, from)
 	}
 	return nil, codec.ErrMalformed
 }

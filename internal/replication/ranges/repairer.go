@@ -66,7 +66,8 @@ type Repairer struct {
 
 	busy      chan struct{} // is held for a search, and guards the rest
 	partBytes int
-	strangers int // how many have been tried
+	relays    map[causal.MemberID]causal.MemberID // while a loss is being accepted
+	strangers int                                 // how many have been tried
 }
 
 // New returns a repairer, which does nothing until it is Run.
@@ -219,7 +220,7 @@ func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causa
 	defer cancel()
 	began := time.Now()
 	repair.Ask.BytesMax = r.partBytes
-	reply, err := r.Peers.AskRange(asking, peer, appendAsk(nil, repair.Ask))
+	reply, err := r.ask(asking, peer, appendAsk(nil, repair.Ask))
 	if err != nil {
 		if asking.Err() != nil {
 			r.partBytes = max(r.partBytes/4, partBytesMin)

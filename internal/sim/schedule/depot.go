@@ -25,7 +25,9 @@ type depot struct {
 	doubtful  bool // that may have reached the file that says whether its disk is trusted
 	dismissed bool
 	blank     bool // it started with no edits, and has not answered since, so it may wait for its peers'
-	saved     map[time.Duration]saved
+	// mayTakeHoles says that it may have been syncing for that reason, or that a loss has been accepted.
+	mayTakeHoles bool
+	saved        map[time.Duration]saved
 
 	disks    int             // how many times its disk has been replaced
 	origins  []causal.Origin // of its runs on this disk
@@ -137,6 +139,7 @@ func (d *depot) began() {
 	r := n.Replica()
 	clock, _ := r.Origins().Whole(r.Clock())
 	d.blank = d.blank || len(clock) == 0
+	d.mayTakeHoles = d.mayTakeHoles || d.blank && len(d.origins) > 0
 	if lost := d.kept.Beyond(clock); len(lost) > 0 {
 		p.fail("%s has lost %v, which it had acknowledged or shown", d, lost.Dots())
 	}

@@ -84,6 +84,7 @@ func (p *play) misbehave() {
 		p.step(time.Duration(p.rand.Float64() * float64(p.schedule.Load.Pause) * oneOf(p.rand, 0.1, 0.1, 0.8, 7)))
 		p.watchWatermarks()
 		p.watchGoodCopies()
+		p.watchLocality()
 		switch {
 		case len(events) > 0 && time.Since(began) >= events[0].at:
 			p.Note("%s", events[0].what)
@@ -153,6 +154,7 @@ func (p *play) settle() {
 	began, repaired := time.Now(), p.repairBytes()
 	for !p.converged(members) {
 		p.step(p.Config.Round / 4)
+		p.watchLocality()
 		transfers := time.Duration(p.repairBytes()-repaired) * time.Second / time.Duration(p.Config.RepairRate)
 		// A transfer that is made over and over must not buy itself more time.
 		if time.Since(began) > sim.ConvergeRounds*p.Config.Round+min(transfers, sim.ConvergeRounds*p.Config.Round) {

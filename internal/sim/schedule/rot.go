@@ -136,6 +136,16 @@ func (p *play) watchGoodCopies() {
 	}
 }
 
+// watchLocality checks R14: a member that has kept a sound disk, and so has never been syncing, takes no hole.
+func (p *play) watchLocality() {
+	for _, d := range p.depots {
+		sound := d.founder() && d.disks == 0 && d.rots == 0 && !d.mayFail && !d.dismissed && !d.mayTakeHoles
+		if p.rotted && sound && d.Up() && p.schedule.Length < p.Config.Retention && len(d.Node().Damaged()) > 0 {
+			p.fail("%s refuses %q for another member's damage", d, d.Node().Damaged())
+		}
+	}
+}
+
 func holds(ranges []store.Range, key string) bool {
 	return slices.ContainsFunc(ranges, func(r store.Range) bool { return r.Holds(key) })
 }
@@ -190,6 +200,9 @@ func (p *play) acceptLossOfUnsent(members []*sim.Member) bool {
 
 func (p *play) acceptLoss(at *sim.Member, members []*sim.Member) {
 	p.count(LossAccepted)
+	for _, d := range p.depots {
+		d.mayTakeHoles = true
+	}
 	lost, err := at.Node().AcceptLoss(context.Background())
 	p.Must(err)
 	for i := range p.schedule.Load.Keys {

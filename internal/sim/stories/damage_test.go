@@ -443,3 +443,23 @@ func TestOldDamageAtADepotWhoseEditsHaveLeftItsLogIsRepairedByItself(t *testing.
 		})
 	}
 }
+
+func TestALossIsAcceptedAmongMembersThatCannotBeCalled(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		c.Net.SetUncallable(a, true)
+		c.Net.SetUncallable(b, true)
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, stocked)
+		c.Rounds(5)
+		rotAt(a, 50)
+		lost := len(refusedKeys(c, a))
+		c.Heal()
+		c.Await("it to say that there is no good copy", 30, func() bool { return has(a, "no_good_copy") })
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		wantRepaired(c, stocked-lost)
+	})
+}

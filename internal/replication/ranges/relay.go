@@ -1,0 +1,54 @@
+package ranges
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// A member that cannot be called hears only from those that it has links with. To accept
+// a loss every member must be asked, so requests for such a one are relayed by one of those.
+
+var errNoRelay = errors.New("this member has no link to the one that is wanted")
+
+func appendRelay(b []byte, to causal.MemberID, request []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(append(b, requestRelay), to), request)
+}
+
+func serveRelay(ctx context.Context, peers Peers, round time.Duration, relay *codec.Reader) (reply []byte, err error) {
+	to, request := causal.MemberID(relay.Uint()), relay.Bytes()
+	if relay.Done() != nil || codec.NewReader(request).Uint() == requestRelay {
+		return nil, codec.ErrMalformed
+	} else if !slices.Contains(peers.Linked(), to) {
+		return nil, errNoRelay
+	}
+	ctx, cancel := context.WithTimeout(ctx, partRounds*round)
+	defer cancel()
+	return peers.AskRange(ctx, to, request)
+}
+
+// ask sends a peer a request, by its relay if it has been given one.
+func (r *Repairer) ask(ctx context.Context, peer causal.MemberID, request []byte) (reply []byte, err error) {
+	if relay, found := r.relays[peer]; found {
+		return r.Peers.AskRange(ctx, relay, appendRelay(nil, peer, request))
+	}
+	return r.Peers.AskRange(ctx, peer, request)
+}
+
+// findRelays gives each peer that cannot be called a relay, and returns those for which there is none.
+func (r *Repairer) findRelays(ctx context.Context, peers []causal.MemberID) (silent []causal.MemberID) {
+	greeting := appendReach(nil, nil, false)
+	callable, _, uncallable := r.poll(ctx, peers, greeting)
+	for _, peer := range uncallable {
+		if able, _, _ := r.poll(ctx, callable, appendRelay(nil, peer, greeting)); len(able) > 0 {
+			r.relays[peer] = able[0]
+		} else {
+			silent = append(silent, peer)
+		}
+	}
+	return silent
+}
