@@ -153,7 +153,7 @@ func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
 	// Held whole, even once, either would take over twice the bound.
 	const heapMax = 32 << 20
 	for name, crowd := range map[string]struct{ depots, each, size int }{
-		"the largest values": {40, 2, envelope.BytesMax},
+		"the largest values": {600, 1, envelope.BytesMax},
 		"many small ones":    {600, 60, 2000},
 	} {
 		t.Run(name, func(t *testing.T) {
