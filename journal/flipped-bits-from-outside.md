@@ -22,4 +22,4 @@ We chose the last. The flip comes at a calm moment, but a flip does nothing unti
 | the same | `--flips --uncallable 2 --seed 11 --duration 4m --phase 10s` | **failed** in its seventh phase |
 
 In that failure one bit was flipped just after a survey, when seven members had good copies. The member was then cut off, and took writes. They had to leave by a state delta, which named its hole, so all eight members
-got that hole and waited for an operator. No write was lost, but the keys did not come back by themselves.
+got that hole and waited for an operator. No write was lost, but the keys did not come back by themselves. [Two changes to the repair](range-repair.md#holes-that-spread) followed.

@@ -1,5 +1,7 @@
 # Floods of large values, and keys that hold many
 
+2027-01-05. The turns are replaced by [wide records](wide-records.md); the limit is in force.
+
 **The problem.** [Earlier floods](admission.md#floods) took a member to over twice its `--memory`. We ran them again, and
 added floods on one key. Those were far worse: 64 writes of 1 MiB with no context, and then 200 readers, took a member
 with a budget of 128 MiB past 4 GB, where we killed it. The API charges for an answer only once it has the record, and by

@@ -29,7 +29,7 @@ reports come only along a live route. It makes the wait at least 30 s among 600 
 **Sessions carry a run number,** in place of a list of 256 lost runs. That list was made from the clock, so it missed runs that made no edit, and runs whose edits took a second origin.
 Putting the time into the run's random name would have needed no new field, but two starts with a dead clock could then share a name.
 
-**The retention in force is the upper median** of the settings in the reports. The longest would let one member stop all expiry, and "adopt no verdicts" does not help, since the odd member's watermark is adopted too.
+**The retention in force is [the upper median](median-retention.md)** of the settings in the reports.
 
 **A stale disk that names no other member trims nothing for a retention.** It cannot be mended at the receivers: once the founder has dropped its log, they do need a resync.
 

@@ -1,0 +1,37 @@
+# Repairing a range, and not a store
+
+2027-01-05. In force.
+
+**The problem.** A member that met any damage deleted its store and asked for a full resync. That made its peer read every block, find its own bad one, and do the same.
+On three real members, one flipped bit on each disk, in different records, left 0 of 50,000 records. The same run now ends with all 50,000 at each member, and no resync.
+
+**The decision** (`e96de25`, rules R13 and R14). A block that cannot be read leaves a hole over its keys, and only those are refused. A state delta cannot fill a hole, because the clock
+already covers what was lost. So the member fetches every version in the range, from a peer that covers its clock, and replaces the range in one step.
+The first plan stopped delivery at the peer's clock. The repair instead remembers what is removed while it runs, so delivery never stops and the peer takes no snapshot.
+
+## Holes that spread
+
+The first version let any state delta carry its sender's holes. [The outside check](flipped-bits-from-outside.md) then flipped one bit at a member that was about to be cut off. Its offline edits left by state delta,
+and all eight members had the hole for good: none had both those edits and the block, though seven had the block.
+
+Backdating (`2ef231d`) mends that case. The tables above the damaged one say what has changed since, so a copy as old as the damaged table will do, and the failing run then passed.
+It cannot help when the damaged table holds the unsent edits themselves. Something must then give:
+
+| option | what it costs |
+| --- | --- |
+| every member takes the hole, as at first | One disk stops a range at every depot. A table that will not open can span all keys, and accepting the loss needs every member to answer. |
+| every member takes the edits, and serves the range with what it has | Wrong answers: half of a batch, or a value beside the one that replaced it. Nobody knows yet that there is no good copy. This was not built. |
+| **a sound member takes no holes** | The damaged member's edits wait until the operator accepts the loss. It serves them meanwhile, takes everyone else's, and has a critical condition. |
+
+We chose the last, since it costs time at one depot and no answer anywhere. No repair that used to happen by itself is lost: a hole that a sound member took could only be filled
+from a copy that would have served the sender too. Members with holes still take each other's, or two of them would wait for each other.
+
+Accepting a loss could have joined remnants from members that lack the edits. But a transfer that was staged earlier might then land a different record under an equal clock.
+So it first invites the others to take the holes, and joins only among members that are level.
+
+## What the schedules found
+
+The first schedules of rot (`117e0e7`) found ranges that were merged wrongly, a hole that woke no repair, and an entry in the trimming queue that outlived its trimming.
+
+Once a loss had to be accepted at the damaged member, they found that one member behind NAT could not ask another. The fault was older, since
+only its neighbours could ever reach such a member. Those requests are now relayed.

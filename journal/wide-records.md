@@ -1,0 +1,14 @@
+# Records that do not fit in memory
+
+2027-01-05. In force.
+
+**The problem.** Limits on siblings can bind only local writes, since an edit that another member has acknowledged must be taken. So 66 depots, each within every limit, grew one key past what the
+store would read back, and that counted as damage. And [the turns for large keys](large-records.md) let traffic on one of 15 MiB hold an unrelated write for 20 s.
+
+**The decision** (`814277e`, `1b0b046`, rule R19). A record of over 32 KiB is a stream in dot order. Reads, writes, compactions, transfers and repairs go through it a page at a time, without the replica's write lock.
+A higher limit would only have moved the failure, and dropping siblings would lose updates.
+
+With 200 readers and 8 writers of a 15 MiB key, an unrelated write now took 24 ms at most, in one run on a busy machine.
+
+**A way round the limit.** One write, sent with one context to several members at once, replaces a sibling at each and leaves several. A token could grow a key for ever like that.
+Past the limit a write may now add to its own member's share only by merging. Against three members, 200 s of such writes left 18 siblings.
