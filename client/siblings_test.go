@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,7 +30,7 @@ func TestValuesAreYieldedBeforeTheirKeyHasAllArrived(t *testing.T) {
 	yielded := make(chan struct{})
 	c, _ := play(t, client.Options{}, crowded(10, func(w http.ResponseWriter) { <-yielded; finish(w) }))
 	n := 0
-	for v, err := range c.ScanValues(t.Context(), client.Query{}) {
+	for v, err := range c.ScanValues(context.Background(), client.Query{}) {
 		if n++; err != nil || v.Key != "k" {
 			t.Fatalf("value %d is of %q: %v", n, v.Key, err)
 		} else if n == 1 {
@@ -45,7 +46,7 @@ func TestAPageIsAskedForAgainOnlyIfNoneOfItWasYielded(t *testing.T) {
 	for values, fails := range map[int]bool{2: false, 10: true} {
 		c, _ := play(t, client.Options{}, crowded(values, cutShort), crowded(values, finish))
 		seen, failed := map[string]bool{}, false
-		for v, err := range c.ScanValues(t.Context(), client.Query{}) {
+		for v, err := range c.ScanValues(context.Background(), client.Query{}) {
 			if failed = err != nil; !failed && seen[v.Sibling.Dot] {
 				t.Errorf("%s came twice", v.Sibling.Dot)
 			}
