@@ -29,6 +29,14 @@ from a copy that would have served the sender too. Members with holes still take
 Accepting a loss could have joined remnants from members that lack the edits. But a transfer that was staged earlier might then land a different record under an equal clock.
 So it first invites the others to take the holes, and joins only among members that are level.
 
+## The flush that was forgotten
+
+Two more runs of the check, with seeds 11 and 12 on an overloaded machine, each left one member with `no_good_copy`. In the one that we traced, the damaged table was older than every unsent edit. But a store thins out the clocks of
+its flushes as they age, and a long state delta had landed. The nearest clock that was left included the unsent edits, so no peer could cover it.
+
+A store now keeps every flush's clock while they fit in 8 KiB. Among 600 busy members that is only a few flushes, so there the operator may still have to accept a loss that turns out to be none.
+It takes a damaged table at a depot whose own edits have outgrown its whole log. Keeping the clock of every live table would close that gap, at the price of a much larger manifest, and was not tried.
+
 ## What the schedules found
 
 The first schedules of rot (`117e0e7`) found ranges that were merged wrongly, a hole that woke no repair, and an entry in the trimming queue that outlived its trimming.

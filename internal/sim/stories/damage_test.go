@@ -463,3 +463,27 @@ func TestALossIsAcceptedAmongMembersThatCannotBeCalled(t *testing.T) {
 		wantRepaired(c, stocked-lost)
 	})
 }
+
+// It must land a long state delta first, beside which its few unsent edits seem hardly newer than the damaged table.
+func TestARepairIsBackdatedPastALongStateDelta(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		c.Partition(away) // so that the watermark is of no help
+		fill(a, 0, stocked)
+		c.Converge(a, b)
+		c.Rounds(10)
+		c.Partition(a)
+		rotAt(a, 50)
+		scrub(c, a)
+		for i := range stocked / 3 {
+			fill(a, stocked+i, 1)
+		}
+		fill(b, 2*stocked, 2*stocked)
+		c.Net.Mend(a, b)
+		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
+		c.Heal()
+		wantRepaired(c, 3*stocked+stocked/3)
+	})
+}

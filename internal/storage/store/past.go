@@ -16,6 +16,8 @@ const (
 	// The past is written with every flush and compaction. Beyond pastBytesMax, which holds
 	// some thirty steps in which a thousand members wrote, the oldest are forgotten.
 	pastBytesMax = 128 << 10
+	// Up to pastBytesWhole it keeps every flush, since a repair can be backdated only to one that it has (R13).
+	pastBytesWhole = 8 << 10
 )
 
 // tally orders a store's notes. Its clock only rises, but for what is swept, so the lower total is the covered clock.
@@ -62,7 +64,12 @@ func remember(past, earlier, note []byte) []byte {
 	for o, n := range now.Clock.Beyond(before) {
 		latest[o] = n - before[o]
 	}
-	steps = thin(slices.Insert(steps, 0, latest))
+	if latest.edits() > 0 {
+		steps = slices.Insert(steps, 0, latest)
+	}
+	if len(past) > pastBytesWhole {
+		steps = thin(steps)
+	}
 	// An asker that lacks part of the watermark is sent everything.
 	then, needed := now.Clock.Clone(), 0
 	for ; needed < len(steps) && !now.Watermark.CoversAll(then); needed++ {
