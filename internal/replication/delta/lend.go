@@ -33,7 +33,7 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	if err != nil {
 		return err
 	} else if resumed == "" && s.Replica.Damage().Withholds(ask) {
-		return errors.Join(replica.ErrDamaged, wire.RefusedGone.Send(conn))
+		return wire.RefusedDamaged.Send(conn)
 	}
 	snapshot, err := s.openLeased(ctx, conn, l, resumed == "")
 	if err != nil {

@@ -108,7 +108,7 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 	}
 	r.host.Step(protocol.DeltaEnded{
 		Sender: start.Peer, Speed: r.unfollow(start.Peer, false),
-		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), Staged: r.Replica.Transfers().Stage() != nil,
+		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), Withheld: errors.Is(err, wire.RefusedDamaged), Staged: r.Replica.Transfers().Stage() != nil,
 	})
 }
 

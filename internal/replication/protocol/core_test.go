@@ -181,6 +181,29 @@ func TestSharesThatTheLogsLackLeadToAFewWholeReplaysAndThenAStateDelta(t *testin
 	}
 }
 
+func TestAPeerThatWithholdsItsStateDeltaIsAskedForItsLogAndEverLessOften(t *testing.T) {
+	r := newRig(t)
+	r.records = 1000
+	r.connect(2, Status{}, outage(100_000))
+	replays, paused := 0, 0
+	for answered := 0; r.at.Before(time.Unix(1e9, 0).Add(200 * r.Round)); r.pass(r.Round / looksPerRound) {
+		if r.asked[2] != nil {
+			replays++
+			r.end(2, false)
+		}
+		if answered < len(r.deltas) {
+			answered++
+			r.step(DeltaEnded{Sender: 2, Failed: true, Withheld: true, Speed: math.Inf(1)})
+		}
+		if r.Phase().paused() {
+			paused++
+		}
+	}
+	if len(r.deltas) < 10 || len(r.deltas) > 70 || replays < len(r.deltas)-1 || paused > 0 {
+		t.Errorf("it asked for %d state deltas and %d replays, and was found paused %d times", len(r.deltas), replays, paused)
+	}
+}
+
 func TestTheSpoolIsFedByAnotherPeerThanTheSender(t *testing.T) {
 	r, gap := newRig(t), outage(100_000)
 	r.records = 1000

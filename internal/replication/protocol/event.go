@@ -97,10 +97,11 @@ type (
 	DeltaEnded struct {
 		Sender causal.MemberID
 		// Speed is the bytes a second that it gave, if it was ever left for being slow, and else infinite.
-		Speed  float64
-		Failed bool
-		Busy   bool // the sender said so
-		Staged bool // a stage is left, and must be taken up again
+		Speed    float64
+		Failed   bool
+		Busy     bool // the sender said so
+		Withheld bool // the sender has holes, which this member would not take (R14)
+		Staged   bool // a stage is left, and must be taken up again
 	}
 )
 

@@ -115,7 +115,8 @@ func (r *repair) start(clock causal.Clock) {
 	}
 	best, logs := sources[0], slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return s.record.short })
 	r.wide = wide || r.isWide(clock, best.ahead)
-	if c.standing.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || best.edits > max(c.Replica.Records(), c.DeltaEdits) {
+	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.record.withheld == 0
+	if c.standing.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
 		r.startDelta(best.peer)
 		return
 	}
@@ -259,6 +260,9 @@ func (r *repair) stepDelta(event Event) {
 		if e.Failed {
 			r.recordOf(e.Sender).slowness = 1 / e.Speed
 			r.fail(e.Sender, e.Busy)
+		}
+		if e.Withheld {
+			r.doWithout(e.Sender)
 		}
 		if r.delta = (delta{staged: e.Staged}); e.Staged {
 			r.planAt = c.now.Add(c.jitter(c.Round / 2))

@@ -13,6 +13,7 @@ import (
 type record struct {
 	short    bool    // its log lacks the gap
 	slowness float64 // seconds a byte, if its state delta was given up
+	withheld int     // state deltas that it has refused for its holes
 	// After a failure it is left alone until restUntil, and then asked after those that failed earlier.
 	failedAt, restUntil time.Time
 	busy                bool // it only said so
@@ -90,6 +91,20 @@ func (r *repair) fail(peer causal.MemberID, busy bool) {
 	c, record := r.c, r.recordOf(peer)
 	if record.busy, record.restUntil = busy, c.now.Add(c.jitter(c.Round/2)); !busy {
 		record.failedAt = c.now
+	}
+}
+
+// doWithout goes on without a peer's edits, which it may withhold until an operator acts. Each
+// request for them interrupts the live lanes, so those grow rarer. Its log is tried again, however long the
+// gap, and what was learnt of other logs is forgotten, since this run of repairs may never end.
+func (r *repair) doWithout(peer causal.MemberID) {
+	const refusalsPerRound, restRoundsMax = 8, 16
+	c, record := r.c, r.recordOf(peer)
+	record.withheld = min(record.withheld+1, refusalsPerRound*restRoundsMax)
+	record.restUntil = record.restUntil.Add(c.Round * time.Duration(record.withheld) / refusalsPerRound)
+	r.shortLogs, r.undivided = 0, false
+	for _, other := range r.records {
+		other.short = false
 	}
 }
 

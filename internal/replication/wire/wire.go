@@ -57,6 +57,7 @@ const (
 	RefusedRetired Refusal = "I have been removed from the cluster"
 	RefusedBusy    Refusal = "busy; ask another"
 	RefusedStale   Refusal = "I must catch up with a current member first"
+	RefusedDamaged Refusal = "my store has holes, which you should not take"
 	RefusedGone    Refusal = "that snapshot is gone"
 )
 
