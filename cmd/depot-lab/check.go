@@ -31,6 +31,8 @@ type checkCmd struct {
 	Flips          bool          `group:"On this machine" help:"Also flip bits in the members' files."`
 	Uncallable     int           `group:"On this machine" help:"How many members can only call out, as from behind NAT."`
 	Binary         string        `group:"On this machine" type:"existingfile" help:"The depot program. By default it is built from this module."`
+	Upgrade        bool          `group:"On this machine" help:"Also upgrade members to a newer program and back, and then finalize the upgrade."`
+	Newer          string        `group:"On this machine" type:"existingfile" help:"That program. By default it is built from this module, with a format that this release cannot read."`
 	Keep           bool          `group:"On this machine" help:"Keep the record and the members' folders even if the run passes."`
 
 	URLs      []string `group:"On real machines" name:"urls" xor:"mode" and:"remote" help:"Check these running members, while faults are made from outside."`
@@ -81,12 +83,20 @@ func (c checkCmd) local(ctx context.Context, load check.Load, out io.Writer) err
 			return errors.Join(err, os.RemoveAll(dir))
 		}
 	}
+	if c.Upgrade && c.Newer == "" {
+		if c.Newer, err = cluster.BuildNext(ctx, dir); err != nil {
+			return errors.Join(err, os.RemoveAll(dir))
+		}
+	}
+	if c.Newer != "" {
+		load.Rerun += " --upgrade"
+	}
 	load.Rerun += fmt.Sprintf(" --members %d --phase %v --gossip-interval %v --retention %v --log-limit %s --link-mbit %d --flips=%v --uncallable %d",
 		c.Members, c.Phase, c.GossipInterval, c.Retention, c.LogLimit, c.LinkMbit, c.Flips, c.Uncallable)
 	run := check.Local{
 		Load: load, Binary: c.Binary, Dir: dir, Members: c.Members,
 		Phase: c.Phase, GossipInterval: c.GossipInterval, Retention: c.Retention, LogLimit: c.LogLimit,
-		LinkBitsPerSecond: int64(c.LinkMbit) * 1e6, Flips: c.Flips, Uncallable: c.Uncallable,
+		LinkBitsPerSecond: int64(c.LinkMbit) * 1e6, Flips: c.Flips, Uncallable: c.Uncallable, Newer: c.Newer,
 	}
 	// What was recorded before a member died is worth judging too.
 	if err := errors.Join(run.Run(ctx), check.Judge(filepath.Join(dir, check.RecordName), nil, out)); err != nil {

@@ -52,6 +52,9 @@ type Local struct {
 	Flips             bool // adds flipped bits to the faults
 	// Uncallable is how many members can only call out, from start to end, as from behind NAT.
 	Uncallable int
+	// Newer, if set, is a later release than Binary. Members go back and forth between the two for the
+	// first third of the phases, and then finalize the upgrade, all under the same load and faults.
+	Newer string
 }
 
 // Run records a run in Dir. If it fails part of the way, the record is still whole as far as it goes.
@@ -80,18 +83,26 @@ func (l Local) Run(ctx context.Context) error {
 	}
 	header := history.Header{LinkBitsPerSecond: l.LinkBitsPerSecond}
 	return l.record(filepath.Join(l.Dir, RecordName), header, members, c.Token, func(t *traffic.Traffic, record *history.Recorder) error {
-		return l.phases(ctx, t, fault.NewInjector(c, record, t.WhileCopied))
+		return l.phases(ctx, c, t, fault.NewInjector(c, record, t.WhileCopied))
 	})
 }
 
-func (l Local) phases(ctx context.Context, t *traffic.Traffic, injector *fault.Injector) error {
+func (l Local) phases(ctx context.Context, c *cluster.Cluster, t *traffic.Traffic, injector *fault.Injector) error {
 	planner := fault.NewPlanner(l.Seed, l.Members, l.Retention)
 	if l.Flips {
 		planner.AddFlips()
 	}
+	var upgrade *fault.Upgrade
+	if l.Newer != "" {
+		upgrade = injector.Upgrade(c, l.Newer, l.Seed)
+	}
 	for done := time.Duration(0); done < l.Duration; {
 		length := min(l.Phase, l.Duration-done)
-		if err := torment(ctx, t, injector, planner.Next(length), length); err != nil {
+		plan := planner.Next(length)
+		if upgrade != nil {
+			upgrade.AddTo(plan, length, done >= l.Duration/3 || done+length == l.Duration)
+		}
+		if err := torment(ctx, t, injector, plan, length); err != nil {
 			return err
 		}
 		done += length
@@ -99,6 +110,11 @@ func (l Local) phases(ctx context.Context, t *traffic.Traffic, injector *fault.I
 		injector.Surveyed(survey.Start)
 		if err := errors.Join(ctx.Err(), injector.Casualties()); err != nil || !survey.Agreed {
 			return err
+		}
+		if upgrade != nil {
+			if err := upgrade.Verify(ctx, done == l.Duration); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

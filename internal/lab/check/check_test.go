@@ -14,7 +14,19 @@ import (
 
 // A brief run with the real binary. The long one is `depot-lab check`.
 func TestRealProcessesKeepThePromises(t *testing.T) {
+	keepPromises(t, build(t), "")
+}
+
+func TestTwoReleasesKeepThePromisesThroughAnUpgrade(t *testing.T) {
 	binary := build(t)
+	newer, err := cluster.BuildNext(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	keepPromises(t, binary, newer)
+}
+
+func keepPromises(t *testing.T, binary, newer string) {
 	dir, err := os.MkdirTemp("", "depot-check-") // not t.TempDir, which would take the evidence with it
 	if err != nil {
 		t.Fatal(err)
@@ -24,7 +36,7 @@ func TestRealProcessesKeepThePromises(t *testing.T) {
 			Seed: 1, Duration: 30 * time.Second, Rate: 500, Settle: 2 * time.Minute, Progress: t.Output(),
 			Rerun: "go test ./internal/lab/check -count=1 -run " + t.Name(),
 		},
-		Binary: binary, Dir: dir, Members: 8,
+		Binary: binary, Newer: newer, Dir: dir, Members: 8,
 		Phase: 15 * time.Second, GossipInterval: 250 * time.Millisecond, Retention: 4 * time.Second, LogLimit: "16KiB",
 	}
 	if err := errors.Join(run.Run(t.Context()), Judge(filepath.Join(dir, RecordName), nil, t.Output())); err != nil {

@@ -29,6 +29,7 @@ type Injector struct {
 	record  *history.Recorder
 	victims []*victim
 	guard   Guard
+	upgrade *Upgrade // or nil
 
 	mu       sync.Mutex
 	breaches []*breach
@@ -36,7 +37,9 @@ type Injector struct {
 
 type victim struct {
 	*cluster.Member
-	down         bool         // on purpose
+	down         bool // on purpose
+	paused       bool
+	finalized    bool         // it has been told to
 	kept         history.Time // when its snapshot was taken, or zero
 	rot, keptRot rot          // on its disk, and in its snapshot
 }
@@ -118,6 +121,8 @@ func (in *Injector) do(ctx context.Context, v *victim, s step) error {
 	}
 	if s.breach != nil {
 		return in.rewire(s)
+	} else if s.action.upgrades() {
+		return in.upgrade.do(ctx, in, v, s)
 	}
 	if (s.action == restore || s.action == rollBack) && v.kept == 0 {
 		if err := in.do(ctx, v, step{action: snapshot}); err != nil {
@@ -137,10 +142,17 @@ func (in *Injector) do(ctx context.Context, v *victim, s step) error {
 		v.down = false
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
+		if err := v.Start(ctx); err == nil || in.upgrade == nil || !in.upgrade.refused(v) {
+			return err
+		}
+		in.note("refused to go back", v.Index)
+		v.Install(in.upgrade.newer)
 		return v.Start(ctx)
 	case pause:
+		v.paused = true
 		v.Pause()
 	case resume:
+		v.paused = false
 		v.Resume()
 	case snapshot:
 		return in.snapshot(v)
