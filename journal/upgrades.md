@@ -33,3 +33,16 @@ last member pins, the cluster moves on without it. It is then refused by name, k
 
 **The test.** There is no second release yet, so the build tag `nextformat` makes one. Its format 2 puts a tag that 1.0 rejects on every stored
 value, and inverts every byte between members. `depot-lab check --upgrade` moves members between the two programs, on top of its usual faults.
+
+Each run had 8 members, a minute and 500 requests a second. The first was reported broken because the checker could not read a new field in the answer to a put, which
+had nothing to do with upgrades. With that mended:
+
+| run | upgrades | went back | refused to go back | verdict |
+| --- | --- | --- | --- | --- |
+| seed 1 | 12 | 4 | 14 | every promise kept |
+| seed 2 | 13 | 5 | 14 | every promise kept |
+| seed 3, with flipped bits and two members behind NAT | 11 | 3 | 13 | every promise kept |
+| seed 1, with a newer program that writes its values in the new format at once | 12 | 4 | 14 | **broken,** as it should be: 435 undecodable answers, and replicas that differed |
+| seed 1, with one that speaks the new format at once | 9 | 4 | 0 | **broken,** as it should be: the members never agreed |
+
+Seven mutations of R25 are each caught by a named test. The reconnection at the moment of finalizing has not been timed at 600 members.
