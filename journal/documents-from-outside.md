@@ -16,6 +16,9 @@ has counted, and they are siblings like any others. The price is 31 writes to a 
 
 The clients of values, their rate and their random streams were left as they were, and the clients of documents were added beside them.
 
+Doctored histories show that each checker can fail on fields. So do three broken builds of the store, each in a run of 20 s on five members: a running sum
+that drops its amount broke `counters` 704 times, a stocktake that leaves no offset broke it 49 times, and a patch that cuts what it had not seen broke `durability` 1,170 times.
+
 ## What it found
 
 The first two runs, both with seed 1801, failed.

@@ -76,17 +76,18 @@ type Sample struct {
 
 // Status is the part of a member's status that the check uses.
 type Status struct {
-	Name              string   `json:"name"`
-	State             string   `json:"state"`
-	ClockDigest       string   `json:"clock_digest"`
-	GossipRounds      int64    `json:"gossip_rounds"`
-	UptimeSeconds     float64  `json:"uptime_seconds"`
-	Expired           []string `json:"expired,omitempty"`
-	Tombstones        int64    `json:"tombstones"`
-	LogBytes          int64    `json:"log_bytes"`
-	FullResyncs       int64    `json:"full_resyncs"`
-	PeerBytesReceived int64    `json:"peer_bytes_received"`
-	Repair            struct {
+	Name                string   `json:"name"`
+	State               string   `json:"state"`
+	ClockDigest         string   `json:"clock_digest"`
+	GossipRounds        int64    `json:"gossip_rounds"`
+	UptimeSeconds       float64  `json:"uptime_seconds"`
+	Expired             []string `json:"expired,omitempty"`
+	Tombstones          int64    `json:"tombstones"`
+	LogBytes            int64    `json:"log_bytes"`
+	FullResyncs         int64    `json:"full_resyncs"`
+	PeerBytesReceived   int64    `json:"peer_bytes_received"`
+	ConflictsLagSeconds float64  `json:"conflicts_lag_seconds,omitempty"`
+	Repair              struct {
 		Replays     int64 `json:"replays"`
 		StateDeltas int64 `json:"state_deltas"`
 		Resumes     int64 `json:"resumes"`

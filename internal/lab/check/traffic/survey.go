@@ -3,6 +3,7 @@ package traffic
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -124,12 +125,26 @@ func (t *Traffic) scanMember(ctx context.Context, member Member) ([]history.Item
 	defer cancel()
 	values, _, errValues := t.scanSpace(ctx, member, t.values, false)
 	documents, conflicted, errDocuments := t.scanSpace(ctx, member, t.documents, false)
-	_, listed, errListed := t.scanSpace(ctx, member, t.documents, true)
-	err := cmp.Or(errValues, errDocuments, errListed)
-	if err == nil && !slices.Equal(listed, conflicted) {
-		err = fmt.Errorf("it lists the conflicts %q, but holds %q", listed, conflicted)
+	if err := cmp.Or(errValues, errDocuments); err != nil {
+		return nil, err
 	}
-	return append(values, documents...), err
+	return append(values, documents...), t.compareConflicts(ctx, member, conflicted)
+}
+
+// compareConflicts waits for a member to say that its list of conflicts is exact, and holds it to that.
+func (t *Traffic) compareConflicts(ctx context.Context, member Member, held []string) error {
+	for {
+		if status := t.recordStatus(ctx, member); status != nil && status.ConflictsLagSeconds == 0 {
+			break
+		} else if !sleep(ctx, censusInterval) {
+			return errors.New("it never says that its list of conflicts is exact")
+		}
+	}
+	_, listed, err := t.scanSpace(ctx, member, t.documents, true)
+	if err == nil && !slices.Equal(listed, held) {
+		err = fmt.Errorf("it lists the conflicts %q, but holds %q", listed, held)
+	}
+	return err
 }
 
 // scanSpace returns a member's items, and the keys of the documents among them that have a conflict.
