@@ -84,6 +84,15 @@ type job struct {
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
 func (c *compactor) pick(v *version) job {
 	share := func(p *partition) float64 { return float64(p.freshBytes) / float64(p.baseBytes+1) }
+	var candidates []*partition
+	for i, sound := 0, len(c.tree.Holes()) == 0; i < len(v.partitions); i++ {
+		if p := &v.partitions[i]; sound || !c.spares(p) {
+			candidates = append(candidates, p)
+		}
+	}
+	if len(candidates) == 0 {
+		return job{}
+	}
 	c.tree.mu.Lock()
 	defer c.tree.mu.Unlock()
 	in, large := &c.intake, v.baseBytes >= largeMemtables*c.tree.opts.MemtableBytes
@@ -93,9 +102,9 @@ func (c *compactor) pick(v *version) job {
 		}
 		return job{partition: p, lasts: time.Duration(float64(in.took) * v.flushesFor(p) * pace)}
 	}
-	freshest := &v.partitions[0]
-	for i := range v.partitions {
-		switch p := &v.partitions[i]; {
+	freshest := candidates[0]
+	for _, p := range candidates {
+		switch {
 		case len(p.pieces) > depthMax && len(p.pieces) == v.depth:
 			return paced(p, p.newestTier(), hurriedPace)
 		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):

@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -196,4 +198,37 @@ func TestAValueThatWillNotFoldCostsOnlyItsKey(t *testing.T) {
 	if must(t, s.Compact(t.Context())); s.wantRightOrRefused() != 1 {
 		t.Errorf("the holes are %v", s.Holes())
 	}
+}
+
+// A table whose end is damaged stops every checkpoint until it is rewritten.
+func TestAPartitionThatIsSparedHoldsUpNoOthersCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		opts := options(files)
+		opts.Fences, opts.MemtableBytes = [][]byte{key(450)}, 1<<20
+		s := newSubject(t, opts, 1)
+		defer s.Close()
+		for n := range 900 {
+			s.Apply([]sstable.Entry{s.entry(n)})
+		}
+		s.flush()
+		time.Sleep(time.Minute)
+		v := s.useCurrent()
+		first, last := v.partitionOf(key(0)).pieces[0].file, v.partitionOf(key(899)).pieces[0].file
+		v.release()
+		for table, offset := range map[*file]int64{first: 100, last: last.Size() - 8} {
+			f, err := files.OpenReadWrite(s.opts.path(tableName(table.id))) // in place, since the tree has it open
+			must(t, err)
+			_, err = f.WriteAt([]byte("spoilt"), offset)
+			must(t, errors.Join(err, f.Close()))
+		}
+		pass, err := s.BeginScrub()
+		must(t, err)
+		_, err = s.Scrub(&pass, 1<<30)
+		must(t, err)
+		time.Sleep(time.Minute)
+		if err := s.Checkpoint(t.Context(), files, "checkpoint"); err != nil || len(s.Holes()) != 1 {
+			t.Errorf("a checkpoint gave %v, and the holes are %v", err, s.Holes())
+		}
+	})
 }
