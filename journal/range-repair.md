@@ -43,3 +43,6 @@ The first schedules of rot (`117e0e7`) found ranges that were merged wrongly, a 
 
 Once a loss had to be accepted at the damaged member, they found that one member behind NAT could not ask another. The fault was older, since
 only its neighbours could ever reach such a member. Those requests are now relayed.
+
+Six more of 3,454 schedules failed, for three reasons. A partition whose compaction waited for a repair was chosen over and over, so no other was compacted, and a table with a damaged end stopped every snapshot.
+Empty state deltas counted as progress, so a sender put off naming its holes for ever. And a wide record, whose repair cannot be backdated, made accepting a loss fail at the first try.

@@ -149,7 +149,9 @@ func (s *Stage) Add(part Part) error {
 	if err := s.openChunk(); err != nil {
 		return err
 	}
-	s.r.damage.withheld.extend(false)
+	if !s.Ask.Clock.CoversAll(s.Offer.Clock) { // a repair may be waiting for these edits
+		s.r.damage.withheld.extend(false)
+	}
 	for _, keys := range part.Holes {
 		s.Holes = withHole(s.Holes, store.Hole{Range: keys})
 	}

@@ -52,7 +52,7 @@ func (d *Damage) withholds(holes store.Holes, ask Ask) bool {
 		return true
 	}
 	own := slices.ContainsFunc(records, func(h store.Hole) bool { return len(h.Exact) == 0 })
-	return own && d.withheld.refuses(d.r.opts.Round)
+	return own && !d.isInvited() && d.withheld.refuses(d.r.opts.Round)
 }
 
 // Withholds reports whether a state delta for ask must be refused now, so that no snapshot need be taken.
@@ -61,15 +61,22 @@ func (d *Damage) Withholds(ask Ask) bool { return d.withholds(d.r.store.Holes(),
 // takesHoles reports whether this replica asks for state deltas with holes too. One that has
 // holes must, or two such members could each wait for the other's edits in order to repair them.
 func (d *Damage) takesHoles() bool {
+	return len(d.Ranges()) > 0 || d.isInvited()
+}
+
+// Invite says that a loss is being accepted, so that for a while holes are both taken and sent.
+func (d *Damage) Invite() { d.invited.Store(new(time.Now())) }
+
+func (d *Damage) isInvited() bool {
 	invited := d.invited.Load()
-	return len(d.Ranges()) > 0 || invited != nil && time.Since(*invited) < invitationRounds*d.r.opts.Round
+	return invited != nil && time.Since(*invited) < invitationRounds*d.r.opts.Round
 }
 
 // Reach waits until this replica covers the clock of a member at which a loss is being accepted.
 // If it is invited to, it takes that member's holes in order to get there.
 func (d *Damage) Reach(ctx context.Context, clock causal.Clock, invited bool) error {
 	if invited {
-		d.invited.Store(new(time.Now()))
+		d.Invite()
 	}
 	return d.awaitClock(ctx, clock)
 }

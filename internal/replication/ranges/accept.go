@@ -79,6 +79,7 @@ func (r *Repairer) level(ctx context.Context, others []causal.MemberID) error {
 	}
 	clock, began := r.Replica.Clock(), time.Now()
 	for invited := false; ; invited = true {
+		r.damage.Invite()
 		_, behind, silent := r.poll(ctx, others, appendReach(nil, clock, invited))
 		switch {
 		case len(silent) > 0:

@@ -164,6 +164,9 @@ func (r *Repairer) repairFrom(ctx context.Context, peer causal.MemberID) (lacks 
 	for _, keys := range r.damage.Ranges() {
 		for rest, more := keys, true; more; {
 			done, err := r.repairPart(ctx, rest, false, peer)
+			if errors.Is(err, store.ErrUnlayered) { // the next is not backdated
+				done, err = r.repairPart(ctx, rest, false, peer)
+			}
 			if errors.Is(err, replica.ErrNoGoodCopy) {
 				lacks = err
 				break

@@ -199,7 +199,11 @@ func (p *play) revive() (members []*sim.Member) {
 		}
 	}
 	for _, d := range p.depots {
-		if d.Up() && !p.Members[0].Node().Replica().Roster().Removed(d.ID) {
+		// The first member makes every removal. But with both its copies damaged, it lacks that one until it is repaired.
+		knows := func(m *sim.Member) bool {
+			return (m == p.Members[0] || len(p.Members[0].Node().Damaged()) > 0) && m.Node().Replica().Roster().Removed(d.ID)
+		}
+		if d.Up() && !slices.ContainsFunc(p.Up(), knows) {
 			members = append(members, d.Member)
 		}
 	}
