@@ -143,10 +143,8 @@ type Snapshot struct {
 	origin causal.Origin
 }
 
-// Snapshot takes one, as a hypervisor would. No write may be in progress.
+// Snapshot takes one, as a hypervisor would.
 func (m *Member) Snapshot() Snapshot {
-	_, err := m.Node().Replica().DurableClock(m.cluster.T.Context())
-	m.cluster.Must(err)
 	return Snapshot{m.Disk.Image(), m.Node().Replica().Origin()}
 }
 

@@ -114,7 +114,11 @@ func (d *depot) checkFailure() {
 	if !d.Up() {
 		return
 	}
-	if err := d.Node().Replica().Failure(); err != nil && (!d.mayFail || errors.Is(err, disk.ErrDamaged)) {
+	err := d.Node().Replica().Failure()
+	if _, forked := errors.AsType[replica.Forked](err); forked && d.play.reverts != nil {
+		return
+	}
+	if err != nil && (!d.mayFail || errors.Is(err, disk.ErrDamaged)) {
 		d.play.fail("%s has failed for no reason: %v", d, err)
 	}
 }

@@ -26,6 +26,7 @@ type play struct {
 	calls    sync.WaitGroup
 	ambushes []func(asker, sender *depot)
 	nodes    []*node.Node // every run so far
+	reverts  *reverts     // nil unless the schedule has them
 
 	mu       sync.Mutex // guards all below, and the depots
 	depots   []*depot
@@ -43,6 +44,9 @@ func (s *Schedule) Play(t *testing.T) Tally {
 	p := &play{
 		schedule: s, rand: rand.New(rand.NewPCG(s.Seed, 2)), oracle: oracle.New(),
 		contexts: map[string][]causal.Context{}, stable: causal.Clock{}, reached: Tally{},
+	}
+	if s.reverts {
+		p.reverts = &reverts{play: p, sightings: map[string][]sighting{}}
 	}
 	sim.Run(t, s.Config, func(c *sim.Cluster) {
 		p.Cluster = c
@@ -92,6 +96,8 @@ func (p *play) misbehave() {
 			events = events[1:]
 		case p.spring():
 		case slices.ContainsFunc(p.depots, (*depot).tend):
+		case p.reverts != nil:
+			p.reverts.request(oneOf(p.rand, p.depots...))
 		default:
 			p.request(oneOf(p.rand, p.depots...))
 		}
@@ -125,7 +131,7 @@ func (p *play) watchWatermarks() {
 			}
 		}
 	}
-	if p.schedule.Length > p.Config.Retention {
+	if p.schedule.Length > p.Config.Retention || p.reverts != nil {
 		return
 	}
 	for _, d := range waitedFor {
@@ -151,6 +157,9 @@ func (p *play) settle() {
 	}
 	p.calls.Wait()
 	members := p.revive()
+	if p.reverts != nil {
+		p.Rounds(sim.ConvergeRounds) // equal clocks say nothing until every fork has been found
+	}
 	began, repaired := time.Now(), p.repairBytes()
 	for !p.converged(members) {
 		p.step(p.Config.Round / 4)
@@ -213,6 +222,10 @@ func (p *play) revive() (members []*sim.Member) {
 // audit reads everything at every member. They are level, and each has kept
 // what it acknowledged, so every such write is now everywhere.
 func (p *play) audit(members []*sim.Member) {
+	if p.reverts != nil {
+		p.reverts.audit(members)
+		return
+	}
 	for _, m := range members {
 		d := p.depots[m.ID-1]
 		p.step(0)

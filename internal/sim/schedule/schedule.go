@@ -26,6 +26,8 @@ type Schedule struct {
 	events []event
 	// clogs says that its slow links can queue more than the bound's worth, which must go when they are mended.
 	clogs bool
+	// reverts says that dots may be used twice, so that writes must be known by their values.
+	reverts bool
 }
 
 // Load describes what clients do.

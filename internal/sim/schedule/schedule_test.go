@@ -56,6 +56,10 @@ func TestSchedulesOfAgingClusters(t *testing.T) {
 	playMany(t, schedule.Aging, (*schedules+3)/4, schedule.Swept, schedule.StateDelta, schedule.FullResync, schedule.Expiry)
 }
 
+func TestSchedulesOfRevertedMachines(t *testing.T) {
+	playMany(t, schedule.Reverting, (*schedules+3)/4, schedule.Fork, schedule.StateDelta, schedule.FullResync)
+}
+
 func TestSchedulesOfDocuments(t *testing.T) {
 	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
 }

@@ -45,6 +45,9 @@ const (
 	// Aging schedules reach this.
 	Swept Path = "reads where origins have left the clock"
 
+	// Only Reverting schedules reach this.
+	Fork Path = "schedules in which a branch was renamed"
+
 	slowestConvergence Path = "rounds to converge, at most"
 )
 
@@ -70,7 +73,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, ExactDocument, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, Fork, ExactDocument, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

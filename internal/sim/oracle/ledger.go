@@ -1,0 +1,76 @@
+package oracle
+
+import (
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Ledger knows writes by their values, which must all differ. It is for histories in which a
+// dot may name two edits, and may be renamed (R15), so that a clock does not say what must be shown.
+type Ledger struct{ Writes []*Write }
+
+// A Write is a put, a delete or an increment that was not refused.
+type Write struct {
+	Key, Value string // the value is empty unless it is a put
+	Amount     int64  // of an increment
+	Saw        []string
+	// Fresh says that Saw was read just before, at the same replica. Another context may leave what it saw as a sibling.
+	Fresh bool
+	// Named has its context's dots, if its replica knew of no fork. An edit removes by dot, so
+	// if both branches gave one of those to this key, it may take either version.
+	Named []causal.Dot
+	Dot   causal.Dot
+	// Sure says that it was acknowledged, and that some disk still has it.
+	Sure bool
+}
+
+// CheckWritten judges a read at any time: it shows only what was written to its key.
+func (l *Ledger) CheckWritten(key string, shown []string) error {
+	for _, value := range shown {
+		if !slices.ContainsFunc(l.Writes, func(w *Write) bool { return w.Key == key && w.Value == value }) {
+			return fmt.Errorf("%s shows %.12q, which nobody wrote", key, value)
+		}
+	}
+	return nil
+}
+
+// CheckFinal judges a read once the replicas have converged. Unless exact, a value may be
+// shown twice or after it was replaced, as when no log could say where two branches part.
+func (l *Ledger) CheckFinal(key string, shown []string, exact bool) error {
+	for _, w := range l.Writes {
+		if w.Key != key || w.Value == "" {
+			continue
+		}
+		saw := func(later *Write) bool { return slices.Contains(later.Saw, w.Value) }
+		named := func(later *Write) bool {
+			return saw(later) || later.Key == key && slices.Contains(later.Named, w.Dot)
+		}
+		replaced := func(later *Write) bool { return later.Sure && later.Fresh && saw(later) }
+		switch at := slices.Index(shown, w.Value); {
+		case at < 0 && w.Sure && !slices.ContainsFunc(l.Writes, named):
+			return fmt.Errorf("%s has lost %.12q, made as %s, which no writer had seen", key, w.Value, w.Dot)
+		case at < 0 || !exact:
+		case slices.Contains(shown[at+1:], w.Value):
+			return fmt.Errorf("%s shows %.12q, made as %s, twice", key, w.Value, w.Dot)
+		case slices.ContainsFunc(l.Writes, replaced):
+			return fmt.Errorf("%s shows %.12q, made as %s, which was replaced", key, w.Value, w.Dot)
+		}
+	}
+	return l.CheckWritten(key, shown)
+}
+
+// CheckTotal is CheckFinal for the counter.
+func (l *Ledger) CheckTotal(total int64, exact bool) error {
+	var least, most int64
+	for _, w := range l.Writes {
+		if most += w.Amount; w.Sure {
+			least += w.Amount
+		}
+	}
+	if total < least || exact && total > most {
+		return fmt.Errorf("the counter is %d, and its increments come to between %d and %d", total, least, most)
+	}
+	return nil
+}
