@@ -15,14 +15,34 @@ type Digest uint32
 // Differs reports whether both are known, and are not the same.
 func (d Digest) Differs(other Digest) bool { return d != 0 && other != 0 && d != other }
 
-// Then returns the digest after a batch that has some hash, and begins at a counter.
-func (d Digest) Then(counter, hash uint64) Digest {
-	if d == 0 && counter > 1 {
+// Then returns the digest after a batch that has some hash. Its lowest bits are those of the batch's time.
+func (d Digest) Then(b Batch, hash uint64) Digest {
+	if d == 0 && b.First.Counter > 1 {
 		return 0
 	}
 	const odd = 0x9e3779b97f4a7c15
-	return max(1, Digest((uint64(d)^hash)*odd>>32))
+	return max(Digest((uint64(d)^hash)*odd>>32), linkKnown)&^(linkKnown-1) | Digest(b.Time&(linkKnown-1))
 }
+
+// A Link is what a batch says of the one before it, so that no replica joins the start of one branch to the
+// rest of another. It is a few bits of that batch's time, which a connection has just carried. Zero says nothing.
+type Link uint16
+
+const linkKnown = 1 << 12
+
+// LinkTo returns the link to a batch that was made at some time.
+func LinkTo(time int64) Link { return linkKnown | Link(time&(linkKnown-1)) }
+
+// Link returns what the next batch must say.
+func (d Digest) Link() Link {
+	if d == 0 {
+		return 0
+	}
+	return LinkTo(int64(d))
+}
+
+// Admits reports whether b may come next.
+func (d Digest) Admits(b Batch) bool { return d == 0 || b.Follows == 0 || b.Follows == d.Link() }
 
 // Append appends d's encoding to b.
 func (d Digest) Append(b []byte) []byte { return binary.BigEndian.AppendUint32(b, uint32(d)) }

@@ -40,6 +40,8 @@ type Batch struct {
 	// It is a dependency (R3, R18).
 	Needs  Dot
 	Author []byte // who made the edits; decides nothing
+	// Follows ties it to its origin's batch before (R15).
+	Follows Link
 }
 
 // AuthorBytesMax bounds an author's name, which is stored with every version.
@@ -68,7 +70,9 @@ func Replacing(ctx Context, held Record, cover Cover) []Replaced {
 	var replaces []Replaced
 	for _, s := range ctx {
 		unseen := !cover.Delivered(s.Dot)
-		replaces = append(replaces, Replaced{Dot: s.Dot, Unseen: unseen, Tombstone: s.Tombstone})
+		// One that has gone from here must not leave the trimming queue, where its dot may be another key's (R15).
+		_, here := findVersion(held.Versions, s.Dot)
+		replaces = append(replaces, Replaced{Dot: s.Dot, Unseen: unseen, Tombstone: s.Tombstone && (unseen || here)})
 		if !unseen {
 			continue // delivering it has already removed its ancestors
 		}
@@ -159,14 +163,14 @@ func (e *Edit) read(r *codec.Reader) {
 
 // Append appends the batch's encoding to buf.
 func (b Batch) Append(buf []byte) []byte {
-	buf = codec.AppendUint(b.First.Append(buf), b.Time)
+	buf = codec.AppendUint(codec.AppendUint(b.First.Append(buf), b.Time), uint64(b.Follows))
 	buf = codec.AppendBytes(appendOptional(appendOptional(buf, b.Of), b.Needs), b.Author)
 	return codec.AppendList(buf, b.Edits, Edit.append)
 }
 
 // readHeader reads all of a batch that comes before its number of edits.
 func readHeader(r *codec.Reader) Batch {
-	return Batch{First: ReadDot(r), Time: int64(r.Uint()), Of: readOptional(r), Needs: readOptional(r), Author: readAuthor(r)}
+	return Batch{First: ReadDot(r), Time: int64(r.Uint()), Follows: Link(r.Uint()), Of: readOptional(r), Needs: readOptional(r), Author: readAuthor(r)}
 }
 
 // appendOptional appends a dot that may be zero.

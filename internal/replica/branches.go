@@ -48,7 +48,7 @@ func digestAfter(prior causal.Digest, b causal.Batch) causal.Digest {
 	for i := range b.Edits {
 		hash = hash*31 + fingerprint(b.Edits[i].Key, b.Time, b.Edits[i].Value)
 	}
-	return prior.Then(b.First.Counter, hash)
+	return prior.Then(b, hash)
 }
 
 // extend takes in a batch that is being delivered, and returns its origin's digests before and after. It needs the turn.
@@ -111,15 +111,38 @@ func (b *Branches) Renew() {
 	b.r.Inspect(func(clock causal.Clock) { b.left[origin] = clock[origin] })
 }
 
-// heed looks for proof in the contexts of a write: a dot of the present origin that it has yet to make. It also
-// leaves an origin that is known to have forked, whose every later dot would be in doubt. It needs the turn.
-func (b *Branches) heed(ops []Op) {
-	origin := b.r.Origin()
-	next := causal.Dot{Origin: origin, Counter: b.r.history.Last(origin) + 1}
-	unmade := func(s causal.Seen) bool { return s.Dot.Origin == origin && s.Dot.Counter >= next.Counter }
-	if b.Forks().Doubles(next) || slices.ContainsFunc(ops, func(op Op) bool { return slices.ContainsFunc(op.Context, unmade) }) {
+// heed looks for proof in a write's contexts: a dot of the present origin that it has yet to make. Such a version is of another
+// branch, and so may its ancestors be, so it returns the ops without those. It also leaves an origin that is known to
+// have forked, whose every later dot would be in doubt. It needs the turn.
+func (b *Branches) heed(ops []Op) []Op {
+	if origin := b.r.Origin(); b.Forks().Doubles(causal.Dot{Origin: origin, Counter: b.r.history.Last(origin) + 1}) {
 		b.Renew()
 	}
+	for i, op := range ops {
+		for j, s := range op.Context {
+			if s.Dot.Origin.Member() != b.r.opts.Member || b.r.history.Delivered(s.Dot) {
+				continue
+			}
+			if _, left := b.leave(s.Dot.Origin); left {
+				ops = slices.Clone(ops)
+				ops[i].Context = slices.Clone(ops[i].Context)
+				ops[i].Context[j].Ancestors = nil
+			}
+		}
+	}
+	return ops
+}
+
+// leave renews the origin if it is the present one. It returns the last counter that this process made
+// there, if it has left it on proof of a resume. It needs the turn.
+func (b *Branches) leave(origin causal.Origin) (made uint64, left bool) {
+	if origin == b.r.Origin() {
+		b.Renew()
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	made, left = b.left[origin]
+	return made, left
 }
 
 // Resumed is told that a peer holds more of an origin, or has seen it end. It reports whether that proves that
@@ -129,12 +152,7 @@ func (b *Branches) Resumed(ctx context.Context, origin causal.Origin) (bool, err
 		return false, err
 	}
 	defer b.r.lock.endTurn()
-	if origin == b.r.Origin() {
-		b.Renew()
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	made, left := b.left[origin]
+	made, left := b.leave(origin)
 	return left && made == b.r.history.Clock[origin], nil
 }
 

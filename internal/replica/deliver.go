@@ -143,6 +143,10 @@ func (d *delivery) deliver(a arrival) bool {
 		d.refused = fmt.Errorf("%s does not keep to its origin's stretch of copies: %w", a.First, codec.ErrMalformed)
 		return true // so that it leaves the parking
 	}
+	if !d.r.branches.digests[a.First.Origin].Admits(a.Batch) { // its link ends, and the next finds the fork (R15)
+		d.refused = fmt.Errorf("%s is of another branch than the edits before it", a.First)
+		return true
+	}
 	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
 		d.commit()
 	}

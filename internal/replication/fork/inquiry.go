@@ -112,6 +112,9 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 	if pinger(); err != nil {
 		return err
 	}
+	if q.common.Counter < q.stable && q.stable < q.first.Counter { // the log does not reach back to what is stable
+		q.common = causal.Head{Dot: causal.Dot{Origin: o, Counter: q.stable}}
+	}
 	switch {
 	case q.parted.Counter > 0:
 		return m.branches.GiveUp(causal.NewFork(q.common, q.first, q.parted))

@@ -60,7 +60,11 @@ func (d *Decoder) readBatch(r *codec.Reader) {
 	if flags&batchJumps != 0 {
 		s.next = r.Uint()
 	}
+	b.Follows = causal.LinkTo(s.time)
 	s.time += r.Int()
+	if flags&batchLink != 0 {
+		b.Follows = causal.Link(r.Uint())
+	}
 	if flags&batchCopies != 0 {
 		b.Of = d.readDot(r, r.Uint())
 	}

@@ -42,6 +42,10 @@ func (e *Encoder) appendHeader(frame []byte, b *causal.Batch) []byte {
 		frame = codec.AppendUint(frame, b.First.Counter)
 	}
 	frame = codec.AppendInt(frame, b.Time-last.time)
+	if b.Follows != causal.LinkTo(last.time) {
+		frame[at] |= batchLink
+		frame = codec.AppendUint(frame, uint64(b.Follows))
+	}
 	if b.IsCopy() {
 		frame[at] |= batchCopies
 		frame = e.appendDot(frame, b.Of, 0, 0)

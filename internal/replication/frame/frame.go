@@ -5,7 +5,7 @@
 // A frame is batches, end to end. An Encoder and its Decoder must see the same
 // frames in the same order, and neither is of use after an error.
 //
-//	batch     flags, origin, [counter], time step, [of], [needs], [author], [number of edits], edits
+//	batch     flags, origin, [counter], time step, [link], [of], [needs], [author], [number of edits], edits
 //	edit      flags and number replaced, key, replaced dots, [value]
 //	replaced  origin and flags, counter, [cut]
 //
@@ -21,6 +21,7 @@ const (
 	batchNeeds
 	batchAuthor
 	batchSeveral
+	batchLink // it does not follow the last one
 )
 
 const (

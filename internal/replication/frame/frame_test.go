@@ -36,6 +36,7 @@ func TestAnyBatchesComeOutAsTheyWentIn(t *testing.T) {
 	batch := rapid.Custom(func(t *rapid.T) causal.Batch {
 		b := rapid.Make[causal.Batch]().Draw(t, "batch")
 		optional := rapid.OneOf(rapid.Just(causal.Dot{}), dot)
+		b.Follows = rapid.SampledFrom([]causal.Link{0, causal.LinkTo(0), causal.LinkTo(7)}).Draw(t, "link")
 		b.First, b.Of, b.Needs = dot.Draw(t, "first"), optional.Draw(t, "of"), optional.Draw(t, "needs")
 		b.Author, b.Edits = b.Author[:min(len(b.Author), 2)], append(b.Edits, causal.Edit{Value: text.Draw(t, "value")})
 		for i := range b.Edits {
@@ -58,7 +59,7 @@ func TestAnyBatchesComeOutAsTheyWentIn(t *testing.T) {
 func update(origin causal.Origin, n int) causal.Batch {
 	return causal.Batch{
 		First: causal.Dot{Origin: origin << 40, Counter: uint64(1_000_000 + n)}, Time: int64(1<<40 + 20*n), Needs: causal.Dot{Origin: 1, Counter: 1},
-		Author: fmt.Append(nil, "crew of ", origin),
+		Author: fmt.Append(nil, "crew of ", origin), Follows: causal.LinkTo(int64(1<<40 + 20*(n-1))),
 		Edits: []causal.Edit{{
 			Key: fmt.Sprintf("wagon/%08d/part/%04d", n*7919%2_000_000, n%20), Value: []byte("head and a value"),
 			Replaces: []causal.Replaced{{Dot: causal.Dot{Origin: 1 << 40, Counter: uint64(n + 1)}}},

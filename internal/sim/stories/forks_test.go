@@ -372,3 +372,18 @@ func TestAForkOfAnOriginThatTheOthersHaveRetiredIsMended(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaNeverJoinsTheStartOfOneBranchToTheRestOfAnother(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		origin := replica.DrawOrigin(7)
+		deliver := func(counter uint64, time int64, follows causal.Link) error {
+			b := causal.Batch{First: causal.Dot{Origin: origin, Counter: counter}, Time: time, Follows: follows, Edits: []causal.Edit{{Key: wagon, Value: []byte("x")}}}
+			_, err := c.Members[0].Node().Replica().Deliver(c.T.Context(), [][]byte{b.Append(nil)})
+			return err
+		}
+		c.Must(deliver(1, 100, 0))
+		check(c, deliver(2, 300, causal.LinkTo(200)) != nil && c.Members[0].Clock()[origin] == 1, "it took the other branch's second edit")
+		c.Must(deliver(2, 150, causal.LinkTo(100)))
+	})
+}
