@@ -19,6 +19,7 @@ import (
 type Branches struct {
 	r       *Replica
 	digests map[causal.Origin]causal.Digest // at the history's clock; needs the turn
+	renamed bool                            // just before it was opened
 
 	mu sync.Mutex
 	// left has the last counter that this process made of each origin that it gave up on proof of a resume.
@@ -64,6 +65,10 @@ func (b *Branches) Heads(of causal.Clock) []causal.Head { return b.r.store.Heads
 
 // Forks returns those that are known to have been mended.
 func (b *Branches) Forks() causal.Forks { return b.r.store.Forks() }
+
+// JustRenamed reports whether the replica has been opened after a Rename. If it had some edits under both
+// names, it then counts fewer than it has reported, though it has lost none.
+func (b *Branches) JustRenamed() bool { return b.renamed }
 
 // Compare sorts a peer's heads into those that this replica has been through, and those that are of another branch.
 // It says nothing of one that is ahead, or that lies further back than its memory and so many segments of its log.

@@ -89,7 +89,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	if !first {
 		return
 	}
-	if reported > g.Replica.Origins().Total(g.Replica.Clock()) {
+	if reported > g.Replica.Origins().Total(g.Replica.Clock()) && !g.Replica.Branches().JustRenamed() {
 		g.markStale(standing.PeerHeard)
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {

@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
@@ -29,7 +30,7 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	defer func() { s.end(l, lasts, keep) }()
 	s.dropSnapshot(replaced)
 
-	ask, after, err := hearAsk(conn)
+	ask, after, err := s.hearAsk(ctx, conn, resumed == "")
 	if err != nil {
 		return err
 	} else if resumed == "" && s.Replica.Damage().Withholds(ask) {
@@ -60,9 +61,14 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	return nil
 }
 
-func hearAsk(conn *transport.Conn) (ask replica.Ask, after string, err error) {
+func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) (ask replica.Ask, after string, err error) {
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return ask, "", err
+	}
+	if fresh {
+		if err := fork.Meet(ctx, conn, s.Replica, false, 1); err != nil { // so the asker gives way
+			return ask, "", err
+		}
 	}
 	payload, err := wire.Expect(conn, wire.KindAsk, termsBytesMax)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/progress"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
@@ -122,6 +123,11 @@ func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full
 	}
 	in, err := r.callLender(ctx, peer, kind, "")
 	if err != nil {
+		return nil, nil, err
+	}
+	// Either may have gained another branch since their link began, and a state delta would hide that (R15).
+	if err := fork.Meet(ctx, in.Conn, r.Replica, true, 0); err != nil {
+		in.hangUp()
 		return nil, nil, err
 	}
 	stage, err := r.Replica.Transfers().BeginStage(ctx, peer, full)

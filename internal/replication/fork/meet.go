@@ -59,7 +59,7 @@ type meeting struct {
 	retiredThere []causal.Head
 }
 
-// Meet is for both ends of a new link, each with the number of other links that it has. It returns nil
+// Meet is for both ends of a new link or transfer, each with the number of other links that it has. It returns nil
 // if the link may be used. If this end is to give up a branch, the replica has failed with replica.Forked.
 func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller bool, links int) error {
 	m := &meeting{ctx: ctx, conn: conn, replica: r, branches: r.Branches(), self: r.Origin().Member()}

@@ -13,7 +13,7 @@ import (
 // The kinds of frame. A connection's first frame says what it is for:
 //
 //	link      link (the caller's address) → proceed, the exchange of package fork, then messages and both lanes' edits, both ways
-//	transfer  transfer → proceed, ask → offer, proceed → (values, part)... , done
+//	transfer  transfer → proceed, that exchange unless it is resumed, ask → offer, proceed → (values, part)... , done
 //
 // Any request may get a refusal instead, and a ping may come at any time.
 const (
