@@ -10,11 +10,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/lab/records"
+	"depotledger.example/depot/internal/replica"
 )
 
 // freshMark is a file in a member's folder that has been filled, and has not yet run.
@@ -57,35 +59,57 @@ func (k Kit) Machine(index int, data string) (*Machine, error) {
 	return m, nil
 }
 
-// Fill gives each of the machine's members a new folder with the kit's records. Each is
-// filled on its own core, so the time that this takes is a measure of the machine.
+// Fill gives each of the machine's members a new folder with the kit's records. They are written
+// once, on all the members' cores, and then copied, so that each has files and cached pages of its own.
 func (m *Machine) Fill(ctx context.Context, log io.Writer) error {
 	began := time.Now()
-	if err := m.each(func(s *site) error { return m.fill(ctx, s) }); err != nil {
+	if err := m.each(m.found); err != nil {
 		return err
 	}
+	if err := m.seed(ctx); err != nil {
+		return err
+	}
+	err := m.each(func(s *site) error {
+		if first := m.sites[0]; s != first {
+			if err := os.CopyFS(s.storeDir(), os.DirFS(first.storeDir())); err != nil {
+				return err
+			}
+		}
+		return os.WriteFile(filepath.Join(s.Dir, freshMark), nil, 0o644)
+	})
+	if err != nil {
+		return err
+	}
+	syscall.Sync() // or the run would begin by writing the copies
 	fmt.Fprintf(log, "filled %d members with %d records in %.0f s, on %s\n", m.Each, m.Catalog.Records, time.Since(began).Seconds(), process.Machine())
 	return nil
 }
 
-func (m *Machine) fill(ctx context.Context, s *site) error {
+func (s *site) storeDir() string { return filepath.Join(s.Dir, "data", replica.StoreDir) }
+
+// found gives a member the folder that it was founded with.
+func (m *Machine) found(s *site) error {
 	if err := os.RemoveAll(s.Dir); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(s.Dir, 0o700); err != nil { // the copies of its keys are readable by all who can reach them
 		return err
 	}
-	if err := os.CopyFS(s.Dir, os.DirFS(m.path(clusterFolder, s.Name))); err != nil {
-		return err
-	}
-	args := []string{"seed", "--dir", s.Dir, "--records", fmt.Sprint(m.Catalog.Records), "--seed", fmt.Sprint(m.Catalog.Seed)}
+	return os.CopyFS(s.Dir, os.DirFS(m.path(clusterFolder, s.Name)))
+}
+
+// seed writes the records into the first member's folder.
+func (m *Machine) seed(ctx context.Context) error {
+	dir := m.sites[0].Dir
+	args := []string{"seed", "--dir", dir, "--records", fmt.Sprint(m.Catalog.Records), "--seed", fmt.Sprint(m.Catalog.Seed)}
 	if m.Catalog.Values != records.Generated { // older seeders make no others
 		args = append(args, "--values", string(m.Catalog.Values))
 	}
-	if err := s.run(exec.CommandContext(ctx, m.path(seedProgram), args...), filepath.Join(s.Dir, "seed.log")); err != nil {
-		return err
+	var cores []int
+	for _, s := range m.sites {
+		cores = append(cores, s.core)
 	}
-	return os.WriteFile(filepath.Join(s.Dir, freshMark), nil, 0o644)
+	return runOn(cores, exec.CommandContext(ctx, m.path(seedProgram), args...), filepath.Join(dir, "seed.log"))
 }
 
 // each calls do for all the machine's members at once. One's failure does not stop the others.
@@ -103,16 +127,16 @@ func (m *Machine) each(do func(*site) error) error {
 	return errors.Join(errs...)
 }
 
-// run runs a program on the site's core, with its output in a file. It wakes lazily,
+// runOn runs a program on some members' cores, with its output in a file. It wakes lazily,
 // since each waking takes the core from the member.
-func (s *site) run(cmd *exec.Cmd, logPath string) error {
+func runOn(cores []int, cmd *exec.Cmd, logPath string) error {
 	log, err := os.Create(logPath)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
-	p, err := process.StartLazy(cmd, s.Cores)
+	p, err := process.StartLazy(cmd, cores)
 	if err == nil {
 		err = p.Wait()
 	}
