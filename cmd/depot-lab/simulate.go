@@ -55,6 +55,9 @@ func (c simulateCmd) sheet(r fleet.Result) *report.Sheet {
 	s.Add("everywhere_p99", ms(r.Everywhere.P99), "ms")
 	s.Add("everywhere_max", ms(r.Everywhere.Max), "ms")
 	s.Note("followed", "%d edits, of which %d were not everywhere at the end", r.Followed, r.Missed)
+	w := r.Straggler
+	s.Note("straggler", "last for %.0f%%; %.2f times as slow, %.0f%% stolen, %.0f%% live work, %.0f own edits/s, %.0f Mbit/s",
+		100*w.Share, w.Slowness, 100*w.Stolen, 100*w.CPU, w.OwnEdits, w.Mbit)
 	s.Add("save_p50", ms(r.Save.P50), "ms")
 	s.Add("save_p99", ms(r.Save.P99), "ms")
 	var hops []string
@@ -70,8 +73,8 @@ func (c simulateCmd) sheet(r fleet.Result) *report.Sheet {
 	s.Add("received_twice", 100*r.Twice, "%")
 	s.Add("uplink", r.Mbit, "Mbit/s")
 	s.Add("uplink_max_over_mean", r.MbitMax/r.Mbit, "")
-	s.Add("cpu", 100*r.CPU, "% of a core")
-	s.Add("cpu_max", 100*r.CPUMax, "% of a core")
+	s.Add("live_cpu", 100*r.CPU, "% of a core")
+	s.Add("live_cpu_max", 100*r.CPUMax, "% of a core")
 	if r.Level.Max > 0 {
 		s.Add("level_again_p50", r.Level.P50.Seconds(), "s")
 		s.Add("level_again_max", r.Level.Max.Seconds(), "s")

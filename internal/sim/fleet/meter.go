@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -15,12 +16,16 @@ type Result struct {
 	// Followed counts the edits in Everywhere, and Missed those that some member had yet to show at the end.
 	Followed, Missed int
 
+	// Straggler is the member that was most often the last to show an edit.
+	Straggler Straggler
+
 	Neighbours float64
 	Linger     time.Duration
 	// Hops gives, for each number of hops, the share of edits whose furthest member is that far at the end.
 	Hops []float64
 
-	// These are means over the members that were always current. Mbit is what each sends, and Twice the share of edits that it already had.
+	// These are means over the members that were always current. Mbit is what each sends, Twice the share of edits
+	// that it already had, and CPU the share of its core that live work takes.
 	Frames, Mbit, Twice, CPU float64
 	// MbitMax and CPUMax are the busiest one's.
 	MbitMax, CPUMax float64
@@ -30,6 +35,9 @@ type Result struct {
 	// Behind counts the members that had come back, and were not level at the end.
 	Behind int
 }
+
+// A Straggler describes a member, and the share of edits that it was the last to show.
+type Straggler struct{ Share, Slowness, Stolen, CPU, Mbit, OwnEdits float64 }
 
 // Times sums up some durations.
 type Times struct{ P50, P90, P99, Max time.Duration }
@@ -43,9 +51,9 @@ func timesOf(all []time.Duration) Times {
 
 // A followed edit is timed at every member.
 type followed struct {
-	origin      *member
-	due, latest time.Duration
-	shown       int // by members that no fault touches
+	origin, last *member
+	due, latest  time.Duration
+	shown        int // by members that no fault touches
 }
 
 // An absence is the time for which a member is not current. Its times are never until they have come.
@@ -66,15 +74,20 @@ type meter struct {
 	saves             []time.Duration
 	edits, duplicates int
 	before            []usage
-	result            Result
+	// costs holds each sound member's figures, in case it proves to be the straggler.
+	costs  []Straggler
+	result Result
 }
 
 type usage struct {
 	cpu          time.Duration
 	sent, frames int64
+	own          int32
 }
 
-func usageOf(m *member) usage { return usage{m.machine.used, m.nic.sent, m.nic.frames} }
+func usageOf(m *member) usage {
+	return usage{m.machine.used, m.nic.sent, m.nic.frames, m.replica.synced}
+}
 
 func (t *meter) begin() {
 	t.timing = true
@@ -108,7 +121,7 @@ func (t *meter) received(edits, duplicates int) {
 func (t *meter) watch(m *member, e *followed) {
 	m.machine.sync(func() {
 		if !m.absence.touches(e.due, t.f.now) {
-			e.latest = t.f.now
+			e.latest, e.last = t.f.now, m
 		}
 		if !m.faulty {
 			e.shown++
@@ -157,11 +170,13 @@ func (t *meter) sound() []*member {
 func (t *meter) end() {
 	r, seconds, sound := &t.result, t.f.Duration.Seconds(), t.sound()
 	n := float64(len(sound))
+	t.costs = make([]Straggler, t.f.Members)
 	for _, m := range sound {
 		now, before := usageOf(m), t.before[m.index]
-		mbit, cpu := float64(now.sent-before.sent)*8/1e6/seconds, (now.cpu-before.cpu).Seconds()/seconds+m.machine.compactionShare()
+		mbit, cpu := float64(now.sent-before.sent)*8/1e6/seconds, (now.cpu-before.cpu).Seconds()/seconds
 		r.Mbit, r.MbitMax, r.CPU, r.CPUMax = r.Mbit+mbit/n, max(r.MbitMax, mbit), r.CPU+cpu/n, max(r.CPUMax, cpu)
 		r.Frames += float64(now.frames-before.frames) / seconds / n
+		t.costs[m.index] = Straggler{Slowness: m.machine.slowness, Stolen: m.machine.stolen, CPU: cpu, Mbit: mbit, OwnEdits: float64(now.own-before.own) / seconds}
 		r.Neighbours += float64(len(m.links)) / n
 	}
 	t.timing, r.Twice, r.Linger, r.Hops = false, float64(t.duplicates)/float64(max(1, t.edits)), sound[0].core.Linger(), t.hops(sound)
@@ -207,7 +222,12 @@ func (t *meter) finish() Result {
 			r.Missed, e.latest = r.Missed+1, t.f.now
 		}
 		everywhere = append(everywhere, e.latest-e.due)
+		if e.last != nil {
+			t.costs[e.last.index].Share++
+		}
 	}
+	r.Straggler = slices.MaxFunc(t.costs, func(a, b Straggler) int { return cmp.Compare(a.Share, b.Share) })
+	r.Straggler.Share /= float64(max(1, len(everywhere)))
 	for _, m := range t.f.members {
 		if a := m.absence; a != nil && a.back != never {
 			level, offline = append(level, min(a.level, t.f.now)-a.back), append(offline, min(a.spread, t.f.now)-a.back)
