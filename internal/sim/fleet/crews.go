@@ -21,17 +21,18 @@ type edit struct {
 
 // crews make the edits.
 type crews struct {
-	f     *fleet
-	edits [][]edit // of each origin, in order
-	hot   [][]dot  // each hot record's versions
+	f      *fleet
+	shares []float64 // of the rate
+	edits  [][]edit  // of each origin, in order
+	hot    [][]dot   // each hot record's versions
 }
 
 func newCrews(f *fleet) crews {
-	return crews{f: f, edits: make([][]edit, f.Members), hot: make([][]dot, hotRecords)}
+	return crews{f: f, shares: f.factors(f.Skew), edits: make([][]edit, f.Members), hot: make([][]dot, hotRecords)}
 }
 
 func (c *crews) begin() {
-	f, shares, sum := c.f, c.f.factors(c.f.Skew), 0.0
+	f, shares, sum := c.f, c.shares, 0.0
 	for _, share := range shares {
 		sum += share
 	}

@@ -98,12 +98,12 @@ func (c *machine) background() float64 {
 	return 0
 }
 
-// review fits compaction into what the last round left of the core, as package budget does, and returns that share.
+// review fits compaction into what the last round left of the core, as package budget does, and returns the share that a repair could have.
 func (c *machine) review() (spare float64) {
 	const idleKept, floor = 0.15, 0.08 // flushes never give way
 	spare = max(0, 1-float64(c.used+c.lost-c.reviewed)/float64(c.f.tuning.Round))
 	c.reviewed, c.allowance = c.used+c.lost, min(c.f.Compaction, max(floor, (spare-idleKept)/(1-idleKept)))
-	return spare
+	return max(0, spare-floor)
 }
 
 // sync runs a job once all that has been done so far is on the disk.
