@@ -77,6 +77,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		return false, p, err
 	}
 	w.serve(ctx, out)
+	w.linger = out.Linger
 	question, answer := w.acks.take() // before the edits, so that a question follows its own
 	m := &out.Message
 	m.Gap = w.live.Subscribe(out.Live, out.Paused) || m.Gap
@@ -123,7 +124,6 @@ func (w *writer) take() (protocol.Outbound, error) {
 	if g.links[w.conn.Peer] != w.link {
 		return protocol.Outbound{}, errReplaced
 	}
-	w.linger = g.core.Linger()
 	return g.core.Take(time.Now(), w.conn.Peer), nil
 }
 

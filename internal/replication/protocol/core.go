@@ -155,7 +155,7 @@ func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
 	out.Send = !m.empty() || m.Status != l.statusTold
 	l.statusTold = m.Status
 	out.Paused = l.status.Phase.paused() || c.Refuses(peer)
-	out.Heartbeat = c.heartbeat(c.status)
+	out.Heartbeat, out.Linger = c.heartbeat(c.status), c.lingerOf(l)
 	return out
 }
 

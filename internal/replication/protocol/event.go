@@ -155,8 +155,8 @@ type Outbound struct {
 	// Message goes to the peer if Send is set.
 	Message Message
 	Send    bool
-	// Heartbeat is the longest that the link may stay silent.
-	Heartbeat time.Duration
+	// Heartbeat is the longest that the link may stay silent, and Linger how long it gathers edits when it is busy.
+	Heartbeat, Linger time.Duration
 
 	// Live gives what the peer has of each member that it has just subscribed to in the
 	// live lane, and nil for each that it no longer wants.

@@ -13,6 +13,8 @@ import (
 type hedge struct {
 	via          causal.MemberID
 	since, until time.Time
+	// around is the silent link that it stands in for, if that is its cause.
+	around *link
 }
 
 // hedges keep one late member or link from making all late. When a member's edits stand
@@ -33,10 +35,13 @@ func (h *hedges) tick(blocked []Blocked) {
 	h.countBatches()
 	var silent []*link
 	for _, l := range c.links {
-		if l.steady && l.silence > c.SilentAfter {
+		if l.silence <= c.SilentAfter+c.lingerOf(l) {
+			l.hedged = false
+		} else if l.steady && !l.hedged {
 			silent = append(silent, l)
 		}
 	}
+	h.withdraw()
 	const silentMax = 2 // with more, the trouble is here
 	if len(silent) > silentMax || c.load.patient() || c.Phase().paused() {
 		h.awaited = nil
@@ -44,11 +49,22 @@ func (h *hedges) tick(blocked []Blocked) {
 	}
 	for _, l := range silent {
 		for member, via := range c.routes.Around(l.peer) {
-			h.add(member, via)
+			h.add(member, via, l)
 		}
-		l.steady = false // once is enough
+		l.hedged = true
 	}
 	h.unblock(blocked)
+}
+
+// withdraw ends the hedges whose links are no longer silent. Most silences are one
+// lost packet, so a false alarm must cost little.
+func (h *hedges) withdraw() {
+	for member, hedge := range h.active {
+		if hedge.around != nil && !hedge.around.hedged {
+			delete(h.active, member)
+			h.c.routeChanged(member)
+		}
+	}
 }
 
 // countBatches finds out, once a second, which links are steady.
@@ -57,7 +73,7 @@ func (h *hedges) countBatches() {
 	if elapsed := c.now.Sub(h.countedAt); elapsed >= time.Second {
 		h.countedAt, h.watching = c.now, false
 		for _, l := range c.links {
-			l.steady, l.batches = float64(l.batches) >= float64(c.SteadyBatches)*elapsed.Seconds() && c.Linger() < c.SilentAfter/2, 0
+			l.steady, l.batches = float64(l.batches) >= float64(c.SteadyBatches)*elapsed.Seconds(), 0
 			h.watching = h.watching || l.steady
 		}
 	}
@@ -79,13 +95,13 @@ func (h *hedges) unblock(blocked []Blocked) {
 		h.awaited[b.For] = since
 		if c.now.Sub(since) >= c.BlockedAfter && c.now.Sub(h.active[late].since) >= c.BlockedAfter && !done[late] {
 			route, _ := c.routes.To(b.Origin.Member())
-			done[late] = h.add(late, route.Via)
+			done[late] = h.add(late, route.Via, nil)
 		}
 	}
 }
 
 // add hedges a member at a neighbour, unless that is its upstream.
-func (h *hedges) add(member, via causal.MemberID) bool {
+func (h *hedges) add(member, via causal.MemberID, around *link) bool {
 	c := h.c
 	if route, _ := c.routes.To(member); c.link(via) == nil || route.Via == via {
 		return false
@@ -93,7 +109,7 @@ func (h *hedges) add(member, via causal.MemberID) bool {
 	if h.active[member].via != via {
 		c.routeChanged(member)
 	}
-	h.active[member] = hedge{via, c.now, c.now.Add(c.HedgeFor)}
+	h.active[member] = hedge{via, c.now, c.now.Add(c.HedgeFor), around}
 	return true
 }
 

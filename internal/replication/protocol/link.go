@@ -29,6 +29,7 @@ type link struct {
 	slowUntil time.Time
 	batches   int  // in the live lane, this second
 	steady    bool // it had so many in the last that it is never silent by chance
+	hedged    bool // what it carries is being taken from others, until its silence ends
 
 	// The catch-up lane: this member's subscription, how those have fared, and the peer's.
 	intake  *intake

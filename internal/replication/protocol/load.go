@@ -13,17 +13,14 @@ type load struct {
 	c     *Core
 	score Load
 
-	cores   float64 // percent that no repair could have: a running mean, since flushes come and go
-	clients float64 // percent, by its own edits in the last round
+	cores float64 // percent that no repair could have: a running mean, since flushes come and go
 	// These are the ends of an overload, and of edits queueing here or around.
 	overloadedUntil, patientUntil time.Time
 }
 
-func (d *load) measure(spare float64, ownEdits uint64) {
+func (d *load) measure(spare float64) {
 	const rounds = 4 // that the mean is over
-	c := d.c
 	d.cores += (100*(1-spare) - d.cores) / rounds
-	d.clients = float64(c.Overloaded) * float64(ownEdits) / (float64(c.HeavyEdits) * c.Round.Seconds())
 	d.judge()
 }
 
@@ -41,7 +38,7 @@ func (d *load) judge() {
 			swamped++
 		}
 	}
-	score := Load(min(max(d.cores, d.clients), float64(Swamped-1)))
+	score := Load(min(d.cores, float64(Swamped-1)))
 	if late > max(1, len(c.links)/2) {
 		score = Swamped
 	}

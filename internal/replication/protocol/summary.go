@@ -52,7 +52,7 @@ func (c *Core) endRound(e Round) {
 	if r.clock == nil { // the first round's edits are all that the disk holds
 		r.clock = e.Clock
 	}
-	c.load.measure(e.Spare, r.clock.Lacks(newEdits.OfMember(c.Self)))
+	c.load.measure(e.Spare)
 	toFill := c.Round * time.Duration(c.FrameEdits*len(c.links)) / time.Duration(r.clock.Lacks(newEdits)+1)
 	toSpace := time.Second * time.Duration(len(c.links)) / time.Duration(c.FramesMax)
 	r.linger, r.busy, r.sending = min(max(toFill, toSpace), c.LingerMax, c.LingerMin+c.LingerPerMember*time.Duration(c.members)), len(newEdits) > 0, e.Sending
@@ -76,6 +76,16 @@ func (c *Core) forgetRetired() {
 // Linger returns how long a busy link gathers edits. It trades latency for processor
 // time: see journal/linger-and-neighbours.md.
 func (c *Core) Linger() time.Duration { return max(c.round.linger, c.LingerMin) }
+
+// lingerOf stretches the linger for a link with an overloaded end. That member relays nothing, so few others
+// wait, and frames are the one cost that it can still be spared. A multiple keeps the links' lingers in step.
+func (c *Core) lingerOf(l *link) time.Duration {
+	linger := c.Linger()
+	if max(c.status.Load, l.status.Load) < c.Overloaded {
+		return linger
+	}
+	return linger * max(1, min(time.Duration(c.LingerStretch), c.LingerMax/linger))
+}
 
 // owe adds some changes to the summary that a peer is owed.
 func (c *Core) owe(l *link, clock, watermark []causal.Dot) {

@@ -85,3 +85,13 @@ func TestAHeavierLoadMakesFullerFramesAndNotMore(t *testing.T) {
 		t.Errorf("a member sends %.0f frames a second", r.Frames)
 	}
 }
+
+func TestHedgesGoRoundPathsThatFallSilent(t *testing.T) {
+	t.Parallel()
+	const outages = small + ideal + "--duration=8s --outage-every=2m"
+	never := tuning()
+	never.SilentAfter, never.BlockedAfter = time.Hour, time.Hour
+	if with, without := run(t, outages, tuning()), run(t, outages, never); with.Everywhere.P90 > without.Everywhere.P90*2/3 || with.Twice > 0.02 {
+		t.Errorf("with hedges %+v and %.1f%% twice, and without them %+v", with.Everywhere, 100*with.Twice, without.Everywhere)
+	}
+}

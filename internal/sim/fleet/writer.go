@@ -10,11 +10,12 @@ import (
 
 // lanes is the sending half of a link.
 type lanes struct {
-	owed      bool // the core has something for it
-	paused    bool
-	heartbeat time.Duration
-	frame     []span
-	catchUp   *catchUp
+	owed              bool // the core has something for it
+	paused            bool
+	heartbeat, linger time.Duration
+	lingersUntil      time.Duration
+	frame             []span
+	catchUp           *catchUp
 }
 
 // A subscriber is a link that wants an origin's edits in its live lane.
@@ -65,16 +66,20 @@ func (w *writer) flush() {
 	m, f := w.m, w.m.f
 	messages := make([]*protocol.Message, len(m.links))
 	for i, e := range m.links {
-		if e.owed {
+		if e.owed && e.lingersUntil <= f.now {
 			messages[i] = w.take(e)
 		}
 	}
 	busy := len(w.fresh) > 0
 	w.fillFrames()
 	for i, e := range m.links {
-		if messages[i] != nil || len(e.frame) > 0 || f.now-e.sentAt >= e.heartbeat {
+		if e.lingersUntil > f.now {
+			busy = true
+		} else if messages[i] != nil || len(e.frame) > 0 || f.now-e.sentAt >= e.heartbeat {
 			e.send(&packet{message: messages[i], spans: slices.Clone(e.frame)})
-			e.frame, busy = e.frame[:0], true
+			if e.frame, busy = e.frame[:0], true; e.linger >= 3*m.core.Linger()/2 {
+				e.lingersUntil = m.nextMultiple(e.linger) - m.core.Linger()/2
+			}
 		}
 	}
 	if w.due = busy; busy {
@@ -102,7 +107,7 @@ func (w *writer) take(e *end) *protocol.Message {
 			w.offer(int32(origin))
 		}
 	}
-	e.owed, e.paused, e.heartbeat = false, out.Paused, out.Heartbeat
+	e.owed, e.paused, e.heartbeat, e.linger = false, out.Paused, out.Heartbeat, out.Linger
 	if out.Serve != nil {
 		e.catchUp = newCatchUp(e, out.Serve, out.Refused)
 	}

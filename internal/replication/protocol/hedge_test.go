@@ -1,0 +1,72 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+)
+
+// subscribedAt returns the peers at which the core has subscribed to a member's live edits.
+func (r *rig) subscribedAt(member causal.MemberID) (peers []causal.MemberID) {
+	for _, l := range r.links {
+		if l.subscribed[member] {
+			peers = append(peers, l.peer)
+		}
+	}
+	return peers
+}
+
+func TestASilentLinkIsHedgedOnlyUntilItSpeaksAgain(t *testing.T) {
+	const near, far, origin = 2, 3, 9
+	r := newRig(t)
+	for peer, hops := range []int{near: 1, far: 2} {
+		if hops > 0 {
+			r.connect(causal.MemberID(peer), Status{Busy: true}, nil)
+			r.hear(causal.MemberID(peer), Message{Distances: []Distance{{origin, hops}}})
+		}
+	}
+	r.pass(r.Round / 4)
+	r.step(Applied{Peer: near, Batches: 2 * r.SteadyBatches})
+	r.pass(r.Round)
+	tolerated := r.SilentAfter + r.Linger()
+	for _, c := range []struct {
+		silence time.Duration
+		want    []causal.MemberID
+	}{
+		{tolerated, []causal.MemberID{near}},
+		{tolerated + 1, []causal.MemberID{near, far}},
+		{2 * tolerated, []causal.MemberID{near, far}},
+		{0, []causal.MemberID{near}},
+		{tolerated + 1, []causal.MemberID{near, far}},
+	} {
+		r.at = r.at.Add(r.HedgeTick)
+		r.step(Tick{Silence: func(peer causal.MemberID) time.Duration {
+			return map[causal.MemberID]time.Duration{near: c.silence}[peer]
+		}})
+		if got := r.subscribedAt(origin); !slices.Equal(got, c.want) {
+			t.Fatalf("after a silence of %s it takes the edits from %v, want %v", c.silence, got, c.want)
+		}
+	}
+}
+
+func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
+	const sound, overloaded = 2, 3
+	r := newRig(t)
+	for peer := range causal.MemberID(4) {
+		r.connect(sound+peer, Status{}, nil)
+	}
+	r.connect(overloaded, Status{Load: r.Overloaded}, nil)
+	stretch := func(peer causal.MemberID) int { return int(r.Take(r.at, peer).Linger / r.Linger()) }
+	if stretch(sound) != 1 || stretch(overloaded) != r.LingerStretch {
+		t.Errorf("the lingers are %d and %d times the usual", stretch(sound), stretch(overloaded))
+	}
+	for range 12 {
+		r.step(Round{Round: stability.Round{Clock: causal.Clock{}}, Spare: 0})
+	}
+	if stretch(sound) != r.LingerStretch {
+		t.Errorf("with a full core, the linger is %d times the usual", stretch(sound))
+	}
+}
