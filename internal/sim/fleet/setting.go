@@ -47,7 +47,7 @@ type Links struct {
 type Machines struct {
 	EditCost  time.Duration `default:"4us" help:"To receive, apply and log an edit."`
 	SendCost  time.Duration `default:"1us" help:"To put an edit in a frame."`
-	SaveCost  time.Duration `default:"400us" help:"To read and save an edit of the member's own, with its client's share."`
+	SaveCost  time.Duration `default:"600us" help:"To read and save an edit of the member's own, with its client's share."`
 	FrameCost time.Duration `default:"60us" help:"To send a frame, and again to receive it."`
 	ScanCost  time.Duration `default:"20ns" help:"For each link to pass over an edit in the log."`
 	EntryCost time.Duration `default:"200ns" help:"For each entry of a control message."`
