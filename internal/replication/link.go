@@ -143,7 +143,7 @@ func (l *link) hearLive(payload []byte) error {
 	if lag := time.Now().UnixMilli() - tally.Oldest; tally.Delivered > 0 && lag > l.g.lag.Load() {
 		l.g.lag.Store(lag)
 	}
-	return errors.Join(err, l.step(protocol.Applied{Peer: l.conn.Peer, Batches: len(batches), Edits: tally.Delivered, Duplicates: tally.Duplicates}))
+	return errors.Join(err, l.step(protocol.Applied{Peer: l.conn.Peer, Batches: len(batches)}))
 }
 
 func (l *link) hearCatchUp(kind byte, payload []byte) error {

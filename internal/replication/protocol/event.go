@@ -44,8 +44,6 @@ type (
 		// ID names its subscription in the catch-up lane, and is zero for the live lane.
 		ID             uint64
 		Batches, Edits int
-		// Duplicates counts the edits of a live frame that were already here. Edits counts the rest.
-		Duplicates int
 	}
 
 	// StreamEnded is a peer's word that it has sent all it will of a catch-up subscription.

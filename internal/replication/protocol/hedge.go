@@ -25,9 +25,6 @@ type hedges struct {
 	active  map[causal.MemberID]hedge
 	awaited map[causal.Dot]time.Time // since when each has held others up
 
-	// wasted counts the edits that have come twice, less the share that may.
-	wasted float64
-
 	tickedAt, countedAt time.Time
 	watching            bool // some link is steady
 }
@@ -46,7 +43,7 @@ func (h *hedges) tick(blocked []Blocked) {
 	}
 	h.withdraw()
 	const silentMax = 2 // with more, the trouble is here
-	if len(silent) > silentMax || h.wasted > c.WasteBurst || c.load.patient() || c.Phase().paused() {
+	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.Phase().paused() {
 		h.awaited = nil
 		return
 	}
@@ -57,12 +54,6 @@ func (h *hedges) tick(blocked []Blocked) {
 		l.hedged = true
 	}
 	h.unblock(blocked)
-}
-
-// account bounds what hedges cost. Where every link is often late, as among starved machines, they would never end.
-func (h *hedges) account(e Applied) {
-	c := h.c
-	h.wasted = min(max(h.wasted+float64(e.Duplicates)-c.WasteShare*float64(e.Edits), 0), 2*c.WasteBurst)
 }
 
 // withdraw ends the hedges whose links are no longer silent. Most silences are one

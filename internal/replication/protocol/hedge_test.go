@@ -19,8 +19,10 @@ func (r *rig) subscribedAt(member causal.MemberID) (peers []causal.MemberID) {
 	return peers
 }
 
-func TestASilentLinkIsHedgedOnlyUntilItSpeaksAgain(t *testing.T) {
-	const near, far, origin = 2, 3, 9
+const near, far, origin = 2, 3, 9
+
+// relayed is a member that takes an origin's edits over a steady link from near, and could from far.
+func relayed(t *testing.T) *rig {
 	r := newRig(t)
 	for peer, hops := range []int{near: 1, far: 2} {
 		if hops > 0 {
@@ -31,6 +33,17 @@ func TestASilentLinkIsHedgedOnlyUntilItSpeaksAgain(t *testing.T) {
 	r.pass(r.Round / 4)
 	r.step(Applied{Peer: near, Batches: 2 * r.SteadyBatches})
 	r.pass(r.Round)
+	return r
+}
+
+// silence lets a tick pass, at which near has been silent for so long.
+func (r *rig) silence(d time.Duration) {
+	r.at = r.at.Add(r.HedgeTick)
+	r.step(Tick{Silence: func(peer causal.MemberID) time.Duration { return map[causal.MemberID]time.Duration{near: d}[peer] }})
+}
+
+func TestASilentLinkIsHedgedOnlyUntilItSpeaksAgain(t *testing.T) {
+	r := relayed(t)
 	tolerated := r.SilentAfter + r.Linger()
 	for _, c := range []struct {
 		silence time.Duration
@@ -42,13 +55,24 @@ func TestASilentLinkIsHedgedOnlyUntilItSpeaksAgain(t *testing.T) {
 		{0, []causal.MemberID{near}},
 		{tolerated + 1, []causal.MemberID{near, far}},
 	} {
-		r.at = r.at.Add(r.HedgeTick)
-		r.step(Tick{Silence: func(peer causal.MemberID) time.Duration {
-			return map[causal.MemberID]time.Duration{near: c.silence}[peer]
-		}})
+		r.silence(c.silence)
 		if got := r.subscribedAt(origin); !slices.Equal(got, c.want) {
 			t.Fatalf("after a silence of %s it takes the edits from %v, want %v", c.silence, got, c.want)
 		}
+	}
+}
+
+func (r *rig) fillCores() {
+	for range 12 {
+		r.step(Round{Round: stability.Round{Clock: causal.Clock{}}, Spare: 0})
+	}
+}
+
+func TestAMemberWhoseCoresAreFullDoesNotHedge(t *testing.T) {
+	r := relayed(t)
+	r.fillCores()
+	if r.silence(3 * r.SilentAfter); len(r.subscribedAt(origin)) != 1 {
+		t.Errorf("it takes the edits from %v", r.subscribedAt(origin))
 	}
 }
 
@@ -63,9 +87,7 @@ func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 	if stretch(sound) != 1 || stretch(overloaded) != r.LingerStretch {
 		t.Errorf("the lingers are %d and %d times the usual", stretch(sound), stretch(overloaded))
 	}
-	for range 12 {
-		r.step(Round{Round: stability.Round{Clock: causal.Clock{}}, Spare: 0})
-	}
+	r.fillCores()
 	if stretch(sound) != r.LingerStretch {
 		t.Errorf("with a full core, the linger is %d times the usual", stretch(sound))
 	}

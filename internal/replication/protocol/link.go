@@ -118,7 +118,6 @@ func (c *Core) receive(l *link, m *Message) {
 func (c *Core) applied(l *link, e Applied) {
 	if e.ID == 0 {
 		l.batches += e.Batches
-		c.hedges.account(e)
 	} else if l.intake != nil && l.intake.ID == e.ID {
 		l.intake.received += uint64(e.Edits)
 		l.intake.heardAt = c.now

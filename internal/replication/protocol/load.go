@@ -60,3 +60,7 @@ func (d *load) judge() {
 // patient reports whether edits have lately queued here or around, so that a second
 // copy of anything would only add to that.
 func (d *load) patient() bool { return d.c.now.Before(d.patientUntil) }
+
+// full reports whether the cores have no time for a second copy of anything. The score may
+// not show it, since that is held down while many neighbours are overloaded too.
+func (d *load) full() bool { return d.cores >= float64(d.c.Overloaded) }

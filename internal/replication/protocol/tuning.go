@@ -42,8 +42,6 @@ type Tuning struct {
 	// SteadyBatches a second, and while there is one the Core ticks every HedgeTick.
 	BlockedAfter, SilentAfter, HedgeFor, HedgeTick time.Duration
 	SteadyBatches                                  int
-	// No hedge begins while more edits have come twice than WasteShare of all, and WasteBurst more.
-	WasteShare, WasteBurst float64
 
 	// Detour is added to the hops by a link or a member that is in trouble. It is enough
 	// that any healthy route wins, and a troubled one still beats none.
@@ -95,7 +93,6 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		FrameEdits: 24, FramesMax: 800, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10, LingerStretch: 3,
 
 		BlockedAfter: 75 * ms, SilentAfter: 85 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
-		WasteShare: 0.05, WasteBurst: 25_000,
 
 		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
 		Calm: 10 * round, Overloaded: 88, Relieved: 62,

@@ -213,11 +213,7 @@ func (m *member) hear(e *end, p *packet) {
 		edits, duplicates := m.replica.receive(p.spans)
 		f.meter.received(edits, duplicates)
 		m.machine.charge((f.EditCost+f.ScanCost*time.Duration(len(m.links)))*time.Duration(edits-duplicates) + f.SendCost*time.Duration(duplicates))
-		applied := protocol.Applied{Peer: peer, ID: p.id, Batches: edits, Edits: edits}
-		if p.id == 0 {
-			applied.Edits, applied.Duplicates = edits-duplicates, duplicates
-		}
-		m.step(applied)
+		m.step(protocol.Applied{Peer: peer, ID: p.id, Batches: edits, Edits: edits})
 	}
 	if p.last {
 		m.step(protocol.StreamEnded{Peer: peer, ID: p.id, Refused: p.refused})
