@@ -79,6 +79,8 @@ func TestAMemberWhoseCoresAreFullDoesNotHedge(t *testing.T) {
 func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 	const sound, overloaded = 2, 3
 	r := newRig(t)
+	r.LingerPerMember = r.LingerMax // as in a large cluster
+	r.FrameEdits = 0                // and a busy one
 	for peer := range causal.MemberID(4) {
 		r.connect(sound+peer, Status{}, nil)
 	}

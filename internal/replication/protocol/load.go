@@ -13,14 +13,17 @@ type load struct {
 	c     *Core
 	score Load
 
-	cores float64 // percent that no repair could have: a running mean, since flushes come and go
-	// These are the ends of an overload, and of edits queueing here or around.
+	cores   float64 // percent that no repair could have: a running mean, since flushes come and go
+	clients float64 // percent, by its own edits in the last round
+	// These are the soonest end of an overload, and the end of edits queueing here or around.
 	overloadedUntil, patientUntil time.Time
 }
 
-func (d *load) measure(spare float64) {
+func (d *load) measure(spare float64, ownEdits uint64) {
 	const rounds = 4 // that the mean is over
+	c := d.c
 	d.cores += (100*(1-spare) - d.cores) / rounds
+	d.clients = float64(c.Overloaded) * float64(ownEdits) / (float64(c.HeavyEdits) * c.Round.Seconds())
 	d.judge()
 }
 
@@ -38,17 +41,17 @@ func (d *load) judge() {
 			swamped++
 		}
 	}
-	score := Load(min(d.cores, float64(Swamped-1)))
+	score := Load(min(max(d.cores, d.clients), float64(Swamped-1)))
 	if late > max(1, len(c.links)/2) {
 		score = Swamped
 	}
 	if score == Swamped || swamped > len(c.links)/4 {
 		d.patientUntil = c.now.Add(c.Patience)
 	}
-	switch held := c.now.Before(d.overloadedUntil); {
+	switch held := c.now.Before(d.overloadedUntil) || d.score >= c.Overloaded && score >= c.Relieved; {
 	case !held && overloaded > len(c.links)/3:
 		score = min(score, c.Overloaded-1) // what it shed would fall on those who are no better off
-	case score >= c.Overloaded || held && score >= c.Relieved:
+	case score >= c.Overloaded:
 		d.overloadedUntil = c.now.Add(c.Calm)
 		fallthrough
 	case held:

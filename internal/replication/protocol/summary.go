@@ -52,10 +52,10 @@ func (c *Core) endRound(e Round) {
 	if r.clock == nil { // the first round's edits are all that the disk holds
 		r.clock = e.Clock
 	}
-	c.load.measure(e.Spare)
+	c.load.measure(e.Spare, r.clock.Lacks(newEdits.OfMember(c.Self)))
 	toFill := c.Round * time.Duration(c.FrameEdits*len(c.links)) / time.Duration(r.clock.Lacks(newEdits)+1)
 	toSpace := time.Second * time.Duration(len(c.links)) / time.Duration(c.FramesMax)
-	r.linger, r.busy, r.sending = min(max(toFill, toSpace), c.LingerMax, c.LingerMin+c.LingerPerMember*time.Duration(c.members)), len(newEdits) > 0, e.Sending
+	r.linger, r.busy, r.sending = min(max(toFill, toSpace), c.longestLinger()), len(newEdits) > 0, e.Sending
 	r.before, r.clock, r.watermark = r.clock, e.Clock, watermark
 }
 
@@ -74,7 +74,7 @@ func (c *Core) forgetRetired() {
 }
 
 // Linger returns how long a busy link gathers edits. It trades latency for processor
-// time: see journal/linger-and-neighbours.md.
+// time: see journal/tuning-by-simulation.md.
 func (c *Core) Linger() time.Duration { return max(c.round.linger, c.LingerMin) }
 
 // lingerOf stretches the linger for a link with an overloaded end. That member relays nothing, so few others
@@ -84,7 +84,11 @@ func (c *Core) lingerOf(l *link) time.Duration {
 	if max(c.status.Load, l.status.Load) < c.Overloaded {
 		return linger
 	}
-	return linger * max(1, min(time.Duration(c.LingerStretch), c.LingerMax/linger))
+	return linger * max(1, min(time.Duration(c.LingerStretch), c.longestLinger()/linger))
+}
+
+func (c *Core) longestLinger() time.Duration {
+	return min(c.LingerMax, c.LingerMin+c.LingerPerMember*time.Duration(c.members))
 }
 
 // owe adds some changes to the summary that a peer is owed.

@@ -33,7 +33,7 @@ type Tuning struct {
 	// That is within these bounds, and in a small cluster no more than LingerMin and LingerPerMember for each member.
 	FrameEdits, FramesMax                 int
 	LingerMin, LingerMax, LingerPerMember time.Duration
-	// A link with an overloaded end lingers LingerStretch times as long, up to LingerMax.
+	// A link with an overloaded end lingers LingerStretch times as long, if that is within the same bounds.
 	LingerStretch int
 
 	// A member's edits are also taken from a second neighbour, for HedgeFor, once others have
@@ -54,6 +54,8 @@ type Tuning struct {
 	// Others avoid relaying by a member from the load Overloaded, until it is under Relieved.
 	// They differ by about what that saves it, or it would take up relaying only to be swamped again.
 	Overloaded, Relieved Load
+	// HeavyEdits a second from its own clients make a member overloaded, however it copes.
+	HeavyEdits int
 
 	// A gap is repaired once a neighbour has stayed ahead for LagRounds. For Patience after
 	// edits have queued here or around, a repair would only add to that, and it is PatientRounds.
@@ -90,12 +92,12 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		BridgeSettle: 2 * round, BridgeTrial: 10 * round, BridgeLife: 60 * round, BridgeHops: 6,
 		SearchRounds: 12, IdleSearchRounds: 16,
 
-		FrameEdits: 24, FramesMax: 800, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10, LingerStretch: 3,
+		FrameEdits: 24, FramesMax: 800, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10, LingerStretch: 2,
 
 		BlockedAfter: 75 * ms, SilentAfter: 85 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
 
 		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
-		Calm: 10 * round, Overloaded: 88, Relieved: 62,
+		Calm: 10 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
 
 		LagRounds: 5, PatientRounds: 30, Patience: 3 * round,
 		WideEdits: 25_000, Window: 32_000, Sources: 4, Review: 2 * round, Stall: 3 * round,
