@@ -141,7 +141,7 @@ func (n *Node) rename(old *run, forked replica.Forked) error {
 	member := old.replica.Roster().Name(forked.Origin.Member())
 	n.renamed.Store(&renaming{time.Now(), member})
 	n.opts.Logger.Error("a member was resumed from a snapshot of its memory, or has a clone; the writes of both are kept",
-		"member", member, "detail", forked.Error(), "action", "stop any clone")
+		"of", member, "detail", forked.Error(), "action", "stop any clone")
 	_ = old.close() // it has failed already
 	if err := replica.Rename(n.replicaOptions(), forked.Fork); err != nil {
 		n.opts.Logger.Error("cannot rename the branch", "error", err)

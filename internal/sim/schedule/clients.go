@@ -102,9 +102,7 @@ func (p *play) get(v visit, key string) {
 	if long {
 		p.reached[LongRead]++
 	}
-	if len(v.before) > len(v.node.Replica().Clock()) {
-		p.reached[Swept]++
-	}
+	p.noteAging(v)
 	if v.node.Replica().PendingRemovals() > 0 {
 		p.reached[PendingRemoval]++
 	}

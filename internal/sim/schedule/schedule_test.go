@@ -53,7 +53,11 @@ func TestSchedulesOfRottingWideRecords(t *testing.T) {
 }
 
 func TestSchedulesOfAgingClusters(t *testing.T) {
-	playMany(t, schedule.Aging, (*schedules+3)/4, schedule.Swept, schedule.StateDelta, schedule.FullResync, schedule.Expiry)
+	playMany(t, schedule.Aging, (*schedules+3)/4, schedule.Swept, schedule.SweptContext, schedule.StateDelta, schedule.FullResync, schedule.Expiry)
+}
+
+func TestSchedulesOfReopenedOrigins(t *testing.T) {
+	playMany(t, schedule.Reopening, (*schedules+7)/8, schedule.Reopened)
 }
 
 func TestSchedulesOfRevertedMachines(t *testing.T) {

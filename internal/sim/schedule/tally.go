@@ -42,8 +42,10 @@ const (
 	RangeRepair  Path = "parts of damaged ranges repaired"
 	LossAccepted Path = "schedules that ended with no good copy of some keys"
 
-	// Aging schedules reach this.
-	Swept Path = "reads where origins have left the clock"
+	// Aging schedules reach these, and the last if they are Reopening.
+	Swept        Path = "reads where origins have left the clock"
+	SweptContext Path = "writes whose context named such an origin"
+	Reopened     Path = "schedules in which a retired origin went on"
 
 	// Only Reverting schedules reach this.
 	Fork Path = "schedules in which a branch was renamed"
@@ -73,7 +75,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, Fork, ExactDocument, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, SweptContext, Reopened, Fork, ExactDocument, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

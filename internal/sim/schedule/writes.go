@@ -40,6 +40,7 @@ func (p *play) startWrite(v visit) {
 		return
 	}
 	w := p.compose(v.depot)
+	p.noteOldContexts(v, w)
 	origin := v.node.Replica().Origin()
 	batch, err := p.oracle.Expect(causal.Dot{Origin: origin, Counter: v.before[origin] + 1}, w.Ops)
 	if err != nil {

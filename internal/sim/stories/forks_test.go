@@ -339,7 +339,7 @@ func TestAContextFromOneBranchRemovesNothingOfTheOther(t *testing.T) {
 			}
 			a.Patch(wagon, `{"by":null}`, seenDoc)
 			mend(c)
-			check(c, slices.Contains(b.Values(wagon), "after"), "%s is %q", wagon, b.Values(wagon))
+			check(c, slices.Contains(b.Values(wagon), "after") && slices.Contains(b.Values(wagon), "tablet"), "%s is %q", wagon, b.Values(wagon))
 			b.Patch(wagon, `{"by":null}`, seenDoc)
 			b.WantDoc(wagon, `{"by":"after"}`)
 			b.Patch(wagon, `{"by":"last"}`, b.Doc(wagon).Context)
