@@ -40,7 +40,9 @@ Subscriptions are now abridged too. This is `depot/3`.
 
 In the second run the watermark kept up with the restarts, so no large rise fell in the count. A test covers the reports' side of one. The rise itself is still two bytes an origin on each link, once, before compression.
 
-## What still grows with past runs
+## What still grew with past runs
+
+Until [origins were retired](retiring-origins.md):
 
 - **A new link exchanges whole clocks,** about 100 kB each way at 10,000. They differ in the live origins, which are scattered among the dead, so a digest of each member's part would not match. Set reconciliation would work; it was not built.
 - **Each round goes over the clock about ten times,** and a status request sorts it. By arithmetic that is 2 or 3 ms at 10,000.

@@ -3,6 +3,7 @@ package stories
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -199,5 +200,24 @@ func TestADamagedRangeOfRetiredOriginsIsRepaired(t *testing.T) {
 			return err == nil && len(page.Items) == 2004
 		})
 		c.Converge()
+	})
+}
+
+// The sender's log still has the origin, so it is still in the sender's clock.
+func TestAReplayLeavesOutAnOriginThatOnlyTheAskerHasSwept(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		asker, sender := c.Members[0], c.Members[1]
+		sender.Options.KeepChanges = time.Hour
+		restart(c, sender)
+		fill(sender, 0, 200)
+		retire(c, sender, asker)
+		isolate(c, asker)
+		before := asker.Status()
+		fill(sender, 200, 10)
+		c.Heal()
+		c.Converge()
+		after := asker.Status()
+		check(c, after.EditsDuplicate-before.EditsDuplicate < 100 && after.Repair.StateDeltas == before.Repair.StateDeltas, "it was sent %d edits again, or a state delta", after.EditsDuplicate-before.EditsDuplicate)
 	})
 }
