@@ -29,3 +29,10 @@ The first two runs, both with seed 1801, failed.
 | The same, with a context from a read | The checker demanded a generation of ancestors, as for values. A context names whole patches, so naming an ancestor that still has other fields would let a reader overwrite what it was never shown | The protocol now states the limit (R21), and the checker demands ancestors only of a patch's context. Nothing is lost, and the conflict goes when the patch in between arrives. Ancestors with paths would close the gap, at the price of larger contexts and records |
 | Removed elements shown | The client removed an element named after a delete, which had never existed | Fixed in the client |
 | 428 on a retry | The member had lost its disk and the memory of the first attempt, and a peer had brought the field back | Excused, only across a lost disk |
+
+Two later runs with `--flips` failed.
+
+| failure | cause | what was done |
+| --- | --- | --- |
+| Seed 12, with two uncallable members: a stocktake read as its value plus increments that it had seen | Its context had passed through a depot where another edit had replaced those running sums, and lost them there. They counted until that edit arrived | Fixed in the store: `TestAStocktakeReplacesASumThatWasGoneWhereItsContextPassed` |
+| Seed 1804: every member ended with a hole, and none had a good copy | Not traced, but at the time sound members took on their senders' holes | They no longer do (R14), and the same seed then passed |

@@ -130,17 +130,25 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 			live.raise(p.path, p.sum)
 		}
 	}
+	passedOn := sightOf(ctx).sums
 	var gone causal.Context
+	room := causal.AncestorsMax
 	for _, s := range d.Context {
-		needed := kept[s.Dot]
+		needed, ended := kept[s.Dot], false
 		for path, noted := range sums(s) {
 			_, continues := live[series{path, noted.first}]
-			needed = needed || continues && d.seen.sums[series{path, noted.first}] == noted
+			last := d.seen.sums[series{path, noted.first}] == noted
+			needed = needed || last && continues
+			ended = ended || last && !d.scope.covers(path) && !passedOn.covers(path, noted)
+		}
+		// A sum that another edit has replaced here may still count elsewhere, and an ancestor cannot name it.
+		if ended = ended && !needed && room > 0; ended {
+			room--
 		}
 		// Whoever reads the edit here takes its ancestors as seen, so they must have been delivered.
 		// The writer has seen the others too, and keeps them under the version that named them.
 		delivered := slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Dot) bool { return !d.Cover.Delivered(a) })
-		if needed || len(delivered) < len(s.Ancestors) {
+		if needed || ended || len(delivered) < len(s.Ancestors) {
 			ctx = append(ctx, s)
 		}
 		if !needed {

@@ -155,3 +155,21 @@ func TestAPatchsContextKeepsWhatItsReplicaNeverHad(t *testing.T) {
 		wantEverywhere(c, wagon, `{"pads":"new","status":"new"}`)
 	})
 }
+
+func TestAStocktakeReplacesASumThatWasGoneWhereItsContextPassed(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		york, crewe, leeds := abc(c)
+		york.Patch(wagon, `{"stock":{"$inc":1}}`, nil)
+		york.Patch(wagon, `{"stock":{"$inc":2}}`, nil)
+		c.Converge()
+		seen := leeds.Doc(wagon).Context
+		c.Partition(crewe)
+		crewe.Patch(wagon, `{"stock":null}`, crewe.Doc(wagon).Context)
+		seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
+		leeds.Patch(wagon, `{"stock":100}`, seen)
+		leeds.WantDoc(wagon, `{"stock":100}`)
+		c.Heal()
+		settle(c)
+		wantEverywhere(c, wagon, `{"pads":"new","stock":100}`)
+	})
+}
