@@ -1,4 +1,6 @@
-# What an overloaded member does
+# Bound what clients can make a member hold, and refuse the rest
+
+2027-01-04. In force.
 
 **The problem.** A member has one core and shares it with replication. With a plain `http.Server`, memory
 follows the clients: each may send a megabyte of headers before any token is checked (contexts need that
@@ -47,7 +49,7 @@ over 600 records of 1 MiB took a member to 829 MB. It now drops the values as it
 **Still missed.** A flood of large writes stays inside 1 GiB, but takes a 128 MiB member to over twice its budget.
 The store takes 70% of `--memory` and the API 25%, which leaves nothing for garbage. Also, a record is read whole before
 its size is known, so a key with hundreds of 1 MiB siblings costs that much for each read in progress.
-Both were [taken up later](large-records.md).
+Both were [taken up later](limit-sibling-bytes.md).
 
 ## A stranger could still hold every place
 

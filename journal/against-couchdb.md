@@ -1,6 +1,6 @@
-# Measured against CouchDB
+# Measure against CouchDB, in a way that anyone can repeat
 
-2027-01-05. Status: in force.
+2027-01-05. In force.
 
 **The problem.** CouchDB is what someone with Hollin's need would most likely pick instead, and we had compared the two only from its documents.
 

@@ -1,4 +1,8 @@
-# The causal model
+# Keep a dot for each sibling, and one clock for the replica
+
+2027-01-04. In force.
+
+In this entry, to *fold* is to merge a record's stored changes.
 
 **Problem.** Two crews edit one record at once, and neither edit may be lost; ordered edits must not look
 concurrent. With 600 members and 40 million records, whatever a record spends on this is spent 24 billion times.
@@ -38,4 +42,4 @@ first description of the protocol implied more, and the outside check held us to
 value showed beside its own great-grandchild, at a cut-off replica. Nothing was lost, and the siblings merged on
 reconnection. Inheriting ancestors while folding would fix that with no bytes on the wire, but with the watermark
 stalled every record would grow towards 176 bytes of dots, beside about 135 on disk now. We kept the design, corrected
-the description, and the check's rule was replaced by one that matches it ([outside-check.md](outside-check.md)).
+the description, and the check's rule was replaced by one that matches it ([the outside check](outside-check.md)).

@@ -1,6 +1,6 @@
 # Conditions, copies and "behind" are answered by one member alone
 
-2027-01-05. Status: in force.
+2027-01-05. In force.
 
 **The problem.** At a single depot, 200 read-and-write decrements of a stock of 1,000 left 949: each pair that overlapped made
 siblings, and the application took one. And a client could learn neither that its write had a second copy, nor that its depot was cut off.

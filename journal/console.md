@@ -1,4 +1,6 @@
-# A console that a busy node can afford
+# The console samples changes, and only on request
+
+2027-01-04. In force.
 
 **The problem.** A depot has one core and takes 25,000 edits a second. A watch reads and sends each changed record, so
 a console that watched everything would add that many reads, and a browser could not draw them.
@@ -25,11 +27,3 @@ Over 500 calls each, with no edits, a status cost 0.9 ms of CPU and the list of 
 **What that shows.** The Network view's polling comes to under 0.1% of a core. The table is too noisy to price a watch:
 it rules out a doubling, and no more. The narrow watch, guessed to be the cheap one, cost more than the sampled wide
 one in all three rounds, probably because it stays open and so reads all of the log.
-
-**Merging as text.** `JSON.parse` reads 9007199254740993 as 9007199254740992 and moves a field named `"2"` to the front.
-Two siblings that differ in such a serial number would look equal, and a merge would damage it. So `json.js` compares
-and joins the values' own tokens.
-
-**A lost key press.** The test of the tour failed once: Enter on "Heal leeds's link" did nothing. We suspected a button that moved or was replaced. It was the focus. After a save the record gave it to its title,
-in an effect that ran some time after the tour's next button appeared, and wherever the user had gone meanwhile. Twelve runs on one core did not show it. With that effect 35 ms late and 60 ms between focus and key, Enter went to the title
-in four runs of four. Now the focus moves in the same step as the page, and after a save only if it has nowhere else to be (`838bf9b`); ten such runs passed.

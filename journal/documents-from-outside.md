@@ -1,4 +1,4 @@
-# Checking documents from outside, a field at a time
+# Check documents from outside, a field at a time
 
 2027-01-05. In force.
 

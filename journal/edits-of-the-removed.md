@@ -1,8 +1,10 @@
-# Edits on a removed member's disk
+# A removed member says that it holds edits, and an operator lets it in
+
+2027-01-04. In force.
 
 **The problem.** Two schedules of `TestSchedulesOfSalvageAndRemovals` failed, and `07281b9` excused both. Each was a fault of the system.
 
-- Seed 210. A leaver was refilled and took two writes. The one peer that held its [announcement](forgotten-drains.md) lost its disk. The writes were stranded on a whole disk, against promise 1.
+- Seed 210. A leaver was refilled and took two writes. The one peer that held its [announcement](announce-refills.md) lost its disk. The writes were stranded on a whole disk, against promise 1.
 - Seed 414 of a draft. The member that answered `removed` lost its disk before that spread. The leaver had fallen silent, so the test's operator used `--force`. No write was judged lost, but only
   because any lost disk excused a leaver's writes. The lost disk may have had their one other copy, and force then strands them.
 
@@ -23,6 +25,6 @@ A leaver fell silent so that no empty disk would believe it. Now its call says w
 **The cost.** The edits wait for a person, who must judge who is calling. A removed member that is left running calls its neighbours every eighth round.
 An older binary ignores the new records and declines the new call, so finish an upgrade before reopening a removal.
 
-**Left.** A removed member claims nothing while it is off. [Three gaps](forgotten-drains.md#why-announcements-went) in its claim were closed later.
+**Left.** A removed member claims nothing while it is off. [Three gaps](announce-refills.md#why-announcements-went) in its claim were closed later.
 
 Seeds 1 to 6,000 of these schedules pass with this change, and so do 3,000 ordinary ones.

@@ -1,4 +1,8 @@
-# Compaction at an even rate
+# Compact at an even rate
+
+2027-01-04. In force.
+
+In this entry, `deep` was a benchmark of one member with 40 million records, fed by two writers; a *chore* is a background task; a *book* of phrases is a compression dictionary, and a *learner* trains one; to *fold* is to merge a record's stored changes; *fresh* bytes are those flushed and not yet compacted.
 
 **Problem.** In `deep` nothing was compacted for ten minutes, and then an edit cost 21.8 µs in the worst minute, against 15.2 once settled. Every depot takes
 the same edits, so all had that minute together. Even when settled, a compaction took a third of a one-core member for half a minute and then nothing, and a
@@ -29,13 +33,13 @@ A throwaway program drove one store on one core, at a twentieth of the size: 2 m
 | even, 16 KiB flush blocks, no allocation in folds | 3.9 | 6.4 | 7.0 | 7.5 | 9.5 | 9.3 | 8.0 to 10.5, mean 8.7 | 304 |
 
 **Evenness is not free.** It cost 5 to 10% of the store's CPU there, we think because the caches go cold in each rest. And it starts sooner, which makes a run of 30 minutes look dearer.
-Those runs gathered 105%; `40327b1` took that to 115%, and pays for it in disk. In `deep` the worst minute went from 21.8 µs to 17.1, and the settled cost from 15.2 to 15.9, one run each: see [the figures](../docs/performance.md#deep-one-depot-at-full-size-for-30-minutes).
+Those runs gathered 105%; `40327b1` took that to 115%, and pays for it in disk. In `deep` the worst minute went from 21.8 µs to 17.1, and the settled cost from 15.2 to 15.9, one run each: see [the figures](results-before-version-1.md#deep-one-depot-at-full-size-for-30-minutes).
 
 **Reads.** A store under 1 GiB now has blocks of 4 KiB. A read of 2 million records took 11.9 µs against 16.2, for a tenth more disk. A large store's went the other way, 43.5 against 39.8.
 
 ## Not built
 
-[Books of phrases](phrase-books.md) have since replaced most of this zstd.
+[Books of phrases](table-dictionaries.md) have since replaced most of this zstd.
 A third of the store's CPU is zstd writing the base, and only fewer rewrites make that cheaper. Coding each value once with a trained dictionary would let
 compactions copy bytes. We estimate 11 µs an edit and 330 bytes, which still misses the aim for CPU, for a compressor of our own and dictionaries to train, keep and retire. Flushing
 in zstd would, by arithmetic, save 75 bytes an edit and cost half a microsecond.

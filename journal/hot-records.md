@@ -1,4 +1,8 @@
-# Reading a record that many are editing
+# Keep a hot record's last read, and catch it up
+
+2027-01-04. In force.
+
+In this entry, to *fold* is to merge a record's stored changes.
 
 **The problem.** An edit is stored as a change, and a read folds a record's changes. Under Zipf 0.99 the hottest record takes about 1,400 edits a second and has
 dozens of siblings. Each read parsed up to 32 changes, encoded the result and parsed that, and the write that followed did it all again, since the record had changed meanwhile.
@@ -6,7 +10,7 @@ On a member that made 8,000 edits a second, reading the store rose from 10.5 to 
 
 **Options.**
 
-- **Rewrite the record sooner,** after 8 changes. That [had lost](the-busiest-member.md#wrong-guesses-and-what-is-left): rewriting cost more than it saved.
+- **Rewrite the record sooner,** after 8 changes. That [had lost](cheaper-requests.md#wrong-guesses-and-what-is-left): rewriting cost more than it saved.
 - **Keep hot records in memory, and apply each edit to them.** Not built. Every member would pay for every edit, read or not, and every path that writes would have to know.
 - **Keep the last result, and catch it up when it is next read** (`b601c81`). This was chosen.
 
@@ -29,5 +33,5 @@ It also ended a waste. A long chain was reported at every read until it had been
 | socket writes, which did not change | 9.8 | 9.6 |
 
 **It is not enough.** With four members, on a core with a fifth to spare, other keys' p99 was 1.04 times normal. With sixteen, on slower cores,
-[the row is still missed](../docs/performance.md#rate-16-one-core-members-2-million-records). What Zipf still adds is in the answer and its context, which
+[the row is still missed](results-before-version-1.md#rate-16-one-core-members-2-million-records). What Zipf still adds is in the answer and its context, which
 carries up to 256 ancestors through base64, two seals, a fingerprint and a parse. Fewer would be cheaper, but would let more overwritten siblings linger, so we left that.

@@ -1,4 +1,8 @@
-# Who runs the loop around HTTP
+# Run a loop of our own around HTTP
+
+2027-01-04. Withdrawn: it served only the benchmark `rate`, whose load [no depot has](stand-ins.md), and `bd162a1` went back to `net/http`.
+
+In this entry, `rate` was a benchmark of 16 one-core members that shared 25,000 edits a second.
 
 **The problem.** By `perf`, a third of a busy member's core went to HTTP outside our handlers, and half of that was not socket calls.
 For each request, `http.Server` starts a goroutine to listen for the client leaving, and wakes it again to stop it. It also
@@ -29,7 +33,7 @@ A deadline can be a second late, and a short call is finished even if its client
 
 ## Two smaller changes
 
-**Huge pages** under the heap took [5% off every member](heap-limit.md#huge-pages).
+**Huge pages** under the heap took [5% off every member](huge-pages.md).
 
 **Less formatting** (`974221a`): dots without `fmt`, headers unsorted, and a session sealed once for each sync. In `BenchmarkHandler`
 a get went from 3.2 to 3.9 µs to 2.5 to 2.7, and a put from 3.5 to 3.7 to 2.7 to 3.1. In `rate` that is lost in the noise:
@@ -51,4 +55,4 @@ That member when saturated, at `515bdad`, in one run:
 | writing and syncing the log | 5% |
 | applying others' edits, in which it was behind; flushing; the runtime | the rest |
 
-No part is large enough to close the gap alone. [Several together](the-busiest-member.md) came later, and one of them is a parser after all.
+No part is large enough to close the gap alone. [Several together](cheaper-requests.md) came later, and one of them is a parser after all.

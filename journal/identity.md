@@ -1,4 +1,6 @@
-# Identities and tokens that work with no link
+# Use identities and tokens that can be checked with no link
+
+2027-01-04. In force. The authority and the token key [can now be rotated](key-rotation.md).
 
 **The problem.** A depot must recognise peers, tokens and contexts while it is cut off, and perhaps with a wrong
 clock. So nothing may be looked up elsewhere, and little may depend on the time.

@@ -1,4 +1,6 @@
-# An import that can be run again
+# Make an import safe to run again, by reading before writing
+
+2027-01-04. In force.
 
 **The problem.** A put with no context replaces nothing, so importing a line twice makes two siblings. An import of
 40 million records will be interrupted sooner or later, and the natural reaction is to run it again.

@@ -1,6 +1,6 @@
 # Keys are rotated by copying files, in two steps
 
-2027-01-05. Status: in force.
+2027-01-05. In force.
 
 **The problem.** The only answer to a stolen `admin/` folder was to found a new cluster, which for 600 depots means exporting
 40 million records and visiting every site at once. Some depots are always away, so no step may need them all.

@@ -1,4 +1,8 @@
-# When other members' edits are synced
+# Sync other members' edits only when something waits for them
+
+2027-01-04. In force.
+
+In this entry, `deep` was a benchmark of one member with 40 million records, fed by two writers.
 
 **The problem.** A member syncs its own edits before it acknowledges or sends them. Other members' edits are already
 on their author's disk, so R5 asks only that they be synced here before they are shown or reported. They can be

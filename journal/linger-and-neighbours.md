@@ -1,4 +1,8 @@
-# How long to linger, and how many neighbours
+# Have eight neighbours, and linger for a frame of 56 edits
+
+2027-01-04. Replaced by [tuning by simulation](../docs/protocol.md#spreading).
+
+In this entry, *starved* means overloaded.
 
 **The problem.** Each frame has a fixed cost: a wakeup at both ends, two system calls, and zstd's tables. A longer linger
 and fewer links make fuller frames. But an edit waits up to one linger at every hop, and fewer links mean more hops.
@@ -28,7 +32,7 @@ The 10 ms rows for 6 and 12 neighbours cost less CPU than their 25 ms rows, whic
 
 - From 10 to 50 ms, a longer linger saves three tenths of the bytes and a fifth of the CPU, for about 90 ms of p99.
 - Past 50 ms CPU halves. That is not the linger alone: from there reads wait for the tick too, and frames are compressed
-  with S2, which is why the bytes rise again. See [wide-on-one-machine.md](wide-on-one-machine.md).
+  with S2, which is why the bytes rise again. See [the stretched linger](stretched-linger.md).
 - Six neighbours save a little CPU and 8% of the bytes, and cost 60 to 90 ms at the median.
 - Twelve cost 7 to 10% more bytes at 25 and 50 ms, and showed no clear gain. At 100 members they can save at most one hop. At 600 they
   should save more, and that was not measured.

@@ -1,4 +1,6 @@
-# Measuring edit-to-everywhere from outside
+# Measure edit-to-everywhere from outside, by watches
+
+2027-01-04. In force.
 
 **The problem.** The headline is the time until the *last* of 600 replicas shows an edit, and a run that loses an edit
 must have no figure. The measuring must not take the members' word, must fit beside 600 of them on one machine, and must

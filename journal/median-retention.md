@@ -1,4 +1,4 @@
-# Whose retention applies
+# Apply the median of the members' retentions
 
 2027-01-05. In force.
 

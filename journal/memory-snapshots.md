@@ -1,6 +1,8 @@
-# A process that is resumed from a snapshot
+# Take a fresh origin at any sign of a resumed memory snapshot
 
-2027-01-05. In force.
+2027-01-04. In force. Rule R15 of [the protocol](../docs/protocol.md#a-dot-that-is-used-twice) now mends the writes that this left.
+
+In this entry, *news* is a control message.
 
 **The problem.** R1 draws an origin at each start. A machine that goes back to a snapshot of its memory does not start, so it gives its next dots
 to new edits. Peers dropped those as duplicates, and equal clocks then hid unequal data for good. A QEMU guest that was reverted while cut off showed it.

@@ -1,4 +1,6 @@
-# The outside check
+# Check the promises from outside, on real processes
+
+2027-01-04. In force.
 
 ## The problem
 
@@ -53,44 +55,3 @@ are now counted alone, and the log is 16 KiB, the least allowed. On seed 1, 32 K
 | 23, links of 10 Mbit/s | 12 | 16 KiB | 2 min | 131,430 | 45 | 42 | 78 | 47 | 16 |
 
 One path is thinly covered: no run resumed more than three transfers.
-
-## What failed with the second client
-
-Three were the system's fault:
-
-- At `f567190`, the start that found a damaged store ignored `--accept-stale-data`, and stayed `syncing`. That was fixed in `2d5a6ee`.
-- **At `1e15533` the bound was broken:** 22 rounds against 20, since a state delta read 40,005,000 records to send 5,000. At `e1e3b1d` the same run, unchanged, read 5,000 and took one round.
-  [The cure was partial](state-deltas.md#a-small-gap-in-a-large-store): with the sender killed halfway through the gap, it read them all again and took 21. That would fail the old bound, and the written one was widened for it.
-  At `f2a3290` that run too, unchanged, [read 5,000 and took one round](state-deltas.md#keeping-the-ages). It was made by the author of the change, and an outsider's at `698eb23` gave the same.
-- At `698eb23` an old binary [changed a store that it refused](#a-refused-store-was-tidied).
-
-Four were the client's:
-
-- The first run for tokens failed because its proxy took 7 s to accept a connection. The proxy was mended, no limit changed, and a second reader agreed.
-- One run for the log stopped before it had done any damage, since compression had split the value that it looked for. Its search was widened.
-- At `1e15533` a run on 1.1 GB waited in vain for a state delta, since the gap fitted in the log. The log went from 16 MiB to 2, and a second reader agreed.
-- At `e1e3b1d` the import was said to differ at both members. The client had since been changed to scan one prefix, and the import writes another. Both disks, read apart, held exactly the 60,000 values.
-  The client of `9b468cb`, which scans everything, then passed. A second reader agreed that it is as strict.
-
-## A refused store was tidied
-
-The runbook said that a binary from before format 5 refuses such a store and leaves it as it is. At `698eb23` the upgrade run with seed 5 killed an upgraded member and started `6a2452c` on its disk.
-That refused the store, but first deleted one table. Nothing was lost, and the rest of the run passed.
-
-**The demand was right, and the system was wrong.** That is the judgement of a second reader, who wrote neither the run nor the fix. The run asked for what the runbook said. A store was swept before its
-format was read, and `698eb23` did the same to a later one. That does no harm between formats 4 and 5, which share a manifest, but a later format might keep tables that this manifest does not list.
-
-`3777c45` reads the format first. The old binary cannot be mended, so **that promise was withdrawn for it, not kept**: the runbook now says what it does. The first run was not repeated, and would still fail whenever a kill leaves a table.
-
-Its replacement has the same load, faults and seed. It is weaker in one way: the old binary may delete tables that the manifest did not list. It is stricter in another: any other change in the member's whole folder fails, where the first
-judged only the store. It passed, and met the same case, one unlisted table deleted. So did a run of 12 refusals by the old binary, which deleted 30 such tables, six of them planted, and nothing else. A third reader compared the two runs, and agreed with this account.
-
-This release gets the first demand, with no exception. Two builds with a higher number, for the store alone or for its manifest too, served under load and were killed, and half a table was planted every other time.
-`3777c45` changed nothing in 24 refusals, 23 of them with unlisted tables there. `698eb23` fails that run. Those builds differ only in their numbers, so a real later format has not been tried.
-
-## Tests that were changed
-
-- `.ci/run` failed at `9b468cb`, in `TestALargeTreeCompactsAtOneRateFromEarlyOn`, whose set-up raced a compaction. It passes at `ec6d1bc`, which changes only that set-up. The test has the same
-  limits and still fails without early compaction. It no longer meets the rarer start, from which one window wrote 26% over the settled rate, against a limit of 20%.
-- `26acbe0` let a story wait 20 rounds, not one, for the operator to be told of a leaver's writes. `e1e3b1d` allows two. With one it fails now and then, so two is the least that the new mechanism, the leaver's own claim, can keep.
-- The pacer's test at `e1e3b1d` fails if a sender or a taker does not rest, or if a sender ignores its share. It does not notice a state delta that is given the wrong share, or a replay that never gives way.

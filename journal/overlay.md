@@ -1,4 +1,6 @@
-# The overlay and its trees
+# Link members by hashed rings, and route by distance vectors
+
+2027-01-04. In force.
 
 **Problem.** Each of 600 members must receive each edit once, at 25,000 a second, over a 100 Mbit/s link. At about
 110 bytes an edit that is 22 Mbit/s, so there is room for no duplicates and no hub. When a member dies, everything that
@@ -9,7 +11,7 @@ came through it must come another way within a second or two.
 Four hashed rings, and the member on either side in each. Every member computes the same answer from the roster, each
 ring alone is connected, and a new member changes about eight links. A seeded random regular graph has the same
 diameter but is reshuffled whole by any change of members. A full mesh would be 600 sockets, each with a frame for one
-or two edits. [linger-and-neighbours.md](linger-and-neighbours.md) measures the degree.
+or two edits. [Another entry](linger-and-neighbours.md) measures the degree.
 
 ## Who is upstream
 
@@ -37,4 +39,4 @@ a slow link is not redialled, and the search doubles from one try, and only once
 **That being behind a neighbour always means a missing push.** On real machines the slowest member was behind because
 it was slow. It started replays beside the pushes that it could not keep up with, and received 459 MB where the others
 received 245. Links now measure their own queueing delay. A member that finds most of its links late starts no replay,
-and lengthens the routes through itself, which sheds its relaying. See [real-machines.md](real-machines.md).
+and lengthens the routes through itself, which sheds its relaying. See [the runs on real machines](real-machines.md).

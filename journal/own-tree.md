@@ -1,4 +1,8 @@
-# A tree of our own
+# Replace Pebble with an LSM tree of our own
+
+2027-01-04. In force. Its codecs were replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries).
+
+In this entry, `deep` was a benchmark of one member with 40 million records, fed by two writers; a *strand* is a sorted run of keys; to *fold* is to merge a record's stored changes.
 
 **Problem.** On Pebble, with [blind merges](storage-layout.md), a member spent 23 to 27 µs an edit once trimming and compaction ran, against a
 limit of 20, and wrote 928 bytes. A profile at 40 million records, before any compaction, put 30% of the member in the memtable's skip list and
@@ -55,7 +59,7 @@ The tree's compactions begin after about ten minutes, and add 5 µs an edit once
 What the base leaves of the 185 bytes is the room for flushes to pile up. By arithmetic, an S2 base would be rewritten about twice as often, for
 somewhat less CPU, some 400 more bytes written an edit, and a worse fit in a small machine's page cache. We did not run that.
 
-`deep` is in [the figures](../docs/performance.md#deep-one-depot-at-full-size-for-30-minutes). It met every limit, at 14.5 µs, and missed both aims.
+`deep` is in [the figures](results-before-version-1.md#deep-one-depot-at-full-size-for-30-minutes). It met every limit, at 14.5 µs, and missed both aims.
 `745701b` took the share from 45 to 55% and the dense blocks from 8 to 16 KiB, for fewer and cheaper compactions and slower reads. `deep` went from 15.6 µs and 440 bytes
 to 14.5 and 413, but that is one run each, and huge pages came between them too.
 
@@ -74,14 +78,9 @@ We did not measure these apart, and the first not at all: the machine at hand ca
   2.05 s to 1.43, and stayed.
 - **A compaction costs about 4 µs a record in a member,** where the codec's loop had promised 2.5.
 
-## Stamps
-
-A block's checksum covered its place in its file, but not which file. A table under another's name, or a block that a disk had put into the wrong one, would have been read as
-sound, and could have brought back a replaced value. Since `b97af5e` each table has a random stamp, which is in its checksums and in the manifest. Tables without one are still read.
-
 ## What is still dear
 
-This is as of `8dbccbf`. [Compaction has since been made even](even-compaction.md), with other numbers than those above, and [cheaper](phrase-books.md).
+This is as of `8dbccbf`. [Compaction has since been made even](even-compaction.md), with other numbers than those above, and [cheaper](table-dictionaries.md).
 
 Compaction is 5 to 11 µs an edit, and two thirds of that is zstd. It is dearest in its first round, when no partition has yet
 gathered its full share. Compressing each value once, with a dictionary, would let compactions copy bytes; we estimate 4 µs saved, for more bytes

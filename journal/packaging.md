@@ -1,6 +1,6 @@
 # Releases are built by one Go program
 
-2027-01-05. Status: in force.
+2027-01-05. In force.
 
 **The problem.** There was nothing to install, and a build without a tag called itself `devel`.
 

@@ -1,4 +1,4 @@
-# Repairing a range, and not a store
+# Repair a damaged range, and not the whole store
 
 2027-01-05. In force.
 

@@ -2,7 +2,7 @@
 
 2027-01-05. In force.
 
-**The problem.** Every start that makes an edit leaves an origin in every clock. [Shorter reports](past-runs.md) mended the traffic, but each round still went over the whole clock.
+**The problem.** Every start that makes an edit leaves an origin in every clock. [Shorter reports](reports-as-differences.md) mended the traffic, but each round still went over the whole clock.
 With a million past runs, `depot-lab bench aged` found 97% of a core in use when idle, 5.8 times the memory of a new cluster, and 26 times its p99 edit-to-everywhere.
 
 | option | why not |

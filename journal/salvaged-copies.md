@@ -1,7 +1,11 @@
-# A salvaged edit and its copy
+# A salvaged edit's copy only carries it, under its own dot
+
+2027-01-04. In force.
+
+In this entry, the *turn* is the replica's write lock.
 
 **The problem.** An own edit that follows an unreadable one can never be delivered (R2), so salvage made it again under a new dot. Nothing tied the two.
-A tablet that still held the context of its own write deleted the original, and the copy stayed. [Three fixes](independent-review.md#what-was-done-about-salvage)
+A tablet that still held the context of its own write deleted the original, and the copy stayed. [Three fixes](salvage-waits-for-every-member.md#what-was-done-about-salvage)
 had each changed when the copy is made, and none can help with a delete that comes afterwards.
 
 | option | what came of it |

@@ -1,4 +1,4 @@
-# Reading everything once a day
+# Scrub everything once a day
 
 2027-01-05. In force.
 

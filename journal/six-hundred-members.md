@@ -1,6 +1,6 @@
-# Six hundred real members, and a lab that can run them
+# Let the lab run 600 real members, and report back-to-current
 
-2027-01-05. Status: in force.
+2027-01-05. In force.
 
 **The problem.** `hollin` had never been run at its full size. Once it had been, by shell scripts, nobody else could repeat it, and its worst result was in no figure of the report.
 

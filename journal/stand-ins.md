@@ -1,6 +1,6 @@
-# Measuring one depot among stand-ins
+# Measure one depot among stand-ins, in place of `rate` and `deep`
 
-2027-01-05. Status: in force.
+2027-01-05. In force.
 
 **The problem.** Two of the first benchmarks measured a load that no depot has. `rate` gave one member 27 times the clients of Hollin's busiest depot, and `wide` set a
 latency for 600 processes on 32 cores. Mechanisms were built to pass both. `deep` had the right clients, but its member relayed nothing and saw two origins. We needed the cost of

@@ -1,4 +1,6 @@
-# The storage layout
+# Store edits as blind merges, behind a log of our own
+
+2027-01-04. In force. Pebble has given way to [a tree of our own](own-tree.md), and the log holds [values as their origin encoded them](../docs/protocol.md#values-and-dictionaries).
 
 **Problem.** A replica applies 25,000 remote edits a second to 40 million records, on one core. 40 µs an edit is the
 whole core, and the links need their share.
@@ -25,7 +27,7 @@ behind on compaction, so their steady cost is somewhat higher.
 The textbook layout needs more than the core. Folding in a hash table halved the cost at a million records and saved
 nothing at 40 million, where compaction dominates. The last layout is three times cheaper again, but that experiment had
 no key order, siblings or recovery, and it would be a storage engine of our own to get right. We chose blind merges.
-It was [built in full later](the-log-as-the-store.md), and lost again.
+It was [built in full later](keep-the-tree.md), and lost again.
 
 ## Choices within it
 

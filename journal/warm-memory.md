@@ -1,8 +1,12 @@
-# Touching memory before serving
+# Touch memory before serving
 
-**The problem.** [The tail of saves](the-tail-of-saves.md#what-is-left) in `rate` was page faults. A virtual machine's host supplies each page at its first touch, at 4 to 6 ms
+2027-01-04. Withdrawn: it served only the benchmark `rate`, whose load [no depot has](stand-ins.md). It made an idle member large, and was deleted in `3a5c4ce`.
+
+In this entry, `rate` was a benchmark of 16 one-core members that shared 25,000 edits a second; a *receipt* is an idempotency record.
+
+**The problem.** [The tail of saves](less-garbage.md#what-is-left) in `rate` was page faults. A virtual machine's host supplies each page at its first touch, at 4 to 6 ms
 for a huge one, and a member's heap grows through some 250 of them in its first half minute. The busiest member has a twentieth of its core to spare, so each stop left a queue.
-[With 1,000 members](where-wide-waits.md) the same cost, 30 MB each, starved a new machine for 25 s.
+[With 1,000 members](no-more-tuning-of-wide.md) the same cost, 30 MB each, starved a new machine for 25 s.
 
 **Why not before.** We had turned down touching the budget at the start, because every idle member would be 1 GiB. That was wrong twice. The store's size says how much a member will
 need. And Go returns what an idle heap does not use: a member with 2 million records was 660 MiB for two minutes, and 37 to 48 after.
@@ -12,7 +16,7 @@ It stops when half of the machine's memory is in use, since members that share o
 
 ## Figures
 
-`depot-lab bench rate --seed 1`, alternately, on a quiet AMD machine. The later commit also has the two small changes below, and [the new receipt filter](receipts.md).
+`depot-lab bench rate --seed 1`, alternately, on a quiet AMD machine. The later commit also has the two small changes below, and [the new receipt filter](idempotency-filters.md).
 
 | | `911cc73` | `2d76a71` |
 | --- | --- | --- |
@@ -22,7 +26,7 @@ It stops when half of the machine's memory is in use, since members that share o
 | the largest member, MiB | 545 to 553 | 707 to 710 |
 
 **Two later sets were less kind.** On a very busy host it missed three times, with 1,267 to 3,121 ms. And against `6a2452c` it gave 149, 161 and 841 where that gave 331, 156 and 320.
-[The performance page](../docs/performance.md#rate-16-one-core-members-2-million-records) has them all. It removes one cause of stops, and gives no slack against the others.
+[The record of results](results-before-version-1.md#rate-16-one-core-members-2-million-records) has them all. It removes one cause of stops, and gives no slack against the others.
 
 `wide --members 1000 --rate 500`, each the first run on a new machine. The hosts were busy and all three missed, so only the shape of the first seconds says anything.
 

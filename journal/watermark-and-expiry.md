@@ -1,4 +1,6 @@
-# The watermark, and expiry without consensus
+# Find the watermark from reports, and expire members without consensus
+
+2027-01-04. In force.
 
 **Problem.** A tombstone may go only when every member has it, and some member is always away. Waiting must be nearly
 free, and giving up on a member must be safe with no vote, since no majority may be in reach of a vote.

@@ -1,6 +1,6 @@
-# Who may answer
+# A member that knows it may be wrong does not answer
 
-2027-01-05. Status: in force.
+2027-01-05. In force.
 
 ## The problem
 

@@ -1,9 +1,9 @@
-# Records that do not fit in memory
+# Stream the records that do not fit in memory
 
 2027-01-05. In force.
 
 **The problem.** Limits on siblings can bind only local writes, since an edit that another member has acknowledged must be taken. So 66 depots, each within every limit, grew one key past what the
-store would read back, and that counted as damage. And [the turns for large keys](large-records.md) let traffic on one of 15 MiB hold an unrelated write for 20 s.
+store would read back, and that counted as damage. And [the turns for large keys](limit-sibling-bytes.md) let traffic on one of 15 MiB hold an unrelated write for 20 s.
 
 **The decision** (`814277e`, `1b0b046`, rule R19). A record of over 32 KiB is a stream in dot order. Reads, writes, compactions, transfers and repairs go through it a page at a time, without the replica's write lock.
 A higher limit would only have moved the failure, and dropping siblings would lose updates.

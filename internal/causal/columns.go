@@ -7,7 +7,7 @@ import (
 )
 
 // Columns are Deltas in key order, encoded so that like lies with like. Values
-// compress far better alone than mixed with the rest: see journal/state-deltas.md.
+// compress far better alone than mixed with the rest: see journal/state-deltas-in-columns.md.
 type Columns struct {
 	Shapes  []byte // keys, counts, origins and authors
 	Numbers []byte // counters, times and lengths

@@ -3,7 +3,7 @@
 //
 // Its timed waits never select on a timer that is already due, as a ticker can
 // be. On fake time that crashes Go's race detector: see
-// journal/bugs-found-by-simulation.md.
+// journal/no-due-timers.md.
 package signal
 
 import (

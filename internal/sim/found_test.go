@@ -16,7 +16,7 @@ import (
 )
 
 // Each test here is a bug that a random schedule found: see
-// journal/bugs-found-by-simulation.md.
+// journal/simulate-whole-clusters.md.
 
 // holdUpFlushes starts a write whose sync takes a minute. No flush of the store
 // can end before that does.

@@ -16,7 +16,7 @@ const (
 // useHugePages asks for huge pages at the addresses that the heap will grow into,
 // where the kernel gives them only on request. Go has no setting for that, but
 // the advice outlives an allocation that is never touched, and Go uses its
-// addresses again. Call it before the heap has grown. See journal/heap-limit.md.
+// addresses again. Call it before the heap has grown. See journal/huge-pages.md.
 func useHugePages(budget int64) {
 	if budget < hugeBytesMin {
 		return

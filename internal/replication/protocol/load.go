@@ -8,7 +8,7 @@ type Load uint8
 // Swamped is the load of a member that edits reach faster than it can deliver them.
 const Swamped Load = 100
 
-// load works out this member's score. See journal/slow-machines.md.
+// load works out this member's score. See journal/shed-relaying.md.
 type load struct {
 	c     *Core
 	score Load

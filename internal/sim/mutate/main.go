@@ -4,7 +4,7 @@
 //
 //	go run ./internal/sim/mutate [REGEXP]
 //
-// It prints the table of docs/mutations.md, for the mutations whose names match.
+// It prints what caught each mutation whose name matches. See docs/mutations.md.
 package main
 
 import (

@@ -6,7 +6,7 @@
 // a flush lays one table over each. A partition is rewritten only when those
 // tables are about as large as its base, so an entry is written about
 // twice. Reads stay cheap, as every filter and index is in memory.
-// journal/storage-layout.md says why this is not a library's.
+// journal/own-tree.md says why this is not a library's.
 //
 // A block that cannot be read costs only its keys, which become a Hole.
 //

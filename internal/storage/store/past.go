@@ -10,7 +10,7 @@ import (
 
 // A store's past is some of the clocks that its flushes carried, kept as steps back from the
 // latest. What was flushed by the time of a clock holds nothing new to an asker that covers it.
-// See journal/state-deltas.md.
+// See journal/block-ages.md.
 const (
 	pastFormat = 1
 	// The past is written with every flush and compaction. Beyond pastBytesMax, which holds

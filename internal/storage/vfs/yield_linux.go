@@ -13,7 +13,7 @@ import (
 // Go lets a system call keep its processor until a monitor notices, which takes
 // up to 20 ms. On one core, a sync or a read would stop every request and link for as long
 // as the disk took. These two calls, which Go keeps stable for gVisor and others
-// (go.dev/issue/67401), hand the processor on first. See journal/local-write-path.md.
+// (go.dev/issue/67401), hand the processor on first. See journal/yield-before-syncing.md.
 
 //go:linkname entersyscallblock runtime.entersyscallblock
 func entersyscallblock()

@@ -1,0 +1,179 @@
+# The journal
+
+Each entry is one decision: the problem and how we knew of it, the options with their figures, what failed, and our wrong guesses. An entry describes the code of its date.
+[The guides](../docs) say what is true of this version.
+
+An entry is **in force**, or was **replaced** by another, or was **withdrawn** with the target that it served. Most of the last kind were built for two benchmarks
+[that resembled no depot](stand-ins.md). To see how the design came about, start with [the causal model](causal-model.md), [the overlay](overlay.md), [state deltas](state-deltas.md),
+[the watermark](watermark-and-expiry.md) and [the storage layout](storage-layout.md). R1, R2 and so on are the rules of [the protocol](../docs/protocol.md), and `wide`, `storm`, `split`, `outage` and `hollin` are [benchmarks](../docs/lab.md#the-benchmarks).
+
+To add an entry, name its file and its title for the decision. After the title put its date and status, as in `2027-01-05. In force.`, `2027-01-05. Replaced by [x](x.md).` or
+`2027-01-05. Withdrawn: why.` Then give it a line here. `go test ./internal` checks both.
+
+## Causality and writes
+
+| decision | date | status |
+| --- | --- | --- |
+| [Keep a dot for each sibling, and one clock for the replica](causal-model.md) | 2027-01-04 | In force |
+| [A version remembers its parents before older ancestors](parents-before-ancestors.md) | 2027-01-04 | In force |
+| [Tell the store of each removal only once](store-each-removal-once.md) | 2027-01-04 | In force |
+| [Take a fresh origin at any sign of a resumed memory snapshot](memory-snapshots.md) | 2027-01-04 | In force |
+| [Sync other members' edits only when something waits for them](lazy-sync.md) | 2027-01-04 | In force |
+| [Conditions, copies and "behind" are answered by one member alone](conditional-writes-and-copies.md) | 2027-01-05 | In force |
+| [Limit the bytes in a key's siblings](limit-sibling-bytes.md) | 2027-01-04 | In force |
+| [Stream the records that do not fit in memory](wide-records.md) | 2027-01-05 | In force |
+
+## Spreading edits
+
+| decision | date | status |
+| --- | --- | --- |
+| [Link members by hashed rings, and route by distance vectors](overlay.md) | 2027-01-04 | In force |
+| [A member that cannot be called calls back](call-back.md) | 2027-01-05 | In force |
+| [Put a link to a stranger on trial before routing by it](bridges-on-trial.md) | 2027-01-04 | In force |
+| [Bound a cut-off member's handshakes and the frames that it holds](bound-a-cut-off-members-memory.md) | 2027-01-04 | In force |
+| [Have eight neighbours, and linger for a frame of 56 edits](linger-and-neighbours.md) | 2027-01-04 | Replaced by [tuning by simulation](../docs/protocol.md#spreading) |
+| [A member with a full core stops relaying](shed-relaying.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [Take a silent link's edits from other neighbours](hedge-silent-links.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [Take a late member's edits from one second source at a time](one-second-source.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [Compress edits on each link, and not once at their origin](link-compression.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
+| [Compress each frame alone, with one encoder for all links](one-encoder-for-all-links.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
+| [Send a frame's counters and times as differences](counters-as-differences.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
+| [Let each link learn a dictionary](link-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
+| [Stretch the linger when a member is starved of CPU](stretched-linger.md) | 2027-01-04 | Withdrawn |
+| [Stretch the linger beside starved neighbours too](stretch-among-starved-members.md) | 2027-01-04 | Withdrawn |
+| [Keep the long waits of starved members, since shorter ones lost](keep-long-waits.md) | 2027-01-04 | Withdrawn |
+| [Change nothing more for 1,000 members on one machine](no-more-tuning-of-wide.md) | 2027-01-05 | Withdrawn |
+
+## Repair and catching up
+
+| decision | date | status |
+| --- | --- | --- |
+| [Repair a long outage by one pass over a snapshot](state-deltas.md) | 2027-01-04 | In force |
+| [Send a state delta's records in columns](state-deltas-in-columns.md) | 2027-01-04 | In force |
+| [Keep each block's age, so that a small gap costs no pass](block-ages.md) | 2027-01-04 | In force |
+| [Sync the log before a state delta is compared with the records](sync-before-staging.md) | 2027-01-04 | In force |
+| [Deliver the parked edits that a state delta frees](unpark-after-a-state-delta.md) | 2027-01-04 | In force |
+| [A sender serves one full resync at a time](one-resync-per-sender.md) | 2027-01-04 | In force |
+| [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |
+| [Pace a returning depot's backlog, and take late edits from a second source](pace-backlogs.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) and [catching up](../docs/protocol.md#repair) |
+| [Pause live edits while a wide gap is replayed](pause-pushes-for-a-wide-gap.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [Search other members' logs only as fast as the gap closes](stop-searching-logs.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [A sender serves one long replay at a time](one-long-replay-per-sender.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [Send repairs at 7,600 KiB/s, and less when the link is busy](repair-rate.md) | 2027-01-04 | Replaced by [catching up](../docs/protocol.md#repair) |
+| [Slow a repair to keep a tenth of a core idle](repair-gives-way.md) | 2027-01-04 | Replaced by [one budget for background work](one-cpu-budget.md) |
+
+## Trimming and membership
+
+| decision | date | status |
+| --- | --- | --- |
+| [Ended origins retire](retiring-origins.md) | 2027-01-05 | In force |
+| [Find the watermark from reports, and expire members without consensus](watermark-and-expiry.md) | 2027-01-04 | In force |
+| [Apply the median of the members' retentions](median-retention.md) | 2027-01-05 | In force |
+| [Keep and send reports as differences](reports-as-differences.md) | 2027-01-04 | In force |
+| [Bound the reports in a frame](bound-reports-in-a-frame.md) | 2027-01-04 | In force |
+| [Keep a report's beat rising across restarts](beats-survive-restarts.md) | 2027-01-04 | In force |
+| [A removed member says that it holds edits, and an operator lets it in](edits-of-the-removed.md) | 2027-01-04 | In force |
+| [Announce each refill, so that a forgotten drain is void](announce-refills.md) | 2027-01-04 | Replaced by [the leaver's own claim](edits-of-the-removed.md) |
+
+## Damaged and old disks
+
+| decision | date | status |
+| --- | --- | --- |
+| [A member that knows it may be wrong does not answer](who-may-answer.md) | 2027-01-05 | In force |
+| [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | In force |
+| [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force |
+| [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
+| [Stamp each table, so that one cannot pass for another](table-stamps.md) | 2027-01-04 | In force |
+| [A salvaged edit's copy only carries it, under its own dot](salvaged-copies.md) | 2027-01-04 | In force |
+| [Salvage makes an edit again only once every member has reported](salvage-waits-for-every-member.md) | 2027-01-04 | In force |
+
+## Storage
+
+| decision | date | status |
+| --- | --- | --- |
+| [Store edits as blind merges, behind a log of our own](storage-layout.md) | 2027-01-04 | In force |
+| [Replace Pebble with an LSM tree of our own](own-tree.md) | 2027-01-04 | In force |
+| [Keep the tree, and do not make the log the store](keep-the-tree.md) | 2027-01-05 | In force |
+| [Compact at an even rate](even-compaction.md) | 2027-01-04 | In force |
+| [Compaction looks ahead to the limit on depth](compaction-looks-ahead.md) | 2027-01-05 | In force |
+| [Keep a hot record's last read, and catch it up](hot-records.md) | 2027-01-04 | In force |
+| [Compress tables with learned dictionaries](table-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
+| [Sync less often on a busy disk](fewer-syncs.md) | 2027-01-04 | Withdrawn |
+| [Look for an earlier answer through a Bloom filter](idempotency-filters.md) | 2027-01-05 | Withdrawn |
+
+## Processor and memory
+
+| decision | date | status |
+| --- | --- | --- |
+| [Fit Go's collector to `--memory`](heap-limit.md) | 2027-01-04 | In force |
+| [Ask for huge pages under the heap](huge-pages.md) | 2027-01-04 | In force |
+| [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
+| [Hand the processor on before a sync](yield-before-syncing.md) | 2027-01-04 | In force |
+| [A watch takes at once all that it is behind by](watch-takes-its-whole-lag.md) | 2027-01-04 | In force |
+| [Share the time that live edits leave by one rule](one-cpu-budget.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [Stagger what every member would do at the same moment](stagger-background-work.md) | 2027-01-04 | Withdrawn |
+| [Run a loop of our own around HTTP](http-loop.md) | 2027-01-04 | Withdrawn |
+| [Make the busiest member's requests cheaper, with a parser of our own](cheaper-requests.md) | 2027-01-04 | Withdrawn |
+| [Make less garbage, to shorten the tail of saves](less-garbage.md) | 2027-01-04 | Withdrawn |
+| [Let garbage grow the heap only slowly](slow-heap-growth.md) | 2027-01-04 | Withdrawn |
+| [Touch memory before serving](warm-memory.md) | 2027-01-04 | Withdrawn |
+
+## The API, tools and releases
+
+| decision | date | status |
+| --- | --- | --- |
+| [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force |
+| [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force |
+| [Make an import safe to run again, by reading before writing](import.md) | 2027-01-04 | In force |
+| [The console samples changes, and only on request](console.md) | 2027-01-04 | In force |
+| [The console merges JSON as text](console-merges-text.md) | 2027-01-04 | In force |
+| [The console moves the focus in the same step as the page](console-moves-focus-at-once.md) | 2027-01-04 | In force |
+| [Use identities and tokens that can be checked with no link](identity.md) | 2027-01-04 | In force |
+| [Keys are rotated by copying files, in two steps](key-rotation.md) | 2027-01-05 | In force |
+| [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | In force |
+| [Read a store's format before deleting anything in it](format-before-sweep.md) | 2027-01-05 | In force |
+| [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
+
+## Testing
+
+| decision | date | status |
+| --- | --- | --- |
+| [Simulate whole clusters under random faults, and keep each bug as a story](simulate-whole-clusters.md) | 2027-01-04 | In force |
+| [Play new seeds, by the hundred thousand](fresh-seeds.md) | 2027-01-04 | In force |
+| [Never select on a timer that is already due](no-due-timers.md) | 2027-01-04 | In force |
+| [Read the core line by line, and show each bug with a failing test](read-then-test.md) | 2027-01-04 | In force |
+| [Replace a wrong test with one as strict](replace-wrong-tests.md) | 2027-01-04 | In force |
+| [Count what repair and metadata cost on fake time](costs-on-fake-time.md) | 2027-01-04 | In force |
+| [Test what the documents promise to operators](test-operators-promises.md) | 2027-01-04 | In force |
+| [Break each rule on purpose, and see which test notices](mutation-run.md) | 2027-01-04 | In force |
+| [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | In force |
+| [Run the outside check on 50 members with almost no log](fifty-members-with-no-log.md) | 2027-01-04 | In force |
+| [Run the outside check on real machines, with real power cuts](real-power-cuts.md) | 2027-01-04 | In force |
+| [Try the other promises with a second recording client](second-recording-client.md) | 2027-01-04 | In force |
+| [Check documents from outside, a field at a time](documents-from-outside.md) | 2027-01-05 | In force |
+| [Flip bits in the outside check without excusing a write](flipped-bits-from-outside.md) | 2027-01-05 | In force |
+| [Repeat the checks after the last fixes: the runs before version 1](checks-before-version-1.md) | 2027-01-05 | In force |
+
+## Independent reviews
+
+| decision | date | status |
+| --- | --- | --- |
+| [Have the code reviewed by someone who wrote none of it](independent-review.md) | 2027-01-04 | In force |
+| [Second review: pace only recent backlogs, and fold by a durable watermark](review-of-tree-and-backlogs.md) | 2027-01-04 | In force |
+| [Third review: share a watch's sync, and bound a bridge's hops](review-of-speed-work.md) | 2027-01-04 | In force |
+| [Fourth review: a leaver hands over earlier leavers' edits too](review-of-removals.md) | 2027-01-04 | In force |
+| [Fifth review: a member that accepts stale data makes no edit again](review-of-client-and-commands.md) | 2027-01-04 | In force |
+| [Eighth review: mend announcements and the copies made by salvage](review-of-announcements.md) | 2027-01-04 | Replaced by [the leaver's own claim](edits-of-the-removed.md) and [copies that carry their originals](salvaged-copies.md) |
+
+## Measuring
+
+| decision | date | status |
+| --- | --- | --- |
+| [Measure edit-to-everywhere from outside, by watches](measuring-from-outside.md) | 2027-01-04 | In force |
+| [Time the system on real machines of one core](real-machines.md) | 2027-01-04 | In force |
+| [Let the lab run 600 real members, and report back-to-current](six-hundred-members.md) | 2027-01-05 | In force |
+| [Measure one depot among stand-ins, in place of `rate` and `deep`](stand-ins.md) | 2027-01-05 | In force |
+| [Measure against CouchDB, in a way that anyone can repeat](against-couchdb.md) | 2027-01-05 | In force |
+| [Time later versions against the first that worked](first-baseline.md) | 2027-01-04 | Replaced by [the baseline among stand-ins](stand-ins.md#the-baseline) |
+| [Advise two cores, after the miss on 300 machines](advise-two-cores.md) | 2027-01-04 | Replaced by [the run of 600 members](six-hundred-members.md) |
+| [Report every run, with its misses: the results before version 1](results-before-version-1.md) | 2027-01-05 | Replaced by [the run of 600 members](six-hundred-members.md) and [the benchmarks among stand-ins](stand-ins.md) |

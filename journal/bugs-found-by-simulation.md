@@ -1,218 +1,0 @@
-# Bugs found by simulation
-
-[docs/simulation.md](../docs/simulation.md) says how the schedules work. Each bug below is now a story in
-`internal/sim/found_test.go` that failed before its fix.
-
-**My wrong guess.** I expected the bugs to be in the rules: pending removals, landings, trimming. The oracle never saw a wrong
-answer. The rules had been through an abstract model before any code was written, and the bugs were all in what that model left
-out: Pebble's edges, stopping, and who waits for whom.
-
-## 1. A power cut condemned a sound store
-
-*Found* by seeds 2696 and 3189: after two power cuts in a row, "d has lost ... which it had acknowledged or shown". The store would
-not open, for want of its manifest, so the node set it aside and went for a full resync. A depot with no link would have been out of service.
-
-*Why.* At each start Pebble makes a new manifest, then a marker file that names it, and only then syncs the folder. Nothing in
-POSIX orders two new names in one folder, and the simulated disk kept the second without the first. A journalling file system
-may never do that, but we should not depend on it.
-
-*Fix.* The store syncs the folder before Pebble may make a marker. `TestAPowerCutWhileTheStoreChangesManifestDamagesNothing`
-
-## 2. A node that was stopping spun a core
-
-*Found* as a hang, by seeds 63, 143 and 353: fake time stands still while anything spins, and half the profile was in Pebble's flush.
-
-*Why.* A stopped replica refuses new tables, and Pebble tries a failed flush again at once. There was a pause for a failed disk,
-and none for closing, which was thought too brief to matter. It lasts as long as the log's last sync.
-
-*Fix.* The flush rests until the store itself closes. `TestAFlushRestsWhileTheNodeStops`
-
-## 3. Asking for snapshots stalled all writes
-
-*Found* as a hang, by seed 1282: a slow disk, and a peer that kept asking for a state delta.
-
-*Why.* Each flush queues a memtable, and Pebble stalls writers once a few are queued. A caller that gave up left its
-memtable in the queue, and the next one added another.
-
-*Fix.* A flush begins only when the one before has ended. `TestSnapshotsThatWaitForASlowDiskDoNotStallTheStore`
-
-## 4. A stalled write kept a node from ever stopping
-
-*Found* as a hang, by seeds 3508 and 5297, with a landing stalled inside Pebble. In 5297 the node was waiting to close.
-
-*Why.* Pebble's write stall cannot be interrupted, and ends only with a flush. A closing replica refuses flushes, so that the
-store is never durable ahead of the log. Each half was right alone. A client's deadline could not end the stall either.
-
-*Options.* Allowing the flush helps a clean stop, but not a failed disk. Abandoning the store leaks it. Neither was built.
-
-*Fix.* Pebble's stalls are off. A writer waits for the same conditions before it enters Pebble, where it can give up and be told
-`overloaded`. `TestAStoreThatCannotFlushRefusesWritesAndLetsTheNodeStop`
-
-## 5. A removed member kept a link for good
-
-*Found* by seed 3280, through a check of something else: after trimming had finished, new tombstones turned up. They came from a member
-that had been removed.
-
-*Why.* A removal closed that member's links and refused its calls. Our own call to it, begun before the removal and held up by a
-partition, was neither. The member went on sending and receiving edits. A replay that follows the log had the same hole, seen by reading.
-
-*Fix.* A link is checked as it is added, and a replay as it goes. `TestACallUnderWayWhenAMemberIsRemovedMakesNoLink`
-
-## 6. One member's resync held up another's repair
-
-*Found* by seed 11302: no convergence in 20 rounds. Bug 5 set the scene, but a full disk does as well.
-
-*Why.* Before asking for a state delta, a member tries the log of the author of the missing edits, and tries again later if that is
-busy. An author that needed a resync also answered "busy", for as long as it needed one, which can be for ever.
-
-*Fix.* It gives another refusal, which nobody waits for. `TestAnAuthorThatCannotFinishItsResyncHoldsUpNobodyElse`
-
-## 7. An I/O error at a start became a panic
-
-*Found* once, among seeds 14000 to 21999: a division by zero inside Pebble.
-
-*Why.* With its log turned off Pebble still leaves an empty one, and replays and flushes it at the next start. That can begin a
-compaction. If opening then fails, the compaction runs on against a closed cache.
-
-*Fix.* The empty logs are removed first. `TestAStartThatFailsLeavesNoCompactionRunning`
-
-Seed 1985 also hung, on trimming that spun over one record during a transfer. The replica's own tests found and fixed that at the same time.
-
-## One check was wrong
-
-Seed 19972 failed the first long run: a member answered `syncing` after the cluster had converged. It had been cut off for longer
-than the retention, and a peer had expired it, but it had missed no edit. So every clock was equal 30 ms before it heard that it must
-resync, as promise 5 says it must. The check had declared convergence too early. It now also demands, within the same 20 rounds, that
-no member holds another to be expired.
-
-## What breaking the rules showed
-
-Four of [the mutations](../docs/mutations.md) were not caught at first.
-Two (R8, and R9's single step) fell to the replica's and the store's tests once those were written. Nothing noticed the other two: a
-transfer that brings back the asker's own overwritten edit, and a sender with no lease. Each now has a test.
-
-Transfers in random schedules were rare and over in a round trip: 100 schedules resumed 3. So there is a second family, of slow
-transfers, in which 100 schedules resumed 70. It found no new bug, and 60 of them caught R8 in one run of two.
-
-## The cost of fake time
-
-The 8-day outage first took 36 s, most of it in a timer by which Pebble wakes ten times a second. On a simulated disk the store now
-uses Pebble's scheduler without that timer. It is the one way in which the simulated store differs from the real one.
-
-## The long run
-
-After these fixes, with the stricter check, seeds 1 to 20,000 all passed, and so did 4,000 schedules of slow transfers. They ran in four slices, of
-two to three minutes each on 20 cores of a busy machine. The slowest took 11 whole rounds to converge. The 20,000 reached:
-
-| path | times | path | times |
-| --- | --- | --- | --- |
-| replays | 51,764 | reads beside a pending removal | 626,705 |
-| state deltas, not full | 8,811 | sessions lost with a disk | 11,651 |
-| full resyncs | 23,048 | writes of unknown outcome | 3,236 |
-| transfers resumed | 499 | retries given the first answer | 151,037 |
-| stages that outlived a restart | 719 | refusals by a full disk | 38,692 |
-| edits spooled during a transfer | 5,840 | restarts after a disk error | 2,323 |
-| schedules with an expiry | 2,666 | members admitted | 5,326 |
-| members drained and removed | 1,350 | members removed by force | 1,671 |
-
-## The long run again, after the speed work
-
-At `7c2eb50`, seeds 1 to 20,160 were played once more, with 4,080 schedules of slow transfers. All passed but seed 19632, where the check
-was wrong: a leaving member wrote its own last roster record while it answered a retry with the first answer, and the check took that dot for a
-second version. It now reads the edit from the log, and excuses it only if it is a roster record. A second reader found an order of dots
-that this let through, and an older excuse for any refusal at a leaving member; both are closed. The seed failed 300 times of 300 before, and none after.
-Six slices of 84 seeds had run an older build by accident, and were played again at `59916f1` with the slice that failed.
-
-## The long run on our own store
-
-Two of 20,000 schedules, seeds 3262 and 12014, never ended at `378540c`. The disk filled just as a backup took its snapshot, and the snapshot
-waited for space, whatever its deadline, like every write to the store. It also kept flushes from finishing meanwhile. Waiting is right for
-an edit that has been accepted, and a snapshot now fails instead (`TestASnapshotDoesNotWaitForSpace`).
-
-Seeds 1 to 20,000 then passed at `579a63c` and at `316ed61`. Of 20,090 new ones at `9c6c4f3`, seed 29062 failed: in a cluster of two, the member that was
-sending a state delta was removed. A stage is kept for as long as no other peer answers, so this one was kept for ever, and trimming waited for it.
-It is now thrown away (`TestARemovedMemberLosesItsTransferToo`). Playing only the same 20,000 seeds would never have found it.
-At `a8c272a`, seeds 1 to 40,180 passed, with 8,036 schedules of slow transfers. The slowest took 14 rounds to converge.
-
-## Ten in 226,800
-
-At `1f8ca60` we played 189,000 new seeds and 37,800 schedules of slow transfers, on machines that were standing idle. Ten failed, about one in 23,000, so our
-earlier runs of 40,000 had been too short. The outside check and all 43 mutations had just passed on the same commit.
-
-**A replaced value came back for good** (seeds 114599 and 132063; 132036 and 286147 of slow transfers). This broke promise 2, and is as old as resumable stages. A stage
-works out what to remove by comparing the sender's record with the one here. A local write that was not yet synced had already removed a version, so the stage
-left that removal out, and was saved. The power then failed, and the write, which nobody had been told of, was lost. The version was back, the stage landed without
-removing it, and the clock said that its replacement had been delivered, so no repair would look again. The log is now synced before a stage uses the records
-(`4ed4848`, `TestAStageDoesNotRelyOnAWriteThatACrashLoses`). We traced one of the four; the other three also lost power with a stage saved, and landed it on restarting.
-A replica that this has happened to differs from the others at an equal clock, which `depot verify` shows.
-
-**The test blamed a member for edits that a rolled-back disk never had** (165497, 293651). Two saves at one instant share a name, and after the first rollback
-the record of what that save had kept was the live one, and went on growing. It is now copied.
-
-**Tombstones were counted for ever** (219587, and perhaps 250257, which we could not repeat). A landing queues its tombstones before the records go in. The disk failed between
-the two, and the only other holder of those edits was wiped, so no watermark could cover the entries. A start now drops those that its clock does not cover (`be3a367`).
-
-Two seeds still failed, and were [mended later](#the-last-three). Each cost time and gave no wrong answer, and both fail at `7343b53` too.
-
-- **266274: trimming takes 66 rounds, where the test allows 40.** A sender was blocked writing to an asker that had lost power behind a cut, and its lease held the watermark until
-  the write timed out. Real TCP would reset that connection once the path was mended, and the simulated network does not; with that added, it took 18 rounds. That would make the test easier, so the network was left as it is.
-- **167454, in some runs: a member is expired again just after its resync,** and so refuses the test's last read. One that hears a majority again charges up to 7 s to every member, even one that it has just
-  heard from, and this schedule's retention is 6 s.
-
-At `be3a367` we played 223,200 of the same schedules again. Nine of the ten passed. That says little for 167454, 250257 and three of the four with a replaced value, which seldom or never failed when repeated. 266274 failed as before, and so did one more, **137422, in half of its runs**: "it has lost" a value.
-A trace shows that the value was never written. The member was being removed, and its own note that it had drained took the dot that the oracle was expecting for a client's write.
-So we thought that the test was wrong there.
-
-## The last three
-
-Each was traced again at `13ccf64`, where they failed 100, 3 and 49 runs of 100. With the changes below they failed none of 300, 600 and 300.
-
-**266274, the blocked sender** (`d16115d`). A real network loses resets too, so the product had to change. A member's mood says that it is paused for as long as it has a stage.
-A sender now hangs up once the asker's link has said otherwise for five rounds, and keeps the snapshot as after any cut. We first meant to hang up when the asker's
-report counted as many edits as the snapshot. That is also true of an asker that wrote much while it was away, and on a slow link its transfer could have been cut again and again.
-A sender with no link to its asker still waits for the write to time out. `TestASenderLetsGoOfAnAskerThatRebootedBehindACut`
-
-**167454, the second expiry** (`765575b`). Member b had been cut off too. It heard of d's resync, and a second later held 6.5 s against d, nearly all of it from before. Our guess at the fix,
-to charge no time from before a member was last *heard*, was wrong: one that talks and never advances would never expire. No time is charged from before it was last *forgiven*.
-`TestAMemberIsNotChargedForTimeBeforeItWasHeardToBeLevel`
-
-**137422, where the test was wrong** (`431711d`). At 8.054 s the oracle expected a client's write under dot 3. At 8.589 s the member logged `drained/3` under it. At 9.125 s the client was
-refused, and in the same instant, but first, a read was judged. Such a batch is now withdrawn before a read is judged, and only if the log shows a roster record at its dot.
-Were the write made after all, its answer and any read that showed it would both fail. `TestARosterRecordIsNotTakenForAWriteInFlight`
-
-Two more were found by reading.
-
-- **A clean stop could throw away a stage** (`ee666fb`). A node interrupts its replica before its gossip, and in between a transfer took the error for a failure. It now pauses, and an interrupted
-  stage takes no more parts, so that no chunk is saved after one that was lost. `TestAStageThatIsInterruptedInASyncSaysSoAndResumes`, and a case of `TestAnInterruptedStateDeltaResumesWhereItStopped`
-- **A failed landing left its tombstones queued until a start that found no stage** (`f7ed607`). It now takes them back itself. Every start still looks, stage or no stage, since a crash or a backup can fall
-  between the queue and the records. `TestALandingThatFailsTakesBackItsTombstones`, `TestAResumedStageHasTombstonesQueuedOnlyIfItLands`
-
-At `f7ed607`, seeds 400,001 to 404,000 passed, with 800 schedules of slow transfers. That is too few to meet a failure as rare as these.
-
-## A crash in the race detector
-
-`scripts/test` once died with a segmentation fault inside Go's runtime, as the trimmer selected on a timer. Work takes no fake time, so the trimmer's rest
-was always zero. A timer that is already due is run by whoever selects on it, and by our reading of Go 1.26 all the timers of a bubble share one context in the
-race detector, which two threads then use at once.
-
-A twenty-line test confirms it on Go 1.26.8: eight goroutines in one bubble, each waiting in a loop, three runs of each kind, of 8 s at most.
-
-| each goroutine | crashed |
-| --- | --- |
-| `<-time.After(0)`, or `time.AfterFunc(0, …)` | 3 of 3 each, within 0.2 s |
-| makes a timer, sleeps past it, then reads it | 3 of 3 |
-| the same with a ticker | 2 of 3 |
-| `<-time.After(1)`, or makes a timer of zero and resets it unread | 0 of 3 each |
-
-So our first fix, no timer for no wait, was half of it: a ticker is due whenever a round outlasts its interval, as on a stalled disk. The rounds, the node's keeper,
-the trimmer and a link's writer now set a timer just before they select on it, and only for a time to come.
-
-## Two in 399,360
-
-At `641c985`, 199,680 schedules from seed 300000 had one failure, 427229. It was the error in the test that `431711d` mends, and passes since.
-
-At `0cddbbf`, 199,680 from seed 100000 had one, 248194, which came with that day's rule that a removed member refuses calls. Its link to a member that had not heard stayed up, and it had the most to give, so that
-member asked it first, was refused, and began again. It never asked the neighbour that would have told it of the removal. **Any neighbour whose link works while calls to it fail could have done the same.**
-One whose replay has failed is now asked last for four rounds. The seed failed 83 times in 100 before, and none after. `TestANeighbourThatRefusesEveryCallIsAskedLast`
-
-At `9b468cb`, all of 240,000 passed: 200,000 random ones from seed 100000, and 40,000 of slow transfers. Those include 137422, 167454, 248194 and 266274.

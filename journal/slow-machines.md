@@ -1,57 +1,0 @@
-# Three stalls on two hundred machines
-
-**Problem.** On 200 one-core machines the usual edit took about 210 ms to get everywhere, and yet the p99 of a ten-minute run was 18 s.
-The figure belongs to the slowest machine, and those took about twice the CPU of the fastest for the same work. Each stall was one such
-machine, given a second job on top of compaction. [The performance page](../docs/performance.md) has the command and the faults.
-
-## The watch fell behind, and the replica did not
-
-Three members showed edits 12 to 19 s late, two while they served a replay and one after a restart. We first blamed the replay. But their readings had them
-*delivering* 24,000 edits a second throughout. A watcher took one block of the log each time that it ran, and on a full core it ran too seldom. It now
-takes all that it is behind by, up to 16,384 entries. By those counts reads were fresh all along, but a client that watched would have seen what the lab saw.
-
-## A full core went on relaying and compacting
-
-Compaction took a third of the profile at members that were using over 56% of their core, and gave way only once their links were queueing. A member on one or two cores
-already asked the kernel how idle they were, to pace repair. With under 5% idle it now also slows its compaction, makes its routes look longer, and tells
-its neighbours so, who then ask others for replays. It takes up relaying again after ten rounds with 15% idle. What it sheds falls on its neighbours, so it does
-not begin if over a third of them are shedding too.
-
-Compaction that is put off is not lost work: each rewrite then folds in more. The price is disk at that machine, which we did not measure.
-
-## A member that came back became a hub
-
-The worst stall of the second run was a restarted member that sent 105 Mbit/s and received nothing for seconds. We guessed that replays had
-filled its link, and wrote the section above. Logging each link's bytes and delay in the third run showed five returning members with **18 to 24 links**, and we infer that this one had too. Members call
-strangers that they have no route to, so all who had lost a neighbour had been calling the absent ones, and those calls all went through on its return. The
-extra links stayed for 60 rounds, and made it the shortest way between much of the cluster just as it was least fit for that.
-
-| option | |
-| --- | --- |
-| Accept fewer strangers | A member whose neighbours are all gone depends on being accepted. Not built. |
-| Count such a link as five hops, always | Routes end at 32 hops, so a cluster held together by a chain of them would lose its reports. Written, and changed before it ran. |
-| **Count a route by it as six hops at least for ten rounds, and close it after two if its peer is nearer another way** | A link that is needed survives, and then counts as one hop. Until `1f8ca60` it added five, which [slowed a chain of them](independent-review.md#a-third-reader). |
-
-In a story with 40 members, one that returned kept 18 links before the change, and has 8 after four rounds now.
-
-## Figures
-
-One run each, on the same machines and data. Other changes landed between the rows, and the clocks were drifting, so only the large differences count.
-
-| with | p99 of the run | worst edit, from the heal at about 340 s until the kill | and from the kill to the end |
-| --- | --- | --- | --- |
-| none of these | 18.0 s | 19.1 s | 19.4 s |
-| the watch, and repair fitted into idle time | 7.8 s | 1.6 s | 10.1 s |
-| and shedding | spoilt by a late start | 1.4 s | 1.5 s |
-| and bridges, and [going round stalls](stalled-links.md) | 0.56 s | 1.5 s | 1.0 s |
-
-**Left.** When two backlogs arrive at once, up to a fifth of the members shed for some seconds, and some of the rest then send 60 to 80 Mbit/s, much of it, we think, borrowed. In the one run that logged it, it passed within
-about ten seconds, but borrowing adds load just when there is least room, and more members might tip it. A depot that has missed more than the logs hold first asked
-every author's log, which took 85 and 130 s for nothing. Both have since been changed, and tested only in simulation: see [borrowing](returning-depots.md#one-second-source-and-sooner) and [the search](state-deltas.md#when-to-stop-searching).
-
-## Wrong guesses
-
-- *Stalls of half a second at single members are slow syncs, or the collector.* A sleeper in every process and another on every machine saw one pause over 170 ms
-  in 200 machines and 280 s, and no wait for the disk. A probe in the next run found silences of that length in [the network](stalled-links.md).
-- *Own edits at the stalled members were 14 s late everywhere.* Only their own watch was. We had misread a count of replicas that were over 450 ms.
-- *The median was getting worse with each change:* 210, 226, 243, then 275 ms. It was the machines' clocks drifting apart. Set again, they gave 201.
