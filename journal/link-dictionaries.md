@@ -4,7 +4,7 @@
 
 In this entry, *hurried* means overloaded; a *book* of phrases is a compression dictionary, and a *learner* trains one.
 
-We had turned down a dictionary as a second protocol, for no gain in time. Then the store got [a compressor that learns](table-dictionaries.md), as quick as S2. On a link it needs no distributing: each member learns from what it sends, and
+We had [turned down a dictionary](link-compression.md) as a second protocol, for no gain in time. Then the store got [a compressor that learns](table-dictionaries.md), as quick as S2. On a link it needs no distributing: each member learns from what it sends, and
 gives a peer the book, about 30 kB, before the first frame that uses it. Nothing is kept, relayed or versioned.
 
 A throwaway program packed the lab's edits, each with a dot that it replaces, from 75 origins. One run; the times are to pack and to unpack one edit.

@@ -2,9 +2,7 @@
 
 2027-01-04. In force.
 
-These are the bugs that such tests found. Neighbouring releases [now replicate](upgrades.md), which the second had decided against.
-
-None of these touched a value.
+These are the bugs that such tests found. Neighbouring releases [now replicate](upgrades.md), which the second item had decided against. None of these touched a value.
 
 - **systemd would not have restarted a crashed member.** The unit leaves the service stopped on exit code 2, meant for a bad
   setting, and Go also exits with 2 on a panic or when out of memory. The unit now sets `GOTRACEBACK=crash`, so a crash ends

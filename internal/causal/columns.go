@@ -6,8 +6,8 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// Columns are Deltas in key order, encoded so that like lies with like. Values
-// compress far better alone than mixed with the rest: see journal/state-deltas-in-columns.md.
+// Columns are Deltas in key order, encoded so that like lies with like.
+// See journal/state-deltas-in-columns.md.
 type Columns struct {
 	Shapes  []byte // keys, counts, origins and authors
 	Numbers []byte // counters, times and lengths
