@@ -37,6 +37,12 @@ its flushes as they age, and a long state delta had landed. The nearest clock th
 A store now keeps every flush's clock while they fit in 8 KiB. Among 600 busy members that is only a few flushes, so there the operator may still have to accept a loss that turns out to be none.
 It takes a damaged table at a depot whose own edits have outgrown its whole log. Keeping the clock of every live table would close that gap, at the price of a much larger manifest, and was not tried.
 
+## The layers that were merged
+
+Seed 12 then failed again, in another way. On the overloaded machine each attempt at the repair was overtaken by a state delta. After six seconds of tiny flushes the partition was compacted whole, and nothing could be backdated.
+Now only its newest tables are merged, and a merged table records which flushes it spans. The layers are given up when they outgrow four times the partition's base, or four memtables.
+A state delta still makes a repair begin again.
+
 ## What the schedules found
 
 The first schedules of rot (`117e0e7`) found ranges that were merged wrongly, a hole that woke no repair, and an entry in the trimming queue that outlived its trimming.

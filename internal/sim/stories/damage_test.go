@@ -278,7 +278,8 @@ func TestAHoleFromASenderIsFetchedElsewhere(t *testing.T) {
 		rotAt(sender, 30)
 		asker.Wipe()
 		asker.Start()
-		c.Await("the resync", sim.ConvergeRounds, func() bool { return asker.Status().FullResyncs == 1 })
+		rounds := c.Await("the resync", sim.ConvergeRounds, func() bool { return asker.Status().FullResyncs == 1 })
+		check(c, rounds > 5, "the sender named its hole after %.1f rounds, before it had tried to repair it", rounds)
 		check(c, !sound(asker), "the asker takes the hole for no records")
 		c.Heal()
 		c.Await("the damage to be repaired", sim.ConvergeRounds, every(c.Members, sound))
@@ -485,5 +486,28 @@ func TestARepairIsBackdatedPastALongStateDelta(t *testing.T) {
 		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
 		c.Heal()
 		wantRepaired(c, 3*stocked+stocked/3)
+	})
+}
+
+func TestARepairIsBackdatedPastMoreFlushesThanAStoreKeepsApart(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: wal.LimitMin}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		const records = 1000
+		fill(a, 0, records)
+		settle(c)
+		c.Rounds(10)
+		c.Partition(a)
+		rotAt(a, 50)
+		scrub(c, a)
+		check(c, !sound(a), "it did not notice")
+		for range 150 {
+			fill(a, 0, 100)
+			c.Sleep(10 * time.Millisecond)
+		}
+		erase(b, 100, records/2)
+		c.Heal()
+		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
+		wantRepaired(c, records/2)
 	})
 }

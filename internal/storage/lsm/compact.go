@@ -78,16 +78,19 @@ type job struct {
 	*partition
 	first int           // of the pieces to merge
 	lasts time.Duration // if there is no hurry
-	asked bool          // for by Compact
+	asked bool          // for, whether or not its partition is spared
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
 func (c *compactor) pick(v *version) job {
 	share := func(p *partition) float64 { return float64(p.freshBytes) / float64(p.baseBytes+1) }
 	var candidates []*partition
-	for i, sound := 0, len(c.tree.Holes()) == 0; i < len(v.partitions); i++ {
-		if p := &v.partitions[i]; sound || !c.spares(p) {
+	for i := range v.partitions {
+		p := &v.partitions[i]
+		if layer := c.sparedLayer(p); layer == 0 {
 			candidates = append(candidates, p)
+		} else if top := p.topJob(layer); top.partition != nil {
+			return top
 		}
 	}
 	if len(candidates) == 0 {
@@ -118,6 +121,8 @@ func (c *compactor) pick(v *version) job {
 	gathers := freshest.baseBytes * gatherPercent / 100
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
 	switch deepest, pace := v.paceForDepth(); {
+	case len(candidates) < len(v.partitions) && freshest.freshBytes == 0: // all that is due is spared
+		return job{}
 	case c.excess(v, freshPercent) > 0:
 		if freshest.isBulkOf(v) {
 			c.fellDue.Store(true)
@@ -209,7 +214,7 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 	switch {
 	case reshaped:
 		return true, c.tree.install(change{partitions: func(current []partition) []partition { return c.reshape(current, bytesMax) }})
-	case due.partition != nil && !c.spares(due.partition):
+	case due.partition != nil && (due.asked || !c.spares(due.partition)):
 		return true, c.compact(c.tree.ctx, due, bytesMax)
 	}
 	return false, nil
@@ -247,6 +252,8 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 	out.fold, out.tally, out.merged = c.tree.opts.foldUnder(c.tree.Note()), newestTally(p.pieces[first:]), true
 	if first == 0 {
 		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
+	} else {
+		out.spans = out.tally - tallyUnder(p.pieces[first:])
 	}
 	if err := c.writeMerged(p.pieces[first:], first == 0, out); err != nil || !j.asked && c.spares(p) { // it may just have found a hole
 		out.discard()

@@ -17,23 +17,42 @@ func (w *Walk) Doubt(from, to []byte) (tally uint64, layered bool) {
 		}
 		tally = max(tally, h.Layer-1)
 	}
-	for _, p := range w.version.partitions {
-		tally = max(tally, p.mergedUpTo(span{from, to}))
-	}
 	return tally, true
 }
 
-// mergedUpTo returns the highest tally of the compactions' tables that overlap s.
-func (p *partition) mergedUpTo(s span) (tally uint64) {
-	for _, piece := range p.pieces {
-		if piece.file.merged && piece.overlaps(s) {
-			tally = max(tally, piece.file.tally)
-		}
-	}
-	return tally
+// FoldedAcross reports whether a compaction has folded changes from both sides of a tally, between two keys.
+func (w *Walk) FoldedAcross(from, to []byte, tally uint64) bool {
+	return slices.ContainsFunc(w.version.partitions, func(p partition) bool { return p.foldedAcross(span{from, to}, tally) })
 }
 
-// Above makes a new walk one of the changes above a tally that is no lower than Doubt's.
+func (p *partition) foldedAcross(s span, tally uint64) bool {
+	return slices.ContainsFunc(p.pieces, func(piece piece) bool {
+		f := piece.file
+		return f.merged && tally < f.tally && (f.under() == 0 || f.under() < tally) && piece.overlaps(s)
+	})
+}
+
+// tallyUnder returns a tally below that of every flush in some pieces, or zero.
+func tallyUnder(pieces []piece) uint64 {
+	under := newestTally(pieces)
+	for _, p := range pieces {
+		under = min(under, p.file.under())
+	}
+	return under
+}
+
+// under is tallyUnder for one table.
+func (f *file) under() uint64 {
+	switch {
+	case !f.merged:
+		return less(f.tally, 1)
+	case f.spans == 0:
+		return 0
+	}
+	return less(f.tally, f.spans)
+}
+
+// Above makes a new walk one of the changes above a tally that is no lower than Doubt's, and that nothing is FoldedAcross.
 // Each Value is then a change, unless Whole says otherwise.
 func (w *Walk) Above(tally uint64) { w.above, w.Lenient = &tally, true }
 
@@ -47,15 +66,37 @@ func (w *Walk) pieces() []piece {
 	return slices.DeleteFunc(slices.Clone(w.partition.pieces), func(p piece) bool { return p.file.tally <= *w.above })
 }
 
-// spares reports whether p's compaction should wait, so as to keep the layers above a hole.
-// It waits only while the tree can afford that, and not for a table that could not be opened again.
+// sparedShare bounds a partition's flushes while they are kept apart: as a multiple of its base, or of a memtable.
+const sparedShare = 4
+
+// spares reports whether p's older tables should be left alone, so as to keep the layers above a hole.
+// They are only while the tree can afford that, and not if one of them could not be opened again.
 func (c *compactor) spares(p *partition) bool {
+	return c.sparedLayer(p) > 0
+}
+
+// sparedLayer returns the highest Layer of the holes for whose sake p is spared, or zero.
+func (c *compactor) sparedLayer(p *partition) (layer uint64) {
 	v, known := c.tree.useKnown()
-	defer v.release()
-	layered := slices.ContainsFunc(known.open, func(h Hole) bool {
-		return h.span().overlaps(p.span) && h.Layer > p.mergedUpTo(h.span())
-	})
-	return layered && c.behind(v) < 0.5 && !slices.ContainsFunc(p.pieces, func(piece piece) bool {
-		return slices.Contains(known.lost[piece.file.id], summaryOffset)
-	})
+	v.release()
+	for _, h := range known.open {
+		if h.Layer > 0 && h.span().overlaps(p.span) && !p.foldedAcross(h.span(), h.Layer-1) {
+			layer = max(layer, h.Layer)
+		}
+	}
+	unopenable := func(piece piece) bool { return slices.Contains(known.lost[piece.file.id], summaryOffset) }
+	if layer == 0 || len(p.pieces) > depthMax*3/2 || slices.ContainsFunc(p.pieces, unopenable) ||
+		p.freshBytes > sparedShare*max(p.baseBytes, c.tree.opts.MemtableBytes) {
+		return 0
+	}
+	return layer
+}
+
+// topJob returns the compaction that keeps a spared partition from growing too deep, if one is due. It merges only the newest tables.
+func (p *partition) topJob(layer uint64) job {
+	first := len(p.pieces) - depthMax/4
+	if len(p.pieces) <= depthMax || tallyUnder(p.pieces[first:])+1 < layer {
+		return job{}
+	}
+	return job{partition: p, first: first, asked: true}
 }

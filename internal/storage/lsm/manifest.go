@@ -45,6 +45,8 @@ type savedPiece struct {
 	Age      uint64 `json:",omitempty"` // the note's tally, less the table's
 	From, To []byte
 	Merged   bool `json:",omitempty"`
+	// Spans is as in a file.
+	Spans uint64 `json:",omitempty"`
 }
 
 func tableName(id uint64) string { return fmt.Sprintf("%06d%s", id, disk.TableSuffix) }
@@ -57,7 +59,7 @@ func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest 
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
 		for _, piece := range p.pieces {
-			saved.Pieces = append(saved.Pieces, savedPiece{piece.file.id, piece.file.Stamp(), less(v.tally, piece.file.tally), piece.from, piece.to, piece.file.merged})
+			saved.Pieces = append(saved.Pieces, savedPiece{piece.file.id, piece.file.Stamp(), less(v.tally, piece.file.tally), piece.from, piece.to, piece.file.merged, piece.file.spans})
 		}
 		m.Partitions = append(m.Partitions, saved)
 	}
@@ -140,7 +142,7 @@ func (t *Tree) load() (_ *version, err error) {
 				}
 				return nil, err
 			}
-			files[s.Table], f.tally, f.merged = f, less(a.tally, s.Age), s.Merged
+			files[s.Table], f.tally, f.merged, f.spans = f, less(a.tally, s.Age), s.Merged, s.Spans
 			pieces = append(pieces, newPiece(f, f.span().within(span{s.From, s.To})))
 		}
 		*p = p.with(pieces...)

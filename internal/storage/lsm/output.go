@@ -26,6 +26,7 @@ type output struct {
 	fold     Fold
 	tally    uint64                        // of the newest that it may hold
 	merged   bool                          // it is a compaction's
+	spans    uint64                        // as in a file
 	bytesMax int64                         // of a table, if not zero
 	rest     func(taken int) time.Duration // after a slice of work
 
@@ -99,7 +100,7 @@ func (o *output) open(id uint64) error {
 		_ = f.Close()
 		return o.tree.opts.FS.Remove(o.tree.opts.path(tableName(id)))
 	}
-	f.tally, f.merged = o.tally, o.merged
+	f.tally, f.merged, f.spans = o.tally, o.merged, o.spans
 	o.pieces = append(o.pieces, newPiece(f, f.span()))
 	return nil
 }

@@ -37,6 +37,7 @@ type file struct {
 	id       uint64
 	tally    uint64 // its blocks' ages count back from this
 	merged   bool   // by a compaction
+	spans    uint64 // if it is merged, and this is not zero: every flush in it is less than so far below its tally
 	versions atomic.Int32
 }
 

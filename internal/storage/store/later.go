@@ -38,11 +38,14 @@ func (s *Store) Later(keys Range) *Later {
 			l.Missed.Join(hole.Missed)
 		}
 	}
+	then := l.Since.Clone()
 	for _, step := range parsePast(past, l.Since) {
-		if l.Since.Total()+l.swept-step.edits() < doubt {
+		step.undo(then)
+		if tally := then.Total() + l.swept; tally < doubt {
 			break
+		} else if !l.walk.FoldedAcross(h.From, h.To, tally) {
+			l.Since = then.Clone()
 		}
-		step.undo(l.Since)
 	}
 	l.walk.Above(l.Since.Total() + l.swept)
 	return l
