@@ -97,8 +97,10 @@ func TestSalvageWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
 				holder.Delete(wagon, holder.Get(wagon).Context)
 				damageLog(c, a)
 
-				c.Heal()
 				c.Partition(holder)
+				c.Rounds(10) // until the others have hung up, or what was sent into the cut would still reach them
+				c.Net.Mend(a, other)
+				c.Net.Mend(a, c.Members[3])
 				a.Start()
 				c.Await("it to answer, and say what it waits for", sim.ConvergeRounds, func() bool { return a.Node().Ready() && has(a, "salvage_waits") })
 				other.Want(wagon)
