@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/ranges"
@@ -29,7 +30,11 @@ func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request 
 		return nil, err
 	}
 	defer hangUp()
-	return wire.Expect(conn, wire.KindRange, wire.FrameBytesMax)
+	reply, err := wire.Expect(conn, wire.KindRange, wire.FrameBytesMax)
+	if errors.Is(err, wire.RefusedRetired) {
+		err = ranges.ErrRemoved
+	}
+	return reply, err
 }
 
 func (p rangePeers) serve(conn *transport.Conn, request []byte) error {

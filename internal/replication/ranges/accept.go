@@ -35,9 +35,12 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 		if len(r.damage.Ranges()) == 0 {
 			return nil
 		}
-		others := r.others()
 		r.relays = map[causal.MemberID]causal.MemberID{}
 		defer clear(r.relays)
+		others, silent := r.findRelays(ctx, r.others())
+		if len(silent) > 0 {
+			return r.noAnswer(silent)
+		}
 		if err := r.level(ctx, others); err != nil {
 			return err
 		}
@@ -74,9 +77,6 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 // level gets this member's edits to every other, since a copy is of use only beside those. Some may be able
 // to leave only with the holes, which sound members are invited to take once all are known to be in reach (R14).
 func (r *Repairer) level(ctx context.Context, others []causal.MemberID) error {
-	if silent := r.findRelays(ctx, others); len(silent) > 0 {
-		return r.noAnswer(silent)
-	}
 	clock, began := r.Replica.Clock(), time.Now()
 	for invited := false; ; invited = true {
 		r.damage.Invite()
@@ -92,17 +92,18 @@ func (r *Repairer) level(ctx context.Context, others []causal.MemberID) error {
 	}
 }
 
-// poll sends peers one request, and sorts them by their answers.
+// poll sends peers one request, and sorts them by their answers. It leaves out any that says that
+// it has been removed, since the record of that may be among those that are damaged here.
 func (r *Repairer) poll(ctx context.Context, peers []causal.MemberID, request []byte) (done, notNow, silent []causal.MemberID) {
-	replies := make([][]byte, len(peers))
+	replies, errs := make([][]byte, len(peers)), make([]error, len(peers))
 	var polls errgroup.Group
 	polls.SetLimit(pollsMax)
 	for i, peer := range peers {
-		polls.Go(func() (err error) {
+		polls.Go(func() error {
 			asking, cancel := context.WithTimeout(ctx, partRounds*r.Round)
 			defer cancel()
-			replies[i], err = r.ask(asking, peer, request)
-			return err
+			replies[i], errs[i] = r.ask(asking, peer, request)
+			return errs[i]
 		})
 	}
 	if err := polls.Wait(); err != nil {
@@ -110,6 +111,7 @@ func (r *Repairer) poll(ctx context.Context, peers []causal.MemberID, request []
 	}
 	for i, peer := range peers {
 		switch {
+		case errors.Is(errs[i], ErrRemoved):
 		case len(replies[i]) == 0:
 			silent = append(silent, peer)
 		case replies[i][0] == replyDone:

@@ -39,16 +39,18 @@ func (r *Repairer) ask(ctx context.Context, peer causal.MemberID, request []byte
 	return r.Peers.AskRange(ctx, peer, request)
 }
 
-// findRelays gives each peer that cannot be called a relay, and returns those for which there is none.
-func (r *Repairer) findRelays(ctx context.Context, peers []causal.MemberID) (silent []causal.MemberID) {
+// findRelays gives each peer that cannot be called a relay, and returns those that can now be asked, and those that cannot.
+func (r *Repairer) findRelays(ctx context.Context, peers []causal.MemberID) (inReach, silent []causal.MemberID) {
 	greeting := appendReach(nil, nil, false)
-	callable, _, uncallable := r.poll(ctx, peers, greeting)
+	callable, unwell, uncallable := r.poll(ctx, peers, greeting)
+	inReach = slices.Concat(callable, unwell)
 	for _, peer := range uncallable {
 		if able, _, _ := r.poll(ctx, callable, appendRelay(nil, peer, greeting)); len(able) > 0 {
 			r.relays[peer] = able[0]
+			inReach = append(inReach, peer)
 		} else {
 			silent = append(silent, peer)
 		}
 	}
-	return silent
+	return inReach, silent
 }

@@ -35,6 +35,9 @@ const (
 	patienceRounds = 60
 )
 
+// ErrRemoved says that a peer will not answer, because it has been removed.
+var ErrRemoved = errors.New("it has been removed from the cluster")
+
 // Peers is what a Repairer needs of the network.
 type Peers interface {
 	// Linked returns the members that have a live link to this one.
