@@ -14,7 +14,7 @@ With a million past runs, `depot-lab bench aged` found 97% of a core in use when
 
 ## Measured
 
-`depot-lab bench aged --no-pin`: the aged cluster over a new one, where the target is 1.10. The 32 cores were all busy with other work throughout.
+`depot-lab bench aged --no-pin`: the aged cluster over a new one, where the target is 1.10. Other work kept 20 or more of the 32 cores busy throughout.
 
 | folders | save p99 | everywhere p99 | CPU under load | memory at rest | idle traffic |
 | --- | --- | --- | --- | --- | --- |
@@ -24,8 +24,12 @@ With a million past runs, `depot-lab bench aged` found 97% of a core in use when
 | in memory, the same program | 0.93 | 0.98 | 1.08 | 1.09 | 1.00 |
 | | 1.00 | 0.99 | 1.00 | 1.02 | 1.00 |
 | | 0.91 | 1.01 | 0.88 | **1.14** | 1.00 |
+| in memory, about `b843961` | **1.35** | 1.02 | **1.21** | 1.01 | 1.00 |
+| | 1.07 | 1.02 | 0.97 | 1.02 | 1.00 |
+| | 0.70 | 0.95 | **1.20** | 0.91 | 1.00 |
+| median of the nine | 1.00 | 1.01 | 1.00 | 1.02 | 1.00 |
 
-Idle CPU was 0.10 to 0.25% of a core for both. The tails miss only on the shared disk, where one run is also far better than new, so we take that for noise. A quiet machine has yet to confirm it.
+Idle CPU was 0.10 to 0.25% of a core for both. Five runs missed something, and the ratios scatter both ways, so we take that for noise. A quiet machine has yet to confirm it.
 
 ## What a second look found
 
