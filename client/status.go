@@ -27,6 +27,10 @@ type Status struct {
 	PendingRemovals     int64    `json:"pending_removals"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`
 
+	// Conflicts counts the records that have one. It is exact if ConflictsLagSeconds is zero, and was so that long ago.
+	Conflicts           int64   `json:"conflicts"`
+	ConflictsLagSeconds float64 `json:"conflicts_lag_seconds"`
+
 	LogBytes       int64 `json:"log_bytes"`
 	StoreBytes     int64 `json:"store_bytes"`
 	UnflushedBytes int64 `json:"unflushed_bytes"` // of changes that are in the log, and not yet in the store's files

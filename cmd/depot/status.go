@@ -55,6 +55,11 @@ func printFigures(t *terminal, s client.Status) error {
 	if row("scrub", "%s without a whole pass", span(s.Scrub.AgeSeconds)); s.Damage.Found > 0 || s.Damage.Ranges > 0 {
 		row("damage", "found in %s places since starting; %d key ranges still to repair", n(s.Damage.Found), s.Damage.Ranges)
 	}
+	if s.ConflictsLagSeconds < 60 {
+		row("conflicts", "%s", n(s.Conflicts))
+	} else {
+		row("conflicts", "%s; one from the last %s may be missing", n(s.Conflicts), span(s.ConflictsLagSeconds))
+	}
 	row("tombstones", "%s", n(s.Tombstones))
 	if len(s.WaitingFor) > 0 {
 		row("waiting for", "%s", some(s.WaitingFor))

@@ -12,6 +12,8 @@ type Edit struct {
 	Value     []byte // as it is stored, which only a read looks into
 	Tombstone bool
 	Replaces  []Replaced
+	// Contested says that the record had a conflict at the origin, before the edit or after. It is only a hint (R26).
+	Contested bool
 }
 
 // Replaced is a version that an edit removes, or removes a part of.
@@ -144,9 +146,25 @@ func readReplaced(r *codec.Reader) Replaced {
 	return Replaced{Dot: dot, Cut: cut, Unseen: flags&flagUnseen != 0, Tombstone: flags&flagTombstone != 0, Inherited: flags&flagInherited != 0}
 }
 
+const (
+	editTombstone = 1 << iota
+	editContested
+	editFlagsEnd
+)
+
+func (e Edit) flags() (flags byte) {
+	if e.Tombstone {
+		flags |= editTombstone
+	}
+	if e.Contested {
+		flags |= editContested
+	}
+	return flags
+}
+
 func (e Edit) append(b []byte) []byte {
 	b = codec.AppendList(b, e.Replaces, Replaced.append)
-	b = codec.AppendBool(b, e.Tombstone)
+	b = append(b, e.flags())
 	return codec.AppendBytes(codec.AppendBytes(b, e.Key), e.Value)
 }
 
@@ -156,7 +174,9 @@ func (e *Edit) read(r *codec.Reader) {
 	for range n {
 		e.Replaces = append(e.Replaces, readReplaced(r))
 	}
-	if e.Tombstone, e.Key, e.Value = r.Bool(), string(r.Bytes()), r.Bytes(); e.Key == "" {
+	flags := r.Uint()
+	e.Tombstone, e.Contested = flags&editTombstone != 0, flags&editContested != 0
+	if e.Key, e.Value = string(r.Bytes()), r.Bytes(); e.Key == "" || flags >= editFlagsEnd {
 		r.Fail()
 	}
 }

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -32,6 +33,13 @@ func (d *Document) View() View {
 		v.Conflicts = root.appendConflicts(nil)
 	}
 	return v
+}
+
+// Conflicted reports whether the view would have a conflict.
+func (d *Document) Conflicted() bool { return d.nodes[""].holdsConflict() }
+
+func (n *node) holdsConflict() bool {
+	return n.conflicted() || slices.ContainsFunc(n.children, (*node).holdsConflict)
 }
 
 // Size returns about how much memory v holds.

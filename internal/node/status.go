@@ -46,6 +46,9 @@ type Status struct {
 	UnflushedBytes      int64    `json:"unflushed_bytes"`
 	DiskFreeBytes       uint64   `json:"disk_free_bytes"`
 
+	Conflicts           int64   `json:"conflicts"`
+	ConflictsLagSeconds float64 `json:"conflicts_lag_seconds"`
+
 	FullResyncs uint64               `json:"full_resyncs"`
 	Forks       int                  `json:"forks"` // ever mended in the cluster (R15)
 	Repair      Repair               `json:"repair"`
@@ -103,6 +106,8 @@ func (n *Node) Status() Status {
 		WaitingFor: facts.Holding, Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
 		Tombstones: r.Tombstones(), PendingRemovals: r.PendingRemovals(),
 		LogBytes: r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
+
+		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
 
 		FullResyncs: c.FullResyncs.Load(), Forks: len(r.Branches().Forks()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),

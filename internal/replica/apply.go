@@ -51,6 +51,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 			effect.Change.Adds[0].Ancestors = receipt.results[i].Context[0].Ancestors
 		}
 		g.record(b.Dot(i), b.Original(i), &b.Edits[i], &effect)
+		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
 	}
 	if b.IsCopy() && b.First.Counter == 1 {
 		g.writes.NoteCopies(g.r.history.Copies)

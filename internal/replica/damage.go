@@ -137,7 +137,8 @@ func (d *Damage) mendTables() error {
 	return s.Flush(d.r.ctx)
 }
 
-// requeue puts every tombstone in the trimming queue. It takes a pass over the records, of which nothing else knows.
+// requeue puts every tombstone in the trimming queue, and has the table of conflicts made again.
+// It takes a pass over the records, of which nothing else knows.
 func (d *Damage) requeue() error {
 	r := d.r
 	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Scrubbing}
@@ -163,7 +164,14 @@ func (d *Damage) requeue() error {
 		}
 		task.Yield(r.ctx)
 	}
-	return errors.Join(err, records.Close())
+	if err = errors.Join(err, records.Close()); err == nil {
+		err = r.lock.takeTurn(r.ctx)
+	}
+	if err == nil {
+		r.conflicts.expect(true)
+		r.lock.endTurn()
+	}
+	return err
 }
 
 // queueTombstone queues one that has come by no edit. It needs the turn.

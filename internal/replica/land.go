@@ -111,6 +111,7 @@ func (t *Transfers) land(tables []string, s StageState) error {
 		pending[p.Dot] = joined.Pend(p)
 	}
 	r.landings.Add(1)
+	r.conflicts.expect(false)
 	progress, exact := r.origins.landing(s.Offer), s.Ask.Clock.Clone()
 	progress.Branches = s.Offer.Branches
 	exact.Join(r.history.Clock)

@@ -38,6 +38,7 @@ func Open(opts Options) (*Replica, error) {
 	r.branches.r, r.branches.left = r, causal.Clock{}
 	r.documents = newDocuments(r)
 	r.feed.r = r
+	r.conflicts.init(r)
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
 	r.dictionaries.r = r
 	r.values.init(&r.dictionaries)
@@ -80,6 +81,7 @@ func (rc *recovery) recover() error {
 	if err != nil {
 		return blameStore(err)
 	}
+	r.conflicts.load()
 	if err := rc.openLog(progress.Position, progress.Renamed); err != nil {
 		return err
 	}
@@ -240,6 +242,7 @@ func (rc *recovery) replayLog() error {
 // keepHouse does the replica's background work until it closes or fails.
 func (r *Replica) keepHouse() {
 	r.users.Go(r.trimmer.trim)
+	r.users.Go(r.conflicts.tend)
 	r.users.Go(r.damage.tend)
 	eraBegan := time.Now()
 	rest := restState{compacted: r.origins.Total(r.Clock())}

@@ -71,6 +71,7 @@ func Rename(opts Options, f causal.Fork) (err error) {
 		return err
 	}
 	n.pendAgain()
+	r.conflicts.expect(true) // the other branch's edits will come under dots that seem to be checked
 	return r.store.Rename(r.ctx, path, f, n.made)
 }
 

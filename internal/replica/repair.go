@@ -175,6 +175,7 @@ func (p *Repair) Land(ctx context.Context) error {
 	}
 	p.watermark.Meet(r.history.Clock)
 	b.RaiseWatermark(p.watermark) // the peer has trimmed by it
+	r.conflicts.expect(true)
 	if err := b.Mend(p.Ask.Range, p.known); err != nil {
 		return err
 	}

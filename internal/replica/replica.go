@@ -104,6 +104,7 @@ type Replica struct {
 	shapes     shapeCache
 	transfers  Transfers
 	membership Membership
+	conflicts  Conflicts
 	feed       Feed
 	trimmer    trimmer
 	tombstones tombstoneCount

@@ -64,14 +64,18 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 }
 
 func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64, err error) {
-	records := rd.r.store.Records(max(firstKey(q.Prefix), q.After+"\x00"))
-	position = rd.r.log.Head()
-	siblingsMin := 1
+	from, siblingsMin := max(firstKey(q.Prefix), q.After+"\x00"), 1
+	var listed *shortlist
 	if q.ConflictsOnly {
 		siblingsMin = 2
+		if listed, err = rd.r.conflicts.shortlist(store.Range{From: from, To: q.Prefix + "\xff"}); err != nil {
+			return Page{}, 0, err
+		}
 	}
+	records := rd.r.store.Records(from)
+	position = rd.r.log.Head()
 	var last string
-	for bytes, passed := 0, 0; records.Valid(); records.Next() {
+	for bytes, passed := 0, 0; listed.seek(records); records.Next() {
 		key := records.Key()
 		if !strings.HasPrefix(key, q.Prefix) {
 			break
@@ -93,6 +97,9 @@ func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64
 			}
 		}
 		last, passed = key, passed+1
+	}
+	if listed != nil && len(listed.keys) == 0 && listed.through != "" {
+		page.Next = max(last, listed.through)
 	}
 	err = errors.Join(err, records.Close())
 	switch hole, met := store.HoleMet(err); {

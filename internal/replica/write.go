@@ -195,8 +195,9 @@ func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape,
 		op.Context = op.Context.Without(held[i].mistaken)
 		e.Replaces = causal.Replacing(op.Context, held[i].tombstones, r.history.Cover)
 		result := Result{Dot: b.Dot(i), Context: causal.Context{{Dot: b.Dot(i), Mark: causal.MarkOf(b.Time), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}}}
+		kept, replaced := held[i].split(e.Replaces, r.opts.Member)
+		e.Contested = kept.all.siblings > 0 || replaced.all.siblings > 1
 		if !op.Delete {
-			kept, replaced := held[i].split(e.Replaces, r.opts.Member)
 			if result.Siblings = int(kept.all.siblings) + 1; w.overfills(*e, kept, replaced) {
 				return fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 			}

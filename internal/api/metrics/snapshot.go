@@ -46,6 +46,8 @@ func spreading(out sink, s node.Status) {
 func storage(out sink, s node.Status) {
 	gauge(out, "watermark_age_seconds", "How long trimming has been waiting.", s.WatermarkAgeSeconds)
 	gauge(out, "members_holding_back", "Members that trimming is waiting for.", len(s.WaitingFor))
+	gauge(out, "conflicts", "Records that have a conflict.", s.Conflicts)
+	gauge(out, "conflicts_lag_seconds", "Time since the count and the list of conflicts were last exact.", s.ConflictsLagSeconds)
 	gauge(out, "tombstones", "Tombstones still kept here.", s.Tombstones)
 	gauge(out, "unsent_edits", "Edits made here that no other member is known to hold.", s.UnsentEdits)
 	gauge(out, "unsent_seconds", "How long those have waited with none of them leaving.", s.UnsentSeconds)

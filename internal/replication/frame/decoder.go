@@ -118,7 +118,7 @@ func (d *Decoder) readAuthor(r *codec.Reader) int {
 
 func (d *Decoder) readEdit(r *codec.Reader, e *causal.Edit) {
 	flags := r.Uint()
-	e.Tombstone, e.Key = flags&editTombstone != 0, d.readKey(r)
+	e.Tombstone, e.Contested, e.Key = flags&editTombstone != 0, flags&editContested != 0, d.readKey(r)
 	for n := flags >> editFlagBits; n > 0 && !r.Failed(); n-- {
 		flags := r.Uint()
 		p := causal.Replaced{Unseen: flags&replacedUnseen != 0, Tombstone: flags&replacedTombstone != 0, Inherited: flags&replacedInherited != 0}

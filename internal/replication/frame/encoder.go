@@ -102,7 +102,7 @@ func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit) []byte {
 			e.head = head
 		}
 	}
-	flags := flag(edit.Tombstone, editTombstone) | flag(len(value) > 0, editValue) | flag(sameHead, editSameHead)
+	flags := flag(edit.Tombstone, editTombstone) | flag(len(value) > 0, editValue) | flag(sameHead, editSameHead) | flag(edit.Contested, editContested)
 	frame = e.appendKey(codec.AppendUint(frame, uint64(len(edit.Replaces))<<editFlagBits|flags), edit.Key)
 	for _, p := range edit.Replaces {
 		flags := flag(p.Unseen, replacedUnseen) | flag(p.Tombstone, replacedTombstone) | flag(p.Inherited, replacedInherited) | flag(p.Cut != "", replacedCut)

@@ -28,6 +28,7 @@ const (
 	editTombstone = 1 << iota
 	editValue
 	editSameHead
+	editContested
 	editFlagBits = iota
 )
 

@@ -107,7 +107,7 @@ var (
 	origin     = regexp.MustCompile(`[0-9a-f]{7,}([0-9a-f]{4}-\d+)`)
 )
 
-var families = map[string]string{"TestSchedulesOfRevertedMachines": "reverts", "TestRandomSchedules": "schedule", "TestSchedulesOfSlowTransfers": "slow transfers", "TestSchedulesOfSalvageAndRemovals": "losses", "TestSchedulesOfRottingDisks": "rot", "TestSchedulesOfRottingLogs": "log rot"}
+var families = map[string]string{"TestSchedulesOfRevertedMachines": "reverts", "TestRandomSchedules": "schedule", "TestSchedulesOfSlowTransfers": "slow transfers", "TestSchedulesOfSalvageAndRemovals": "losses", "TestSchedulesOfRottingDisks": "rot", "TestSchedulesOfRottingLogs": "log rot", "TestSchedulesOfDocuments": "documents"}
 
 // culprit names the test that failed. A build error or a hang is no catch.
 func culprit(output string) (string, error) {

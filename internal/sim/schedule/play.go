@@ -187,6 +187,7 @@ func (p *play) settle() {
 	p.audit(members)
 	for _, m := range members {
 		p.checkTrimmed(m)
+		p.checkConflicts(m)
 	}
 }
 

@@ -103,7 +103,7 @@ func (holes Holes) Ranges() (ranges []Range) {
 	return ranges
 }
 
-// InQueue reports whether the trimming queue has one. It is read without them.
+// InQueue reports whether the trimming queue has one, or the table of conflicts beside it. Both are read without them.
 func (holes Holes) InQueue() bool { return overlap(holes, afterRecords, sides[1:]) }
 
 // within returns the part of a hole whose keys begin with one byte, or nil.

@@ -10,8 +10,9 @@ import (
 
 // The first byte of a key says which table it is in.
 const (
-	tableRecords = 'r' // key -> causal.Change, folded
-	tableQueue   = 't' // dot -> key of a tombstone, to trim once it is stable
+	tableRecords   = 'r' // key -> causal.Change, folded
+	tableQueue     = 't' // dot -> key of a tombstone, to trim once it is stable
+	tableConflicts = 'u' // key of a record that has a conflict -> 1
 )
 
 // These tables are kept twice, so in the tree their keys follow a side.

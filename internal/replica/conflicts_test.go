@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+// manyRecords is more than a page passes over, so that only the index can list their conflicts in one.
+const manyRecords = pageRecordsMax + 10_000
+
+func roomy(o *Options) { o.Memory, o.LogLimit = 64<<20, 64<<20 }
+
+func numbered(i int) string { return fmt.Sprintf("w/%06d", i) }
+
+// putRange writes some numbered keys with no context.
+func (d *depot) putRange(from, to int) {
+	d.t.Helper()
+	for ; from < to; from += 1000 {
+		var ops []Op
+		for i := from; i < min(from+1000, to); i++ {
+			ops = append(ops, Op{Key: numbered(i), Value: []byte("v")})
+		}
+		d.write(ops...)
+	}
+}
+
+// rounds lets some pass, in each of which the depot has so many edits of other keys.
+func (d *depot) rounds(n, edits int) {
+	for range n {
+		from := 1<<20 + int(d.Clock().Total())
+		d.putRange(from, from+edits)
+		time.Sleep(d.opts.Round)
+		synctest.Wait()
+	}
+}
+
+// wantConflicts checks the count, and that the first page is the whole list.
+func (d *depot) wantConflicts(prefix string, count int, keys ...string) {
+	d.t.Helper()
+	page, _, err := d.Scan(d.ctx, Query{Prefix: prefix, Limit: 100, ConflictsOnly: true})
+	must(d.t, err)
+	var got []string
+	for _, item := range page.Items {
+		got = append(got, item.Key)
+	}
+	if !slices.Equal(got, keys) || page.Next != "" || d.Conflicts().Count() != int64(count) {
+		d.t.Fatalf("it counts %d, and lists %q and then %q; want %d and %q", d.Conflicts().Count(), got, page.Next, count, keys)
+	}
+}
+
+func (d *depot) wantExact(exact bool) {
+	d.t.Helper()
+	if lag := d.Conflicts().Lag(); (lag == 0) != exact {
+		d.t.Fatalf("the index lags by %v", lag)
+	}
+}
+
+func TestTheFirstPageHasEveryConflictOfALargeStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, last := newDepot(t, 1, roomy), numbered(manyRecords-1)
+		d.putRange(0, manyRecords)
+		d.rounds(3, 0)
+		d.wantConflicts("", 0)
+
+		d.put(last, "another", nil)
+		d.wantConflicts("", 0, last) // listed before it is counted
+		d.rounds(2, 0)
+		d.wantConflicts("w/05", 1, last)
+		d.wantConflicts("w/04", 1)
+
+		d = d.crash()
+		d.rounds(3, 0)
+		d.wantExact(true)
+		d.wantConflicts("", 1, last)
+		must(t, d.store.Flush(d.ctx))
+		d = d.crash()
+		synctest.Wait()
+		d.wantExact(true) // with no sweep
+		d.wantConflicts("", 1, last)
+
+		d.put(last, "resolved", d.get(last).Context)
+		d.wantConflicts("", 1) // and gone before it is uncounted
+		d.rounds(2, 0)
+		d.wantConflicts("", 0)
+	})
+}
+
+func TestALongListOfConflictsIsPagedWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const conflicts = 2*candidatesMax + 1
+		d := newDepot(t, 1)
+		d.putRange(0, conflicts)
+		d.putRange(0, conflicts) // more than the suspects have room for
+		d.rounds(4, 0)
+		d.wantExact(true)
+		listed := 0
+		for q, more := (Query{Limit: 10_000, ConflictsOnly: true}), true; more; more = q.After != "" {
+			page, _, err := d.Scan(d.ctx, q)
+			must(t, err)
+			listed, q.After = listed+len(page.Items), page.Next
+		}
+		if count := d.Conflicts().Count(); listed != conflicts || count != conflicts {
+			t.Errorf("of %d conflicts it lists %d, and counts %d", conflicts, listed, count)
+		}
+	})
+}
+
+// A busy replica reads few of the records that change, and its next sweep is minutes away.
+func TestABusyReplicaFindsTheUsualConflictsWithoutASweep(t *testing.T) {
+	for name, key := range map[string]string{"value": wagon, "document": worldDocument} {
+		set := func(d *depot, value int, seen causal.Context) {
+			d.write(Op{Key: key, Value: fmt.Appendf(nil, `{"a":%d}`, value), Context: append(causal.Context{}, seen...)})
+		}
+		for cause, edit := range map[string]func(york, leeds *depot, send func(*depot), wait func(int)){
+			"two at once": func(york, leeds *depot, send func(*depot), wait func(int)) {
+				set(york, 1, nil)
+				set(leeds, 2, nil)
+			},
+			"an old context": func(york, leeds *depot, send func(*depot), wait func(int)) {
+				set(york, 1, nil)
+				send(york)
+				wait(10)
+				set(york, 2, nil)
+			},
+			"a returning depot": func(york, leeds *depot, send func(*depot), wait func(int)) {
+				set(york, 1, nil)
+				wait(10)
+				set(leeds, 2, nil)
+				send(leeds)
+				wait(10)
+			},
+		} {
+			t.Run(name+"/"+cause, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					d, york, leeds := newDepot(t, 1, roomy), newDepot(t, 2), newDepot(t, 3)
+					wait := func(rounds int) { d.rounds(rounds, 100) }
+					wait(5)
+					edit(york, leeds, func(from *depot) { d.replay(from) }, wait)
+					d.replay(york)
+					d.replay(leeds)
+					wait(10)
+					prefix := key[:len(document.Prefix)]
+					d.wantConflicts(prefix, 1, key)
+
+					york.replay(leeds)
+					set(york, 3, york.get(key).Context)
+					d.replay(york)
+					wait(2)
+					d.wantConflicts(prefix, 0)
+				})
+			})
+		}
+	}
+}
+
+// Leeds lacks York's edit, though both reach this replica promptly, so nothing points to their conflict.
+func TestASweepFindsTheConflictThatNothingSuggests(t *testing.T) {
+	for name, wait := range map[string]func(*depot) *depot{
+		"still busy": func(d *depot) *depot { d.rounds(routineRounds+1, 10); return d },
+		"quiet":      func(d *depot) *depot { d.rounds(3, 0); return d },
+		"restarted": func(d *depot) *depot {
+			must(d.t, d.store.Flush(d.ctx))
+			d = d.crash()
+			d.rounds(3, 0)
+			return d
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d, york, leeds := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+				for _, peer := range []*depot{york, leeds} {
+					d.rounds(10, 10)
+					peer.put(wagon, "v", nil)
+					d.replay(peer)
+				}
+				d.rounds(checkpointRounds+1, 10)
+				if d.wantExact(false); d.Conflicts().Count() != 0 {
+					t.Fatal("it was found too soon to test the sweep")
+				}
+				wait(d).wantConflicts("", 1, wagon)
+			})
+		})
+	}
+}
+
+func TestAStateDeltaBringsConflictsAndResolvesThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, peer := newDepot(t, 1), newDepot(t, 2)
+		peer.putRange(0, 1)
+		peer.putRange(0, 2)
+		d.rounds(3, 0)
+		d.transfer(peer)
+		d.rounds(2, 0)
+		d.wantConflicts("", 1, numbered(0))
+
+		peer.delete(numbered(0))
+		peer.putRange(1, 2)
+		d.transfer(peer)
+		d.rounds(2, 0)
+		d.wantConflicts("", 1, numbered(1))
+	})
+}
+
+// BenchmarkNotice measures all that the index adds to applying an edit, at a busy replica with 1 GiB.
+func BenchmarkNotice(b *testing.B) {
+	var s suspects
+	s.init(1 << 30)
+	edits := make([]causal.Edit, 1<<20)
+	for i := range edits {
+		record := rand.IntN(40_000_000)
+		if i%10 == 0 {
+			record %= 1000
+		}
+		edits[i].Key = fmt.Sprintf("wagon/%08d/part/0003", record)
+	}
+	const perSecond = 25_000
+	made := time.Now().UnixMilli()
+	for i := 0; b.Loop(); i++ {
+		if s.notice(&edits[i%len(edits)], made+int64(i)*1000/perSecond); i%perSecond == 0 {
+			s.take(time.Second)
+		}
+	}
+}
