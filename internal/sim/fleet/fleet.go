@@ -6,6 +6,7 @@ package fleet
 
 import (
 	"container/heap"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -44,6 +45,8 @@ type fleet struct {
 func Run(s Setting, tuning protocol.Tuning) (Result, error) {
 	if err := s.check(); err != nil {
 		return Result{}, err
+	} else if min(tuning.Round, tuning.LingerMin, tuning.LingerMax, tuning.HedgeTick) <= 0 || tuning.FramesMax <= 0 {
+		return Result{}, errors.New("the round, the lingers, the hedge's tick and the frames a second must be above zero")
 	}
 	f := &fleet{Setting: s, tuning: tuning, rand: rand.New(rand.NewPCG(s.Seed, 0))}
 	f.crews, f.meter = newCrews(f), meter{f: f}

@@ -58,7 +58,7 @@ type Machines struct {
 	CompactionSpell time.Duration `default:"5s" help:"How long they run at a time."`
 
 	Stolen     float64       `default:"0.03" help:"The share of time for which the median core is paused, by its host or by the collector."`
-	StolenSkew float64       `default:"12" help:"The worst core's share over that."`
+	StolenSkew float64       `default:"16" help:"The worst core's share over that."`
 	Pause      time.Duration `default:"3ms" help:"The median pause."`
 	PauseP99   time.Duration `default:"30ms" name:"pause-p99" help:"The 99th percentile of pauses."`
 	Sync       time.Duration `default:"2ms" help:"The median fsync."`
