@@ -31,7 +31,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [A member that cannot be called calls back](call-back.md) | 2027-01-05 | In force |
 | [Put a link to a stranger on trial before routing by it](bridges-on-trial.md) | 2027-01-04 | In force |
 | [Bound a cut-off member's handshakes and the frames that it holds](bound-a-cut-off-members-memory.md) | 2027-01-04 | In force |
-| [Have eight neighbours, and linger for a frame of 56 edits](linger-and-neighbours.md) | 2027-01-04 | Replaced by [tuning by simulation](../docs/protocol.md#spreading) |
+| [Have eight neighbours, and linger for a frame of 56 edits](linger-and-neighbours.md) | 2027-01-04 | Replaced by [tuning by simulation](tuning-by-simulation.md) |
+| [Choose the neighbours, the linger and the hedge in a model of 600 members](tuning-by-simulation.md) | 2027-01-05 | In force |
 | [A member with a full core stops relaying](shed-relaying.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
 | [Take a silent link's edits from other neighbours](hedge-silent-links.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
 | [Take a late member's edits from one second source at a time](one-second-source.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |

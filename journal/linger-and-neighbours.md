@@ -1,6 +1,6 @@
 # Have eight neighbours, and linger for a frame of 56 edits
 
-2027-01-04. Replaced by [tuning by simulation](../docs/protocol.md#spreading).
+2027-01-04. Replaced by [tuning by simulation](tuning-by-simulation.md).
 
 In this entry, *starved* means overloaded.
 
