@@ -33,6 +33,27 @@ The waiting keys have a 128th of the memory budget. Whatever is passed over, for
 Nothing suggests the conflict between a prompt edit and an older one that its origin lacked, as when a depot writes while it is catching up. The other depots find that by their next sweep.
 
 
+## Measured
+
+All of it is from single runs on a machine of 32 cores that others were using, with a load average of 130 to 350 and the stores in memory. Processor times mean more there than waits do.
+The stores are those of `depot-lab bench depot` with four members and 40 million records, after two minutes of values or a minute and a half of documents at 25,000 edits a second.
+
+| | values | documents |
+| --- | --- | --- |
+| choosing suspects on the apply path, in a minute's profile of the member under load | 0.09 µs an edit (43 ns in `BenchmarkNotice`) | 0.09 µs |
+| reading them, and sweeping, in the same profile | 0.07 µs an edit | 0.07 µs |
+| a first page at rest, with no HTTP: no conflicts | 0.2 ms | 0.2 ms |
+| the same with 69 conflicts of values, or 217 of documents | 2 to 8 ms | 34 to 62 ms |
+| the same with 399,677 conflicts | 3 to 13 ms | not run |
+| a first page over HTTP, at a member with one processor that was making digests or taking the load | 0.02 to 0.8 s | 0.13 to 3.2 s under load, and up to 5.5 s just after a restart |
+| a whole sweep, in processor time | 10 s | 26 s |
+
+The documents' pages over HTTP miss the target of a second. How much of that is the overloaded machine is not known. Under that load the count was brought up to date only every 20 to 35 s, since the index rests in proportion to the time that its reads seem to take.
+
+So a routine sweep of 40 million values takes about 17 minutes at a busy member, and an urgent one about two. With no idle processor at all, one took over five minutes at a member with no edits.
+Only about 600,000 of those documents had been patched, and each cost some 27 µs to merge. **If all 40 million have been patched since the last sweep, that comes to 18 minutes of processor time: 30 hours for a routine sweep, and 3 for an urgent one.**
+That is worked out, and was not run. It bounds only the conflicts that nothing suggests.
+
 ## A wrong guess
 
 At first every start owed a sweep, which was simpler. The scrubber's story failed, because that sweep met a damaged block before the scrubber did.

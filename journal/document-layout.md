@@ -1,0 +1,39 @@
+# Store a document as its patches
+
+2027-01-05. In force.
+
+**The problem.** Siblings hand the hard part to every application. In a trial, York replaced the brake pads while Leeds, cut off, marked the wagon stopped.
+Taking the first sibling, taking the latest, and merging the two objects each lost one of those edits, and a removed part came back.
+Fields had to merge by themselves, exactly, after any outage, and without a second protocol to get right.
+
+## Options
+
+The model is an observed-remove map of multi-value registers (Almeida et al., *Delta State Replicated Data Types*), on the replica's one clock. What was left to choose was the layout.
+Only the last of these was built, so the others have reasons and no figures.
+
+| layout | why not |
+| --- | --- |
+| A key for each field | The rules would need no change. But a read is a scan, each field repeats the key and a dot, and removing an object must name fields that this replica may lack |
+| One merged value, with a dot on each field | Every replica must read, decode and rewrite the document for each patch. Edits would no longer be applied blind |
+| A vector on each field | It grows with the writers, which is what dots are here to avoid |
+| **The patches themselves, as the versions of one record** | |
+
+## The choice
+
+A version is one patch, as it was written, with one dot. Each field that it wrote is a part. A later patch cuts the parts that it overwrites, and a version with none left is removed (R20, R21).
+
+The origin has read the document, so it names parts by number, in a bitmap. The store folds those bitmaps without looking at any JSON. So logs, links, state deltas,
+trimming, repair and backups carry documents as they do values. A replica that lacks a version which the context has seen cannot number its parts, and names paths, which readers apply.
+
+## What it costs
+
+- The merge is paid at each read, and by the origin of each patch. It is not paid by the other replicas.
+- A patch stays whole while any of its fields lives. One small field can keep a replaced photograph on the disk, so replicas rewrite such versions with the dead values left out.
+  Most replicas never read a given document, so they choose what to look at by lot, and large patches more often.
+- A context has a dot for each live patch, where a plain value's has one for each sibling.
+- Whether a record has a conflict is known only by merging it, which makes [a sweep for conflicts](conflict-index.md) dearer than for values.
+
+## How it is checked
+
+A slow model keeps every patch and all that each had seen. The merge is held to it in `internal/document`, and real replicas are held to it in the fault schedules, of which a sixth have rotting disks.
+With one writer, the result is compared with another implementation of RFC 7396. Each of R20 to R23 has [mutations](../docs/mutations.md): all 13 were caught, 12 of them by a schedule. 3,000 schedules of documents passed, from seed 1000. And `depot-lab check` judges [each field from outside](documents-from-outside.md).
