@@ -65,6 +65,9 @@ func (w *jumpWatch) jumped(now time.Time, unseen time.Duration) bool {
 // writeAs returns the origin that a write is made under. Only the benchmarks' stand-ins change it (standin.go).
 var writeAs = func(own causal.Origin) causal.Origin { return own }
 
+// standsIn says that writeAs has been replaced, so that this member's other origins have not ended.
+var standsIn bool
+
 // nextDot returns the dot for an edit that is made now. It needs the turn.
 func (w *writer) nextDot(now time.Time) causal.Dot {
 	r := w.r

@@ -113,7 +113,7 @@ func (o *Origins) Retire(ctx context.Context, least int) error {
 	maps.DeleteFunc(own, func(origin causal.Origin, n uint64) bool {
 		return origin == r.Origin() || stable[origin] < n || (*o.retiring.Load())[origin] >= n
 	})
-	if len(own) < least {
+	if len(own) < least || standsIn {
 		return nil
 	}
 	b := causal.Retirement(DrawOrigin(r.opts.Member), max(0, time.Now().UnixMilli()), own.Dots()[:min(len(own), retireMax)])

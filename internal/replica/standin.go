@@ -23,6 +23,7 @@ func init() {
 	if err != nil {
 		return
 	}
+	standsIn = true
 	writeAs = func(own causal.Origin) causal.Origin {
 		nth := uint64(float64(origins) * math.Pow(rand.Float64(), skew))
 		return causal.NewOrigin(own.Member(), uint64(own)+nth*spread)
