@@ -30,15 +30,16 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Make every decision of replication in a pure state machine](protocol-core.md) | 2027-01-05 | In force |
 | [Link members by hashed rings, and route by distance vectors](overlay.md) | 2027-01-04 | In force |
 | [A member that cannot be called calls back](call-back.md) | 2027-01-05 | In force |
 | [Put a link to a stranger on trial before routing by it](bridges-on-trial.md) | 2027-01-04 | In force |
 | [Bound a cut-off member's handshakes and the frames that it holds](bound-a-cut-off-members-memory.md) | 2027-01-04 | In force |
 | [Have eight neighbours, and linger for a frame of 56 edits](linger-and-neighbours.md) | 2027-01-04 | Replaced by [tuning by simulation](tuning-by-simulation.md) |
 | [Choose the neighbours, the linger and the hedge in a model of 600 members](tuning-by-simulation.md) | 2027-01-05 | In force |
-| [A member with a full core stops relaying](shed-relaying.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
-| [Take a silent link's edits from other neighbours](hedge-silent-links.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
-| [Take a late member's edits from one second source at a time](one-second-source.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [A member with a full core stops relaying](shed-relaying.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
+| [Take a silent link's edits from other neighbours](hedge-silent-links.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
+| [Take a late member's edits from one second source at a time](one-second-source.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Compress edits on each link, and not once at their origin](link-compression.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
 | [Compress each frame alone, with one encoder for all links](one-encoder-for-all-links.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
 | [Send a frame's counters and times as differences](counters-as-differences.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
@@ -52,6 +53,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Catch up from several neighbours at once, with most of the core](catching-up.md) | 2027-01-05 | In force |
 | [Repair a long outage by one pass over a snapshot](state-deltas.md) | 2027-01-04 | In force |
 | [Send a state delta's records in columns](state-deltas-in-columns.md) | 2027-01-04 | In force |
 | [Keep each block's age, so that a small gap costs no pass](block-ages.md) | 2027-01-04 | In force |
@@ -59,11 +61,11 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Deliver the parked edits that a state delta frees](unpark-after-a-state-delta.md) | 2027-01-04 | In force |
 | [A sender serves one full resync at a time](one-resync-per-sender.md) | 2027-01-04 | In force |
 | [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |
-| [Pace a returning depot's backlog, and take late edits from a second source](pace-backlogs.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) and [catching up](../docs/protocol.md#repair) |
-| [Pause live edits while a wide gap is replayed](pause-pushes-for-a-wide-gap.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
-| [Search other members' logs only as fast as the gap closes](stop-searching-logs.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
-| [A sender serves one long replay at a time](one-long-replay-per-sender.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
-| [Send repairs at 7,600 KiB/s, and less when the link is busy](repair-rate.md) | 2027-01-04 | Replaced by [catching up](../docs/protocol.md#repair) |
+| [Pace a returning depot's backlog, and take late edits from a second source](pace-backlogs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) and [catching up](catching-up.md) |
+| [Pause live edits while a wide gap is replayed](pause-pushes-for-a-wide-gap.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
+| [Search other members' logs only as fast as the gap closes](stop-searching-logs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
+| [A sender serves one long replay at a time](one-long-replay-per-sender.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
+| [Send repairs at 7,600 KiB/s, and less when the link is busy](repair-rate.md) | 2027-01-04 | Replaced by [catching up](catching-up.md) |
 | [Slow a repair to keep a tenth of a core idle](repair-gives-way.md) | 2027-01-04 | Replaced by [one budget for background work](one-cpu-budget.md) |
 
 ## Trimming and membership
@@ -115,7 +117,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Hand the processor on before a sync](yield-before-syncing.md) | 2027-01-04 | In force |
 | [A watch takes at once all that it is behind by](watch-takes-its-whole-lag.md) | 2027-01-04 | In force |
-| [Share the time that live edits leave by one rule](one-cpu-budget.md) | 2027-01-04 | Replaced by [the protocol core](../docs/protocol.md#spreading) |
+| [Share the time that live edits leave by one rule](one-cpu-budget.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Stagger what every member would do at the same moment](stagger-background-work.md) | 2027-01-04 | Withdrawn |
 | [Run a loop of our own around HTTP](http-loop.md) | 2027-01-04 | Withdrawn |
 | [Make the busiest member's requests cheaper, with a parser of our own](cheaper-requests.md) | 2027-01-04 | Withdrawn |

@@ -1,6 +1,6 @@
 # Take a silent link's edits from other neighbours
 
-2027-01-04. Replaced by [the protocol core](../docs/protocol.md#spreading), whose one hedge keeps the idea.
+2027-01-04. Replaced by [the protocol core](protocol-core.md), whose one hedge keeps the idea.
 
 In this entry, to *borrow* is to hedge, or take the same edits from a second neighbour; *starved* means overloaded.
 

@@ -1,6 +1,6 @@
 # Share the time that live edits leave by one rule
 
-2027-01-04. Replaced by [the protocol core](../docs/protocol.md#spreading), whose one budget keeps the idea.
+2027-01-04. Replaced by [the protocol core](protocol-core.md), whose one budget keeps the idea.
 
 In this entry, a *chore* is a background task; the *slack* is the CPU budget; *hurried* means overloaded; a *book* of phrases is a compression dictionary, and a *learner* trains one.
 

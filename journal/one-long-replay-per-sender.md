@@ -1,6 +1,6 @@
 # A sender serves one long replay at a time
 
-2027-01-04. Replaced by [the protocol core](../docs/protocol.md#spreading), which has one ranking of sources.
+2027-01-04. Replaced by [the protocol core](protocol-core.md), which has one ranking of sources.
 
 The runs are those that tried [S2 on late links](one-encoder-for-all-links.md), on 60 real machines.
 

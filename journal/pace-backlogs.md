@@ -1,6 +1,6 @@
 # Pace a returning depot's backlog, and take late edits from a second source
 
-2027-01-04. Replaced by [the protocol core](../docs/protocol.md#spreading) and [catching up](../docs/protocol.md#repair). Backlogs are still paced, for the reasons given here.
+2027-01-04. Replaced by [the protocol core](protocol-core.md) and [catching up](catching-up.md). Backlogs are still paced, for the reasons given here.
 
 In this entry, *pressed* means overloaded.
 

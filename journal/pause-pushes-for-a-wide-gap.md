@@ -1,6 +1,6 @@
 # Pause live edits while a wide gap is replayed
 
-2027-01-04. Replaced by [the protocol core](../docs/protocol.md#spreading), where this is the phase of catching up.
+2027-01-04. Replaced by [the protocol core](protocol-core.md), where this is the phase of catching up.
 
 A 10 s `outage` once moved 1.43 times the compressed size of what was missed, where 1.3 is allowed. Dots and
 framing account for 1.17. With the returning member slowed by a busy loop on its core, we saw 1.34 and 1.55, and in

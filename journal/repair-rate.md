@@ -1,6 +1,6 @@
 # Send repairs at 7,600 KiB/s, and less when the link is busy
 
-2027-01-04. Replaced by [catching up](../docs/protocol.md#repair).
+2027-01-04. Replaced by [catching up](catching-up.md).
 
 In this entry, a *receipt* is an idempotency record; a *stage* is an incoming state delta, and to *land* it is to install it.
 

@@ -1,6 +1,6 @@
 # A member with a full core stops relaying
 
-2027-01-04. Replaced by [the protocol core](../docs/protocol.md#spreading), whose load score now decides who relays.
+2027-01-04. Replaced by [the protocol core](protocol-core.md), whose load score now decides who relays.
 
 In this entry, to *borrow* is to hedge, or take the same edits from a second neighbour; to *fold* is to merge a record's stored changes.
 

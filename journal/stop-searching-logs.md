@@ -1,6 +1,6 @@
 # Search other members' logs only as fast as the gap closes
 
-2027-01-04. Replaced by [the protocol core](../docs/protocol.md#spreading), which has one ranking of sources.
+2027-01-04. Replaced by [the protocol core](protocol-core.md), which has one ranking of sources.
 
 In this entry, a *stage* is an incoming state delta, and to *land* it is to install it.
 

@@ -1,0 +1,52 @@
+# Catch up from several neighbours at once, with most of the core
+
+2027-01-05. In force.
+
+**The problem.** Among [600 real members](six-hundred-members.md), a depot was level 18 to 34 s after 20 s down, 49 to 63 s after a cut of 92 s, and 172 to 314 s after one of 302 s.
+The targets are 15, 40 and 130 s. While it catches up the others go on making 25,000 edits a second, so the targets need about 85,000 a second. One neighbour sent the whole gap,
+from a core and an uplink that were already relaying.
+
+## Options
+
+| | |
+| --- | --- |
+| Let one sender go faster | It would have to fill its own uplink, and delay the live edits of all who are downstream. Not built. |
+| Divide the gap by time | A later part waits for all of an earlier one (R3), so it would have to be kept on disk. Not built. |
+| Always take a state delta | It is a pass over 40 million records for a gap of a few million edits. It stays for the gaps that no log holds. |
+| **Divide the gap by origin among four neighbours** | Chosen, in `032f62c`. Each reads all of the gap from its log, and sends a quarter. The shares advance together, so credit can bound what is parked. |
+
+The replay runs on the links that are already there, and begins at the first summary. [The protocol](../docs/protocol.md#repair) has the rules.
+
+## Two faults that came after
+
+**A full core never caught up.** Taking a replay in was charged like sending one, and so had a fifth of a full core. But it takes the place of the live lane, which nothing holds back.
+With a thousand runnable threads on the machine, a member took in 21,000 to 59,000 edits a second. It now has three quarters. In a later run under a like load it took in 41,000 to 98,000 until its last seconds.
+
+**Members that were cut off together** kept a link to each other, so none counted as joining, and none began at its first summary. And since they had overwritten each other's edits, each one's backlog stopped at the first
+such edit, and the rest came unpaced. In the story for it, 8,000 edits came in 0.3 rounds, and now take 4.1 (`205c471`). The price is that a neighbour of two such members gets their edits twice.
+
+## Figures
+
+These are all the runs of `depot-lab bench catch-up --loss 0.1` that came to a return. **Other work kept the machine's 32 cores full,** often with hundreds of threads waiting, so they show the least that the code does, and cannot be compared with each other.
+
+| code | records | edits a second that were made | after 20 s down | a 90 s cut | a 300 s cut | offline edits everywhere |
+| --- | --- | --- | --- | --- | --- | --- |
+| `dc556fb` | 4 million | 24,966 | 18.7 s | 25.8 s | | 6.7 s |
+| `dc556fb` | 4 million | 25,000 were due | 20.8 s | | | |
+| with both fixes | 10 million | about 12,500: the load fell behind | about 11 s | about 27 s | about 58 s | |
+| with both fixes | 4 million | 23,623 | 6.7 s | 39.8 s | | 6.9 s |
+
+The third run's times are read from its members' status and logs. It gave no figures, because its stand-ins retired the origins that they write as (R17) after the load had ended, which the lab takes for late edits. They no longer do.
+Its 300 s cut was a gap of 3.8 million edits, half the real one. One more run was stopped after a minute, because its load had fallen behind.
+
+When it had its core, a member took in 120,000 to 170,000 edits a second, at 73 bytes each, with 65 to 95% of the core. That is 70 to 100% of its link. A sender spent about 3 µs on each edit that it sent.
+At 120,000, the real 300 s cut would take about 80 s. That is arithmetic, and not a measurement.
+
+**A state delta** cost each end about 1.1 µs for each record that the sender read, and took about 80 bytes for each that it sent, when a third of 2 million records had changed. That was a profile of eight seconds, in a run of `outage` whose load fell behind too.
+If a record that is sent costs no more than twice that, `--repair-rate` is the limit, and 40 million take about 340 s and then the spool. `outage` was not run at full size here.
+
+## What is left
+
+- **The busiest depot's backlog** leaves once for each neighbour. With 16 of them, the 90,000 edits of five minutes are 105 MB, which is 11 s at the default `--repair-rate`, where the target is 10. A depot that makes under 200 edits a second is not affected.
+- **The return to the live lanes** brought 8,000 to 26,000 edits twice, and 140,000 once on a starved core. Each new subscription sends again what was on its way.
+- A backlog is spread over six rounds on purpose, so the aim of 3 s for offline edits is missed.
