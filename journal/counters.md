@@ -32,3 +32,16 @@ After four increments from each origin, before any compression:
 
 Each restart of a depot is a new origin. So a counter that every depot changes grows by about 80 bytes for each restart, until it is set. What a set leaves is an offset
 for each origin, and only that origin can drop it.
+
+## The storm
+
+`depot-lab bench storm --documents` has 600 members increment one counter 200 times a second. It was run twice, on 32 cores that other benchmarks were using too, with a load average of 700 to 900.
+So its latencies say nothing of counters, and it should be run again on a quiet machine.
+
+| seed | other load | outcome |
+| --- | --- | --- |
+| 100940175 | 1,000 edits a second on 20,000 records | The 65 s of load took 226 s, and then a digest timed out. It has no figures |
+| 813082563 | 100 edits a second on 2,000 records | The total was right for 4,036 acknowledged increments from 579 members. Nothing was lost, and the replicas were equal |
+
+In the second, a read of the counter took 10 ms and its context was 29,902 bytes. No member had over 58 MiB resident. 84 edits failed, and one of 274 samples was not seen everywhere in time.
+Other keys' p99 was 38 s over the run, and 26 s before the storm began.
