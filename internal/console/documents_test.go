@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -125,14 +124,7 @@ func TestASaveSendsOnlyTheFieldsThatChanged(t *testing.T) {
 func TestAnIncrementSavedAgainAfterALostAnswerCountsOnce(t *testing.T) {
 	b, d, _ := start(t, 1)
 	d.patch("k", `{"stock":10}`)
-	var writes atomic.Int32
-	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
-		if r.Method == http.MethodPost && writes.Add(1) == 1 {
-			w.WriteHeader(http.StatusBadGateway)
-			w = httptest.NewRecorder()
-		}
-		depot.ServeHTTP(w, r)
-	})
+	d.loseFirstAnswer()
 	b.open(d.console("view=documents&key=k"))
 	b.press("Add to stock")
 	b.press("Save")
@@ -149,6 +141,8 @@ func TestConflictsAreResolvedAFieldAtATime(t *testing.T) {
 	d.add("k", "one", "other")
 	b.open(d.console("view=conflicts"))
 	b.want(".keys .badge", "4 conflicts", "2 siblings")
+	b.want("nav .badge", "2")
+	b.see(".tally", "2 records")
 	b.press("4 conflicts")
 	b.see("button:disabled", "Save")
 	b.see(".contested", "Resolve brakes first")
@@ -165,6 +159,8 @@ func TestConflictsAreResolvedAFieldAtATime(t *testing.T) {
 
 	b.press("2 siblings")
 	b.see(".siblings", "other")
+	b.press("Keep d000's")
+	b.want("nav .badge", "1")
 }
 
 func TestNoValueIsOffTheSideOfAPhone(t *testing.T) {
@@ -182,7 +178,7 @@ func TestNoValueIsOffTheSideOfAPhone(t *testing.T) {
 	b.fitsAPhone("phone-document")
 }
 
-func TestADamagedDiskIsAnnouncedInEveryView(t *testing.T) {
+func TestDamageAndALaggingListAreAnnounced(t *testing.T) {
 	b, d, _ := start(t, 1)
 	var damaged atomic.Int32
 	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
@@ -192,10 +188,12 @@ func TestADamagedDiskIsAnnouncedInEveryView(t *testing.T) {
 		}
 		status, _ := d.Status(t.Context())
 		status.Damage.Ranges = int(damaged.Load())
+		status.ConflictsLagSeconds = 600
 		json.NewEncoder(w).Encode(status)
 	})
 	damaged.Store(1)
-	b.open(d.console("view=documents"))
+	b.open(d.console("view=conflicts"))
+	b.see(".tally", "Any from the last 10 min may not be listed yet")
 	b.see(".caveat", "Part of the disk at d000 is damaged")
 	damaged.Store(0)
 	b.want(".caveat")

@@ -71,8 +71,8 @@ func TestAWriteSparesTheValuesThatWereNotShown(t *testing.T) {
 	d.holds("k", "\xff\x00 binary", "third")
 }
 
-func TestSavingAgainAfterALostAnswerMakesOneVersion(t *testing.T) {
-	b, d, _ := start(t, 1)
+// loseFirstAnswer lets the browser's first write be made, and tells the browser that it failed.
+func (d *depot) loseFirstAnswer() {
 	var writes atomic.Int32
 	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
 		if r.Method == http.MethodPost && writes.Add(1) == 1 {
@@ -81,6 +81,11 @@ func TestSavingAgainAfterALostAnswerMakesOneVersion(t *testing.T) {
 		}
 		depot.ServeHTTP(w, r)
 	})
+}
+
+func TestSavingAgainAfterALostAnswerMakesOneVersion(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.loseFirstAnswer()
 	b.open(d.console("view=records&key=k"))
 	b.replace("textarea", "", "once")
 	b.press("Save")

@@ -67,7 +67,7 @@ function Console({ api, onSignOut }) {
       ${demo && html`<${Demo} api=${api} demo=${demo} route=${route} />`}
       ${view === "network"
         ? status && html`<${Network} api=${api} status=${status} rates=${rates} />`
-        : html`<${Records} key=${view} api=${api} route=${route} conflictCount=${status?.conflicts} onWritten=${demo?.noteWrite} />`}
+        : html`<${Records} key=${view} api=${api} route=${route} status=${status} onWritten=${demo?.noteWrite} />`}
     </main>`;
 }
 

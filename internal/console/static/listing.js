@@ -3,7 +3,7 @@ import { sleep, useRef, useState, useTask } from "./ui.js";
 import { readDocument } from "./fields.js";
 
 const pageItems = 50;
-// Looking for conflicts reads every record, so it goes past a few answers only when asked, and gently.
+// An answer may end before it has found a page of conflicts. The search goes past a few only when asked, and gently.
 const answersUnasked = 4;
 const scanRestMs = 250;
 

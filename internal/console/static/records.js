@@ -1,6 +1,6 @@
 // Documents, values and conflicts: a list of keys, beside the record that is open.
 import { go, html, link, Problem, submitted, useState } from "./ui.js";
-import { count, excerpt } from "./format.js";
+import { count, duration, excerpt } from "./format.js";
 import { label } from "./fields.js";
 import { isConflicted, useChanges, usePage } from "./listing.js";
 import { Record } from "./record.js";
@@ -9,7 +9,7 @@ import { Record } from "./record.js";
 const documents = { docs: true, title: "Documents", after: "afterDocument" }, values = { docs: false, title: "Values", after: "after" };
 const spaces = { documents: [documents], records: [values], conflicts: [documents, values] };
 
-export function Records({ api, route, conflictCount, onWritten }) {
+export function Records({ api, route, status, onWritten }) {
   const { view, prefix = "", key } = route, conflicts = view === "conflicts";
   const docs = conflicts ? Boolean(route.docs) : view === "documents";
   const [live, setLive] = useState(false);
@@ -35,7 +35,7 @@ export function Records({ api, route, conflictCount, onWritten }) {
         <button>List</button>
         <button type="button" aria-pressed=${live} onClick=${() => setLive(!live)}>Watch live</button>
       </form>
-      ${conflicts && conflictCount > 0 && html`<p class="quiet">This depot counts ${count(conflictCount, "record")} with a conflict.</p>`}
+      ${conflicts && status && html`<${Tally} status=${status} />`}
       ${spaces[view].map(list)}
     </section>
     <section class="card record" aria-label="Record">
@@ -43,6 +43,12 @@ export function Records({ api, route, conflictCount, onWritten }) {
     </section>
   </div>`;
 }
+
+// A member lists conflicts a little after it has them. A short lag is not worth a remark.
+const lagUnremarkedSeconds = 5;
+
+const Tally = ({ status: { conflicts, conflicts_lag_seconds: lag } }) => html`<p class="quiet tally">
+  This depot counts ${count(conflicts, "record")} with a conflict.${lag > lagUnremarkedSeconds && ` Any from the last ${duration(lag)} may not be listed yet.`}</p>`;
 
 const Opener = ({ route, conflicts }) => conflicts
   ? html`<div class="empty"><h2>Choose a conflict</h2>
