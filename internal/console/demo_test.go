@@ -63,6 +63,7 @@ func TestTheTourKeepsBothCrewsEdits(t *testing.T) {
 	b.fitsAPhone("demo-outcome-phone")
 
 	b.press("Conflicts")
+	b.see(".tally", "with a conflict") // the last view listed the key too
 	b.focus(".keys a", demo.SampleKey)
 	b.do("open it", chromedp.KeyEvent("\r"))
 	b.choose("hot axle box")
