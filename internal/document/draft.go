@@ -210,7 +210,8 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 	}
 	for _, s := range d.Context {
 		for _, a := range s.Ancestors {
-			if !d.Cover.Delivered(a) {
+			// Until s arrives, a replica that gets this edit may hold an ancestor that has gone from here.
+			if !d.Cover.Delivered(a) || !d.Cover.Delivered(s.Dot) {
 				cut(causal.Seen{Dot: a, Note: "unknown"})
 			}
 		}
