@@ -105,7 +105,7 @@ On six real members sharing two cores, far beyond their means, it gave 22% where
 
 ## What more neighbours cost on real processes
 
-These are runs of `wide --dir /dev/shm`, on a machine that other work kept nearly full. **They show memory and idle traffic, and confirm nothing about latency.** "Before" is `6fbd71c`.
+These are runs of `wide --dir /dev/shm`, on a machine that other work kept nearly full. **They show memory and idle traffic, and do not confirm the model.** "Before" is `6fbd71c`.
 
 | members, and edits a second | | p50 | p99 | resident | idle |
 | --- | --- | --- | --- | --- | --- |
@@ -113,14 +113,17 @@ These are runs of `wide --dir /dev/shm`, on a machine that other work kept nearl
 | | 16, and 50 ms | 1,034 | 1,956 | 51 | 5.8, likewise |
 | | 16, and 100 ms | 594 | 1,256 | 52 | 3.4, likewise |
 | 100; 300 | 18 | 456 | 758 | 41 | 0.85, counted as usual |
-| 150; 1,000, in turn | before | 294; 295 | 569; 702 | 54; 53 | |
-| | after | 539; 572; 694 | 1,439; 1,519; 1,279 | 54; 55 | |
+| 150; 1,000, in turn | before | 294; 295; 311; 391 | 569; 702; 446; 918 | 54; 53 | |
+| | after | 539; 572; 694; 478; 462 | 1,439; 1,519; 1,279; 1,080; 1,105 | 54; 55 | |
 | | after, but with the old numbers in `Tuning` | 537 | 1,045 | | |
 | 100; 600, side by side | before; after | 1,071; 1,278 | 3,375; 3,059 | | |
 | 12; 600, side by side | before; after | 77; 77 | 96; 100 | | |
+| 30; 1,000, side by side and not starved | 8; 16 neighbours, and 50 ms | 195; 143 | 235; 211 | | |
 | 600; 1,000 | after | | | | was stopped after 280 s, while it checked the replicas |
 
-In the slower runs a save to a folder in memory took 60 to 230 ms at the median, so the processes were waiting for a core. We did not find out why the 150 did worse in turn and not side by side.
+In the slower runs a save to a folder in memory took 60 to 230 ms at the median, so the processes were waiting for a core. Starved like that, 150 members did worse after than before
+in every run. The old numbers did not bring that back, in one run, and we did not find the cause. Among the 30, sixteen neighbours took 6.5% of a core and eight took 5.6%.
+That difference is five cores for 600 members on one machine, so `wide` has less room than it had.
 
 With 1,000 members on one machine, the lab's 20,000 descriptors allow only 10 neighbours each, so it now passes `--neighbours`. That run no longer has the overlay of a real cluster.
 
