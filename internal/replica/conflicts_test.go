@@ -41,6 +41,13 @@ func (d *depot) rounds(n, edits int) {
 	}
 }
 
+// justChecked has the index make a pass, after which it rests for a round. An idle one would see the next edit at once.
+func (d *depot) justChecked() {
+	d.rounds(2, 0)
+	d.put(fmt.Sprint("other/", d.log.Head()), "v", nil)
+	synctest.Wait()
+}
+
 // wantConflicts checks the count, and that the first page is the whole list.
 func (d *depot) wantConflicts(prefix string, count int, keys ...string) {
 	d.t.Helper()
@@ -69,6 +76,7 @@ func TestTheFirstPageHasEveryConflictOfALargeStore(t *testing.T) {
 		d.rounds(3, 0)
 		d.wantConflicts("", 0)
 
+		d.justChecked()
 		d.put(last, "another", nil)
 		d.wantConflicts("", 0, last) // listed before it is counted
 		d.rounds(2, 0)
@@ -85,6 +93,7 @@ func TestTheFirstPageHasEveryConflictOfALargeStore(t *testing.T) {
 		d.wantExact(true) // with no sweep
 		d.wantConflicts("", 1, last)
 
+		d.justChecked()
 		d.put(last, "resolved", d.get(last).Context)
 		d.wantConflicts("", 1) // and gone before it is uncounted
 		d.rounds(2, 0)
