@@ -42,8 +42,10 @@ Its 300 s cut was a gap of 3.8 million edits, half the real one. One more run wa
 When it had its core, a member took in 120,000 to 170,000 edits a second, at 73 bytes each, with 65 to 95% of the core. That is 70 to 100% of its link. A sender spent about 3 µs on each edit that it sent.
 At 120,000, the real 300 s cut would take about 80 s. That is arithmetic, and not a measurement.
 
-**A state delta** cost each end about 1.1 µs for each record that the sender read, and took about 80 bytes for each that it sent, when a third of 2 million records had changed. That was a profile of eight seconds, in a run of `outage` whose load fell behind too.
-If a record that is sent costs no more than twice that, `--repair-rate` is the limit, and 40 million take about 340 s and then the spool. `outage` was not run at full size here.
+**A state delta of every record** was measured at a twentieth of its size, by `depot-lab bench outage --members 6 --records 2000000 --every-record --log-limit 64MiB --memory 200MiB --loss 0.1`, at 24,227 edits a second.
+The member was level in 24.9 s. Its one-core sender gave about 100,000 records a second with 55% of that core in all, and the link was about nine tenths full. Twenty times that is 500 s, where 600 are allowed,
+but a larger store has more tables to merge. The sender's saves were no slower than before the cut, which says little, since the machine was busier then.
+In three earlier runs the load fell to a third of its rate. Two were stopped, and the other took 40 s for a third of the records.
 
 ## What is left
 
