@@ -1,4 +1,4 @@
-# Finding conflicts without a scan
+# Keep an index of conflicts, so that finding them is no scan
 
 2027-01-05. In force.
 
