@@ -56,7 +56,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 	if b.IsCopy() && b.First.Counter == 1 {
 		g.writes.NoteCopies(g.r.history.Copies)
 	}
-	g.writes.RaiseClock(head)
+	g.writes.RaiseClock(head, len(b.Edits))
 	g.entries = append(g.entries, entry)
 	g.bytes += len(encoded)
 }

@@ -71,40 +71,58 @@ func (b *Branches) Forks() causal.Forks { return b.r.store.Forks() }
 func (b *Branches) JustRenamed() bool { return b.renamed }
 
 // Compare sorts a peer's heads into those that this replica has been through, and those that are of another branch.
-// It says nothing of one that is ahead, or that lies further back than its memory and so many segments of its log.
-func (b *Branches) Compare(heads []causal.Head, segments int) (same, other []causal.Head, err error) {
-	theirs, asked := map[causal.Origin]causal.Head{}, causal.Clock{}
-	for _, h := range heads {
-		theirs[h.Origin], asked[h.Origin] = h, h.Counter
+// It says nothing of one that is ahead, or that no trail has. If it must be quick, it reads no file.
+func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causal.Head, err error) {
+	if err := b.r.enter(); err != nil {
+		return nil, nil, err
 	}
-	judge := func(h causal.Head, own causal.Digest) {
-		if own.Differs(h.Digest) {
-			other = append(other, h)
-		} else if own != 0 && h.Digest != 0 {
+	defer b.r.leave()
+	asked, own := causal.Clock{}, map[causal.Origin]causal.Head{}
+	for _, h := range heads {
+		asked.Raise(h.Dot)
+	}
+	for _, h := range b.Heads(asked) {
+		own[h.Origin] = h
+	}
+	for _, h := range heads {
+		end, found := own[h.Origin]
+		if found && end.Counter < h.Counter {
+			continue
+		} else if end.Counter != h.Counter && quick {
+			end, found = b.r.store.Trails().Recent(h.Origin).Reaching(h.Counter)
+		} else if end.Counter != h.Counter {
+			end, found = b.reaching(h.Dot)
+		}
+		if finding := h.Judge(end); found && finding == causal.Common {
 			same = append(same, h)
+		} else if found && finding == causal.Parted {
+			other = append(other, h)
 		}
 	}
-	passed := map[causal.Origin]bool{}
-	for _, own := range b.Heads(asked) {
-		if passed[own.Origin] = own.Counter > asked[own.Origin]; own.Counter == asked[own.Origin] {
-			judge(theirs[own.Origin], own.Digest)
-		}
+	return same, other, nil
+}
+
+// reaching returns the end of the batch that has a dot, if a trail that can be read has it.
+func (b *Branches) reaching(d causal.Dot) (end causal.Head, found bool) {
+	_ = b.r.store.Trails().From(d, func(t causal.Trail) bool {
+		end, found = t.Reaching(d.Counter)
+		return false
+	})
+	return end, found
+}
+
+// Retired returns where the replica stands in an origin that it has retired. The counter is zero for any other.
+func (b *Branches) Retired(o causal.Origin) causal.Head {
+	if b.r.enter() != nil {
+		return causal.Head{}
 	}
-	var next []causal.Dot
-	for _, h := range heads {
-		if passed[h.Origin] {
-			next = append(next, causal.Dot{Origin: h.Origin, Counter: h.Counter + 1})
-		}
+	defer b.r.leave()
+	last := causal.Head{Dot: causal.Dot{Origin: o, Counter: b.r.origins.Last(o)}}
+	if last.Counter > 0 {
+		end, _ := b.reaching(last.Dot)
+		last.Digest = end.Digest
 	}
-	entries, err := b.r.log.Find(next, segments)
-	for _, e := range entries {
-		if h := theirs[e.First.Origin]; e.First.Counter <= h.Counter {
-			other = append(other, h) // no batch ends there on this branch
-		} else {
-			judge(h, e.Prior)
-		}
-	}
-	return same, other, err
+	return last
 }
 
 // Renew is for proof that the process was resumed from a snapshot of its memory, and so may have used its next
@@ -161,7 +179,7 @@ func (b *Branches) Resumed(ctx context.Context, origin causal.Origin) (bool, err
 	return left && made == b.r.history.Clock[origin], nil
 }
 
-// A Step is one batch of an origin, with what a peer could recognise it by, if its log no longer has it.
+// A Step is one batch of an origin, with what a peer could recognise it by, if its trails no longer have it.
 type Step struct {
 	causal.Head
 	Key         string // of its last edit; empty if only the head is known
@@ -179,12 +197,21 @@ func ReadStep(r *codec.Reader) Step {
 	return Step{causal.ReadHead(r), string(r.Bytes()), r.Fixed(), causal.ReadOptionalDot(r)}
 }
 
-// Steps visits an origin's history in order, as far as the log has it, up to a head.
+// Steps visits an origin's history in order, as far as the trails and the log have it, up to a head.
 func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
+	if err := b.r.enter(); err != nil {
+		return err
+	}
+	defer b.r.leave()
 	var last uint64
-	step := func(s Step) error {
+	step := func(s Step) (err error) {
 		if s.Counter <= last || s.Counter > upTo.Counter {
 			return nil
+		}
+		if s.Key == "" { // the log may lack those before it
+			if err := b.eachHead(causal.Dot{Origin: s.Origin, Counter: last + 1}, s.Counter-1, func(h causal.Head) error { return visit(Step{Head: h}) }); err != nil {
+				return err
+			}
 		}
 		last = s.Counter
 		return visit(s)
@@ -205,6 +232,19 @@ func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
 		return err
 	}
 	return step(Step{Head: upTo})
+}
+
+// eachHead visits the trails' heads from a dot up to a counter.
+func (b *Branches) eachHead(from causal.Dot, last uint64, visit func(causal.Head) error) (err error) {
+	unread := b.r.store.Trails().From(from, func(t causal.Trail) bool {
+		for h := range t.Heads() {
+			if err == nil && h.Counter >= from.Counter && h.Counter <= last {
+				from.Counter, err = h.Counter+1, visit(h)
+			}
+		}
+		return err == nil && t.Last < last
+	})
+	return errors.Join(err, unread)
 }
 
 func headBefore(e *wal.Entry) causal.Head {
@@ -229,20 +269,8 @@ func (b *Branches) eachBatch(origin causal.Origin, visit func(*wal.Entry) error)
 	return nil
 }
 
-// A Finding is what a replica can say of a peer's Step.
-type Finding byte
-
-// A step is Common if it is on this replica's branch too, and Parted if it is not.
-const (
-	Unknown Finding = iota
-	Common
-	Parted
-)
-
-var errEnough = errors.New("the rest is not needed")
-
-// Judge says what it can of some steps of one origin, in order: by the digests in the log, and else by the records.
-func (b *Branches) Judge(steps []Step) ([]Finding, error) {
+// Judge says what it can of some steps of one origin, in order: by the trails, and else by the records.
+func (b *Branches) Judge(steps []Step) ([]causal.Finding, error) {
 	if err := b.r.enter(); err != nil {
 		return nil, err
 	}
@@ -252,23 +280,19 @@ func (b *Branches) Judge(steps []Step) ([]Finding, error) {
 	if len(own) > 0 {
 		digests[own[0].Counter] = own[0].Digest
 	}
-	err := b.eachBatch(origin, func(e *wal.Entry) error {
-		if h := headBefore(e); h.Counter > steps[len(steps)-1].Counter {
-			return errEnough
-		} else if h.Counter >= steps[0].Counter {
-			digests[h.Counter] = h.Digest
-		}
+	err := b.eachHead(steps[0].Dot, steps[len(steps)-1].Counter, func(h causal.Head) error {
+		digests[h.Counter] = h.Digest
 		return nil
 	})
-	if err != nil && err != errEnough {
+	if err != nil {
 		return nil, err
 	}
-	findings := make([]Finding, len(steps))
+	findings := make([]causal.Finding, len(steps))
 	for i, s := range steps {
 		if digest := digests[s.Counter]; digest.Differs(s.Digest) {
-			findings[i] = Parted
+			findings[i] = causal.Parted
 		} else if digest != 0 && s.Digest != 0 {
-			findings[i] = Common
+			findings[i] = causal.Common
 		} else if s.Key != "" {
 			findings[i] = b.judgeByRecord(s)
 		}
@@ -277,24 +301,24 @@ func (b *Branches) Judge(steps []Step) ([]Finding, error) {
 }
 
 // judgeByRecord looks for the step's edit, or for what it would have removed. This replica must cover its dot.
-func (b *Branches) judgeByRecord(s Step) Finding {
+func (b *Branches) judgeByRecord(s Step) causal.Finding {
 	record, err := b.r.store.Read(s.Key)
 	if err != nil {
-		return Unknown
+		return causal.Unknown
 	}
 	defer record.Close()
 	for c := record.Cursor(); c.Valid(); c.Next() {
 		if c.Head().Dot == s.Replaced {
-			return Parted
+			return causal.Parted
 		} else if c.Head().Dot != s.Dot {
 			continue
 		}
 		if v, ok := c.Take(true); !ok {
 			break
 		} else if lastingPrint(s.Key, v.Time, v.Value) == s.Fingerprint {
-			return Common
+			return causal.Common
 		}
-		return Parted
+		return causal.Parted
 	}
-	return Unknown
+	return causal.Unknown
 }

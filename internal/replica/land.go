@@ -113,7 +113,7 @@ func (t *Transfers) land(tables []string, s StageState) error {
 	r.landings.Add(1)
 	r.conflicts.expect(false)
 	progress, exact := r.origins.landing(s.Offer), s.Ask.Clock.Clone()
-	progress.Branches = s.Offer.Branches
+	progress.Branches, progress.Trails = s.Offer.Branches, s.Offer.Trails
 	exact.Join(r.history.Clock)
 	var holes []store.Hole
 	for _, h := range s.Holes {

@@ -142,6 +142,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		Dir:           r.path(StoreDir),
 		Memory:        r.opts.Memory * storeMemoryPercent / 100,
 		Phase:         r.opts.Member.Phase(),
+		TrailEra:      r.opts.TrailEra,
 		MustExist:     r.opts.Used,
 		BeforeFlushed: rc.syncLogFirst,
 		Budget:        r.opts.Budget,

@@ -63,6 +63,8 @@ type Options struct {
 	Format func() int
 	// Resumed, if set, is the origin to go on with. Only a simulation sets it, to stand for a snapshot of memory.
 	Resumed causal.Origin
+	// TrailEra is store.Options.TrailEra.
+	TrailEra uint64
 	// Budget, if not nil, holds compaction and trimming to the time that is spare.
 	Budget *budget.Budget
 }

@@ -16,6 +16,8 @@ const (
 	partRecordsMax = 4096
 	// listedMax bounds the keys in an Ask. Past it the asker wants every key.
 	listedMax = 4096
+	// An Offer's trails may take a sixteenth of the transfer, within these bounds.
+	trailBytesMin, trailBytesMax = 1 << 20, 16 << 20
 )
 
 // An Ask is what the asker of a state delta has, from one moment (R6).
@@ -35,6 +37,7 @@ type Offer struct {
 	Clock     causal.Clock
 	Copies    causal.Copies
 	Branches  causal.Branches
+	Trails    []causal.Trail // of the edits that the asker lacks (R15)
 	Watermark causal.Clock
 	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
 	Retired causal.Clock
@@ -120,7 +123,7 @@ func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 		dir = r.path(StoreDir)
 	}
 	db, err := store.Open(store.Options{
-		FS: r.volume, Dir: dir, Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true,
+		FS: r.volume, Dir: dir, Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true, TrailEra: r.opts.TrailEra,
 		OnDamage: r.damage.noteInSnapshot,
 	})
 	if err != nil {
@@ -157,7 +160,12 @@ func (s *Snapshot) Close() error { return s.store.Close() }
 func (s *Snapshot) Offer(ask Ask) Offer {
 	records := s.store.Entries()
 	changed := min(1, float64(ask.Clock.Lacks(s.Clock)+ask.Clock.Lacks(s.retired.Beyond(s.Clock)))/float64(max(records, 1)))
+	whole, size := s.retired.Clone(), int64(changed*float64(s.store.Size()))
+	whole.Join(s.Clock)
+	// An error costs only some evidence here, and the pass will meet it too.
+	trails, _ := s.store.Trails().Between(ask.Clock, whole, int(min(max(size/16, trailBytesMin), trailBytesMax)))
 	return Offer{
+		Trails:    trails,
 		Snapshot:  s.name,
 		Clock:     s.Clock,
 		Copies:    s.Copies,
@@ -166,7 +174,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 		Retired:   s.retired,
 		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark) || !ask.Clock.CoversAll(s.retired),
 		Records:   records,
-		Bytes:     int64(changed * float64(s.store.Size())),
+		Bytes:     size,
 	}
 }
 

@@ -31,7 +31,12 @@ func (m *meeting) inquire() error {
 	for _, h := range slices.Concat(m.peer.heads, m.retiredThere) {
 		theirs.Raise(h.Dot)
 	}
-	for _, h := range m.mine {
+	// The peer has ended these, so it is this end's that go on as another origin.
+	_, ended, err := m.branches.Compare(m.retiredThere, false)
+	if err != nil {
+		return err
+	}
+	for _, h := range slices.Concat(m.mine, ended) {
 		if err := m.inquireInto(h.Origin, theirs[h.Origin], proven); err != nil {
 			return err
 		}
@@ -73,18 +78,18 @@ type inquiry struct {
 }
 
 // note takes the steps in order. One that is stable is common, unless the peer says otherwise.
-func (q *inquiry) note(h causal.Head, finding replica.Finding) {
+func (q *inquiry) note(h causal.Head, finding causal.Finding) {
 	if q.parted.Counter > 0 {
 		return
 	}
-	if finding == replica.Common || finding == replica.Unknown && h.Counter <= q.stable {
+	if finding == causal.Common || finding == causal.Unknown && h.Counter <= q.stable {
 		q.common, q.first = h, causal.Head{}
 		return
 	}
 	if q.first.Counter == 0 {
 		q.first = h
 	}
-	if finding == replica.Parted {
+	if finding == causal.Parted {
 		q.parted = h
 	}
 }
@@ -141,7 +146,7 @@ func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {
 		copy(findings, reply)
 	}
 	for i, s := range steps {
-		q.note(s.Head, replica.Finding(findings[i]))
+		q.note(s.Head, causal.Finding(findings[i]))
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -17,9 +16,6 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 )
-
-// segmentsMax bounds what a new link reads of the log. The edits that a returning member lacks begin in one or two segments.
-const segmentsMax = 4
 
 // A hello is what each end says first.
 type hello struct {
@@ -46,7 +42,7 @@ func readHeads(r *codec.Reader) []causal.Head { return codec.ReadList(r, 13, cau
 //	(steps, findings)..., turn →
 //	                         ←   (steps, findings)..., turn
 //
-// A turn's end names the origins whose branch the other end must give up, and the other's own that have been retired here.
+// A turn's end names the origins whose branch the other end must give up, and where it stands in those of the other's that it has retired.
 type meeting struct {
 	ctx      context.Context
 	conn     *transport.Conn
@@ -91,16 +87,13 @@ func (m *meeting) hearHello() error {
 		return codec.ErrMalformed
 	}
 	for _, f := range m.peer.forks {
-		if same, _, err := m.branches.Compare([]causal.Head{f.Witness}, 1); err != nil {
+		if same, _, err := m.branches.Compare([]causal.Head{f.Witness}, false); err != nil {
 			return err
 		} else if len(same) > 0 {
 			return m.branches.GiveUp(f)
 		}
 	}
-	// The log is read for the two members' own origins first.
-	rank := func(h causal.Head) bool { return h.Origin.Member() != m.self && h.Origin.Member() != m.conn.Peer }
-	slices.SortStableFunc(m.peer.heads, func(a, b causal.Head) int { return compareBool(rank(a), rank(b)) })
-	_, other, err := m.branches.Compare(m.peer.heads, segmentsMax)
+	_, other, err := m.branches.Compare(m.peer.heads, false)
 	for _, h := range other {
 		if m.givesWay(h.Origin) {
 			m.mine = append(m.mine, h)
@@ -130,10 +123,8 @@ func compareBool(a, b bool) int {
 func (m *meeting) endTurn() error {
 	var retired []causal.Head
 	for _, h := range m.peer.heads {
-		if h.Origin.Member() == m.conn.Peer {
-			if last := m.replica.Origins().Last(h.Origin); last > 0 {
-				retired = append(retired, causal.Head{Dot: causal.Dot{Origin: h.Origin, Counter: last}})
-			}
+		if last := m.branches.Retired(h.Origin); last.Counter > 0 {
+			retired = append(retired, last)
 		}
 	}
 	return m.conn.Send(wire.KindTurn, appendHeads(appendHeads(nil, m.yours), retired))

@@ -50,7 +50,7 @@ func Hear(r *replica.Replica, frame []byte) error {
 	if reader.Done() != nil || len(heads) > headsPerRound {
 		return codec.ErrMalformed
 	}
-	_, other, err := r.Branches().Compare(heads, 0)
+	_, other, err := r.Branches().Compare(heads, true)
 	if len(other) > 0 {
 		return fmt.Errorf("it holds another branch of %s", other[0].Origin)
 	}

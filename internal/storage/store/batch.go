@@ -13,12 +13,17 @@ type Batch struct {
 	entries          []sstable.Entry
 	bytes            []byte // of the records' keys and values
 	clock, watermark []causal.Dot
-	heads            []causal.Head
+	heads            []batchEnd
 	copies           causal.Copies
 	retiring         []causal.Dot
 	swept            causal.Clock
 	retired          *retiredChange
 	store            *Store
+}
+
+type batchEnd struct {
+	causal.Head
+	edits int
 }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
@@ -77,10 +82,10 @@ func (b *Batch) Unpend(d causal.Dot) { b.delete(dotKey(tablePending, d)) }
 // SaveReceipt keeps the answer to an idempotent write.
 func (b *Batch) SaveReceipt(era uint64, id, receipt []byte) { b.set(receiptKey(era, id), receipt) }
 
-// RaiseClock makes the stored clock cover a head.
-func (b *Batch) RaiseClock(h causal.Head) {
+// RaiseClock makes the stored clock cover a head, which ends a batch of so many edits.
+func (b *Batch) RaiseClock(h causal.Head, edits int) {
 	d := h.Dot
-	b.heads = append(b.heads, h)
+	b.heads = append(b.heads, batchEnd{h, edits})
 	if last := len(b.clock) - 1; last >= 0 && b.clock[last].Origin == d.Origin {
 		b.clock = b.clock[:last]
 	}
@@ -116,9 +121,11 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 	}
 	for _, h := range b.heads {
 		s.progress.Branches.Digests[h.Origin] = h.Digest
+		s.trails.extend(h.Head, h.edits)
 	}
+	s.position.Store(max(position, s.progress.Position))
 	if s.progress.raise(position, b.clock, b.watermark, b.retiring, b.copies); memtableBytes >= s.flushAt {
-		s.tree.Freeze(s.progress.append(nil))
+		s.freeze()
 		s.flushAt = s.memtableBytes
 	}
 }

@@ -3,8 +3,10 @@ package store
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // Heads returns where the store stands in some origins, all at one moment. It leaves out those that it has none of.
@@ -34,7 +36,15 @@ func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made ca
 	if err != nil {
 		return err
 	}
-	return s.ingest(ctx, []string{table}, nil, retired, func(p *Progress) {
+	trailsTable := strings.TrimSuffix(table, disk.TableSuffix) + "-trails" + disk.TableSuffix
+	if err := s.Flush(ctx); err != nil {
+		return err
+	} else if trails, err := s.trails.renamed(f); err != nil {
+		return err
+	} else if err := s.trails.stage(trailsTable, trails); err != nil {
+		return err
+	}
+	return s.ingest(ctx, []string{table, trailsTable}, nil, retired, func(p *Progress) {
 		digests := p.Branches.Digests
 		if p.Clock[f.Origin] > p.Clock[f.As] {
 			digests[f.As] = digests[f.Origin]

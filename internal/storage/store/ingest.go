@@ -102,6 +102,12 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		}
 		tables = append(slices.Clip(tables), path)
 	}
+	if trails := s.trails.taken(p.Trails, own); len(trails) > 0 {
+		tables = append(tables, scratch+"-trails"+disk.TableSuffix)
+		if err := s.trails.stage(tables[len(tables)-1], trails); err != nil {
+			return err
+		}
+	}
 	var added []lsm.Hole
 	for _, h := range holes {
 		added = append(added, h.inTree())

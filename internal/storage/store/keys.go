@@ -13,6 +13,7 @@ const (
 	tableRecords   = 'r' // key -> causal.Change, folded
 	tableQueue     = 't' // dot -> key of a tombstone, to trim once it is stable
 	tableConflicts = 'u' // key of a record that has a conflict -> 1
+	tableTrails    = 'v' // era, last dot -> causal.Trail
 )
 
 // These tables are kept twice, so in the tree their keys follow a side.

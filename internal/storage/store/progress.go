@@ -17,7 +17,9 @@ type Progress struct {
 	// Retiring has the origins that have been retired, and have yet to leave the clock (R17).
 	Retiring causal.Clock
 	Branches causal.Branches
-	Renamed  uint64 // the position at which a branch was last renamed (R15)
+	// Trails is set only for an Ingest.
+	Trails  []causal.Trail
+	Renamed uint64 // the position at which a branch was last renamed (R15)
 
 	retired causal.Sum // of the table
 	swept   uint64     // edits that have left the clock
@@ -153,9 +155,9 @@ func (s *Store) BeginReceiptEra(era uint64) {
 	b.Commit(0)
 }
 
-// expired lets compactions drop the receipts that have been forgotten.
+// expired lets compactions drop the receipts and trails that have been forgotten.
 func (s *Store) expired(key []byte) bool {
-	return len(key) > 1 && key[1] == tableReceipts && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.era.Load()
+	return s.trails.expired(key) || len(key) > 1 && key[1] == tableReceipts && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.era.Load()
 }
 
 func receiptKey(era uint64, id []byte) []byte { return append(numberKey(tableReceipts, era), id...) }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -31,6 +32,8 @@ type Options struct {
 	// MustExist makes a missing store an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
+	// TrailEra, unless it is zero, shortens the eras of Trails to so many positions, for tests.
+	TrailEra uint64
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
 	// edit log, so that the store is never durable ahead of it.
 	BeforeFlushed func() error
@@ -54,6 +57,8 @@ type Store struct {
 	retired       Retired
 	mirrored      mirrored
 	era           atomic.Uint64 // of receipts
+	position      atomic.Uint64 // the progress's
+	trails        Trails
 
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
@@ -65,7 +70,7 @@ const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1)}
-	s.mirrored.s = s
+	s.mirrored.s, s.trails = s, Trails{s, map[causal.Origin]*causal.Trail{}}
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
@@ -88,6 +93,7 @@ func (s *Store) open() (err error) {
 		Tally: tally, Remember: remember,
 		Check: func(note []byte) (err error) {
 			s.progress, err = parseProgress(note)
+			s.position.Store(s.progress.Position)
 			return err
 		},
 	})
@@ -136,9 +142,15 @@ func (s *Store) beginFlush(ctx context.Context, meanwhile func(lsm.Flush) error)
 		return f, err
 	}
 	s.mu.Lock()
-	f = s.tree.Freeze(s.progress.append(nil))
+	f = s.freeze()
 	s.mu.Unlock()
 	return f, meanwhile(f)
+}
+
+// freeze begins a flush. It needs mu.
+func (s *Store) freeze() lsm.Flush {
+	s.trails.writeOut()
+	return s.tree.Freeze(s.progress.append(nil))
 }
 
 // Checkpoint makes dir a store that holds at least every batch committed so

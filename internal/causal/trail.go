@@ -1,0 +1,101 @@
+package causal
+
+import (
+	"iter"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Trail is an origin's digests after some consecutive batches, in about five bytes each.
+// It tells two branches apart long after every log has dropped their edits (R15).
+type Trail struct {
+	Origin Origin
+	// After is the counter before its first batch, and Last the one that ends its last.
+	After, Last uint64
+	Batches     []byte // the number of edits in each, and the digest after it
+}
+
+// TrailBatchBytes is what a batch of under 128 edits takes in a trail.
+const TrailBatchBytes = 5
+
+// NewTrail returns an empty trail, which goes on from a dot.
+func NewTrail(after Dot) Trail {
+	return Trail{Origin: after.Origin, After: after.Counter, Last: after.Counter}
+}
+
+// Extend adds the next batch.
+func (t *Trail) Extend(h Head) {
+	t.Batches, t.Last = h.Digest.Append(codec.AppendUint(t.Batches, h.Counter-t.Last)), h.Counter
+}
+
+// Heads visits the end of each batch.
+func (t Trail) Heads() iter.Seq[Head] {
+	return func(yield func(Head) bool) {
+		at := Dot{t.Origin, t.After}
+		for r := codec.NewReader(t.Batches); r.More(); {
+			if at.Counter += r.Uint(); !yield(Head{at, ReadDigest(r)}) {
+				return
+			}
+		}
+	}
+}
+
+// Split parts the batches that end by a counter from the rest.
+func (t Trail) Split(at uint64) (before, beyond Trail) {
+	before = NewTrail(Dot{t.Origin, t.After})
+	for h := range t.Heads() {
+		if h.Counter > at {
+			break
+		}
+		before.Extend(h)
+	}
+	return before, Trail{t.Origin, before.Last, t.Last, t.Batches[min(len(before.Batches), len(t.Batches)):]}
+}
+
+// A Finding is what a replica can say of a peer's Head.
+type Finding byte
+
+// A head is Common if it is on this replica's branch too, and Parted if it is not.
+const (
+	Unknown Finding = iota
+	Common
+	Parted
+)
+
+// Judge compares the head with another of its origin, which ends the batch that has its dot.
+func (h Head) Judge(own Head) Finding {
+	switch {
+	case own.Counter != h.Counter || own.Digest.Differs(h.Digest):
+		return Parted
+	case own.Digest == 0 || h.Digest == 0:
+		return Unknown
+	}
+	return Common
+}
+
+// Reaching returns the end of the batch that has a counter, if the trail has that batch.
+func (t Trail) Reaching(counter uint64) (end Head, found bool) {
+	if counter > t.After && counter <= t.Last {
+		for h := range t.Heads() {
+			if h.Counter >= counter {
+				return h, true
+			}
+		}
+	}
+	return Head{}, false
+}
+
+// Append appends t's encoding to b.
+func (t Trail) Append(b []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(Dot{t.Origin, t.Last}.Append(b), t.After), t.Batches)
+}
+
+// ReadTrail reads what Trail.Append wrote of one that is not empty. Its batches alias the input.
+func ReadTrail(r *codec.Reader) Trail {
+	last := ReadDot(r)
+	t := Trail{last.Origin, r.Uint(), last.Counter, r.Bytes()}
+	if t.After >= t.Last {
+		r.Fail()
+	}
+	return t
+}

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+const (
+	// trailBytesMax is the size at which a trail is written out, and another begun.
+	trailBytesMax = 1 << 10
+	// The table keeps trailEras whole eras, each of so many positions in the log: some 750 MB at most.
+	// New trails all go to the last era, so compactions seldom copy the others.
+	trailEras, trailEraPositions = 8, 1 << 24
+)
+
+// Trails keeps the digest after every batch, whatever the log drops (R15). A trail that is
+// damaged or too old is simply missing, so a reader must not take silence for agreement.
+type Trails struct {
+	s *Store
+	// open has the trails that are not in the tree yet. It needs the store's mu, and each flush empties it.
+	open map[causal.Origin]*causal.Trail
+}
+
+// Trails returns the store's digests of earlier batches.
+func (s *Store) Trails() *Trails { return &s.trails }
+
+func (t *Trails) era() uint64 {
+	return t.s.position.Load() / cmp.Or(t.s.opts.TrailEra, trailEraPositions)
+}
+
+func (t *Trails) firstEra() uint64 { return max(t.era(), trailEras) - trailEras }
+
+func (t *Trails) expired(key []byte) bool {
+	return len(key) > 0 && key[0] == tableTrails && codec.NewReader(key[1:]).Fixed() < t.firstEra()
+}
+
+func trailKey(era uint64, last causal.Dot) []byte {
+	return codec.AppendFixed(codec.AppendFixed(numberKey(tableTrails, era), uint64(last.Origin)), last.Counter)
+}
+
+func trailEntry(era uint64, t causal.Trail) sstable.Entry {
+	return sstable.Entry{Key: trailKey(era, causal.Dot{Origin: t.Origin, Counter: t.Last}), Value: t.Append(nil), Whole: true}
+}
+
+// extend takes in a batch before the clock does. It needs the store's mu.
+func (t *Trails) extend(h causal.Head, edits int) {
+	trail := t.open[h.Origin]
+	if trail == nil {
+		trail = new(causal.NewTrail(causal.Dot{Origin: h.Origin, Counter: h.Counter - uint64(edits)}))
+		t.open[h.Origin] = trail
+	} else if len(trail.Batches) >= trailBytesMax {
+		t.s.tree.Apply([]sstable.Entry{trailEntry(t.era(), *trail)})
+		trail.After, trail.Batches = trail.Last, trail.Batches[:0]
+	}
+	trail.Extend(h)
+}
+
+// writeOut puts the open trails in the memtable. It needs the store's mu.
+func (t *Trails) writeOut() {
+	var entries []sstable.Entry
+	for _, o := range slices.Sorted(maps.Keys(t.open)) {
+		entries = append(entries, trailEntry(t.era(), *t.open[o]))
+	}
+	if clear(t.open); len(entries) > 0 {
+		t.s.tree.Apply(entries)
+	}
+}
+
+// Recent returns a copy of an origin's latest trail, which may be empty. It reads no file.
+func (t *Trails) Recent(o causal.Origin) (trail causal.Trail) {
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	if open := t.open[o]; open != nil {
+		trail = *open
+		trail.Batches = bytes.Clone(trail.Batches)
+	}
+	return trail
+}
+
+// From visits the trails that reach a dot or go beyond it, in order, until visit returns false. There may be gaps between them.
+func (t *Trails) From(d causal.Dot, visit func(causal.Trail) bool) error {
+	recent, more := t.Recent(d.Origin), true
+	if recent.Last == 0 || d.Counter <= recent.After {
+		if err := t.stored(d, func(_ uint64, trail causal.Trail) bool { more = visit(trail); return more }); err != nil {
+			return err
+		}
+	}
+	if more && recent.Last >= max(d.Counter, 1) {
+		visit(recent)
+	}
+	return nil
+}
+
+// stored is From for those in the tree, each with its era.
+func (t *Trails) stored(d causal.Dot, visit func(era uint64, _ causal.Trail) bool) error {
+	w := t.s.lenientWalk()
+	for era := t.firstEra(); era <= t.era(); era++ {
+		for w.Seek(trailKey(era, d), trailKey(era, causal.Dot{Origin: d.Origin + 1})); w.Valid(); w.Next() {
+			if trail, ok := parseTrail(w.Value()); ok && !visit(era, trail) {
+				return w.Close()
+			}
+		}
+	}
+	return w.Close()
+}
+
+func parseTrail(value []byte) (causal.Trail, bool) {
+	r := codec.NewReader(bytes.Clone(value))
+	trail := causal.ReadTrail(r)
+	return trail, r.Done() == nil
+}
+
+// Between returns a snapshot's trails for a state delta from one clock to another. If those
+// take more than so many bytes, each origin has an equal share, for the end of its gap.
+func (t *Trails) Between(from, to causal.Clock, bytesMax int) (trails []causal.Trail, err error) {
+	gap := to.Beyond(from)
+	for i, o := range gap.Origins() {
+		share := uint64(max(bytesMax, 0)/(len(gap)-i)) / causal.TrailBatchBytes
+		start := max(from[o], gap[o]-min(gap[o], share), 1)
+		err = cmp.Or(err, t.From(causal.Dot{Origin: o, Counter: start}, func(trail causal.Trail) bool {
+			if _, trail = trail.Split(start - 1); trail.Last > from[o] { // it begins with the asker's head, to be compared
+				trails, bytesMax = append(trails, trail), bytesMax-len(trail.Batches)
+			}
+			return true
+		}))
+	}
+	return trails, err
+}
+
+// taken returns the entries that add a state delta's trails, apart from what a clock has.
+func (t *Trails) taken(trails []causal.Trail, own causal.Clock) (entries []sstable.Entry) {
+	for _, trail := range trails {
+		if _, trail = trail.Split(own[trail.Origin]); trail.Last > trail.After {
+			entries = append(entries, trailEntry(t.era(), trail))
+		}
+	}
+	return entries
+}
+
+// renamed returns the entries that move a branch's trails to its new origin. All must have been written out.
+func (t *Trails) renamed(f causal.Fork) (entries []sstable.Entry, err error) {
+	err = t.stored(causal.Dot{Origin: f.Origin, Counter: f.Common + 1}, func(era uint64, trail causal.Trail) bool {
+		shared, branch := trail.Split(f.Common)
+		branch.Origin = f.As
+		entries = append(entries, trailEntry(era, branch), sstable.Entry{Key: trailEntry(era, trail).Key, Whole: true})
+		if shared.Last > shared.After {
+			entries = append(entries, trailEntry(era, shared))
+		}
+		return true
+	})
+	return entries, err
+}
+
+// stage writes entries to a table at path, for an ingest.
+func (t *Trails) stage(path string, entries []sstable.Entry) error {
+	table, err := t.s.NewTable(path)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(entries, func(a, b sstable.Entry) int { return bytes.Compare(a.Key, b.Key) })
+	for _, e := range slices.CompactFunc(entries, func(a, b sstable.Entry) bool { return bytes.Equal(a.Key, b.Key) }) {
+		_ = table.writer.Add(e) // Close returns the first error
+	}
+	return table.Close()
+}
