@@ -58,7 +58,10 @@ func (w *ColumnWriter) Add(d Delta) {
 	}
 	for _, v := range d.Lacked {
 		w.dot(v.Dot)
-		w.dots(v.Ancestors)
+		w.Shapes = codec.AppendUint(w.Shapes, len(v.Ancestors))
+		for _, a := range v.Ancestors {
+			w.marked(a)
+		}
 		w.Numbers, w.time = codec.AppendInt(w.Numbers, v.Time-w.time), v.Time
 		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
 		w.Shapes, w.Values = codec.AppendBytes(v.appendState(w.Shapes), v.Author), append(w.Values, v.Value...)
@@ -71,9 +74,14 @@ func (w *ColumnWriter) Add(d Delta) {
 func (w *ColumnWriter) removals(removals []Removal) {
 	w.Shapes = codec.AppendUint(w.Shapes, len(removals))
 	for _, r := range removals {
-		w.dot(r.Dot)
+		w.marked(Marked{r.Dot, r.Mark})
 		w.Shapes = codec.AppendBytes(w.Shapes, r.Cut)
 	}
+}
+
+func (w *ColumnWriter) marked(m Marked) {
+	w.dot(m.Dot)
+	w.Numbers = m.Mark.Append(w.Numbers)
 }
 
 // dot gives an origin's place in the list, from 1, or else 0 and the origin.
@@ -142,7 +150,10 @@ func (r *columnReader) delta() (d Delta) {
 func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Failed() }
 
 func (r *columnReader) version() Version {
-	v := Version{Dot: r.dot(), Ancestors: r.dots()}
+	v := Version{Dot: r.dot()}
+	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
+		v.Ancestors = append(v.Ancestors, Marked{r.dot(), ReadMark(r.numbers)})
+	}
 	v.readState(r.shapes)
 	v.Author = readAuthor(r.shapes)
 	step, length := r.numbers.Int(), r.numbers.Uint()
@@ -171,7 +182,7 @@ func (r *columnReader) dot() (d Dot) {
 
 func (r *columnReader) removals() (removals []Removal) {
 	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-		removals = append(removals, Removal{r.dot(), Cut(r.shapes.Bytes())})
+		removals = append(removals, Removal{Dot: r.dot(), Mark: ReadMark(r.numbers), Cut: Cut(r.shapes.Bytes())})
 	}
 	return removals
 }

@@ -14,11 +14,10 @@ type Context []Seen
 type Seen struct {
 	Dot       Dot
 	Tombstone bool
-	// Mark tells the version from another that was made under the same dot (R15). Zero says nothing.
-	Mark uint16
+	Mark      Mark
 	// Ancestors are versions that this one replaced. A replica that has not
 	// heard of Dot yet needs them to know that they are overwritten too.
-	Ancestors []Dot
+	Ancestors []Marked
 	// Note is what else a document's reader saw in it. The kernel only carries it.
 	Note string
 }
@@ -33,23 +32,22 @@ func (c Context) Values() (n int) {
 	return n
 }
 
-// MarkOf returns the mark of a version that was made at some time.
-func MarkOf(time int64) uint16 { return max(1, uint16(time)) }
-
-// Mistakes reports whether s stands for another edit than the one with its dot that has that mark.
-func (s Seen) Mistakes(mark uint16) bool { return s.Mark != 0 && s.Mark != mark }
-
-// Without returns c less what is chosen, and leaves c as it is.
-func (c Context) Without(chosen func(Seen) bool) Context {
-	if !slices.ContainsFunc(c, chosen) {
+// Without returns c less the versions and ancestors that are chosen, and leaves c as it is.
+func (c Context) Without(chosen func(Marked) bool) Context {
+	itself := func(s Seen) bool { return chosen(Marked{s.Dot, s.Mark}) }
+	if !slices.ContainsFunc(c, func(s Seen) bool { return itself(s) || slices.ContainsFunc(s.Ancestors, chosen) }) {
 		return c
 	}
-	return slices.DeleteFunc(slices.Clone(c), chosen)
+	c = slices.DeleteFunc(slices.Clone(c), itself)
+	for i := range c {
+		c[i].Ancestors = slices.DeleteFunc(slices.Clone(c[i].Ancestors), chosen)
+	}
+	return c
 }
 
 // Append appends c's encoding to b.
 func (c Context) Append(b []byte) []byte {
-	const usualDotBytes = dotBytes + 4
+	const usualDotBytes = dotBytes + markBytes + 4
 	dots := len(c)
 	for _, s := range c {
 		dots += len(s.Ancestors)
@@ -57,7 +55,7 @@ func (c Context) Append(b []byte) []byte {
 	b = slices.Grow(b, dots*usualDotBytes) // a hot record's has hundreds
 	b = codec.AppendUint(b, len(c))
 	for _, s := range c {
-		b = appendDots(appendFlags(append(s.Dot.Append(b), byte(s.Mark>>8), byte(s.Mark)), tombstoneFlag(s.Tombstone), s.Note), s.Ancestors)
+		b = appendMarked(appendFlags(s.Mark.Append(s.Dot.Append(b)), tombstoneFlag(s.Tombstone), s.Note), s.Ancestors)
 	}
 	return b
 }
@@ -76,30 +74,30 @@ func ReadContext(r *codec.Reader) (c Context) {
 	var p Parser
 	c = slices.Grow(c, count)
 	for range count {
-		dot, mark := ReadDot(r), uint16(r.Narrow(2))
+		dot, mark := ReadDot(r), ReadMark(r)
 		flags, note := readFlags(r)
-		c = append(c, Seen{Dot: dot, Mark: mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Ancestors: p.readDots(r)})
+		c = append(c, Seen{Dot: dot, Mark: mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Ancestors: p.readMarked(r)})
 	}
 	return c
 }
 
 // Lineage returns the ancestors of a write made with c: what c's versions
 // replaced, then those versions.
-func (c Context) Lineage() []Dot {
+func (c Context) Lineage() []Marked {
 	var line lineage
-	older := make([]Dot, 0, AncestorsMax)
+	older := make([]Marked, 0, AncestorsMax)
 	for _, s := range c {
-		line.addParent(s.Dot, s.Tombstone)
+		line.addParent(Marked{s.Dot, s.Mark}, s.Tombstone)
 		older = addAncestors(older, s.Ancestors...) // no later one could be kept
 	}
 	return line.kept(older)
 }
 
 // A lineage is the parents that a version replaced. Of those and older ones it keeps AncestorsMax.
-type lineage struct{ values, tombstones []Dot }
+type lineage struct{ values, tombstones []Marked }
 
 // addParent takes each dot once.
-func (l *lineage) addParent(d Dot, tombstone bool) {
+func (l *lineage) addParent(d Marked, tombstone bool) {
 	if tombstone {
 		l.tombstones = append(l.tombstones, d)
 	} else if len(l.values) < AncestorsMax {
@@ -109,11 +107,11 @@ func (l *lineage) addParent(d Dot, tombstone bool) {
 
 // kept returns the ancestors to keep, oldest first. The parents have the first
 // claim on the room, and values before tombstones, which nobody sees linger.
-func (l *lineage) kept(older []Dot) []Dot {
+func (l *lineage) kept(older []Marked) []Marked {
 	if len(older)+len(l.tombstones) == 0 {
 		return l.values
 	}
-	line := addAncestors(addAncestors(make([]Dot, 0, AncestorsMax), l.values...), l.tombstones...)
+	line := addAncestors(addAncestors(make([]Marked, 0, AncestorsMax), l.values...), l.tombstones...)
 	parents := len(line)
 	line = addAncestors(line, older...)
 	return slices.Concat(line[parents:], line[:parents])

@@ -112,8 +112,9 @@ func trimZeros(b []byte) []byte {
 
 // A Removal takes a cut from a version or, if Cut is empty, the whole version.
 type Removal struct {
-	Dot Dot
-	Cut Cut
+	Dot  Dot
+	Cut  Cut
+	Mark Mark // only of one that is pending
 }
 
 // Change returns the change that carries r out.
@@ -121,13 +122,13 @@ func (r Removal) Change() Change {
 	if r.Cut == "" {
 		return Change{Removes: []Dot{r.Dot}}
 	}
-	return Change{Cuts: []Removal{r}}
+	return Change{Cuts: []Removal{{Dot: r.Dot, Cut: r.Cut}}}
 }
 
 // with returns the removal that does both r and another of the same dot.
 func (r Removal) with(cut Cut) Removal {
 	if r.Cut == "" || cut == "" {
-		return Removal{Dot: r.Dot}
+		return Removal{Dot: r.Dot, Mark: r.Mark}
 	}
 	r.Cut, _ = r.Cut.With(cut) // it is empty if that is every part
 	return r
@@ -135,7 +136,7 @@ func (r Removal) with(cut Cut) Removal {
 
 func (r Removal) append(b []byte) []byte { return codec.AppendBytes(r.Dot.Append(b), r.Cut) }
 
-func readRemoval(r *codec.Reader) Removal { return Removal{ReadDot(r), Cut(r.Bytes())} }
+func readRemoval(r *codec.Reader) Removal { return Removal{Dot: ReadDot(r), Cut: Cut(r.Bytes())} }
 
 // cut makes c take a cut from a version, after all else that it does. It reuses c's memory.
 func (c *Change) cut(r Removal) {

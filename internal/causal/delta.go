@@ -22,7 +22,7 @@ func NewDelta(key string, r Record, pending []Removal, asked Cover) Delta {
 		if asked.Covers(v.Dot) {
 			d.Shared = append(d.Shared, v.Dot)
 			if v.Cut != "" {
-				d.Cuts = append(d.Cuts, Removal{v.Dot, v.Cut})
+				d.Cuts = append(d.Cuts, Removal{Dot: v.Dot, Cut: v.Cut})
 			}
 		} else {
 			d.Lacked = append(d.Lacked, v)
@@ -45,7 +45,7 @@ func (d Delta) Join(held Record, asker, sender Cover) Change {
 		if sender.Covers(v.Dot) && !d.holds(v.Dot) {
 			c.Removes = append(c.Removes, v.Dot)
 		} else if cut := d.cut(v.Dot); cut != "" && cut != v.Cut {
-			c.Cuts = append(c.Cuts, Removal{v.Dot, cut})
+			c.Cuts = append(c.Cuts, Removal{Dot: v.Dot, Cut: cut})
 		}
 	}
 	return c

@@ -18,7 +18,8 @@ type Edit struct {
 
 // Replaced is a version that an edit removes, or removes a part of.
 type Replaced struct {
-	Dot Dot
+	Dot  Dot
+	Mark Mark
 	// Cut, unless it is empty, names the only parts that are removed (R20).
 	Cut Cut
 	// Unseen is set if the edit's origin had not delivered Dot, or only as a copy.
@@ -74,17 +75,17 @@ func Replacing(ctx Context, held Record, cover Cover) []Replaced {
 		unseen := !cover.Delivered(s.Dot)
 		// One that has gone from here must not leave the trimming queue, where its dot may be another key's (R15).
 		_, here := findVersion(held.Versions, s.Dot)
-		replaces = append(replaces, Replaced{Dot: s.Dot, Unseen: unseen, Tombstone: s.Tombstone && (unseen || here)})
+		replaces = append(replaces, Replaced{Dot: s.Dot, Mark: s.Mark, Unseen: unseen, Tombstone: s.Tombstone && (unseen || here)})
 		if !unseen {
 			continue // delivering it has already removed its ancestors
 		}
 		for _, a := range s.Ancestors {
-			replaces = append(replaces, Replaced{Dot: a, Unseen: !cover.Delivered(a), Inherited: true})
+			replaces = append(replaces, Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: !cover.Delivered(a.Dot), Inherited: true})
 		}
 	}
 	for _, v := range held.Versions {
 		if v.Tombstone {
-			replaces = append(replaces, Replaced{Dot: v.Dot, Unseen: !cover.Delivered(v.Dot), Tombstone: true})
+			replaces = append(replaces, Replaced{Dot: v.Dot, Mark: MarkOf(v.Time), Unseen: !cover.Delivered(v.Dot), Tombstone: true})
 		}
 	}
 	slices.SortStableFunc(replaces, func(a, b Replaced) int {
@@ -137,13 +138,13 @@ func (p Replaced) append(b []byte) []byte {
 	if p.Inherited {
 		flags |= flagInherited
 	}
-	return appendFlags(p.Dot.Append(b), flags, p.Cut)
+	return appendFlags(p.Mark.Append(p.Dot.Append(b)), flags, p.Cut)
 }
 
 func readReplaced(r *codec.Reader) Replaced {
-	dot := ReadDot(r)
+	dot, mark := ReadDot(r), ReadMark(r)
 	flags, cut := readFlags(r)
-	return Replaced{Dot: dot, Cut: cut, Unseen: flags&flagUnseen != 0, Tombstone: flags&flagTombstone != 0, Inherited: flags&flagInherited != 0}
+	return Replaced{Dot: dot, Mark: mark, Cut: cut, Unseen: flags&flagUnseen != 0, Tombstone: flags&flagTombstone != 0, Inherited: flags&flagInherited != 0}
 }
 
 const (

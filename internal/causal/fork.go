@@ -48,7 +48,7 @@ func (f Fork) Rename(c Clock) {
 
 // Touches reports whether a version at such a replica names a dot of the branch.
 func (f Fork) Touches(v *Version) bool {
-	return f.Doubles(v.Dot) || slices.ContainsFunc(v.Ancestors, f.Doubles)
+	return f.Doubles(v.Dot) || slices.ContainsFunc(v.Ancestors, func(a Marked) bool { return f.Doubles(a.Dot) })
 }
 
 // Change returns the change that renames the versions of one record that name dots of the branch. The
@@ -60,8 +60,8 @@ func (f Fork) Change(touched []Version, had Cover) (c Change) {
 			continue
 		}
 		v.Dot, v.Ancestors = f.Dot(v.Dot), slices.Clone(v.Ancestors)
-		for i, d := range v.Ancestors {
-			v.Ancestors[i] = f.Dot(d)
+		for i, a := range v.Ancestors {
+			v.Ancestors[i].Dot = f.Dot(a.Dot)
 		}
 		c.Adds = append(c.Adds, v)
 	}
@@ -91,7 +91,7 @@ func (f Forks) Doubles(d Dot) bool {
 // held is the key's versions. A dot that may name two edits stands for the one that has its mark, or else for none.
 func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
 	for _, s := range c {
-		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), f.Doubles)
+		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), func(a Marked) bool { return f.Doubles(a.Dot) })
 		if !f.Doubles(s.Dot) {
 			resolved = append(resolved, s)
 			continue

@@ -35,7 +35,7 @@ func fuzzFormat[T interface{ Append([]byte) []byte }](f *testing.F, seed T, pars
 
 var (
 	someDots    = []causal.Dot{{Origin: 1, Counter: 2}, {Origin: 3, Counter: 400}}
-	someVersion = causal.Version{Dot: someDots[1], Time: 5, Value: []byte("pad replaced"), Ancestors: someDots[:1], Cut: "\x06"}
+	someVersion = causal.Version{Dot: someDots[1], Time: 5, Value: []byte("pad replaced"), Ancestors: []causal.Marked{{Dot: someDots[0], Mark: 7}}, Cut: "\x06"}
 	someCuts    = []causal.Removal{{Dot: someDots[0], Cut: "\x02"}, {Dot: someDots[1], Cut: causal.CutDescribed("a")}}
 )
 
@@ -55,7 +55,7 @@ func fuzzBatch(f *testing.F, of causal.Dot) {
 }
 
 func FuzzContext(f *testing.F) {
-	fuzzFormat(f, causal.Context{{Dot: someDots[1], Tombstone: true, Ancestors: someDots}}, causal.ParseContext)
+	fuzzFormat(f, causal.Context{{Dot: someDots[1], Tombstone: true, Ancestors: someVersion.Ancestors}}, causal.ParseContext)
 }
 
 func FuzzChange(f *testing.F) {

@@ -17,7 +17,7 @@ type Pending struct {
 
 // Pend adds a pending removal, and returns all that now waits for its dot.
 func (h *History) Pend(p Pending) Pending {
-	if earlier, found := h.Pending[p.Dot]; found {
+	if earlier, found := h.Pending[p.Dot]; found && earlier.Key == p.Key && !earlier.Mark.Differs(p.Mark) {
 		p.Removal = p.with(earlier.Cut)
 	}
 	h.Pending[p.Dot] = p
@@ -90,25 +90,25 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 	}
 	effect.Retires = h.retires(e)
 	var line lineage
-	var older []Dot
+	var older []Marked
 	version := Version{Dot: dot, Time: b.Time, Author: b.Author, Tombstone: e.Tombstone, Value: e.Value}
 	if n := len(e.Replaces); n > 1 {
-		effect.Change.Removes, line.values = make([]Dot, 0, n), make([]Dot, 0, min(n, AncestorsMax))
+		effect.Change.Removes, line.values = make([]Dot, 0, n), make([]Marked, 0, min(n, AncestorsMax))
 	}
 	for _, p := range e.Replaces {
 		if p.Cut != "" && p.Unseen {
 			// No ancestor: whoever reads this version may never have seen the rest of that one.
 		} else if p.Inherited {
-			older = append(older, p.Dot)
+			older = append(older, Marked{p.Dot, p.Mark})
 		} else {
-			line.addParent(p.Dot, p.Tombstone)
+			line.addParent(Marked{p.Dot, p.Mark}, p.Tombstone)
 		}
 		if !h.Covers(p.Dot) {
-			effect.Pends = append(effect.Pends, h.Pend(Pending{e.Key, Removal{p.Dot, p.Cut}}))
+			effect.Pends = append(effect.Pends, h.Pend(Pending{e.Key, Removal{p.Dot, p.Cut, p.Mark}}))
 		} else if p.Cut == "" {
 			effect.Change.Removes = append(effect.Change.Removes, p.Dot)
 		} else {
-			effect.Change.cut(Removal{p.Dot, p.Cut})
+			effect.Change.cut(Removal{Dot: p.Dot, Cut: p.Cut})
 		}
 	}
 	version.Ancestors = line.kept(older)
@@ -117,7 +117,7 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 	if waiting, effect.Preempted = h.Pending[dot]; effect.Preempted {
 		delete(h.Pending, dot)
 	}
-	if waiting.Key != e.Key { // any that there was meant another edit, made under the same dot (R15)
+	if waiting.Key != e.Key || waiting.Mark.Differs(MarkOf(b.Time)) { // any that there was meant another edit, made under the same dot (R15)
 		effect.Change.Adds = []Version{version}
 	} else if version.Cut = waiting.Cut; version.Cut != "" {
 		effect.Change.Adds = []Version{version}

@@ -126,7 +126,7 @@ func TestAWriteRemembersItsParentsBeforeTheirAncestors(t *testing.T) {
 	for parent := range causal.Origin(10) {
 		seen := causal.Seen{Dot: causal.Dot{Origin: 100 + parent, Counter: 9}}
 		for older := range uint64(8) {
-			seen.Ancestors = append(seen.Ancestors, causal.Dot{Origin: 1 + parent, Counter: 1 + older})
+			seen.Ancestors = append(seen.Ancestors, causal.Marked{Dot: causal.Dot{Origin: 1 + parent, Counter: 1 + older}})
 		}
 		ctx = append(ctx, seen)
 	}
@@ -137,9 +137,9 @@ func TestAWriteRemembersItsParentsBeforeTheirAncestors(t *testing.T) {
 	}
 	h := causal.NewHistory()
 	elsewhere := h.Deliver(sent, 0).Change.Adds[0].Ancestors
-	for where, line := range map[string][]causal.Dot{"where it was made": ctx.Lineage(), "elsewhere": elsewhere} {
+	for where, line := range map[string][]causal.Marked{"where it was made": ctx.Lineage(), "elsewhere": elsewhere} {
 		for _, parent := range ctx {
-			if len(line) != causal.AncestorsMax || !slices.Contains(line, parent.Dot) {
+			if len(line) != causal.AncestorsMax || !slices.Contains(line, causal.Marked{Dot: parent.Dot}) {
 				t.Fatalf("%s, its line is %v, without its parent %v", where, line, parent.Dot)
 			}
 		}

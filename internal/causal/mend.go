@@ -22,7 +22,7 @@ func (r Remnant) Join(other Remnant) Record {
 	}
 	for _, v := range other.Versions {
 		if _, held := findVersion(r.Versions, v.Dot); held && v.Cut != "" {
-			theirs.Cuts = append(theirs.Cuts, Removal{v.Dot, v.Cut})
+			theirs.Cuts = append(theirs.Cuts, Removal{Dot: v.Dot, Cut: v.Cut})
 		} else if !held && !r.Exact.Covers(v.Dot) {
 			theirs.Adds = append(theirs.Adds, v)
 		}
@@ -61,7 +61,7 @@ func (r Record) To(next Record) (c Change) {
 		if i, kept := findVersion(next.Versions, v.Dot); !kept {
 			c.Removes = append(c.Removes, v.Dot)
 		} else if cut := next.Versions[i].Cut; cut != v.Cut {
-			c.Cuts = append(c.Cuts, Removal{v.Dot, cut})
+			c.Cuts = append(c.Cuts, Removal{Dot: v.Dot, Cut: cut})
 		}
 	}
 	for _, v := range next.Versions {

@@ -22,7 +22,7 @@ type Version struct {
 	Author    []byte // who made the edit; decides nothing
 	Tombstone bool
 	Value     []byte
-	Ancestors []Dot
+	Ancestors []Marked
 	Cut       Cut // the parts of Value that have been replaced
 }
 
@@ -60,10 +60,10 @@ func (r Record) Context(stable Clock) Context {
 	return ctx
 }
 
-// Mistaken reports whether r holds another edit under s's dot (R15).
-func (r Record) Mistaken(s Seen) bool {
-	i, held := findVersion(r.Versions, s.Dot)
-	return held && s.Mistakes(MarkOf(r.Versions[i].Time))
+// Mistaken reports whether r holds another edit under m's dot (R15).
+func (r Record) Mistaken(m Marked) bool {
+	i, held := findVersion(r.Versions, m.Dot)
+	return held && m.Mark.Differs(MarkOf(r.Versions[i].Time))
 }
 
 // Trim returns r without what stability has made useless: stable tombstones,
@@ -128,7 +128,7 @@ func findVersion(versions []Version, d Dot) (int, bool) {
 	return slices.BinarySearchFunc(versions, d, func(v Version, d Dot) int { return v.Dot.Compare(d) })
 }
 
-func addAncestors(line []Dot, dots ...Dot) []Dot {
+func addAncestors(line []Marked, dots ...Marked) []Marked {
 	for _, d := range dots {
 		if len(line) >= AncestorsMax {
 			break
@@ -145,7 +145,7 @@ const versionBytes = dotBytes + 5
 func (v Version) append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), v.Time), v.Author)
 	b = v.appendState(b)
-	return codec.AppendBytes(appendDots(b, v.Ancestors), v.Value)
+	return codec.AppendBytes(appendMarked(b, v.Ancestors), v.Value)
 }
 
 // appendState appends whether v is a tombstone, and its cut.
@@ -173,6 +173,7 @@ func (c Change) Append(b []byte) []byte {
 // A Parser reads changes into memory that it uses again. The zero value is ready.
 type Parser struct {
 	dots     []Dot
+	marked   []Marked
 	versions []Version
 	cuts     []Removal
 }
@@ -180,7 +181,7 @@ type Parser struct {
 // Reset takes back the memory of all that has been parsed.
 func (p *Parser) Reset() {
 	clear(p.versions)
-	p.dots, p.versions, p.cuts = p.dots[:0], p.versions[:0], p.cuts[:0]
+	p.dots, p.marked, p.versions, p.cuts = p.dots[:0], p.marked[:0], p.versions[:0], p.cuts[:0]
 }
 
 // Change reads what Change.Append wrote. It lasts until Reset, and its values alias data.
@@ -198,13 +199,23 @@ func (p *Parser) Change(data []byte) (Change, error) {
 	for range count {
 		v := Version{Dot: ReadDot(r), Time: int64(r.Uint()), Author: readAuthor(r)}
 		v.readState(r)
-		v.Ancestors, v.Value = p.readDots(r), r.Bytes()
+		v.Ancestors, v.Value = p.readMarked(r), r.Bytes()
 		p.versions = append(p.versions, v)
 	}
 	return Change{Removes: removes, Cuts: tail(p.cuts, firstCut), Adds: tail(p.versions, first)}, r.Done()
 }
 
-func (p *Parser) readDots(r *codec.Reader) []Dot { return p.readSoMany(r, r.Count(dotBytes)) }
+func (p *Parser) readMarked(r *codec.Reader) []Marked {
+	count := r.Count(dotBytes + markBytes)
+	if count > cap(p.marked)-len(p.marked) {
+		p.marked = make([]Marked, 0, max(count, 2*cap(p.marked))) // as below
+	}
+	first := len(p.marked)
+	for range count {
+		p.marked = append(p.marked, Marked{ReadDot(r), ReadMark(r)})
+	}
+	return tail(p.marked, first)
+}
 
 func (p *Parser) readSoMany(r *codec.Reader, count int) []Dot {
 	first := len(p.dots)

@@ -37,8 +37,8 @@ func (d *Document) Context(stable causal.Clock) causal.Context {
 		}
 		seen := causal.Version{Dot: v.Dot, Time: v.Time, Tombstone: v.Tombstone}
 		for _, a := range v.Ancestors {
-			if !named[a] { // most are still in the record, or another version's too
-				seen.Ancestors, named[a] = append(seen.Ancestors, a), true
+			if !named[a.Dot] { // most are still in the record, or another version's too
+				seen.Ancestors, named[a.Dot] = append(seen.Ancestors, a), true
 			}
 		}
 		record.Versions, notes = append(record.Versions, seen), append(notes, note)
@@ -101,7 +101,7 @@ func sightOf(ctx causal.Context) sight {
 	for _, s := range ctx {
 		seen.dots[s.Dot] = true
 		for _, a := range s.Ancestors {
-			seen.dots[a] = true
+			seen.dots[a.Dot] = true
 		}
 		for path, noted := range sums(s) {
 			seen.sums.raise(path, noted)
@@ -147,7 +147,7 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 		}
 		// Whoever reads the edit here takes its ancestors as seen, so they must have been delivered.
 		// The writer has seen the others too, and keeps them under the version that named them.
-		delivered := slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Dot) bool { return !d.Cover.Delivered(a) })
+		delivered := slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Marked) bool { return !d.Cover.Delivered(a.Dot) })
 		if needed || ended || len(delivered) < len(s.Ancestors) {
 			ctx = append(ctx, s)
 		}

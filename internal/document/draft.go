@@ -171,7 +171,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 			return chosen
 		})
 		if wanted {
-			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Cut: cut, Unseen: !d.Cover.Delivered(v.Dot)})
+			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Mark: causal.MarkOf(v.Time), Cut: cut, Unseen: !d.Cover.Delivered(v.Dot)})
 		}
 		if !kept[v.Dot] {
 			d.doc.memory -= v.memory()
@@ -179,7 +179,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 	}
 	for _, v := range d.doc.record.Versions {
 		if v.Tombstone {
-			replaces, kept[v.Dot] = append(replaces, causal.Replaced{Dot: v.Dot, Tombstone: true, Unseen: !d.Cover.Delivered(v.Dot)}), false
+			replaces, kept[v.Dot] = append(replaces, causal.Replaced{Dot: v.Dot, Mark: causal.MarkOf(v.Time), Tombstone: true, Unseen: !d.Cover.Delivered(v.Dot)}), false
 		}
 	}
 	return replaces
@@ -194,7 +194,7 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 		if _, done := kept[s.Dot]; done {
 			return
 		}
-		p := causal.Replaced{Dot: s.Dot, Tombstone: s.Tombstone, Unseen: !d.Cover.Delivered(s.Dot)}
+		p := causal.Replaced{Dot: s.Dot, Mark: s.Mark, Tombstone: s.Tombstone, Unseen: !d.Cover.Delivered(s.Dot)}
 		if !s.Tombstone && (d.Patch != nil || s.Note != "") {
 			if described == "" {
 				described = causal.CutDescribed(d.scope.descriptions()...)
@@ -211,8 +211,8 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 	for _, s := range d.Context {
 		for _, a := range s.Ancestors {
 			// Until s arrives, a replica that gets this edit may hold an ancestor that has gone from here.
-			if !d.Cover.Delivered(a) || !d.Cover.Delivered(s.Dot) {
-				cut(causal.Seen{Dot: a, Note: "unknown"})
+			if !d.Cover.Delivered(a.Dot) || !d.Cover.Delivered(s.Dot) {
+				cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"})
 			}
 		}
 	}

@@ -44,7 +44,9 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 			g.slots = append(g.slots, g.r.touched.slot(string(receipt.id)))
 		}
 	}
+	g.r.marks.note(b.First, len(b.Edits), b.Time)
 	for i := range b.Edits {
+		g.r.marks.aim(&b.Edits[i])
 		effect := g.r.history.Deliver(b, i)
 		if receipt != nil && len(effect.Change.Adds) > 0 {
 			// The accepting replica knows more of the lineage than the edit carries.

@@ -134,26 +134,19 @@ func (b *Branches) Renew() {
 	b.r.Inspect(func(clock causal.Clock) { b.left[origin] = clock[origin] })
 }
 
-// heed looks for proof in a write's contexts: a dot of the present origin that it has yet to make. Such a version is of another
-// branch, and so may its ancestors be, so it returns the ops without those. It also leaves an origin that is known to
-// have forked, whose every later dot would be in doubt. It needs the turn.
-func (b *Branches) heed(ops []Op) []Op {
+// heed leaves the present origin on proof in a write's contexts: a dot of it that it has yet to make. It
+// also leaves one that is known to have forked, whose every later dot would be in doubt. It needs the turn.
+func (b *Branches) heed(ops []Op) {
 	if origin := b.r.Origin(); b.Forks().Doubles(causal.Dot{Origin: origin, Counter: b.r.history.Last(origin) + 1}) {
 		b.Renew()
 	}
-	for i, op := range ops {
-		for j, s := range op.Context {
-			if s.Dot.Origin.Member() != b.r.opts.Member || b.r.history.Delivered(s.Dot) {
-				continue
-			}
-			if _, left := b.leave(s.Dot.Origin); left {
-				ops = slices.Clone(ops)
-				ops[i].Context = slices.Clone(ops[i].Context)
-				ops[i].Context[j].Ancestors = nil
+	for _, op := range ops {
+		for _, s := range op.Context {
+			if s.Dot.Origin == b.r.Origin() && !b.r.history.Delivered(s.Dot) {
+				b.Renew()
 			}
 		}
 	}
-	return ops
 }
 
 // leave renews the origin if it is the present one. It returns the last counter that this process made

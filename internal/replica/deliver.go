@@ -143,7 +143,7 @@ func (d *delivery) deliver(a arrival) bool {
 		d.refused = fmt.Errorf("%s does not keep to its origin's stretch of copies: %w", a.First, codec.ErrMalformed)
 		return true // so that it leaves the parking
 	}
-	if !d.r.branches.digests[a.First.Origin].Admits(a.Batch) { // its link ends, and the next finds the fork (R15)
+	if !d.r.branches.digests[a.First.Origin].Admits(a.Batch) || d.r.marks.astray(a.Batch) { // its link ends, and the next finds the fork (R15)
 		d.refused = fmt.Errorf("%s is of another branch than the edits before it", a.First)
 		return true
 	}

@@ -143,6 +143,7 @@ func (t *Transfers) takeLanded(offer store.Progress) error {
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
 	r.branches.digests = r.store.Progress().Branches.Digests
+	r.marks.noteTrails(offer.Trails)
 	t.settlePending()
 	r.membership.rosterEdits.Add(1)
 	r.mu.Lock()
@@ -160,7 +161,10 @@ func (t *Transfers) settlePending() {
 	b := r.store.NewBatch()
 	for d, p := range r.history.Pending {
 		if r.history.Covers(d) {
-			b.Change(p.Key, p.Change())
+			if meant, found := r.marks.find(p.Key, causal.Marked{Dot: d, Mark: p.Mark}); found {
+				p.Dot = meant
+				b.Change(p.Key, p.Change())
+			}
 			b.Unpend(d)
 			delete(r.history.Pending, d)
 		}

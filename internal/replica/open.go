@@ -37,7 +37,7 @@ func Open(opts Options) (*Replica, error) {
 	r.trimmer.init()
 	r.branches.r, r.branches.left = r, causal.Clock{}
 	r.documents = newDocuments(r)
-	r.feed.r = r
+	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
 	r.dictionaries.r = r

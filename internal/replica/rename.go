@@ -175,7 +175,7 @@ func (b *Branches) resolve(ops []Op) ([]Op, error) {
 		return ops, nil
 	}
 	doubled := func(s causal.Seen) bool {
-		return forks.Doubles(s.Dot) || slices.ContainsFunc(s.Ancestors, forks.Doubles)
+		return forks.Doubles(s.Dot) || slices.ContainsFunc(s.Ancestors, func(a causal.Marked) bool { return forks.Doubles(a.Dot) })
 	}
 	ops = slices.Clone(ops)
 	for i, op := range ops {

@@ -244,7 +244,7 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 	}
 	record = record.After(p.removed[key])
 	for _, removal := range p.pending {
-		if removal.Key == key {
+		if removal.Key == key && !record.Mistaken(causal.Marked{Dot: removal.Dot, Mark: removal.Mark}) {
 			record = record.After(removal.Change())
 		}
 	}
@@ -267,8 +267,10 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 func withoutAncestors(record causal.Record) causal.Record {
 	left := record
 	for _, v := range record.Versions {
-		for _, d := range v.Ancestors {
-			left = left.After(causal.Removal{Dot: d}.Change())
+		for _, a := range v.Ancestors {
+			if !record.Mistaken(a) {
+				left = left.After(causal.Removal{Dot: a.Dot}.Change())
+			}
 		}
 	}
 	return left

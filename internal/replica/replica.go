@@ -80,11 +80,12 @@ type Replica struct {
 	values       values
 	dictionaries Dictionaries
 
-	// lock guards these four.
+	// lock guards these five.
 	lock     writeLock
 	history  causal.History
 	parked   parking
 	removals recentRemovals
+	marks    marks
 	group    group
 
 	branches   Branches

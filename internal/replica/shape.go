@@ -28,13 +28,13 @@ type shape struct {
 type siblingSize struct {
 	dot   causal.Dot
 	bytes int64
-	mark  uint16
+	mark  causal.Mark
 }
 
 // mistaken reports whether the record holds another edit under the dot of something seen (R15).
-func (s shape) mistaken(seen causal.Seen) bool {
+func (s shape) mistaken(seen causal.Marked) bool {
 	i, held := slices.BinarySearchFunc(s.siblings, seen.Dot, func(v siblingSize, d causal.Dot) int { return v.dot.Compare(d) })
-	return held && seen.Mistakes(s.siblings[i].mark)
+	return held && seen.Mark.Differs(s.siblings[i].mark)
 }
 
 // quickShape returns a record's shape, unless that would be slow. It reads no file.

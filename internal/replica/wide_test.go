@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -75,7 +76,7 @@ func (d *depot) open(key string) Item {
 
 // onRealDisk starts a depot whose files are not in the heap.
 func onRealDisk(t *testing.T, member causal.MemberID) *depot {
-	r, err := Open(Options{FS: vfs.Default, Dir: t.TempDir(), Member: member, LogLimit: 8 << 20, Memory: 16 << 20, MaxSiblings: 1024, Round: time.Hour, OnFailure: func(error) {}})
+	r, err := Open(Options{FS: vfs.Default, Dir: t.TempDir(), Member: member, LogLimit: 8 << 20, Memory: 16 << 20, MaxSiblings: 1024, Round: time.Hour, TrailEra: 1, OnFailure: func(error) {}})
 	must(t, err)
 	d := &depot{Replica: r, t: t}
 	t.Cleanup(d.stop)
@@ -209,6 +210,9 @@ func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
 				}
 			}
 			for _, d := range []*depot{d, fresh} {
+				for i := range 9 { // so that the trails of the crowd's batches expire
+					d.put(fmt.Sprint("later/", i), "x", nil)
+				}
 				if must(t, d.store.Compact(d.ctx)); d.store.Size() > 64<<10 {
 					t.Errorf("%d bytes are left of what was replaced", d.store.Size())
 				}

@@ -178,7 +178,7 @@ func (w *writer) fullForWrite() bool {
 func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape, receipt *receipt) error {
 	r := w.r
 	now := time.Now()
-	req.Ops = r.branches.heed(req.Ops)
+	r.branches.heed(req.Ops)
 	b.First, b.Time = w.nextDot(now), max(0, now.UnixMilli())
 	b.Follows = r.branches.digests[b.First.Origin].Link()
 	for i, op := range req.Ops {

@@ -122,7 +122,7 @@ func (d *Decoder) readEdit(r *codec.Reader, e *causal.Edit) {
 	for n := flags >> editFlagBits; n > 0 && !r.Failed(); n-- {
 		flags := r.Uint()
 		p := causal.Replaced{Unseen: flags&replacedUnseen != 0, Tombstone: flags&replacedTombstone != 0, Inherited: flags&replacedInherited != 0}
-		if p.Dot = d.readDot(r, flags>>replacedFlagBits); flags&replacedCut != 0 {
+		if p.Dot, p.Mark = d.readDot(r, flags>>replacedFlagBits), causal.ReadMark(r); flags&replacedCut != 0 {
 			p.Cut = causal.Cut(r.Bytes())
 		}
 		e.Replaces = append(e.Replaces, p)

@@ -106,7 +106,7 @@ func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit) []byte {
 	frame = e.appendKey(codec.AppendUint(frame, uint64(len(edit.Replaces))<<editFlagBits|flags), edit.Key)
 	for _, p := range edit.Replaces {
 		flags := flag(p.Unseen, replacedUnseen) | flag(p.Tombstone, replacedTombstone) | flag(p.Inherited, replacedInherited) | flag(p.Cut != "", replacedCut)
-		if frame = e.appendDot(frame, p.Dot, flags, replacedFlagBits); p.Cut != "" {
+		if frame = p.Mark.Append(e.appendDot(frame, p.Dot, flags, replacedFlagBits)); p.Cut != "" {
 			frame = codec.AppendBytes(frame, p.Cut)
 		}
 	}

@@ -7,7 +7,7 @@
 //
 //	batch     flags, origin, [counter], time step, [link], [of], [needs], [author], [number of edits], edits
 //	edit      flags and number replaced, key, replaced dots, [value]
-//	replaced  origin and flags, counter, [cut]
+//	replaced  origin and flags, counter, mark, [cut]
 //
 // An origin or an author is spelt out once, and is a number from then on.
 package frame

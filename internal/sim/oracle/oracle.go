@@ -67,7 +67,7 @@ func (o *Oracle) Expect(first causal.Dot, ops []replica.Op) (*Batch, error) {
 			e.saw = o.sights[sightingOf(op.Key, op.Context)]
 		}
 		for _, seen := range op.Context {
-			e.replaces = append(append(e.replaces, seen.Dot), seen.Ancestors...)
+			e.replaces = append(append(e.replaces, seen.Dot), dotsOf(seen.Ancestors)...)
 		}
 		o.edits[e.dot], o.byKey[op.Key], b.edits = e, append(o.byKey[op.Key], e), append(b.edits, e)
 	}
@@ -219,7 +219,7 @@ func (o *Oracle) checkContext(item replica.Item, m Moment) error {
 			}
 		}
 		complete := !m.Watermark.Covers(e.dot) && len(seen.Ancestors) < causal.AncestorsMax && len(item.Context) <= causal.AncestorsMax
-		if err := o.checkAncestors(e, seen.Ancestors, complete); err != nil {
+		if err := o.checkAncestors(e, dotsOf(seen.Ancestors), complete); err != nil {
 			return err
 		}
 	}
@@ -275,10 +275,17 @@ func (o *Oracle) CheckResults(b *Batch, results []replica.Result) error {
 		if r.Dot != e.dot || len(r.Context) != 1 || r.Context[0].Dot != e.dot {
 			return fmt.Errorf("the write of %s was answered with %v", e.dot, r)
 		}
-		ancestors := r.Context[0].Ancestors
+		ancestors := dotsOf(r.Context[0].Ancestors)
 		if err := o.checkAncestors(e, ancestors, len(ancestors) < causal.AncestorsMax); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func dotsOf(versions []causal.Marked) (dots []causal.Dot) {
+	for _, v := range versions {
+		dots = append(dots, v.Dot)
+	}
+	return dots
 }

@@ -23,13 +23,13 @@ const (
 	tableReceipts  = 'i' // era, idempotency key -> receipt
 	tableRoster    = 'm' // -> the values of the roster's records, as last read
 	tableOrigin    = 'o' // -> the origin of the latest run
-	tablePending   = 'p' // dot -> cut and key of a pending removal
+	tablePending   = 'p' // dot -> mark, cut and key of a pending removal
 	tableRetired   = 'q' // page number -> retired origins and their last counters
 	tableRuns      = 's' // origin -> the position at which that run ended
 )
 
 // format is the version of the layout above, and of the log that goes with the store.
-const format = 9
+const format = 10
 
 func wrongFormat(found uint64) error {
 	return fmt.Errorf("it has format %d, and this version reads only %d", found, format)

@@ -96,12 +96,14 @@ func (s *Store) Pending() (map[causal.Dot]causal.Pending, error) {
 	pending := map[causal.Dot]causal.Pending{}
 	return pending, s.mirrored.each([]byte{tablePending}, func(key, value []byte) {
 		r := codec.NewReader(value)
-		removal := causal.Removal{Dot: parseDotKey(key), Cut: causal.Cut(r.Bytes())}
+		removal := causal.Removal{Dot: parseDotKey(key), Mark: causal.ReadMark(r), Cut: causal.Cut(r.Bytes())}
 		pending[removal.Dot] = causal.Pending{Key: string(r.Rest()), Removal: removal}
 	})
 }
 
-func pendingValue(p causal.Pending) []byte { return append(codec.AppendBytes(nil, p.Cut), p.Key...) }
+func pendingValue(p causal.Pending) []byte {
+	return append(codec.AppendBytes(p.Mark.Append(nil), p.Cut), p.Key...)
+}
 
 // BeginRun notes that the previous run ended at position, and that origin's begins.
 // That is durable after a Flush.

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// marksMax is twenty seconds of edits at full load, in which every open link has compared every digest.
+const marksMax = 1 << 19
+
+// marks keeps a removal from taking another edit than it meant, which was made under the same dot (R15). Edits are
+// applied without reading their records, so it reads one only where there is cause for doubt. It needs the turn.
+type marks struct {
+	r *Replica
+	// recent has a slot for each of the latest dots: a hash of the dot, and the bits of its time that a digest has too.
+	recent []uint32
+}
+
+func newMarks(r *Replica) marks {
+	return marks{r, make([]uint32, min(max(r.opts.Memory>>8, 1), marksMax))}
+}
+
+const timeBits = 1<<12 - 1
+
+// slot returns a dot's place, and what that holds if it was made at some time. An origin's dots lie side by side.
+func (m *marks) slot(d causal.Dot, time int64) (*uint32, uint32) {
+	const odd = 0x9e3779b97f4a7c15
+	start := uint64(d.Origin) * odd
+	return &m.recent[uint32(start>>32+d.Counter)%uint32(len(m.recent))], uint32((start+d.Counter)*odd>>32)&^timeBits | uint32(time&timeBits)
+}
+
+// note takes in a batch that is being delivered.
+func (m *marks) note(d causal.Dot, edits int, time int64) {
+	for range min(edits, len(m.recent)) {
+		slot, value := m.slot(d, time)
+		*slot, d.Counter = value, d.Counter+1
+	}
+}
+
+// noteTrails takes in those that a state delta has brought.
+func (m *marks) noteTrails(trails []causal.Trail) {
+	for _, t := range trails {
+		next := causal.Dot{Origin: t.Origin, Counter: t.After + 1}
+		for h := range t.Heads() {
+			m.note(next, int(h.Counter+1-next.Counter), int64(h.Digest))
+			next.Counter = h.Counter + 1
+		}
+	}
+}
+
+// astray reports whether a batch was made where another branch is held. Its link's ends had no fork when they
+// last compared digests, so this replica has come by its own branch lately.
+func (m *marks) astray(b causal.Batch) bool {
+	for i := range b.Edits {
+		for _, p := range b.Edits[i].Replaces {
+			if slot, meant := m.slot(p.Dot, int64(p.Mark)); !p.Unseen && *slot != meant && *slot^meant <= timeBits && p.Mark.Differs(m.held(b.Edits[i].Key, p.Dot)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// aim points the removals of versions that e's origin did not have at those that they meant. No link vouches for these.
+func (m *marks) aim(e *causal.Edit) {
+	doubtful := func(p causal.Replaced) bool { return p.Unseen && p.Mark != 0 && m.r.history.Covers(p.Dot) }
+	if !slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return p.Unseen }) {
+		return
+	}
+	var aimed []causal.Replaced
+	for _, p := range e.Replaces {
+		found := true
+		if doubtful(p) {
+			p.Dot, found = m.find(e.Key, causal.Marked{Dot: p.Dot, Mark: p.Mark})
+		}
+		if found {
+			aimed = append(aimed, p)
+		}
+	}
+	e.Replaces = aimed
+}
+
+// find returns the dot that a version has here, unless the record holds another edit in its place.
+func (m *marks) find(key string, v causal.Marked) (_ causal.Dot, found bool) {
+	for _, f := range m.r.branches.Forks() {
+		if f.Doubles(v.Dot) && v.Mark != 0 && m.held(key, f.Dot(v.Dot)) == v.Mark {
+			return f.Dot(v.Dot), true
+		}
+	}
+	return v.Dot, !v.Mark.Differs(m.held(key, v.Dot))
+}
+
+// held returns the mark of a key's version, or zero if none is known.
+func (m *marks) held(key string, d causal.Dot) causal.Mark {
+	for _, e := range m.r.group.entries { // which the store may not have yet
+		if e.First.Origin == d.Origin && e.First.Counter <= d.Counter && d.Counter <= e.Last().Counter {
+			if b, err := causal.ParseBatch(e.Batch); err == nil && b.Edits[d.Counter-e.First.Counter].Key == key {
+				return causal.MarkOf(b.Time)
+			}
+		}
+	}
+	record, err := m.r.store.Read(key)
+	if err != nil {
+		return 0
+	}
+	defer record.Close()
+	c := record.Cursor()
+	if c.SkipThrough(causal.Dot{Origin: d.Origin, Counter: d.Counter - 1}); c.Valid() && c.Head().Dot == d {
+		return causal.MarkOf(c.Head().Time)
+	}
+	return 0
+}
