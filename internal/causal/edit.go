@@ -14,6 +14,8 @@ type Edit struct {
 	Replaces  []Replaced
 	// Contested says that the record had a conflict at the origin, before the edit or after. It is only a hint (R26).
 	Contested bool
+	// Sums is what a patch's running sums stood at before it. Trails keep it for a rename, and nothing else looks at it (R15).
+	Sums []byte
 }
 
 // Replaced is a version that an edit removes, or removes a part of.
@@ -150,6 +152,7 @@ func readReplaced(r *codec.Reader) Replaced {
 const (
 	editTombstone = 1 << iota
 	editContested
+	editSums
 	editFlagsEnd
 )
 
@@ -160,12 +163,17 @@ func (e Edit) flags() (flags byte) {
 	if e.Contested {
 		flags |= editContested
 	}
+	if len(e.Sums) > 0 {
+		flags |= editSums
+	}
 	return flags
 }
 
 func (e Edit) append(b []byte) []byte {
 	b = codec.AppendList(b, e.Replaces, Replaced.append)
-	b = append(b, e.flags())
+	if b = append(b, e.flags()); len(e.Sums) > 0 {
+		b = codec.AppendBytes(b, e.Sums)
+	}
 	return codec.AppendBytes(codec.AppendBytes(b, e.Key), e.Value)
 }
 
@@ -177,6 +185,11 @@ func (e *Edit) read(r *codec.Reader) {
 	}
 	flags := r.Uint()
 	e.Tombstone, e.Contested = flags&editTombstone != 0, flags&editContested != 0
+	if flags&editSums != 0 {
+		if e.Sums = r.Bytes(); len(e.Sums) == 0 {
+			r.Fail()
+		}
+	}
 	if e.Key, e.Value = string(r.Bytes()), r.Bytes(); e.Key == "" || flags >= editFlagsEnd {
 		r.Fail()
 	}

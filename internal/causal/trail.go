@@ -12,10 +12,10 @@ type Trail struct {
 	Origin Origin
 	// After is the counter before its first batch, and Last the one that ends its last.
 	After, Last uint64
-	Batches     []byte // the number of edits in each, and the digest after it
+	Batches     []byte // the number of edits in each, the digest after it, and its note if it has one
 }
 
-// TrailBatchBytes is what a batch of under 128 edits takes in a trail.
+// TrailBatchBytes is what a batch of under 64 edits takes in a trail, without a note.
 const TrailBatchBytes = 5
 
 // NewTrail returns an empty trail, which goes on from a dot.
@@ -23,17 +23,25 @@ func NewTrail(after Dot) Trail {
 	return Trail{Origin: after.Origin, After: after.Counter, Last: after.Counter}
 }
 
-// Extend adds the next batch.
-func (t *Trail) Extend(h Head) {
-	t.Batches, t.Last = h.Digest.Append(codec.AppendUint(t.Batches, h.Counter-t.Last)), h.Counter
+// Extend adds the next batch, with a note of whatever else a rename would need to know of it.
+func (t *Trail) Extend(h Head, note []byte) {
+	t.Batches, t.Last = h.Digest.Append(codec.AppendUint(t.Batches, (h.Counter-t.Last)<<1|uint64(min(len(note), 1)))), h.Counter
+	if len(note) > 0 {
+		t.Batches = codec.AppendBytes(t.Batches, note)
+	}
 }
 
-// Heads visits the end of each batch.
-func (t Trail) Heads() iter.Seq[Head] {
-	return func(yield func(Head) bool) {
+// Heads visits the end of each batch, and its note.
+func (t Trail) Heads() iter.Seq2[Head, []byte] {
+	return func(yield func(Head, []byte) bool) {
 		at := Dot{t.Origin, t.After}
 		for r := codec.NewReader(t.Batches); r.More(); {
-			if at.Counter += r.Uint(); !yield(Head{at, ReadDigest(r)}) {
+			var note []byte
+			shape, digest := r.Uint(), ReadDigest(r)
+			if shape&1 != 0 {
+				note = r.Bytes()
+			}
+			if at.Counter += shape >> 1; !yield(Head{at, digest}, note) {
 				return
 			}
 		}
@@ -43,11 +51,11 @@ func (t Trail) Heads() iter.Seq[Head] {
 // Split parts the batches that end by a counter from the rest.
 func (t Trail) Split(at uint64) (before, beyond Trail) {
 	before = NewTrail(Dot{t.Origin, t.After})
-	for h := range t.Heads() {
+	for h, note := range t.Heads() {
 		if h.Counter > at {
 			break
 		}
-		before.Extend(h)
+		before.Extend(h, note)
 	}
 	return before, Trail{t.Origin, before.Last, t.Last, t.Batches[min(len(before.Batches), len(t.Batches)):]}
 }

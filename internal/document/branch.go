@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 )
 
 // A Branch keeps one document's counters right while a branch of an origin is renamed (R15).
@@ -21,15 +22,23 @@ type Branch struct {
 // NewBranch returns a Branch that has learned nothing.
 func NewBranch(f causal.Fork) *Branch { return &Branch{f, latest{}, latest{}, latest{}} }
 
-// Learn is given the branch's patches in order, from its first. It reports whether the document needs a Correction.
-func (b *Branch) Learn(dot causal.Dot, patch []byte) bool {
-	v, err := parseVersion(causal.Version{Dot: dot, Value: patch})
-	if err != nil || !b.fork.Doubles(dot) {
-		return false
+// sumsBefore returns an edit's Sums: where each of its origin's series stood, that it goes on with or ends.
+func (d *draft) sumsBefore() (b []byte) {
+	for p := range d.doc.parts {
+		if d.spent[p] && p.kind == kindSum && !p.dead && p.sum.first.Origin == d.Dot.Origin {
+			b = codec.AppendInt(codec.AppendUint(codec.AppendBytes(b, p.path), p.sum.first.Counter), p.sum.amount)
+		}
 	}
-	for _, p := range v.parts {
-		if p.kind == kindSum && !b.fork.Doubles(p.sum.first) {
-			b.shared.raise(p.path, sum{p.sum.first, causal.Dot{Origin: dot.Origin, Counter: b.fork.Common}, p.sum.amount - p.amount})
+	return b
+}
+
+// Learn is given the Sums of the branch's edits in order, from its first. It reports whether the document needs a Correction.
+func (b *Branch) Learn(sums []byte) bool {
+	fork := causal.Dot{Origin: b.fork.Origin, Counter: b.fork.Common}
+	for r := codec.NewReader(sums); r.More(); {
+		path, first, amount := string(r.Bytes()), causal.Dot{Origin: fork.Origin, Counter: r.Uint()}, r.Int()
+		if !r.Failed() && validPath(path) && first.Counter > 0 && !b.fork.Doubles(first) {
+			b.shared.raise(path, sum{first, fork, amount})
 		}
 	}
 	return len(b.shared) > 0

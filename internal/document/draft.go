@@ -135,7 +135,7 @@ func (d *draft) thinMarkers(path string) {
 
 func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	before, memory, contested := d.doc.size(), d.doc.memory, d.doc.Conflicted()
-	kept := map[causal.Dot]bool{}
+	kept, sums := map[causal.Dot]bool{}, d.sumsBefore()
 	replaces, err := d.cutAbsent(d.cutHeld(kept), kept)
 	if err != nil {
 		return causal.Edit{}, nil, err
@@ -151,7 +151,7 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	case d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
 		err = fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
 	}
-	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept), err
+	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Sums: sums, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept), err
 }
 
 // cutHeld cuts by number from the versions that were read, and notes those that are kept (R21).

@@ -69,7 +69,7 @@ func (v *version) readCounters(r *codec.Reader) error {
 	}
 	for r.More() {
 		path, restored := strings.CutPrefix(string(r.Bytes()), apartMark)
-		if !strings.HasPrefix(path, "/") || len(path) > PathBytesMax || strings.Count(path, "/") > DepthMax {
+		if !validPath(path) {
 			return codec.ErrMalformed
 		}
 		p := part{field: field{path: path, kind: kindOffset}, of: v, sum: readSum(r, causal.ReadDot(r)), restored: restored}
@@ -79,6 +79,10 @@ func (v *version) readCounters(r *codec.Reader) error {
 		v.parts = append(v.parts, p)
 	}
 	return r.Done()
+}
+
+func validPath(path string) bool {
+	return strings.HasPrefix(path, "/") && len(path) <= PathBytesMax && strings.Count(path, "/") <= DepthMax
 }
 
 // appendCounters appends what follows the text of a patch that has these parts.

@@ -58,7 +58,7 @@ func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
 	if b.IsCopy() && b.First.Counter == 1 {
 		g.writes.NoteCopies(g.r.history.Copies)
 	}
-	g.writes.RaiseClock(head, len(b.Edits))
+	g.writes.RaiseClock(head, len(b.Edits), noteSums(b))
 	g.entries = append(g.entries, entry)
 	g.bytes += len(encoded)
 }

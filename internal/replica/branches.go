@@ -89,7 +89,7 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 		if found && end.Counter < h.Counter {
 			continue
 		} else if end.Counter != h.Counter && quick {
-			end, found = b.r.store.Trails().Recent(h.Origin).Reaching(h.Counter)
+			end, found = b.r.store.Trails.Recent(h.Origin).Reaching(h.Counter)
 		} else if end.Counter != h.Counter {
 			end, found = b.reaching(h.Dot)
 		}
@@ -104,7 +104,7 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 
 // reaching returns the end of the batch that has a dot, if a trail that can be read has it.
 func (b *Branches) reaching(d causal.Dot) (end causal.Head, found bool) {
-	_ = b.r.store.Trails().From(d, func(t causal.Trail) bool {
+	_ = b.r.store.Trails.From(d, func(t causal.Trail) bool {
 		end, found = t.Reaching(d.Counter)
 		return false
 	})
@@ -229,7 +229,7 @@ func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
 
 // eachHead visits the trails' heads from a dot up to a counter.
 func (b *Branches) eachHead(from causal.Dot, last uint64, visit func(causal.Head) error) (err error) {
-	unread := b.r.store.Trails().From(from, func(t causal.Trail) bool {
+	unread := b.r.store.Trails.From(from, func(t causal.Trail) bool {
 		for h := range t.Heads() {
 			if err == nil && h.Counter >= from.Counter && h.Counter <= last {
 				from.Counter, err = h.Counter+1, visit(h)

@@ -199,7 +199,7 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 	if len(drafted.Value) > document.BytesMax { // its sums are a little longer than they were drafted
 		return nil, document.ErrTooLarge
 	}
-	e.Contested = drafted.Contested
+	e.Contested, e.Sums = drafted.Contested, drafted.Sums
 	if e.Tombstone, e.Replaces = drafted.Tombstone, drafted.Replaces; len(drafted.Value) != len(op.Value) {
 		e.Value = enc.Append(nil, drafted.Value)
 	}

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
-	"depotledger.example/depot/internal/storage/wal"
 )
 
 // Forked is the failure of a replica that holds a branch which must be renamed (R15).
@@ -61,7 +63,7 @@ func Rename(opts Options, f causal.Fork) (err error) {
 	if err != nil {
 		return err
 	}
-	n := renamer{r: r, fork: f, counters: map[string]*document.Branch{}, made: causal.Dot{Origin: DrawOrigin(opts.Member)}}
+	n := renamer{r: r, fork: f, counters: map[uint64]*document.Branch{}, made: causal.Dot{Origin: DrawOrigin(opts.Member)}}
 	err = n.learnCounters()
 	records := r.store.Remnants("")
 	for ; records.Valid() && err == nil; records.Next() {
@@ -79,38 +81,47 @@ func Rename(opts Options, f causal.Fork) (err error) {
 type renamer struct {
 	r        *Replica
 	fork     causal.Fork
-	counters map[string]*document.Branch // of the documents whose sums both branches may have gone on with
+	counters map[uint64]*document.Branch // by the hashes of the documents whose sums both branches may have gone on with
 	made     causal.Dot                  // the last version that it has added for those
 }
 
-// learnCounters reads the branch's patches, if the log has them from the first.
+// noteSums returns what a trail keeps of a batch's running sums: those of each edit that has any, under a hash of its key.
+func noteSums(b causal.Batch) (note []byte) {
+	for i := range b.Edits {
+		if e := &b.Edits[i]; len(e.Sums) > 0 && !b.IsCopy() {
+			note = codec.AppendBytes(codec.AppendFixed(note, xxhash.Sum64String(e.Key)), e.Sums)
+		}
+	}
+	return note
+}
+
+// learnCounters reads the branch's trails, as far as they are unbroken from its first batch.
 func (n *renamer) learnCounters() error {
-	next := n.fork.Common + 1
-	return n.r.branches.eachBatch(n.fork.Origin, func(e *wal.Entry) error {
-		if e.First.Counter != next {
-			return nil
+	next := causal.Dot{Origin: n.fork.Origin, Counter: n.fork.Common + 1}
+	return n.r.store.Trails.From(next, func(t causal.Trail) bool {
+		if _, t = t.Split(next.Counter - 1); t.After >= next.Counter {
+			return false
 		}
-		next = e.Last().Counter + 1
-		b, err := causal.ParseBatch(e.Batch)
-		for i, edit := range b.Edits {
-			if !document.IsKey(edit.Key) || edit.Tombstone {
-				continue
-			}
-			branch := cmp.Or(n.counters[edit.Key], document.NewBranch(n.fork))
-			if patch, err := n.r.values.Decode(edit.Value); err == nil && branch.Learn(b.Original(i), patch) {
-				n.counters[edit.Key] = branch
+		for _, note := range t.Heads() {
+			for r := codec.NewReader(note); r.More(); {
+				key := r.Fixed()
+				if branch := cmp.Or(n.counters[key], document.NewBranch(n.fork)); branch.Learn(r.Bytes()) {
+					n.counters[key] = branch
+				}
 			}
 		}
-		return err
+		next.Counter = t.Last + 1
+		return true
 	})
 }
 
 // record queues tombstones under their new dots at once. A start drops whichever entries the clock does not cover.
 func (n *renamer) record(key string, record store.Record, table *store.Table) error {
 	var touched []causal.Version
-	var branch *document.Branch
+	var branch, counted *document.Branch
 	if document.IsKey(key) {
-		branch = cmp.Or(n.counters[key], document.NewBranch(n.fork))
+		counted = n.counters[xxhash.Sum64String(key)]
+		branch = cmp.Or(counted, document.NewBranch(n.fork))
 	}
 	c := record.Cursor()
 	for c.Valid() {
@@ -124,7 +135,7 @@ func (n *renamer) record(key string, record store.Record, table *store.Table) er
 		return c.Err()
 	}
 	change := n.fork.Change(touched, n.r.history.Cover)
-	if branch := n.counters[key]; branch != nil {
+	if counted != nil {
 		n.made.Counter++
 		v := causal.Version{Dot: n.made, Time: max(0, time.Now().UnixMilli()), Value: n.r.values.codec.Append(nil, branch.Correction(), nil)}
 		change = change.Then(causal.Change{Adds: []causal.Version{v}})

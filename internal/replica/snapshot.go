@@ -163,7 +163,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 	whole, size := s.retired.Clone(), int64(changed*float64(s.store.Size()))
 	whole.Join(s.Clock)
 	// An error costs only some evidence here, and the pass will meet it too.
-	trails, _ := s.store.Trails().Between(ask.Clock, whole, int(min(max(size/16, trailBytesMin), trailBytesMax)))
+	trails, _ := s.store.Trails.Between(ask.Clock, whole, int(min(max(size/16, trailBytesMin), trailBytesMax)))
 	return Offer{
 		Trails:    trails,
 		Snapshot:  s.name,

@@ -127,6 +127,9 @@ func (d *Decoder) readEdit(r *codec.Reader, e *causal.Edit) {
 		}
 		e.Replaces = append(e.Replaces, p)
 	}
+	if flags&editSums != 0 {
+		e.Sums = r.Bytes()
+	}
 	if flags&editValue != 0 {
 		e.Value = r.Bytes()
 	}

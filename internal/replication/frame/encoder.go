@@ -102,13 +102,16 @@ func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit) []byte {
 			e.head = head
 		}
 	}
-	flags := flag(edit.Tombstone, editTombstone) | flag(len(value) > 0, editValue) | flag(sameHead, editSameHead) | flag(edit.Contested, editContested)
+	flags := flag(edit.Tombstone, editTombstone) | flag(len(value) > 0, editValue) | flag(sameHead, editSameHead) | flag(edit.Contested, editContested) | flag(len(edit.Sums) > 0, editSums)
 	frame = e.appendKey(codec.AppendUint(frame, uint64(len(edit.Replaces))<<editFlagBits|flags), edit.Key)
 	for _, p := range edit.Replaces {
 		flags := flag(p.Unseen, replacedUnseen) | flag(p.Tombstone, replacedTombstone) | flag(p.Inherited, replacedInherited) | flag(p.Cut != "", replacedCut)
 		if frame = p.Mark.Append(e.appendDot(frame, p.Dot, flags, replacedFlagBits)); p.Cut != "" {
 			frame = codec.AppendBytes(frame, p.Cut)
 		}
+	}
+	if len(edit.Sums) > 0 {
+		frame = codec.AppendBytes(frame, edit.Sums)
 	}
 	if len(value) > 0 {
 		frame = codec.AppendBytes(frame, value)

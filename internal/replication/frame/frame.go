@@ -6,7 +6,7 @@
 // frames in the same order, and neither is of use after an error.
 //
 //	batch     flags, origin, [counter], time step, [link], [of], [needs], [author], [number of edits], edits
-//	edit      flags and number replaced, key, replaced dots, [value]
+//	edit      flags and number replaced, key, replaced dots, [sums], [value]
 //	replaced  origin and flags, counter, mark, [cut]
 //
 // An origin or an author is spelt out once, and is a number from then on.
@@ -29,6 +29,7 @@ const (
 	editValue
 	editSameHead
 	editContested
+	editSums
 	editFlagBits = iota
 )
 

@@ -24,6 +24,7 @@ type Batch struct {
 type batchEnd struct {
 	causal.Head
 	edits int
+	note  []byte
 }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
@@ -82,10 +83,10 @@ func (b *Batch) Unpend(d causal.Dot) { b.delete(dotKey(tablePending, d)) }
 // SaveReceipt keeps the answer to an idempotent write.
 func (b *Batch) SaveReceipt(era uint64, id, receipt []byte) { b.set(receiptKey(era, id), receipt) }
 
-// RaiseClock makes the stored clock cover a head, which ends a batch of so many edits.
-func (b *Batch) RaiseClock(h causal.Head, edits int) {
+// RaiseClock makes the stored clock cover a head, which ends a batch of so many edits. The note is for its trail.
+func (b *Batch) RaiseClock(h causal.Head, edits int, note []byte) {
 	d := h.Dot
-	b.heads = append(b.heads, batchEnd{h, edits})
+	b.heads = append(b.heads, batchEnd{h, edits, note})
 	if last := len(b.clock) - 1; last >= 0 && b.clock[last].Origin == d.Origin {
 		b.clock = b.clock[:last]
 	}
@@ -121,11 +122,12 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 	}
 	for _, h := range b.heads {
 		s.progress.Branches.Digests[h.Origin] = h.Digest
-		s.trails.extend(h.Head, h.edits)
+		s.Trails.extend(h)
 	}
 	s.position.Store(max(position, s.progress.Position))
 	if s.progress.raise(position, b.clock, b.watermark, b.retiring, b.copies); memtableBytes >= s.flushAt {
-		s.freeze()
+		s.Trails.writeOut()
+		s.tree.Freeze(s.progress.append(nil))
 		s.flushAt = s.memtableBytes
 	}
 }

@@ -39,9 +39,9 @@ func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made ca
 	trailsTable := strings.TrimSuffix(table, disk.TableSuffix) + "-trails" + disk.TableSuffix
 	if err := s.Flush(ctx); err != nil {
 		return err
-	} else if trails, err := s.trails.renamed(f); err != nil {
+	} else if trails, err := s.Trails.renamed(f); err != nil {
 		return err
-	} else if err := s.trails.stage(trailsTable, trails); err != nil {
+	} else if err := s.Trails.stage(trailsTable, trails); err != nil {
 		return err
 	}
 	return s.ingest(ctx, []string{table, trailsTable}, nil, retired, func(p *Progress) {

@@ -102,9 +102,9 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		}
 		tables = append(slices.Clip(tables), path)
 	}
-	if trails := s.trails.taken(p.Trails, own); len(trails) > 0 {
+	if trails := s.Trails.taken(p.Trails, own); len(trails) > 0 {
 		tables = append(tables, scratch+"-trails"+disk.TableSuffix)
-		if err := s.trails.stage(tables[len(tables)-1], trails); err != nil {
+		if err := s.Trails.stage(tables[len(tables)-1], trails); err != nil {
 			return err
 		}
 	}

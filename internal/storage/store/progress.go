@@ -159,7 +159,7 @@ func (s *Store) BeginReceiptEra(era uint64) {
 
 // expired lets compactions drop the receipts and trails that have been forgotten.
 func (s *Store) expired(key []byte) bool {
-	return s.trails.expired(key) || len(key) > 1 && key[1] == tableReceipts && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.era.Load()
+	return s.Trails.expired(key) || len(key) > 1 && key[1] == tableReceipts && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.era.Load()
 }
 
 func receiptKey(era uint64, id []byte) []byte { return append(numberKey(tableReceipts, era), id...) }

@@ -49,6 +49,8 @@ type Options struct {
 
 // A Store is safe for concurrent use.
 type Store struct {
+	Trails Trails
+
 	tree          *lsm.Tree
 	hot           *hotRecords
 	opts          Options
@@ -58,7 +60,6 @@ type Store struct {
 	mirrored      mirrored
 	era           atomic.Uint64 // of receipts
 	position      atomic.Uint64 // the progress's
-	trails        Trails
 
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
@@ -70,7 +71,7 @@ const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1)}
-	s.mirrored.s, s.trails = s, Trails{s, map[causal.Origin]*causal.Trail{}}
+	s.mirrored.s, s.Trails = s, Trails{s, map[causal.Origin]*causal.Trail{}}
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
@@ -142,15 +143,10 @@ func (s *Store) beginFlush(ctx context.Context, meanwhile func(lsm.Flush) error)
 		return f, err
 	}
 	s.mu.Lock()
-	f = s.freeze()
+	s.Trails.writeOut()
+	f = s.tree.Freeze(s.progress.append(nil))
 	s.mu.Unlock()
 	return f, meanwhile(f)
-}
-
-// freeze begins a flush. It needs mu.
-func (s *Store) freeze() lsm.Flush {
-	s.trails.writeOut()
-	return s.tree.Freeze(s.progress.append(nil))
 }
 
 // Checkpoint makes dir a store that holds at least every batch committed so

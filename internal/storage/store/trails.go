@@ -14,7 +14,7 @@ import (
 const (
 	// trailBytesMax is the size at which a trail is written out, and another begun.
 	trailBytesMax = 1 << 10
-	// The table keeps trailEras whole eras, each of so many positions in the log: some 750 MB at most.
+	// The table keeps trailEras whole eras, each of so many positions in the log: some 750 MB, without notes.
 	// New trails all go to the last era, so compactions seldom copy the others.
 	trailEras, trailEraPositions = 8, 1 << 24
 )
@@ -26,9 +26,6 @@ type Trails struct {
 	// open has the trails that are not in the tree yet. It needs the store's mu, and each flush empties it.
 	open map[causal.Origin]*causal.Trail
 }
-
-// Trails returns the store's digests of earlier batches.
-func (s *Store) Trails() *Trails { return &s.trails }
 
 func (t *Trails) era() uint64 {
 	return t.s.position.Load() / cmp.Or(t.s.opts.TrailEra, trailEraPositions)
@@ -49,16 +46,18 @@ func trailEntry(era uint64, t causal.Trail) sstable.Entry {
 }
 
 // extend takes in a batch before the clock does. It needs the store's mu.
-func (t *Trails) extend(h causal.Head, edits int) {
+func (t *Trails) extend(h batchEnd) {
 	trail := t.open[h.Origin]
-	if trail == nil {
-		trail = new(causal.NewTrail(causal.Dot{Origin: h.Origin, Counter: h.Counter - uint64(edits)}))
+	if trail == nil && h.Digest == 0 && len(h.note) == 0 {
+		return // it would say nothing
+	} else if trail == nil {
+		trail = new(causal.NewTrail(causal.Dot{Origin: h.Origin, Counter: h.Counter - uint64(h.edits)}))
 		t.open[h.Origin] = trail
 	} else if len(trail.Batches) >= trailBytesMax {
 		t.s.tree.Apply([]sstable.Entry{trailEntry(t.era(), *trail)})
 		trail.After, trail.Batches = trail.Last, trail.Batches[:0]
 	}
-	trail.Extend(h)
+	trail.Extend(h.Head, h.note)
 }
 
 // writeOut puts the open trails in the memtable. It needs the store's mu.
@@ -124,10 +123,10 @@ func (t *Trails) Between(from, to causal.Clock, bytesMax int) (trails []causal.T
 		share := uint64(max(bytesMax, 0)/(len(gap)-i)) / causal.TrailBatchBytes
 		start := max(from[o], gap[o]-min(gap[o], share), 1)
 		err = cmp.Or(err, t.From(causal.Dot{Origin: o, Counter: start}, func(trail causal.Trail) bool {
-			if _, trail = trail.Split(start - 1); trail.Last > from[o] { // it begins with the asker's head, to be compared
+			if _, trail = trail.Split(start - 1); trail.Last > from[o] {
 				trails, bytesMax = append(trails, trail), bytesMax-len(trail.Batches)
 			}
-			return true
+			return bytesMax > 0
 		}))
 	}
 	return trails, err
