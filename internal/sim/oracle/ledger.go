@@ -18,9 +18,6 @@ type Write struct {
 	Saw        []string
 	// Fresh says that Saw was read just before, at the same replica. Another context may leave what it saw as a sibling.
 	Fresh bool
-	// Named has its context's dots, if its replica knew of no fork. An edit removes by dot, so
-	// if both branches gave one of those to this key, it may take either version.
-	Named []causal.Dot
 	Dot   causal.Dot
 	// Sure says that it was acknowledged, and that some disk still has it.
 	Sure bool
@@ -36,22 +33,18 @@ func (l *Ledger) CheckWritten(key string, shown []string) error {
 	return nil
 }
 
-// CheckFinal judges a read once the replicas have converged. Unless exact, a value may be
-// shown twice or after it was replaced, as when no log could say where two branches part.
-func (l *Ledger) CheckFinal(key string, shown []string, exact bool) error {
+// CheckFinal judges a read once the replicas have converged.
+func (l *Ledger) CheckFinal(key string, shown []string) error {
 	for _, w := range l.Writes {
 		if w.Key != key || w.Value == "" {
 			continue
 		}
 		saw := func(later *Write) bool { return slices.Contains(later.Saw, w.Value) }
-		named := func(later *Write) bool {
-			return saw(later) || later.Key == key && slices.Contains(later.Named, w.Dot)
-		}
 		replaced := func(later *Write) bool { return later.Sure && later.Fresh && saw(later) }
 		switch at := slices.Index(shown, w.Value); {
-		case at < 0 && w.Sure && !slices.ContainsFunc(l.Writes, named):
+		case at < 0 && w.Sure && !slices.ContainsFunc(l.Writes, saw):
 			return fmt.Errorf("%s has lost %.12q, made as %s, which no writer had seen", key, w.Value, w.Dot)
-		case at < 0 || !exact:
+		case at < 0:
 		case slices.Contains(shown[at+1:], w.Value):
 			return fmt.Errorf("%s shows %.12q, made as %s, twice", key, w.Value, w.Dot)
 		case slices.ContainsFunc(l.Writes, replaced):
@@ -62,14 +55,14 @@ func (l *Ledger) CheckFinal(key string, shown []string, exact bool) error {
 }
 
 // CheckTotal is CheckFinal for the counter.
-func (l *Ledger) CheckTotal(total int64, exact bool) error {
+func (l *Ledger) CheckTotal(total int64) error {
 	var least, most int64
 	for _, w := range l.Writes {
 		if most += w.Amount; w.Sure {
 			least += w.Amount
 		}
 	}
-	if total < least || exact && total > most {
+	if total < least || total > most {
 		return fmt.Errorf("the counter is %d, and its increments come to between %d and %d", total, least, most)
 	}
 	return nil

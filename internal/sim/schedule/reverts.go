@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // These destroy no disk, so that the revert is the only way to lose an only copy.
@@ -22,14 +23,13 @@ var revertFaults = []func(*planner, time.Duration){
 }
 
 // Reverting returns a schedule of a seed in which a machine goes back to a snapshot of its memory, and uses its dots twice (R15).
-// Its logs drop only what is stable: a fork that no log reaches is found only if the records happen to show it.
 func Reverting(seed uint64) *Schedule {
 	p := planner{Rand: rand.New(rand.NewPCG(seed, 15))}
 	p.Schedule = &Schedule{
 		Seed: seed,
 		Config: sim.Config{
 			Members: oneOf(p.Rand, 2, 3, 3, 4, 5), Round: time.Second, Retention: oneOf(p.Rand, 12*time.Second, 168*time.Hour, 168*time.Hour),
-			LogLimit: 64 << 20, Memory: 1 << 20,
+			LogLimit: []int64{wal.LimitMin, 64 << 20}[seed%2], Memory: 1 << 20,
 			KeepChanges: oneOf(p.Rand, 0, time.Hour, time.Hour), RetireAfter: oneOf(p.Rand, 0, 2), SampleBytes: oneOf(p.Rand, 0, 4<<10),
 		},
 		Load:    Load{Pause: 80 * time.Millisecond, Keys: oneOf(p.Rand, 4, 16, 40), Words: oneOf(p.Rand, 0, 60)},
@@ -139,11 +139,6 @@ func (r *reverts) request(d *depot) {
 			op.Value = sim.AppendProse(fmt.Appendf(nil, "%016x", dice.Uint64()), dice, 0, r.schedule.Load.Words)
 		}
 		w := &oracle.Write{Key: key, Value: string(op.Value), Saw: seen.values, Fresh: roll >= 55}
-		for _, s := range seen.context {
-			if len(v.node.Replica().Branches().Forks()) == 0 {
-				w.Named = append(append(w.Named, s.Dot), s.Ancestors...)
-			}
-		}
 		r.write(v, w, op)
 	})
 }
@@ -194,16 +189,14 @@ func (r *reverts) audit(members []*sim.Member) {
 	m := members[0]
 	forks := m.Node().Replica().Branches().Forks()
 	r.reached[Fork] = min(len(forks), 1)
-	logsKept := r.Config.KeepChanges > 0 && r.Config.Retention > r.schedule.Length
-	exact := len(forks) == 0 || logsKept
 	for i := range r.schedule.Load.Keys {
-		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i)), exact); err != nil {
+		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i))); err != nil {
 			r.fail("%v, after the forks %v", err, forks)
 		}
 	}
 	var counter struct{ N int64 }
 	_ = json.Unmarshal(m.Get(counterKey).Document.JSON, &counter) // it may never have been written
-	if err := r.ledger.CheckTotal(counter.N, exact); err != nil {
+	if err := r.ledger.CheckTotal(counter.N); err != nil {
 		r.fail("%v, after the forks %v", err, forks)
 	}
 }
