@@ -40,10 +40,11 @@ To add an entry, name its file and its title for the decision. After the title p
 | [A member with a full core stops relaying](shed-relaying.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Take a silent link's edits from other neighbours](hedge-silent-links.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Take a late member's edits from one second source at a time](one-second-source.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
-| [Compress edits on each link, and not once at their origin](link-compression.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
-| [Compress each frame alone, with one encoder for all links](one-encoder-for-all-links.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
-| [Send a frame's counters and times as differences](counters-as-differences.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
-| [Let each link learn a dictionary](link-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
+| [Compress edits on each link, and not once at their origin](link-compression.md) | 2027-01-04 | Replaced by [encoding each value once](encode-once.md) |
+| [Compress each frame alone, with one encoder for all links](one-encoder-for-all-links.md) | 2027-01-04 | Replaced by [encoding each value once](encode-once.md) |
+| [Send a frame's counters and times as differences](counters-as-differences.md) | 2027-01-04 | Replaced by [encoding each value once](encode-once.md) |
+| [Let each link learn a dictionary](link-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](encode-once.md) |
+| [Encode each value once, at its origin](encode-once.md) | 2027-01-05 | In force |
 | [Stretch the linger when a member is starved of CPU](stretched-linger.md) | 2027-01-04 | Withdrawn |
 | [Stretch the linger beside starved neighbours too](stretch-among-starved-members.md) | 2027-01-04 | Withdrawn |
 | [Keep the long waits of starved members, since shorter ones lost](keep-long-waits.md) | 2027-01-04 | Withdrawn |
@@ -104,7 +105,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Compact at an even rate](even-compaction.md) | 2027-01-04 | In force |
 | [Compaction looks ahead to the limit on depth](compaction-looks-ahead.md) | 2027-01-05 | In force |
 | [Keep a hot record's last read, and catch it up](hot-records.md) | 2027-01-04 | In force |
-| [Compress tables with learned dictionaries](table-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries) |
+| [Compress tables with learned dictionaries](table-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](encode-once.md) |
 | [Sync less often on a busy disk](fewer-syncs.md) | 2027-01-04 | Withdrawn |
 | [Look for an earlier answer through a Bloom filter](idempotency-filters.md) | 2027-01-05 | Withdrawn |
 

@@ -1,6 +1,6 @@
 # Send a frame's counters and times as differences
 
-2027-01-04. Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries), which codes all of an edit's header against the edits before it.
+2027-01-04. Replaced by [encoding each value once](encode-once.md), which codes all of an edit's header against the edits before it.
 
 In this entry, `rate` was a benchmark of 16 one-core members that shared 25,000 edits a second.
 

@@ -1,6 +1,6 @@
 # Compress edits on each link, and not once at their origin
 
-2027-01-04. Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries).
+2027-01-04. Replaced by [encoding each value once](encode-once.md).
 
 In this entry, `rate` was a benchmark of 16 one-core members that shared 25,000 edits a second.
 

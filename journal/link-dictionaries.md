@@ -1,6 +1,6 @@
 # Let each link learn a dictionary
 
-2027-01-04. Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries).
+2027-01-04. Replaced by [encoding each value once](encode-once.md).
 
 In this entry, *hurried* means overloaded; a *book* of phrases is a compression dictionary, and a *learner* trains one.
 

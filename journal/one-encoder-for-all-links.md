@@ -1,6 +1,6 @@
 # Compress each frame alone, with one encoder for all links
 
-2027-01-04. Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries).
+2027-01-04. Replaced by [encoding each value once](encode-once.md).
 
 In this entry, *starved* means overloaded.
 

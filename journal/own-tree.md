@@ -1,6 +1,6 @@
 # Replace Pebble with an LSM tree of our own
 
-2027-01-04. In force. Its codecs were replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries).
+2027-01-04. In force. Its codecs were replaced by [encoding each value once](encode-once.md).
 
 In this entry, `deep` was a benchmark of one member with 40 million records, fed by two writers; a *strand* is a sorted run of keys; to *fold* is to merge a record's stored changes.
 

@@ -1,6 +1,6 @@
 # Compress tables with learned dictionaries
 
-2027-01-04. Replaced by [encoding each value once](../docs/protocol.md#values-and-dictionaries), which keeps the phrase coder.
+2027-01-04. Replaced by [encoding each value once](encode-once.md), which keeps the phrase coder.
 
 In this entry, `deep` was a benchmark of one member with 40 million records, fed by two writers; a *book* of phrases is a compression dictionary, and a *learner* trains one.
 
