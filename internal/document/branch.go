@@ -15,33 +15,70 @@ import (
 type Branch struct {
 	fork   causal.Fork
 	shared latest // each such series, as it was at the fork
+	ended  latest // those that the other branch has replaced, and so left no sign of
 	// These have what the record holds of the renamed series.
 	sums, offsets latest
 }
 
 // NewBranch returns a Branch that has learned nothing.
-func NewBranch(f causal.Fork) *Branch { return &Branch{f, latest{}, latest{}, latest{}} }
+func NewBranch(f causal.Fork) *Branch { return &Branch{f, latest{}, latest{}, latest{}, latest{}} }
 
-// sumsBefore returns an edit's Sums: where each of its origin's series stood, that it goes on with or ends.
-func (d *draft) sumsBefore() (b []byte) {
+// sumsBefore returns an edit's Sums: where each of its origin's series stood that it goes on with or ends, and which of those it does.
+func (d *draft) sumsBefore(mine *version) (b []byte) {
+	spent := latest{}
+	for p := range d.spent {
+		if d.spent[p] && !p.seenByDot() && p.sum.first.Origin == d.Dot.Origin {
+			spent.raise(p.path, p.sum)
+		}
+	}
+	if len(spent) == 0 {
+		return nil
+	}
+	live, going := latest{}, latest{}
 	for p := range d.doc.parts {
-		if d.spent[p] && p.kind == kindSum && !p.dead && p.sum.first.Origin == d.Dot.Origin {
-			b = codec.AppendInt(codec.AppendUint(codec.AppendBytes(b, p.path), p.sum.first.Counter), p.sum.amount)
+		if p.kind == kindSum && !p.dead && !d.spent[p] {
+			live.raise(p.path, p.sum)
+		}
+	}
+	for _, p := range mine.parts {
+		if p.kind == kindSum {
+			going.raise(p.path, p.sum)
+		}
+	}
+	for _, key := range (sight{sums: spent}).series() {
+		if _, untouched := live[key]; !untouched {
+			_, goesOn := going[key]
+			b = codec.AppendBool(codec.AppendInt(codec.AppendUint(codec.AppendBytes(b, key.path), key.first.Counter), spent[key].amount), !goesOn)
 		}
 	}
 	return b
 }
 
-// Learn is given the Sums of the branch's edits in order, from its first. It reports whether the document needs a Correction.
-func (b *Branch) Learn(sums []byte) bool {
+// eachShared visits those of an edit's Sums whose series began before the fork.
+func (b *Branch) eachShared(sums []byte, visit func(path string, s sum, ended bool)) {
 	fork := causal.Dot{Origin: b.fork.Origin, Counter: b.fork.Common}
 	for r := codec.NewReader(sums); r.More(); {
-		path, first, amount := string(r.Bytes()), causal.Dot{Origin: fork.Origin, Counter: r.Uint()}, r.Int()
+		path, first, amount, ended := string(r.Bytes()), causal.Dot{Origin: fork.Origin, Counter: r.Uint()}, r.Int(), r.Bool()
 		if !r.Failed() && validPath(path) && first.Counter > 0 && !b.fork.Doubles(first) {
-			b.shared.raise(path, sum{first, fork, amount})
+			visit(path, sum{first, fork, amount}, ended)
 		}
 	}
+}
+
+// Learn is given the Sums of the branch's edits in order, from its first. It reports whether the document needs a Correction.
+func (b *Branch) Learn(sums []byte) bool {
+	b.eachShared(sums, func(path string, s sum, _ bool) { b.shared.raise(path, s) })
 	return len(b.shared) > 0
+}
+
+// LearnOther is given those of the other branch's. It reports whether they end a series that the branches share.
+func (b *Branch) LearnOther(sums []byte) (ends bool) {
+	b.eachShared(sums, func(path string, s sum, ended bool) {
+		if ends = ends || ended; ended {
+			b.ended.raise(path, s)
+		}
+	})
+	return ends
 }
 
 // Rename is given each version in the record, decoded. It returns a new value for one whose offsets name dots of the branch.
@@ -82,7 +119,7 @@ func (b *Branch) Correction() []byte {
 	for _, key := range (sight{sums: b.shared}).series() {
 		shared := b.shared[key]
 		old := part{field: field{path: key.path, kind: kindSum}, sum: shared, restored: true}
-		if !b.sums.covers(key.path, shared) || b.offsets.covers(key.path, shared) { // the branch has since replaced it
+		if !b.sums.covers(key.path, shared) || b.offsets.covers(key.path, shared) || b.ended.covers(key.path, shared) { // a branch has since replaced it
 			old.kind, old.restored = kindOffset, false
 		}
 		parts = append(parts, old, part{field: field{path: key.path, kind: kindOffset}, sum: b.renamed(shared)})

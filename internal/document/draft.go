@@ -135,7 +135,7 @@ func (d *draft) thinMarkers(path string) {
 
 func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	before, memory, contested := d.doc.size(), d.doc.memory, d.doc.Conflicted()
-	kept, sums := map[causal.Dot]bool{}, d.sumsBefore()
+	kept, sums := map[causal.Dot]bool{}, d.sumsBefore(mine)
 	replaces, err := d.cutAbsent(d.cutHeld(kept), kept)
 	if err != nil {
 		return causal.Edit{}, nil, err

@@ -51,6 +51,7 @@ type Options struct {
 	Logger  *slog.Logger
 
 	Suspended func() time.Duration // as in replica.Options
+	TrailEra  uint64               // likewise
 	Resumed   causal.Origin        // likewise
 
 	// FS, Network and WallClock are the real ones unless set.

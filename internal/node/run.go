@@ -86,7 +86,7 @@ func (n *Node) replicaOptions() replica.Options {
 	return replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.standing.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Suspended: n.opts.Suspended, Resumed: resumed, Began: n.folder.standing.Get().Began, Budget: &n.budget, Format: n.format.InUse,
+		Suspended: n.opts.Suspended, Resumed: resumed, TrailEra: n.opts.TrailEra, Began: n.folder.standing.Get().Began, Budget: &n.budget, Format: n.format.InUse,
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)
@@ -143,7 +143,7 @@ func (n *Node) rename(old *run, forked replica.Forked) error {
 	n.opts.Logger.Error("a member was resumed from a snapshot of its memory, or has a clone; the writes of both are kept",
 		"of", member, "detail", forked.Error(), "action", "stop any clone")
 	_ = old.close() // it has failed already
-	if err := replica.Rename(n.replicaOptions(), forked.Fork); err != nil {
+	if err := replica.Rename(n.replicaOptions(), forked); err != nil {
 		n.opts.Logger.Error("cannot rename the branch", "error", err)
 	}
 	return n.open(n.opts.AcceptStaleData)

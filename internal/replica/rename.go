@@ -18,7 +18,11 @@ import (
 
 // Forked is the failure of a replica that holds a branch which must be renamed (R15).
 // Its owner closes it, calls Rename, and opens it again.
-type Forked struct{ causal.Fork }
+type Forked struct {
+	causal.Fork
+	// Endings is what a holder of the other branch has said by Branches.Endings, if one has.
+	Endings []byte
+}
 
 func (f Forked) Error() string {
 	return fmt.Sprintf("origin %s used its dots after %d twice, and the edits that this member holds under them become %s's", f.Origin, f.Common, f.As)
@@ -26,17 +30,18 @@ func (f Forked) Error() string {
 
 // GiveUp stops the replica with a Forked failure, and returns that. On a full disk, which
 // has no room for a rename, it only returns an error.
-func (b *Branches) GiveUp(f causal.Fork) error {
+func (b *Branches) GiveUp(f Forked) error {
 	if b.r.volume.Full() {
-		return errors.Join(Forked{f}, ErrDiskFull)
+		return errors.Join(f, ErrDiskFull)
 	}
-	b.r.halt(Forked{f})
-	return Forked{f}
+	b.r.halt(f)
+	return f
 }
 
 // Rename gives a new origin to a branch in the replica in opts.Dir, which must be closed. That is one pass over
 // the records, and one durable step. The next Open drops the log, whose entries use the old name.
-func Rename(opts Options, f causal.Fork) (err error) {
+func Rename(opts Options, forked Forked) (err error) {
+	f := forked.Fork
 	for _, name := range []string{StageDir, SnapshotsDir} { // and so do these
 		if err := disk.RemoveAll(opts.FS, opts.FS.PathJoin(opts.Dir, name)); err != nil {
 			return err
@@ -64,7 +69,7 @@ func Rename(opts Options, f causal.Fork) (err error) {
 		return err
 	}
 	n := renamer{r: r, fork: f, counters: map[uint64]*document.Branch{}, made: causal.Dot{Origin: DrawOrigin(opts.Member)}}
-	err = n.learnCounters()
+	err = n.learnCounters(forked.Endings)
 	records := r.store.Remnants("")
 	for ; records.Valid() && err == nil; records.Next() {
 		err = n.record(records.Key(), records.Peek(), table)
@@ -95,24 +100,56 @@ func noteSums(b causal.Batch) (note []byte) {
 	return note
 }
 
-// learnCounters reads the branch's trails, as far as they are unbroken from its first batch.
-func (n *renamer) learnCounters() error {
-	next := causal.Dot{Origin: n.fork.Origin, Counter: n.fork.Common + 1}
-	return n.r.store.Trails.From(next, func(t causal.Trail) bool {
-		if _, t = t.Split(next.Counter - 1); t.After >= next.Counter {
+// eachSums visits what noteSums kept of the edits after a dot, as far as the trails are unbroken.
+func (b *Branches) eachSums(after causal.Dot, visit func(key uint64, sums []byte)) error {
+	return b.r.store.Trails.From(causal.Dot{Origin: after.Origin, Counter: after.Counter + 1}, func(t causal.Trail) bool {
+		if _, t = t.Split(after.Counter); t.After > after.Counter {
 			return false
 		}
 		for _, note := range t.Heads() {
-			for r := codec.NewReader(note); r.More(); {
-				key := r.Fixed()
-				if branch := cmp.Or(n.counters[key], document.NewBranch(n.fork)); branch.Learn(r.Bytes()) {
-					n.counters[key] = branch
-				}
-			}
+			readSums(note, visit)
 		}
-		next.Counter = t.Last + 1
+		after.Counter = t.Last
 		return true
 	})
+}
+
+func readSums(note []byte, visit func(key uint64, sums []byte)) {
+	for r := codec.NewReader(note); r.More(); {
+		visit(r.Fixed(), r.Bytes())
+	}
+}
+
+// Endings returns, for a peer that is to rename its branch, which of the running sums from before a fork this replica's has ended.
+func (b *Branches) Endings(common causal.Dot) (note []byte, err error) {
+	if err := b.r.enter(); err != nil {
+		return nil, err
+	}
+	defer b.r.leave()
+	shared := document.NewBranch(causal.Fork{Origin: common.Origin, Common: common.Counter})
+	err = b.eachSums(common, func(key uint64, sums []byte) {
+		if len(note) < endingsBytesMax && shared.LearnOther(sums) {
+			note = codec.AppendBytes(codec.AppendFixed(note, key), sums)
+		}
+	})
+	return note, err
+}
+
+// endingsBytesMax is passed by one edit's sums at most. It is room for half a million counters.
+const endingsBytesMax = 12 << 20
+
+func (n *renamer) learnCounters(endings []byte) error {
+	err := n.r.branches.eachSums(causal.Dot{Origin: n.fork.Origin, Counter: n.fork.Common}, func(key uint64, sums []byte) {
+		if branch := cmp.Or(n.counters[key], document.NewBranch(n.fork)); branch.Learn(sums) {
+			n.counters[key] = branch
+		}
+	})
+	readSums(endings, func(key uint64, sums []byte) {
+		if branch := n.counters[key]; branch != nil {
+			branch.LearnOther(sums)
+		}
+	})
+	return err
 }
 
 // record queues tombstones under their new dots at once. A start drops whichever entries the clock does not cover.

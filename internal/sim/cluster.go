@@ -45,6 +45,7 @@ type Config struct {
 	RepairRate  int64         // node.DefaultRepairRate
 	RetireAfter int           // the node's default
 	MaxSiblings int           // 1024
+	TrailEra    uint64        // the store's default, which no test outlasts
 	SampleBytes int           // envelope.SampleBytes, which few tests write
 
 	KeepChanges   time.Duration

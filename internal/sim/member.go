@@ -92,6 +92,7 @@ func (m *Member) TryStart() error {
 	opts := m.Options
 	opts.FS, opts.Network, opts.Logger = r.mount, port, slog.New(diarist{r})
 	opts.WallClock = func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
+	opts.TrailEra = c.Config.TrailEra
 	opts.Suspended = func() time.Duration { return time.Duration(m.unseen.Load()) }
 	var err error
 	r.node, err = node.Start(opts)

@@ -122,13 +122,41 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 	}
 	switch {
 	case q.parted.Counter > 0:
-		return m.branches.GiveUp(causal.NewFork(q.common, q.first, q.parted))
+		return m.giveUp(causal.NewFork(q.common, q.first, q.parted))
 	case q.first.Counter > 0 && (s == proven || s == likely && q.common.Counter < theirs):
-		return m.branches.GiveUp(causal.NewFork(q.common, q.first, head))
+		return m.giveUp(causal.NewFork(q.common, q.first, head))
 	case s == proven:
 		return errors.New("the peer finds a fork, and then finds every step common")
 	}
 	return nil
+}
+
+// giveUp first asks the peer what the rename must know of the other branch.
+func (m *meeting) giveUp(f causal.Fork) (err error) {
+	forked := replica.Forked{Fork: f}
+	if f.Common > 0 {
+		if err := m.conn.Send(wire.KindEndings, causal.Dot{Origin: f.Origin, Counter: f.Common}.Append(nil)); err != nil {
+			return err
+		}
+		if forked.Endings, err = wire.Expect(m.conn, wire.KindEndings, wire.FrameBytesMax); err != nil {
+			return err
+		}
+		forked.Endings = slices.Clone(forked.Endings) // it outlives the connection
+	}
+	return m.branches.GiveUp(forked)
+}
+
+func (m *meeting) tellEndings(r *codec.Reader) error {
+	common := causal.ReadDot(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	stop := m.keepOpen()
+	endings, err := m.branches.Endings(common)
+	if stop(); err != nil {
+		return err
+	}
+	return m.conn.Send(wire.KindEndings, endings)
 }
 
 // ask has the peer judge those of the steps that its clock covers.

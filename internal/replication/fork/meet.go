@@ -90,7 +90,7 @@ func (m *meeting) hearHello() error {
 		if same, _, err := m.branches.Compare([]causal.Head{f.Witness}, false); err != nil {
 			return err
 		} else if len(same) > 0 {
-			return m.branches.GiveUp(f)
+			return m.branches.GiveUp(replica.Forked{Fork: f})
 		}
 	}
 	_, other, err := m.branches.Compare(m.peer.heads, false)
@@ -142,6 +142,8 @@ func (m *meeting) listen() error {
 			return r.Done()
 		case kind == wire.KindSteps:
 			err = m.answer(r)
+		case kind == wire.KindEndings:
+			err = m.tellEndings(r)
 		default:
 			err = wire.Unexpected(kind)
 		}

@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // mend waits for a fork to be found and renamed, and for each branch to reach the other's holders.
@@ -39,10 +40,14 @@ func forgetLogs(c *sim.Cluster, members ...*sim.Member) {
 func TestBothWritesSurviveWhenARevertedMachineUsesADotTwice(t *testing.T) {
 	t.Parallel()
 	for _, lengths := range [][2]int{{0, 0}, {30, 0}, {0, 30}, {25, 30}} {
-		for _, logs := range []string{"kept", "gone"} {
+		for _, logs := range []string{"kept", "gone", "and trails gone"} {
 			t.Run(fmt.Sprintf("%d and %d more edits, with the logs %s", lengths[0], lengths[1], logs), func(t *testing.T) {
 				t.Parallel()
-				sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				config := sim.Config{Members: 3}
+				if logs == "and trails gone" {
+					config.TrailEra = 1
+				}
+				sim.Run(t, config, func(c *sim.Cluster) {
 					a, b, other := abc(c)
 					seen, doomed := a.Put(wagon, "zero", nil), a.Put("deleted after the revert", "x", nil)
 					settle(c)
@@ -50,7 +55,7 @@ func TestBothWritesSurviveWhenARevertedMachineUsesADotTwice(t *testing.T) {
 					snapshot := a.Snapshot()
 					before := a.Put(wagon, "before", seen)
 					fill(a, 0, lengths[0])
-					if c.Converge(); logs == "gone" {
+					if c.Converge(); logs != "kept" {
 						forgetLogs(c, b, other)
 					}
 
@@ -90,7 +95,7 @@ func TestARevertedMachineThatHasWrittenNothingRenamesNothing(t *testing.T) {
 // Nothing in its memory then says that the origin was its own, and the others have no digest left to compare.
 func TestAForkIsFoundByTheRecordsAfterTheMachineHasRestarted(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
 		seen := a.Put(wagon, "zero", nil)
 		settle(c)
@@ -291,6 +296,10 @@ func TestACounterThatBothBranchesAddToCountsEachIncrementOnce(t *testing.T) {
 		"only the second adds":  {func(a, _ *sim.Member) { a.Put("other", "x", nil) }, func(a, _ *sim.Member) { add(a, 100) }, 107},
 		"only the first adds":   {func(a, _ *sim.Member) { add(a, 10) }, func(a, _ *sim.Member) { a.Put("other", "x", nil) }, 17},
 		"a peer sets it":        {func(a, b *sim.Member) { reset(b); add(a, 10) }, func(a, _ *sim.Member) { add(a, 100) }, 110},
+		"the first sets":        {func(a, _ *sim.Member) { reset(a); add(a, 10) }, func(a, _ *sim.Member) { add(a, 100) }, 110},
+		"the first adds, sets":  {func(a, _ *sim.Member) { add(a, 10); reset(a) }, func(a, _ *sim.Member) { add(a, 100) }, 100},
+		"the second sets":       {func(a, _ *sim.Member) { add(a, 10) }, func(a, _ *sim.Member) { reset(a); add(a, 100) }, 110},
+		"three lives add":       {func(a, _ *sim.Member) { add(a, 10) }, nil, 1117},
 		"the second adds, sets": {func(a, _ *sim.Member) { add(a, 10) }, func(a, _ *sim.Member) { add(a, 100); reset(a) }, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -304,9 +313,19 @@ func TestACounterThatBothBranchesAddToCountsEachIncrementOnce(t *testing.T) {
 				c.Converge()
 				c.Partition(a)
 				a.Revert(snapshot)
-				story.after(a, b)
+				forks := 1
+				if story.after == nil {
+					add(a, 100)
+					mend(c)
+					c.Partition(a)
+					a.Revert(snapshot)
+					add(a, 1000)
+					forks++
+				} else {
+					story.after(a, b)
+				}
 				mend(c)
-				check(c, has(a, "dots_used_twice") && b.Status().Forks == 1, "the operator is not told")
+				check(c, has(a, "dots_used_twice") && b.Status().Forks == forks, "the operator is not told")
 				b.WantDoc(wagon, fmt.Sprintf(`{"km":%d}`, story.want))
 				reset(b)
 				add(a, 5)
@@ -385,5 +404,93 @@ func TestAReplicaNeverJoinsTheStartOfOneBranchToTheRestOfAnother(t *testing.T) {
 		c.Must(deliver(1, 100, 0))
 		check(c, deliver(2, 300, causal.LinkTo(200)) != nil && c.Members[0].Clock()[origin] == 1, "it took the other branch's second edit")
 		c.Must(deliver(2, 150, causal.LinkTo(100)))
+	})
+}
+
+// Only b has the first life's last write, and the member that it meets has had the second's by a state delta.
+func TestAForkIsFoundThoughNoLogHasEitherBranchAndItsAuthorIsGone(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){
+		"nothing else":     func(*sim.Cluster, *sim.Member) {},
+		"a restore":        func(_ *sim.Cluster, m *sim.Member) { m.Restore(m.Backup()); m.Start() },
+		"a damaged record": func(c *sim.Cluster, m *sim.Member) { c.Must(m.Stop()); m.Start(); rotAt(m, 50) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, LogLimit: wal.LimitMin}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				a.Put("common", "x", nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				isolate(c, other)
+				a.Put(wagon, "before", nil)
+				c.Converge(a, b)
+
+				c.Partition(a)
+				a.Revert(snapshot)
+				a.Put(wagon, "after", nil)
+				fill(a, 0, 600)
+				c.Net.Mend(a, other)
+				c.Rounds(sim.ConvergeRounds)
+				c.Converge(a, other)
+				befall(c, other)
+				c.Rounds(sim.ConvergeRounds)
+				a.PowerCut()
+				c.Heal()
+				c.Rounds(sim.ConvergeRounds)
+				check(c, b.Status().Forks == 1, "no fork was found")
+				a.Start()
+				mend(c)
+				b.Want(wagon, "before", "after")
+				check(c, len(b.Items()) == 602, "%d records are left", len(b.Items()))
+			})
+		})
+	}
+}
+
+// The first life's writes are lost with it, but a tablet has their context, and takes it to b.
+func TestAContextFromALostLifeRemovesNothingThatTheNextWrites(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"the tablet first", "the depot first", "a state delta"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, LogLimit: wal.LimitMin}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				a.Put("common", "x", nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				isolate(c, a)
+				seen := a.Put(wagon, "lost too", a.Put(wagon, "lost", nil))
+				a.Revert(snapshot)
+				a.Put(wagon, "as its ancestor", nil)
+				a.Put(wagon, "as itself", nil)
+				if way == "a state delta" {
+					fill(a, 0, 600)
+				} else if way == "the depot first" {
+					c.Heal()
+					c.Converge()
+				}
+				b.Put(wagon, "tablet", seen)
+				c.Converge(b, other)
+				mend(c)
+				b.Want(wagon, "as its ancestor", "as itself", "tablet")
+			})
+		})
+	}
+}
+
+func TestAnEditThatWasMadeOverOneBranchIsNotAppliedToTheOther(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		m, doubled := c.Members[0], causal.Dot{Origin: replica.DrawOrigin(7), Counter: 1}
+		deliver := func(first causal.Dot, time int64, value string, replaces ...causal.Replaced) error {
+			b := causal.Batch{First: first, Time: time, Edits: []causal.Edit{{Key: wagon, Value: []byte(value), Replaces: replaces}}}
+			_, err := m.Node().Replica().Deliver(c.T.Context(), [][]byte{b.Append(nil)})
+			return err
+		}
+		c.Must(deliver(doubled, 100, "here"))
+		err := deliver(causal.Dot{Origin: replica.DrawOrigin(8), Counter: 1}, 300, "over", causal.Replaced{Dot: doubled, Mark: causal.MarkOf(200)})
+		check(c, err != nil, "its link goes on")
+		m.Want(wagon, "here")
 	})
 }
