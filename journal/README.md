@@ -87,6 +87,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Mend a dot that was used twice by renaming one branch](rename-forked-branches.md) | 2027-01-05 | In force |
+| [Keep every batch's digest, and mark every removal](trails-and-marks.md) | 2027-01-05 | In force |
 | [A member that knows it may be wrong does not answer](who-may-answer.md) | 2027-01-05 | In force |
 | [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force |

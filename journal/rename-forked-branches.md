@@ -34,4 +34,6 @@ The stories all passed on `616c9b1`. Then 17 of the first 200 random schedules w
 After that, seeds 1 to 5,000 had one failure, 1555, of the last kind: a member that held one branch was resynced by a peer that had itself just been resynced, and so had no log.
 Asking such a peer about its records would often find it, but would cost a pass over the log for each origin at every state delta. A branch was renamed in 916 of the last 2,000.
 
+Leaving those two causes, and narrowing the schedules to pass, was wrong. [Trails and marks](trails-and-marks.md) mended both, and the schedules are strict again.
+
 **Wrong guess.** We had taken first contact to be enough. It is for two members; with three, a branch can arrive behind a link's back.

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -100,6 +101,26 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 		}
 	}
 	return same, other, nil
+}
+
+// agree returns an error if a state delta is of another branch than this replica holds. Either
+// end may have come by its own since they met, and their next meeting will find that. It needs the turn.
+func (b *Branches) agree(offer Offer) error {
+	var heads []causal.Head
+	for _, d := range offer.Clock.Entries() {
+		heads = append(heads, causal.Head{Dot: d, Digest: offer.Branches.Digests[d.Origin]})
+	}
+	for _, t := range offer.Trails {
+		own := causal.Head{Dot: causal.Dot{Origin: t.Origin, Counter: b.r.history.Clock[t.Origin]}, Digest: b.digests[t.Origin]}
+		if end, found := t.Reaching(own.Counter); found && own.Judge(end) == causal.Parted {
+			return fmt.Errorf("the sender holds another branch of %s", t.Origin)
+		}
+	}
+	_, other, err := b.Compare(heads, false)
+	if len(other) > 0 {
+		return fmt.Errorf("the sender holds another branch of %s", other[0].Origin)
+	}
+	return err
 }
 
 // reaching returns the end of the batch that has a dot, if a trail that can be read has it.

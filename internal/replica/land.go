@@ -105,6 +105,9 @@ func (t *Transfers) dequeueUnlanded() error {
 // midway, since the records could then show a value that has been replaced.
 func (t *Transfers) land(tables []string, s StageState) error {
 	r := t.r
+	if err := r.branches.agree(s.Offer); err != nil {
+		return err
+	}
 	pending := map[causal.Dot]causal.Pending{}
 	joined := causal.History{Pending: maps.Clone(r.history.Pending)}
 	for _, p := range s.Pending {

@@ -54,7 +54,7 @@ func (m *marks) noteTrails(trails []causal.Trail) {
 func (m *marks) astray(b causal.Batch) bool {
 	for i := range b.Edits {
 		for _, p := range b.Edits[i].Replaces {
-			if slot, meant := m.slot(p.Dot, int64(p.Mark)); !p.Unseen && *slot != meant && *slot^meant <= timeBits && p.Mark.Differs(m.held(b.Edits[i].Key, p.Dot)) {
+			if slot, meant := m.slot(p.Dot, int64(p.Mark)); !p.Unseen && p.Mark != 0 && *slot != meant && *slot^meant <= timeBits && p.Mark.Differs(m.held(b.Edits[i].Key, p.Dot)) {
 				return true
 			}
 		}

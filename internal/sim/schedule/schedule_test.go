@@ -64,6 +64,13 @@ func TestSchedulesOfRevertedMachines(t *testing.T) {
 	playMany(t, schedule.Reverting, (*schedules+3)/4, schedule.Fork, schedule.StateDelta, schedule.FullResync)
 }
 
+// In the first no log was left to show the fork. In the second a branch came between a meeting and its state delta.
+func TestRevertsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{1555, 4378} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfRevertedMachines", schedule.Reverting(seed)) })
+	}
+}
+
 func TestSchedulesOfDocuments(t *testing.T) {
 	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
 }

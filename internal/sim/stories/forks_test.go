@@ -37,6 +37,15 @@ func forgetLogs(c *sim.Cluster, members ...*sim.Member) {
 	}
 }
 
+// forgetTrails is forgetLogs for trails too, if their eras are short.
+func forgetTrails(c *sim.Cluster, members ...*sim.Member) {
+	forgetLogs(c, members...)
+	for range 5 {
+		members[0].Delete("passing", members[0].Put("passing", "x", nil))
+	}
+	forgetLogs(c, members...)
+}
+
 func TestBothWritesSurviveWhenARevertedMachineUsesADotTwice(t *testing.T) {
 	t.Parallel()
 	for _, lengths := range [][2]int{{0, 0}, {30, 0}, {0, 30}, {25, 30}} {
@@ -56,7 +65,7 @@ func TestBothWritesSurviveWhenARevertedMachineUsesADotTwice(t *testing.T) {
 					before := a.Put(wagon, "before", seen)
 					fill(a, 0, lengths[0])
 					if c.Converge(); logs != "kept" {
-						forgetLogs(c, b, other)
+						forgetTrails(c, b, other)
 					}
 
 					c.Partition(a)
@@ -101,7 +110,7 @@ func TestAForkIsFoundByTheRecordsAfterTheMachineHasRestarted(t *testing.T) {
 		settle(c)
 		snapshot := a.Snapshot()
 		fill(a, 0, 30)
-		forgetLogs(c, b, other)
+		forgetTrails(c, b, other)
 		c.Partition(a)
 		a.Revert(snapshot)
 		a.Put(wagon, "after", seen)

@@ -123,7 +123,7 @@ func (t *Trails) Between(from, to causal.Clock, bytesMax int) (trails []causal.T
 		share := uint64(max(bytesMax, 0)/(len(gap)-i)) / causal.TrailBatchBytes
 		start := max(from[o], gap[o]-min(gap[o], share), 1)
 		err = cmp.Or(err, t.From(causal.Dot{Origin: o, Counter: start}, func(trail causal.Trail) bool {
-			if _, trail = trail.Split(start - 1); trail.Last > from[o] {
+			if _, trail = trail.Split(start - 1); trail.Last > trail.After { // it begins with the asker's head, to be compared
 				trails, bytesMax = append(trails, trail), bytesMax-len(trail.Batches)
 			}
 			return bytesMax > 0
