@@ -14,7 +14,7 @@ The schedules now have logs of 16 KiB at every even seed, and excuse nothing.
 | and sums in the trails | 6,000 | 0 | 1 |
 
 That one, seed 4378, took in one branch between a transfer's meeting and its ask, and was sent the other. A state delta is now compared again as it lands.
-Seed 5497 of the same run ended with replicas that differed by one sibling. It has not failed again in 500 runs, and is not explained.
+Seed 5497 of the same run ended with replicas that differed by one sibling. It did not fail again in 500 runs. The likely cause is the first under "Still open", of which one form has been mended since: a write no longer names a dot that was lately delivered as another edit's.
 
 ## Finding a fork
 
@@ -47,6 +47,7 @@ That shows that there is a horizon, and not that ours is the furthest. Two bytes
 
 ## Still open
 
+- A carried context's removal does nothing at a holder of the other branch. If that holder passes the edit on by a state delta, and others get it from a log, replicas can differ by that sibling until the key is next written. Nothing is lost.
 - A reverted member that is cut off accepts a session from its other life, once its own log is as long. A digest in each session would find that, at the price of a look-up for each request.
 - The marks in memory reach back half a million edits. An edit over one branch, that comes by an open link later than that after the other branch did and before the link has compared that origin, is still applied.
 - A member that follows another's rename does not ask which sums have ended. That matters only for a counter that the first renamer's part of the branch had not touched.

@@ -49,12 +49,19 @@ func (m *marks) noteTrails(trails []causal.Trail) {
 	}
 }
 
+// foreign reports whether a version's dot was lately delivered here as another edit's. A write must not name such a
+// version: that would remove it only at the replicas that happen to have it first.
+func (m *marks) foreign(v causal.Marked) bool {
+	slot, meant := m.slot(v.Dot, int64(v.Mark))
+	return v.Mark > 1 && *slot != meant && *slot^meant <= timeBits // a mark of 1 may stand for 0
+}
+
 // astray reports whether a batch was made where another branch is held. Its link's ends had no fork when they
 // last compared digests, so this replica has come by its own branch lately.
 func (m *marks) astray(b causal.Batch) bool {
 	for i := range b.Edits {
 		for _, p := range b.Edits[i].Replaces {
-			if slot, meant := m.slot(p.Dot, int64(p.Mark)); !p.Unseen && p.Mark != 0 && *slot != meant && *slot^meant <= timeBits && p.Mark.Differs(m.held(b.Edits[i].Key, p.Dot)) {
+			if !p.Unseen && m.foreign(causal.Marked{Dot: p.Dot, Mark: p.Mark}) && p.Mark.Differs(m.held(b.Edits[i].Key, p.Dot)) {
 				return true
 			}
 		}

@@ -358,7 +358,7 @@ func TestAContextFromOneBranchRemovesNothingOfTheOther(t *testing.T) {
 			c.Partition(a)
 			a.Revert(snapshot)
 			if !reused {
-				a.Put(wagon, "tablet", seen)
+				check(c, a.Put(wagon, "tablet", seen)[0].Dot.Origin != seen[0].Dot.Origin, "it kept its origin")
 			}
 			a.Put(wagon, "after", nil)
 			a.Patch(wagon, `{"by":"after"}`, nil)
@@ -501,5 +501,8 @@ func TestAnEditThatWasMadeOverOneBranchIsNotAppliedToTheOther(t *testing.T) {
 		err := deliver(causal.Dot{Origin: replica.DrawOrigin(8), Counter: 1}, 300, "over", causal.Replaced{Dot: doubled, Mark: causal.MarkOf(200)})
 		check(c, err != nil, "its link goes on")
 		m.Want(wagon, "here")
+
+		written := m.Put("another key", "x", causal.Context{{Dot: doubled, Mark: causal.MarkOf(200)}})
+		check(c, len(written[0].Ancestors) == 0, "a write names the other branch's version as if it had been delivered here")
 	})
 }
