@@ -15,6 +15,7 @@ The schedules now have logs of 16 KiB at every even seed, and excuse nothing.
 
 That one, seed 4378, took in one branch between a transfer's meeting and its ask, and was sent the other. A state delta is now compared again as it lands.
 Seed 5497 of the same run ended with replicas that differed by one sibling. It did not fail again in 500 runs. The likely cause is the first under "Still open", of which one form has been mended since: a write no longer names a dot that was lately delivered as another edit's.
+With both changes, seeds 1 to 6,000 passed.
 
 ## Finding a fork
 
