@@ -2,7 +2,7 @@
 // protocol in turn, through go's -overlay so that no file is touched, and
 // demands that some test notices. From the repository's root:
 //
-//	go run ./internal/sim/mutate [REGEXP]
+//	go run ./internal/sim/mutate [-shard I/N] [REGEXP]
 //
 // It prints what caught each mutation whose name matches. See docs/mutations.md.
 package main
@@ -10,6 +10,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -22,18 +23,32 @@ import (
 // of any rule's mechanism, and judge only what clients could see.
 var suites = [][]string{
 	{"./internal/sim/schedule", "-run", "Schedules", "-schedules", "300"},
-	{"./internal/causal", "./internal/document", "./internal/storage/wal", "./internal/storage/lsm", "./internal/storage/store", "./internal/replica", "./internal/replication/stability", "./internal/replication/standing", "./internal/replication/progress", "./internal/node",
-		"./internal/replication", "./internal/sim", "./internal/sim/stories"},
+	{"./internal/causal", "./internal/document", "./internal/format", "./internal/roster", "./internal/storage/...", "./internal/replica", "./internal/replication/...", "./internal/node/...",
+		"./internal/sim", "./internal/sim/stories"},
+	{"./internal/sim/schedule", "-skip", "Schedules"}, // the seeds that once failed, and the long outages
 }
 
 func main() {
-	if err := run(strings.Join(os.Args[1:], "|")); err != nil {
+	share := shard{count: 1}
+	flag.Func("shard", "`I/N`: try only every Nth mutation, from number I (the first is 0), and unless N is 1 do not check first that the tests pass", share.set)
+	flag.Parse()
+	if err := run(strings.Join(flag.Args(), "|"), share); err != nil {
 		fmt.Fprintln(os.Stderr, "mutate:", err)
 		os.Exit(1)
 	}
 }
 
-func run(pattern string) error {
+// A shard is one machine's share of the mutations.
+type shard struct{ index, count int }
+
+func (s *shard) set(text string) error {
+	if _, err := fmt.Sscanf(text, "%d/%d", &s.index, &s.count); err != nil || s.index < 0 || s.index >= s.count {
+		return errors.New("want I/N, where 0 <= I < N")
+	}
+	return nil
+}
+
+func run(pattern string, share shard) error {
 	chosen, err := regexp.Compile(pattern)
 	if err != nil {
 		return err
@@ -42,13 +57,15 @@ func run(pattern string) error {
 	if err != nil {
 		return err
 	}
-	if caught, err := try(mutation{}); caught != "" || err != nil {
-		return errors.Join(fmt.Errorf("the tests must pass with nothing broken: %s", caught), err)
+	if share.count == 1 {
+		if caught, err := try(mutation{}); caught != "" || err != nil {
+			return errors.Join(fmt.Errorf("the tests must pass with nothing broken: %s", caught), err)
+		}
+		fmt.Println("| rule | how it is broken | caught by |\n| --- | --- | --- |")
 	}
-	fmt.Println("| rule | how it is broken | caught by |\n| --- | --- | --- |")
 	var failures []error
-	for _, m := range mutations {
-		if !chosen.MatchString(m.name) {
+	for i, m := range mutations {
+		if i%share.count != share.index || !chosen.MatchString(m.name) {
 			continue
 		}
 		caught, err := try(m)
@@ -107,12 +124,10 @@ var (
 	origin     = regexp.MustCompile(`[0-9a-f]{7,}([0-9a-f]{4}-\d+)`)
 )
 
-var families = map[string]string{"TestSchedulesOfRevertedMachines": "reverts", "TestRandomSchedules": "schedule", "TestSchedulesOfSlowTransfers": "slow transfers", "TestSchedulesOfSalvageAndRemovals": "losses", "TestSchedulesOfRottingDisks": "rot", "TestSchedulesOfRottingLogs": "log rot", "TestSchedulesOfDocuments": "documents"}
-
 // culprit names the test that failed. A build error or a hang is no catch.
 func culprit(output string) (string, error) {
 	if m := failedSeed.FindStringSubmatch(output); m != nil {
-		return fmt.Sprintf("%s %s: %.110s", families[m[1]], m[2], origin.ReplaceAllString(m[3], "$1")), nil
+		return fmt.Sprintf("`%s`, seed %s: %.110s", m[1], m[2], origin.ReplaceAllString(m[3], "$1")), nil
 	} else if m := failedTest.FindStringSubmatch(output); m != nil {
 		return "`" + m[1] + "`", nil
 	} else if m := panicked.FindString(output); m != "" && !strings.Contains(m, "timed out") {
