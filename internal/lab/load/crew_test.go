@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -23,7 +24,11 @@ func TestACrewCatchesAReplicaThatLies(t *testing.T) {
 		"nobody wrote to it":             {other},
 		"twice":                          {value, value},
 	} {
-		liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				io.WriteString(w, `{"siblings": 1}`)
+				return
+			}
 			json.NewEncoder(w).Encode(client.Item{Key: key.String(), Siblings: always})
 		}))
 		d, err := Open(t.Context(), plan, Site{URL: liar.URL, PID: func() int { return 0 }})
