@@ -118,7 +118,7 @@ func (a *answer) dot(d causal.Dot) *answer {
 }
 
 func (a *answer) context(key string, seen causal.Context) {
-	a.buf = append(a.sealer.AppendContext(a.raw(`"context":"`).buf, key, seen), '"')
+	a.buf = append(a.signer.AppendContext(a.raw(`"context":"`).buf, key, seen), '"')
 }
 
 func (a *answer) result(key string, r replica.Result) {

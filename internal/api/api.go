@@ -1,5 +1,5 @@
 // Package api is a member's HTTP interface. It checks tokens, keys and sizes,
-// seals contexts and sessions, and leaves every decision about data to the node.
+// signs contexts and sessions, and leaves every decision about data to the node.
 //
 // It promises that a write answered 4xx or 503 was not made, and that what
 // clients can make it hold is bounded. docs/api.md is the reference, and
@@ -21,7 +21,7 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/api/metrics"
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
@@ -72,7 +72,7 @@ func (o Options) logger() *slog.Logger { return cmp.Or(o.Logger, slog.Default())
 
 type server struct {
 	node    Node
-	sealer  *seal.Sealer
+	signer  *signed.Signer
 	tokens  *token.Verifier
 	console http.Handler
 	log     *slog.Logger
@@ -95,7 +95,7 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 	l := limitsFor(opts.Memory)
 	s := &server{
 		node:     n,
-		sealer:   id.Sealer(),
+		signer:   id.Signer(),
 		tokens:   id.Tokens(),
 		console:  opts.Console,
 		log:      opts.logger(),

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 )
@@ -60,9 +60,9 @@ func BenchmarkHandler(b *testing.B) {
 			body, w := strings.NewReader(call[2]), discard{http.Header{}}
 			r := httptest.NewRequest(call[0], call[1], body)
 			r.Header.Set("Authorization", "Bearer "+d.token)
-			r.Header.Set(sessionHeader, d.id.Sealer().Session(seal.Session{Origin: dot.Origin, Position: 1}))
+			r.Header.Set(sessionHeader, d.id.Signer().Session(signed.Session{Origin: dot.Origin, Position: 1}))
 			if call[0] == "PUT" {
-				r.Header.Set(contextHeader, string(d.id.Sealer().AppendContext(nil, key, n.item.Context)))
+				r.Header.Set(contextHeader, string(d.id.Signer().AppendContext(nil, key, n.item.Context)))
 			}
 			r.Header.Set(idempotencyHeader, "once")
 			b.ReportAllocs()

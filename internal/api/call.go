@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"depotledger.example/depot/internal/api/admission"
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/replica"
 )
@@ -78,7 +78,7 @@ func (c *call) authenticate() error {
 		return errRevoked
 	}
 	c.grant = grant
-	admission.Vouch(c.r)
+	admission.MarkAuthenticated(c.r)
 	return nil
 }
 
@@ -150,12 +150,12 @@ func (c *call) openSession(text string) (replica.Session, error) {
 	if text == "" {
 		return replica.Session{}, nil
 	}
-	s, err := c.sealer.OpenSession(text)
+	s, err := c.signer.OpenSession(text)
 	return replica.Session(s), err
 }
 
 func (c *call) setSession(s replica.Session) {
 	if s != (replica.Session{}) {
-		c.w.Header()[sessionHeader] = []string{c.sealer.Session(seal.Session(s))}
+		c.w.Header()[sessionHeader] = []string{c.signer.Session(signed.Session(s))}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
@@ -35,17 +35,17 @@ func (c *call) changes() error {
 	c.setSession(at)
 	a := c.begin(http.StatusOK, jsonType)
 	a.raw(`{"changes":`).list(len(page.Edits), func(i int) { a.change(&page.Edits[i]) })
-	a.raw(`,"next":`).quote(fmt.Sprint(c.sealer.Session(seal.Session(page.Next.Session)), ".", page.Next.Unread))
+	a.raw(`,"next":`).quote(fmt.Sprint(c.signer.Session(signed.Session(page.Next.Session)), ".", page.Next.Unread))
 	a.raw(`,"more":`).raw(strconv.FormatBool(page.More)).raw("}\n").end()
 	return nil
 }
 
-// openPosition reads a position: a sealed session, and a count of edits that needs no seal.
+// openPosition reads a position: a signed session, and a count of edits that needs no signature.
 func (c *call) openPosition(q *query, text string) replica.FeedPosition {
-	sealed, count, _ := strings.Cut(text, ".")
-	session, sealErr := c.openSession(sealed)
+	signedSession, count, _ := strings.Cut(text, ".")
+	session, signErr := c.openSession(signedSession)
 	unread, countErr := strconv.ParseUint(count, 10, 16)
-	if sealed == "" || sealErr != nil || countErr != nil {
+	if signedSession == "" || signErr != nil || countErr != nil {
 		q.fail(badRequest.with(`after must be "now", or the next of an earlier answer`))
 	}
 	return replica.FeedPosition{Session: session, Unread: int(unread)}

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/causal"
 )
 
@@ -67,7 +67,7 @@ func TestValuesComeBackByteForByte(t *testing.T) {
 func TestBadRequestsChangeNothing(t *testing.T) {
 	d := running(t)
 	own, other := d.put("k", "v").Context, d.put("other", "v").Context
-	foreign := found(t).id.Sealer()
+	foreign := found(t).id.Signer()
 	before := d.node.Status().ClockDigest
 
 	for _, key := range []string{"", "%00members", "a%0Ab", "%7F", "%C2%85", "%FF", strings.Repeat("k", keyBytesMax+1)} {
@@ -79,7 +79,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		d.do("DELETE", "/v1/kv/k", "", contextHeader, context).refused(400, badContext)
 	}
 	d.do("PUT", "/v1/kv/k", "v", contextHeader, own, contextHeader, own).refused(400, badContext)
-	for _, session := range []string{"nonsense", own, foreign.Session(seal.Session{Origin: 1, Position: 1})} {
+	for _, session := range []string{"nonsense", own, foreign.Session(signed.Session{Origin: 1, Position: 1})} {
 		d.do("PUT", "/v1/kv/k", "v", sessionHeader, session).refused(400, badRequest)
 		d.do("GET", "/v1/kv/k", "", sessionHeader, session).refused(400, badRequest)
 	}
@@ -161,7 +161,7 @@ func TestAContextOfThousandsOfSiblingsFitsInAHeader(t *testing.T) {
 		}
 	}
 	slices.SortFunc(seen, func(a, b causal.Seen) int { return a.Dot.Compare(b.Dot) })
-	d.put("hot", "merged", contextHeader, string(d.id.Sealer().AppendContext(nil, "hot", seen)))
+	d.put("hot", "merged", contextHeader, string(d.id.Signer().AppendContext(nil, "hot", seen)))
 }
 
 func TestScansPageThroughKeysWithValues(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
@@ -56,9 +56,9 @@ var problems = []struct {
 	causes []error
 }{
 	{outcomeUnknown, 500, []error{replica.ErrOutcomeUnknown}},
-	{badRequest, 400, []error{seal.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf}},
+	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf}},
 	{badKey, 400, nil},
-	{badContext, 400, []error{seal.ErrBadContext}},
+	{badContext, 400, []error{signed.ErrBadContext}},
 	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired}},
 	{forbidden, 403, nil},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
@@ -143,7 +143,7 @@ func (c *call) explain(err error) problem {
 	}
 	p, known := problemOf(err)
 	if u, ok := errors.AsType[replica.Undecodable](err); ok {
-		p.Key, p.Context = clientKey(u.Key), string(c.sealer.AppendContext(nil, u.Key, u.Context))
+		p.Key, p.Context = clientKey(u.Key), string(c.signer.AppendContext(nil, u.Key, u.Context))
 	}
 	if known {
 		return p

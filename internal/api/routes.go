@@ -87,7 +87,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (c *call) dispatch() error {
 	path := c.r.URL.Path
-	if admission.Crowded(c.r) {
+	if admission.OverLimit(c.r) {
 		c.w.Header().Set("Connection", "close")
 		if path != "/healthz" { // a busy node must not be restarted as dead
 			return overloaded.with("too many connections")

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/api/admission"
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -53,7 +53,7 @@ func (c *call) watch() error {
 }
 
 // later keeps a watch that resumes from long ago from setting its client's
-// session back. A member's positions rise through all of its runs.
+// session back. A member's positions rise through all of its incarnations.
 func later(at, after replica.Session) replica.Session {
 	if after.Origin.Member() == at.Origin.Member() {
 		at.Position = max(at.Position, after.Position)
@@ -120,6 +120,6 @@ func (s *stream) send(changes []replica.Change, err error) bool {
 
 // event writes all of an event up to its data.
 func (s *stream) event(name string, at replica.Session) *answer {
-	id := s.sealer.Session(seal.Session(at))
+	id := s.signer.Session(signed.Session(at))
 	return s.raw("event: ").raw(name).raw("\nid: ").raw(id).raw("\ndata: ")
 }

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/sim"
 )
@@ -110,7 +110,7 @@ func TestAWatchCutInsideABatchResumesWithTheRest(t *testing.T) {
 
 func TestAWatchThatCannotResumeSaysReset(t *testing.T) {
 	d := running(t)
-	for _, id := range []string{"nonsense", d.id.Sealer().Session(seal.Session{Origin: 2 << 40, Position: 1})} {
+	for _, id := range []string{"nonsense", d.id.Signer().Session(signed.Session{Origin: 2 << 40, Position: 1})} {
 		e := d.watch("", "Last-Event-ID", id)
 		e.expect("reset")
 		d.put(id, "v")
@@ -163,9 +163,9 @@ func TestAResumedWatchDoesNotSetTheSessionBack(t *testing.T) {
 	old, own := d.put("k", "1").session(), d.put("k", "2").session()
 	resp := d.open("GET", "/v1/watch", nil, "Last-Event-ID", old, sessionHeader, own)
 	defer resp.Body.Close()
-	want, err := d.server.sealer.OpenSession(own)
+	want, err := d.server.signer.OpenSession(own)
 	d.must(err)
-	got, err := d.server.sealer.OpenSession(resp.Header.Get(sessionHeader))
+	got, err := d.server.signer.OpenSession(resp.Header.Get(sessionHeader))
 	if d.must(err); got.Position < want.Position {
 		t.Errorf("the client had seen position %d, and was given %d", want.Position, got.Position)
 	}

@@ -51,7 +51,7 @@ func (c writeCall) newOp(in space, key, context string, deletes bool) (op replic
 		return op, err
 	}
 	if context != "" {
-		op.Context, err = c.sealer.OpenContext(op.Key, context)
+		op.Context, err = c.signer.OpenContext(op.Key, context)
 	} else if deletes && !strings.Contains(c.header(ifMatchHeader), `"`) { // a matching tag serves as one
 		err = contextRequired.with("a delete removes what its context has seen: read the key, and send the context that you get")
 	}

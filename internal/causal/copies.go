@@ -7,7 +7,7 @@ import (
 )
 
 // A Stretch says that an origin's edits are copies, one for one, of another's from some
-// dot on. Salvage makes them, for edits that follow a lost one and so can never be delivered.
+// dot on. Edit recovery makes them, for edits that follow a lost one and so can never be delivered.
 type Stretch struct {
 	Origin Origin
 	Of     Dot // what its first edit copies

@@ -30,7 +30,7 @@ const MaxMemberID MemberID = 1<<(64-runBits) - 1
 // do at the same moment.
 func (m MemberID) Phase() float64 { return math.Mod(float64(m)*math.Phi, 1) }
 
-// An Origin is one run of one member: the member's ID, and random bits drawn
+// An Origin is one incarnation of one member: the member's ID, and random bits drawn
 // when it started (R1).
 type Origin uint64
 
@@ -41,7 +41,7 @@ func NewOrigin(m MemberID, random uint64) Origin {
 	return Origin(uint64(m)<<runBits | random&(1<<runBits-1))
 }
 
-// Member returns the member whose run this is.
+// Member returns the member whose incarnation this is.
 func (o Origin) Member() MemberID { return MemberID(o >> runBits) }
 
 func (o Origin) String() string { return strconv.FormatUint(uint64(o), 16) }

@@ -110,17 +110,17 @@ func TestADocumentThatIsPatchedForEverStaysSmall(t *testing.T) {
 	d.shows(`{"n":5}`)
 }
 
-func TestReplacedValuesAreTidiedAway(t *testing.T) {
+func TestReplacedValuesAreCollapsedAway(t *testing.T) {
 	d := newDepot(t, 1)
 	for i := range 100 {
 		d.write(fmt.Sprintf(`{"log":{"%d":1},"photo":"%s"}`, i, strings.Repeat("x", 10_000)), d.read())
 	}
 	before := d.merge().View()
-	if !d.merge().Untidy(d.Watermark) {
+	if !d.merge().Collapsible(d.Watermark) {
 		t.Error("99 replaced photos are not noticed")
 	}
-	if d.tidy(); d.storedBytes() > 20_000 || d.merge().Untidy(d.Watermark) || !reflect.DeepEqual(d.merge().View(), before) {
-		t.Errorf("tidied, it takes %d bytes", d.storedBytes())
+	if d.collapse(); d.storedBytes() > 20_000 || d.merge().Collapsible(d.Watermark) || !reflect.DeepEqual(d.merge().View(), before) {
+		t.Errorf("collapsed, it takes %d bytes", d.storedBytes())
 	}
 }
 
@@ -133,7 +133,7 @@ func TestASetReplacesOnlyTheIncrementsThatItSaw(t *testing.T) {
 	york.write(`{"n":100}`, york.read())
 	leeds.write(`{"n":{"$inc":1}}`, nil)
 	york.Trim(york.Depot) // as if Leeds had expired
-	york.tidy()
+	york.collapse()
 	leeds.take(york)
 	leeds.shows(`{"n":101}`)
 
@@ -213,12 +213,12 @@ func FuzzVersion(f *testing.F) {
 		if v := doc.View(); v.JSON != nil && !json.Valid(v.JSON) {
 			t.Fatalf("it shows %s", v.JSON)
 		}
-		doc.Tidy(causal.Clock{1: 9}, func(b []byte) []byte { return b })
+		doc.Collapse(causal.Clock{1: 9}, func(b []byte) []byte { return b })
 		doc.Draft(document.Write{Patch: []byte(`{"a":{"n":{"$inc":1}}}`), Context: doc.Context(nil), Dot: causal.Dot{Origin: 1, Counter: 10}})
 	})
 }
 
-// Leeds's next write removes the offset, and so must cut the sum at York, which has not tidied.
+// Leeds's next write removes the offset, and so must cut the sum at York, which has not collapsed.
 func TestTidyingLeavesASumThatAnOffsetHasReplaced(t *testing.T) {
 	york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
 	leeds.write(`{"n":{"$inc":1}}`, nil)
@@ -227,7 +227,7 @@ func TestTidyingLeavesASumThatAnOffsetHasReplaced(t *testing.T) {
 	leeds.take(crewe)
 	york.take(leeds)
 	leeds.Trim(leeds.Depot)
-	leeds.tidy()
+	leeds.collapse()
 	b, _, _ := leeds.try(`{"n":{"$inc":10}}`, nil)
 	york.Apply(b)
 	york.shows(`{"n":10}`)

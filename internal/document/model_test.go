@@ -65,8 +65,8 @@ func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written c
 	return b, written, nil
 }
 
-func (d *depot) tidy() {
-	d.Records[key] = d.merge().Tidy(d.Watermark, func(value []byte) []byte { return value })
+func (d *depot) collapse() {
+	d.Records[key] = d.merge().Collapse(d.Watermark, func(value []byte) []byte { return value })
 }
 
 // A world is some depots, and clients who carry contexts of any age between them.
@@ -123,7 +123,7 @@ func (w *world) Transfer(t *rapid.T) { w.depot(t).Join(w.depot(t).Depot, []strin
 func (w *world) Trim(t *rapid.T) {
 	d := w.depot(t)
 	d.Trim(w.depot(t).Depot)
-	d.tidy()
+	d.collapse()
 }
 
 // Restart takes a fresh origin, perhaps on an empty disk.

@@ -17,7 +17,7 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -107,7 +107,7 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 		return err
 	}
 	// Until the end, a start would find only an empty disk.
-	file := standing.New(files, dataDir, standing.Standing{Stale: standing.Empty, Refill: true, Clear: replicaFolders(true)})
+	file := nodestate.New(files, dataDir, nodestate.State{Stale: nodestate.Empty, Refill: true, Clear: replicaFolders(true)})
 	if err := file.Save(); err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	if err != nil {
 		return errors.Join(fmt.Errorf("read the backup: %w", err), disk.RemoveAll(files, storeDir))
 	}
-	file.Change(func(s *standing.Standing) { *s = standing.Standing{Stale: standing.Restored} })
+	file.Change(func(s *nodestate.State) { *s = nodestate.State{Stale: nodestate.Restored} })
 	return file.Save()
 }
 

@@ -66,7 +66,7 @@ func restored(t testing.TB, id *identity.Identity, backup []byte) (contents stri
 	return contents, nil
 }
 
-// sampleBackup has values, tombstones, receipts and pending removals.
+// sampleBackup has values, tombstones, idempotency records and pending removals.
 func sampleBackup(t testing.TB) (*identity.Identity, []byte) {
 	dir, files := t.TempDir(), vfstest.NewMem()
 	must(t, identity.Found(dir, []roster.Member{{ID: 1, Name: "a", Address: "a:1"}, {ID: 2, Name: "b", Address: "b:1"}}))

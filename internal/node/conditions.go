@@ -24,7 +24,7 @@ func (l *conditionLog) update(n *Node) {
 	if l.rounds++; l.rounds%conditionRounds != 0 {
 		return
 	}
-	current, now := n.run.Load(), map[string]health.Severity{}
+	current, now := n.incarnation.Load(), map[string]health.Severity{}
 	for _, c := range health.Judge(n.facts(current, current.gossip.View())) {
 		if now[c.Code] = c.Severity; l.logged[c.Code] != c.Severity {
 			n.opts.Logger.Log(context.Background(), levels[c.Severity], c.Problem, "condition", c.Code, "consequence", c.Consequence, "action", c.Action)

@@ -17,7 +17,7 @@ import (
 // ErrUnasked says that a loss cannot be accepted until every member has answered.
 var ErrUnasked = ranges.ErrUnasked
 
-// upkeep is the search for damage and its repair, during one run.
+// upkeep is the search for damage and its repair, during one incarnation.
 type upkeep struct {
 	scrubber *scrub.Scrubber
 	repairer *ranges.Repairer
@@ -26,7 +26,7 @@ type upkeep struct {
 	workers  sync.WaitGroup
 }
 
-func (n *Node) startUpkeep(current *run) {
+func (n *Node) startUpkeep(current *incarnation) {
 	u, o := &current.upkeep, n.opts
 	u.scrubber = scrub.New(scrub.Options{Replica: current.replica, Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger})
 	u.repairer = ranges.New(ranges.Options{
@@ -50,20 +50,20 @@ type DamageStatus struct {
 	RepairBytes   uint64 `json:"repair_bytes"`
 }
 
-func (n *Node) damageStatus(current *run) DamageStatus {
+func (n *Node) damageStatus(current *incarnation) DamageStatus {
 	d := current.replica.Damage()
 	return DamageStatus{Found: d.Found(), Ranges: len(d.Ranges()), RepairedParts: n.repairs.Parts.Load(), RepairBytes: n.repairs.Bytes.Load()}
 }
 
 // Scrub starts a pass over all that is stored. Status shows when it has ended.
-func (n *Node) Scrub() { n.run.Load().upkeep.scrubber.Start() }
+func (n *Node) Scrub() { n.incarnation.Load().upkeep.scrubber.Start() }
 
 // Damaged returns the ranges of keys that are waiting for a good copy.
-func (n *Node) Damaged() []store.Range { return n.run.Load().replica.Damage().Ranges() }
+func (n *Node) Damaged() []store.Range { return n.incarnation.Load().replica.Damage().Ranges() }
 
 // AcceptLoss serves again the ranges of which no member has a good copy, with all that is left of them, and returns those.
 func (n *Node) AcceptLoss(ctx context.Context) ([]store.Range, error) {
-	u := &n.run.Load().upkeep
+	u := &n.incarnation.Load().upkeep
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(u.ctx, cancel)()

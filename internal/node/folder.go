@@ -10,7 +10,7 @@ import (
 
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -28,13 +28,13 @@ func FoundOn(files vfs.FS, dataDir string) error {
 	if err := markFormat(files, dataDir, format.Supported.Newest); err != nil {
 		return err
 	}
-	return standing.New(files, dataDir, standing.Standing{}).Save()
+	return nodestate.New(files, dataDir, nodestate.State{}).Save()
 }
 
 // openFormat comes before anything judges or changes a folder, since a later format would look like damage.
 func openFormat(files vfs.FS, dir string, reads format.Range) (*format.Markers, error) {
-	was, err := standing.Load(files, dir)
-	unfilled := err == nil && was.Get().Stale == standing.Empty
+	was, err := nodestate.Load(files, dir)
+	unfilled := err == nil && was.Get().Stale == nodestate.Empty
 	return format.Open(files, dir, reads, !unfilled && disk.Exists(files, files.PathJoin(dir, replica.StoreDir)))
 }
 
@@ -60,23 +60,23 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 
 // A folder is a node's data folder, and what the node knows of how far it can be trusted.
 type folder struct {
-	opts     *Options
-	standing *standing.File
+	opts      *Options
+	nodeState *nodestate.File
 }
 
 func (f *folder) path(names ...string) string {
 	return f.opts.FS.PathJoin(append([]string{f.opts.Dir}, names...)...)
 }
 
-// inspect loads the node's standing, and notices an empty or copied disk.
+// inspect loads the node's state, and notices an empty or copied disk.
 func (f *folder) inspect() (err error) {
 	files := f.opts.FS
-	f.standing, err = standing.Load(files, f.opts.Dir)
+	f.nodeState, err = nodestate.Load(files, f.opts.Dir)
 	switch lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged); {
 	case lost && disk.Exists(files, f.path(replica.StoreDir)):
-		f.standing = standing.New(files, f.opts.Dir, standing.Standing{Stale: standing.Damaged, Used: true})
+		f.nodeState = nodestate.New(files, f.opts.Dir, nodestate.State{Stale: nodestate.Damaged, Used: true})
 	case lost:
-		f.standing = standing.New(files, f.opts.Dir, standing.Standing{Stale: standing.Empty, Refill: true, Clear: replicaFolders(true)})
+		f.nodeState = nodestate.New(files, f.opts.Dir, nodestate.State{Stale: nodestate.Empty, Refill: true, Clear: replicaFolders(true)})
 	case err != nil:
 		return err
 	}
@@ -86,18 +86,18 @@ func (f *folder) inspect() (err error) {
 	if err := f.checkMarker(); err != nil {
 		return err
 	}
-	f.standing.Change(func(s *standing.Standing) { s.Begin(f.opts.WallClock()) })
-	if err := f.saveStandingAtStart(); err != nil {
+	f.nodeState.Change(func(s *nodestate.State) { s.Begin(f.opts.WallClock()) })
+	if err := f.saveNodeStateAtStart(); err != nil {
 		return err
 	}
 	f.renewMarker()
 	return nil
 }
 
-// saveStandingAtStart lets a folder that holds a replica start on a full disk. The next
+// saveNodeStateAtStart lets a folder that holds a replica start on a full disk. The next
 // start would find again all that this one has found, and each round tries again to save it.
-func (f *folder) saveStandingAtStart() error {
-	if err := f.standing.Save(); !disk.NoSpace(err) || !f.standing.Get().Used {
+func (f *folder) saveNodeStateAtStart() error {
+	if err := f.nodeState.Save(); !disk.NoSpace(err) || !f.nodeState.Get().Used {
 		return err
 	}
 	f.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
@@ -106,18 +106,18 @@ func (f *folder) saveStandingAtStart() error {
 
 // acceptStaleData ends a wait for a peer before it has begun.
 func (f *folder) acceptStaleData() {
-	if was := f.standing.Get(); !was.Whole() {
+	if was := f.nodeState.Get(); !was.Whole() {
 		f.opts.Logger.Warn("answering from a disk that may be out of date, as asked", "because", cmp.Or(was.Stale, "it has not caught up"))
-		f.standing.Change(func(s *standing.Standing) { s.Accept(f.opts.Retention) })
+		f.nodeState.Change(func(s *nodestate.State) { s.Accept(f.opts.Retention) })
 	}
 }
 
 // checkCluster refuses another cluster's folder, whose records would spread to every member.
 func (f *folder) checkCluster() error {
-	switch was, is := f.standing.Get().Cluster, f.opts.Identity.Cluster(); was {
+	switch was, is := f.nodeState.Get().Cluster, f.opts.Identity.Cluster(); was {
 	case is:
 	case "":
-		f.standing.Change(func(s *standing.Standing) { s.Cluster = is })
+		f.nodeState.Change(func(s *nodestate.State) { s.Cluster = is })
 	default:
 		return fmt.Errorf("%s holds the data of cluster %q, and this member belongs to %q", f.opts.Dir, was, is)
 	}
@@ -125,35 +125,35 @@ func (f *folder) checkCluster() error {
 }
 
 func replicaFolders(withStore bool) []string {
-	folders := []string{replica.LogDir, replica.StageDir, replica.SnapshotsDir}
+	folders := []string{replica.LogDir, replica.IncomingDir, replica.SnapshotsDir}
 	if withStore {
 		folders = append(folders, replica.StoreDir)
 	}
 	return folders
 }
 
-// condemn durably decides to set damaged folders aside. A store whose log is
+// quarantine durably decides to set damaged folders aside. A store whose log is
 // damaged is only an old disk. A store that cannot be opened at all must be refilled from a peer.
-func (f *folder) condemn(damage error) error {
+func (f *folder) quarantine(damage error) error {
 	f.opts.Logger.Error("stored data is damaged, so the node will sync from a peer and keep its own edits that it can still read", "error", damage)
 	refill := errors.As(damage, new(replica.StoreDamage))
-	f.standing.Change(func(s *standing.Standing) {
-		s.Stale, s.Used, s.Refill = standing.Damaged, false, s.Refill || refill
+	f.nodeState.Change(func(s *nodestate.State) {
+		s.Stale, s.Used, s.Refill = nodestate.Damaged, false, s.Refill || refill
 		s.Clear = replicaFolders(s.Refill)
 	})
-	return f.standing.Save()
+	return f.nodeState.Save()
 }
 
-// clear carries out condemn's decision. The log is kept for salvage, and the store for the operator.
+// clear carries out quarantine's decision. The log is kept for edit recovery, and the store for the operator.
 func (f *folder) clear() error {
-	folders := f.standing.Get().Clear
+	folders := f.nodeState.Get().Clear
 	if len(folders) == 0 {
 		return nil
 	}
 	if err := f.setLogAside(); err != nil {
 		return err
 	}
-	if slices.Contains(folders, replica.StoreDir) && f.standing.Get().Stale == standing.Damaged {
+	if slices.Contains(folders, replica.StoreDir) && f.nodeState.Get().Stale == nodestate.Damaged {
 		if err := f.setStoreAside(); err != nil {
 			return err
 		}
@@ -163,6 +163,6 @@ func (f *folder) clear() error {
 			return err
 		}
 	}
-	f.standing.Change(func(s *standing.Standing) { s.Clear = nil })
-	return f.standing.Save()
+	f.nodeState.Change(func(s *nodestate.State) { s.Clear = nil })
+	return f.nodeState.Save()
 }

@@ -11,7 +11,7 @@ import (
 // admit returns the replica, if it may answer a client whose last answer came
 // at the moment after.
 func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
-	current := n.run.Load()
+	current := n.incarnation.Load()
 	if current.gossip.Greeting.Wait(); !current.ready() {
 		return nil, ErrSyncing
 	}
@@ -78,7 +78,7 @@ func (n *Node) Changes(ctx context.Context, after replica.Session, q replica.Fee
 // Write makes a request's edits, whose keys and sizes the caller has checked.
 func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Request) ([]replica.Result, replica.Session, error) {
 	departing := n.departing()
-	if departing && (req.IdempotencyKey == "" || !n.run.Load().mayRetire()) {
+	if departing && (req.IdempotencyKey == "" || !n.incarnation.Load().mayRetire()) {
 		return nil, replica.Session{}, ErrRemoved
 	}
 	r, err := n.admit(after)
@@ -97,8 +97,8 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 // AwaitCopies returns how many disks are known to hold an edit that was made here,
 // as soon as that is wanted, or when ctx ends.
 func (n *Node) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int {
-	return n.run.Load().gossip.AwaitCopies(ctx, edit, wanted)
+	return n.incarnation.Load().gossip.AwaitCopies(ctx, edit, wanted)
 }
 
 // Behind reports whether this member is cut off or catching up, and for how long it has been.
-func (n *Node) Behind() (time.Duration, bool) { return n.run.Load().gossip.Behind() }
+func (n *Node) Behind() (time.Duration, bool) { return n.incarnation.Load().gossip.Behind() }

@@ -6,12 +6,12 @@ import (
 	"io/fs"
 	"strings"
 
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// The marker is an empty file whose inode and birth time are kept in the standing, so a
+// The marker is an empty file whose inode and birth time are kept in the node state, so a
 // copy of the folder does not match. A tool that puts an old copy back in place, as rsync
 // does, leaves alone the files that have not changed. So the marker is replaced by one of
 // another name at each start and stop, and every markerRounds between.
@@ -22,7 +22,7 @@ const (
 
 // checkMarker notices a folder that is a copy.
 func (f *folder) checkMarker() error {
-	was := f.standing.Get()
+	was := f.nodeState.Get()
 	if was.Marker.Name == "" || was.Stale != "" {
 		return nil
 	}
@@ -31,22 +31,22 @@ func (f *folder) checkMarker() error {
 		return err
 	}
 	if identity != was.Marker.Identity {
-		f.standing.Change(func(s *standing.Standing) { s.Stale = standing.Copied })
+		f.nodeState.Change(func(s *nodestate.State) { s.Stale = nodestate.Copied })
 	}
 	return nil
 }
 
-// renewMarker removes the old marker only once the standing names the new one. If it
+// renewMarker removes the old marker only once the node state names the new one. If it
 // fails, as on a full disk, the old one still serves.
 func (f *folder) renewMarker() {
-	files, marker := f.opts.FS, standing.Marker{Name: markerPrefix + rand.Text()}
+	files, marker := f.opts.FS, nodestate.Marker{Name: markerPrefix + rand.Text()}
 	err := disk.WriteFile(files, f.path(marker.Name), nil)
 	if err == nil {
 		marker.Identity, err = identify(files, f.path(marker.Name))
 	}
 	if err == nil {
-		f.standing.Change(func(s *standing.Standing) { s.Marker = marker })
-		err = f.standing.Save()
+		f.nodeState.Change(func(s *nodestate.State) { s.Marker = marker })
+		err = f.nodeState.Save()
 	}
 	if err != nil {
 		f.opts.Logger.Debug("cannot renew the data folder's marker", "error", err)

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -21,11 +21,11 @@ func TestAFolderThatIsPutBackInPlaceIsSeenToBeACopy(t *testing.T) {
 	start := func() (stale string) {
 		f := &folder{opts: &Options{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler)}}
 		var err error
-		f.standing, err = standing.Load(f.opts.FS, dir)
+		f.nodeState, err = nodestate.Load(f.opts.FS, dir)
 		must(err)
 		must(f.checkMarker())
 		f.renewMarker()
-		return f.standing.Get().Stale
+		return f.nodeState.Get().Stale
 	}
 	must(Found(dir))
 	start()
@@ -43,7 +43,7 @@ func TestAFolderThatIsPutBackInPlaceIsSeenToBeACopy(t *testing.T) {
 			must(os.WriteFile(filepath.Join(dir, f.Name()), old, 0o600))
 		}
 	}
-	if stale := start(); stale != standing.Copied {
+	if stale := start(); stale != nodestate.Copied {
 		t.Errorf("the old folder is stale because %q", stale)
 	}
 }

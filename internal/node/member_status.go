@@ -24,7 +24,7 @@ type MemberStatus struct {
 
 // Members returns every member, past ones too, in the order of their IDs.
 func (n *Node) Members() []MemberStatus {
-	members, view := n.roster(), n.run.Load().gossip.View()
+	members, view := n.roster(), n.incarnation.Load().gossip.View()
 	peers := map[causal.MemberID]replication.Peer{}
 	for _, p := range view.Peers {
 		peers[p.ID] = p

@@ -11,7 +11,7 @@ import (
 
 // roster returns the roster, with any change that has just been delivered.
 func (n *Node) roster() *roster.Roster {
-	r := n.run.Load().replica
+	r := n.incarnation.Load().replica
 	if !r.Membership().RosterChanged() {
 		return r.Roster()
 	}
@@ -27,7 +27,9 @@ func (n *Node) roster() *roster.Roster {
 func delivered(r *replica.Replica) causal.Cover { return r.Origins().With(r.Clock()) }
 
 // MemberName returns the name of a member, past or present.
-func (n *Node) MemberName(id causal.MemberID) string { return n.run.Load().replica.Roster().Name(id) }
+func (n *Node) MemberName(id causal.MemberID) string {
+	return n.incarnation.Load().replica.Roster().Name(id)
+}
 
 // Revoked reports whether the token with that ID has been revoked.
 func (n *Node) Revoked(tokenID string) bool { return n.roster().Revoked(tokenID) }
@@ -132,7 +134,7 @@ func (n *Node) admitFact() (*replica.Replica, error) {
 	if n.departing() {
 		return nil, ErrRemoved
 	}
-	if current := n.run.Load(); current.ready() {
+	if current := n.incarnation.Load(); current.ready() {
 		return current.replica, nil
 	}
 	return nil, ErrSyncing
@@ -141,11 +143,11 @@ func (n *Node) admitFact() (*replica.Replica, error) {
 // departing reports whether this member knows that it is leaving or removed.
 func (n *Node) departing() bool {
 	members, self := n.roster(), n.Self().ID
-	return members.Leaving(self) || members.Removed(self) || n.folder.standing.Get().Removed
+	return members.Leaving(self) || members.Removed(self) || n.folder.nodeState.Get().Removed
 }
 
 // drain is the leaving member's part in its removal.
-func (n *Node) drain(ctx context.Context, current *run) {
+func (n *Node) drain(ctx context.Context, current *incarnation) {
 	members, self := current.replica.Roster(), n.Self().ID
 	if !members.Leaving(self) || !current.mayRetire() {
 		return

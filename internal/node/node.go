@@ -49,12 +49,12 @@ type Node struct {
 	written  atomic.Uint64
 	renamed  atomic.Pointer[renaming] // the last
 
-	// run is replaced if the replica is found damaged, or forked. A closed one stays until
+	// incarnation is replaced if the replica is found damaged, or forked. A closed one stays until
 	// then, and answers only with errors.
-	run     atomic.Pointer[run]
-	failure signal.Nudge
-	stop    context.CancelFunc
-	keeper  sync.WaitGroup
+	incarnation atomic.Pointer[incarnation]
+	failure     signal.Nudge
+	stop        context.CancelFunc
+	keeper      sync.WaitGroup
 }
 
 // Start opens the data folder and joins the cluster.
@@ -94,9 +94,9 @@ func Start(opts Options) (*Node, error) {
 // Close stops the node. Calls in progress return errors.
 func (n *Node) Close() error {
 	n.stop()
-	n.run.Load().replica.Interrupt()
+	n.incarnation.Load().replica.Interrupt()
 	n.keeper.Wait()
-	err := n.run.Load().close()
+	err := n.incarnation.Load().close()
 	n.folder.renewMarker()
 	return errors.Join(err, n.lock.Close())
 }
@@ -105,7 +105,7 @@ func (n *Node) Close() error {
 func (n *Node) keep(ctx context.Context) {
 	var log conditionLog
 	for round := 1; ; round++ {
-		began, current := time.Now(), n.run.Load()
+		began, current := time.Now(), n.incarnation.Load()
 		if failure := current.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
 			if err := n.reopen(current, failure); err != nil {
 				n.opts.Logger.Error("cannot start afresh after damage", "error", err)
@@ -115,10 +115,10 @@ func (n *Node) keep(ctx context.Context) {
 				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)
 			}
 		} else if current.gossip.Ready() {
-			n.putBackSalvage(ctx, current)
+			n.recoverOwnEdits(ctx, current)
 			n.noteDeclared(current)
 			n.drain(ctx, current)
-			n.learn(ctx, current)
+			n.train(ctx, current)
 			n.retireOrigins(ctx, current)
 		}
 		if round%markerRounds == 0 {
@@ -136,14 +136,14 @@ func (n *Node) Self() roster.Member { return n.opts.Identity.Self() }
 
 // Replica returns the node's replica, for a simulation to look into. Clients must
 // go through the node, which knows whether the replica may answer.
-func (n *Node) Replica() *replica.Replica { return n.run.Load().replica }
+func (n *Node) Replica() *replica.Replica { return n.incarnation.Load().replica }
 
 // Ready reports whether the node answers about keys.
 func (n *Node) Ready() bool {
-	current := n.run.Load()
+	current := n.incarnation.Load()
 	return current.gossip.Greeting.Over() && current.ready()
 }
 
 // AwaitGreeting returns once a start has asked the peers in reach about its disk, which
 // takes two seconds at most. Calls about keys wait for that too.
-func (n *Node) AwaitGreeting() { n.run.Load().gossip.Greeting.Wait() }
+func (n *Node) AwaitGreeting() { n.incarnation.Load().gossip.Greeting.Wait() }

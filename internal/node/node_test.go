@@ -14,7 +14,7 @@ import (
 
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -78,8 +78,8 @@ func TestARemovedMemberLosesItsTransferToo(t *testing.T) {
 				if after := asker.Status().Repair.DeltaRecordsReceived; after > before {
 					c.T.Errorf("%d records passed after the removal", after-before)
 				}
-				if stays.Node().Replica().Transfers().Stage() != nil {
-					c.T.Error("a stage still waits for the removed member, and holds up trimming")
+				if stays.Node().Replica().Transfers().Incoming() != nil {
+					c.T.Error("an incoming delta still waits for the removed member, and holds up trimming")
 				}
 			})
 		})
@@ -172,12 +172,12 @@ func TestAnotherClustersFolderIsRefused(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Member("a")
 		c.Must(a.Stop())
-		file, err := standing.Load(a.Disk.FS(), sim.DataDir)
+		file, err := nodestate.Load(a.Disk.FS(), sim.DataDir)
 		c.Must(err)
 		if got, want := file.Get().Cluster, a.Options.Identity.Cluster(); got != want {
 			c.T.Fatalf("the folder names cluster %q, want %q", got, want)
 		}
-		file.Change(func(s *standing.Standing) { s.Cluster = "another" })
+		file.Change(func(s *nodestate.State) { s.Cluster = "another" })
 		c.Must(file.Save())
 		if a.TryStart() == nil {
 			c.T.Error("it started")

@@ -6,7 +6,7 @@ import "context"
 const defaultRetireAfter = 4
 
 // retireOrigins takes this member's ended origins out of every clock, once they are stable (R17).
-func (n *Node) retireOrigins(ctx context.Context, current *run) {
+func (n *Node) retireOrigins(ctx context.Context, current *incarnation) {
 	if n.departing() { // it has named its last edits
 		return
 	}

@@ -79,7 +79,7 @@ const statusWait = time.Second
 
 // Status returns the node's state. It answers in every state.
 func (n *Node) Status() Status {
-	current, c := n.run.Load(), &n.counters
+	current, c := n.incarnation.Load(), &n.counters
 	r, view := current.replica, current.gossip.View()
 	ctx, cancel := context.WithTimeout(context.Background(), statusWait)
 	defer cancel()
@@ -126,8 +126,8 @@ func holdsBack(p replication.Peer) bool {
 	return !p.Expired && (p.Hops == 0 || p.Stalled || p.Behind > 0)
 }
 
-func (n *Node) facts(current *run, view replication.View) health.Facts {
-	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.standing.Get()
+func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
+	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.nodeState.Get()
 	f := health.Facts{
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
@@ -140,10 +140,10 @@ func (n *Node) facts(current *run, view replication.View) health.Facts {
 	}
 	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.storesSetAside()
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
-	if s := &current.salvage; s.unfinished.Load() && !s.urgent.Load() {
-		f.Salvaging, f.MayHoldOwn = true, current.gossip.MayHoldOwn()
+	if s := &current.editRecovery; s.unfinished.Load() && !s.urgent.Load() {
+		f.RecoveringEdits, f.MayHoldOwn = true, current.gossip.MayHoldOwn()
 	}
-	f.LogDamaged, f.SalvageKept = current.replica.Log().Damaged(), int(current.salvage.kept.Load())
+	f.LogDamaged, f.QuarantinedFiles = current.replica.Log().Damaged(), int(current.editRecovery.kept.Load())
 	if last := n.renamed.Load(); last != nil && time.Since(last.at) < renamingShown {
 		f.Forked = last.member
 	}

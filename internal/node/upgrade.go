@@ -30,7 +30,7 @@ func (n *Node) Finalize() (FormatStatus, error) {
 		return FormatStatus{}, err
 	}
 	newest := n.format.Reads.Newest
-	older := peersWhose(n.run.Load().gossip.View(), func(s stability.Software) bool { return s.Reads < newest })
+	older := peersWhose(n.incarnation.Load().gossip.View(), func(s stability.Software) bool { return s.Reads < newest })
 	if len(older) > 0 && n.format.Pinned() < newest {
 		return FormatStatus{}, fmt.Errorf("format %d: %w: %s", newest, ErrNotUpgraded, health.List(older))
 	}

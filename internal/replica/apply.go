@@ -12,7 +12,7 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// A group is batches that are applied together, within one turn. Local writes,
+// A group is batches that are applied together, under one hold of the write lock. Local writes,
 // other members' edits and recovery all go through it.
 type group struct {
 	r       *Replica
@@ -24,7 +24,7 @@ type group struct {
 	retires []causal.Dot
 }
 
-// newGroup needs the turn, and lasts until the next.
+// newGroup needs the write lock, and lasts until the next.
 func (r *Replica) newGroup() *group {
 	g := &r.group
 	clear(g.entries)
@@ -32,25 +32,25 @@ func (r *Replica) newGroup() *group {
 	return g
 }
 
-// add delivers a Ready batch. Only this replica's own writes have a receipt.
-func (g *group) add(b causal.Batch, encoded []byte, receipt *receipt) {
+// add delivers a Ready batch. Only this replica's own writes have an idempotency record.
+func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyRecord) {
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
 	head := causal.Head{Dot: b.Last()}
 	entry.Prior, head.Digest = g.r.branches.extend(b)
-	if receipt != nil {
-		entry.Note = receipt.note
-		if len(receipt.id) > 0 {
-			g.writes.SaveReceipt(g.r.store.ReceiptEra(), receipt.id, entry.Note)
-			g.slots = append(g.slots, g.r.touched.slot(string(receipt.id)))
+	if idempotency != nil {
+		entry.Note = idempotency.note
+		if len(idempotency.id) > 0 {
+			g.writes.SaveIdempotencyRecord(g.r.store.IdempotencyEra(), idempotency.id, entry.Note)
+			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))
 		}
 	}
 	g.r.marks.note(b.First, len(b.Edits), b.Time)
 	for i := range b.Edits {
 		g.r.marks.aim(&b.Edits[i])
 		effect := g.r.history.Deliver(b, i)
-		if receipt != nil && len(effect.Change.Adds) > 0 {
+		if idempotency != nil && len(effect.Change.Adds) > 0 {
 			// The accepting replica knows more of the lineage than the edit carries.
-			effect.Change.Adds[0].Ancestors = receipt.results[i].Context[0].Ancestors
+			effect.Change.Adds[0].Ancestors = idempotency.results[i].Context[0].Ancestors
 		}
 		g.record(b.Dot(i), b.Original(i), &b.Edits[i], &effect)
 		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
@@ -100,9 +100,9 @@ func (g *group) replay(e wal.Entry) error {
 		return nil
 	}
 	b, err := causal.ParseBatch(e.Batch)
-	var note *receipt
+	var note *idempotencyRecord
 	if err == nil && len(e.Note) > 0 {
-		note, err = parseReceipt(e.Note)
+		note, err = parseIdempotencyRecord(e.Note)
 	}
 	if err != nil || note != nil && len(note.results) != len(b.Edits) || g.r.history.Readiness(b) != causal.Ready {
 		return fmt.Errorf("entry %d does not follow from the store: %w", e.Position, disk.ErrDamaged)

@@ -20,10 +20,10 @@ type backdate struct {
 
 // Backdate does that if it can. It must come before any answer, and is not for remnants.
 func (p *Repair) Backdate(ctx context.Context) error {
-	if err := p.takeTurn(ctx); err != nil {
+	if err := p.lock(ctx); err != nil {
 		return err
 	}
-	defer p.r.lock.endTurn()
+	defer p.r.lock.Unlock()
 	if later := p.r.store.Later(p.Ask.Range); later != nil {
 		p.back = &backdate{later, causal.Cover{Clock: later.Since, Copies: p.r.history.Copies, Retired: &p.r.origins}, map[string]bool{}}
 		p.Ask.Clock = later.Since.Clone()
@@ -43,14 +43,14 @@ func (p *Repair) recall() error {
 		p.back.whole[key], removed[key] = whole, causal.Change{Removes: c.Removes, Cuts: c.Cuts}
 	})
 	if err == nil {
-		err = p.takeTurn(p.r.ctx)
+		err = p.lock(p.r.ctx)
 	} else if errors.Is(err, store.ErrUnlayered) {
 		p.r.store.Unlayer(p.Ask.Range, nil) // so the next repair is not backdated
 	}
 	if err != nil {
 		return err
 	}
-	defer p.r.lock.endTurn()
+	defer p.r.lock.Unlock()
 	for key, c := range removed {
 		p.removed[key] = p.removed[key].Then(c)
 	}

@@ -19,7 +19,7 @@ import (
 // may not, if a member was resumed from a snapshot of its memory, or has a clone (R15).
 type Branches struct {
 	r       *Replica
-	digests map[causal.Origin]causal.Digest // at the history's clock; needs the turn
+	digests map[causal.Origin]causal.Digest // at the history's clock; needs the write lock
 	renamed bool                            // just before it was opened
 
 	mu sync.Mutex
@@ -36,7 +36,7 @@ func fingerprint(key string, time int64, value []byte) uint64 {
 	return (xxhash.Sum64String(key)^uint64(time))*odd ^ xxhash.Sum64(value)
 }
 
-// lastingPrint is the fingerprint of a version however long it has been stored. A document's value may have been tidied.
+// lastingPrint is the fingerprint of a version however long it has been stored. A document's value may have been collapsed.
 func lastingPrint(key string, time int64, value []byte) uint64 {
 	if document.IsKey(key) {
 		value = nil
@@ -44,7 +44,7 @@ func lastingPrint(key string, time int64, value []byte) uint64 {
 	return fingerprint(key, time, value)
 }
 
-// digestAfter leaves out what the edits replace, which a salvage may change.
+// digestAfter leaves out what the edits replace, which an edit recovery may change.
 func digestAfter(prior causal.Digest, b causal.Batch) causal.Digest {
 	var hash uint64
 	for i := range b.Edits {
@@ -53,7 +53,7 @@ func digestAfter(prior causal.Digest, b causal.Batch) causal.Digest {
 	return prior.Then(b, hash)
 }
 
-// extend takes in a batch that is being delivered, and returns its origin's digests before and after. It needs the turn.
+// extend takes in a batch that is being delivered, and returns its origin's digests before and after. It needs the write lock.
 func (b *Branches) extend(batch causal.Batch) (prior, after causal.Digest) {
 	prior = b.digests[batch.First.Origin]
 	after = digestAfter(prior, batch)
@@ -104,7 +104,7 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 }
 
 // agree returns an error if a state delta is of another branch than this replica holds. Either
-// end may have come by its own since they met, and their next meeting will find that. It needs the turn.
+// end may have come by its own since they met, and their next meeting will find that. It needs the write lock.
 func (b *Branches) agree(offer Offer) error {
 	var heads []causal.Head
 	for _, d := range offer.Clock.Entries() {
@@ -156,7 +156,7 @@ func (b *Branches) Renew() {
 }
 
 // heed leaves the present origin on proof in a write's contexts: a dot of it that it has yet to make. It
-// also leaves one that is known to have forked, whose every later dot would be in doubt. It needs the turn.
+// also leaves one that is known to have forked, whose every later dot would be in doubt. It needs the write lock.
 func (b *Branches) heed(ops []Op) {
 	if origin := b.r.Origin(); b.Forks().Doubles(causal.Dot{Origin: origin, Counter: b.r.history.Last(origin) + 1}) {
 		b.Renew()
@@ -171,7 +171,7 @@ func (b *Branches) heed(ops []Op) {
 }
 
 // leave renews the origin if it is the present one. It returns the last counter that this process made
-// there, if it has left it on proof of a resume. It needs the turn.
+// there, if it has left it on proof of a resume. It needs the write lock.
 func (b *Branches) leave(origin causal.Origin) (made uint64, left bool) {
 	if origin == b.r.Origin() {
 		b.Renew()
@@ -185,10 +185,10 @@ func (b *Branches) leave(origin causal.Origin) (made uint64, left bool) {
 // Resumed is told that a peer holds more of an origin, or has seen it end. It reports whether that proves that
 // this process was resumed, and that its last edits there may be a branch of their own. It then makes no more.
 func (b *Branches) Resumed(ctx context.Context, origin causal.Origin) (bool, error) {
-	if err := b.r.lock.takeTurn(ctx); err != nil {
+	if err := b.r.lock.Lock(ctx); err != nil {
 		return false, err
 	}
-	defer b.r.lock.endTurn()
+	defer b.r.lock.Unlock()
 	made, left := b.leave(origin)
 	return left && made == b.r.history.Clock[origin], nil
 }

@@ -40,7 +40,7 @@ type Conflicts struct {
 	count    atomic.Int64
 	counted  atomic.Bool
 
-	mu sync.Mutex // is taken after the turn
+	mu sync.Mutex // is taken after the write lock
 	conflictState
 
 	// These are the goroutine's own.
@@ -93,7 +93,7 @@ func (c *Conflicts) Lag() time.Duration {
 
 func (s *conflictState) behind() bool { return s.owed || s.sweep != nil }
 
-// expect must be called before records change by no edit, with the turn. If even old ones
+// expect must be called before records change by no edit, with the write lock. If even old ones
 // may change, as in a repair, then nothing counts as checked any more.
 func (c *Conflicts) expect(oldToo bool) {
 	c.mu.Lock()
@@ -208,13 +208,13 @@ func (c *Conflicts) work() func() time.Duration {
 	return func() time.Duration { return time.Since(began) - (c.rested - rested) }
 }
 
-// locked calls change with the turn and the state, unless the replica has stopped. Waiting for those is not work.
+// locked calls change with the write lock and the state, unless the replica has stopped. Waiting for those is not work.
 func (c *Conflicts) locked(change func(*store.Batch)) error {
 	began := time.Now()
-	if err := c.task.Wait(func() error { return c.r.lock.takeTurn(c.r.ctx) }); err != nil {
+	if err := c.task.Wait(func() error { return c.r.lock.Lock(c.r.ctx) }); err != nil {
 		return err
 	}
-	defer c.r.lock.endTurn()
+	defer c.r.lock.Unlock()
 	c.rested += time.Since(began)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -412,7 +412,7 @@ func (c *Conflicts) save(b *store.Batch) {
 
 // load goes on from the checkpoint, or from nothing if that cannot be read. It comes before the log is replayed.
 func (c *Conflicts) load() {
-	c.owed = !c.table().Exact() // the last run's suspects are lost
+	c.owed = !c.table().Exact() // the last incarnation's suspects are lost
 	checkpoint, _ := c.table().Checkpoint()
 	r := codec.NewReader(checkpoint)
 	checked, exactAt := causal.ReadClock(r), time.UnixMilli(int64(r.Uint()))

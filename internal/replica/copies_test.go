@@ -16,10 +16,10 @@ func copyOf(edits ...causal.Edit) []byte {
 
 func TestACopiedTombstoneGoesOnceTheCopyIsStable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pushed, landed := newDepot(t, 1), newDepot(t, 2)
+		pushed, installed := newDepot(t, 1), newDepot(t, 2)
 		pushed.deliver(copyOf(causal.Edit{Key: wagon, Tombstone: true}))
-		landed.transfer(pushed)
-		for _, d := range []*depot{pushed.crash(), landed.crash()} {
+		installed.transfer(pushed)
+		for _, d := range []*depot{pushed.crash(), installed.crash()} {
 			before := d.records()
 			if d.stabilise(); before != 1 || d.records() != 0 || d.Tombstones() != 0 {
 				t.Fatalf("member %d had %d records, and has %d with %d tombstones", d.opts.Member, before, d.records(), d.Tombstones())

@@ -26,11 +26,11 @@ type Damage struct {
 	// suspect says that a snapshot, whose tables are the store's own, has met damage.
 	suspect atomic.Bool
 
-	repair    *Repair // the one in progress; it needs the turn
+	repair    *Repair // the one in progress; it needs the write lock
 	replay    logReplay
 	withheld  withholding
 	invited   atomic.Pointer[time.Time] // when it was last asked to take holes
-	reapplied uint64                    // edits that replay has put back; it needs the turn
+	reapplied uint64                    // edits that replay has put back; it needs the write lock
 }
 
 // Damage returns the replica's part in repairing its store.
@@ -39,7 +39,7 @@ func (r *Replica) Damage() *Damage { return &r.damage }
 // Ranges returns the keys that cannot be read or written now, in order.
 func (d *Damage) Ranges() []store.Range { return d.r.store.Holes().Ranges() }
 
-// Found counts the damaged files, blocks and records that this run has come to.
+// Found counts the damaged files, blocks and records that this incarnation has come to.
 func (d *Damage) Found() uint64 { return d.found.Load() }
 
 // Changed returns a channel that is closed when there may be a new range.
@@ -154,27 +154,27 @@ func (d *Damage) requeue() error {
 			}
 			records.Next()
 		}
-		if err = r.lock.takeTurn(r.ctx); err == nil {
+		if err = r.lock.Lock(r.ctx); err == nil {
 			b := r.store.NewBatch()
 			for _, q := range found {
 				d.queueTombstone(b, q.Dot, q.Key)
 			}
 			b.Commit(0)
-			r.lock.endTurn()
+			r.lock.Unlock()
 		}
 		task.Yield(r.ctx)
 	}
 	if err = errors.Join(err, records.Close()); err == nil {
-		err = r.lock.takeTurn(r.ctx)
+		err = r.lock.Lock(r.ctx)
 	}
 	if err == nil {
 		r.conflicts.expect(true)
-		r.lock.endTurn()
+		r.lock.Unlock()
 	}
 	return err
 }
 
-// queueTombstone queues one that has come by no edit. It needs the turn.
+// queueTombstone queues one that has come by no edit. It needs the write lock.
 func (d *Damage) queueTombstone(b *store.Batch, dot causal.Dot, key string) {
 	carrier, _ := d.r.history.Carrier(dot)
 	b.Enqueue(carrier, key)

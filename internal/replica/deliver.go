@@ -86,11 +86,11 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 	if err != nil {
 		return Tally{}, err
 	}
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return Tally{}, err
 	}
-	defer r.lock.endTurn()
-	if r.transfers.stage.Load() != nil {
+	defer r.lock.Unlock()
+	if r.transfers.incoming.Load() != nil {
 		return Tally{}, ErrStaging
 	}
 	if r.writer.uncheckedBytes += size; r.writer.uncheckedBytes >= groupBytesMax || r.volume.WasFull() {

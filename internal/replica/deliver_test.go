@@ -83,12 +83,12 @@ func TestOneMalformedBatchSpoilsItsWholeFrame(t *testing.T) {
 	b.want(wagon)
 }
 
-func FuzzReceipt(f *testing.F) {
+func FuzzIdempotencyRecord(f *testing.F) {
 	d := newDepot(f, 1)
-	f.Add((&receipt{id: make([]byte, receiptIDBytes), results: []Result{{Context: d.put(wagon, "y", d.put(wagon, "x", nil))}}}).encode())
+	f.Add((&idempotencyRecord{id: make([]byte, idempotencyIDBytes), results: []Result{{Context: d.put(wagon, "y", d.put(wagon, "x", nil))}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if c, err := parseReceipt(data); err == nil {
-			if again, err := parseReceipt(c.encode()); err != nil || len(again.results) != len(c.results) {
+		if c, err := parseIdempotencyRecord(data); err == nil {
+			if again, err := parseIdempotencyRecord(c.encode()); err != nil || len(again.results) != len(c.results) {
 				t.Fatalf("%v reads back as %v, %v", c, again, err)
 			}
 		}

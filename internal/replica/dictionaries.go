@@ -95,11 +95,11 @@ func (d *Dictionaries) stored(prefix string) (map[envelope.ID]causal.Version, er
 
 // declared returns the stored versions, each under a dot of the clock's that brought it, which an edit can depend on (R12).
 func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]causal.Version, err error) {
-	// Whoever raised rosterEdits has committed by the time the turn is free.
-	if err := d.r.lock.takeTurn(ctx); err != nil {
+	// Whoever raised rosterEdits has committed by the time the write lock is free.
+	if err := d.r.lock.Lock(ctx); err != nil {
 		return nil, err
 	}
-	d.r.lock.endTurn()
+	d.r.lock.Unlock()
 	_, err = d.r.reader.view(ctx, func() (_ uint64, err error) {
 		versions, err = d.stored(dictionaryPrefix)
 		return 0, err
@@ -165,7 +165,7 @@ func (d *Dictionaries) save(id envelope.ID, record []byte) error {
 		return err
 	}
 	if d.file(id) != nil {
-		return disk.SyncDir(files, dir) // an earlier run may have stopped short of that
+		return disk.SyncDir(files, dir) // an earlier incarnation may have stopped short of that
 	}
 	return disk.WriteFile(files, d.path(id), bytes.Clone(record))
 }
@@ -182,7 +182,7 @@ func (d *Dictionaries) declare(ctx context.Context, dictionary *envelope.Diction
 	return b.First, err
 }
 
-// Supply returns what a salvaged batch can depend on in place of its Needs, which may
+// Supply returns what a recovered batch can depend on in place of its Needs, which may
 // have been lost. If the store lacks the dictionary, that is declared again from its file.
 // After an error it returns the batch's own Needs.
 func (d *Dictionaries) Supply(ctx context.Context, b causal.Batch) (needs causal.Dot, err error) {

@@ -115,27 +115,27 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 		if document.WantsSources(ctx) {
 			item.Document.Sources = doc.Sources()
 		}
-		if doc.Untidy(stable) {
-			d.r.trimmer.tidySoon(key)
+		if doc.Collapsible(stable) {
+			d.r.trimmer.collapseSoon(key)
 		}
 	})
 	return item, err
 }
 
-// tidyEveryBytes is how much is written to a document, on average, between two looks for what to tidy.
-const tidyEveryBytes = 256 << 10
+// collapseEveryBytes is how much is written to a document, on average, between two looks for what to collapse.
+const collapseEveryBytes = 256 << 10
 
 // notice is told of every edit. A patch stays whole while any of its fields lives, and most replicas
 // never read a given document, so they choose patches by lot, the large ones more often.
 func (d documents) notice(dot causal.Dot, e *causal.Edit) {
 	const spread = 0x9e3779b97f4a7c15
-	if lot := (uint64(dot.Origin) + dot.Counter) * spread >> 32 % tidyEveryBytes; document.IsKey(e.Key) && len(e.Replaces) > 0 && lot < uint64(len(e.Value)) {
-		d.r.trimmer.tidySoon(e.Key)
+	if lot := (uint64(dot.Origin) + dot.Counter) * spread >> 32 % collapseEveryBytes; document.IsKey(e.Key) && len(e.Replaces) > 0 && lot < uint64(len(e.Value)) {
+		d.r.trimmer.collapseSoon(e.Key)
 	}
 }
 
-// tidy returns a document's record in less room, and whether that is worth storing.
-func (d documents) tidy(record causal.Record) (_ causal.Record, worthwhile bool) {
+// collapse returns a document's record in less room, and whether that is worth storing.
+func (d documents) collapse(record causal.Record) (_ causal.Record, worthwhile bool) {
 	bytes := patchBytes(record)
 	if d.admit(d.r.ctx, bytes) != nil {
 		return record, false
@@ -143,10 +143,10 @@ func (d documents) tidy(record causal.Record) (_ causal.Record, worthwhile bool)
 	defer d.dismiss(bytes)
 	doc, err := document.Merge(record, func(v causal.Version) ([]byte, error) { return d.r.values.Decode(v.Value) })
 	stable := d.r.Watermark()
-	if err != nil || !doc.Untidy(stable) { // a read reports the error
+	if err != nil || !doc.Collapsible(stable) { // a read reports the error
 		return record, bytes <= itemBytesMax
 	}
-	return doc.Tidy(stable, func(value []byte) []byte { return d.r.values.codec.Append(nil, value, nil) }), true
+	return doc.Collapse(stable, func(value []byte) []byte { return d.r.values.codec.Append(nil, value, nil) }), true
 }
 
 // A preparedPatch is the draft of a write to a document, or why that is refused.
@@ -167,7 +167,7 @@ func (d documents) prepare(ctx context.Context, op Op, record store.Record, orig
 	return p, err
 }
 
-// draft makes e the edit of a patch or a delete, and returns the writer's context. It needs the turn.
+// draft makes e the edit of a patch or a delete, and returns the writer's context. It needs the write lock.
 // e comes with the patch's envelope, which serves unless a counter adds to the patch.
 func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc *encoder) (written causal.Context, err error) {
 	p := held.patch

@@ -37,7 +37,7 @@ func TestAReplicaThatNeverReadsADocumentStillDropsWhatWasReplaced(t *testing.T) 
 			t.Errorf("a document of 100 kB takes %d bytes, of the 15 MB that were written", bytes)
 		}
 		if got, want := other.get(worldDocument).Document.JSON, writer.get(worldDocument).Document.JSON; string(got) != string(want) {
-			t.Errorf("tidied, it is %.100s", got)
+			t.Errorf("collapsed, it is %.100s", got)
 		}
 	})
 }

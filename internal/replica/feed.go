@@ -164,7 +164,7 @@ func (p *pager) add(e *wal.Entry) {
 }
 
 // keepAfter returns the position after which the log should keep even stable edits.
-// It is called each round. Edits from before this run count as made when it began.
+// It is called each round. Edits from before this incarnation count as made when it began.
 func (f *Feed) keepAfter(now time.Time, head uint64) uint64 {
 	keep := f.r.opts.KeepChanges
 	if read := f.readAt.Load(); read != nil && now.Sub(*read) < readerKeep {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// ancestorsTidy is how many ancestors a stable value may keep unnoticed.
-	ancestorsTidy = 2
+	// collapseAncestors is how many ancestors a stable value may keep unnoticed.
+	collapseAncestors = 2
 	// itemBytesMax is where an item stops holding siblings, and leaves the rest on the disk.
 	itemBytesMax = 256 << 10
 	// siblingBytes is about what a sibling takes in memory, apart from its value.
@@ -147,8 +147,8 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, sib
 		}
 	}()
 	stable := r.Watermark()
-	if whole, _ := record.Narrow(); slices.ContainsFunc(whole.Versions, func(v causal.Version) bool { return len(v.Ancestors) > ancestorsTidy && stable.Covers(v.Dot) }) {
-		r.trimmer.tidySoon(key)
+	if whole, _ := record.Narrow(); slices.ContainsFunc(whole.Versions, func(v causal.Version) bool { return len(v.Ancestors) > collapseAncestors && stable.Covers(v.Dot) }) {
+		r.trimmer.collapseSoon(key)
 	}
 	if document.IsKey(key) {
 		return r.documents.item(ctx, key, record, stable)
@@ -181,7 +181,7 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, sib
 	if rest.more() {
 		item.Rest = new(rest)
 	} else if stored > 0 && size < wide.NarrowBytesMax/2 { // a wide one has been resolved
-		r.trimmer.tidySoon(key)
+		r.trimmer.collapseSoon(key)
 	}
 	return item, nil
 }

@@ -44,12 +44,12 @@ func (d *Damage) ReplayLog() error {
 		} else if err != nil {
 			return err
 		}
-		if err := r.lock.takeTurn(r.ctx); err != nil {
+		if err := r.lock.Lock(r.ctx); err != nil {
 			return err
 		}
 		// No removal may be left to come, or a version that has been put back would outlive it.
 		err, done = reapply(r, entries), len(entries) == 0 && cursor.Position() > r.log.Head()
-		if r.lock.endTurn(); err != nil {
+		if r.lock.Unlock(); err != nil {
 			return err
 		}
 	}
@@ -61,12 +61,12 @@ func ownHoles(s *store.Store) []store.Hole {
 	return slices.DeleteFunc(s.Holes().Records(), func(h store.Hole) bool { return len(h.Exact) > 0 })
 }
 
-// reapply needs the turn. A change may add a dot only once, so it rewrites
+// reapply needs the write lock. A change may add a dot only once, so it rewrites
 // a narrow record whole, and removes the dot from a wide one first.
 func reapply(r *Replica, entries []wal.Entry) error {
 	holes := ownHoles(r.store)
 	for _, entry := range entries {
-		b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it marks a landing
+		b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it marks an install
 		for i, e := range b.Edits {
 			in := slices.IndexFunc(holes, func(h store.Hole) bool { return h.Holds(e.Key) })
 			if in < 0 {

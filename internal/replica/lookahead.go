@@ -21,16 +21,16 @@ func (t *touchedKeys) slot(key string) *atomic.Uint64 {
 }
 
 // A moment is how far the store had come when something was read from it.
-type moment struct{ applied, landings uint64 }
+type moment struct{ applied, installs uint64 }
 
-func (t *touchedKeys) moment() moment { return moment{t.r.applied.Load(), t.r.landings.Load()} }
+func (t *touchedKeys) moment() moment { return moment{t.r.applied.Load(), t.r.installs.Load()} }
 
 // unchangedSince reports whether no edit can have touched key since then.
 func (t *touchedKeys) unchangedSince(key string, then moment) bool {
-	return t.slot(key).Load() <= then.applied && t.r.landings.Load() == then.landings && then.landings%2 == 0
+	return t.slot(key).Load() <= then.applied && t.r.installs.Load() == then.installs && then.installs%2 == 0
 }
 
-// A lookahead holds records, or receipts, that were read before taking the turn, so that a
+// A lookahead holds records, or idempotency records, that were read before taking the write lock, so that a
 // slow disk read holds up nobody else.
 type lookahead[R any] struct {
 	at      moment
@@ -49,7 +49,7 @@ func lookAhead[R any](r *Replica, keys []string, read func(string) (R, error)) (
 	return l, err
 }
 
-// refresh reads again the records that may have changed. It needs the turn.
+// refresh reads again the records that may have changed. It needs the write lock.
 func (l lookahead[R]) refresh(r *Replica) (err error) {
 	for i, key := range l.keys {
 		if !r.touched.unchangedSince(key, l.at) {

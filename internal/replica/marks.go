@@ -10,7 +10,7 @@ import (
 const marksMax = 1 << 19
 
 // marks keeps a removal from taking another edit than it meant, which was made under the same dot (R15). Edits are
-// applied without reading their records, so it reads one only where there is cause for doubt. It needs the turn.
+// applied without reading their records, so it reads one only where there is cause for doubt. It needs the write lock.
 type marks struct {
 	r *Replica
 	// recent has a slot for each of the latest dots: a hash of the dot, and the bits of its time that a digest has too.

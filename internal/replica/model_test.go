@@ -45,7 +45,7 @@ func (w *world) Write(t *rapid.T) {
 
 func (w *world) Deliver(t *rapid.T) {
 	d := w.depots[w.draw(t)]
-	if len(w.model) == 0 || d.Transfers().Stage() != nil {
+	if len(w.model) == 0 || d.Transfers().Incoming() != nil {
 		t.Skip()
 	}
 	for _, b := range rapid.SliceOfN(rapid.SampledFrom(w.model), 1, 8).Draw(t, "batches") {
@@ -55,10 +55,10 @@ func (w *world) Deliver(t *rapid.T) {
 
 func (w *world) Copy(t *rapid.T) { w.model = w.model.WithCopies(t) }
 
-// Transfer either begins a state delta or lands it, so that much can come between.
+// Transfer either begins a state delta or installs it, so that much can come between.
 func (w *world) Transfer(t *rapid.T) {
 	i := w.draw(t)
-	if d := w.depots[i]; d.Transfers().Stage() != nil {
+	if d := w.depots[i]; d.Transfers().Incoming() != nil {
 		d.finish(w.sending[i])
 	} else {
 		_, w.sending[i] = d.ask(w.depots[(i+rapid.IntRange(1, len(w.depots)-1).Draw(t, "sender"))%len(w.depots)])
@@ -128,7 +128,9 @@ func (w *documentWorld) Copy(t *rapid.T) {
 	w.world.Copy(t)
 }
 
-func (w *documentWorld) Tidy(t *rapid.T) { must(t, w.depots[w.draw(t)].trimmer.tidy(worldDocument)) }
+func (w *documentWorld) Collapse(t *rapid.T) {
+	must(t, w.depots[w.draw(t)].trimmer.collapse(worldDocument))
+}
 
 func (w *documentWorld) Check(t *rapid.T) {
 	for i, d := range w.depots {
@@ -148,7 +150,7 @@ func TestRealReplicasShowTheDocumentsThatTheSlowModelDoes(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"": w.Check, "write": w.Write, "write more": w.Write, "deliver": w.Deliver, "copy": w.Copy,
-			"transfer": w.Transfer, "trim": w.Trim, "tidy": w.Tidy, "crash": w.Crash,
+			"transfer": w.Transfer, "trim": w.Trim, "collapse": w.Collapse, "crash": w.Crash,
 		})
 	})
 }

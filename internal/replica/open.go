@@ -22,7 +22,7 @@ const (
 )
 
 // Open recovers the replica in opts.Dir, or makes an empty one, and starts a
-// new run. An error that wraps disk.ErrDamaged means that the folder cannot be
+// new incarnation. An error that wraps disk.ErrDamaged means that the folder cannot be
 // trusted; it is a StoreDamage if the records themselves cannot.
 func Open(opts Options) (*Replica, error) {
 	r := &Replica{
@@ -32,7 +32,7 @@ func Open(opts Options) (*Replica, error) {
 		wideKeys: newKeyLocks(opts.Memory),
 		parked:   parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
-	r.lock = writeLock{r: r, turn: make(chan struct{}, 1)}
+	r.lock = writeLock{r: r, held: make(chan struct{}, 1)}
 	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
 	r.trimmer.init()
 	r.branches.r, r.branches.left = r, causal.Clock{}
@@ -85,34 +85,34 @@ func (rc *recovery) recover() error {
 	if err := rc.openLog(progress.Position, progress.Renamed); err != nil {
 		return err
 	}
-	if err := rc.recoverStage(); err != nil {
+	if err := rc.recoverIncoming(); err != nil {
 		return err
 	}
 	r.transfers.settlePending()
 	if err := rc.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)
 	}
-	if err := rc.drawRun(); err != nil {
+	if err := rc.drawIncarnation(); err != nil {
 		return err
 	}
 	if _, err := r.membership.CurrentRoster(r.ctx); err != nil { // before the flush, which then holds its copy
 		return err
 	}
-	if err := rc.beginRun(); err != nil {
+	if err := rc.beginIncarnation(); err != nil {
 		return err
 	}
-	if err := rc.discardLandedStage(); err != nil {
+	if err := rc.discardInstalled(); err != nil {
 		return err
 	}
-	return r.transfers.dequeueUnlanded()
+	return r.transfers.dequeueUninstalled()
 }
 
-// beginRun records the run in the store, which sessions rely on. On a full disk it
-// does not wait for that, and they go on naming the run before.
-func (rc *recovery) beginRun() error {
+// beginIncarnation records the incarnation in the store, which sessions rely on. On a full disk it
+// does not wait for that, and they go on naming the incarnation before.
+func (rc *recovery) beginIncarnation() error {
 	r := rc.r
 	head := r.log.Head()
-	previous, err := r.store.BeginRun(r.run, head)
+	previous, err := r.store.BeginIncarnation(r.incarnation, head)
 	if err != nil {
 		return err
 	}
@@ -123,10 +123,10 @@ func (rc *recovery) beginRun() error {
 	} else if previous == 0 {
 		return context.Cause(ctx)
 	}
-	r.reader.earlierRun.Store(&Session{previous, head, r.opts.Began})
+	r.reader.earlierIncarnation.Store(&Session{previous, head, r.opts.Began})
 	r.users.Go(func() {
 		if r.store.Flush(r.ctx) == nil {
-			r.reader.earlierRun.Store(nil)
+			r.reader.earlierIncarnation.Store(nil)
 		}
 	})
 	return nil
@@ -146,7 +146,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		MustExist:     r.opts.Used,
 		BeforeFlushed: rc.syncLogFirst,
 		Budget:        r.opts.Budget,
-		OnUntidy:      r.trimmer.tidySoon,
+		OnUntidy:      r.trimmer.collapseSoon,
 		OnFailure:     r.fail,
 		OnDamage:      r.damage.note,
 	})
@@ -248,7 +248,7 @@ func (r *Replica) keepHouse() {
 	eraBegan := time.Now()
 	rest := restState{compacted: r.origins.Total(r.Clock())}
 	for r.volume.KeepBallast(); signal.Sleep(r.ctx, r.opts.Round); r.volume.KeepBallast() {
-		if time.Since(eraBegan) >= receiptLife {
+		if time.Since(eraBegan) >= idempotencyLife {
 			eraBegan = time.Now()
 			r.writer.beginEra()
 		}

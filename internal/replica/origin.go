@@ -16,24 +16,24 @@ func DrawOrigin(m causal.MemberID) causal.Origin {
 	return causal.NewOrigin(m, binary.BigEndian.Uint64(random[:]))
 }
 
-// drawRun takes a fresh origin, so that no crash, wipe or restore can make
-// this run reuse a dot (R1).
-func (rc *recovery) drawRun() error {
+// drawIncarnation takes a fresh origin, so that no crash, wipe or restore can make
+// this incarnation reuse a dot (R1).
+func (rc *recovery) drawIncarnation() error {
 	r := rc.r
 	for {
-		r.run = DrawOrigin(r.opts.Member)
-		_, ran, err := r.store.RunEnd(r.run)
-		if err != nil || !ran && r.history.Last(r.run) == 0 {
-			r.origin.Store(uint64(cmp.Or(r.opts.Resumed, r.run)))
+		r.incarnation = DrawOrigin(r.opts.Member)
+		_, ran, err := r.store.IncarnationEnd(r.incarnation)
+		if err != nil || !ran && r.history.Last(r.incarnation) == 0 {
+			r.origin.Store(uint64(cmp.Or(r.opts.Resumed, r.incarnation)))
 			return err
 		}
 	}
 }
 
-// Run returns the origin that this run began with, which its sessions name.
-func (r *Replica) Run() causal.Origin { return r.run }
+// Incarnation returns the origin that this incarnation began with, which its sessions name.
+func (r *Replica) Incarnation() causal.Origin { return r.incarnation }
 
-// Origin returns the origin of this run's next edit.
+// Origin returns the origin of this incarnation's next edit.
 func (r *Replica) Origin() causal.Origin { return causal.Origin(r.origin.Load()) }
 
 const (
@@ -44,7 +44,7 @@ const (
 )
 
 // A jumpWatch notices the wall clock jump against the monotonic one, as it does when a
-// machine is resumed. A process that is only paused sees both move. It needs the turn.
+// machine is resumed. A process that is only paused sees both move. It needs the write lock.
 type jumpWatch struct {
 	began  time.Time
 	offset time.Duration // at the last look
@@ -68,10 +68,10 @@ var writeAs = func(own causal.Origin) causal.Origin { return own }
 // standsIn says that writeAs has been replaced, so that this member's other origins have not ended.
 var standsIn bool
 
-// nextDot returns the dot for an edit that is made now. It needs the turn.
+// nextDot returns the dot for an edit that is made now. It needs the write lock.
 func (w *writer) nextDot(now time.Time) causal.Dot {
 	r := w.r
-	// Only a run that has ended is salvaged, so a copy of this one's edit is a sign too.
+	// Edits are recovered only from an incarnation that has ended, so a copy of this one's edit is a sign too.
 	if w.jumps.jumped(now, w.unseen()) || r.history.Copies.Carry(r.Origin()) {
 		r.origin.Store(uint64(DrawOrigin(r.opts.Member)))
 	}

@@ -9,7 +9,7 @@ import (
 // parking holds, for each origin, a batch that waits for a dependency and the
 // batches that follow it without a gap.
 type parking struct {
-	// To change queues takes the turn and mu. Either is enough to read it.
+	// To change queues takes the write lock and mu. Either is enough to read it.
 	mu          sync.Mutex
 	queues      map[causal.Origin][]arrival
 	bytes, room int64

@@ -69,7 +69,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	if err := d.awaitClock(ctx, ask.Clock); err != nil {
 		return c, err
 	}
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return c, err
 	}
 	walk := r.store.Records
@@ -80,7 +80,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	c = RangeCopy{Range: ask.Range, Clock: r.history.Clock.Clone(), Watermark: r.Watermark()}
 	c.Clock.Join(ask.Clock) // some of which may have left this clock (R17)
 	c.Exact = causal.Cover{Clock: c.Clock, Copies: r.history.Copies}
-	r.lock.endTurn()
+	r.lock.Unlock()
 
 	c.fill(records, pending, ask)
 	if holes := records.Holes(); lenient && len(overlapping(holes, c.Range)) > 0 {

@@ -11,38 +11,38 @@ import (
 type Session struct {
 	Origin   causal.Origin
 	Position uint64
-	// Began orders a member's runs, even those that were lost with a disk.
+	// Began orders a member's incarnations, even those that were lost with a disk.
 	Began uint64
 }
 
 // A reader turns records into items for clients, and shows nothing that is not yet on the disk.
 type reader struct {
-	r          *Replica
-	earlierRun atomic.Pointer[Session] // the end of the run before, until the store durably knows of this one
+	r                  *Replica
+	earlierIncarnation atomic.Pointer[Session] // the end of the incarnation before, until the store durably knows of this one
 }
 
 // session returns a moment no earlier than anything shown so far.
 func (rd *reader) session() Session { return rd.sessionAt(rd.r.log.Synced()) }
 
 func (rd *reader) sessionAt(position uint64) Session {
-	if end := rd.earlierRun.Load(); end != nil {
+	if end := rd.earlierIncarnation.Load(); end != nil {
 		return Session{end.Origin, min(position, end.Position), end.Began}
 	}
-	return Session{rd.r.run, position, rd.r.opts.Began}
+	return Session{rd.r.incarnation, position, rd.r.opts.Began}
 }
 
 // Holds reports whether this disk has been through the moment s. A crash loses
 // no such moment, since only synced positions are given out. If damage has left it
 // unable to tell, it returns ErrSessionLost: that is no sign that the disk is old.
 func (r *Replica) Holds(s Session) (bool, error) {
-	if s.Origin == r.run {
+	if s.Origin == r.incarnation {
 		return s.Position <= r.log.Synced(), nil
 	}
 	if err := r.enter(); err != nil {
 		return false, err
 	}
 	defer r.leave()
-	end, ran, err := r.store.RunEnd(s.Origin)
+	end, ran, err := r.store.IncarnationEnd(s.Origin)
 	var forgotten uint64
 	if err == nil && !ran {
 		forgotten, err = r.store.Forgotten()
@@ -55,7 +55,7 @@ func (r *Replica) Holds(s Session) (bool, error) {
 	return ran && s.Position <= end, nil
 }
 
-// view calls read outside any landing, then waits until the log position that
+// view calls read outside any install, then waits until the log position that
 // it returns is durable (R5).
 func (rd *reader) view(ctx context.Context, read func() (uint64, error)) (Session, error) {
 	r := rd.r
@@ -64,9 +64,9 @@ func (rd *reader) view(ctx context.Context, read func() (uint64, error)) (Sessio
 	}
 	defer r.leave()
 	for {
-		landings := r.landings.Load()
-		if landings%2 == 1 {
-			err := r.progressed.Until(ctx, func() (bool, error) { return r.landings.Load() != landings, r.ctx.Err() })
+		installs := r.installs.Load()
+		if installs%2 == 1 {
+			err := r.progressed.Until(ctx, func() (bool, error) { return r.installs.Load() != installs, r.ctx.Err() })
 			if err != nil {
 				return Session{}, r.explain(err)
 			}
@@ -79,7 +79,7 @@ func (rd *reader) view(ctx context.Context, read func() (uint64, error)) (Sessio
 		if err != nil {
 			return Session{}, r.explain(err)
 		}
-		if r.landings.Load() == landings {
+		if r.installs.Load() == installs {
 			return rd.session(), nil
 		}
 	}

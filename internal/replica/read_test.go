@@ -185,7 +185,7 @@ func TestAWatchIsResetWhenChangesWereSkipped(t *testing.T) {
 			}
 			return d
 		},
-		"a transfer has landed": func(d *depot) *depot {
+		"a transfer is installed": func(d *depot) *depot {
 			peer := newDepot(d.t, 2)
 			peer.put("w/1", "x", nil)
 			d.transfer(peer)

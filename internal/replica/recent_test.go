@@ -26,7 +26,7 @@ func TestABatchDoesNotHoldItsRecordsOldValues(t *testing.T) {
 			ops = append(ops, Op{Key: key, Value: []byte("small"), Context: d.put(key, strings.Repeat("v", valueBytes), nil)})
 		}
 		must(t, d.store.Flush(d.ctx))
-		must(t, d.lock.takeTurn(d.ctx)) // so the batch stops once it has read its records
+		must(t, d.lock.Lock(d.ctx)) // so the batch stops once it has read its records
 		synctest.Wait()
 		before, written := liveHeap(), make(chan error)
 		go func() {
@@ -37,7 +37,7 @@ func TestABatchDoesNotHoldItsRecordsOldValues(t *testing.T) {
 		if held := liveHeap() - before; held > records*valueBytes/4 {
 			t.Errorf("a batch over %d bytes of old values holds %d", records*valueBytes, held)
 		}
-		d.lock.endTurn()
+		d.lock.Unlock()
 		must(t, <-written)
 		d.want("wagon/0", "small")
 	})

@@ -15,7 +15,7 @@ const (
 
 // recentRemovals remembers what contended keys have lately lost. In a storm dozens
 // of concurrent edits remove each version, and the store need hear only of the
-// first: a dot is added once (R2). It needs the turn.
+// first: a dot is added once (R2). It needs the write lock.
 type recentRemovals [removalSlots]struct {
 	key string
 	dot causal.Dot

@@ -42,7 +42,7 @@ func (b *Branches) GiveUp(f Forked) error {
 // the records, and one durable step. The next Open drops the log, whose entries use the old name.
 func Rename(opts Options, forked Forked) (err error) {
 	f := forked.Fork
-	for _, name := range []string{StageDir, SnapshotsDir} { // and so do these
+	for _, name := range []string{IncomingDir, SnapshotsDir} { // and so do these
 		if err := disk.RemoveAll(opts.FS, opts.FS.PathJoin(opts.Dir, name)); err != nil {
 			return err
 		}
@@ -52,16 +52,16 @@ func Rename(opts Options, forked Forked) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
-	if err := r.lock.takeTurn(r.ctx); err != nil {
+	if err := r.lock.Lock(r.ctx); err != nil {
 		return err
 	}
-	defer r.lock.endTurn()
+	defer r.lock.Unlock()
 	defer r.Interrupt() // first, since what is in memory is not renamed
 	if !f.Doubles(causal.Dot{Origin: f.Origin, Counter: r.history.Clock[f.Origin]}) {
 		return nil
 	}
-	path := r.path(StageDir, "renamed"+disk.TableSuffix)
-	if err := disk.MakeDir(r.volume, r.path(StageDir)); err != nil {
+	path := r.path(IncomingDir, "renamed"+disk.TableSuffix)
+	if err := disk.MakeDir(r.volume, r.path(IncomingDir)); err != nil {
 		return err
 	}
 	table, err := r.store.NewTable(path)

@@ -28,12 +28,12 @@ type Repair struct {
 
 	r         *Replica
 	known     store.Holes
-	landings  uint64
+	installs  uint64
 	reapplied uint64
 	back      *backdate
 	patching  bool // what it has patched would be undone if the log were applied again
 
-	// These need the turn.
+	// These need the write lock.
 	watched store.Range
 	removed map[string]causal.Change
 	edits   int
@@ -51,29 +51,29 @@ type Repair struct {
 // With remnants, it makes do with what is left of the records.
 func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants bool) (*Repair, error) {
 	r := d.r
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return nil, err
 	}
-	defer r.lock.endTurn()
-	if r.transfers.stage.Load() != nil {
+	defer r.lock.Unlock()
+	if r.transfers.incoming.Load() != nil {
 		return nil, ErrStaging
 	}
 	if remnants {
 		keys = d.evenPart(keys)
 	}
-	d.repair = &Repair{Ask: RangeAsk{Range: keys, Remnants: remnants}, r: r, known: r.store.Holes(), landings: r.landings.Load(), watermark: causal.Clock{}}
+	d.repair = &Repair{Ask: RangeAsk{Range: keys, Remnants: remnants}, r: r, known: r.store.Holes(), installs: r.installs.Load(), watermark: causal.Clock{}}
 	d.repair.begin()
 	return d.repair, nil
 }
 
-// begin makes ready for answers from this moment on. It needs the turn.
+// begin makes ready for answers from this moment on. It needs the write lock.
 func (p *Repair) begin() {
 	p.Ask.Clock, p.watched, p.removed, p.edits = p.r.history.Clock.Clone(), p.Ask.Range, map[string]causal.Change{}, 0
 	p.records, p.through, p.pending = map[string]causal.Record{}, causal.LastDot, nil
 	p.exact, p.clock = causal.Cover{Clock: causal.Clock{}}, causal.Clock{}
 }
 
-// observe is told what an edit has done. It needs the turn.
+// observe is told what an edit has done. It needs the write lock.
 func (d *Damage) observe(key string, effect *causal.Effect) {
 	p := d.repair
 	if p == nil || !p.watched.Holds(key) {
@@ -90,11 +90,11 @@ func (p *Repair) End() {
 	if p.back != nil {
 		p.back.later.Close()
 	}
-	if r := p.r; r.lock.takeTurn(r.ctx) == nil {
+	if r := p.r; r.lock.Lock(r.ctx) == nil {
 		if r.damage.repair == p {
 			r.damage.repair = nil
 		}
-		r.lock.endTurn()
+		r.lock.Unlock()
 	}
 }
 
@@ -142,9 +142,9 @@ func include(records map[string]causal.Record, key string) {
 	}
 }
 
-// Land waits until this replica has every edit that the answers had, and then repairs the range in one step.
+// Install waits until this replica has every edit that the answers had, and then repairs the range in one step.
 // It never raises the clock. A crash before the next flush only leaves the hole as it was.
-func (p *Repair) Land(ctx context.Context) error {
+func (p *Repair) Install(ctx context.Context) error {
 	r := p.r
 	if err := r.damage.awaitClock(ctx, p.clock); err != nil {
 		return err
@@ -156,10 +156,10 @@ func (p *Repair) Land(ctx context.Context) error {
 	if err != nil || p.Unfinished() {
 		return err
 	}
-	if err := p.takeTurn(ctx); err != nil {
+	if err := p.lock(ctx); err != nil {
 		return err
 	}
-	defer r.lock.endTurn()
+	defer r.lock.Unlock()
 	b := r.store.NewBatch()
 	if err := p.rewrite(b, patched); err != nil {
 		return err
@@ -188,19 +188,19 @@ func (p *Repair) Land(ctx context.Context) error {
 	if !p.Ask.Remnants {
 		return nil
 	}
-	r.landings.Add(2) // records have changed by no edit
+	r.installs.Add(2) // records have changed by no edit
 	return r.transfers.markHole(r.ctx)
 }
 
-// takeTurn fails if the repair has been overtaken. A stage removes only the versions that it has found here.
-func (p *Repair) takeTurn(ctx context.Context) error {
+// lock fails if the repair has been overtaken. An incoming delta removes only the versions that it has found here.
+func (p *Repair) lock(ctx context.Context) error {
 	r := p.r
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
-	if r.damage.repair != p || r.landings.Load() != p.landings || r.transfers.stage.Load() != nil || p.patching && r.damage.reapplied != p.reapplied ||
+	if r.damage.repair != p || r.installs.Load() != p.installs || r.transfers.incoming.Load() != nil || p.patching && r.damage.reapplied != p.reapplied ||
 		p.back != nil && p.back.later.Outdated() {
-		r.lock.endTurn()
+		r.lock.Unlock()
 		return errOvertaken
 	}
 	return nil
@@ -232,7 +232,7 @@ func (p *Repair) rewrite(b *store.Batch, patched map[string]bool) error {
 }
 
 // mend returns what some versions that are left here, and those that were sent
-// in their place, should now be. It queues their tombstones, and needs the turn.
+// in their place, should now be. It queues their tombstones, and needs the write lock.
 func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) causal.Record {
 	var exact causal.Cover
 	if p.Ask.Remnants {

@@ -11,18 +11,18 @@ import (
 // A wide record cannot be replaced in one step. It is patched, a page of dots at a time, while
 // its hole still hides it. Edits keep a patched page right, as they do any sound record (R19).
 
-// Unfinished reports whether the answers had only the start of a record. Land then leaves its hole.
+// Unfinished reports whether the answers had only the start of a record. Install then leaves its hole.
 func (p *Repair) Unfinished() bool { return p.through != causal.LastDot }
 
 // piecemeal reports whether the answers are of only some of one record's dots.
 func (p *Repair) piecemeal() bool { return p.Unfinished() || p.Ask.After != causal.Dot{} }
 
-// Continue makes an unfinished repair, which has landed, into that of the record's next dots.
+// Continue makes an unfinished repair, which has been installed, into that of the record's next dots.
 func (p *Repair) Continue(ctx context.Context) error {
-	if err := p.takeTurn(ctx); err != nil {
+	if err := p.lock(ctx); err != nil {
 		return err
 	}
-	defer p.r.lock.endTurn()
+	defer p.r.lock.Unlock()
 	p.Ask.After = p.through
 	p.begin()
 	return nil
@@ -30,15 +30,15 @@ func (p *Repair) Continue(ctx context.Context) error {
 
 // patchWide patches the range's records that are wide here or came in pieces, and returns their keys.
 func (p *Repair) patchWide(ctx context.Context) (patched map[string]bool, err error) {
-	// Whoever last raised the clock has committed by the time the turn is free.
-	if err := p.takeTurn(ctx); err != nil {
+	// Whoever last raised the clock has committed by the time the write lock is free.
+	if err := p.lock(ctx); err != nil {
 		return nil, err
 	}
 	held := p.r.store.Remnants(p.Ask.From)
 	if !p.patching {
 		p.reapplied = p.r.damage.reapplied
 	}
-	p.r.lock.endTurn()
+	p.r.lock.Unlock()
 	patched = map[string]bool{}
 	for ; err == nil && held.Valid() && p.Ask.Holds(held.Key()); held.Next() {
 		record := held.Peek()
@@ -53,7 +53,7 @@ func (p *Repair) patchWide(ctx context.Context) (patched map[string]bool, err er
 }
 
 // patch makes the dots that the answers speak of, in one record, what they should be. It reads
-// the record without the turn: what it holds can only have been removed since, which the repair remembers.
+// the record without the write lock: what it holds can only have been removed since, which the repair remembers.
 func (p *Repair) patch(key string, record store.Record) error {
 	if p.known = p.r.store.Unlayer(store.Range{From: key, To: keyAfter(key)}, p.known); p.back != nil {
 		return errOvertaken // the next is not backdated
@@ -69,7 +69,7 @@ func (p *Repair) patch(key string, record store.Record) error {
 		}
 		sent, rest = rest.SplitAfter(last)
 		p.patching = true
-		if err := p.takeTurn(p.r.ctx); err != nil {
+		if err := p.lock(p.r.ctx); err != nil {
 			return err
 		}
 		b := p.r.store.NewBatch()
@@ -77,7 +77,7 @@ func (p *Repair) patch(key string, record store.Record) error {
 			b.Change(key, c)
 		}
 		b.Commit(0)
-		p.r.lock.endTurn()
+		p.r.lock.Unlock()
 	}
 	return nil
 }

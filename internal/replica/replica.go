@@ -1,5 +1,5 @@
 // Package replica is one member's durable copy of the data. It takes local
-// writes, answers reads, delivers other members' edits, sends and lands state
+// writes, answers reads, delivers other members' edits, sends and installs state
 // deltas, and trims what is stable. It knows nothing of the network.
 //
 // Every edit goes the same way (apply.go): into the log, then into the store,
@@ -29,7 +29,7 @@ import (
 const (
 	LogDir       = "log"
 	StoreDir     = "store"
-	StageDir     = "stage"
+	IncomingDir  = "stage"
 	SnapshotsDir = "snapshots"
 	// DictionariesDir outlives the others, since a log that was set aside may need it.
 	DictionariesDir = "dictionaries"
@@ -55,7 +55,7 @@ type Options struct {
 	OnDamage func(error)
 	// OnWrite, if set, is told of the edits that clients make. A retry makes none.
 	OnWrite func(edits int)
-	// Began numbers this run in its sessions.
+	// Began numbers this incarnation in its sessions.
 	Began uint64
 	// Suspended, if set, is the time that only the wall clock has counted. Fake time has just one clock.
 	Suspended func() time.Duration
@@ -72,8 +72,8 @@ type Options struct {
 // A Replica is safe for concurrent use.
 type Replica struct {
 	opts         Options
-	run          causal.Origin
-	origin       atomic.Uint64 // run, until it is renewed
+	incarnation  causal.Origin
+	origin       atomic.Uint64 // incarnation, until it is renewed
 	volume       *disk.Volume
 	log          *wal.Log
 	store        *store.Store
@@ -91,7 +91,7 @@ type Replica struct {
 	branches   Branches
 	applied    atomic.Uint64 // the log position that the store has reached
 	progressed signal.Broadcast
-	landings   atomic.Uint64 // odd while a transfer lands
+	installs   atomic.Uint64 // odd while a transfer is installed
 	documents  documents
 	wideKeys   *keyLocks
 	seed       maphash.Seed
@@ -139,8 +139,8 @@ func (r *Replica) Close() error {
 		errs = append(errs, r.log.Close())
 	}
 	r.users.Wait()
-	if stage := r.transfers.stage.Load(); stage != nil {
-		stage.release()
+	if incoming := r.transfers.incoming.Load(); incoming != nil {
+		incoming.release()
 	}
 	if r.store != nil {
 		errs = append(errs, r.store.Close())
@@ -165,10 +165,10 @@ func (r *Replica) PendingRemovals() int { return int(r.pending.Load()) }
 
 // Has reports whether the edit that was made as d has been delivered, as itself or as a copy.
 func (r *Replica) Has(ctx context.Context, d causal.Dot) (bool, error) {
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return false, err
 	}
-	defer r.lock.endTurn()
+	defer r.lock.Unlock()
 	return r.history.Covers(d), nil
 }
 

@@ -69,7 +69,7 @@ func (d *depot) on(files *disktest.Disk) *depot {
 	return start(d.t, opts, files)
 }
 
-// crash cuts the power, and returns the member's next run.
+// crash cuts the power, and returns the member's next incarnation.
 func (d *depot) crash() *depot {
 	d.t.Helper()
 	files := d.files.Crash(0, 0)
@@ -143,23 +143,23 @@ func (d *depot) replay(from *depot) Tally {
 }
 
 // ask begins a state delta, and returns the parts that the sender has for it.
-func (d *depot) ask(sender *depot) (*Stage, []Part) {
+func (d *depot) ask(sender *depot) (*IncomingDelta, []Part) {
 	d.t.Helper()
-	stage, err := d.Transfers().BeginStage(d.ctx, sender.opts.Member, false)
+	incoming, err := d.Transfers().BeginIncoming(d.ctx, sender.opts.Member, false)
 	must(d.t, err)
-	return stage, d.borrow(stage, sender)
+	return incoming, d.borrow(incoming, sender)
 }
 
-// borrow takes sender's snapshot for a stage that has begun.
-func (d *depot) borrow(stage *Stage, sender *depot) (parts []Part) {
+// borrow takes sender's snapshot for an incoming delta that has begun.
+func (d *depot) borrow(incoming *IncomingDelta, sender *depot) (parts []Part) {
 	d.t.Helper()
 	_, err := sender.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
 	snapshot, err := sender.Transfers().OpenSnapshot("lent")
 	must(d.t, err)
-	offer := snapshot.Offer(stage.Ask)
-	must(d.t, stage.Accept(d.ctx, offer))
-	err = snapshot.Send(stage.Ask, offer.Full, "", func(p Part) error {
+	offer := snapshot.Offer(incoming.Ask)
+	must(d.t, incoming.Accept(d.ctx, offer))
+	err = snapshot.Send(incoming.Ask, offer.Full, "", func(p Part) error {
 		p.Deltas = causal.Columns{Shapes: slices.Clone(p.Deltas.Shapes), Numbers: slices.Clone(p.Deltas.Numbers), Values: slices.Clone(p.Deltas.Values)}
 		parts = append(parts, p)
 		return nil
@@ -168,16 +168,16 @@ func (d *depot) borrow(stage *Stage, sender *depot) (parts []Part) {
 	return parts
 }
 
-// finish adds the parts that the stage still lacks, and lands it.
+// finish adds the parts that the incoming delta still lacks, and installs it.
 func (d *depot) finish(parts []Part) {
 	d.t.Helper()
-	stage := d.Transfers().Stage()
+	incoming := d.Transfers().Incoming()
 	for _, p := range parts {
-		if !stage.Complete && (p.Last || p.Through > stage.Through || p.Through == "") {
-			must(d.t, stage.Add(p))
+		if !incoming.Complete && (p.Last || p.Through > incoming.Through || p.Through == "") {
+			must(d.t, incoming.Add(p))
 		}
 	}
-	must(d.t, stage.Land(d.ctx))
+	must(d.t, incoming.Install(d.ctx))
 }
 
 func (d *depot) transfer(sender *depot) {

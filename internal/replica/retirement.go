@@ -26,7 +26,7 @@ const (
 // edit is stable too, every member assumes that, and they are swept into the store's table.
 type Origins struct {
 	r        *Replica
-	retiring atomic.Pointer[causal.Clock] // never changed in place, and replaced only with the turn
+	retiring atomic.Pointer[causal.Clock] // never changed in place, and replaced only with the write lock
 
 	// These are housekeeping's. The due entries may be swept once the watermark covers mark.
 	due, mark causal.Clock
@@ -121,7 +121,7 @@ func (o *Origins) Retire(ctx context.Context, least int) error {
 	return err
 }
 
-// note takes in the entries that an edit or a landing has retired. It needs the turn.
+// note takes in the entries that an edit or an install has retired. It needs the write lock.
 func (o *Origins) note(last []causal.Dot) {
 	retiring, stable := o.retiring.Load().Clone(), causal.Clock{}
 	for _, d := range last {
@@ -132,9 +132,9 @@ func (o *Origins) note(last []causal.Dot) {
 	o.r.publishWatermark(stable)
 }
 
-// landing returns how far a state delta brings the store. An origin that has left this clock stays
-// out unless the sender has more of it, and one that has left only the sender's is retiring. It needs the turn.
-func (o *Origins) landing(offer Offer) store.Progress {
+// installing returns how far a state delta brings the store. An origin that has left this clock stays
+// out unless the sender has more of it, and one that has left only the sender's is retiring. It needs the write lock.
+func (o *Origins) installing(offer Offer) store.Progress {
 	h := &o.r.history
 	p := store.Progress{Clock: h.Lacking(offer.Clock), Copies: offer.Copies, Watermark: causal.Clock{}, Retiring: causal.Clock{}}
 	for origin, n := range offer.Retired {
@@ -176,11 +176,11 @@ func (o *Origins) tend() {
 // still holds something: both go by the watermark, which the origins leave too.
 func (o *Origins) sweep(ctx context.Context, entries causal.Clock) error {
 	r := o.r
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
-	defer r.lock.endTurn()
-	if r.transfers.stage.Load() != nil || r.damage.repair != nil { // both rely on the table as it was when they asked
+	defer r.lock.Unlock()
+	if r.transfers.incoming.Load() != nil || r.damage.repair != nil { // both rely on the table as it was when they asked
 		return ErrStaging
 	}
 	queued, err := r.store.Queue(nil, entries, 1)
@@ -195,7 +195,7 @@ func (o *Origins) sweep(ctx context.Context, entries causal.Clock) error {
 	return o.move(ready)
 }
 
-// move needs the turn.
+// move needs the write lock.
 func (o *Origins) move(ready causal.Clock) error {
 	r := o.r
 	b := r.store.NewBatch()

@@ -24,7 +24,7 @@ type agingWorld struct {
 
 func (w *agingWorld) Retire(t *rapid.T) {
 	d := w.depots[w.draw(t)]
-	if len(d.Clock()) == 0 || d.Transfers().Stage() != nil {
+	if len(d.Clock()) == 0 || d.Transfers().Incoming() != nil {
 		t.Skip()
 	}
 	const retirer = 98
@@ -37,13 +37,13 @@ func (w *agingWorld) Retire(t *rapid.T) {
 // Sweep may be made durable at once, or be lost in the next crash.
 func (w *agingWorld) Sweep(t *rapid.T) {
 	for _, d := range w.depots {
-		if d.Transfers().Stage() != nil || rapid.Bool().Draw(t, "not yet") {
+		if d.Transfers().Incoming() != nil || rapid.Bool().Draw(t, "not yet") {
 			continue
 		}
 		before, entries := d.whole().Digest(), len(d.Clock())
-		must(t, d.lock.takeTurn(d.ctx))
+		must(t, d.lock.Lock(d.ctx))
 		err := d.origins.move(*d.origins.retiring.Load())
-		d.lock.endTurn()
+		d.lock.Unlock()
 		if must(t, err); d.whole().Digest() != before {
 			t.Fatalf("a sweep has changed what is delivered, to %v", d.whole())
 		}

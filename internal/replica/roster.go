@@ -55,11 +55,11 @@ func (m *Membership) CurrentRoster(ctx context.Context) (*roster.Roster, error) 
 // that had forgotten a removal or a revoked token would let a thief in.
 func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err error) {
 	r := m.r
-	// Whoever raised rosterEdits has committed by the time the turn is free.
-	if err := r.lock.takeTurn(ctx); err != nil {
+	// Whoever raised rosterEdits has committed by the time the write lock is free.
+	if err := r.lock.Lock(ctx); err != nil {
 		return nil, err
 	}
-	r.lock.endTurn()
+	r.lock.Unlock()
 	var kept []byte
 	var damaged bool
 	_, err = r.reader.view(ctx, func() (_ uint64, err error) {
@@ -83,8 +83,8 @@ func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err err
 	for _, v := range values {
 		all = codec.AppendBytes(all, v)
 	}
-	if err == nil && !bytes.Equal(all, kept) && r.lock.takeTurn(ctx) == nil {
-		defer r.lock.endTurn()
+	if err == nil && !bytes.Equal(all, kept) && r.lock.Lock(ctx) == nil {
+		defer r.lock.Unlock()
 		b := r.store.NewBatch()
 		b.SaveRoster(all)
 		b.Commit(0)
@@ -109,10 +109,10 @@ func (m *Membership) Declare(ctx context.Context, fact roster.Fact) error {
 
 // Retire refuses clients' writes from now on. The clock then covers all that it took.
 func (r *Replica) Retire(ctx context.Context) error {
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
-	defer r.lock.endTurn()
+	defer r.lock.Unlock()
 	r.writer.retired = true
 	return nil
 }

@@ -80,7 +80,7 @@ func replaces(replaced []causal.Replaced, d causal.Dot) bool {
 	return found
 }
 
-// errWidened says that a write must begin again, because what it found before it took the turn no longer holds.
+// errWidened says that a write must begin again, because what it found before it took the write lock no longer holds.
 var errWidened = errors.New("the record has changed")
 
 // wideShapes holds the locks of a request's large records, and their shapes (R19). No other
@@ -96,7 +96,7 @@ func (w *wideShapes) needed(key string, s shape) bool {
 	return !measured && (s.unmeasured || w.r.wideKeys.busy(key))
 }
 
-// missed reports whether any record is still to be measured. It needs the turn.
+// missed reports whether any record is still to be measured. It needs the write lock.
 func (w *wideShapes) missed(keys []string, held []shape) bool {
 	for i, key := range keys {
 		if w.needed(key, held[i]) {
@@ -106,7 +106,7 @@ func (w *wideShapes) missed(keys []string, held []shape) bool {
 	return false
 }
 
-// measure fills in the shapes that need it. It must not have the turn.
+// measure fills in the shapes that need it. It must not have the write lock.
 func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err error) {
 	var places []int
 	for i, op := range ops {
@@ -131,15 +131,15 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 	return nil
 }
 
-// measureOne takes the turn only to see the record and the clock at one moment.
+// measureOne takes the write lock only to see the record and the clock at one moment.
 func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	r := w.r
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return shape{}, err
 	}
 	cover, origin := r.origins.With(r.history.Clock.Clone()), r.Origin()
 	record, err := r.store.Read(op.Key)
-	if r.lock.endTurn(); err != nil {
+	if r.lock.Unlock(); err != nil {
 		return shape{}, err
 	}
 	defer record.Close()

@@ -36,7 +36,7 @@ type suspects struct {
 	// passedOver says that some edit's key has not been kept since the last take.
 	passedOver atomic.Bool
 
-	// These need the turn.
+	// These need the write lock.
 	recent    recentEdits
 	now       int64 // Unix milliseconds, read every so many edits
 	edits     int   // since the last take, as are the next three
@@ -58,7 +58,7 @@ func (s *suspects) init(memory int64) {
 	s.recent = recentEdits{maphash.MakeSeed(), make([]recentBucket, max(memory/recentEditsMemoryShare/recentBucketBytes, 64))}
 }
 
-// notice is told of every edit, and of its origin's time for it. It needs the turn.
+// notice is told of every edit, and of its origin's time for it. It needs the write lock.
 func (s *suspects) notice(e *causal.Edit, made int64) {
 	if s.edits%64 == 0 {
 		s.now = time.Now().UnixMilli()
@@ -96,7 +96,7 @@ type haul struct {
 	ebbed      bool // a flood of late edits has ended
 }
 
-// take returns the waiting keys. It needs the turn, and checked must follow.
+// take returns the waiting keys. It needs the write lock, and checked must follow.
 func (s *suspects) take(round time.Duration) haul {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -49,11 +49,11 @@ func (r *Replica) countTombstones() {
 	c := &r.tombstones
 	defer c.counting.Store(false)
 	// An edit marks the count stale before it commits, so let that one finish.
-	if r.lock.takeTurn(r.ctx) != nil {
+	if r.lock.Lock(r.ctx) != nil {
 		return
 	}
 	c.stale.Store(false)
-	r.lock.endTurn()
+	r.lock.Unlock()
 	began := time.Now()
 	n, err := r.store.QueueLength()
 	c.mu.Lock()

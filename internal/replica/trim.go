@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// trimBatch is how many tombstones go in one turn: about a millisecond's
+	// trimBatch is how many tombstones go in one hold of the write lock: about a millisecond's
 	// work, which is all that a live edit should wait.
 	trimBatch = 512
 	// trimRest is how long trimming rests for each unit of time that it works.
@@ -31,11 +31,11 @@ type trimmer struct {
 	r       *Replica
 	stabler signal.Nudge
 	untidy  chan string
-	removed atomic.Uint64 // queue entries dealt with in this run
+	removed atomic.Uint64 // queue entries dealt with in this incarnation
 
-	// The queue holds nothing that done covers, unless a transfer has landed since, or a repair.
+	// The queue holds nothing that done covers, unless a transfer has been installed since, or a repair.
 	done     causal.Clock
-	landings uint64
+	installs uint64
 	repaired atomic.Bool
 	worked   time.Duration // in this pass
 }
@@ -45,7 +45,7 @@ func (t *trimmer) init() {
 	t.stabler.Send()
 }
 
-func (t *trimmer) tidySoon(key string) {
+func (t *trimmer) collapseSoon(key string) {
 	select {
 	case t.untidy <- key:
 	default:
@@ -57,10 +57,10 @@ func (r *Replica) RaiseWatermark(ctx context.Context, w causal.Clock) error {
 	if r.Watermark().CoversAll(w) {
 		return nil
 	}
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
-	defer r.lock.endTurn()
+	defer r.lock.Unlock()
 	raised := w.Beyond(r.Watermark())
 	for o := range raised.Beyond(r.history.Clock) {
 		delete(raised, o)
@@ -80,7 +80,7 @@ func (r *Replica) publishWatermark(raised causal.Clock) {
 	r.trimmer.stabler.Send()
 }
 
-// trim drops stable tombstones and tidies records, until the replica stops.
+// trim drops stable tombstones and collapses records, until the replica stops.
 func (t *trimmer) trim() {
 	for restUntil := time.Now(); ; {
 		var err error
@@ -93,7 +93,7 @@ func (t *trimmer) trim() {
 		case <-t.r.ctx.Done():
 			return
 		case key := <-t.untidy:
-			err = t.tidy(key)
+			err = t.collapse(key)
 		case <-rested:
 		case <-stabler:
 			rest, err = t.trimSome()
@@ -108,8 +108,8 @@ func (t *trimmer) trim() {
 // trimSome drops a batch of tombstones, and says how long to rest before the next.
 func (t *trimmer) trimSome() (rest time.Duration, err error) {
 	r := t.r
-	if landings := r.landings.Load(); t.repaired.Swap(false) || landings != t.landings {
-		t.done, t.landings = causal.Clock{}, landings
+	if installs := r.installs.Load(); t.repaired.Swap(false) || installs != t.installs {
+		t.done, t.installs = causal.Clock{}, installs
 	}
 	began, stable := time.Now(), r.Watermark()
 	queued, err := r.store.Queue(t.done, stable, trimBatch)
@@ -137,17 +137,17 @@ func (t *trimmer) trimSome() (rest time.Duration, err error) {
 }
 
 // dropTombstones removes each from its record without reading that, and from the
-// queue. It waits out a transfer, whose entries are queued before its records land.
+// queue. It waits out a transfer, whose entries are queued before its records are installed.
 func (t *trimmer) dropTombstones(queued []store.Queued) (done bool) {
 	r := t.r
 	if len(queued) == 0 {
 		return true
 	}
-	if err := r.lock.takeTurn(r.ctx); err != nil {
+	if err := r.lock.Lock(r.ctx); err != nil {
 		return false // the replica has stopped
 	}
-	defer r.lock.endTurn()
-	if r.transfers.stage.Load() != nil {
+	defer r.lock.Unlock()
+	if r.transfers.incoming.Load() != nil {
 		return false
 	}
 	b := r.store.NewBatch()
@@ -161,9 +161,9 @@ func (t *trimmer) dropTombstones(queued []store.Queued) (done bool) {
 	return true
 }
 
-// tidy stores a record whole, without what is stable and useless. It leaves one that is large,
+// collapse stores a record whole, without what is stable and useless. It leaves one that is large,
 // unless that is a document which has much to lose.
-func (t *trimmer) tidy(key string) error {
+func (t *trimmer) collapse(key string) error {
 	r := t.r
 	at := r.touched.moment()
 	record, err := r.store.Read(key)
@@ -180,14 +180,14 @@ func (t *trimmer) tidy(key string) error {
 	}
 	if document.IsKey(key) {
 		var worthwhile bool
-		if whole, worthwhile = r.documents.tidy(whole); !worthwhile {
+		if whole, worthwhile = r.documents.collapse(whole); !worthwhile {
 			return nil
 		}
 	}
-	if err := r.lock.takeTurn(r.ctx); err != nil {
+	if err := r.lock.Lock(r.ctx); err != nil {
 		return nil // the replica has stopped
 	}
-	defer r.lock.endTurn()
+	defer r.lock.Unlock()
 	if !r.touched.unchangedSince(key, at) {
 		var narrow bool
 		record, err = r.store.Read(key)

@@ -63,7 +63,7 @@ func TestTombstonesThatCameByATransferGoToo(t *testing.T) {
 	})
 }
 
-func TestAFailedLandingLeavesNoTombstonesQueuedAfterARestart(t *testing.T) {
+func TestAFailedInstallLeavesNoTombstonesQueuedAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		before, d, after := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
 		d.delete("own")
@@ -72,11 +72,11 @@ func TestAFailedLandingLeavesNoTombstonesQueuedAfterARestart(t *testing.T) {
 		before.delete("never lands")
 		after.delete("nor this")
 		for _, sender := range []*depot{before, after} {
-			stage, parts := d.ask(sender)
-			must(t, stage.Add(parts[0]))
-			must(t, stage.fillQueue(d.ctx, 0))
+			incoming, parts := d.ask(sender)
+			must(t, incoming.Add(parts[0]))
+			must(t, incoming.fillQueue(d.ctx, 0))
 			must(t, d.store.Flush(d.ctx))
-			must(t, stage.Discard())
+			must(t, incoming.Discard())
 		}
 
 		if d = d.crash(); d.Tombstones() != 2 {
@@ -88,30 +88,30 @@ func TestAFailedLandingLeavesNoTombstonesQueuedAfterARestart(t *testing.T) {
 	})
 }
 
-func TestALandingThatFailsTakesBackItsTombstones(t *testing.T) {
+func TestAnInstallThatFailsTakesBackItsTombstones(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, sender := newDepot(t, 1), newDepot(t, 2)
 		d.delete("own")
 		sender.delete("never lands")
-		stage, parts := d.ask(sender)
-		must(t, stage.Add(parts[0]))
-		stage.Chunks++ // so the queue of the second cannot be read
-		wantError(t, "the landing", stage.Land(d.ctx), fs.ErrNotExist)
-		if must(t, stage.Discard()); d.Tombstones() != 1 {
+		incoming, parts := d.ask(sender)
+		must(t, incoming.Add(parts[0]))
+		incoming.Chunks++ // so the queue of the second cannot be read
+		wantError(t, "the install", incoming.Install(d.ctx), fs.ErrNotExist)
+		if must(t, incoming.Discard()); d.Tombstones() != 1 {
 			t.Fatalf("%d tombstones, want only its own", d.Tombstones())
 		}
 	})
 }
 
-func TestAResumedStageHasTombstonesQueuedOnlyIfItLands(t *testing.T) {
-	for want, end := range []func(*Stage) error{(*Stage).Discard, func(s *Stage) error { return s.Land(s.r.ctx) }} {
+func TestAResumedDeltaHasTombstonesQueuedOnlyIfItIsInstalled(t *testing.T) {
+	for want, end := range []func(*IncomingDelta) error{(*IncomingDelta).Discard, func(s *IncomingDelta) error { return s.Install(s.r.ctx) }} {
 		synctest.Test(t, func(t *testing.T) {
 			d, sender := newDepot(t, 1), newDepot(t, 2)
 			sender.delete(wagon)
-			stage, parts := d.ask(sender)
-			must(t, errors.Join(stage.Add(parts[0]), stage.fillQueue(d.ctx, 0), d.store.Flush(d.ctx)))
+			incoming, parts := d.ask(sender)
+			must(t, errors.Join(incoming.Add(parts[0]), incoming.fillQueue(d.ctx, 0), d.store.Flush(d.ctx)))
 			d = d.crash()
-			if must(t, end(d.Transfers().Stage())); d.Tombstones() != want {
+			if must(t, end(d.Transfers().Incoming())); d.Tombstones() != want {
 				t.Fatalf("%d tombstones, want %d", d.Tombstones(), want)
 			}
 		})
@@ -123,9 +123,9 @@ func TestAResumedStageHasTombstonesQueuedOnlyIfItLands(t *testing.T) {
 func (d *depot) longChain(key string) bool {
 	d.t.Helper()
 	synctest.Wait()
-	must(d.t, d.lock.takeTurn(d.ctx))
-	defer d.lock.endTurn()
-	d.trimmer.tidySoon("another key")
+	must(d.t, d.lock.Lock(d.ctx))
+	defer d.lock.Unlock()
+	d.trimmer.collapseSoon("another key")
 	synctest.Wait()
 	d.get(key)
 	return len(d.trimmer.untidy) > 0

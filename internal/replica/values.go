@@ -57,7 +57,7 @@ func (v *values) of(key string, version causal.Version) ([]byte, error) {
 	return value, err
 }
 
-// encode returns a request's batch, as far as that can be made without the turn.
+// encode returns a request's batch, as far as that can be made without the write lock.
 func (e *encoder) encode(req Request) (causal.Batch, error) {
 	if len(req.Author) > causal.AuthorBytesMax {
 		return causal.Batch{}, fmt.Errorf("an author's name may have %d bytes at most", causal.AuthorBytesMax)

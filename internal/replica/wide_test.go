@@ -109,16 +109,16 @@ func heapDuring(do func()) (grown int64) {
 // resync copies a sender's records without keeping the parts.
 func (d *depot) resync(sender *depot, after func(*Snapshot)) {
 	d.t.Helper()
-	stage, err := d.Transfers().BeginStage(d.ctx, sender.opts.Member, true)
+	incoming, err := d.Transfers().BeginIncoming(d.ctx, sender.opts.Member, true)
 	must(d.t, err)
 	_, err = sender.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
 	snapshot, err := sender.Transfers().OpenSnapshot("lent")
 	must(d.t, err)
-	must(d.t, stage.Accept(d.ctx, snapshot.Offer(stage.Ask)))
-	must(d.t, snapshot.Send(stage.Ask, true, "", stage.Add))
+	must(d.t, incoming.Accept(d.ctx, snapshot.Offer(incoming.Ask)))
+	must(d.t, snapshot.Send(incoming.Ask, true, "", incoming.Add))
 	after(snapshot)
-	must(d.t, errors.Join(snapshot.Close(), sender.Transfers().DropSnapshot("lent"), stage.Land(d.ctx)))
+	must(d.t, errors.Join(snapshot.Close(), sender.Transfers().DropSnapshot("lent"), incoming.Install(d.ctx)))
 }
 
 // repair takes the whole range of records from a peer.
@@ -129,7 +129,7 @@ func (d *depot) repair(peer *depot) {
 		for must(d.t, err); ; must(d.t, p.Continue(d.ctx)) {
 			p.Ask.BytesMax = 1 << 20
 			c, err := peer.Damage().Copy(d.ctx, p.Ask)
-			if must(d.t, errors.Join(err, p.Add(c), p.Land(d.ctx))); !p.Unfinished() {
+			if must(d.t, errors.Join(err, p.Add(c), p.Install(d.ctx))); !p.Unfinished() {
 				break
 			}
 		}
@@ -314,24 +314,24 @@ func TestATransferResumesInsideARecord(t *testing.T) {
 	sender.crowd(40, 3, 40<<10)
 	sender.put("z", "last", nil)
 
-	stage, parts := asker.ask(sender)
+	incoming, parts := asker.ask(sender)
 	for _, p := range parts[:len(parts)/2] {
-		must(t, stage.Add(p))
+		must(t, incoming.Add(p))
 	}
-	must(t, stage.Pause())
+	must(t, incoming.Pause())
 	asker = asker.crash()
-	if stage = asker.Transfers().Stage(); stage.Split.Key != wagon {
-		t.Fatalf("the stage had come to %v", stage.Split)
+	if incoming = asker.Transfers().Incoming(); incoming.Split.Key != wagon {
+		t.Fatalf("the incoming delta had come to %v", incoming.Split)
 	}
-	stage.Ask.Split = stage.Split
-	rest := asker.borrow(stage, sender)
+	incoming.Ask.Split = incoming.Split
+	rest := asker.borrow(incoming, sender)
 	if len(rest) > len(parts)/2+1 {
 		t.Errorf("%d parts of %d were sent again", len(rest), len(parts))
 	}
 	for _, p := range slices.Concat(parts[1:3], rest) { // what is sent twice does no harm
-		must(t, stage.Add(p))
+		must(t, incoming.Add(p))
 	}
-	must(t, stage.Land(asker.ctx))
+	must(t, incoming.Install(asker.ctx))
 	wantSame(t, asker, sender)
 }
 

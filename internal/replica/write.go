@@ -41,7 +41,7 @@ type Result struct {
 	Siblings int
 }
 
-// A writer checks clients' requests, and turns them into this member's edits. The turn guards its fields.
+// A writer checks clients' requests, and turns them into this member's edits. The write lock guards its fields.
 type writer struct {
 	r              *Replica
 	retired        bool // takes no more writes from clients
@@ -53,9 +53,9 @@ type writer struct {
 // Write makes the request's edits, and returns once they are on the disk. On
 // any error but ErrOutcomeUnknown, this call has made none of them.
 func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, error) {
-	receipt, position, err := r.writer.accept(ctx, req)
+	idempotency, position, err := r.writer.accept(ctx, req)
 	for errors.Is(err, errWidened) {
-		receipt, position, err = r.writer.accept(ctx, req)
+		idempotency, position, err = r.writer.accept(ctx, req)
 	}
 	if err != nil {
 		return nil, Session{}, err
@@ -63,12 +63,12 @@ func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, er
 	if err := r.log.Sync(ctx, position); err != nil {
 		return nil, Session{}, fmt.Errorf("%w: %v", ErrOutcomeUnknown, err)
 	}
-	return receipt.results, r.reader.session(), nil
+	return idempotency.results, r.reader.session(), nil
 }
 
 // accept applies a request, or finds that it already has been, and returns the
 // position to wait for.
-func (w *writer) accept(ctx context.Context, req Request) (*receipt, uint64, error) {
+func (w *writer) accept(ctx context.Context, req Request) (*idempotencyRecord, uint64, error) {
 	r := w.r
 	if err := r.enter(); err != nil {
 		return nil, 0, err
@@ -98,20 +98,20 @@ func (w *writer) accept(ctx context.Context, req Request) (*receipt, uint64, err
 	if err != nil {
 		return nil, 0, r.explain(err)
 	}
-	receipt := newReceipt(req)
-	earlier, err := lookAhead(r, receipt.keys(), w.readReceipt)
+	idempotency := newIdempotencyRecord(req)
+	earlier, err := lookAhead(r, idempotency.keys(), w.readIdempotencyRecord)
 	if err != nil {
 		return nil, 0, r.explain(err)
 	}
 
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return nil, 0, err
 	}
-	defer r.lock.endTurn()
+	defer r.lock.Unlock()
 	if err := earlier.refresh(r); err != nil {
 		return nil, 0, r.explain(err)
 	}
-	if first, err := receipt.first(earlier.records); first != nil || err != nil {
+	if first, err := idempotency.first(earlier.records); first != nil || err != nil {
 		return first, r.applied.Load(), err
 	}
 	if err := cmp.Or(w.refusal(keys[0]), unmet); err != nil {
@@ -123,11 +123,11 @@ func (w *writer) accept(ctx context.Context, req Request) (*receipt, uint64, err
 	if wide.missed(keys, held.records) || req.If != nil && !r.touched.unchangedSince(keys[0], checked) {
 		return nil, 0, errWidened
 	}
-	if err := w.draft(&batch, enc, req, held.records, receipt); err != nil {
+	if err := w.draft(&batch, enc, req, held.records, idempotency); err != nil {
 		return nil, 0, err
 	}
-	position, err := w.commitOwn(ctx, batch, sizeHint(batch), receipt)
-	return receipt, position, err
+	position, err := w.commitOwn(ctx, batch, sizeHint(batch), idempotency)
+	return idempotency, position, err
 }
 
 // refusal returns why a write of key cannot be made now, if it cannot.
@@ -143,18 +143,18 @@ func (w *writer) refusal(key string) error {
 }
 
 // commitOwn logs and applies a drafted batch, whose encoding is about size bytes.
-func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, size int, receipt *receipt) (position uint64, err error) {
+func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, size int, idempotency *idempotencyRecord) (position uint64, err error) {
 	r := w.r
 	if err := r.origins.fetch(batch); err != nil {
 		return 0, err
 	}
 	encoded := batch.Append(make([]byte, 0, size))
-	receipt.note = receipt.encode()
-	if err := r.log.Reserve(ctx, len(encoded)+len(receipt.note)); err != nil {
+	idempotency.note = idempotency.encode()
+	if err := r.log.Reserve(ctx, len(encoded)+len(idempotency.note)); err != nil {
 		return 0, r.explain(err)
 	}
 	g := r.newGroup()
-	g.add(batch, encoded, receipt)
+	g.add(batch, encoded, idempotency)
 	position = g.commit()
 	if r.opts.OnWrite != nil && !roster.Reserved(batch.Edits[0].Key) {
 		r.opts.OnWrite(len(batch.Edits))
@@ -174,8 +174,8 @@ func (w *writer) fullForWrite() bool {
 	return r.volume.Full()
 }
 
-// draft makes a request's encoded batch this origin's next edits, and fills in their receipt.
-func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape, receipt *receipt) error {
+// draft makes a request's encoded batch this origin's next edits, and fills in their idempotency record.
+func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape, idempotency *idempotencyRecord) error {
 	r := w.r
 	now := time.Now()
 	r.branches.heed(req.Ops)
@@ -189,7 +189,7 @@ func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape,
 				return err
 			}
 			written[0].Mark = causal.MarkOf(b.Time)
-			receipt.results = append(receipt.results, Result{Dot: b.Dot(i), Context: written})
+			idempotency.results = append(idempotency.results, Result{Dot: b.Dot(i), Context: written})
 			continue
 		}
 		op.Context = op.Context.Without(func(v causal.Marked) bool { return held[i].mistaken(v) || !held[i].has(v.Dot) && r.marks.foreign(v) })
@@ -202,7 +202,7 @@ func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape,
 				return fmt.Errorf("%q: %w", op.Key, ErrTooManySiblings)
 			}
 		}
-		receipt.results = append(receipt.results, result)
+		idempotency.results = append(idempotency.results, result)
 	}
 	return nil
 }

@@ -68,7 +68,7 @@ func TestAPowerCutAtAnyPointKeepsBatchesWholeAndRetriesHarmless(t *testing.T) {
 func TestARetryGetsTheFirstAnswerForTenMinutesAndAcrossACrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)
-		time.Sleep(receiptLife - time.Second) // the worst moment: just before an era ends
+		time.Sleep(idempotencyLife - time.Second) // the worst moment: just before an era ends
 		request := Request{Ops: []Op{{Key: wagon, Value: []byte("x"), Context: d.put(wagon, "old", nil)}}, IdempotencyKey: "once"}
 		first, _, err := d.Write(t.Context(), request)
 		must(t, err)
@@ -78,7 +78,7 @@ func TestARetryGetsTheFirstAnswerForTenMinutesAndAcrossACrash(t *testing.T) {
 			return results
 		}
 
-		time.Sleep(receiptLife - time.Second)
+		time.Sleep(idempotencyLife - time.Second)
 		if again := retry(); !reflect.DeepEqual(again, first) {
 			t.Fatalf("the retry got %v, and the first %v", again, first)
 		}
@@ -90,13 +90,13 @@ func TestARetryGetsTheFirstAnswerForTenMinutesAndAcrossACrash(t *testing.T) {
 		_, _, err = d.Write(t.Context(), Request{Ops: request.Ops, IdempotencyKey: "once", Fingerprint: [16]byte{1}})
 		wantError(t, "another request with the same key", err, ErrIdempotencyMismatch)
 
-		time.Sleep(3 * receiptLife)
+		time.Sleep(3 * idempotencyLife)
 		retry()
-		d.want(wagon, "x", "x") // receipts are not kept for ever
+		d.want(wagon, "x", "x") // idempotency records are not kept for ever
 	})
 }
 
-func TestAStartFindsTheReceiptsOfTheEraBefore(t *testing.T) {
+func TestAStartFindsTheIdempotencyRecordsOfTheEraBefore(t *testing.T) {
 	d := newDepot(t, 1)
 	request := Request{Ops: []Op{{Key: wagon, Value: []byte("x")}}, IdempotencyKey: "once"}
 	_, _, err := d.Write(t.Context(), request)
@@ -202,8 +202,8 @@ func TestAFailedSyncStopsWritesAndSparesReadsOfWhatIsDurable(t *testing.T) {
 	}
 }
 
-// Receipts share their edits' log entries, and can be larger than the edits.
-func TestTheLogLimitCountsReceipts(t *testing.T) {
+// Idempotency records share their edits' log entries, and can be larger than the edits.
+func TestTheLogLimitCountsIdempotencyRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1, smallLog)
 		var peak atomic.Int64

@@ -3,7 +3,7 @@ package replication
 import (
 	"time"
 
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 )
 
 // levelSavedEvery is how exactly the disk says when this member was last level.
@@ -27,15 +27,15 @@ func (g *Gossip) judgeLevel() bool {
 		return false
 	}
 	g.rounds.levelAt = time.Now()
-	if wall := g.WallClock(); wall.Sub(time.Unix(g.Standing.Get().LevelAt, 0)).Abs() > levelSavedEvery {
-		g.Standing.Change(func(s *standing.Standing) { s.LevelAt = wall.Unix() })
+	if wall := g.WallClock(); wall.Sub(time.Unix(g.NodeState.Get().LevelAt, 0)).Abs() > levelSavedEvery {
+		g.NodeState.Change(func(s *nodestate.State) { s.LevelAt = wall.Unix() })
 	}
 	return true
 }
 
-// lastLevel returns when an earlier run was last level, since the time that the member was down counts too.
+// lastLevel returns when an earlier incarnation was last level, since the time that the member was down counts too.
 func lastLevel(opts Options) time.Time {
-	saved := opts.Standing.Get().LevelAt
+	saved := opts.NodeState.Get().LevelAt
 	if saved == 0 {
 		return time.Now()
 	}

@@ -90,7 +90,7 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 	case wire.KindLink:
 		return g.acceptLink(conn, request)
 	case wire.KindRetiredLink:
-		if g.Standing.Get().Stale != "" {
+		if g.NodeState.Get().Stale != "" {
 			return wire.RefusedStale.Send(conn)
 		}
 		return g.acceptLink(conn, request)

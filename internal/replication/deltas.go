@@ -7,8 +7,8 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/delta"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
-	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/replication/transport"
 )
 
@@ -34,22 +34,22 @@ func (h deltaHost) HasLinkOtherThan(id causal.MemberID) bool {
 	return false
 }
 
-func (h deltaHost) Whole() bool { return h.g.Standing.Get().Whole() }
+func (h deltaHost) Whole() bool { return h.g.NodeState.Get().Whole() }
 
-// Landed tells the neighbours at once, since they may need the same.
-func (h deltaHost) Landed(full bool) {
+// Installed tells the neighbours at once, since they may need the same.
+func (h deltaHost) Installed(full bool) {
 	g := h.g
 	g.change(func() {
-		g.core.Step(time.Now(), protocol.DeltaLanded{Full: full, Wall: g.WallClock()})
+		g.core.Step(time.Now(), protocol.DeltaInstalled{Full: full, Wall: g.WallClock()})
 		if full {
-			g.Standing.Change(func(disk *standing.Standing) {
+			g.NodeState.Change(func(disk *nodestate.State) {
 				disk.Resynced()
 				disk.Stability = g.tracker.Memory()
 			})
 		}
 	})
 	g.toTell.Send()
-	g.saveStanding()
+	g.saveNodeState()
 }
 
 // asker describes a member that holds a lease here, or wants one.
@@ -60,7 +60,7 @@ func (h deltaHost) asker(id causal.MemberID) delta.Asker {
 	view, p := g.tracker.View(id), g.core.Peer(id)
 	return delta.Asker{
 		Delivered: view.Delivered, Expired: view.Expired, Removed: g.roster.Removed(id),
-		Unstaged: p.Ahead != nil && !p.Quiet && p.Phase <= protocol.CatchingUp,
+		NoIncoming: p.Ahead != nil && !p.Quiet && p.Phase <= protocol.CatchingUp,
 	}
 }
 

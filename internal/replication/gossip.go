@@ -17,9 +17,9 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/delta"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
-	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
@@ -27,11 +27,11 @@ import (
 
 // Options is what a Gossip works with.
 type Options struct {
-	Replica  *replica.Replica
-	Endpoint *transport.Endpoint
-	Standing *standing.File
-	Counters *Counters
-	Logger   *slog.Logger
+	Replica   *replica.Replica
+	Endpoint  *transport.Endpoint
+	NodeState *nodestate.File
+	Counters  *Counters
+	Logger    *slog.Logger
 	// Release is the program's version, which peers only show.
 	Release string
 
@@ -45,9 +45,9 @@ type Options struct {
 	Budget     *budget.Budget
 	// Idle, if not nil, says what share of the cores has lately stood idle.
 	Idle func() float64
-	// Salvaging reports whether own edits are waiting in a log that was set aside.
-	Salvaging func() bool
-	// AcceptStale says that no sign of an old disk stops this run from answering.
+	// RecoveringEdits reports whether own edits are waiting in a log that was set aside.
+	RecoveringEdits func() bool
+	// AcceptStale says that no sign of an old disk stops this incarnation from answering.
 	AcceptStale bool
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
@@ -64,7 +64,7 @@ type Counters struct {
 type Gossip struct {
 	Options
 	// Greeting is over when clients may be answered, if the member is Ready.
-	Greeting *standing.Greeting
+	Greeting *nodestate.Greeting
 
 	self    causal.MemberID
 	began   time.Time
@@ -86,7 +86,7 @@ type Gossip struct {
 	mu        sync.Mutex
 	core      *protocol.Core
 	tracker   *stability.Tracker
-	standing  protocol.Standing // as the core was last told
+	nodeState protocol.NodeState // as the core was last told
 	roster    *roster.Roster
 	conns     map[*transport.Conn]bool // links and all other calls
 	links     map[causal.MemberID]*link
@@ -120,13 +120,13 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	if g.Neighbours > 0 {
 		tuning.RingsMin, tuning.RingsPerRoot = g.Neighbours/2, 0
 	}
-	g.tracker = stability.NewTracker(g.self, g.Round, g.Retention, g.Standing.Get().Stability)
+	g.tracker = stability.NewTracker(g.self, g.Round, g.Retention, g.NodeState.Get().Stability)
 	g.core = protocol.New(protocol.Config{
-		Tuning: tuning, Self: g.self, Replica: g.Replica, Retired: g.Replica.Origins(), Tracker: g.tracker, Seed: rand.Uint64(), Staged: g.Replica.Transfers().Stage() != nil,
+		Tuning: tuning, Self: g.self, Replica: g.Replica, Retired: g.Replica.Origins(), Tracker: g.tracker, Seed: rand.Uint64(), HasIncoming: g.Replica.Transfers().Incoming() != nil,
 	})
 	g.change(func() {
 		g.setRoster(g.Replica.Roster())
-		g.Greeting = standing.NewGreeting(g.ctx, g.core.Neighbours())
+		g.Greeting = nodestate.NewGreeting(g.ctx, g.core.Neighbours())
 	})
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
@@ -149,8 +149,8 @@ func (g *Gossip) change(alter func()) {
 	defer g.mu.Unlock()
 	before := g.core.Phase()
 	alter()
-	for g.carryOut(g.core.Ready()); g.reviewStanding(); {
-		g.core.Step(time.Now(), g.standing)
+	for g.carryOut(g.core.Ready()); g.reviewNodeState(); {
+		g.core.Step(time.Now(), g.nodeState)
 		g.carryOut(g.core.Ready())
 	}
 	if phase := g.core.Phase(); phase != before {

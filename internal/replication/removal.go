@@ -7,7 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/roster"
@@ -69,21 +69,21 @@ func (g *Gossip) hearRemoved(conn *transport.Conn, detail []byte) {
 	forced := len(detail) == 0
 	var owed []causal.Dot
 	if !forced {
-		salvaging, members := g.Salvaging(), g.Replica.Roster()
+		recoveringEdits, members := g.RecoveringEdits(), g.Replica.Roster()
 		held := g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self || members.Removed(m) })
-		if salvaging { // the clock does not show those, so it names its next edit, which no peer has
+		if recoveringEdits { // the clock does not show those, so it names its next edit, which no peer has
 			held[g.Replica.Origin()]++
 		}
 		owed = g.Replica.Origins().With(causal.ReadClock(codec.NewReader(detail))).Lacking(held).Dots()
 	}
-	disk := g.Standing.Get()
+	disk := g.NodeState.Get()
 	owes := len(owed) > 0
 	if !disk.Removed || disk.Owes != owes || forced && !disk.Forced {
-		g.Standing.Change(func(s *standing.Standing) {
+		g.NodeState.Change(func(s *nodestate.State) {
 			s.Removed, s.Forced = true, s.Forced || forced
 			s.Owes = owes && !s.Forced
 		})
-		g.saveStanding()
+		g.saveNodeState()
 	}
 	if len(owed) > 0 {
 		// The peer ignores an edit of a member that it does not know to be removed, so each call picks afresh.
@@ -93,13 +93,13 @@ func (g *Gossip) hearRemoved(conn *transport.Conn, detail []byte) {
 
 // removed reports whether this member has been told that it is out of the cluster.
 func (g *Gossip) removed() bool {
-	return g.Standing.Get().Removed || g.Replica.Roster().Removed(g.self)
+	return g.NodeState.Get().Removed || g.Replica.Roster().Removed(g.self)
 }
 
 // callsIn reports whether this member dials now. Only a forced removal silences it:
 // any other may be reopened, or be lost with the disk that took it. It needs mu.
 func (g *Gossip) callsIn() bool {
-	disk := g.Standing.Get()
+	disk := g.NodeState.Get()
 	if disk.Forced || g.roster.Forced(g.self) {
 		return false
 	}

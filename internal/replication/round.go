@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
-	"depotledger.example/depot/internal/replication/standing"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
@@ -45,7 +45,7 @@ func (g *Gossip) keepRounds() {
 		if err := g.round(spare); err != nil {
 			g.step(protocol.Halt{})
 		}
-		g.saveStanding()
+		g.saveNodeState()
 		g.followFormats()
 		if !g.toTell.Await(g.ctx, time.Until(due)) {
 			return
@@ -89,8 +89,8 @@ func (g *Gossip) round(spare float64) error {
 	g.change(func() {
 		g.setRoster(roster)
 		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending})
-		if memory := g.tracker.Memory(); !memory.Equal(g.Standing.Get().Stability) {
-			g.Standing.Change(func(s *standing.Standing) { s.Stability = memory })
+		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
+			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
 		}
 		r := &g.rounds
 		if round.Watermark.CoversAll(clock) || r.clock != nil && round.Watermark.Total()+round.RetiredEdits > r.stable {

@@ -3,36 +3,36 @@ package replication
 import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
-	"depotledger.example/depot/internal/replication/standing"
 )
 
-// This file brings what peers and clients say to package standing, which decides
-// whether the member answers (R16). All but Ready, Distrust and saveStanding need Gossip.mu.
+// This file brings what peers and clients say to package nodestate, which decides
+// whether the member answers (R16). All but Ready, Distrust and saveNodeState need Gossip.mu.
 
-// trust is what this run has learned of its disk.
+// trust is what this incarnation has learned of its disk.
 type trust struct {
 	blank     bool              // it started with no edits at all
-	caughtUp  bool              // it has been stale in this run, and no longer is
+	caughtUp  bool              // it has been stale in this incarnation, and no longer is
 	unvouched []causal.MemberID // whose reports it waits for
 }
 
 // Ready reports whether this member may answer clients about keys.
 func (g *Gossip) Ready() bool { return g.ready.Load() }
 
-// reviewStanding follows every change. It reports whether the core must be told of one.
-func (g *Gossip) reviewStanding() (changed bool) {
-	disk, before := g.Standing.Get(), g.standing
+// reviewNodeState follows every change. It reports whether the core must be told of one.
+func (g *Gossip) reviewNodeState() (changed bool) {
+	disk, before := g.NodeState.Get(), g.nodeState
 	g.ready.Store(disk.Whole())
 	g.Greeting.Review(disk)
 	// An empty disk would take a removed member's copy for a current one.
-	g.standing = protocol.Standing{Ready: disk.Whole() && !g.removed(), Refused: disk.NeedsResync()}
-	return g.standing != before
+	g.nodeState = protocol.NodeState{Ready: disk.Whole() && !g.removed(), Refused: disk.NeedsResync()}
+	return g.nodeState != before
 }
 
-func (g *Gossip) saveStanding() {
-	if err := g.Standing.Save(); err != nil {
-		g.Logger.Debug("cannot save the node's standing yet", "error", err) // each round tries again
+func (g *Gossip) saveNodeState() {
+	if err := g.NodeState.Save(); err != nil {
+		g.Logger.Debug("cannot save the node state yet", "error", err) // each round tries again
 	}
 }
 
@@ -43,37 +43,37 @@ func (g *Gossip) noteResumed(witness string) {
 		"witness", witness, "action", "stop any clone")
 }
 
-// Distrust notes that a client has seen more of a run than this disk holds. Unless
+// Distrust notes that a client has seen more of an incarnation than this disk holds. Unless
 // that loss has been made good, the node stops answering until it has.
 func (g *Gossip) Distrust(seen replica.Session) {
-	if g.AcceptStale || g.Standing.Get().Forgiven(seen.Began) {
+	if g.AcceptStale || g.NodeState.Get().Forgiven(seen.Began) {
 		return
 	}
 	g.change(func() {
-		if seen.Origin == g.Replica.Run() {
+		if seen.Origin == g.Replica.Incarnation() {
 			g.noteResumed("a client")
 		}
 		if !g.trust.caughtUp {
-			g.markStale(standing.ClientSeen)
+			g.markStale(nodestate.ClientSeen)
 		}
-		g.Standing.Change(func(disk *standing.Standing) { disk.Forgive(seen.Began) })
+		g.NodeState.Change(func(disk *nodestate.State) { disk.Forgive(seen.Began) })
 	})
-	g.saveStanding()
+	g.saveNodeState()
 }
 
 func (g *Gossip) markStale(why string) {
-	if g.AcceptStale || g.Standing.Get().Stale != "" {
+	if g.AcceptStale || g.NodeState.Get().Stale != "" {
 		return
 	}
-	g.Standing.Change(func(disk *standing.Standing) { disk.Stale = why })
+	g.NodeState.Change(func(disk *nodestate.State) { disk.Stale = why })
 	g.toTell.Send() // the round saves it
 	g.Logger.Warn("this disk is older than it should be, so the node is syncing", "because", why)
 }
 
 // refuse notes that this member needs a full resync, and what it lacks of a watermark (R11).
 func (g *Gossip) refuse(lacking causal.Clock) {
-	if disk := g.Standing.Get(); !disk.Refused || !disk.Floor.CoversAll(lacking) {
-		g.Standing.Change(func(disk *standing.Standing) { disk.Refuse(lacking) })
+	if disk := g.NodeState.Get(); !disk.Refused || !disk.Floor.CoversAll(lacking) {
+		g.NodeState.Change(func(disk *nodestate.State) { disk.Refuse(lacking) })
 		g.toTell.Send()
 	}
 }
@@ -84,34 +84,34 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 		g.noteResumed(g.roster.Name(p.ID))
 	}
 	if len(p.Ahead.OfMember(g.self)) > 0 {
-		g.markStale(standing.PeerAhead) // own edits leave only once they are on this disk, so it has lost some
+		g.markStale(nodestate.PeerAhead) // own edits leave only once they are on this disk, so it has lost some
 	}
 	if !first {
 		return
 	}
 	if reported > g.Replica.Origins().Total(g.Replica.Clock()) && !g.Replica.Branches().JustRenamed() {
-		g.markStale(standing.PeerHeard)
+		g.markStale(nodestate.PeerHeard)
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {
-		g.Standing.Change(func(disk *standing.Standing) { disk.Await(p.Ahead) })
+		g.NodeState.Change(func(disk *nodestate.State) { disk.Await(p.Ahead) })
 	}
 	g.Greeting.Heard(p.ID)
 }
 
 // judgeDisk ends a wait once the durable clock has caught up.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
-	before := g.Standing.Get()
+	before := g.NodeState.Get()
 	if g.trust.unvouched = nil; before.Whole() {
 		return
 	}
-	e := standing.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}
+	e := nodestate.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}
 	for p := range g.core.Peers {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}
 	g.trust.unvouched = e.Poll.Pending
 	after := before
 	if after.Review(e); after.Whole() {
-		g.Standing.Change(func(disk *standing.Standing) { disk.Review(e) })
+		g.NodeState.Change(func(disk *nodestate.State) { disk.Review(e) })
 		g.trust.caughtUp = g.trust.caughtUp || before.Stale != ""
 		g.toTell.Send() // others may be waiting for its word
 		g.Logger.Info("caught up, and ready")

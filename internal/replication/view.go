@@ -64,7 +64,7 @@ func (g *Gossip) View() View {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	v := View{
-		Links: len(g.links), Refused: g.standing.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
+		Links: len(g.links), Refused: g.nodeState.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
 		Unsent: g.tracker.Unsent(),
 	}
@@ -101,7 +101,7 @@ func (g *Gossip) NoneHoldOwn(declared int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// A report leaves out what is stable, which only a refused member can lack.
-	return g.roster.Declared() >= declared && !g.standing.Refused && len(g.tracker.MayHoldOwn(g.rounds.clock)) == 0
+	return g.roster.Declared() >= declared && !g.nodeState.Refused && len(g.tracker.MayHoldOwn(g.rounds.clock)) == 0
 }
 
 // Declared counts the members that gossip knows of, removed ones included.

@@ -21,10 +21,10 @@ func TestAMemberIsNotTrimmedPastWhileItResyncs(t *testing.T) {
 		}
 		c.Await("c to expire", 30, func() bool { return len(a.Status().Expired) > 0 })
 		c.Heal()
-		staging := func() bool { return away.Node().Replica().Transfers().Stage() != nil }
+		staging := func() bool { return away.Node().Replica().Transfers().Incoming() != nil }
 		c.Await("a transfer to begin", 20, staging)
 		c.Rounds(1)
-		lent, writes := away.Node().Replica().Transfers().Stage().Offer.Clock, 0
+		lent, writes := away.Node().Replica().Transfers().Incoming().Offer.Clock, 0
 		for ; staging(); c.Rounds(1) {
 			for _, m := range []*sim.Member{a, b} {
 				if past := m.Watermark().Beyond(lent); len(past) > 0 {
@@ -56,7 +56,7 @@ func TestASenderLetsGoOfAnAskerThatRebootedBehindACut(t *testing.T) {
 		asker.Wipe()
 		asker.Start()
 		c.Await("a transfer to begin", 20, func() bool { return asker.Status().Repair.DeltaRecordsReceived > 0 })
-		c.Net.Cut(asker, c.Members[asker.Node().Replica().Transfers().Stage().Sender-1])
+		c.Net.Cut(asker, c.Members[asker.Node().Replica().Transfers().Incoming().Sender-1])
 		asker.Wipe()
 		asker.Start()
 		c.Converge() // from the other, since a second call would end the first

@@ -35,12 +35,12 @@ type conn struct {
 	lines      int  // of the headers that are being read
 	mayBePlain bool // its first byte, which has yet to come, says whether it speaks TLS
 
-	// The listener's lock guards these, and crowded is fixed before the first read.
-	crowded    bool
-	place      *list.Element // nil once it is closed
-	busy       bool          // from a request's headers until its answer is sent
-	vouched    bool          // set only by the connection's goroutine
-	quietSince time.Time     // for a stranger, when it connected
+	// The listener's lock guards these, and overLimit is fixed before the first read.
+	overLimit     bool
+	place         *list.Element // nil once it is closed
+	busy          bool          // from a request's headers until its answer is sent
+	authenticated bool          // set only by the connection's goroutine
+	quietSince    time.Time     // for a stranger, when it connected
 }
 
 func newConn(l *listener, raw net.Conn) *conn {
@@ -116,7 +116,7 @@ func (c *conn) enter(state http.ConnState) {
 		c.listener.setQuiet(c, false)
 	case http.StateIdle:
 		c.lines = 0
-		c.socket.expectHeaders(c.vouched)
+		c.socket.expectHeaders(c.authenticated)
 		c.listener.setQuiet(c, true)
 	case http.StateClosed:
 		c.socket.endTurn()

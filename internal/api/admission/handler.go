@@ -8,20 +8,20 @@ import (
 // connKey finds the connection in a request's context.
 type connKey struct{}
 
-// Crowded reports whether the request came on a connection beyond the limit.
+// OverLimit reports whether the request came on a connection beyond the limit.
 // The handler should refuse it and close the connection.
-func Crowded(r *http.Request) bool {
+func OverLimit(r *http.Request) bool {
 	c, ok := r.Context().Value(connKey{}).(*conn)
-	return ok && c.crowded
+	return ok && c.overLimit
 }
 
-// Vouch says that the request's sender is known. Until then its connection is a
+// MarkAuthenticated says that the request's sender is known. Until then its connection is a
 // stranger's, which a newcomer may displace even while it is busy.
-func Vouch(r *http.Request) {
-	if c, ok := r.Context().Value(connKey{}).(*conn); ok && !c.vouched {
+func MarkAuthenticated(r *http.Request) {
+	if c, ok := r.Context().Value(connKey{}).(*conn); ok && !c.authenticated {
 		c.listener.mu.Lock()
 		defer c.listener.mu.Unlock()
-		c.vouched = true
+		c.authenticated = true
 	}
 }
 

@@ -29,9 +29,9 @@ type listener struct {
 	largeHeaders    chan struct{}
 	freed           signal.Nudge
 
-	mu      sync.Mutex
-	conns   list.List // of *conn, by when they last fell quiet
-	crowded int       // of those
+	mu        sync.Mutex
+	conns     list.List // of *conn, by when they last fell quiet
+	overLimit int       // of those
 }
 
 func newListener(running context.Context, ln net.Listener, s Server) *listener {
@@ -68,12 +68,12 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) place(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.conns.Len()-l.crowded >= l.limit {
+	for l.conns.Len()-l.overLimit >= l.limit {
 		if old := l.quietest(); old != nil {
 			l.evict(old)
-		} else if l.crowded < l.limit/4 {
-			l.crowded++
-			c.crowded = true
+		} else if l.overLimit < l.limit/4 {
+			l.overLimit++
+			c.overLimit = true
 			break
 		} else {
 			return false
@@ -86,7 +86,7 @@ func (l *listener) place(c *conn) bool {
 // quietest returns the connection that has been quiet longest, if for long enough.
 func (l *listener) quietest() *conn {
 	for e := l.conns.Front(); e != nil; e = e.Next() {
-		if c := e.Value.(*conn); !(c.busy && c.vouched) && time.Since(c.quietSince) >= quietEnough {
+		if c := e.Value.(*conn); !(c.busy && c.authenticated) && time.Since(c.quietSince) >= quietEnough {
 			return c
 		}
 	}
@@ -101,7 +101,7 @@ func (l *listener) setQuiet(c *conn, quiet bool) {
 		l.evict(c)
 		return
 	}
-	if c.busy = !quiet; quiet && c.vouched {
+	if c.busy = !quiet; quiet && c.authenticated {
 		c.quietSince = time.Now()
 		l.conns.MoveToBack(c.place)
 	}
@@ -118,8 +118,8 @@ func (l *listener) evict(c *conn) {
 	if c.place == nil {
 		return
 	}
-	if c.crowded {
-		l.crowded--
+	if c.overLimit {
+		l.overLimit--
 	}
 	l.conns.Remove(c.place)
 	c.place = nil

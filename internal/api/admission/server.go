@@ -32,7 +32,7 @@ type Server struct {
 	Handler         http.Handler
 	TLS             *tls.Config // nil for plain HTTP
 	PlainOnLoopback bool        // lets a client on this machine choose plain HTTP even so
-	Connections     int         // a quarter as many again are let in only to be refused; see Crowded
+	Connections     int         // a quarter as many again are let in only to be refused; see OverLimit
 	LargeHeaders    int         // requests at once whose headers are beyond the usual size
 	Logger          *slog.Logger
 }

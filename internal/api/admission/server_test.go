@@ -50,10 +50,10 @@ const largeAnswer = 16 * Piece
 
 func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.RawQuery != "stranger" {
-		Vouch(r)
+		MarkAuthenticated(r)
 	}
 	switch {
-	case Crowded(r):
+	case OverLimit(r):
 		w.Header().Set("Connection", "close")
 		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.URL.Path == "/busy":

@@ -38,8 +38,8 @@ func newSocket(raw net.Conn, turns chan struct{}) *socket {
 }
 
 // expectHeaders starts the count for another request.
-func (s *socket) expectHeaders(vouched bool) {
-	if s.inHeaders, s.freeBytes = true, strangerHeaderBytes; vouched {
+func (s *socket) expectHeaders(authenticated bool) {
+	if s.inHeaders, s.freeBytes = true, strangerHeaderBytes; authenticated {
 		s.freeBytes = usualHeaderBytes
 	}
 	s.endTurn()

@@ -10,7 +10,7 @@
 //	ca.crt        the authority's certificate, and during a rotation its successor's
 //	member.crt    this member's id and name, signed by the authority
 //	member.key    its private key
-//	cluster.json  the sealing secret, the key that checks tokens, and the member list
+//	cluster.json  the signing secret, the key that checks tokens, and the member list
 package identity
 
 import (
@@ -21,7 +21,7 @@ import (
 	"slices"
 	"time"
 
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/roster"
 )
@@ -32,7 +32,7 @@ type Identity struct {
 	self     roster.Member
 	founders []roster.Member
 	roots    *x509.CertPool
-	sealer   *seal.Sealer
+	signer   *signed.Signer
 	tokens   *token.Verifier
 	keyPair  *keyPair
 }
@@ -51,7 +51,7 @@ func load(dir string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{founders: c.Members, sealer: seal.New(c.Secret), tokens: token.NewVerifier(c.TokenKeys...)}
+	id := &Identity{founders: c.Members, signer: signed.New(c.Secret), tokens: token.NewVerifier(c.TokenKeys...)}
 	if id.roots, err = readRoots(filepath.Join(dir, authorityCertFile)); err != nil {
 		return nil, err
 	}
@@ -89,8 +89,8 @@ func (id *Identity) Founders() []roster.Member { return slices.Clone(id.founders
 // Expiry returns when the member's certificate runs out, unless it is renewed.
 func (id *Identity) Expiry() time.Time { return id.keyPair.current().Leaf.NotAfter }
 
-// Sealer returns the cluster's sealer of contexts and sessions.
-func (id *Identity) Sealer() *seal.Sealer { return id.sealer }
+// Signer returns the cluster's signer of contexts and sessions.
+func (id *Identity) Signer() *signed.Signer { return id.signer }
 
 // Tokens returns the verifier of the cluster's bearer tokens.
 func (id *Identity) Tokens() *token.Verifier { return id.tokens }

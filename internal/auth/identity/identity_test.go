@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/auth/seal"
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
@@ -193,7 +193,7 @@ func TestALaterMemberSharesTheClustersSecrets(t *testing.T) {
 	if caller, err := call(t, late.PeerClientTLS(1), a.PeerServerTLS()); err != nil || caller != m.ID {
 		t.Errorf("a saw member %d (%v), want %d", caller, err, m.ID)
 	}
-	_, err := late.Sealer().OpenSession(a.Sealer().Session(seal.Session{Origin: 1, Position: 2}))
+	_, err := late.Signer().OpenSession(a.Signer().Session(signed.Session{Origin: 1, Position: 2}))
 	c.must(err)
 
 	admin := strings.TrimSpace(string(c.read("admin", identity.TokenFile)))

@@ -13,13 +13,13 @@ import (
 // A Model is every batch that any replica has made, in the order they were made.
 type Model []causal.Batch
 
-// WithCopies adds a stretch of copies, as salvage would. They may be of copies, and overlap others.
+// WithCopies adds a stretch of copies, as edit recovery would. They may be of copies, and overlap others.
 func (m Model) WithCopies(t *rapid.T) Model {
 	if len(m) == 0 {
 		t.Skip()
 	}
-	const salvager = 99
-	next := causal.Dot{Origin: causal.NewOrigin(salvager, uint64(len(m))), Counter: 1}
+	const recoverer = 99
+	next := causal.Dot{Origin: causal.NewOrigin(recoverer, uint64(len(m))), Counter: 1}
 	of, left := rapid.SampledFrom(m).Draw(t, "first copied").Original(0), rapid.IntRange(1, 3).Draw(t, "copies")
 	for _, b := range m {
 		if b.Original(0) != of || left == 0 || b.Retires() {

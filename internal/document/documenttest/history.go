@@ -44,7 +44,7 @@ func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot)
 	choice := rapid.IntRange(0, len(choices)-1).Draw(t, "context")
 	w := Write{Saw: choices[choice].sight}
 	if choice == 1 || rapid.IntRange(0, 7).Draw(t, "deletes") < 7 {
-		mark := fmt.Sprint(len(h.model), strings.Repeat("x", 1200*(len(h.model)%5/4))) // some are worth tidying away
+		mark := fmt.Sprint(len(h.model), strings.Repeat("x", 1200*(len(h.model)%5/4))) // some are worth collapsing away
 		w.Patch = Patch(func(n int) int { return int(rapid.Uint32().Draw(t, "choice") % uint32(n)) }, mark, h.Increments)
 	}
 	builtOn := h.model.Sight(func(dot causal.Dot) bool { return has(dot) || w.Saw[dot] })

@@ -52,13 +52,13 @@ type Facts struct {
 	Owes            bool
 	Owing, Reopened []string
 	WithoutBBR      bool
-	// Salvaging says that own edits are yet to be put back. MayHoldOwn names whom that waits for.
-	Salvaging  bool
-	MayHoldOwn []string
-	// LogDamaged says that the log in use has unreadable entries. SalvageKept counts the files
+	// RecoveringEdits says that own edits are yet to be put back. MayHoldOwn names whom that waits for.
+	RecoveringEdits bool
+	MayHoldOwn      []string
+	// LogDamaged says that the log in use has unreadable entries. QuarantinedFiles counts the files
 	// of logs that were set aside, which may hold edits that are nowhere else.
-	LogDamaged  bool
-	SalvageKept int
+	LogDamaged       bool
+	QuarantinedFiles int
 	// Forked names a member whose edits have lately been renamed here, because it used their dots twice.
 	Forked string
 
@@ -84,7 +84,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, salvaging, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, recoveringEdits, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -117,7 +117,7 @@ func syncing(f Facts) *Condition {
 			"make sure that it can reach them, and that no disk is full; if it must answer without them, start it with --accept-stale-data"}
 	case f.Refused:
 		return &Condition{"resync_needed", Warning, "the others have stopped waiting for this member, and may have trimmed past it",
-			"it exchanges no edits, and answers 503 about keys, until a full resync lands; its own edits are kept",
+			"it exchanges no edits, and answers 503 about keys, until a full resync is installed; its own edits are kept",
 			"nothing, if the resync is making progress; if it must answer with no link, start it with --accept-stale-data"}
 	case f.Incomplete:
 		return &Condition{"catching_up", Warning, "this member has heard of edits that it must have before it answers",
@@ -127,8 +127,8 @@ func syncing(f Facts) *Condition {
 	return nil
 }
 
-func salvaging(f Facts) *Condition {
-	if !f.Salvaging {
+func recoveringEdits(f Facts) *Condition {
+	if !f.RecoveringEdits {
 		return nil
 	}
 	problem := "some of this member's edits are still in a log that was set aside after damage"
@@ -142,8 +142,8 @@ func salvaging(f Facts) *Condition {
 
 func logDamage(f Facts) *Condition {
 	switch {
-	case f.SalvageKept > 0:
-		return &Condition{"log_unreadable", Critical, fmt.Sprintf("%d damaged log files may hold edits that cannot be read here, and have not come from any peer", f.SalvageKept),
+	case f.QuarantinedFiles > 0:
+		return &Condition{"log_unreadable", Critical, fmt.Sprintf("%d damaged log files may hold edits that cannot be read here, and have not come from any peer", f.QuarantinedFiles),
 			"acknowledged writes may be missing; the files are kept until those edits turn up",
 			"bring every member within reach; if they are, have the lost writes made again, remove the salvage folder and replace the disk"}
 	case f.LogDamaged:

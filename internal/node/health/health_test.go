@@ -41,10 +41,10 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"protocol_mismatch warning":     func(f *Facts) { f.OtherProtocol = []string{"d204"} },
 		"removal_incomplete warning":    func(f *Facts) { f.Owing = []string{"d204"} },
 		"removal_reopened warning":      func(f *Facts) { f.Reopened = []string{"d204"} },
-		"log_unreadable critical":       func(f *Facts) { f.SalvageKept = 1 },
+		"log_unreadable critical":       func(f *Facts) { f.QuarantinedFiles = 1 },
 		"dots_used_twice warning":       func(f *Facts) { f.Forked = "d204" },
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },
-		"salvage_waits warning":         func(f *Facts) { f.Salvaging = true },
+		"salvage_waits warning":         func(f *Facts) { f.RecoveringEdits = true },
 		"bbr_missing info":              func(f *Facts) { f.WithoutBBR = true },
 	} {
 		var got string

@@ -55,11 +55,11 @@ type Scrubber struct {
 	asked signal.Nudge
 	state saved // Run's
 
-	mu      sync.Mutex
-	status  Status
-	ended   time.Time
-	wanted  bool // a pass has been asked for, and has not begun
-	hurried bool // this one was asked for
+	mu        sync.Mutex
+	status    Status
+	ended     time.Time
+	wanted    bool // a pass has been asked for, and has not begun
+	requested bool // this one was asked for
 }
 
 // New returns a scrubber that goes on where the last left off, once it is Run.
@@ -101,10 +101,10 @@ func (s *Scrubber) Run(ctx context.Context) {
 	for s.asked.Await(ctx, min(lookEvery, s.opts.Interval)) {
 		since := time.Since(s.state.Ended)
 		s.mu.Lock()
-		if s.hurried, s.wanted = s.wanted, false; s.hurried {
+		if s.requested, s.wanted = s.wanted, false; s.requested {
 			s.state.Pass = nil
 		}
-		due := s.hurried || s.state.Pass != nil || since >= s.opts.Interval || since < 0
+		due := s.requested || s.state.Pass != nil || since >= s.opts.Interval || since < 0
 		s.status.Running = due
 		s.mu.Unlock()
 		if !due {
@@ -144,9 +144,9 @@ func (s *Scrubber) pass(ctx context.Context) error {
 	rest := func(bytes int) {
 		s.mu.Lock()
 		s.status.BytesRead += uint64(bytes)
-		hurried := s.hurried || s.wanted
+		requested := s.requested || s.wanted
 		s.mu.Unlock()
-		if task.Yield(ctx); !hurried {
+		if task.Yield(ctx); !requested {
 			task.Rest(ctx, time.Duration(float64(bytes)/rate*float64(time.Second)))
 		}
 	}

@@ -1,6 +1,6 @@
 // Package delta sends and receives state deltas: the records that changed, from one pass over
 // a snapshot (R6 to R9). The sender keeps its snapshot under a lease, so that a transfer can
-// resume. The receiver stages the records, and spools newer edits so as to land nearly current.
+// resume. The receiver stages the records, and spools newer edits so as to finish nearly current.
 // Package protocol decides when, and from whom.
 package delta
 

@@ -21,7 +21,7 @@ const (
 	leasesMax = 8
 	// leaseRounds is how long a snapshot waits for its asker to come back.
 	leaseRounds = 5 * stalledRoundsMax
-	// graceRounds is how long the asker's new report needs to land and spread.
+	// graceRounds is how long the asker's new report needs to arrive and spread.
 	graceRounds = 15
 )
 
@@ -50,10 +50,10 @@ type Sender struct {
 type Asker struct {
 	Delivered        uint64 // edits, by its last report
 	Expired, Removed bool
-	Unstaged         bool // a live link shows that it has no stage
+	NoIncoming       bool // a live link shows that it has no incoming delta
 }
 
-// NewSender takes up the leases of the last run.
+// NewSender takes up the leases of the last incarnation.
 func NewSender(opts Options) *Sender {
 	s := &Sender{Options: opts, leases: map[causal.MemberID]*lease{}}
 	for _, name := range s.Replica.Transfers().Snapshots() {
@@ -104,7 +104,7 @@ func (s *Sender) Review(describe func(causal.MemberID) Asker) (sending int) {
 		if l.stop != nil {
 			sending++
 		}
-		if !a.Unstaged {
+		if !a.NoIncoming {
 			l.wanted = time.Now()
 		} else if l.stop != nil && time.Since(l.wanted) > s.Timeout { // since its phase takes time to arrive
 			l.stop()

@@ -20,8 +20,8 @@ const (
 )
 
 // A spool holds the edits that follow a sender's snapshot, until the
-// state delta has landed. Without one, a transfer that takes longer than the
-// logs last would land too far behind for a replay, again and again. It is only
+// state delta has been installed. Without one, a transfer that takes longer than the
+// logs last would finish too far behind for a replay, again and again. It is only
 // a shortcut: whatever goes wrong with it, repair sees the gap that is left.
 type spool struct {
 	ctx   context.Context

@@ -18,7 +18,7 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
-// A stage that makes no progress is thrown away, if other peers answer. The
+// An incoming delta that makes no progress is thrown away, if other peers answer. The
 // more of it there is, the longer it is worth waiting for its sender.
 const (
 	stalledRoundsMin = 6
@@ -46,8 +46,8 @@ type Host interface {
 	Whole() bool
 	Deliver(batches [][]byte) (replica.Tally, error)
 	Step(protocol.Event)
-	// Landed is told that the stage has become part of the replica.
-	Landed(full bool)
+	// Installed is told that the incoming delta has become part of the replica.
+	Installed(full bool)
 }
 
 // Progress is how far a state delta has come.
@@ -91,37 +91,37 @@ func (r *Receiver) noteNoRoom(err error) {
 	r.noRoom.Store(&err)
 }
 
-// Receive resumes the replica's stage, or else asks for a new state delta. It ends with protocol.DeltaEnded.
+// Receive resumes the replica's incoming delta, or else asks for a new state delta. It ends with protocol.DeltaEnded.
 func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 	var in *inbound
 	var err error
-	stage := r.Replica.Transfers().Stage()
-	if stage == nil {
-		stage, in, err = r.beginTransfer(ctx, start.Peer, start.Full)
+	incoming := r.Replica.Transfers().Incoming()
+	if incoming == nil {
+		incoming, in, err = r.beginTransfer(ctx, start.Peer, start.Full)
 		r.noteNoRoom(err)
 	}
 	if err == nil {
-		start.Peer = stage.Sender
-		err = r.finishTransfer(ctx, stage, in)
+		start.Peer = incoming.Sender
+		err = r.finishTransfer(ctx, incoming, in)
 	}
 	if r.shown.Store(nil); err != nil {
 		r.Logger.Debug("no state delta", "from", r.name(start.Peer), "error", err)
 	}
 	r.host.Step(protocol.DeltaEnded{
 		Sender: start.Peer, Speed: r.unfollow(start.Peer, false),
-		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), Withheld: errors.Is(err, wire.RefusedDamaged), Staged: r.Replica.Transfers().Stage() != nil,
+		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), Withheld: errors.Is(err, wire.RefusedDamaged), HasIncoming: r.Replica.Transfers().Incoming() != nil,
 	})
 }
 
 func (r *Receiver) name(id causal.MemberID) string { return r.Replica.Roster().Name(id) }
 
 // beginTransfer stops delivery only once the peer has said that it is free.
-func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full bool) (*replica.Stage, *inbound, error) {
+func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full bool) (*replica.IncomingDelta, *inbound, error) {
 	kind := wire.KindTransfer
 	if full {
 		kind = wire.KindResync
 	}
-	in, err := r.callLender(ctx, peer, kind, "")
+	in, err := r.callSender(ctx, peer, kind, "")
 	if err != nil {
 		return nil, nil, err
 	}
@@ -130,29 +130,29 @@ func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full
 		in.hangUp()
 		return nil, nil, err
 	}
-	stage, err := r.Replica.Transfers().BeginStage(ctx, peer, full)
+	incoming, err := r.Replica.Transfers().BeginIncoming(ctx, peer, full)
 	if err != nil {
 		in.hangUp()
 		return nil, nil, err
 	}
 	if !r.host.Whole() {
-		stage.Ask.TakesHoles = true // it answers about no key as it is
+		incoming.Ask.TakesHoles = true // it answers about no key as it is
 	}
 	r.host.Step(protocol.DeltaBegan{})
 	r.follow(in.Conn, 0)
-	offer, err := in.ask(stage.Ask, "")
+	offer, err := in.ask(incoming.Ask, "")
 	if err == nil {
-		err = stage.Accept(ctx, offer)
+		err = incoming.Accept(ctx, offer)
 	}
 	if err != nil {
 		in.hangUp()
-		return nil, nil, errors.Join(err, stage.Discard())
+		return nil, nil, errors.Join(err, incoming.Discard())
 	}
 	r.Logger.Info("receiving a state delta", "from", r.name(peer), "full", offer.Full, "bytes", offer.Bytes)
-	return stage, in, nil
+	return incoming, in, nil
 }
 
-func (r *Receiver) callLender(ctx context.Context, peer causal.MemberID, kind byte, snapshot string) (*inbound, error) {
+func (r *Receiver) callSender(ctx context.Context, peer causal.MemberID, kind byte, snapshot string) (*inbound, error) {
 	conn, hangUp, err := r.host.Call(ctx, peer, kind, []byte(snapshot))
 	if err != nil {
 		return nil, err
@@ -175,43 +175,43 @@ func (in *inbound) ask(ask replica.Ask, after string) (replica.Offer, error) {
 	return parseOffer(payload)
 }
 
-// finishTransfer fills a stage and lands it, or throws it away. Meanwhile it
-// spools newer edits, so as to land nearly current (R8).
-func (r *Receiver) finishTransfer(ctx context.Context, stage *replica.Stage, in *inbound) error {
-	spool := r.startSpool(ctx, stage.Sender, stage.Offer.Clock)
+// finishTransfer fills an incoming delta and installs it, or throws it away. Meanwhile it
+// spools newer edits, so as to finish nearly current (R8).
+func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) error {
+	spool := r.startSpool(ctx, incoming.Sender, incoming.Offer.Clock)
 	defer r.closeSpool(spool)
 
-	err := r.fillStage(ctx, stage, in)
+	err := r.fillIncoming(ctx, incoming, in)
 	if err == nil {
-		err = stage.Land(ctx)
+		err = incoming.Install(ctx)
 	}
 	// A node that stops interrupts its replica first.
 	if ctx.Err() != nil && err != nil || errors.Is(err, replica.ErrClosed) {
-		return errors.Join(err, stage.Pause()) // the next run resumes it
+		return errors.Join(err, incoming.Pause()) // the next incarnation resumes it
 	} else if err != nil {
 		r.noteNoRoom(err)
-		r.Logger.Info("gave up a state delta", "from", r.name(stage.Sender), "error", err)
-		return errors.Join(err, stage.Discard())
+		r.Logger.Info("gave up a state delta", "from", r.name(incoming.Sender), "error", err)
+		return errors.Join(err, incoming.Discard())
 	}
-	if r.Counters.StateDeltas.Add(1); stage.Offer.Full {
+	if r.Counters.StateDeltas.Add(1); incoming.Offer.Full {
 		r.Counters.FullResyncs.Add(1)
 	}
-	r.unfollow(stage.Sender, true)
-	r.host.Landed(stage.Offer.Full)
-	r.Logger.Info("landed a state delta", "from", r.name(stage.Sender), "full", stage.Offer.Full)
-	return r.drain(ctx, spool, stage.Sender)
+	r.unfollow(incoming.Sender, true)
+	r.host.Installed(incoming.Offer.Full)
+	r.Logger.Info("installed a state delta", "from", r.name(incoming.Sender), "full", incoming.Offer.Full)
+	return r.drain(ctx, spool, incoming.Sender)
 }
 
-// fillStage receives parts until the stage is complete, calling the sender again
+// fillIncoming receives parts until the incoming delta is complete, calling the sender again
 // whenever the connection is cut.
-func (r *Receiver) fillStage(ctx context.Context, stage *replica.Stage, in *inbound) (err error) {
-	for hopeful := time.Now(); !stage.Complete; in = nil {
-		through, split := stage.Through, stage.Split
+func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) (err error) {
+	for hopeful := time.Now(); !incoming.Complete; in = nil {
+		through, split := incoming.Through, incoming.Split
 		if in == nil {
-			in, err = r.resumeTransfer(ctx, stage)
+			in, err = r.resumeTransfer(ctx, incoming)
 		}
 		if in != nil {
-			err = r.receiveParts(ctx, stage, in)
+			err = r.receiveParts(ctx, incoming, in)
 		}
 		if !errors.As(err, new(connError)) || errors.Is(err, wire.RefusedGone) {
 			return err
@@ -219,16 +219,16 @@ func (r *Receiver) fillStage(ctx context.Context, stage *replica.Stage, in *inbo
 		if r.senderLeft() {
 			return errTooSlow
 		}
-		if r.Replica.Roster().Removed(stage.Sender) {
+		if r.Replica.Roster().Removed(incoming.Sender) {
 			return errors.New("its sender has been removed")
 		}
-		if err := stage.Pause(); err != nil {
+		if err := incoming.Pause(); err != nil {
 			return err
 		}
-		if stage.Through != through || stage.Split != split || !r.host.HasLinkOtherThan(stage.Sender) {
+		if incoming.Through != through || incoming.Split != split || !r.host.HasLinkOtherThan(incoming.Sender) {
 			hopeful = time.Now()
 		}
-		rounds := min(stalledRoundsMin+stage.Read/recordsPerRound, stalledRoundsMax)
+		rounds := min(stalledRoundsMin+incoming.Read/recordsPerRound, stalledRoundsMax)
 		if time.Since(hopeful) > time.Duration(rounds)*r.Round || !signal.Sleep(ctx, r.Round/2) {
 			return fmt.Errorf("no progress while other peers answer: %w", err)
 		}
@@ -236,18 +236,18 @@ func (r *Receiver) fillStage(ctx context.Context, stage *replica.Stage, in *inbo
 	return nil
 }
 
-func (r *Receiver) resumeTransfer(ctx context.Context, stage *replica.Stage) (*inbound, error) {
-	in, err := r.callLender(ctx, stage.Sender, wire.KindTransfer, stage.Offer.Snapshot)
+func (r *Receiver) resumeTransfer(ctx context.Context, incoming *replica.IncomingDelta) (*inbound, error) {
+	in, err := r.callSender(ctx, incoming.Sender, wire.KindTransfer, incoming.Offer.Snapshot)
 	if err != nil {
 		return nil, connError{err}
 	}
-	r.follow(in.Conn, stage.Read)
-	ask := stage.Ask
-	ask.Full, ask.Split = stage.Offer.Full, stage.Split
-	offer, err := in.ask(ask, stage.Through)
+	r.follow(in.Conn, incoming.Read)
+	ask := incoming.Ask
+	ask.Full, ask.Split = incoming.Offer.Full, incoming.Split
+	offer, err := in.ask(ask, incoming.Through)
 	if err != nil {
 		err = connError{err}
-	} else if offer.Full != ask.Full || offer.Clock.Digest() != stage.Offer.Clock.Digest() {
+	} else if offer.Full != ask.Full || offer.Clock.Digest() != incoming.Offer.Clock.Digest() {
 		err = wire.RefusedGone
 	}
 	if err != nil {
@@ -258,23 +258,23 @@ func (r *Receiver) resumeTransfer(ctx context.Context, stage *replica.Stage) (*i
 	return in, nil
 }
 
-func (r *Receiver) receiveParts(ctx context.Context, stage *replica.Stage, in *inbound) error {
+func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) error {
 	defer in.hangUp()
 	kind := "state_delta"
-	if stage.Offer.Full {
+	if incoming.Offer.Full {
 		kind = "full_resync"
 	}
 	if err := in.Send(wire.KindProceed, nil); err != nil {
 		return connError{err}
 	}
-	for counted := uint64(0); !stage.Complete; {
-		r.shown.Store(&Progress{kind, stage.Sender, stage.Read, stage.Offer.Records})
+	for counted := uint64(0); !incoming.Complete; {
+		r.shown.Store(&Progress{kind, incoming.Sender, incoming.Read, incoming.Offer.Records})
 		part, err := in.receivePart()
 		if err != nil {
 			return err
 		}
 		began := time.Now()
-		if err := stage.Add(part); err != nil {
+		if err := incoming.Add(part); err != nil {
 			return err
 		}
 		r.giveWay(ctx, began)

@@ -62,10 +62,10 @@ func (r *Receiver) senderLeft() bool {
 }
 
 // unfollow ends the watch, and returns the speed that is remembered of a sender.
-func (r *Receiver) unfollow(sender causal.MemberID, landed bool) (speed float64) {
+func (r *Receiver) unfollow(sender causal.MemberID, installed bool) (speed float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.watchdog = nil; landed {
+	if r.watchdog = nil; installed {
 		r.senders.Forget()
 	}
 	return r.senders.Speed(sender)

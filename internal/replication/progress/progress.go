@@ -34,7 +34,7 @@ type Sample struct {
 	Done, Total uint64
 }
 
-// Senders remembers which senders have been left, until a transfer lands. It is not safe for concurrent use.
+// Senders remembers which senders have been left, until a transfer is installed. It is not safe for concurrent use.
 type Senders struct {
 	round time.Duration
 	rate  float64 // bytes a second

@@ -47,8 +47,8 @@ type Config struct {
 	// Tracker holds the members' reports. The caller may read it between calls to the Core.
 	Tracker *stability.Tracker
 	Seed    uint64
-	// Staged says that the last run left a state delta part-way in.
-	Staged bool
+	// HasIncoming says that the last incarnation left a state delta part-way in.
+	HasIncoming bool
 }
 
 // A Core is one member's side of the protocol. It is not safe for concurrent use.
@@ -65,7 +65,7 @@ type Core struct {
 	round   round
 	lookAt  time.Time
 
-	standing        Standing
+	nodeState       NodeState
 	joining, halted bool
 
 	dialer dialer
@@ -80,7 +80,7 @@ func New(config Config) *Core {
 	c.routes = NewRoutes(c.Self, c.routeChanged)
 	c.dialer, c.load = dialer{c: c}, load{c: c}
 	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}}
-	c.repair = repair{c: c, overdue: causal.Clock{}, records: map[causal.MemberID]*record{}, delta: delta{staged: config.Staged}}
+	c.repair = repair{c: c, overdue: causal.Clock{}, records: map[causal.MemberID]*record{}, delta: delta{staged: config.HasIncoming}}
 	return c
 }
 
@@ -95,8 +95,8 @@ func (c *Core) Step(now time.Time, event Event) {
 		return // the commonest event, and one that changes no phase
 	case Members:
 		c.setMembers(e)
-	case Standing:
-		c.standing = e
+	case NodeState:
+		c.nodeState = e
 	case LinkUp:
 		c.linkUp(e)
 	case LinkDown:

@@ -225,7 +225,7 @@ func TestTwoNeighboursWhoseCallsHangDoNotTakeTurnsAtBeingAskedFirst(t *testing.T
 	for peer, load := range []Load{10, 10, 90} {
 		r.connect(causal.MemberID(2+peer), Status{Load: load}, nil)
 	}
-	r.step(Standing{Refused: true})
+	r.step(NodeState{Refused: true})
 	for i := range 2 {
 		r.pass(10 * r.Round)
 		r.step(DeltaEnded{Sender: r.deltas[i].Peer, Failed: true, Speed: math.Inf(1)})

@@ -14,8 +14,8 @@ type (
 	// Members lists every member that is declared and not removed, this one included.
 	Members []causal.MemberID
 
-	// Standing is what the node's own disk says of it.
-	Standing struct {
+	// NodeState is what the node's own disk says of it.
+	NodeState struct {
 		// Ready says that it answers clients, and may stand for a current copy.
 		Ready bool
 		// Refused says that it needs a full resync (R11).
@@ -69,7 +69,7 @@ type (
 		Blocked []Blocked
 	}
 
-	// Round is due once a round, as soon as the clock is durable, and after a landing.
+	// Round is due once a round, as soon as the clock is durable, and after an install.
 	Round struct {
 		stability.Round
 		// Spare is the share of the cores that a repair could lately have had.
@@ -78,7 +78,7 @@ type (
 		Sending int
 	}
 
-	// DeltaBegan says that a stage exists, so that no edit can be delivered (R8).
+	// DeltaBegan says that an incoming delta exists, so that no edit can be delivered (R8).
 	DeltaBegan struct{}
 
 	// Spooling says that a spool wants the edits that follow its clock. With a nil Clock it wants no more.
@@ -87,8 +87,8 @@ type (
 		Sender causal.MemberID // of the state delta
 	}
 
-	// DeltaLanded says that the stage has become part of the replica (R9).
-	DeltaLanded struct {
+	// DeltaInstalled says that the incoming delta has become part of the replica (R9).
+	DeltaInstalled struct {
 		Full bool
 		Wall time.Time
 	}
@@ -97,11 +97,11 @@ type (
 	DeltaEnded struct {
 		Sender causal.MemberID
 		// Speed is the bytes a second that it gave, if it was ever left for being slow, and else infinite.
-		Speed    float64
-		Failed   bool
-		Busy     bool // the sender said so
-		Withheld bool // the sender has holes, which this member would not take (R14)
-		Staged   bool // a stage is left, and must be taken up again
+		Speed       float64
+		Failed      bool
+		Busy        bool // the sender said so
+		Withheld    bool // the sender has holes, which this member would not take (R14)
+		HasIncoming bool // an incoming delta is left, and must be taken up again
 	}
 )
 
@@ -111,21 +111,21 @@ type Blocked struct {
 	For    causal.Dot
 }
 
-func (Members) event()     {}
-func (Standing) event()    {}
-func (LinkUp) event()      {}
-func (LinkDown) event()    {}
-func (Received) event()    {}
-func (Applied) event()     {}
-func (StreamEnded) event() {}
-func (Served) event()      {}
-func (Halt) event()        {}
-func (Tick) event()        {}
-func (Round) event()       {}
-func (DeltaBegan) event()  {}
-func (Spooling) event()    {}
-func (DeltaLanded) event() {}
-func (DeltaEnded) event()  {}
+func (Members) event()        {}
+func (NodeState) event()      {}
+func (LinkUp) event()         {}
+func (LinkDown) event()       {}
+func (Received) event()       {}
+func (Applied) event()        {}
+func (StreamEnded) event()    {}
+func (Served) event()         {}
+func (Halt) event()           {}
+func (Tick) event()           {}
+func (Round) event()          {}
+func (DeltaBegan) event()     {}
+func (Spooling) event()       {}
+func (DeltaInstalled) event() {}
+func (DeltaEnded) event()     {}
 
 // Ready is what the caller must do.
 type Ready struct {
@@ -133,7 +133,7 @@ type Ready struct {
 	Send []causal.MemberID
 	// Dial lists members to call, unless a call is under way, and Close links to close.
 	Dial, Close []causal.MemberID
-	// StartDelta asks for a state delta. If there is a stage, that is resumed instead.
+	// StartDelta asks for a state delta. If there is an incoming delta, that is resumed instead.
 	StartDelta *StartDelta
 	// RaiseWatermark holds the entries by which the watermark can rise.
 	RaiseWatermark causal.Clock

@@ -134,7 +134,7 @@ func (c *Core) hearReports(l *link, reports []stability.Report) {
 			c.passOn(report.Member)
 		}
 	}
-	if c.Tracker.Condemned() {
+	if c.Tracker.DeclaredExpired() {
 		c.refuse(nil)
 	}
 }

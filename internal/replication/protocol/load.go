@@ -5,8 +5,8 @@ import "time"
 // A Load is how full a member is, in percent. Routes, hedges and the choice of a source all go by it.
 type Load uint8
 
-// Swamped is the load of a member that edits reach faster than it can deliver them.
-const Swamped Load = 100
+// Saturated is the load of a member that edits reach faster than it can deliver them.
+const Saturated Load = 100
 
 // load works out this member's score. See journal/shed-relaying.md.
 type load struct {
@@ -29,7 +29,7 @@ func (d *load) measure(spare float64, ownEdits uint64) {
 
 // judge sets the score. One late link is that link's trouble, but if most are late it is this member's.
 func (d *load) judge() {
-	c, late, overloaded, swamped := d.c, 0, 0, 0
+	c, late, overloaded, saturated := d.c, 0, 0, 0
 	for _, l := range c.links {
 		if l.delay.latest > c.LateAfter && l.intake == nil {
 			late++
@@ -37,15 +37,15 @@ func (d *load) judge() {
 		if l.status.Load >= c.Overloaded {
 			overloaded++
 		}
-		if l.status.Load == Swamped {
-			swamped++
+		if l.status.Load == Saturated {
+			saturated++
 		}
 	}
-	score := Load(min(max(d.cores, d.clients), float64(Swamped-1)))
+	score := Load(min(max(d.cores, d.clients), float64(Saturated-1)))
 	if late > max(1, len(c.links)/2) {
-		score = Swamped
+		score = Saturated
 	}
-	if score == Swamped || swamped > len(c.links)/4 {
+	if score == Saturated || saturated > len(c.links)/4 {
 		d.patientUntil = c.now.Add(c.Patience)
 	}
 	switch held := c.now.Before(d.overloadedUntil) || d.score >= c.Overloaded && score >= c.Relieved; {

@@ -39,7 +39,7 @@ type Message struct {
 // A Status is the part of a member's state that is in all its messages.
 type Status struct {
 	Phase Phase
-	Ready bool // as in Standing
+	Ready bool // as in NodeState
 	Busy  bool // it has had edits lately, and so has a quick heartbeat
 	Load  Load
 	// Serving counts the other members whose catch-up it is sending.
@@ -113,7 +113,7 @@ func (m *Message) Append(b []byte, clocks *causal.Abridger) []byte {
 // ParseMessage reads what Append wrote.
 func ParseMessage(payload []byte, clocks *causal.Abridger) (m Message, err error) {
 	r := codec.NewReader(payload)
-	m.Status = Status{Phase: Phase(r.Uint()), Ready: r.Bool(), Busy: r.Bool(), Load: Load(min(r.Uint(), uint64(Swamped))), Serving: uint8(r.Uint())}
+	m.Status = Status{Phase: Phase(r.Uint()), Ready: r.Bool(), Busy: r.Bool(), Load: Load(min(r.Uint(), uint64(Saturated))), Serving: uint8(r.Uint())}
 	m.SentAt = time.Duration(r.Uint()&(1<<40-1)) * time.Millisecond
 	if r.Bool() {
 		m.Summary = &Summary{clocks.Read(r), clocks.Read(r), r.Uint()}

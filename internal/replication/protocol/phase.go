@@ -14,9 +14,9 @@ const (
 	Joining
 	// CatchingUp is closing an outage's gap, beside which pushed edits would only be dropped.
 	CatchingUp
-	// Refused exchanges no edits until a full resync lands (R11).
+	// Refused exchanges no edits until a full resync is installed (R11).
 	Refused
-	// ReceivingDelta has a stage, and delivers nothing until that lands (R8).
+	// ReceivingDelta has an incoming delta, and delivers nothing until that is installed (R8).
 	ReceivingDelta
 	// Halted has a disk that is full or has failed.
 	Halted
@@ -35,7 +35,7 @@ func (c *Core) Phase() Phase {
 		return Halted
 	case c.repair.delta.staged:
 		return ReceivingDelta
-	case c.standing.Refused:
+	case c.nodeState.Refused:
 		return Refused
 	case c.repair.wide:
 		return CatchingUp
@@ -48,12 +48,12 @@ func (c *Core) Phase() Phase {
 // Refuses reports whether no edits may pass to or from a peer, because one of the
 // two must first complete a full resync (R11).
 func (c *Core) Refuses(peer causal.MemberID) bool {
-	return c.standing.Refused || c.Tracker.View(peer).Expired
+	return c.nodeState.Refused || c.Tracker.View(peer).Expired
 }
 
 // refuse notes that this member needs a full resync, and what it lacks of a watermark.
 func (c *Core) refuse(lacking causal.Clock) {
-	c.standing.Refused = true
+	c.nodeState.Refused = true
 	c.ready.Refuse = c.ready.Refuse.Clone()
 	c.ready.Refuse.Join(lacking)
 }
@@ -66,7 +66,7 @@ func (c *Core) review() {
 			l.level = nil
 		}
 	}
-	s := Status{Phase: c.Phase(), Ready: c.standing.Ready, Busy: c.round.busy, Load: c.load.score, Serving: uint8(c.round.sending)}
+	s := Status{Phase: c.Phase(), Ready: c.nodeState.Ready, Busy: c.round.busy, Load: c.load.score, Serving: uint8(c.round.sending)}
 	for _, l := range c.links {
 		if l.serving != 0 {
 			s.Serving++

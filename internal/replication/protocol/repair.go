@@ -89,7 +89,7 @@ func (r *repair) plan() {
 		r.startDelta(0)
 	case c.halted:
 		r.wide = false
-	case c.standing.Refused || r.wide || len(r.overdue) > 0:
+	case c.nodeState.Refused || r.wide || len(r.overdue) > 0:
 		r.start(r.clock())
 	}
 }
@@ -103,8 +103,8 @@ func (r *repair) start(clock causal.Clock) {
 	}
 	wide := r.wide && r.interrupted // and so still the same gap
 	r.overdue, r.wide, r.interrupted = r.overdue.Beyond(clock), false, false
-	all := r.sources(clock, func(l *link) bool { return c.standing.Refused || r.helps(l, clock) })
-	if len(all) == 0 && !c.standing.Refused {
+	all := r.sources(clock, func(l *link) bool { return c.nodeState.Refused || r.helps(l, clock) })
+	if len(all) == 0 && !c.nodeState.Refused {
 		r.forget()
 		return
 	}
@@ -116,7 +116,7 @@ func (r *repair) start(clock causal.Clock) {
 	best, logs := sources[0], slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return s.record.short })
 	r.wide = wide || r.isWide(clock, best.ahead)
 	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.record.withheld == 0
-	if c.standing.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
+	if c.nodeState.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
 		r.startDelta(best.peer)
 		return
 	}
@@ -229,7 +229,7 @@ func (r *repair) shareEnded(l *link, in *intake, failed bool) {
 
 func (r *repair) startDelta(sender causal.MemberID) {
 	r.delta.running = true
-	r.c.ready.StartDelta = &StartDelta{Peer: sender, Full: r.c.standing.Refused}
+	r.c.ready.StartDelta = &StartDelta{Peer: sender, Full: r.c.nodeState.Refused}
 }
 
 func (r *repair) stepDelta(event Event) {
@@ -243,15 +243,15 @@ func (r *repair) stepDelta(event Event) {
 		for _, l := range c.links {
 			l.record.short = false // that was about an older clock
 		}
-	case DeltaLanded:
+	case DeltaInstalled:
 		if c.Tracker.Hurry(); e.Full {
 			c.Tracker.Resynced(e.Wall)
-			c.standing.Refused = false
+			c.nodeState.Refused = false
 		}
 		c.forgetRetired()
-		c.round.landed = r.clock()
+		c.round.installed = r.clock()
 		for _, l := range c.links {
-			c.checkWatermark(l, c.round.landed)
+			c.checkWatermark(l, c.round.installed)
 		}
 		overdue := r.overdue
 		r.forget()
@@ -264,7 +264,7 @@ func (r *repair) stepDelta(event Event) {
 		if e.Withheld {
 			r.doWithout(e.Sender)
 		}
-		if r.delta = (delta{staged: e.Staged}); e.Staged {
+		if r.delta = (delta{staged: e.HasIncoming}); e.HasIncoming {
 			r.planAt = c.now.Add(c.jitter(c.Round / 2))
 		}
 	}

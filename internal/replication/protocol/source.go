@@ -39,7 +39,7 @@ type source struct {
 // those whom it already serves, and by its link's delay.
 func (r *repair) cost(l *link) float64 {
 	const ample, slowness = 50, 4 // percent of a core is more than one repair can use
-	cost := float64(1+int(l.status.Serving)) / float64(ample+min(Swamped-l.status.Load, ample))
+	cost := float64(1+int(l.status.Serving)) / float64(ample+min(Saturated-l.status.Load, ample))
 	if l.slow(r.c.now) {
 		cost *= slowness
 	}
@@ -55,10 +55,10 @@ func (r *repair) sources(clock causal.Clock, wanted func(*link) bool) (sources [
 			continue
 		}
 		s := source{link: l, edits: clock.Lacks(l.ahead), cost: r.cost(l)}
-		if c.standing.Refused && !clock.CoversAll(l.watermark) {
+		if c.nodeState.Refused && !clock.CoversAll(l.watermark) {
 			s.fitness += 2 // only its like can end the refusal
 		}
-		if c.standing.Refused && l.status.Ready {
+		if c.nodeState.Refused && l.status.Ready {
 			s.fitness++
 		}
 		sources = append(sources, s)

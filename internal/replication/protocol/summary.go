@@ -15,8 +15,8 @@ type round struct {
 	busy             bool
 	sending          int
 	linger           time.Duration
-	// landed is the clock that a state delta has brought, until the links have been told.
-	landed causal.Clock
+	// installed is the clock that a state delta has brought, until the links have been told.
+	installed causal.Clock
 }
 
 // endRound moves the watermark, tells the links what has changed, and looks for gaps.
@@ -28,7 +28,7 @@ func (c *Core) endRound(e Round) {
 		c.passOn(c.Self)
 	}
 	for _, l := range c.links {
-		if !c.standing.Refused && e.Clock.CoversAll(l.watermark) {
+		if !c.nodeState.Refused && e.Clock.CoversAll(l.watermark) {
 			raised.Join(l.watermark)
 			clear(l.watermark)
 		}
@@ -38,14 +38,14 @@ func (c *Core) endRound(e Round) {
 	r, watermark := &c.round, e.Watermark.Clone()
 	watermark.Join(raised)
 	newEdits := e.Clock.Beyond(r.clock)
-	clockNews, watermarkNews := newEdits.Dots(), watermark.Beyond(r.watermark).Dots()
-	// What a state delta has landed is in no log here, so no push will carry it.
-	jumped := r.landed != nil && e.Clock.CoversAll(r.landed)
+	clockChanges, watermarkChanges := newEdits.Dots(), watermark.Beyond(r.watermark).Dots()
+	// What a state delta has installed is in no log here, so no push will carry it.
+	jumped := r.installed != nil && e.Clock.CoversAll(r.installed)
 	if jumped {
-		r.landed = nil
+		r.installed = nil
 	}
 	for _, l := range c.links {
-		c.owe(l, clockNews, watermarkNews)
+		c.owe(l, clockChanges, watermarkChanges)
 		l.owed.Message.Gap = l.owed.Message.Gap || jumped
 		c.judgeLag(l, e.Clock)
 	}
@@ -64,7 +64,7 @@ func (c *Core) forgetRetired() {
 	if c.Retired == nil {
 		return
 	}
-	awaited := []causal.Clock{c.repair.overdue, c.round.landed}
+	awaited := []causal.Clock{c.repair.overdue, c.round.installed}
 	for _, l := range c.links {
 		awaited = append(awaited, l.ahead, l.watermark, l.level, l.lag.lastRound, l.lag.oldest)
 	}

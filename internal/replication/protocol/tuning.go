@@ -52,7 +52,7 @@ type Tuning struct {
 	// Calm is how long trouble is remembered, so that routes do not flap.
 	Calm time.Duration
 	// Others avoid relaying by a member from the load Overloaded, until it is under Relieved.
-	// They differ by about what that saves it, or it would take up relaying only to be swamped again.
+	// They differ by about what that saves it, or it would take up relaying only to be saturated again.
 	Overloaded, Relieved Load
 	// HeavyEdits a second from its own clients make a member overloaded, however it copes.
 	HeavyEdits int

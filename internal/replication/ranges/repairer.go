@@ -155,7 +155,7 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 
 func (r *Repairer) others() (others []causal.MemberID) {
 	for _, m := range r.Replica.Roster().Members() {
-		if m.ID != r.Replica.Run().Member() {
+		if m.ID != r.Replica.Incarnation().Member() {
 			others = append(others, m.ID)
 		}
 	}
@@ -197,9 +197,9 @@ func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bo
 			return done, err
 		}
 	}
-	for err = r.fetchAndLand(ctx, repair, peers); err == nil && repair.Unfinished(); {
+	for err = r.fetchAndInstall(ctx, repair, peers); err == nil && repair.Unfinished(); {
 		if err = repair.Continue(ctx); err == nil {
-			err = r.fetchAndLand(ctx, repair, peers)
+			err = r.fetchAndInstall(ctx, repair, peers)
 		}
 	}
 	if err != nil {
@@ -210,15 +210,15 @@ func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bo
 	return repair.Ask.Range, nil
 }
 
-func (r *Repairer) fetchAndLand(ctx context.Context, repair *replica.Repair, peers []causal.MemberID) error {
+func (r *Repairer) fetchAndInstall(ctx context.Context, repair *replica.Repair, peers []causal.MemberID) error {
 	for _, peer := range peers {
 		if err := r.fetch(ctx, repair, peer); err != nil {
 			return fmt.Errorf("%s: %w", r.Replica.Roster().Name(peer), err)
 		}
 	}
-	landing, cancel := context.WithTimeout(ctx, 2*clockRounds*r.Round)
+	installing, cancel := context.WithTimeout(ctx, 2*clockRounds*r.Round)
 	defer cancel()
-	return repair.Land(landing)
+	return repair.Install(installing)
 }
 
 func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causal.MemberID) error {

@@ -7,8 +7,8 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// Standing is what is remembered of another member across restarts.
-type Standing struct {
+// MemberState is what is remembered of another member across restarts.
+type MemberState struct {
 	// Held is how long it has been silent, or behind without advancing.
 	Held     time.Duration `json:"held,omitempty"`
 	Expired  bool          `json:"expired,omitempty"`
@@ -18,9 +18,9 @@ type Standing struct {
 // Memory is what a Tracker keeps across restarts.
 type Memory struct {
 	// BeatLimit is above every beat that this member has used.
-	BeatLimit uint64                       `json:"beat_limit,omitempty"`
-	Resynced  uint64                       `json:"resynced,omitempty"`
-	Members   map[causal.MemberID]Standing `json:"members,omitempty"`
+	BeatLimit uint64                          `json:"beat_limit,omitempty"`
+	Resynced  uint64                          `json:"resynced,omitempty"`
+	Members   map[causal.MemberID]MemberState `json:"members,omitempty"`
 	// Wary is how much longer this member must not believe that it is the whole cluster.
 	Wary time.Duration `json:"wary,omitempty"`
 }
@@ -28,13 +28,13 @@ type Memory struct {
 // Memory returns what to keep. Held times are rounded down, so that it changes
 // rarely and never hastens an expiry.
 func (t *Tracker) Memory() Memory {
-	memory := Memory{BeatLimit: t.beats.limit, Resynced: t.resynced, Members: map[causal.MemberID]Standing{}}
+	memory := Memory{BeatLimit: t.beats.limit, Resynced: t.resynced, Members: map[causal.MemberID]MemberState{}}
 	grain := max(t.setting/100, t.patience())
 	memory.Wary = (t.wary + grain - 1).Truncate(grain)
 	for id, m := range t.members {
-		standing := m.Standing
-		if standing.Held = standing.Held.Truncate(grain); standing != (Standing{}) {
-			memory.Members[id] = standing
+		state := m.MemberState
+		if state.Held = state.Held.Truncate(grain); state != (MemberState{}) {
+			memory.Members[id] = state
 		}
 	}
 	return memory

@@ -9,7 +9,7 @@ import (
 )
 
 // origins numbers the origins that reports have named, in the order in which they came. Old
-// runs thus lie together, and clocks that agree about them share that memory and that work.
+// incarnations thus lie together, and clocks that agree about them share that memory and that work.
 type origins struct {
 	list    []causal.Origin
 	numbers map[causal.Origin]int

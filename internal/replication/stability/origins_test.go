@@ -37,7 +37,7 @@ func TestASeriesCarriesEachClockExactlyAboveTheWatermark(t *testing.T) {
 	}
 }
 
-// The watermark rises while reports are under way, so that some name the runs and some do not.
+// The watermark rises while reports are under way, so that some name those origins and some do not.
 func TestReportsOfThousandsOfPastRunsCostNoMoreThanOne(t *testing.T) {
 	const members, runs = 40, 5000
 	c, past := newCluster(members), causal.Clock{}

@@ -30,8 +30,8 @@ type Tracker struct {
 	ownAt   time.Time // of the last report that was due
 	urgent  bool      // the next report must not wait for the interval
 	beats   beats
-	// resynced is this member's claim; it is expired while condemned is higher.
-	resynced, condemned uint64
+	// resynced is this member's claim; it is expired while declaredExpired is higher.
+	resynced, declaredExpired uint64
 
 	reviewedAt   time.Time
 	retiredEdits uint64 // as of the last round
@@ -68,7 +68,7 @@ type member struct {
 	behind    uint64
 	ballot    ballot
 	holdsOwn  []causal.Dot // the part of its clock that this member made
-	Standing
+	MemberState
 }
 
 // NewTracker returns the tracker of member self.
@@ -77,8 +77,8 @@ func NewTracker(self causal.MemberID, round, retention time.Duration, memory Mem
 	t.resynced, t.wary = memory.Resynced, memory.Wary
 	t.origins.numbers = map[causal.Origin]int{}
 	t.beats = beats{next: memory.BeatLimit, limit: memory.BeatLimit}
-	for id, standing := range memory.Members {
-		t.members[id] = &member{Standing: standing}
+	for id, state := range memory.Members {
+		t.members[id] = &member{MemberState: state}
 	}
 	return t
 }
@@ -162,7 +162,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	}
 	if m.claims.resynced > m.Resynced {
 		t.urgent = t.urgent || m.Expired
-		m.Standing, m.clearedAt = Standing{Resynced: m.claims.resynced}, now
+		m.MemberState, m.clearedAt = MemberState{Resynced: m.claims.resynced}, now
 	}
 	if m.claims.foreign > before.foreign || m.claims.delivered >= t.median {
 		m.Held, m.clearedAt = 0, now
@@ -176,7 +176,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 func (t *Tracker) hearVerdicts(verdicts []verdict) {
 	for _, v := range verdicts {
 		if v.member == t.self {
-			t.condemned = max(t.condemned, v.resynced+1)
+			t.declaredExpired = max(t.declaredExpired, v.resynced+1)
 		} else if m := t.members[v.member]; m != nil && m.Resynced <= v.resynced {
 			m.Expired, m.Resynced = true, v.resynced
 		}
@@ -191,12 +191,12 @@ func (t *Tracker) HearOwn(s Stamp) {
 	}
 }
 
-// Condemned reports whether some member has expired this one.
-func (t *Tracker) Condemned() bool { return t.condemned > t.resynced }
+// DeclaredExpired reports whether some member has expired this one.
+func (t *Tracker) DeclaredExpired() bool { return t.declaredExpired > t.resynced }
 
 // Resynced notes that this member has completed a full resync.
 func (t *Tracker) Resynced(now time.Time) {
-	t.resynced = max(t.resynced+1, t.condemned, uint64(max(0, now.UnixMilli())))
+	t.resynced = max(t.resynced+1, t.declaredExpired, uint64(max(0, now.UnixMilli())))
 	t.urgent = true
 }
 

@@ -168,13 +168,13 @@ func TestASilentMemberHoldsTheWatermarkUntilItExpiresAndIsRefusedUntilItResyncs(
 	silent.clock.Join(a.clock) // catching up is not enough
 	a.wantExpired(t, 3)
 	c.run(5*time.Second, c.depots)
-	if a.wantExpired(t, 3); !silent.Condemned() {
+	if a.wantExpired(t, 3); !silent.DeclaredExpired() {
 		t.Fatal("it has not heard that it is expired")
 	}
 	silent.Resynced(time.Unix(0, 0)) // whatever its wall clock says
 	c.run(5*time.Second, c.depots)
-	if a.wantExpired(t); silent.Condemned() {
-		t.Fatal("it is still condemned")
+	if a.wantExpired(t); silent.DeclaredExpired() {
+		t.Fatal("it is still declared expired")
 	}
 }
 
@@ -300,7 +300,7 @@ func FuzzReport(f *testing.F) {
 }
 
 // Beats once counted seconds, and short rounds made them run ahead. After a
-// restart, whoever held a report of the last run ignored the new ones, and
+// restart, whoever held a report of the last incarnation ignored the new ones, and
 // expired a member that was alive.
 func TestAfterARestartAMembersFirstReportIsNews(t *testing.T) {
 	const round = 100 * time.Millisecond

@@ -45,7 +45,7 @@ func (m *member) start() {
 	})
 	m.do(func() {
 		m.step(f.ids)
-		m.step(protocol.Standing{Ready: true})
+		m.step(protocol.NodeState{Ready: true})
 		m.round()
 		m.tick()
 	})

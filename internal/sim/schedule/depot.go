@@ -156,8 +156,8 @@ func (d *depot) began() {
 			}
 		}
 	}
-	if r.Transfers().Stage() != nil {
-		p.reached[StageAcrossRestart]++
+	if r.Transfers().Incoming() != nil {
+		p.reached[IncomingAcrossRestart]++
 	}
 	d.origins, p.nodes = append(d.origins, r.Origin()), append(p.nodes, n)
 }

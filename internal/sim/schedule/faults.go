@@ -233,7 +233,7 @@ func (p *planner) ambush(at time.Duration) {
 		{fmt.Sprintf("cut the asker's power at op %d in its store", n), func(_ *play, asker, _ *depot) {
 			asker.Disk.CutPowerAt(sim.Nth(n, sim.On("", "/store")), keep)
 		}},
-		{"cut the asker's power as it clears its stage", func(_ *play, asker, _ *depot) {
+		{"cut the asker's power as it clears its incoming delta", func(_ *play, asker, _ *depot) {
 			asker.Disk.CutPowerAt(sim.On("remove", "stage.json"), keep)
 		}},
 	}

@@ -20,9 +20,9 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// The oracle expects to be told of every edit, and salvage makes copies unasked. So these schedules
+// The oracle expects to be told of every edit, and edit recovery makes copies unasked. So these schedules
 // know a write by its value. They judge what each read shows, and what is left once all is stable.
-func TestSchedulesOfSalvageAndRemovals(t *testing.T) {
+func TestSchedulesOfEditRecoveryAndRemovals(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*schedules+4)/5; seed++ {
 		t.Run(fmt.Sprint("seed/", seed), func(t *testing.T) {
 			t.Parallel()
@@ -159,7 +159,7 @@ func (l *losses) damage(m *sim.Member) {
 		return
 	}
 	readable := func() (batches []causal.Batch) {
-		_, err := wal.Salvage(m.Disk.FS(), logDir, m.ID, func(b causal.Batch) error { batches = append(batches, b); return nil })
+		_, err := wal.RecoverBatches(m.Disk.FS(), logDir, m.ID, func(b causal.Batch) error { batches = append(batches, b); return nil })
 		l.Must(err)
 		return slices.DeleteFunc(batches, func(b causal.Batch) bool { return b.First.Origin.Member() != m.ID })
 	}
@@ -248,7 +248,7 @@ func (l *losses) settle() {
 	l.Heal()
 	staying := slices.DeleteFunc(slices.Clone(l.Members), func(m *sim.Member) bool { return l.dismissed[m] })
 	calmSince := time.Now()
-	l.Await("the removals, salvage and trimming to end", 120, func() bool {
+	l.Await("the removals, edit recovery and trimming to end", 120, func() bool {
 		calm := l.Level(staying...)
 		for m := range l.dismissed {
 			removed, _ := l.Members[0].Node().RemoveMember(l.T.Context(), m.Name, false)

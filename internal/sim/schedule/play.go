@@ -110,8 +110,8 @@ func (p *play) spring() bool {
 		if len(p.ambushes) == 0 || !d.Up() {
 			continue
 		}
-		if stage := d.Node().Replica().Transfers().Stage(); stage != nil && p.rand.IntN(2) == 0 {
-			p.ambushes[0](d, p.depots[stage.Sender-1])
+		if incoming := d.Node().Replica().Transfers().Incoming(); incoming != nil && p.rand.IntN(2) == 0 {
+			p.ambushes[0](d, p.depots[incoming.Sender-1])
 			p.ambushes = p.ambushes[1:]
 			return true
 		}

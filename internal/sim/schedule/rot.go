@@ -64,14 +64,14 @@ func (d *depot) aPlace(text string) (path string, offset int64) {
 	return f.Path, d.play.rand.Int64N(f.Size)
 }
 
-func (d *depot) noteRot(ofStanding bool) {
+func (d *depot) noteRot(ofNodeState bool) {
 	d.play.mu.Lock()
 	defer d.play.mu.Unlock()
 	d.rots, d.play.rotted = d.rots+1, true
-	d.doubtful = d.doubtful || ofStanding
+	d.doubtful = d.doubtful || ofNodeState
 }
 
-// mayHaveForgotten reports whether both copies of a run or a receipt may be lost. It needs play.mu.
+// mayHaveForgotten reports whether both copies of an incarnation's end or an idempotency record may be lost. It needs play.mu.
 func (d *depot) mayHaveForgotten() bool { return d.rots >= 2 }
 
 func (p *planner) spoil(at time.Duration, w who) {

@@ -99,7 +99,7 @@ func (l *losses) excuseUnreadable(m *sim.Member) {
 	names, _ := m.Disk.FS().List(sim.DataDir)
 	for _, name := range names {
 		if dir := sim.DataDir + "/" + name; wal.Exists(m.Disk.FS(), dir) { // the log, or one that was set aside
-			_, err := wal.Salvage(m.Disk.Faulty(), dir, m.ID, func(b causal.Batch) error { logged[b.Original(0)] = true; return nil })
+			_, err := wal.RecoverBatches(m.Disk.Faulty(), dir, m.ID, func(b causal.Batch) error { logged[b.Original(0)] = true; return nil })
 			l.Must(err)
 		}
 	}

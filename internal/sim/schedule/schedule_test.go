@@ -29,7 +29,7 @@ func TestRandomSchedules(t *testing.T) {
 
 // These cost more each, so there are fewer.
 func TestSchedulesOfSlowTransfers(t *testing.T) {
-	playMany(t, schedule.SlowTransfers, (*schedules+4)/5, schedule.StateDelta, schedule.Resume, schedule.StageAcrossRestart, schedule.Spool)
+	playMany(t, schedule.SlowTransfers, (*schedules+4)/5, schedule.StateDelta, schedule.Resume, schedule.IncomingAcrossRestart, schedule.Spool)
 }
 
 func TestSchedulesOfUnevenMembers(t *testing.T) {

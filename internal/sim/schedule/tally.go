@@ -13,23 +13,23 @@ type Path string
 
 // The paths that are counted.
 const (
-	Replay             Path = "replays"
-	StateDelta         Path = "state deltas, not full"
-	FullResync         Path = "full resyncs"
-	Resume             Path = "transfers resumed"
-	StageAcrossRestart Path = "stages that outlived a restart"
-	Spool              Path = "edits spooled during a transfer"
-	Expiry             Path = "schedules with an expiry"
-	PendingRemoval     Path = "reads beside a pending removal"
-	LongRead           Path = "reads that left siblings on the disk"
-	SessionLost        Path = "sessions lost with a disk"
-	OutcomeUnknown     Path = "writes of unknown outcome"
-	Retry              Path = "retries given the first answer"
-	DiskFull           Path = "refusals by a full disk"
-	DiskFailure        Path = "restarts after a disk error"
-	Join               Path = "members admitted"
-	DrainedRemoval     Path = "members drained and removed"
-	ForcedRemoval      Path = "members removed by force"
+	Replay                Path = "replays"
+	StateDelta            Path = "state deltas, not full"
+	FullResync            Path = "full resyncs"
+	Resume                Path = "transfers resumed"
+	IncomingAcrossRestart Path = "incoming deltas that outlived a restart"
+	Spool                 Path = "edits spooled during a transfer"
+	Expiry                Path = "schedules with an expiry"
+	PendingRemoval        Path = "reads beside a pending removal"
+	LongRead              Path = "reads that left siblings on the disk"
+	SessionLost           Path = "sessions lost with a disk"
+	OutcomeUnknown        Path = "writes of unknown outcome"
+	Retry                 Path = "retries given the first answer"
+	DiskFull              Path = "refusals by a full disk"
+	DiskFailure           Path = "restarts after a disk error"
+	Join                  Path = "members admitted"
+	DrainedRemoval        Path = "members drained and removed"
+	ForcedRemoval         Path = "members removed by force"
 
 	// Only the schedules of Dictionaries reach this.
 	NewDictionary Path = "runs that came to use a second dictionary"
@@ -55,7 +55,7 @@ const (
 
 // Paths are taken by Random schedules.
 var Paths = []Path{
-	Replay, StateDelta, FullResync, Resume, StageAcrossRestart, Spool, Expiry, PendingRemoval, SessionLost,
+	Replay, StateDelta, FullResync, Resume, IncomingAcrossRestart, Spool, Expiry, PendingRemoval, SessionLost,
 	OutcomeUnknown, Retry, DiskFull, DiskFailure, Join, DrainedRemoval, ForcedRemoval,
 }
 

@@ -52,7 +52,7 @@ func (p *play) startWrite(v visit) {
 }
 
 func (p *play) compose(d *depot) *write {
-	// Receipts last ten minutes.
+	// Idempotency records last ten minutes.
 	if len(d.retries) > 0 && p.rand.IntN(3) == 0 && p.schedule.Length.Minutes() < 10 {
 		w := d.retries[0]
 		d.retries = d.retries[1:]

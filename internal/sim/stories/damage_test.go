@@ -287,7 +287,7 @@ func TestAHoleFromASenderIsFetchedElsewhere(t *testing.T) {
 	})
 }
 
-// Whichever file it is, the member keeps its pending removals, receipts, sessions, roster and queue of tombstones.
+// Whichever file it is, the member keeps its pending removals, idempotency records, sessions, roster and queue of tombstones.
 func TestNoOneFileOfTheStoreIsNeeded(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*sim.Disk, sim.File){
@@ -465,7 +465,7 @@ func TestALossIsAcceptedAmongMembersThatCannotBeCalled(t *testing.T) {
 	})
 }
 
-// It must land a long state delta first, beside which its few unsent edits seem hardly newer than the damaged table.
+// It must install a long state delta first, beside which its few unsent edits seem hardly newer than the damaged table.
 func TestARepairIsBackdatedPastALongStateDelta(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {

@@ -206,7 +206,7 @@ func TestADictionaryWhoseRecordIsLostEverywhereIsDeclaredAgain(t *testing.T) {
 }
 
 // The trainer's disk is gone, and the only other copy of the dictionary's edit is in a damaged log.
-func TestASalvagedEditBringsItsDictionaryFromTheFile(t *testing.T) {
+func TestARecoveredEditBringsItsDictionaryFromTheFile(t *testing.T) {
 	t.Parallel()
 	for _, fileToo := range []bool{false, true} {
 		sim.Run(t, learning(sim.Config{Members: 4}), func(c *sim.Cluster) {

@@ -244,7 +244,7 @@ func TestADamagedLogLosesOnlyTheOwnEditsThatCannotBeRead(t *testing.T) {
 }
 
 // It was acknowledged, and a refusal would also strand every edit after it.
-func TestASalvagedEditIsNotHeldToTheSiblingLimit(t *testing.T) {
+func TestARecoveredEditIsNotHeldToTheSiblingLimit(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, MaxSiblings: 2}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)

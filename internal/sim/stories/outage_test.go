@@ -44,7 +44,7 @@ func midTransfer(c *sim.Cluster, asker *sim.Member) (sender *sim.Member) {
 
 func finishTransfer(c *sim.Cluster) {
 	c.T.Helper()
-	c.Await("the transfer to land", 60, func() bool { return c.Level() })
+	c.Await("the transfer to be installed", 60, func() bool { return c.Level() })
 	c.Converge()
 }
 
@@ -152,7 +152,7 @@ func TestADepotServesItsCrewsWhileItCatchesUp(t *testing.T) {
 		c.Heal()
 		midTransfer(c, away)
 
-		away.Want(key(0), old...) // staged, and not shown until all of it lands
+		away.Want(key(0), old...) // staged, and not shown until all of it is installed
 		away.Put(key(0), "made meanwhile", away.Get(key(0)).Context)
 		c.Rounds(2)
 		a.Want(key(0), fresh[0], "made meanwhile")
@@ -261,7 +261,7 @@ func TestATransferLeavesNothingBehindWhereverThePowerIsCut(t *testing.T) {
 	t.Parallel()
 	for name, when := range map[string]func(sim.Op) bool{
 		"while staging":            sim.Nth(2, sim.On("rename", ".queue")),
-		"while landing":            sim.On("link", "/store/"),
+		"while installing":         sim.On("link", "/store/"),
 		"while draining the spool": sim.Nth(2, sim.On("remove", "/stage")),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -275,9 +275,9 @@ func TestATransferLeavesNothingBehindWhereverThePowerIsCut(t *testing.T) {
 				finishTransfer(c)
 				settle(c)
 
-				c.Await("every stage, spool and snapshot to go", 40, every(c.Members, func(m *sim.Member) bool {
+				c.Await("every incoming delta, spool and snapshot to go", 40, every(c.Members, func(m *sim.Member) bool {
 					names, _ := m.Disk.FS().List(sim.DataDir)
-					return !slices.Contains(names, "spool") && !slices.Contains(names, replica.StageDir) && len(m.Node().Replica().Transfers().Snapshots()) == 0
+					return !slices.Contains(names, "spool") && !slices.Contains(names, replica.IncomingDir) && len(m.Node().Replica().Transfers().Snapshots()) == 0
 				}))
 			})
 		})

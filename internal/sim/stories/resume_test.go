@@ -55,7 +55,7 @@ func TestAResumedMemberThatIsGivenAnySignReusesNoDot(t *testing.T) {
 	}
 }
 
-// What it has forgotten was damaged and salvaged meanwhile, so no peer's clock is ahead on its run.
+// What it has forgotten was damaged and recovered meanwhile, so no peer's clock is ahead on its run.
 func TestAResumedMemberReusesNoDotThatACopyCarries(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {

@@ -29,7 +29,7 @@ const (
 	depthMax = 112
 	// Where flushes are small, all of a large tree's partitions would meet that bound together. So
 	// they begin in time to be rewritten over roundFlushes, and if late take half of that at least.
-	roundFlushes, hurriedPace = depthMax * 3 / 4, 0.5
+	roundFlushes, urgentPace = depthMax * 3 / 4, 0.5
 	// partitionsMin is how finely a large tree is cut. A compaction needs that
 	// part of the tree's size as spare room, and a flush makes a file for each.
 	partitionsMin = 16
@@ -109,11 +109,11 @@ func (c *compactor) pick(v *version) job {
 	for _, p := range candidates {
 		switch {
 		case len(p.pieces) > depthMax && len(p.pieces) == v.depth:
-			return paced(p, p.newestTier(), hurriedPace)
+			return paced(p, p.newestTier(), urgentPace)
 		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
-			return paced(p, 0, hurriedPace)
+			return paced(p, 0, urgentPace)
 		case c.worn(p) || c.mostlyExpired(p): // nothing may ever be written there again
-			return paced(p, 0, hurriedPace)
+			return paced(p, 0, urgentPace)
 		case share(p) > share(freshest):
 			freshest = p
 		}
@@ -131,7 +131,7 @@ func (c *compactor) pick(v *version) job {
 		return job{partition: freshest, lasts: in.timeFor(freshest.freshBytes * 2 / 3)}
 	case large && pace < 1:
 		in.credit = min(in.credit, 0) - min(deepest.baseBytes*gatherPercent/100, deepest.freshBytes)
-		return paced(deepest, 0, max(pace, hurriedPace))
+		return paced(deepest, 0, max(pace, urgentPace))
 	case large && in.credit > 0 && c.excess(v, earlyPercent) > 0:
 		in.credit -= gathers
 		return job{partition: freshest, lasts: in.timeFor(gathers * 9 / 10)}

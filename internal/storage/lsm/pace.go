@@ -79,7 +79,7 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 }
 
 // compactionRest shortens as compactions fall behind, and is none well before
-// the tree is Crowded.
+// writes stall.
 func (c *compactor) compactionRest(pieces []piece, lasts time.Duration) func(taken int) time.Duration {
 	tt := timetable{began: time.Now(), lasts: lasts, restMin: c.tree.opts.ifShared(restMin)}
 	for _, p := range pieces {

@@ -206,7 +206,7 @@ func (t *Tree) useKnown() (*version, *damage) {
 
 // Apply adds entries, which readers see all at once, and returns the size of the
 // memtable. A whole entry with no value deletes its key. Apply never waits:
-// callers must Freeze a memtable that is full, and heed Crowded.
+// callers must Freeze a memtable that is full, and heed WriteStall.
 func (t *Tree) Apply(entries []sstable.Entry) (memtableBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -214,9 +214,9 @@ func (t *Tree) Apply(entries []sstable.Entry) (memtableBytes int64) {
 	return t.active.bytes
 }
 
-// Crowded reports whether flushes or compactions must catch up before more is
+// WriteStall reports whether flushes or compactions must catch up before more is
 // applied. If so, eased is closed when it is worth asking again.
-func (t *Tree) Crowded() (eased <-chan struct{}, crowded bool) {
+func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	eased = t.installed.Next()
 	t.mu.RLock()
 	defer t.mu.RUnlock()

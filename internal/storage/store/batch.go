@@ -80,8 +80,10 @@ func (b *Batch) Pend(p causal.Pending) { b.set(dotKey(tablePending, p.Dot), pend
 // Unpend undoes Pend.
 func (b *Batch) Unpend(d causal.Dot) { b.delete(dotKey(tablePending, d)) }
 
-// SaveReceipt keeps the answer to an idempotent write.
-func (b *Batch) SaveReceipt(era uint64, id, receipt []byte) { b.set(receiptKey(era, id), receipt) }
+// SaveIdempotencyRecord keeps the answer to an idempotent write.
+func (b *Batch) SaveIdempotencyRecord(era uint64, id, idempotency []byte) {
+	b.set(idempotencyKey(era, id), idempotency)
+}
 
 // RaiseClock makes the stored clock cover a head, which ends a batch of so many edits. The note is for its trail.
 func (b *Batch) RaiseClock(h causal.Head, edits int, note []byte) {

@@ -44,7 +44,7 @@ type Hole struct {
 	Range
 	// Exact is the clock up to which nothing has been lost. It is empty unless the damage was a sender's (R14).
 	Exact causal.Clock
-	// Missed is the clock of a state delta that has landed on a hole, and could not tell what to remove.
+	// Missed is the clock of a state delta that has been installed on a hole, and could not tell what to remove.
 	Missed causal.Clock
 }
 

@@ -18,14 +18,14 @@ const (
 
 // These tables are kept twice, so in the tree their keys follow a side.
 const (
-	tableForgotten = 'f' // -> the position up to which runs may be missing, after damage to both sides
-	tableEra       = 'g' // -> the current era of receipts
-	tableReceipts  = 'i' // era, idempotency key -> receipt
-	tableRoster    = 'm' // -> the values of the roster's records, as last read
-	tableOrigin    = 'o' // -> the origin of the latest run
-	tablePending   = 'p' // dot -> mark, cut and key of a pending removal
-	tableRetired   = 'q' // page number -> retired origins and their last counters
-	tableRuns      = 's' // origin -> the position at which that run ended
+	tableForgotten    = 'f' // -> the position up to which incarnations may be missing, after damage to both sides
+	tableEra          = 'g' // -> the current era of idempotency records
+	tableIdempotency  = 'i' // era, idempotency key -> idempotency record
+	tableRoster       = 'm' // -> the values of the roster's records, as last read
+	tableOrigin       = 'o' // -> the origin of the latest incarnation
+	tablePending      = 'p' // dot -> mark, cut and key of a pending removal
+	tableRetired      = 'q' // page number -> retired origins and their last counters
+	tableIncarnations = 's' // origin -> the position at which that incarnation ended
 )
 
 // format is the version of the layout above, and of the log that goes with the store.

@@ -13,7 +13,7 @@ import (
 type Later struct {
 	// Since is that flush's clock.
 	Since causal.Clock
-	// Missed covers any state delta that has landed since, and could not tell what to remove.
+	// Missed covers any state delta that has been installed since, and could not tell what to remove.
 	Missed causal.Clock
 	walk   *lsm.Walk
 	store  *Store
@@ -78,7 +78,7 @@ func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole b
 // Close releases l.
 func (l *Later) Close() { _ = l.walk.Close() }
 
-// Unlayer must come before anything but an edit, a landing or a Mend changes a range's damaged records.
+// Unlayer must come before anything but an edit, an install or a Mend changes a range's damaged records.
 // It may add a hole for that, and returns the holes that are known with that one.
 func (s *Store) Unlayer(keys Range, known Holes) Holes {
 	h := Hole{Range: keys}.inTree()

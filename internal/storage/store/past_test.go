@@ -61,14 +61,14 @@ func TestThePastHoldsTrueClocksAndAtMostDoublesAGap(t *testing.T) {
 func TestThePastStaysSmallAmongAThousandMembers(t *testing.T) {
 	const members, pastRuns = 1000, 5
 	d := newDiary()
-	write := func(run uint64) {
+	write := func(incarnation uint64) {
 		for m := range causal.MemberID(members) {
-			d.Clock[causal.NewOrigin(m+1, run)] += 750
+			d.Clock[causal.NewOrigin(m+1, incarnation)] += 750
 		}
 		d.flush()
 	}
-	for run := range uint64(pastRuns) {
-		write(run)
+	for incarnation := range uint64(pastRuns) {
+		write(incarnation)
 	}
 	d.Watermark = d.Clock.Clone()
 	if write(pastRuns); len(d.past) > 4*members {
@@ -80,9 +80,9 @@ func TestThePastStaysSmallAmongAThousandMembers(t *testing.T) {
 	if clocks := d.recalled(); len(d.past) > pastBytesMax/2 || !maps.Equal(clocks[len(clocks)-1], d.Watermark) {
 		t.Errorf("with a stalled watermark, %d clocks take %d bytes, or the oldest is not that", len(clocks), len(d.past))
 	}
-	for run := range uint64(50) {
-		if write(pastRuns + 1 + run); len(d.past) > pastBytesMax || len(d.recalled()) < 2 {
-			t.Fatalf("after %d restarts of every member, %d clocks take %d bytes", run, len(d.recalled()), len(d.past))
+	for incarnation := range uint64(50) {
+		if write(pastRuns + 1 + incarnation); len(d.past) > pastBytesMax || len(d.recalled()) < 2 {
+			t.Fatalf("after %d restarts of every member, %d clocks take %d bytes", incarnation, len(d.recalled()), len(d.past))
 		}
 	}
 }

@@ -105,9 +105,9 @@ func pendingValue(p causal.Pending) []byte {
 	return append(codec.AppendBytes(p.Mark.Append(nil), p.Cut), p.Key...)
 }
 
-// BeginRun notes that the previous run ended at position, and that origin's begins.
+// BeginIncarnation notes that the previous incarnation ended at position, and that origin's begins.
 // That is durable after a Flush.
-func (s *Store) BeginRun(origin causal.Origin, position uint64) (previous causal.Origin, _ error) {
+func (s *Store) BeginIncarnation(origin causal.Origin, position uint64) (previous causal.Origin, _ error) {
 	number, err := s.getNumber([]byte{tableOrigin})
 	if previous = causal.Origin(number); err != nil {
 		return 0, err
@@ -117,26 +117,26 @@ func (s *Store) BeginRun(origin causal.Origin, position uint64) (previous causal
 		return 0, err
 	}
 	b := s.NewBatch()
-	if forgotten == untilNextRun {
+	if forgotten == untilNextIncarnation {
 		b.set([]byte{tableForgotten}, codec.AppendUint(nil, position))
 	}
 	if previous != 0 {
-		b.set(numberKey(tableRuns, number), codec.AppendUint(nil, position))
+		b.set(numberKey(tableIncarnations, number), codec.AppendUint(nil, position))
 	}
 	b.set([]byte{tableOrigin}, codec.AppendUint(nil, origin))
 	b.Commit(position)
 	return previous, nil
 }
 
-const untilNextRun uint64 = math.MaxUint64
+const untilNextIncarnation uint64 = math.MaxUint64
 
-// Forgotten returns the position up to which RunEnd may have lost some runs to damage. It is usually zero.
+// Forgotten returns the position up to which IncarnationEnd may have lost some incarnations to damage. It is usually zero.
 func (s *Store) Forgotten() (uint64, error) { return s.getNumber([]byte{tableForgotten}) }
 
-// RunEnd returns the position at which an earlier run ended, if this disk has
-// been through that run.
-func (s *Store) RunEnd(origin causal.Origin) (position uint64, found bool, err error) {
-	value, err := s.mirrored.get(numberKey(tableRuns, uint64(origin)))
+// IncarnationEnd returns the position at which an earlier incarnation ended, if this disk has
+// been through that incarnation.
+func (s *Store) IncarnationEnd(origin causal.Origin) (position uint64, found bool, err error) {
+	value, err := s.mirrored.get(numberKey(tableIncarnations, uint64(origin)))
 	return codec.NewReader(value).Uint(), value != nil, err
 }
 
@@ -146,25 +146,27 @@ func (b *Batch) SaveRoster(values []byte) { b.set([]byte{tableRoster}, values) }
 // Roster returns what SaveRoster last kept.
 func (s *Store) Roster() ([]byte, error) { return s.mirrored.get([]byte{tableRoster}) }
 
-// ReceiptEra returns the era into which receipts are being written.
-func (s *Store) ReceiptEra() uint64 { return s.era.Load() }
+// IdempotencyEra returns the era into which idempotency records are being written.
+func (s *Store) IdempotencyEra() uint64 { return s.era.Load() }
 
-// BeginReceiptEra starts an era, and forgets those before the previous one.
-func (s *Store) BeginReceiptEra(era uint64) {
+// BeginIdempotencyEra starts an era, and forgets those before the previous one.
+func (s *Store) BeginIdempotencyEra(era uint64) {
 	b := s.NewBatch()
 	b.set([]byte{tableEra}, codec.AppendUint(nil, era))
 	s.era.Store(era)
 	b.Commit(0)
 }
 
-// expired lets compactions drop the receipts and trails that have been forgotten.
+// expired lets compactions drop the idempotency records and trails that have been forgotten.
 func (s *Store) expired(key []byte) bool {
-	return s.Trails.expired(key) || len(key) > 1 && key[1] == tableReceipts && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.era.Load()
+	return s.Trails.expired(key) || len(key) > 1 && key[1] == tableIdempotency && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.era.Load()
 }
 
-func receiptKey(era uint64, id []byte) []byte { return append(numberKey(tableReceipts, era), id...) }
+func idempotencyKey(era uint64, id []byte) []byte {
+	return append(numberKey(tableIdempotency, era), id...)
+}
 
-// Receipt returns what was saved under id in that era, or nil.
-func (s *Store) Receipt(era uint64, id []byte) ([]byte, error) {
-	return s.mirrored.get(receiptKey(era, id))
+// IdempotencyRecord returns what was saved under id in that era, or nil.
+func (s *Store) IdempotencyRecord(era uint64, id []byte) ([]byte, error) {
+	return s.mirrored.get(idempotencyKey(era, id))
 }

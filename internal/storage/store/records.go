@@ -65,7 +65,7 @@ func (s *Store) spoiler(key string) func(error) error {
 type Records struct {
 	store  *Store
 	it     *lsm.Walk
-	news   *lsm.Walk // what was flushed after known was reached, if anything is ignored
+	recent *lsm.Walk // what was flushed after known was reached, if anything is ignored
 	known  causal.Clock
 	key    []byte
 	parser causal.Parser
@@ -100,10 +100,10 @@ func (w *Records) Err() error {
 
 // Holes returns those that the store had when the walk was made, and those that it has met since.
 func (w *Records) Holes() Holes {
-	if w.news == nil {
+	if w.recent == nil {
 		return w.it.Holes()
 	}
-	return slices.Concat(w.it.Holes(), w.news.Holes())
+	return slices.Concat(w.it.Holes(), w.recent.Holes())
 }
 
 // Next moves to the next record.
@@ -159,8 +159,8 @@ func parseAt(it *lsm.Walk, parser *causal.Parser, value []byte) causal.Record {
 
 // Close ends the walk.
 func (w *Records) Close() error {
-	if w.news != nil {
-		_ = w.news.Close() // SkipOld has seen any error that mattered
+	if w.recent != nil {
+		_ = w.recent.Close() // SkipOld has seen any error that mattered
 	}
 	if err := w.it.Close(); w.err == nil {
 		w.err = err

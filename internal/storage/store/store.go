@@ -58,7 +58,7 @@ type Store struct {
 	lastFlush     chan lsm.Flush // holds one, unless a flush is being begun or tables ingested
 	retired       Retired
 	mirrored      mirrored
-	era           atomic.Uint64 // of receipts
+	era           atomic.Uint64 // of idempotency records
 	position      atomic.Uint64 // the progress's
 
 	mu       sync.Mutex // keeps progress in step with the memtable
@@ -117,9 +117,9 @@ func (s *Store) Close() error {
 	return nil
 }
 
-// Crowded reports whether flushes or compactions must catch up before more is
+// WriteStall reports whether flushes or compactions must catch up before more is
 // committed. If so, eased is closed when it is worth asking again.
-func (s *Store) Crowded() (eased <-chan struct{}, crowded bool) { return s.tree.Crowded() }
+func (s *Store) WriteStall() (eased <-chan struct{}, stalled bool) { return s.tree.WriteStall() }
 
 // Flush waits until every committed batch is durable without the edit log.
 func (s *Store) Flush(ctx context.Context) error {

@@ -144,11 +144,11 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		b.Change(unflushed, change(1))
 		b.Commit(0)
 
-		var landed atomic.Uint64
-		for _, cut := range files.CutEverywhere(&landed, func() {
+		var installed atomic.Uint64
+		for _, cut := range files.CutEverywhere(&installed, func() {
 			p := Progress{Clock: causal.Clock{origin: 2}, Watermark: causal.Clock{origin: 1}}
 			must(t, s.Ingest(t.Context(), []string{"/staged.sst"}, "/scratch.sst", p, map[causal.Dot]causal.Pending{dot(9): {Key: "k", Removal: causal.Removal{Dot: dot(9)}}}))
-			landed.Store(1)
+			installed.Store(1)
 		}) {
 			s := open(t, cut.Disk)
 			p := s.Progress()
@@ -237,7 +237,7 @@ func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
 	}
 }
 
-func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
+func TestACompactionDropsEmptyRecordsAndExpiredIdempotencyRecords(t *testing.T) {
 	s := open(t, vfstest.NewMem())
 	apply(s, "k", 1)
 	must(t, s.Flush(t.Context()))
@@ -245,13 +245,13 @@ func TestACompactionDropsEmptyRecordsAndForgottenReceipts(t *testing.T) {
 	b.Change("k", causal.Change{Removes: []causal.Dot{dot(1)}})
 	b.Change("never there", causal.Change{Removes: []causal.Dot{dot(2)}})
 	for era := range uint64(3) {
-		b.SaveReceipt(era, []byte{byte(era)}, []byte("receipt"))
+		b.SaveIdempotencyRecord(era, []byte{byte(era)}, []byte("receipt"))
 	}
 	b.Commit(0)
-	s.BeginReceiptEra(2)
+	s.BeginIdempotencyEra(2)
 	must(t, s.Compact(t.Context()))
-	if kept, _ := s.Receipt(1, []byte{1}); kept == nil || s.Entries() != 2*3 {
-		t.Errorf("%d entries are left, want the era and two receipts, twice", s.Entries())
+	if kept, _ := s.IdempotencyRecord(1, []byte{1}); kept == nil || s.Entries() != 2*3 {
+		t.Errorf("%d entries are left, want the era and two idempotency records, twice", s.Entries())
 	}
 }
 

@@ -127,9 +127,9 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 		first, end := later(mirror(from), []byte{other, table}), earlier(mirror(to), []byte{other, table + 1})
 		return bytes.Compare(first, end) < 0 && overlap(holes, first, end)
 	}
-	if lostTwice(tableForgotten) || lostTwice(tableOrigin) || lostTwice(tableRuns) {
+	if lostTwice(tableForgotten) || lostTwice(tableOrigin) || lostTwice(tableIncarnations) {
 		for _, side := range sides {
-			entries = append(entries, sstable.Entry{Key: []byte{side, tableForgotten}, Value: codec.AppendUint(nil, untilNextRun), Whole: true})
+			entries = append(entries, sstable.Entry{Key: []byte{side, tableForgotten}, Value: codec.AppendUint(nil, untilNextIncarnation), Whole: true})
 		}
 	}
 	if lostTwice(tablePending) {

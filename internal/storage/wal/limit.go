@@ -32,9 +32,9 @@ func (l *Log) Reserve(ctx context.Context, size int) error {
 	})
 }
 
-// crowded reports whether entries must go whether or not they are stable. It
+// overLimit reports whether entries must go whether or not they are stable. It
 // is true well before Reserve has to wait.
-func (l *Log) crowded(roomWanted int64) bool {
+func (l *Log) overLimit(roomWanted int64) bool {
 	return l.Size()+roomWanted > l.opts.Limit-4*l.window.segmentBytes
 }
 
@@ -74,7 +74,7 @@ func anyMember(causal.MemberID) bool { return true }
 // shedSegment drops the one segment that is least needed, if any should go.
 func (l *Log) shedSegment() (dropped bool, err error) {
 	l.mu.Lock()
-	stable, flush, crowded, err := l.stable, l.flushToTrim, l.crowded(l.roomWanted), l.err
+	stable, flush, overLimit, err := l.stable, l.flushToTrim, l.overLimit(l.roomWanted), l.err
 	l.mu.Unlock()
 	if err != nil {
 		return false, err
@@ -84,9 +84,9 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 	switch {
 	case !kept.empty() && !kept.beyond(stable, anyMember):
 		return true, l.dropKept()
-	case !oldest.empty() && !oldest.beyond(stable, anyMember) && (crowded || (sealed || flush) && oldest.next-1 <= l.keepAfter.Load()):
-		return l.dropFromWindow(stable, flush || crowded)
-	case !crowded:
+	case !oldest.empty() && !oldest.beyond(stable, anyMember) && (overLimit || (sealed || flush) && oldest.next-1 <= l.keepAfter.Load()):
+		return l.dropFromWindow(stable, flush || overLimit)
+	case !overLimit:
 		return false, nil
 	case !kept.empty() && l.window.size() <= l.opts.Limit/8:
 		return true, l.dropKept() // own edits go last: a smaller window would flush the store too often

@@ -50,7 +50,7 @@ type Entry struct {
 	Lost bool
 }
 
-// Hole reports whether e marks edits that the log lacks: a transfer landed them, or they are Lost.
+// Hole reports whether e marks edits that the log lacks: a transfer installed them, or they are Lost.
 func (e *Entry) Hole() bool { return e.Edits == 0 }
 
 // Last returns the dot of the batch's last edit.

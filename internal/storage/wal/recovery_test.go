@@ -266,8 +266,8 @@ func readAll(opts Options) (read int, damage error) {
 	}
 }
 
-func salvaged(t testing.TB, files vfs.FS) (counters []uint64, _ *Remains) {
-	remains, err := Salvage(files, logDir, own.Member(), func(b causal.Batch) error {
+func recoveredBatches(t testing.TB, files vfs.FS) (counters []uint64, _ *Remains) {
+	remains, err := RecoverBatches(files, logDir, own.Member(), func(b causal.Batch) error {
 		if b.First.Origin == own {
 			counters = append(counters, b.First.Counter)
 		}
@@ -277,15 +277,15 @@ func salvaged(t testing.TB, files vfs.FS) (counters []uint64, _ *Remains) {
 	return counters, remains
 }
 
-func TestSalvageKeepsEveryOwnEditOutsideTheDamagedBlock(t *testing.T) {
+func TestEditRecoveryKeepsEveryOwnEditOutsideTheDamagedBlock(t *testing.T) {
 	files := disktest.New()
 	l := open(t, options(files, 1<<20))
 	add(t, l, own, 1, 6)
 	add(t, l, other, 1, 6)
 	disktest.Flip(t, files, segmentPaths(t, files)[0], 400) // in the second block
 
-	if got, _ := salvaged(t, files); !slices.Equal(got, []uint64{1, 3, 4, 5, 6}) {
-		t.Errorf("salvaged %v", got)
+	if got, _ := recoveredBatches(t, files); !slices.Equal(got, []uint64{1, 3, 4, 5, 6}) {
+		t.Errorf("recovered %v", got)
 	}
 }
 
@@ -301,7 +301,7 @@ func TestADamagedFileIsKeptUntilAllThatItMayHoldIsElsewhere(t *testing.T) {
 		{"nothing says what it held", written(t, 1<<20, 3), 0, unknown},
 	} {
 		disktest.Flip(t, c.files, segmentPaths(t, c.files)[c.segment], 700)
-		_, remains := salvaged(t, c.files)
+		_, remains := recoveredBatches(t, c.files)
 		for counter := uint64(1); counter <= 20; counter++ {
 			left, err := remains.Discard(causal.Clock{own: counter})
 			if must(t, err); left > 1 || (left == 1) != (counter < c.mayGoAt) || disk.Exists(c.files, logDir) != (left == 1) {
@@ -329,7 +329,7 @@ func FuzzSegment(f *testing.F) {
 		for _, data := range [][]byte{raw, appendBlock(nil, place{salt: segments[i].salt}, h, func(b []byte) []byte { return append(b, raw...) })} {
 			files := whole.Crash(0, 0)
 			must(t, disk.WriteFile(files, paths[i], slices.Clone(data)))
-			salvaged(t, files)
+			recoveredBatches(t, files)
 			if _, err := readAll(options(files, 1<<20)); err != nil && !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, errChanged) {
 				t.Fatal(err)
 			}

@@ -23,7 +23,7 @@ type segment struct {
 }
 
 // A span bounds one origin's counters in a segment. It lets a replay seek to
-// its gap. A landed transfer can leave a hole inside one.
+// its gap. An installed transfer can leave a hole inside one.
 type span struct {
 	origin    causal.Origin
 	low, high uint64

@@ -113,9 +113,9 @@ func (l *Log) write() error {
 		l.thisSync.Send()
 	}
 	l.tail.shrink(l.opts.Memory, head)
-	crowded := l.crowded(l.roomWanted)
+	overLimit := l.overLimit(l.roomWanted)
 	l.mu.Unlock()
-	if crowded {
+	if overLimit {
 		l.toShed.Send()
 	}
 	l.progressed.Send()

@@ -10,23 +10,23 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
-// A run is a replica and its gossip, from opening to closing.
-type run struct {
-	replica *replica.Replica
-	gossip  *replication.Gossip
-	salvage salvage
-	upkeep  upkeep
-	learner *replica.Learner // while this member is the one to train dictionaries
-	closed  atomic.Bool
+// An incarnation is a replica and its gossip, from opening to closing.
+type incarnation struct {
+	replica      *replica.Replica
+	gossip       *replication.Gossip
+	editRecovery editRecovery
+	upkeep       upkeep
+	trainer      *replica.Trainer // while this member is the one to train dictionaries
+	closed       atomic.Bool
 }
 
-// open starts a run, setting aside whatever it finds damaged.
+// open starts an incarnation, setting aside whatever it finds damaged.
 func (n *Node) open(acceptStale bool) error {
 	const attempts = 3 // the log may be found damaged, and then the store
 	var r *replica.Replica
@@ -36,7 +36,7 @@ func (n *Node) open(acceptStale bool) error {
 			r, err = replica.Open(n.replicaOptions())
 		}
 		if errors.Is(err, disk.ErrDamaged) && attempt < attempts {
-			err = n.folder.condemn(err)
+			err = n.folder.quarantine(err)
 		}
 		if err != nil {
 			return err
@@ -45,27 +45,27 @@ func (n *Node) open(acceptStale bool) error {
 	if acceptStale {
 		n.folder.acceptStaleData()
 	}
-	if !n.folder.standing.Get().Used {
-		n.folder.standing.Change(func(s *standing.Standing) { s.Used = true })
+	if !n.folder.nodeState.Get().Used {
+		n.folder.nodeState.Change(func(s *nodestate.State) { s.Used = true })
 	}
-	if err := n.folder.saveStandingAtStart(); err != nil {
+	if err := n.folder.saveNodeStateAtStart(); err != nil {
 		return errors.Join(err, r.Close())
 	}
 	ln, err := n.listen(r.Roster())
 	if err != nil {
 		return errors.Join(fmt.Errorf("listen for peers (--peer-listen says where): %w", err), r.Close())
 	}
-	current := &run{replica: r}
-	if len(n.folder.salvagedLogs()) > 0 {
-		current.salvage.begin(n.folder.standing.Get().Stale != "")
+	current := &incarnation{replica: r}
+	if len(n.folder.quarantinedLogs()) > 0 {
+		current.editRecovery.begin(n.folder.nodeState.Get().Stale != "")
 	}
 	current.gossip = replication.Start(replication.Options{
-		Replica: r, Endpoint: n.endpoint, Standing: n.folder.standing, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
+		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
-		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, Salvaging: current.salvage.unfinished.Load,
+		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, RecoveringEdits: current.editRecovery.unfinished.Load,
 	}, ln)
 	n.startUpkeep(current)
-	n.run.Store(current)
+	n.incarnation.Store(current)
 	return nil
 }
 
@@ -80,13 +80,13 @@ func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
 
 func (n *Node) replicaOptions() replica.Options {
 	var resumed causal.Origin
-	if n.run.Load() == nil {
+	if n.incarnation.Load() == nil {
 		resumed = n.opts.Resumed
 	}
 	return replica.Options{
-		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.standing.Get().Used,
+		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Suspended: n.opts.Suspended, Resumed: resumed, TrailEra: n.opts.TrailEra, Began: n.folder.standing.Get().Began, Budget: &n.budget, Format: n.format.InUse,
+		Suspended: n.opts.Suspended, Resumed: resumed, TrailEra: n.opts.TrailEra, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse,
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)
@@ -95,7 +95,7 @@ func (n *Node) replicaOptions() replica.Options {
 	}
 }
 
-func (r *run) close() error {
+func (r *incarnation) close() error {
 	if r.closed.Swap(true) {
 		return nil
 	}
@@ -106,8 +106,8 @@ func (r *run) close() error {
 	return r.replica.Close()
 }
 
-func (r *run) ready() bool {
-	return r.gossip.Ready() && !r.salvage.urgent.Load() && !reopens(r.replica.Failure())
+func (r *incarnation) ready() bool {
+	return r.gossip.Ready() && !r.editRecovery.urgent.Load() && !reopens(r.replica.Failure())
 }
 
 // reopens reports whether a replica that has failed in this way is about to be opened again.
@@ -116,12 +116,12 @@ func reopens(failure error) bool {
 	return forked || errors.Is(failure, disk.ErrDamaged)
 }
 
-// mayRetire reports whether no own edit is still to come back, from a peer or from salvage.
-func (r *run) mayRetire() bool { return r.ready() && !r.salvage.unfinished.Load() }
+// mayRetire reports whether no own edit is still to come back, from a peer or from edit recovery.
+func (r *incarnation) mayRetire() bool { return r.ready() && !r.editRecovery.unfinished.Load() }
 
-func (n *Node) reopen(damaged *run, why error) error {
+func (n *Node) reopen(damaged *incarnation, why error) error {
 	_ = damaged.close() // its files are about to go
-	if err := n.folder.condemn(why); err != nil {
+	if err := n.folder.quarantine(why); err != nil {
 		return err
 	}
 	return n.open(false) // nobody has yet been asked about this damage
@@ -135,9 +135,9 @@ type renaming struct {
 
 const renamingShown = 24 * time.Hour
 
-// rename ends a run whose replica holds a branch that must be renamed, and begins another (R15).
+// rename ends an incarnation whose replica holds a branch that must be renamed, and begins another (R15).
 // If the rename fails, the next link finds the fork again.
-func (n *Node) rename(old *run, forked replica.Forked) error {
+func (n *Node) rename(old *incarnation, forked replica.Forked) error {
 	member := old.replica.Roster().Name(forked.Origin.Member())
 	n.renamed.Store(&renaming{time.Now(), member})
 	n.opts.Logger.Error("a member was resumed from a snapshot of its memory, or has a clone; the writes of both are kept",

@@ -1,4 +1,4 @@
-package standing
+package nodestate
 
 import (
 	"syscall"
@@ -12,8 +12,8 @@ import (
 
 func TestAChangeThatCouldNotBeSavedIsSavedNextTime(t *testing.T) {
 	files := disktest.New()
-	f := New(files, "/", Standing{})
-	f.Change(func(s *Standing) { s.Refuse(causal.Clock{1: 7}) })
+	f := New(files, "/", State{})
+	f.Change(func(s *State) { s.Refuse(causal.Clock{1: 7}) })
 	files.Before(func(errorfs.Op) error { return syscall.EIO })
 	if f.Save() == nil {
 		t.Fatal("a failed save was not reported")

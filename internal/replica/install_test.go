@@ -52,9 +52,9 @@ func (d *depot) wantAfter() {
 
 func TestAStateDeltaCarriesOnlyWhatChanged(t *testing.T) {
 	asker, sender := diverged(t)
-	stage, parts := asker.ask(sender)
-	if stage.Offer.Full || len(parts) != 1 || parts[0].Sent != 4 || parts[0].Read != 5 {
-		t.Errorf("offer %+v, parts %+v", stage.Offer, parts)
+	incoming, parts := asker.ask(sender)
+	if incoming.Offer.Full || len(parts) != 1 || parts[0].Sent != 4 || parts[0].Read != 5 {
+		t.Errorf("offer %+v, parts %+v", incoming.Offer, parts)
 	}
 	asker.finish(parts)
 	asker.wantAfter()
@@ -64,18 +64,18 @@ func TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone(t *testing.T) {
 	t.Parallel()
 	asker, sender := diverged(t)
 	var parts []Part
-	var landed atomic.Uint64
+	var installed atomic.Uint64
 	outcomes := map[string]int{}
-	for _, cut := range asker.files.CutEverywhere(&landed, func() {
+	for _, cut := range asker.files.CutEverywhere(&installed, func() {
 		_, parts = asker.ask(sender)
 		asker.finish(parts)
-		landed.Store(1)
+		installed.Store(1)
 	}) {
 		d := asker.on(cut.Disk)
 		switch {
 		case d.Clock().CoversAll(sender.Clock()) || cut.Promised == 1:
 			outcomes["landed"]++
-		case d.Transfers().Stage() != nil:
+		case d.Transfers().Incoming() != nil:
 			outcomes["resumed"]++
 			d.wantBefore()
 			d.finish(parts)
@@ -84,8 +84,8 @@ func TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone(t *testing.T) {
 			d.wantBefore()
 			d.transfer(sender)
 		}
-		if d.wantAfter(); d.Transfers().Stage() != nil {
-			t.Fatalf("cut before %v: the stage outlived its landing", cut.Before)
+		if d.wantAfter(); d.Transfers().Incoming() != nil {
+			t.Fatalf("cut before %v: the incoming delta outlived its install", cut.Before)
 		}
 		d = d.crash()
 		d.wantAfter()
@@ -96,15 +96,15 @@ func TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone(t *testing.T) {
 	}
 }
 
-// The records land before the log says so, and the error may come between the two.
-func TestAWatchHearsOfALandingThatADiskErrorCutShort(t *testing.T) {
+// The records are installed before the log says so, and the error may come between the two.
+func TestAWatchHearsOfAnInstallThatADiskErrorCutShort(t *testing.T) {
 	for nth, reached := int64(1), true; reached; nth++ {
 		synctest.Test(t, func(t *testing.T) {
 			d, peer := newDepot(t, 1), newDepot(t, 2)
 			from := d.moment()
 			peer.put("w/1", "x", nil)
-			stage, parts := d.ask(peer)
-			must(t, stage.Add(parts[0]))
+			incoming, parts := d.ask(peer)
+			must(t, incoming.Add(parts[0]))
 			var writes atomic.Int64
 			d.files.Before(func(op errorfs.Op) error {
 				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) == nth {
@@ -112,15 +112,15 @@ func TestAWatchHearsOfALandingThatADiskErrorCutShort(t *testing.T) {
 				}
 				return nil
 			})
-			if stage.Land(t.Context()) != nil {
-				_ = stage.Discard()
+			if incoming.Install(t.Context()) != nil {
+				_ = incoming.Discard()
 			}
 			d.files.Before(nil)
 			reached = writes.Load() >= nth
 
 			d = d.crash()
 			if said, _ := d.watch("w/", from); len(said) == 0 && len(d.get("w/1").Siblings) > 0 {
-				t.Errorf("write %d failed: the key has landed, and the watch says nothing", nth)
+				t.Errorf("write %d failed: the key is installed, and the watch says nothing", nth)
 			}
 		})
 	}
@@ -128,12 +128,12 @@ func TestAWatchHearsOfALandingThatADiskErrorCutShort(t *testing.T) {
 
 func TestDuringATransferWritesGoOnAndDeliveryWaits(t *testing.T) {
 	asker, sender := diverged(t)
-	stage, parts := asker.ask(sender)
-	must(t, stage.Add(parts[0]))
+	incoming, parts := asker.ask(sender)
+	must(t, incoming.Add(parts[0]))
 
 	_, err := asker.Deliver(t.Context(), sender.batches(1))
 	wantError(t, "a delivery", err, ErrStaging)
-	_, err = asker.Transfers().BeginStage(t.Context(), 3, false)
+	_, err = asker.Transfers().BeginIncoming(t.Context(), 3, false)
 	wantError(t, "a second transfer", err, ErrStaging)
 	asker.wantBefore()
 	asker.put("changed", "carried here meanwhile", sender.get("changed").Context)
@@ -147,77 +147,77 @@ func TestAnAskerBehindTheWatermarkGetsEveryKey(t *testing.T) {
 	sender.stabilise()
 	for sender.Tombstones() > 0 {
 	}
-	stage, parts := asker.ask(sender)
-	if asker.finish(parts); !stage.Offer.Full || !asker.crash().Watermark().CoversAll(sender.Watermark()) {
+	incoming, parts := asker.ask(sender)
+	if asker.finish(parts); !incoming.Offer.Full || !asker.crash().Watermark().CoversAll(sender.Watermark()) {
 		t.Error("the transfer was not a full one, or did not bring the watermark")
 	}
 	asker.on(asker.files.Crash(0, 0)).wantAfter()
 }
 
-func TestAStageResumesFromItsLastChunkAfterACrash(t *testing.T) {
+func TestAnIncomingDeltaResumesFromItsLastChunkAfterACrash(t *testing.T) {
 	asker, sender := newDepot(t, 1), newDepot(t, 2)
 	for i := range 100 {
 		sender.write(Op{Key: fmt.Sprintf("%03d", i), Value: noise(4 << 10)})
 	}
-	stage, parts := asker.ask(sender)
-	must(t, errors.Join(stage.Add(parts[0]), stage.Add(parts[1])))
+	incoming, parts := asker.ask(sender)
+	must(t, errors.Join(incoming.Add(parts[0]), incoming.Add(parts[1])))
 
 	asker = asker.crash()
-	if got := asker.Transfers().Stage().Through; got != parts[1].Through {
-		t.Fatalf("the stage resumes after %q, want %q", got, parts[1].Through)
+	if got := asker.Transfers().Incoming().Through; got != parts[1].Through {
+		t.Fatalf("the incoming delta resumes after %q, want %q", got, parts[1].Through)
 	}
 	asker.finish(parts[2:])
 	if keys, _ := asker.scanAll(Query{Limit: 1000}); len(keys) != 100 {
-		t.Errorf("%d of 100 keys landed", len(keys))
+		t.Errorf("%d of 100 keys were installed", len(keys))
 	}
 }
 
 // Whatever a part holds, staging it changes nothing that the replica shows.
 func FuzzStagedPart(f *testing.F) {
 	asker, sender := diverged(f)
-	stage, parts := asker.ask(sender)
-	offer := stage.Offer
-	must(f, stage.Discard())
+	incoming, parts := asker.ask(sender)
+	offer := incoming.Offer
+	must(f, incoming.Discard())
 	f.Add(parts[0].Deltas.Shapes, parts[0].Deltas.Numbers, parts[0].Deltas.Values, parts[0].Through, true, false)
 	f.Fuzz(func(t *testing.T, shapes, numbers, values []byte, through string, last, full bool) {
 		deltas := causal.Columns{Shapes: shapes, Numbers: numbers, Values: values}
 		d := &depot{asker.Replica, t, asker.files}
-		stage, err := d.Transfers().BeginStage(t.Context(), 2, full)
+		incoming, err := d.Transfers().BeginIncoming(t.Context(), 2, full)
 		offer.Full = full
-		must(t, errors.Join(err, stage.Accept(t.Context(), offer)))
-		if err := stage.Add(Part{Deltas: deltas, Through: through, Last: last}); err != nil {
+		must(t, errors.Join(err, incoming.Accept(t.Context(), offer)))
+		if err := incoming.Add(Part{Deltas: deltas, Through: through, Last: last}); err != nil {
 			wantError(t, "adding a part", err, codec.ErrMalformed)
 		}
-		must(t, stage.Discard())
+		must(t, incoming.Discard())
 		d.wantBefore()
 	})
 }
 
 func TestATransferDoesNotBringBackTheAskersOwnOverwrittenEdit(t *testing.T) {
 	asker, sender := newDepot(t, 1), newDepot(t, 2)
-	stage, err := asker.Transfers().BeginStage(t.Context(), 2, false)
+	incoming, err := asker.Transfers().BeginIncoming(t.Context(), 2, false)
 	must(t, err)
 	first := asker.put("wagon/7", "pad worn", nil)
 	sender.replay(asker) // after the clock was asked with, and before the snapshot
-	parts := asker.borrow(stage, sender)
+	parts := asker.borrow(incoming, sender)
 	asker.put("wagon/7", "pad replaced", first)
 
 	asker.finish(parts)
 	asker.want("wagon/7", "pad replaced")
 }
 
-// The stage would leave out a removal that the lost write seemed to have made.
-func TestAStageDoesNotRelyOnAWriteThatACrashLoses(t *testing.T) {
+// The incoming delta would leave out a removal that the lost write seemed to have made.
+func TestAnIncomingDeltaDoesNotRelyOnAWriteThatACrashLoses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, sender := newDepot(t, 1), newDepot(t, 2)
 		seen := d.put("k", "old", nil)
 		sender.replay(d)
 		sender.put("k", "new", seen)
-		stage, parts := d.ask(sender)
+		incoming, parts := d.ask(sender)
 		_, _, err := d.writer.accept(d.ctx, Request{Ops: []Op{{Key: "k", Delete: true, Context: seen}}}) // and not synced
 		must(t, err)
 		for _, p := range parts {
-			must(t, stage.Add(p))
+			must(t, incoming.Add(p))
 		}
 		d = d.crash()
 		d.finish(nil)
@@ -225,10 +225,10 @@ func TestAStageDoesNotRelyOnAWriteThatACrashLoses(t *testing.T) {
 	})
 }
 
-func TestAStageThatIsInterruptedInASyncSaysSoAndResumes(t *testing.T) {
+func TestAnIncomingDeltaThatIsInterruptedInASyncSaysSoAndResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, sender := diverged(t)
-		stage, parts := d.ask(sender)
+		incoming, parts := d.ask(sender)
 		slow := make(chan struct{})
 		d.files.Before(func(op errorfs.Op) error {
 			if isLogSync(op) {
@@ -239,12 +239,12 @@ func TestAStageThatIsInterruptedInASyncSaysSoAndResumes(t *testing.T) {
 		_, _, err := d.writer.accept(d.ctx, Request{Ops: []Op{{Key: wagon}}}) // and not synced
 		must(t, err)
 		time.AfterFunc(time.Second, d.Interrupt)
-		err = stage.Add(parts[0])
+		err = incoming.Add(parts[0])
 		close(slow)
 		wantError(t, "the part that was interrupted", err, ErrClosed)
 		synctest.Wait()
-		wantError(t, "a part after that", stage.Add(parts[0]), ErrClosed)
-		must(t, stage.Pause())
+		wantError(t, "a part after that", incoming.Add(parts[0]), ErrClosed)
+		must(t, incoming.Pause())
 
 		d = d.crash()
 		d.finish(parts)

@@ -39,8 +39,8 @@ func collect(sent *causal.Columns, read *int) func(Part) error {
 	}
 }
 
-// lend returns what a state delta sends, and how many records it reads. A whole pass skips none.
-func (d *depot) lend(ask Ask, after string, whole bool) (sent causal.Columns, read int) {
+// sendSnapshot returns what a state delta sends, and how many records it reads. A whole pass skips none.
+func (d *depot) sendSnapshot(ask Ask, after string, whole bool) (sent causal.Columns, read int) {
 	_, err := d.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
 	snapshot, err := d.Transfers().OpenSnapshot("lent")
@@ -61,7 +61,7 @@ func TestAStateDeltaReadsOnlyTheRecordsInTablesNewerThanTheGap(t *testing.T) {
 	for n := range 10 {
 		d.put(shelfKey(400*n), "changed", d.get(shelfKey(400*n)).Context)
 	}
-	if _, read := d.lend(ask, "", false); read != 11 {
+	if _, read := d.sendSnapshot(ask, "", false); read != 11 {
 		t.Errorf("it read %d records for ten edits and a listed key", read)
 	}
 }
@@ -74,14 +74,14 @@ func TestASmallGapIsFoundWithoutAPassAfterCrashesAndCompactions(t *testing.T) {
 		d.put(shelfKey(1000*n), "changed", d.get(shelfKey(1000*n)).Context)
 		d = d.crash()
 	}
-	want, all := d.lend(ask, "", true)
-	if got, read := d.lend(ask, "", false); read != edits || !reflect.DeepEqual(got, want) {
+	want, all := d.sendSnapshot(ask, "", true)
+	if got, read := d.sendSnapshot(ask, "", false); read != edits || !reflect.DeepEqual(got, want) {
 		t.Errorf("after crashes it read %d records of %d for %d edits, and sent %v", read, all, edits, got)
 	}
 	must(t, d.store.Compact(d.ctx))
 	d = d.crash()
-	want, _ = d.lend(ask, "", true)
-	if got, read := d.lend(ask, "", false); read > edits*blockRecords || !reflect.DeepEqual(got, want) {
+	want, _ = d.sendSnapshot(ask, "", true)
+	if got, read := d.sendSnapshot(ask, "", false); read > edits*blockRecords || !reflect.DeepEqual(got, want) {
 		t.Errorf("after a compaction it read %d records of %d for %d edits, and sent %v", read, all, edits, got)
 	}
 }
@@ -142,8 +142,8 @@ func TestSkippingOldTablesChangesNothingThatIsSent(t *testing.T) {
 		}
 		ask := Ask{Clock: rapid.SampledFrom(clocks).Draw(t, "clock"), Listed: rapid.SliceOfN(key, 0, 4).Draw(t, "listed")}
 		after := rapid.OneOf(rapid.Just(""), key).Draw(t, "after")
-		got, _ := d.lend(ask, after, false)
-		if want, _ := d.lend(ask, after, true); !reflect.DeepEqual(got, want) {
+		got, _ := d.sendSnapshot(ask, after, false)
+		if want, _ := d.sendSnapshot(ask, after, true); !reflect.DeepEqual(got, want) {
 			t.Fatalf("it sent %v, and a whole pass %v", got, want)
 		}
 	})
@@ -165,11 +165,11 @@ func (w *stockedWorld) Compact(t *rapid.T) {
 	must(t, d.store.Compact(d.ctx))
 }
 
-func (w *stockedWorld) Tidy(t *rapid.T) {
-	must(t, w.depots[w.draw(t)].trimmer.tidy(rapid.SampledFrom(worldKeys).Draw(t, "key")))
+func (w *stockedWorld) Collapse(t *rapid.T) {
+	must(t, w.depots[w.draw(t)].trimmer.collapse(rapid.SampledFrom(worldKeys).Draw(t, "key")))
 }
 
-func (w *stockedWorld) Lend(t *rapid.T) {
+func (w *stockedWorld) SendSnapshot(t *rapid.T) {
 	d := w.depots[w.draw(t)]
 	for _, ask := range rapid.SliceOfN(rapid.SampledFrom(w.asks), 3, 3).Draw(t, "asks") {
 		_, err := d.Transfers().TakeSnapshot(d.ctx, "compared") // both passes read one, since trimming goes on meanwhile
@@ -192,7 +192,7 @@ func (w *stockedWorld) Check(t *rapid.T) {
 	w.world.Check(t)
 }
 
-func TestSkippingOldBlocksHidesNoEditThatWasDeliveredLandedOrCopied(t *testing.T) {
+func TestSkippingOldBlocksHidesNoEditThatWasDeliveredInstalledOrCopied(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := &stockedWorld{world: &world{contexts: map[string][]causal.Context{}, sending: map[int][]Part{}}}

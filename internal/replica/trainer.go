@@ -23,9 +23,9 @@ const (
 	doublingsMax = 16
 )
 
-// A Learner samples the values that a replica delivers, at most one sample a round, and declares a
+// A Trainer samples the values that a replica delivers, at most one sample a round, and declares a
 // dictionary when that is a clear gain. One member of a cluster should have one, and one goroutine may use it.
-type Learner struct {
+type Trainer struct {
 	r           *Replica
 	sampleBytes int
 	cursor      *wal.Cursor
@@ -38,13 +38,13 @@ type Learner struct {
 	ratio  float64 // of stored bytes to plain when a training last failed to beat inUse, or 0
 }
 
-// NewLearner returns a learner that trains on about sampleBytes of values.
-func NewLearner(r *Replica, sampleBytes int) *Learner {
-	return &Learner{r: r, sampleBytes: sampleBytes, cursor: r.log.From(r.log.Head() + 1)}
+// NewTrainer returns a trainer that trains on about sampleBytes of values.
+func NewTrainer(r *Replica, sampleBytes int) *Trainer {
+	return &Trainer{r: r, sampleBytes: sampleBytes, cursor: r.log.From(r.log.Head() + 1)}
 }
 
 // Round is called once a round. It returns the dictionary that it has declared, if any.
-func (l *Learner) Round(ctx context.Context) (*envelope.Dictionary, error) {
+func (l *Trainer) Round(ctx context.Context) (*envelope.Dictionary, error) {
 	dictionaries := &l.r.dictionaries
 	if dictionaries.reviewed.Load() != l.r.membership.rosterEdits.Load() || !l.gather() { // a new one may not be in use yet
 		return nil, nil
@@ -71,7 +71,7 @@ func (l *Learner) Round(ctx context.Context) (*envelope.Dictionary, error) {
 }
 
 // due reports whether a sample that compressed by that ratio is worth training on.
-func (l *Learner) due(ratio float64) bool {
+func (l *Trainer) due(ratio float64) bool {
 	switch {
 	case l.ratio > 0:
 		return l.passed >= restMax || l.passed >= restMin && ratio >= l.ratio*(100+driftPercent)/100
@@ -82,7 +82,7 @@ func (l *Learner) due(ratio float64) bool {
 }
 
 // gather adds the values that have come since the last call, and reports whether the sample is full.
-func (l *Learner) gather() bool {
+func (l *Trainer) gather() bool {
 	head := l.r.log.Head()
 	if from := head - min(head, lookBackMax); from > l.cursor.Position() {
 		l.cursor = l.r.log.From(from)
@@ -100,7 +100,7 @@ func (l *Learner) gather() bool {
 	return l.plain >= l.sampleBytes
 }
 
-func (l *Learner) add(encoded []byte) {
+func (l *Trainer) add(encoded []byte) {
 	b, _ := causal.ParseBatch(encoded) // a hole has no edits
 	for _, e := range b.Edits {
 		if n := wide.Length(e.Value); n > 0 && n <= envelope.CodedBytesMax && l.plain < l.sampleBytes && !roster.Reserved(e.Key) {
@@ -109,7 +109,7 @@ func (l *Learner) add(encoded []byte) {
 	}
 }
 
-func (l *Learner) train(ctx context.Context, sample [][]byte) (*envelope.Dictionary, error) {
+func (l *Trainer) train(ctx context.Context, sample [][]byte) (*envelope.Dictionary, error) {
 	if err := l.r.enter(); err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package standing
+package nodestate
 
 import (
 	"context"
@@ -40,7 +40,7 @@ func (g *Greeting) Heard(neighbour causal.MemberID) {
 
 // Review ends the wait once every neighbour is heard. A member that has only a floor to
 // reach keeps its clients waiting for the rest of the time, which is usually enough.
-func (g *Greeting) Review(s Standing) {
+func (g *Greeting) Review(s State) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if s.Stale != "" || s.NeedsResync() || s.Whole() && len(g.unheard) == 0 {

@@ -1,6 +1,6 @@
-// Package standing keeps the little that a node must remember about itself
+// Package nodestate keeps the little that a node must remember about itself
 // apart from its data: above all, whether that data can be trusted.
-package standing
+package nodestate
 
 import (
 	"sync"
@@ -25,8 +25,8 @@ const (
 	ClientSeen = "a client has seen more here than this disk holds"
 )
 
-// Standing is the content of the file.
-type Standing struct {
+// State is the content of the file.
+type State struct {
 	// Stale says why this disk may lack what the node once showed. The node is
 	// then syncing, until it has caught up with a majority of the others (R16).
 	Stale string `json:"stale,omitempty"`
@@ -39,7 +39,7 @@ type Standing struct {
 	Refused bool `json:"refused,omitempty"`
 	// Floor holds the edits that the node must deliver before it answers.
 	Floor causal.Clock `json:"floor,omitempty"`
-	// Began numbers the latest run, and Mended is above the runs whose losses are known of.
+	// Began numbers the latest incarnation, and Mended is above the incarnations whose losses are known of.
 	Began  uint64 `json:"began,omitempty"`
 	Mended uint64 `json:"mended,omitempty"`
 	// LevelAt is about when the node was last neither cut off nor catching up, in Unix seconds.
@@ -66,41 +66,41 @@ type Marker struct {
 	Identity string `json:"identity"`
 }
 
-// A File is a Standing and its place on the disk. It is safe for concurrent use.
+// A File is a State and its place on the disk. It is safe for concurrent use.
 type File struct {
 	files  vfs.FS
 	path   string
 	saving chan struct{}
 
 	mu             sync.Mutex
-	standing       Standing
+	state          State
 	changes, saved uint64
 }
 
 // New returns the file in dir, with the given content, not yet saved.
-func New(files vfs.FS, dir string, s Standing) *File {
-	return &File{files: files, path: files.PathJoin(dir, FileName), saving: make(chan struct{}, 1), standing: s, changes: 1}
+func New(files vfs.FS, dir string, s State) *File {
+	return &File{files: files, path: files.PathJoin(dir, FileName), saving: make(chan struct{}, 1), state: s, changes: 1}
 }
 
 // Load reads the file in dir.
 func Load(files vfs.FS, dir string) (*File, error) {
-	f := New(files, dir, Standing{})
+	f := New(files, dir, State{})
 	f.saved = f.changes
-	return f, disk.Load(files, f.path, &f.standing)
+	return f, disk.Load(files, f.path, &f.state)
 }
 
-// Get returns the standing. Its slices and maps must not be changed.
-func (f *File) Get() Standing {
+// Get returns the node state. Its slices and maps must not be changed.
+func (f *File) Get() State {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.standing
+	return f.state
 }
 
-// Change alters the standing at once. It reaches the disk at the next Save.
-func (f *File) Change(change func(*Standing)) {
+// Change alters the node state at once. It reaches the disk at the next Save.
+func (f *File) Change(change func(*State)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	change(&f.standing)
+	change(&f.state)
 	f.changes++
 }
 
@@ -109,12 +109,12 @@ func (f *File) Save() error {
 	f.saving <- struct{}{}
 	defer func() { <-f.saving }()
 	f.mu.Lock()
-	standing, changes := f.standing, f.changes
+	state, changes := f.state, f.changes
 	f.mu.Unlock()
 	if changes == f.saved {
 		return nil
 	}
-	if err := disk.Save(f.files, f.path, standing); err != nil {
+	if err := disk.Save(f.files, f.path, state); err != nil {
 		return err
 	}
 	f.saved = changes

@@ -9,40 +9,40 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// receiptLife is the least time for which a retry gets the first answer.
-// Receipts are kept by era, and an era is counted in running time, so neither a
+// idempotencyLife is the least time for which a retry gets the first answer.
+// Idempotency records are kept by era, and an era is counted in running time, so neither a
 // restart nor a jump of the wall clock cuts that short.
-const receiptLife = 10 * time.Minute
+const idempotencyLife = 10 * time.Minute
 
-const receiptIDBytes = 16
+const idempotencyIDBytes = 16
 
-// A receipt is the answer to a local write. It is in the write's own log entry,
+// An idempotencyRecord keeps the answer to a local write, for a retry. It is in the write's own log entry,
 // so the two are durable together.
-type receipt struct {
+type idempotencyRecord struct {
 	id          []byte // a hash of the idempotency key, if there was one
 	fingerprint []byte
 	results     []Result // one for each op, whose context starts with its edit
 	note        []byte   // all of that, encoded
 }
 
-func newReceipt(req Request) *receipt {
+func newIdempotencyRecord(req Request) *idempotencyRecord {
 	if req.IdempotencyKey == "" {
-		return &receipt{}
+		return &idempotencyRecord{}
 	}
 	both := sha256.Sum256([]byte(req.IdempotencyKey))
-	copy(both[receiptIDBytes:], req.Fingerprint[:])
-	return &receipt{id: both[:receiptIDBytes], fingerprint: both[receiptIDBytes:]}
+	copy(both[idempotencyIDBytes:], req.Fingerprint[:])
+	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:]}
 }
 
-func (c *receipt) encode() []byte {
+func (c *idempotencyRecord) encode() []byte {
 	b := codec.AppendBytes(codec.AppendBytes(make([]byte, 0, 128), c.id), c.fingerprint)
 	return codec.AppendList(b, c.results, func(r Result, b []byte) []byte { return codec.AppendUint(r.Context.Append(b), r.Siblings) })
 }
 
-func parseReceipt(data []byte) (*receipt, error) {
+func parseIdempotencyRecord(data []byte) (*idempotencyRecord, error) {
 	r := codec.NewReader(data)
-	c := &receipt{id: r.Bytes(), fingerprint: r.Bytes(), note: data}
-	if len(c.id) != 0 && len(c.id) != receiptIDBytes {
+	c := &idempotencyRecord{id: r.Bytes(), fingerprint: r.Bytes(), note: data}
+	if len(c.id) != 0 && len(c.id) != idempotencyIDBytes {
 		r.Fail()
 	}
 	c.results = codec.ReadList(r, 2, func(r *codec.Reader) Result {
@@ -57,15 +57,15 @@ func parseReceipt(data []byte) (*receipt, error) {
 }
 
 // keys returns what c is looked for by. An ID has a slot, as a record's key does.
-func (c *receipt) keys() []string {
+func (c *idempotencyRecord) keys() []string {
 	if len(c.id) == 0 {
 		return nil
 	}
 	return []string{string(c.id)}
 }
 
-// first returns the receipt of the write that c's is a retry of, if any, given what was found for its keys.
-func (c *receipt) first(found []*receipt) (*receipt, error) {
+// first returns the idempotency record of the write that c's is a retry of, if any, given what was found for its keys.
+func (c *idempotencyRecord) first(found []*idempotencyRecord) (*idempotencyRecord, error) {
 	if len(found) == 0 || found[0] == nil {
 		return nil, nil
 	}
@@ -75,25 +75,25 @@ func (c *receipt) first(found []*receipt) (*receipt, error) {
 	return found[0], nil
 }
 
-// readReceipt returns the receipt with that ID, or nil.
-func (w *writer) readReceipt(key string) (*receipt, error) {
+// readIdempotencyRecord returns the idempotency record with that ID, or nil.
+func (w *writer) readIdempotencyRecord(key string) (*idempotencyRecord, error) {
 	r := w.r
-	era := r.store.ReceiptEra()
-	data, err := r.store.Receipt(era, []byte(key))
+	era := r.store.IdempotencyEra()
+	data, err := r.store.IdempotencyRecord(era, []byte(key))
 	if data == nil && err == nil && era > 0 {
-		data, err = r.store.Receipt(era-1, []byte(key))
+		data, err = r.store.IdempotencyRecord(era-1, []byte(key))
 	}
 	if data == nil || err != nil {
 		return nil, err
 	}
-	return parseReceipt(data)
+	return parseIdempotencyRecord(data)
 }
 
 func (w *writer) beginEra() {
 	r := w.r
-	if r.lock.takeTurn(r.ctx) != nil {
+	if r.lock.Lock(r.ctx) != nil {
 		return
 	}
-	defer r.lock.endTurn()
-	r.store.BeginReceiptEra(r.store.ReceiptEra() + 1)
+	defer r.lock.Unlock()
+	r.store.BeginIdempotencyEra(r.store.IdempotencyEra() + 1)
 }

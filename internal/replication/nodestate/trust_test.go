@@ -1,4 +1,4 @@
-package standing
+package nodestate
 
 import (
 	"testing"
@@ -13,14 +13,14 @@ func poll(covered, pending, waiting, expired int) stability.Poll {
 }
 
 func TestWhatEndsAWait(t *testing.T) {
-	stale, floor := Standing{Stale: Restored}, Standing{Floor: causal.Clock{1: 7}}
+	stale, floor := State{Stale: Restored}, State{Floor: causal.Clock{1: 7}}
 	for name, c := range map[string]struct {
-		Standing
+		State
 		Evidence
 		whole bool
 	}{
 		"a cluster of one":                    {stale, Evidence{}, true},
-		"a cluster of one, with no records":   {Standing{Stale: Empty, Refill: true}, Evidence{}, false},
+		"a cluster of one, with no records":   {State{Stale: Empty, Refill: true}, Evidence{}, false},
 		"the other of two":                    {stale, Evidence{Poll: poll(1, 0, 0, 0)}, true},
 		"one of two others":                   {stale, Evidence{Poll: poll(1, 1, 0, 0)}, false},
 		"half of the others":                  {stale, Evidence{Poll: poll(299, 299, 1, 0)}, false},
@@ -30,7 +30,7 @@ func TestWhatEndsAWait(t *testing.T) {
 		"only stale disks":                    {stale, Evidence{Poll: poll(0, 0, 2, 0)}, false},
 		"only expired members":                {stale, Evidence{Poll: poll(0, 0, 0, 2)}, false},
 		"everyone, but own edits are to come": {stale, Evidence{Poll: poll(2, 0, 0, 0), LacksOwn: true}, false},
-		"everyone, but no resync":             {Standing{Refused: true}, Evidence{Poll: poll(2, 0, 0, 0)}, false},
+		"everyone, but no resync":             {State{Refused: true}, Evidence{Poll: poll(2, 0, 0, 0)}, false},
 		"a floor that is reached":             {floor, Evidence{Cover: causal.Cover{Clock: causal.Clock{1: 7}}, Poll: poll(0, 2, 0, 0)}, true},
 		"a floor that is not":                 {floor, Evidence{Cover: causal.Cover{Clock: causal.Clock{1: 6}}, Poll: poll(1, 1, 0, 0)}, false},
 		"a floor that most others lack":       {floor, Evidence{Poll: poll(2, 1, 0, 0)}, true},
@@ -44,7 +44,7 @@ func TestWhatEndsAWait(t *testing.T) {
 }
 
 func TestAResyncFromAStalePeerEndsOnlyTheRefusal(t *testing.T) {
-	var s Standing
+	var s State
 	s.Refuse(causal.Clock{1: 7})
 	s.Refuse(causal.Clock{2: 3})
 	s.Resynced()
@@ -57,9 +57,9 @@ func TestAResyncFromAStalePeerEndsOnlyTheRefusal(t *testing.T) {
 }
 
 func TestRunsAreOrderedAcrossALostDiskWhateverTheWallClockSays(t *testing.T) {
-	var lost Standing
+	var lost State
 	lost.Begin(time.Unix(2e9, 0))
-	s := Standing{Stale: Empty}
+	s := State{Stale: Empty}
 	s.Begin(time.Unix(0, 0))
 	if s.Review(Evidence{}); s.Forgiven(lost.Began) || s.Forgiven(s.Began) {
 		t.Errorf("too much is forgiven: %+v", s)

@@ -1,4 +1,4 @@
-package standing
+package nodestate
 
 import (
 	"time"
@@ -12,46 +12,46 @@ import (
 // members that wait can always fill each other.
 
 // Whole reports whether the member may answer clients, and vouch for others.
-func (s Standing) Whole() bool { return s.Stale == "" && !s.NeedsResync() && len(s.Floor) == 0 }
+func (s State) Whole() bool { return s.Stale == "" && !s.NeedsResync() && len(s.Floor) == 0 }
 
-// NeedsResync reports whether the member must exchange no edits until a full resync lands.
-func (s Standing) NeedsResync() bool { return s.Refill || s.Refused }
+// NeedsResync reports whether the member must exchange no edits until a full resync is installed.
+func (s State) NeedsResync() bool { return s.Refill || s.Refused }
 
 // Refuse notes that the others have stopped waiting for this member (R11). It is
 // given the part of a peer's watermark that the member lacks, which may be nothing.
-func (s *Standing) Refuse(lacking causal.Clock) {
+func (s *State) Refuse(lacking causal.Clock) {
 	s.Refused = true
 	s.Await(lacking)
 }
 
 // Await makes the member wait until it has delivered some edits.
-func (s *Standing) Await(edits causal.Clock) {
+func (s *State) Await(edits causal.Clock) {
 	s.Floor = s.Floor.Clone()
 	s.Floor.Join(edits)
 }
 
-// Resynced notes that a full resync has landed. Its sender may have been stale too, so the wait goes on.
-func (s *Standing) Resynced() { s.Refill, s.Refused = false, false }
+// Resynced notes that a full resync has been installed. Its sender may have been stale too, so the wait goes on.
+func (s *State) Resynced() { s.Refill, s.Refused = false, false }
 
 // Accept is the operator's override: the member counts as whole, whatever it lacks.
-func (s *Standing) Accept(retention time.Duration) {
+func (s *State) Accept(retention time.Duration) {
 	if s.Stale != "" {
 		s.Stability.Wary = retention
 	}
 	s.Stale, s.Refill, s.Refused, s.Floor, s.Mended = "", false, false, nil, s.Began
 }
 
-// Begin numbers a new run. The wall clock only keeps the numbers rising when the last was lost with a disk.
-func (s *Standing) Begin(wall time.Time) {
+// Begin numbers a new incarnation. The wall clock only keeps the numbers rising when the last was lost with a disk.
+func (s *State) Begin(wall time.Time) {
 	s.Began = max(s.Began+1, s.Mended, uint64(max(0, wall.UnixMilli())))
 }
 
-// Forgiven reports whether a run began before the disk was last made whole. If a client
-// has seen more of such a run than the disk holds, that is old news.
-func (s Standing) Forgiven(began uint64) bool { return began < s.Mended }
+// Forgiven reports whether an incarnation began before the disk was last made whole. If a client
+// has seen more of such an incarnation than the disk holds, that is old news.
+func (s State) Forgiven(began uint64) bool { return began < s.Mended }
 
-// Forgive makes Forgiven true of a run, so that its sessions cause one wait at most.
-func (s *Standing) Forgive(began uint64) { s.Mended = max(s.Mended, began+1) }
+// Forgive makes Forgiven true of an incarnation, so that its sessions cause one wait at most.
+func (s *State) Forgive(began uint64) { s.Mended = max(s.Mended, began+1) }
 
 // Evidence is what a waiting member knows at the end of a round.
 type Evidence struct {
@@ -70,7 +70,7 @@ type Evidence struct {
 //
 // A floor is normally just reached. But the edits in it may since have been lost with their
 // disks, so it also ends with that majority, or when every other member is waiting too.
-func (s *Standing) Review(e Evidence) {
+func (s *State) Review(e Evidence) {
 	if s.NeedsResync() {
 		return
 	}

@@ -6,9 +6,9 @@ import (
 	"depotledger.example/depot/internal/replica"
 )
 
-// learn restores lost dictionaries, and trains new ones if this member is the one to (R18).
+// train restores lost dictionaries, and trains new ones if this member is the one to (R18).
 // A member that is leaving makes no more edits.
-func (n *Node) learn(ctx context.Context, current *run) {
+func (n *Node) train(ctx context.Context, current *incarnation) {
 	if members := current.replica.Roster(); members.Leaving(n.Self().ID) || members.Removed(n.Self().ID) {
 		return
 	}
@@ -16,13 +16,13 @@ func (n *Node) learn(ctx context.Context, current *run) {
 		n.opts.Logger.Debug("a dictionary could not be declared again", "error", err)
 	}
 	if !n.trains(current) {
-		current.learner = nil
+		current.trainer = nil
 		return
 	}
-	if current.learner == nil {
-		current.learner = replica.NewLearner(current.replica, n.opts.SampleBytes)
+	if current.trainer == nil {
+		current.trainer = replica.NewTrainer(current.replica, n.opts.SampleBytes)
 	}
-	if declared, err := current.learner.Round(ctx); err != nil {
+	if declared, err := current.trainer.Round(ctx); err != nil {
 		n.opts.Logger.Debug("a new dictionary could not be declared", "error", err)
 	} else if declared != nil {
 		n.opts.Logger.Info("declared a dictionary", "id", declared.ID, "generation", declared.Generation, "bytes", len(declared.Record))
@@ -31,7 +31,7 @@ func (n *Node) learn(ctx context.Context, current *run) {
 
 // trains reports whether this member has the lowest ID of those in reach that are staying, and those are
 // half the cluster. So a depot that is cut off never trains on its own few values. Two that do cost only a dictionary.
-func (n *Node) trains(current *run) bool {
+func (n *Node) trains(current *incarnation) bool {
 	self, members := n.Self().ID, current.replica.Roster()
 	peers, inReach := current.gossip.View().Peers, 1
 	for _, p := range peers {

@@ -1,4 +1,4 @@
-package seal
+package signed
 
 import (
 	"errors"
@@ -16,23 +16,23 @@ var (
 	}
 )
 
-func sealer() *Sealer { return New([]byte("the secret of the cluster")) }
+func signer() *Signer { return New([]byte("the secret of the cluster")) }
 
-func TestWhatOneMemberSealsAnotherOpens(t *testing.T) {
-	got, err := sealer().OpenContext("wagon/7", string(sealer().AppendContext(nil, "wagon/7", seen)))
+func TestWhatOneMemberSignsAnotherOpens(t *testing.T) {
+	got, err := signer().OpenContext("wagon/7", string(signer().AppendContext(nil, "wagon/7", seen)))
 	if err != nil || !reflect.DeepEqual(got.Append(nil), seen.Append(nil)) {
 		t.Errorf("context = %v, %v; want %v", got, err, seen)
 	}
-	if got, err := sealer().OpenContext("k", string(sealer().AppendContext(nil, "k", nil))); err != nil || len(got) != 0 {
+	if got, err := signer().OpenContext("k", string(signer().AppendContext(nil, "k", nil))); err != nil || len(got) != 0 {
 		t.Errorf("empty context = %v, %v", got, err)
 	}
-	if at, err := sealer().OpenSession(sealer().Session(Session{origin, 42, 7})); err != nil || at != (Session{origin, 42, 7}) {
+	if at, err := signer().OpenSession(signer().Session(Session{origin, 42, 7})); err != nil || at != (Session{origin, 42, 7}) {
 		t.Errorf("session = %v, %v", at, err)
 	}
 }
 
-func TestASealIsBoundToItsKeyClusterAndKind(t *testing.T) {
-	s, foreign := sealer(), New([]byte("another cluster's secret"))
+func TestASignatureIsBoundToItsKeyClusterAndKind(t *testing.T) {
+	s, foreign := signer(), New([]byte("another cluster's secret"))
 	for name, text := range map[string]string{
 		"another key's":     string(s.AppendContext(nil, "wagon/8", seen)),
 		"another cluster's": string(foreign.AppendContext(nil, "wagon/7", seen)),
@@ -64,7 +64,7 @@ func damage(f *testing.F, text string) {
 }
 
 func FuzzOpenContext(f *testing.F) {
-	s := sealer()
+	s := signer()
 	genuine := string(s.AppendContext(nil, "wagon/7", seen))
 	damage(f, genuine)
 	f.Fuzz(func(t *testing.T, text string) {
@@ -75,7 +75,7 @@ func FuzzOpenContext(f *testing.F) {
 }
 
 func FuzzOpenSession(f *testing.F) {
-	s := sealer()
+	s := signer()
 	genuine := s.Session(Session{origin, 42, 1})
 	damage(f, genuine)
 	f.Fuzz(func(t *testing.T, text string) {

@@ -14,20 +14,20 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// Land makes a complete stage part of the replica in one atomic, durable step
-// (R9), and lets delivery go on. After ErrClosed the next run may land it, and
+// Install makes a complete incoming delta part of the replica in one atomic, durable step
+// (R9), and lets delivery go on. After ErrClosed the next incarnation may install it, and
 // after any other error it must be discarded.
-func (s *Stage) Land(ctx context.Context) error {
+func (s *IncomingDelta) Install(ctx context.Context) error {
 	r := s.r
 	if !s.Complete {
-		return errors.New("land a state delta that is not complete")
+		return errors.New("install a state delta that is not complete")
 	}
 	if err := r.enter(); err != nil {
 		return err
 	}
 	defer r.leave()
-	if err := s.queueAndLand(ctx); err != nil {
-		return errors.Join(err, r.transfers.dequeueUnlanded())
+	if err := s.queueAndInstall(ctx); err != nil {
+		return errors.Join(err, r.transfers.dequeueUninstalled())
 	}
 	if err := s.Discard(); err != nil {
 		return err
@@ -37,12 +37,12 @@ func (s *Stage) Land(ctx context.Context) error {
 	return nil
 }
 
-func (s *Stage) queueAndLand(ctx context.Context) error {
+func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 	r := s.r
 	tables := make([]string, s.Chunks)
 	for chunk := range tables {
 		tables[chunk] = s.chunkPath(chunk, "sst")
-		// These can go ahead: if their records never land, they are dropped again.
+		// These can go ahead: if their records are never installed, they are dropped again.
 		if err := s.fillQueue(ctx, chunk); err != nil {
 			return err
 		}
@@ -51,20 +51,20 @@ func (s *Stage) queueAndLand(ctx context.Context) error {
 	if err := r.store.Flush(r.ctx); err != nil {
 		return err
 	}
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
-	defer r.lock.endTurn()
-	return r.transfers.land(tables, s.StageState)
+	defer r.lock.Unlock()
+	return r.transfers.install(tables, s.IncomingState)
 }
 
-func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
+func (s *IncomingDelta) fillQueue(ctx context.Context, chunk int) error {
 	var queue []byte
 	if err := disk.Load(s.r.volume, s.chunkPath(chunk, "queue"), &queue); err != nil {
 		return err
 	}
 	for r := codec.NewReader(queue); r.More(); {
-		if err := s.r.lock.takeTurn(ctx); err != nil {
+		if err := s.r.lock.Lock(ctx); err != nil {
 			return err
 		}
 		b := s.r.store.NewBatch()
@@ -73,24 +73,24 @@ func (s *Stage) fillQueue(ctx context.Context, chunk int) error {
 		}
 		b.Commit(0)
 		s.r.tombstones.stale.Store(true)
-		s.r.lock.endTurn()
+		s.r.lock.Unlock()
 	}
 	return nil
 }
 
-// dequeueUnlanded drops what a landing queued before it failed. Those edits may
+// dequeueUninstalled drops what an install queued before it failed. Those edits may
 // be lost with their author's disk, and no watermark would then reach them. Each
-// start does it too, for a landing that a crash, a stop or a backup cut in two.
-func (t *Transfers) dequeueUnlanded() error {
+// start does it too, for an install that a crash, a stop or a backup cut in two.
+func (t *Transfers) dequeueUninstalled() error {
 	r := t.r
 	if r.ctx.Err() != nil {
-		return nil // the records may have landed, and only a start can tell
+		return nil // the records may have been installed, and only a start can tell
 	}
 	return r.store.QueuedBeyond(r.Clock(), func(d causal.Dot) error {
-		if err := r.lock.takeTurn(r.ctx); err != nil {
+		if err := r.lock.Lock(r.ctx); err != nil {
 			return err
 		}
-		defer r.lock.endTurn()
+		defer r.lock.Unlock()
 		if !r.history.Delivered(d) { // or a client has just made it
 			b := r.store.NewBatch()
 			b.Dequeue(d)
@@ -101,9 +101,9 @@ func (t *Transfers) dequeueUnlanded() error {
 	})
 }
 
-// land needs the turn. Readers wait while it runs, and for good if it fails
+// install needs the write lock. Readers wait while it runs, and for good if it fails
 // midway, since the records could then show a value that has been replaced.
-func (t *Transfers) land(tables []string, s StageState) error {
+func (t *Transfers) install(tables []string, s IncomingState) error {
 	r := t.r
 	if err := r.branches.agree(s.Offer); err != nil {
 		return err
@@ -113,9 +113,9 @@ func (t *Transfers) land(tables []string, s StageState) error {
 	for _, p := range s.Pending {
 		pending[p.Dot] = joined.Pend(p)
 	}
-	r.landings.Add(1)
+	r.installs.Add(1)
 	r.conflicts.expect(false)
-	progress, exact := r.origins.landing(s.Offer), s.Ask.Clock.Clone()
+	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
 	progress.Branches, progress.Trails = s.Offer.Branches, s.Offer.Trails
 	exact.Join(r.history.Clock)
 	var holes []store.Hole
@@ -125,23 +125,23 @@ func (t *Transfers) land(tables []string, s StageState) error {
 	for _, h := range s.Unread {
 		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock})
 	}
-	err := r.store.Ingest(r.ctx, tables, r.path(StageDir, "pending"), progress, pending, holes...)
+	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "pending"), progress, pending, holes...)
 	if err == nil {
 		r.history.Pending = joined.Pending
-		err = t.takeLanded(progress)
+		err = t.takeInstalled(progress)
 	}
 	if err != nil && !errors.Is(err, store.ErrUnwritten) {
 		r.fail(err)
 	} else {
-		r.landings.Add(1)
+		r.installs.Add(1)
 	}
 	r.damage.changed.Send()
 	r.progressed.Send()
 	return err
 }
 
-// takeLanded brings what is in memory up to an ingest.
-func (t *Transfers) takeLanded(offer store.Progress) error {
+// takeInstalled brings what is in memory up to an ingest.
+func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r := t.r
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
@@ -176,7 +176,7 @@ func (t *Transfers) settlePending() {
 	b.Commit(0)
 }
 
-// markHole gives a landing a position of its own, for sessions and watches.
+// markHole gives an install a position of its own, for sessions and watches.
 func (t *Transfers) markHole(ctx context.Context) error {
 	r := t.r
 	position := r.log.Append(wal.Entry{})
@@ -184,11 +184,11 @@ func (t *Transfers) markHole(ctx context.Context) error {
 	return r.log.Sync(ctx, position)
 }
 
-// discardLandedStage finishes a landing that a crash or an error cut short. It also
-// drops a stage that can no longer land; one whose terms are damaged has an empty clock.
-func (rc *recovery) discardLandedStage() error {
+// discardInstalled finishes an install that a crash or an error cut short. It also
+// drops an incoming delta that can no longer be installed; one whose terms are damaged has an empty clock.
+func (rc *recovery) discardInstalled() error {
 	r := rc.r
-	s := r.transfers.stage.Load()
+	s := r.transfers.incoming.Load()
 	if s == nil {
 		return nil
 	}

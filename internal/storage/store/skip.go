@@ -7,9 +7,9 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// Looking for the news first is wasted if they are over 1/newsShare of the store's
+// Looking for the recent changes first is wasted if they are over 1/recentShare of the store's
 // bytes, and the gap over 1/gapShare of its entries: nearly every block is then read twice.
-const newsShare, gapShare = 4, 64
+const recentShare, gapShare = 4, 64
 
 // Ignore lets SkipOld pass records that hold no version which known lacks. The store must be read-only.
 func (w *Records) Ignore(known causal.Clock) {
@@ -23,18 +23,18 @@ func (w *Records) Ignore(known causal.Clock) {
 			s.undo(then)
 		}
 	}
-	if !w.Valid() || !known.CoversAll(then) || gap > t.Entries()/gapShare && t.SizeSince(then.Total()+now.swept) > t.Size()/newsShare {
+	if !w.Valid() || !known.CoversAll(then) || gap > t.Entries()/gapShare && t.SizeSince(then.Total()+now.swept) > t.Size()/recentShare {
 		return
 	}
-	w.news, w.known = t.WalkSince(then.Total()+now.swept), known
-	w.news.Lenient = w.it.Lenient
-	w.news.Seek(w.it.Key(), afterRecords)
+	w.recent, w.known = t.WalkSince(then.Total()+now.swept), known
+	w.recent.Lenient = w.it.Lenient
+	w.recent.Seek(w.it.Key(), afterRecords)
 }
 
 // SkipOld moves forward past records that are ignored, but not past any of the sorted keys in
 // stops. It returns how many of them it had to read, which is no more than readMax.
 func (w *Records) SkipOld(stops []string, readMax int) (read int) {
-	if w.news == nil || !w.Valid() {
+	if w.recent == nil || !w.Valid() {
 		return 0
 	}
 	next := afterRecords
@@ -42,19 +42,19 @@ func (w *Records) SkipOld(stops []string, readMax int) (read int) {
 		w.key = appendRecordKey(w.key[:0], stops[0])
 		next = w.key
 	}
-	if w.news.Valid() && bytes.Compare(w.news.Key(), w.it.Key()) < 0 {
-		w.news.Seek(w.it.Key(), afterRecords)
+	if w.recent.Valid() && bytes.Compare(w.recent.Key(), w.it.Key()) < 0 {
+		w.recent.Seek(w.it.Key(), afterRecords)
 	}
 	lacked := func(v causal.Version) bool { return !w.known.Covers(v.Dot) }
-	for ; w.err == nil && w.news.Valid() && bytes.Compare(w.news.Key(), next) < 0; w.news.Next() {
-		if long := w.news.Value() == nil; long || read >= readMax || slices.ContainsFunc(parseAt(w.news, &w.parser, w.news.Value()).Versions, lacked) {
-			next = w.news.Key()
+	for ; w.err == nil && w.recent.Valid() && bytes.Compare(w.recent.Key(), next) < 0; w.recent.Next() {
+		if long := w.recent.Value() == nil; long || read >= readMax || slices.ContainsFunc(parseAt(w.recent, &w.parser, w.recent.Value()).Versions, lacked) {
+			next = w.recent.Key()
 			break
 		}
 		read++
 	}
 	if w.err == nil {
-		w.err = w.news.Err()
+		w.err = w.recent.Err()
 	}
 	if w.err == nil && bytes.Compare(w.it.Key(), next) < 0 {
 		w.it.Seek(next, afterRecords)

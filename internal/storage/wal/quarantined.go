@@ -9,7 +9,7 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// Remains are the files of a log that has been salvaged, and what each may still be needed for.
+// Remains are the files of a log whose batches have been recovered, and what each may still be needed for.
 type Remains struct {
 	files vfs.FS
 	dir   string
@@ -18,9 +18,9 @@ type Remains struct {
 	needs map[string]causal.Clock
 }
 
-// Salvage calls keep, in order, with every batch that can still be read from the closed
+// RecoverBatches calls keep, in order, with every batch that can still be read from the closed
 // and possibly damaged log in dir. keep must see to it that member's own are not lost.
-func Salvage(files vfs.FS, dir string, member causal.MemberID, keep func(causal.Batch) error) (*Remains, error) {
+func RecoverBatches(files vfs.FS, dir string, member causal.MemberID, keep func(causal.Batch) error) (*Remains, error) {
 	r, w := &Remains{files, dir, map[string]causal.Clock{}}, readWitness(files, dir)
 	for _, name := range []string{keptDir, windowDir} {
 		s := stream{files: files, dir: files.PathJoin(dir, name)}
@@ -29,7 +29,7 @@ func Salvage(files vfs.FS, dir string, member causal.MemberID, keep func(causal.
 			return nil, err
 		}
 		for _, seg := range segments {
-			if r.needs[s.path(seg)], err = seg.salvage(s.scan(seg), w, member, keep); err != nil {
+			if r.needs[s.path(seg)], err = seg.recoverBatches(s.scan(seg), w, member, keep); err != nil {
 				return nil, err
 			}
 		}
@@ -37,8 +37,8 @@ func Salvage(files vfs.FS, dir string, member causal.MemberID, keep func(causal.
 	return r, nil
 }
 
-// salvage returns what the segment's file needs.
-func (s *segment) salvage(file *scanner, w witness, member causal.MemberID, keep func(causal.Batch) error) (needs causal.Clock, err error) {
+// recoverBatches returns what the segment's file needs.
+func (s *segment) recoverBatches(file *scanner, w witness, member causal.MemberID, keep func(causal.Batch) error) (needs causal.Clock, err error) {
 	defer func() { err = errors.Join(err, file.close()) }()
 	sealed, lost := s.readIndex(file, unknown-1), uint64(0) // its neighbours may have been discarded
 	if !sealed {

@@ -38,7 +38,7 @@ func healAfterADelete(c *sim.Cluster, b *sim.Member) {
 	b.Want(wagon, "only here")
 }
 
-// Only a peer can tell which of the salvaged edits have already spread, and been deleted.
+// Only a peer can tell which of the recovered edits have already spread, and been deleted.
 func TestStaleDataAcceptedOnADamagedStoreResurrectsNothing(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
@@ -53,7 +53,7 @@ func TestStaleDataAcceptedOnADamagedStoreResurrectsNothing(t *testing.T) {
 	})
 }
 
-func TestSalvageResurrectsNothingWhoeverIsInReach(t *testing.T) {
+func TestEditRecoveryResurrectsNothingWhoeverIsInReach(t *testing.T) {
 	t.Parallel()
 	answerThenHeal := func(c *sim.Cluster, a, b *sim.Member, emptied ...*sim.Member) {
 		damageAfterADelete(c, a, b, emptied...)
@@ -82,7 +82,7 @@ func TestSalvageResurrectsNothingWhoeverIsInReach(t *testing.T) {
 	})
 }
 
-func TestSalvageWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
+func TestEditRecoveryWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
 	t.Parallel()
 	for name, comesBack := range map[string]bool{"it comes back": true, "it is removed": false} {
 		t.Run(name, func(t *testing.T) {
@@ -110,7 +110,7 @@ func TestSalvageWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
 				} else {
 					c.Await("the removal", sim.ConvergeRounds, remove(c, other, holder, true))
 				}
-				c.Await("the salvage to end", sim.ConvergeRounds, func() bool { return !has(a, "salvage_waits") })
+				c.Await("the edit recovery to end", sim.ConvergeRounds, func() bool { return !has(a, "salvage_waits") })
 				if c.Converge(a, other); comesBack {
 					other.Want(wagon)
 				} else {
@@ -136,7 +136,7 @@ func TestStaleDataIsAcceptedByTheStartThatFindsTheDamage(t *testing.T) {
 }
 
 // The client takes its context to another member, which never gets the original.
-func TestSalvageKeepsTheRemovalOfAnEditThatNeverSpread(t *testing.T) {
+func TestEditRecoveryKeepsTheRemovalOfAnEditThatNeverSpread(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
@@ -152,7 +152,7 @@ func TestSalvageKeepsTheRemovalOfAnEditThatNeverSpread(t *testing.T) {
 		damageLog(c, a)
 		c.Heal()
 		a.Start()
-		c.Await("the salvage", sim.ConvergeRounds, func() bool { return len(b.Values("kept")) > 0 })
+		c.Await("the edit recovery", sim.ConvergeRounds, func() bool { return len(b.Values("kept")) > 0 })
 		c.Converge()
 		b.Want(wagon)
 		b.Want("overwritten", "y")
@@ -189,7 +189,7 @@ func TestAContextThatSawTheOriginalRemovesItsCopy(t *testing.T) {
 					c.Partition(b)
 				}
 				a.Start()
-				c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+				c.Await("the edit recovery", 100, func() bool { return len(other.Values("kept")) > 0 })
 				if knows {
 					c.Converge()
 				}
@@ -219,7 +219,7 @@ func TestAnOriginalThatAnExpiredMemberBringsBackTakesThePlaceOfItsCopy(t *testin
 		holder.Delete(wagon, deleted)
 		c.Net.Mend(a, other)
 		a.Start()
-		c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+		c.Await("the edit recovery", 100, func() bool { return len(other.Values("kept")) > 0 })
 		other.Put("overwritten", "y", other.Get("overwritten").Context) // which saw only the copy
 
 		c.Heal()
@@ -231,7 +231,7 @@ func TestAnOriginalThatAnExpiredMemberBringsBackTakesThePlaceOfItsCopy(t *testin
 }
 
 // Only what it replaced is missing, and nothing need wait for that (R4).
-func TestASalvagedEditKeepsItsDotUnlessItFollowsALostOne(t *testing.T) {
+func TestARecoveredEditKeepsItsDotUnlessItFollowsALostOne(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
@@ -248,7 +248,7 @@ func TestASalvagedEditKeepsItsDotUnlessItFollowsALostOne(t *testing.T) {
 		c.Heal()
 		a.Start()
 		b.Start()
-		c.Await("the salvage", sim.ConvergeRounds, func() bool { return len(other.Values(key(49))) > 0 })
+		c.Await("the edit recovery", sim.ConvergeRounds, func() bool { return len(other.Values(key(49))) > 0 })
 		check(c, other.Get(key(49)).Siblings[0].Dot == written[0].Dot && other.Clock().Covers(written[0].Dot), "it was copied")
 	})
 }
@@ -262,7 +262,7 @@ func TestAContextThatSawTheCopyRemovesTheOriginalWhereTheCopyIsUnknown(t *testin
 		c.Partition(holder)
 		c.Net.Mend(a, other)
 		a.Start()
-		c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+		c.Await("the edit recovery", 100, func() bool { return len(other.Values("kept")) > 0 })
 		c.Converge(a, other)
 		c.Rounds(1)
 		holder.Delete(wagon, other.Get(wagon).Context)
@@ -304,12 +304,12 @@ func copyBehindTheBackOf(c *sim.Cluster, holder, a, other *sim.Member) (deleted,
 	c.Partition(holder)
 	c.Net.Mend(a, other)
 	a.Start()
-	c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+	c.Await("the edit recovery", 100, func() bool { return len(other.Values("kept")) > 0 })
 	c.Converge(a, other)
 	return deleted, overwritten
 }
 
-func TestASalvagedValueThatWasReplacedIsNotShownForAMoment(t *testing.T) {
+func TestARecoveredValueThatWasReplacedIsNotShownForAMoment(t *testing.T) {
 	t.Parallel()
 	config := sim.Config{Members: 3, Retention: shortRetention}
 	replace := func(m *sim.Member, deleted, overwritten causal.Context) map[string]causal.Context {
@@ -323,7 +323,7 @@ func TestASalvagedValueThatWasReplacedIsNotShownForAMoment(t *testing.T) {
 			c.Heal()
 			c.Partition(b)
 			a.Start()
-			c.Await("the salvage", 100, func() bool { return len(other.Values("kept")) > 0 })
+			c.Await("the edit recovery", 100, func() bool { return len(other.Values("kept")) > 0 })
 			replacers := replace(b, deleted, overwritten)
 			c.Heal()
 			neverAfter(c, replacers)
@@ -372,7 +372,7 @@ func TestOverwrittenCopiesLeaveNoPendingRemovals(t *testing.T) {
 		damageLog(c, a)
 		c.Heal()
 		a.Start()
-		c.Await("the salvage", 100, func() bool { return len(b.Values("kept")) > 0 })
+		c.Await("the edit recovery", 100, func() bool { return len(b.Values("kept")) > 0 })
 		check(c, len(b.Items()) < 11_901, "nothing was lost, so nothing was copied")
 		settle(c) // which waits for the copied tombstones to go
 		fill(b, 0, 5000)
@@ -392,7 +392,7 @@ func TestABackupKnowsWhatItsCopiesCarry(t *testing.T) {
 		deleted, overwritten := strandTwo(c, a, func() {})
 		c.Heal()
 		a.Start()
-		c.Await("the salvage", 100, func() bool { return len(b.Values("kept")) > 0 })
+		c.Await("the edit recovery", 100, func() bool { return len(b.Values("kept")) > 0 })
 		check(c, !b.Clock().Covers(deleted[0].Dot), "it was not copied")
 		backup := b.Backup()
 		for _, m := range c.Members {

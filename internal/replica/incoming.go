@@ -27,12 +27,12 @@ const (
 // ErrNoRoom says that a state delta would not fit on the disk.
 var ErrNoRoom = errors.New("the transfer would not fit on this disk")
 
-// A Stage is a state delta on its way in. While it exists the replica delivers
+// An IncomingDelta is a state delta on its way in. While it exists the replica delivers
 // no edits from peers (R8) and leaves its trimming queue alone; its own reads
 // and writes go on.
 // One goroutine at a time may use it.
-type Stage struct {
-	StageState
+type IncomingDelta struct {
+	IncomingState
 	r *Replica
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
@@ -44,23 +44,23 @@ type Stage struct {
 	chunkBytes int
 }
 
-// StageState is what a Stage keeps on the disk, so that it can be resumed.
-type StageState struct {
-	StageTerms
-	StageProgress
+// IncomingState is what an IncomingDelta keeps on the disk, so that it can be resumed.
+type IncomingState struct {
+	IncomingTerms
+	IncomingProgress
 }
 
-// StageTerms are what the asker and the sender agreed.
-type StageTerms struct {
+// IncomingTerms are what the asker and the sender agreed.
+type IncomingTerms struct {
 	Sender causal.MemberID
 	Ask    Ask
 	Offer  Offer
-	// Abandoned says that the replica failed with the stage complete. Only a start can tell whether it landed.
+	// Abandoned says that the replica failed with the incoming delta complete. Only a start can tell whether it was installed.
 	Abandoned bool
 }
 
-// StageProgress is how much has been staged.
-type StageProgress struct {
+// IncomingProgress is how much has been staged.
+type IncomingProgress struct {
 	Through    string       // the last key staged
 	Split      store.Queued // the next key and its last dot staged, if only some have been (R19)
 	SplitBytes int          // of that key so far
@@ -68,31 +68,31 @@ type StageProgress struct {
 	Complete   bool
 	Chunks     int
 	Pending    []causal.Pending // the sender's pending removals
-	// Holes are the sender's, and Unread this replica's own. The stage removes nothing in the first, and
-	// too little in the second, so all are holes here once it has landed (R14).
+	// Holes are the sender's, and Unread this replica's own. The incoming delta removes nothing in the first, and
+	// too little in the second, so all are holes here once it has been installed (R14).
 	Holes, Unread []store.Hole
 }
 
 // Transfers is a replica's part in state deltas: the snapshots that it sends them from, and the one on its way in.
 type Transfers struct {
-	r     *Replica
-	stage atomic.Pointer[Stage]
+	r        *Replica
+	incoming atomic.Pointer[IncomingDelta]
 }
 
 // Transfers returns the replica's part in state deltas.
 func (r *Replica) Transfers() *Transfers { return &r.transfers }
 
-// Stage returns the state delta on its way in, if there is one.
-func (t *Transfers) Stage() *Stage { return t.stage.Load() }
+// Incoming returns the state delta on its way in, if there is one.
+func (t *Transfers) Incoming() *IncomingDelta { return t.incoming.Load() }
 
-// BeginStage stops delivery, and notes what to ask sender for. The stage must
-// then be landed or discarded.
-func (t *Transfers) BeginStage(ctx context.Context, sender causal.MemberID, full bool) (*Stage, error) {
+// BeginIncoming stops delivery, and notes what to ask sender for. The incoming delta must
+// then be installed or discarded.
+func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, full bool) (*IncomingDelta, error) {
 	r := t.r
-	if err := r.lock.takeTurn(ctx); err != nil {
+	if err := r.lock.Lock(ctx); err != nil {
 		return nil, err
 	}
-	defer r.lock.endTurn()
+	defer r.lock.Unlock()
 	whole, err := r.origins.Whole(r.history.Clock)
 	if err != nil {
 		return nil, err
@@ -101,16 +101,16 @@ func (t *Transfers) BeginStage(ctx context.Context, sender causal.MemberID, full
 	if len(ask.Listed) > listedMax {
 		ask.Listed, ask.Full = nil, true
 	}
-	s := &Stage{r: r}
+	s := &IncomingDelta{r: r}
 	s.Sender, s.Ask = sender, ask
-	if !t.stage.CompareAndSwap(nil, s) {
+	if !t.incoming.CompareAndSwap(nil, s) {
 		return nil, ErrStaging
 	}
 	return s, nil
 }
 
-// Accept takes the sender's offer. From here on the stage outlives a restart.
-func (s *Stage) Accept(ctx context.Context, offer Offer) error {
+// Accept takes the sender's offer. From here on the incoming delta outlives a restart.
+func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	if !offer.Copies.Fit(offer.Clock) {
 		return codec.ErrMalformed
 	}
@@ -122,19 +122,19 @@ func (s *Stage) Accept(ctx context.Context, offer Offer) error {
 		return err
 	}
 	s.Offer = offer
-	if err := disk.MakeDir(s.r.volume, s.r.path(StageDir)); err != nil {
+	if err := disk.MakeDir(s.r.volume, s.r.path(IncomingDir)); err != nil {
 		return err
 	}
-	return disk.Save(s.r.volume, s.r.path(StageDir, termsFile), s.StageTerms)
+	return disk.Save(s.r.volume, s.r.path(IncomingDir, termsFile), s.IncomingTerms)
 }
 
-func (s *Stage) chunkPath(chunk int, suffix string) string {
-	return s.r.path(StageDir, fmt.Sprintf("%06d.%s", chunk, suffix))
+func (s *IncomingDelta) chunkPath(chunk int, suffix string) string {
+	return s.r.path(IncomingDir, fmt.Sprintf("%06d.%s", chunk, suffix))
 }
 
-// Add stages the next part. After ErrClosed the stage may be paused, and after
+// Add stages the next part. After ErrClosed the incoming delta may be paused, and after
 // any other error it must be discarded.
-func (s *Stage) Add(part Part) error {
+func (s *IncomingDelta) Add(part Part) error {
 	if err := s.r.enter(); err != nil {
 		return err
 	}
@@ -190,7 +190,7 @@ func (s *Stage) Add(part Part) error {
 
 // passOver handles the keys that the sender skipped. In a full resync it has
 // none of them, and each counts as sent empty.
-func (s *Stage) passOver(skipped func(key string) bool, own causal.Cover) error {
+func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover) error {
 	for s.Offer.Full && s.held.Valid() && skipped(s.held.Key()) {
 		if err := s.join(causal.Delta{Key: s.held.Key()}, own); err != nil {
 			return err
@@ -200,7 +200,7 @@ func (s *Stage) passOver(skipped func(key string) bool, own causal.Cover) error 
 }
 
 // join stages what one key's delta does to the record held here (R7), a page of that at a time.
-func (s *Stage) join(d causal.Delta, own causal.Cover) error {
+func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 	s.held.SkipTo(d.Key)
 	found := s.held.Valid() && s.held.Key() == d.Key
 	if !s.joining {
@@ -235,7 +235,7 @@ func (s *Stage) join(d causal.Delta, own causal.Cover) error {
 }
 
 // stage joins a delta with the versions held here that it speaks of.
-func (s *Stage) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
+func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
 	offered := causal.Cover{Clock: s.Offer.Clock, Copies: s.Offer.Copies, Retired: s.Offer.Retired}
 	change := d.Join(held, own, offered)
 	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) }) {
@@ -253,12 +253,12 @@ func (s *Stage) stage(d causal.Delta, held causal.Record, own causal.Cover, more
 	return s.table.ChangeSome(d.Key, change, more)
 }
 
-func (s *Stage) enqueue(d causal.Dot, key string) {
+func (s *IncomingDelta) enqueue(d causal.Dot, key string) {
 	s.queue = codec.AppendBytes(d.Append(s.queue), key)
 	s.chunkBytes += len(key)
 }
 
-func (s *Stage) openChunk() (err error) {
+func (s *IncomingDelta) openChunk() (err error) {
 	if s.table != nil {
 		return nil
 	}
@@ -278,9 +278,9 @@ func withHole(holes []store.Hole, h store.Hole) []store.Hole {
 	return append(holes, h)
 }
 
-func (s *Stage) closeChunk() error {
+func (s *IncomingDelta) closeChunk() error {
 	for _, h := range s.held.Holes().Records() {
-		if len(h.Exact) == 0 { // the others were made durable by an earlier landing
+		if len(h.Exact) == 0 { // the others were made durable by an earlier install
 			s.Unread = withHole(s.Unread, store.Hole{Range: h.Range})
 		}
 	}
@@ -290,11 +290,11 @@ func (s *Stage) closeChunk() error {
 		return err
 	}
 	s.Chunks++
-	return disk.Save(s.r.volume, s.r.path(StageDir, progressFile), s.StageProgress)
+	return disk.Save(s.r.volume, s.r.path(IncomingDir, progressFile), s.IncomingProgress)
 }
 
 // Pause keeps what has been staged so far, for when the sender is back.
-func (s *Stage) Pause() error {
+func (s *IncomingDelta) Pause() error {
 	if s.table == nil {
 		return nil
 	}
@@ -306,7 +306,7 @@ func (s *Stage) Pause() error {
 }
 
 // release drops the chunk being written.
-func (s *Stage) release() {
+func (s *IncomingDelta) release() {
 	if s.held != nil {
 		_ = s.held.Close()
 	}
@@ -316,8 +316,8 @@ func (s *Stage) release() {
 	s.table, s.held = nil, nil
 }
 
-// Discard throws the stage away, and lets delivery go on.
-func (s *Stage) Discard() error {
+// Discard throws the incoming delta away, and lets delivery go on.
+func (s *IncomingDelta) Discard() error {
 	r := s.r
 	if err := r.enter(); err != nil {
 		return err
@@ -325,35 +325,35 @@ func (s *Stage) Discard() error {
 	defer r.leave()
 	s.release()
 	if s.Complete && r.ctx.Err() != nil {
-		r.transfers.stage.Store(nil)
+		r.transfers.incoming.Store(nil)
 		s.Abandoned = true
-		return disk.Save(r.volume, r.path(StageDir, termsFile), s.StageTerms)
+		return disk.Save(r.volume, r.path(IncomingDir, termsFile), s.IncomingTerms)
 	}
-	// Delivery must not resume while a restart could still find the stage.
-	if err := errors.Join(disk.RemoveAll(r.volume, r.path(StageDir, termsFile)), disk.RemoveAll(r.volume, r.path(StageDir))); err != nil {
+	// Delivery must not resume while a restart could still find the incoming delta.
+	if err := errors.Join(disk.RemoveAll(r.volume, r.path(IncomingDir, termsFile)), disk.RemoveAll(r.volume, r.path(IncomingDir))); err != nil {
 		r.fail(err)
 		return err
 	}
-	r.transfers.stage.Store(nil)
+	r.transfers.incoming.Store(nil)
 	r.trimmer.stabler.Send()
 	return nil
 }
 
-func (rc *recovery) recoverStage() error {
+func (rc *recovery) recoverIncoming() error {
 	r := rc.r
-	s := &Stage{r: r}
-	path := r.path(StageDir, termsFile)
+	s := &IncomingDelta{r: r}
+	path := r.path(IncomingDir, termsFile)
 	if !disk.Exists(r.volume, path) {
-		return disk.RemoveAll(r.volume, r.path(StageDir))
+		return disk.RemoveAll(r.volume, r.path(IncomingDir))
 	}
-	if err := disk.Load(r.volume, path, &s.StageTerms); err != nil && !errors.Is(err, disk.ErrDamaged) {
+	if err := disk.Load(r.volume, path, &s.IncomingTerms); err != nil && !errors.Is(err, disk.ErrDamaged) {
 		return err
 	}
-	// Without its progress, a stage starts again from the first key.
-	err := disk.Load(r.volume, r.path(StageDir, progressFile), &s.StageProgress)
+	// Without its progress, an incoming delta starts again from the first key.
+	err := disk.Load(r.volume, r.path(IncomingDir, progressFile), &s.IncomingProgress)
 	if err != nil && !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	r.transfers.stage.Store(s)
+	r.transfers.incoming.Store(s)
 	return nil
 }

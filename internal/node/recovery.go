@@ -11,18 +11,18 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/replication/standing"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-const salvagePrefix = "salvage-"
+const quarantinedLogPrefix = "salvage-"
 
-// salvagedLogs returns the names of the logs set aside, oldest first.
-func (f *folder) salvagedLogs() []string {
+// quarantinedLogs returns the names of the logs set aside, oldest first.
+func (f *folder) quarantinedLogs() []string {
 	names, _ := f.opts.FS.List(f.opts.Dir) // the next start looks again
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, salvagePrefix) })
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantinedLogPrefix) })
 	slices.Sort(names)
 	return names
 }
@@ -33,63 +33,63 @@ func (f *folder) setLogAside() error {
 		return nil
 	}
 	next := 0
-	if older := f.salvagedLogs(); len(older) > 0 {
-		last, _ := strconv.Atoi(strings.TrimPrefix(older[len(older)-1], salvagePrefix))
+	if older := f.quarantinedLogs(); len(older) > 0 {
+		last, _ := strconv.Atoi(strings.TrimPrefix(older[len(older)-1], quarantinedLogPrefix))
 		next = last + 1
 	}
-	if err := files.Rename(f.path(replica.LogDir), f.path(fmt.Sprintf("%s%04d", salvagePrefix, next))); err != nil {
+	if err := files.Rename(f.path(replica.LogDir), f.path(fmt.Sprintf("%s%04d", quarantinedLogPrefix, next))); err != nil {
 		return err
 	}
 	return disk.SyncDir(files, f.opts.Dir)
 }
 
-// salvageRounds is how long a node puts off answering, so as to show all its own edits from the start.
-const salvageRounds = 10
+// recoveryRounds is how long a node puts off answering, so as to show all its own edits from the start.
+const recoveryRounds = 10
 
-// A salvage is the putting back of own edits from logs that were set aside.
-type salvage struct {
+// An editRecovery is the putting back of own edits from logs that were set aside.
+type editRecovery struct {
 	unfinished atomic.Bool
 	urgent     atomic.Bool  // the node does not answer yet
 	kept       atomic.Int64 // files that have been read, and may still hold the only copy of something
 
 	// The rest is the keeper's.
 	roundsLeft int            // of being urgent
-	blocked    []causal.Batch // each run's first that the last pass left
+	blocked    []causal.Batch // each incarnation's first that the last pass left
 	failed     bool
 	remains    []*wal.Remains
 }
 
-func (s *salvage) begin(stale bool) {
+func (s *editRecovery) begin(stale bool) {
 	s.unfinished.Store(true)
 	s.urgent.Store(true)
 	if stale { // any other start answers at once
-		s.roundsLeft = salvageRounds
+		s.roundsLeft = recoveryRounds
 	}
 }
 
 // noteDeclared remembers, apart from the store, how many members there have been.
-func (n *Node) noteDeclared(current *run) {
-	if declared := current.gossip.Declared(); declared > n.folder.standing.Get().Declared {
-		n.folder.standing.Change(func(s *standing.Standing) { s.Declared = declared })
+func (n *Node) noteDeclared(current *incarnation) {
+	if declared := current.gossip.Declared(); declared > n.folder.nodeState.Get().Declared {
+		n.folder.nodeState.Change(func(s *nodestate.State) { s.Declared = declared })
 	}
 }
 
-// putBackSalvage restores the own edits that no peer had. It reads the logs
+// recoverOwnEdits restores the own edits that no peer had. It reads the logs
 // again only when something that held an edit back has changed.
-func (n *Node) putBackSalvage(ctx context.Context, current *run) {
-	s := &current.salvage
-	defer n.discardSalvaged(ctx, current)
+func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
+	s := &current.editRecovery
+	defer n.discardRecovered(ctx, current)
 	if !s.unfinished.Load() || s.failed {
 		return
 	}
 	// An original that has spread may have been deleted since, and its copy would be shown until the delete came.
-	pass := salvager{ctx: ctx, replica: current.replica, self: n.Self().ID, remake: current.gossip.NoneHoldOwn(n.folder.standing.Get().Declared)}
+	pass := recoveryPass{ctx: ctx, replica: current.replica, self: n.Self().ID, remake: current.gossip.NoneHoldOwn(n.folder.nodeState.Get().Declared)}
 	if s.blocked == nil || pass.remake || slices.ContainsFunc(s.blocked, pass.fits) {
-		err := n.readSalvage(&pass)
+		err := n.readQuarantined(&pass)
 		if errors.Is(err, replica.ErrStaging) || errors.Is(err, replica.ErrDiskFull) || ctx.Err() != nil {
 			return // next round
 		} else if s.failed = err != nil; s.failed {
-			n.opts.Logger.Error("some salvaged edits are not put back, and will be tried again at the next start", "error", err)
+			n.opts.Logger.Error("some recovered edits are not put back, and will be tried again at the next start", "error", err)
 		}
 		s.blocked, s.remains = pass.blocked, pass.remains
 		s.unfinished.Store(s.failed || s.blocked != nil)
@@ -98,10 +98,10 @@ func (n *Node) putBackSalvage(ctx context.Context, current *run) {
 	s.urgent.Store(s.roundsLeft > 0 && s.blocked != nil && !s.failed)
 }
 
-// readSalvage makes one pass over the logs.
-func (n *Node) readSalvage(s *salvager) error {
-	for _, name := range n.folder.salvagedLogs() {
-		remains, err := wal.Salvage(n.opts.FS, n.folder.path(name), s.self, s.putBack)
+// readQuarantined makes one pass over the logs.
+func (n *Node) readQuarantined(s *recoveryPass) error {
+	for _, name := range n.folder.quarantinedLogs() {
+		remains, err := wal.RecoverBatches(n.opts.FS, n.folder.path(name), s.self, s.putBack)
 		if err != nil {
 			return err
 		}
@@ -112,10 +112,10 @@ func (n *Node) readSalvage(s *salvager) error {
 	return nil
 }
 
-// discardSalvaged removes the files whose edits are all in the replica. One with edits that
+// discardRecovered removes the files whose edits are all in the replica. One with edits that
 // cannot be read stays until they come from a peer, or an operator removes it.
-func (n *Node) discardSalvaged(ctx context.Context, current *run) {
-	s := &current.salvage
+func (n *Node) discardRecovered(ctx context.Context, current *incarnation) {
+	s := &current.editRecovery
 	if len(s.remains) == 0 {
 		return
 	}
@@ -132,8 +132,8 @@ func (n *Node) discardSalvaged(ctx context.Context, current *run) {
 	s.kept.Store(int64(kept))
 }
 
-// A salvager makes one pass.
-type salvager struct {
+// A recoveryPass is one pass over the quarantined logs.
+type recoveryPass struct {
 	ctx     context.Context
 	replica *replica.Replica
 	self    causal.MemberID
@@ -145,18 +145,18 @@ type salvager struct {
 	nextCopy, nextOriginal causal.Dot
 }
 
-func (s *salvager) covers(d causal.Dot) (covered bool) {
+func (s *recoveryPass) covers(d causal.Dot) (covered bool) {
 	s.replica.Inspect(func(clock causal.Clock) { covered = s.replica.Origins().With(clock).Delivered(d) })
 	return covered
 }
 
-func (s *salvager) readiness(b causal.Batch) (readiness causal.Readiness) {
+func (s *recoveryPass) readiness(b causal.Batch) (readiness causal.Readiness) {
 	s.replica.Inspect(func(clock causal.Clock) { readiness = s.replica.Origins().With(clock).Readiness(b) })
 	return readiness
 }
 
 // fits reports whether a batch need wait no longer.
-func (s *salvager) fits(b causal.Batch) bool {
+func (s *recoveryPass) fits(b causal.Batch) bool {
 	readiness := s.readiness(b)
 	return readiness == causal.Ready || readiness == causal.Duplicate
 }
@@ -164,7 +164,7 @@ func (s *salvager) fits(b causal.Batch) bool {
 // putBack delivers a batch as itself if it can. One that follows a lost edit
 // never can be (R2), so a copy is delivered in its place (R12).
 // Another member's is delivered only as itself, in case its own disk has gone too.
-func (s *salvager) putBack(b causal.Batch) error {
+func (s *recoveryPass) putBack(b causal.Batch) error {
 	if b.Retires() { // if it has not spread, it is simply made again (R17)
 		return nil
 	}
@@ -203,14 +203,14 @@ func (s *salvager) putBack(b causal.Batch) error {
 	return s.deliver(b)
 }
 
-func (s *salvager) deliver(b causal.Batch) error {
+func (s *recoveryPass) deliver(b causal.Batch) error {
 	_, err := s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
 	return err
 }
 
 // copyOf returns the copy of a batch, which may itself be one. Each unbroken
 // stretch of copies has an origin of its own, which no other pass takes up (R1).
-func (s *salvager) copyOf(b causal.Batch) causal.Batch {
+func (s *recoveryPass) copyOf(b causal.Batch) causal.Batch {
 	if b.Original(0) != s.nextOriginal {
 		s.nextCopy = causal.Dot{Origin: replica.DrawOrigin(b.First.Origin.Member()), Counter: 1}
 	}

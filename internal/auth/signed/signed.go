@@ -1,11 +1,11 @@
-// Package seal turns contexts and sessions into the opaque strings that
+// Package signed turns contexts and sessions into the opaque strings that
 // clients carry, and back.
 //
-// A sealed string is base64url of a format byte, a payload and a MAC under the
+// A signed string is base64url of a format byte, a payload and a MAC under the
 // cluster's secret. So what opens was made by a member of this cluster, and a
 // context was made for the key that it is used with. Nothing is encrypted, and
 // nothing expires.
-package seal
+package signed
 
 import (
 	"crypto/hmac"
@@ -42,13 +42,13 @@ const (
 
 var encoding = base64.RawURLEncoding.Strict()
 
-// A Sealer seals and opens under one secret. It is safe for concurrent use.
-type Sealer struct {
+// A Signer signs and opens under one secret. It is safe for concurrent use.
+type Signer struct {
 	macs sync.Pool // of *mac: keying an HMAC costs more than using it
-	// recent are the last sessions sealed: every answer between two syncs has the same,
+	// recent are the last sessions signed: every answer between two syncs has the same,
 	// and most requests bring back one of the last few.
 	recent [recentSessions]atomic.Pointer[session]
-	sealed atomic.Uint32 // how many; it says which is the latest
+	signed atomic.Uint32 // how many; it says which is the latest
 }
 
 // A Session is a moment in one replica's history, as the replica describes it.
@@ -62,23 +62,23 @@ type session struct {
 	text string
 }
 
-// New returns a sealer for the cluster that has this secret.
-func New(secret []byte) *Sealer {
-	s := new(Sealer)
+// New returns a signer for the cluster that has this secret.
+func New(secret []byte) *Signer {
+	s := new(Signer)
 	s.macs.New = func() any { return &mac{hash: hmac.New(sha256.New, secret)} }
 	return s
 }
 
-// AppendContext appends the sealed form of a context that was read from key.
-func (s *Sealer) AppendContext(dst []byte, key string, c causal.Context) []byte {
+// AppendContext appends the signed form of a context that was read from key.
+func (s *Signer) AppendContext(dst []byte, key string, c causal.Context) []byte {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	m.message = c.Append(append(m.message[:0], formatContext))
-	return m.appendSealed(dst, key)
+	return m.appendSigned(dst, key)
 }
 
-// OpenContext returns the context in text, if it was sealed for key.
-func (s *Sealer) OpenContext(key, text string) (causal.Context, error) {
+// OpenContext returns the context in text, if it was signed for key.
+func (s *Signer) OpenContext(key, text string) (causal.Context, error) {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	payload, ok := m.open(formatContext, key, text)
@@ -92,9 +92,9 @@ func (s *Sealer) OpenContext(key, text string) (causal.Context, error) {
 	return c, nil
 }
 
-// Session seals a moment in one replica's history. The origin names the member.
-func (s *Sealer) Session(at Session) string {
-	if known := s.recent[s.sealed.Load()%recentSessions].Load(); known != nil && known.Session == at {
+// Session signs a moment in one replica's history. The origin names the member.
+func (s *Signer) Session(at Session) string {
+	if known := s.recent[s.signed.Load()%recentSessions].Load(); known != nil && known.Session == at {
 		return known.text
 	}
 	m := s.macs.Get().(*mac)
@@ -104,15 +104,15 @@ func (s *Sealer) Session(at Session) string {
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Position)
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Began)
 	var buf [64]byte
-	text := string(m.appendSealed(buf[:0], ""))
-	s.recent[s.sealed.Add(1)%recentSessions].Store(&session{at, text})
+	text := string(m.appendSigned(buf[:0], ""))
+	s.recent[s.signed.Add(1)%recentSessions].Store(&session{at, text})
 	return text
 }
 
 // OpenSession returns the moment in text.
-func (s *Sealer) OpenSession(text string) (Session, error) {
+func (s *Signer) OpenSession(text string) (Session, error) {
 	for age := range uint32(recentSessions) {
-		if known := s.recent[(s.sealed.Load()-age)%recentSessions].Load(); known != nil && known.text == text {
+		if known := s.recent[(s.signed.Load()-age)%recentSessions].Load(); known != nil && known.text == text {
 			return known.Session, nil
 		}
 	}
@@ -144,7 +144,7 @@ func (m *mac) tag(key string, message []byte) []byte {
 	return m.scratch[:macBytes]
 }
 
-func (m *mac) appendSealed(dst []byte, key string) []byte {
+func (m *mac) appendSigned(dst []byte, key string) []byte {
 	m.message = append(m.message, m.tag(key, m.message)...)
 	return encoding.AppendEncode(dst, m.message)
 }

@@ -29,12 +29,12 @@ func isTableRead(op errorfs.Op) bool {
 	return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, disk.TableSuffix)
 }
 
-func TestASlowReadOfAReceiptHoldsUpNoOtherWrite(t *testing.T) {
+func TestASlowReadOfAnIdempotencyRecordHoldsUpNoOtherWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		d.send(named("once", wagon))
 		must(t, d.store.Flush(d.ctx))
-		d.get(wagon) // so that only the receipt is read from the disk
+		d.get(wagon) // so that only the idempotency record is read from the disk
 
 		var retry, other sync.WaitGroup
 		var stuck, saved atomic.Bool
@@ -51,7 +51,7 @@ func TestASlowReadOfAReceiptHoldsUpNoOtherWrite(t *testing.T) {
 		}
 		other.Go(func() { saved.Store(d.send(named("another", "wagon/8")) != nil) })
 		if synctest.Wait(); !saved.Load() {
-			t.Error("a write is waiting for another's receipt to be read")
+			t.Error("a write is waiting for another's idempotency record to be read")
 		}
 		close(answer)
 		retry.Wait()
@@ -63,14 +63,14 @@ func TestASlowReadOfAReceiptHoldsUpNoOtherWrite(t *testing.T) {
 func TestARetryThatOverlapsItsFirstAttemptMakesNoSecondVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)
-		must(t, d.lock.takeTurn(d.ctx))
+		must(t, d.lock.Lock(d.ctx))
 		var attempts sync.WaitGroup
 		var answers [2][]Result
 		for i := range answers {
 			attempts.Go(func() { answers[i] = d.send(named("once", wagon)) })
 		}
-		synctest.Wait() // each has looked for a receipt, and found none
-		d.lock.endTurn()
+		synctest.Wait() // each has looked for an idempotency record, and found none
+		d.lock.Unlock()
 		if attempts.Wait(); !reflect.DeepEqual(answers[0], answers[1]) {
 			t.Errorf("one attempt got %v, and the other %v", answers[0], answers[1])
 		}

@@ -9,15 +9,15 @@ import (
 // wasteBytesMin is the least of replaced values for which a patch is worth rewriting.
 const wasteBytesMin = 1 << 10
 
-// Untidy reports whether Tidy would change the record.
-func (d *Document) Untidy(stable causal.Clock) bool {
+// Collapsible reports whether Collapse would change the record.
+func (d *Document) Collapsible(stable causal.Clock) bool {
 	return slices.ContainsFunc(d.versions, func(v *version) bool { return v.wasteful() || v.unsettled(stable) })
 }
 
-// Tidy returns the record in less room. No reader can tell it from the one before, and nor can a
-// peer, so each replica tidies when it likes. encode makes the stored form of a value.
-func (d *Document) Tidy(stable causal.Clock, encode func([]byte) []byte) causal.Record {
-	var tidied causal.Record
+// Collapse returns the record in less room. No reader can tell it from the one before, and nor can a
+// peer, so each replica collapses when it likes. encode makes the stored form of a value.
+func (d *Document) Collapse(stable causal.Clock, encode func([]byte) []byte) causal.Record {
+	var collapsed causal.Record
 	read := d.versions
 	for _, stored := range d.record.Versions {
 		if len(read) > 0 && read[0].Dot == stored.Dot {
@@ -31,9 +31,9 @@ func (d *Document) Tidy(stable causal.Clock, encode func([]byte) []byte) causal.
 				stored.Value = encode(v.shrunk())
 			}
 		}
-		tidied.Versions = append(tidied.Versions, stored)
+		collapsed.Versions = append(collapsed.Versions, stored)
 	}
-	return tidied
+	return collapsed
 }
 
 // unsettled reports whether v has parts that were cut by description, and is stable. Until

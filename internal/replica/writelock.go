@@ -21,21 +21,21 @@ func (r *Replica) leave() { r.users.Done() }
 // A writeLock is held to change the records. It is a channel so that waiting for it can be given up.
 type writeLock struct {
 	r    *Replica
-	turn chan struct{}
+	held chan struct{}
 }
 
-// takeTurn waits for the right to change the records, which endTurn gives back.
-func (l *writeLock) takeTurn(ctx context.Context) error {
+// Lock waits for the right to change the records, which Unlock gives back.
+func (l *writeLock) Lock(ctx context.Context) error {
 	r := l.r
 	if err := r.enter(); err != nil {
 		return err
 	}
 	select {
-	case l.turn <- struct{}{}:
+	case l.held <- struct{}{}:
 		if l.awaitRoom(ctx) {
 			return nil
 		}
-		<-l.turn
+		<-l.held
 	case <-ctx.Done():
 	case <-r.ctx.Done():
 	}
@@ -43,13 +43,13 @@ func (l *writeLock) takeTurn(ctx context.Context) error {
 	return r.explain(ctx.Err())
 }
 
-// awaitRoom waits while the store is crowded, and reports whether it can go on. A full disk would
-// keep it so for good, and is no reason to wait: edits are then refused, and the rest is small.
+// awaitRoom waits out the store's write stall, and reports whether it can go on. A full disk would
+// stall it for good, and is no reason to wait: edits are then refused, and the rest is small.
 func (l *writeLock) awaitRoom(ctx context.Context) bool {
 	r := l.r
 	for r.ctx.Err() == nil {
-		eased, crowded := r.store.Crowded()
-		if !crowded || r.volume.Waiting() {
+		eased, stalled := r.store.WriteStall()
+		if !stalled || r.volume.Waiting() {
 			return true
 		}
 		roomy, cancel := r.volume.UnlessFull(r.ctx)
@@ -65,7 +65,7 @@ func (l *writeLock) awaitRoom(ctx context.Context) bool {
 	return false
 }
 
-func (l *writeLock) endTurn() {
-	<-l.turn
+func (l *writeLock) Unlock() {
+	<-l.held
 	l.r.leave()
 }
