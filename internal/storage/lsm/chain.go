@@ -84,7 +84,7 @@ func (m *memtable) summarize(c *chain, long bool) {
 		s.pushLink(l)
 		below = l.below
 	}
-	value, err := s.fold(m.opts.Fold, false)
+	value, err := s.fold(m.opts.MergeOperator, false)
 	if long = long && len(value) > 0 || len(value) > m.opts.Long.ShortBytesMax; long && err == nil {
 		value, err = m.opts.Long.Lengthen(value)
 	}

@@ -11,20 +11,20 @@ import (
 )
 
 const (
-	// freshPercent bounds the fresh bytes of all partitions, as a share of their
+	// l0Percent bounds the L0 bytes of all partitions, as a share of their
 	// base. The one with the highest share is compacted, so they soon take turns,
 	// and each is rewritten only when it has gathered about twice this.
-	freshPercent = 66
+	l0Percent = 66
 	// A large tree does not wait for that, since all its partitions would fall due
 	// together. From earlyPercent on, it rewrites one whenever flushes have brought
 	// gatherPercent of its size, which is the rate at which they settle just under the bound.
 	earlyPercent, gatherPercent = 25, 115
 	// largeMemtables is the least base of a large tree. A smaller one settles within a few flushes.
 	largeMemtables = 8
-	// A partition that has churnPieces fresh pieces, and churnPercent of its base
+	// A partition that has churnTables L0 virtual tables, and churnPercent of its base
 	// in them, does not wait for that. Queues are like this.
-	churnPieces, churnPercent = 4, 200
-	// depthMax bounds the pieces in a partition: a read asks the filter of each,
+	churnTables, churnPercent = 4, 200
+	// depthMax bounds the virtual tables in a partition: a read asks the filter of each,
 	// and a walk reads a block of each.
 	depthMax = 112
 	// Where flushes are small, all of a large tree's partitions would meet that bound together. So
@@ -42,26 +42,26 @@ const (
 	blockBytes = 4 << 10
 )
 
-// BaseStyle is how to write the tables that will be the bulk of a tree, and freshStyle those that lie over others.
-var BaseStyle, freshStyle = sstable.Style{BlockBytes: blockBytes}, sstable.Style{BlockBytes: blockBytes, Filtered: true}
+// BaseStyle is how to write the tables that will be the bulk of a tree, and l0Style those that lie over others.
+var BaseStyle, l0Style = sstable.Style{BlockBytes: blockBytes}, sstable.Style{BlockBytes: blockBytes, Filtered: true}
 
 // A compactor chooses, paces and runs a tree's compactions, one at a time.
 type compactor struct {
 	tree *Tree
-	// compacting is held to take pieces away or change partitions' bounds. It is a channel so that a wait can be given up.
+	// compacting is held to take virtual tables away or change partitions' bounds. It is a channel so that a wait can be given up.
 	compacting chan struct{}
 	intake     intake
 	queued     atomic.Int32 // calls to Compact
-	fellDue    atomic.Bool  // for its fresh bytes, since the tree was opened
+	fellDue    atomic.Bool  // for its L0 bytes, since the tree was opened
 }
 
 func (c *compactor) partitionBytesMax(v *version) int64 {
-	return max(c.tree.opts.MemtableBytes/2, c.smallSlack(), max(v.baseBytes, v.freshBytes)/partitionsMin)
+	return max(c.tree.opts.MemtableBytes/2, c.smallSlack(), max(v.baseBytes, v.l0Bytes)/partitionsMin)
 }
 
 func (c *compactor) smallSlack() int64 { return min(c.tree.opts.MemtableBytes*3/2, smallSlackBytes) }
 
-// excess returns the fresh bytes that v has beyond a share of its base.
+// excess returns the L0 bytes that v has beyond a share of its base.
 func (c *compactor) excess(v *version, percent int64) int64 {
 	// A tree no larger than its memtable would otherwise be rewritten after every flush.
 	slack := c.smallSlack()
@@ -70,20 +70,20 @@ func (c *compactor) excess(v *version, percent int64) int64 {
 	}
 	slack = max(slack, c.tree.opts.MemtableBytes/8)
 	// After a split, a table takes its whole size until both halves have been compacted.
-	return min(v.fileBytes-v.baseBytes, 2*v.freshBytes) - v.baseBytes*percent/100 - slack
+	return min(v.fileBytes-v.baseBytes, 2*v.l0Bytes) - v.baseBytes*percent/100 - slack
 }
 
 // A job is a compaction that is due.
 type job struct {
 	*partition
-	first int           // of the pieces to merge
+	first int           // of the virtual tables to merge
 	lasts time.Duration // if there is no hurry
 	asked bool          // for, whether or not its partition is spared
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
 func (c *compactor) pick(v *version) job {
-	share := func(p *partition) float64 { return float64(p.freshBytes) / float64(p.baseBytes+1) }
+	share := func(p *partition) float64 { return float64(p.l0Bytes) / float64(p.baseBytes+1) }
 	var candidates []*partition
 	for i := range v.partitions {
 		p := &v.partitions[i]
@@ -105,43 +105,43 @@ func (c *compactor) pick(v *version) job {
 		}
 		return job{partition: p, lasts: time.Duration(float64(in.took) * v.flushesFor(p) * pace)}
 	}
-	freshest := candidates[0]
+	fullest := candidates[0]
 	for _, p := range candidates {
 		switch {
-		case len(p.pieces) > depthMax && len(p.pieces) == v.depth:
+		case len(p.tables) > depthMax && len(p.tables) == v.depth:
 			return paced(p, p.newestTier(), urgentPace)
 		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
 			return paced(p, 0, urgentPace)
 		case c.worn(p) || c.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, urgentPace)
-		case share(p) > share(freshest):
-			freshest = p
+		case share(p) > share(fullest):
+			fullest = p
 		}
 	}
-	gathers := freshest.baseBytes * gatherPercent / 100
+	gathers := fullest.baseBytes * gatherPercent / 100
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
 	switch deepest, pace := v.paceForDepth(); {
-	case len(candidates) < len(v.partitions) && freshest.freshBytes == 0: // all that is due is spared
+	case len(candidates) < len(v.partitions) && fullest.l0Bytes == 0: // all that is due is spared
 		return job{}
-	case c.excess(v, freshPercent) > 0:
-		if freshest.isBulkOf(v) {
+	case c.excess(v, l0Percent) > 0:
+		if fullest.isBulkOf(v) {
 			c.fellDue.Store(true)
 		}
 		in.credit = min(in.credit, 0)
-		return job{partition: freshest, lasts: in.timeFor(freshest.freshBytes * 2 / 3)}
+		return job{partition: fullest, lasts: in.timeFor(fullest.l0Bytes * 2 / 3)}
 	case large && pace < 1:
-		in.credit = min(in.credit, 0) - min(deepest.baseBytes*gatherPercent/100, deepest.freshBytes)
+		in.credit = min(in.credit, 0) - min(deepest.baseBytes*gatherPercent/100, deepest.l0Bytes)
 		return paced(deepest, 0, max(pace, urgentPace))
 	case large && in.credit > 0 && c.excess(v, earlyPercent) > 0:
 		in.credit -= gathers
-		return job{partition: freshest, lasts: in.timeFor(gathers * 9 / 10)}
+		return job{partition: fullest, lasts: in.timeFor(gathers * 9 / 10)}
 	}
 	return job{}
 }
 
 // flushesFor returns p's part of roundFlushes.
 func (v *version) flushesFor(p *partition) float64 {
-	return roundFlushes * float64(max(p.baseBytes, p.freshBytes)) / float64(max(v.baseBytes, v.freshBytes, 1))
+	return roundFlushes * float64(max(p.baseBytes, p.l0Bytes)) / float64(max(v.baseBytes, v.l0Bytes, 1))
 }
 
 // paceForDepth returns the deepest partition that is worth rewriting, and the share of its usual time
@@ -153,19 +153,19 @@ func (v *version) paceForDepth() (deepest *partition, pace float64) {
 			waiting = append(waiting, p)
 		}
 	}
-	slices.SortStableFunc(waiting, func(p, q *partition) int { return len(q.pieces) - len(p.pieces) })
+	slices.SortStableFunc(waiting, func(p, q *partition) int { return len(q.tables) - len(p.tables) })
 	pace, flushes := 1.0, 0.0
 	for _, p := range waiting {
 		flushes += v.flushesFor(p)
-		deepest, pace = waiting[0], min(pace, float64(depthMax-len(p.pieces))/flushes)
+		deepest, pace = waiting[0], min(pace, float64(depthMax-len(p.tables))/flushes)
 	}
 	return deepest, pace
 }
 
-func (p *partition) worthRewriting() bool { return p.freshBytes > 0 && p.freshBytes >= p.baseBytes/8 }
+func (p *partition) worthRewriting() bool { return p.l0Bytes > 0 && p.l0Bytes >= p.baseBytes/8 }
 
 func (p *partition) churns() bool {
-	return p.freshPieces >= churnPieces && p.freshBytes > p.baseBytes*churnPercent/100
+	return p.l0Tables >= churnTables && p.l0Bytes > p.baseBytes*churnPercent/100
 }
 
 // isBulkOf reports whether p is a small tree's records. A count of flushes must not
@@ -174,24 +174,24 @@ func (p *partition) isBulkOf(v *version) bool { return p.bytes() > v.fileBytes/3
 
 func (c *compactor) mostlyExpired(p *partition) bool {
 	var expired int64
-	for _, piece := range p.pieces {
-		if c.tree.opts.Expired != nil && c.tree.opts.Expired(piece.from) && c.tree.opts.Expired(piece.to) {
-			expired += piece.bytes
+	for _, table := range p.tables {
+		if c.tree.opts.Expired != nil && c.tree.opts.Expired(table.from) && c.tree.opts.Expired(table.to) {
+			expired += table.bytes
 		}
 	}
 	return expired > p.bytes()/2
 }
 
-// newestTier returns the first piece to merge in a partition that is too deep.
+// newestTier returns the first virtual table to merge in a partition that is too deep.
 // Small flushes over a large base are merged with each other, and not with it.
 func (p *partition) newestTier() (first int) {
 	if p.worthRewriting() {
 		return 0
 	}
 	var merged int64
-	for first = len(p.pieces); first > 0; first-- {
-		next := p.pieces[first-1].bytes
-		if len(p.pieces)-first >= depthMax/4 && next > merged {
+	for first = len(p.tables); first > 0; first-- {
+		next := p.tables[first-1].bytes
+		if len(p.tables)-first >= depthMax/4 && next > merged {
 			break
 		}
 		merged += next
@@ -210,7 +210,7 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 	if !reshaped {
 		due = c.pick(v)
 	}
-	v.release() // only a compaction takes pieces away
+	v.release() // only a compaction takes virtual tables away
 	switch {
 	case reshaped:
 		return true, c.tree.install(change{partitions: func(current []partition) []partition { return c.reshape(current, bytesMax) }})
@@ -234,7 +234,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 		p, bytesMax := v.partitionOf(from), t.compactor.partitionBytesMax(v)
 		v.release()
 		var err error
-		if len(p.pieces) > 0 {
+		if len(p.tables) > 0 {
 			_, err = retried(func() (bool, error) { return true, t.compactor.compact(ctx, job{partition: p, asked: true}, bytesMax) })
 		}
 		if <-t.compactor.compacting; err != nil {
@@ -248,29 +248,29 @@ func (t *Tree) Compact(ctx context.Context) error {
 // compact needs t.compactor.compacting.
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
-	out := &output{tree: c.tree, ctx: ctx, style: freshStyle, rest: c.compactionRest(p.pieces[first:], j.lasts)}
-	out.fold, out.tally, out.merged = c.tree.opts.foldUnder(c.tree.Note()), newestTally(p.pieces[first:]), true
+	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}
+	out.operator, out.seqNum, out.merged = c.tree.opts.operatorUnder(c.tree.Metadata()), newestSeqNum(p.tables[first:]), true
 	if first == 0 {
 		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
 	} else {
-		out.spans = out.tally - tallyUnder(p.pieces[first:])
+		out.spans = out.seqNum - seqNumUnder(p.tables[first:])
 	}
-	if err := c.writeMerged(p.pieces[first:], first == 0, out); err != nil || !j.asked && c.spares(p) { // it may just have found a hole
+	if err := c.writeMerged(p.tables[first:], first == 0, out); err != nil || !j.asked && c.spares(p) { // it may just have found a hole
 		out.discard()
 		return err
 	}
 	return c.tree.install(change{partitions: func(current []partition) []partition {
 		now := &current[slices.IndexFunc(current, func(q partition) bool { return bytes.Equal(q.from, p.from) })]
-		*now = partition{span: p.span}.with(slices.Concat(p.pieces[:first], out.pieces, now.pieces[len(p.pieces):])...)
+		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], out.tables, now.tables[len(p.tables):])...)
 		return current
 	}})
 }
 
-func (c *compactor) writeMerged(pieces []piece, alone bool, out *output) (err error) {
+func (c *compactor) writeMerged(tables []virtualTable, alone bool, out *output) (err error) {
 	v, known := c.tree.useKnown()
 	v.release()
 	m := merge{tree: c.tree, lost: known.lost}
-	for m.start(nil, nil, pieces); m.next(nil); {
+	for m.start(nil, nil, tables); m.next(nil); {
 		if alone && c.tree.opts.Expired != nil && c.tree.opts.Expired(m.key) {
 			err = out.pace(&m, nil)
 		} else {

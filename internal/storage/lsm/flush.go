@@ -16,14 +16,14 @@ const hotEntries = 8
 // A Flush is a memtable on its way to the disk. The zero Flush is long done.
 type Flush uint64
 
-// Freeze begins to flush all that has been applied. The note becomes durable
+// Freeze begins to flush all that has been applied. The metadata becomes durable
 // with it, in one step. Each call queues a memtable, so callers must bound them.
-func (t *Tree) Freeze(note []byte) Flush {
+func (t *Tree) Freeze(metadata []byte) Flush {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	keys := len(t.active.chains) // the next will probably take as many
 	t.active.filledIn = time.Since(t.active.began)
-	t.active.note, t.frozen = note, append(t.frozen, t.active)
+	t.active.metadata, t.frozen = metadata, append(t.frozen, t.active)
 	t.active = newMemtable(&t.opts, keys+keys/16)
 	t.epoch++
 	t.toFlush.Send()
@@ -53,8 +53,8 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	}
 	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
-	out := &output{tree: t, ctx: t.ctx, style: freshStyle, rest: t.flushRest(view.memtable)}
-	out.fold, out.tally = t.opts.foldUnder(view.memtable.note), t.opts.tally(view.memtable.note)
+	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: t.flushRest(view.memtable)}
+	out.operator, out.seqNum = t.opts.operatorUnder(view.memtable.metadata), t.opts.seqNum(view.memtable.metadata)
 	err = t.writeMemtable(view, v, known, out)
 	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
@@ -63,8 +63,8 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 		out.discard()
 		return false, err
 	}
-	t.compactor.tookIn(out.pieces, view.memtable.filledIn)
-	return true, t.install(change{partitions: over(out.pieces), note: view.memtable.note, flushed: true})
+	t.compactor.tookIn(out.tables, view.memtable.filledIn)
+	return true, t.install(change{partitions: over(out.tables), metadata: view.memtable.metadata, flushed: true})
 }
 
 func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *output) error {
@@ -84,7 +84,7 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 					return err
 				}
 			}
-			if err := t.writeFolded(&m, hot, sound && len(p.pieces) == 0, out); err != nil {
+			if err := t.writeFolded(&m, hot, sound && len(p.tables) == 0, out); err != nil {
 				return err
 			}
 		}
@@ -98,7 +98,7 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 // writeFolded writes the merge's current key. It is complete if the stack has
 // all of the key's entries, and alone if no older table will be left under it.
 func (t *Tree) writeFolded(m *merge, complete, alone bool, out *output) error {
-	e := sstable.Entry{Key: m.key, Whole: m.stack.whole || complete || alone, Age: less(out.tally, m.stack.tally)}
+	e := sstable.Entry{Key: m.key, Whole: m.stack.whole || complete || alone, Age: less(out.seqNum, m.stack.seqNum)}
 	var err error
 	if t.opts.Long.tooLong(&m.stack) {
 		e, err = out.foldLong(m, e)

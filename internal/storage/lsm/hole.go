@@ -17,7 +17,7 @@ type Hole struct {
 	From, To []byte
 	// Note is the caller's. It is empty if the tree's own damage made the hole.
 	Note []byte `json:",omitempty"`
-	// Layer, unless it is zero, is above the tally of all that may have been lost.
+	// Layer, unless it is zero, is above the sequence number of all that may have been lost.
 	Layer uint64 `json:",omitempty"`
 
 	serial int // tells it from a later hole in the same place
@@ -111,7 +111,7 @@ func (t *Tree) AddHole(h Hole, cause error) Hole {
 	return h
 }
 
-// Spoil makes a hole of one key, whose value the caller or its Fold cannot make sense of.
+// Spoil makes a hole of one key, whose value the caller or its MergeOperator cannot make sense of.
 func (t *Tree) Spoil(key []byte, cause error) *HoleError {
 	s := only(bytes.Clone(key))
 	h := Hole{From: s.from, To: s.to}
@@ -139,9 +139,9 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 	t.damage = t.damage.clone()
 	if t.damage.lost[f.id] = append(slices.Clip(offsets), offset); isBlock {
 		for _, p := range t.current.partitions {
-			for _, piece := range p.pieces {
-				if s := piece.within(hole.span()); piece.file == f && piece.overlaps(hole.span()) {
-					t.damage.add(Hole{From: s.from, To: s.to, Layer: f.tally + 1})
+			for _, table := range p.tables {
+				if s := table.within(hole.span()); table.file == f && table.overlaps(hole.span()) {
+					t.damage.add(Hole{From: s.from, To: s.to, Layer: f.seqNum + 1})
 				}
 			}
 		}
@@ -213,8 +213,8 @@ func (t *Tree) settleDamage(added []Hole) (unkept []uint64) {
 
 // worn reports whether p has a damaged table. It needs mu.
 func (c *compactor) worn(p *partition) bool {
-	return len(c.tree.damage.lost) > 0 && slices.ContainsFunc(p.pieces, func(piece piece) bool {
-		_, listed := c.tree.damage.lost[piece.file.id]
+	return len(c.tree.damage.lost) > 0 && slices.ContainsFunc(p.tables, func(table virtualTable) bool {
+		_, listed := c.tree.damage.lost[table.file.id]
 		return listed
 	})
 }

@@ -185,7 +185,7 @@ func TestEitherManifestWillDoAndTheOtherIsWrittenAgain(t *testing.T) {
 
 func TestAValueThatWillNotFoldCostsOnlyItsKey(t *testing.T) {
 	opts := options(disktest.New())
-	opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+	opts.MergeOperator = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 		if b, _ = concatenate(b, changes, whole); bytes.Contains(b, []byte("poison")) {
 			return b[:0], disk.ErrDamaged
 		}
@@ -214,7 +214,7 @@ func TestAPartitionThatIsSparedHoldsUpNoOthersCompaction(t *testing.T) {
 		s.flush()
 		time.Sleep(time.Minute)
 		v := s.useCurrent()
-		first, last := v.partitionOf(key(0)).pieces[0].file, v.partitionOf(key(899)).pieces[0].file
+		first, last := v.partitionOf(key(0)).tables[0].file, v.partitionOf(key(899)).tables[0].file
 		v.release()
 		for table, offset := range map[*file]int64{first: 100, last: last.Size() - 8} {
 			f, err := files.OpenReadWrite(s.opts.path(tableName(table.id))) // in place, since the tree has it open

@@ -13,7 +13,7 @@ import (
 // A change is a step from one version to the next.
 type change struct {
 	partitions func(current []partition) []partition // is given a copy
-	note       []byte                                // nil keeps the current one
+	metadata   []byte                                // nil keeps the current one
 	holes      []Hole                                // that come with it
 	flushed    bool                                  // the oldest frozen memtable is in the new version
 }
@@ -24,7 +24,7 @@ func (t *Tree) install(c change) error {
 	t.installing <- struct{}{}
 	defer func() { <-t.installing }()
 	old := t.current
-	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), t.opts.annalsAfter(old.annals, c.note))
+	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), t.opts.historyAfter(old.flushHistory, c.metadata))
 	t.mu.RLock()
 	known, flushed := t.damage, t.flushed
 	if t.mu.RUnlock(); c.flushed {
@@ -73,21 +73,21 @@ func (t *Tree) remove(ids []uint64) error {
 	return disk.SyncDir(t.opts.FS, t.opts.Dir)
 }
 
-// over returns a change's way of laying pieces over all that is there.
-func over(pieces []piece) func([]partition) []partition {
+// over returns a change's way of laying virtual tables over all that is there.
+func over(tables []virtualTable) func([]partition) []partition {
 	return func(partitions []partition) []partition {
 		for i, p := range partitions {
-			partitions[i] = p.with(pieces...)
+			partitions[i] = p.with(tables...)
 		}
 		return partitions
 	}
 }
 
-// Ingest lays tables over what has been flushed, adds holes and replaces the note, in one
+// Ingest lays tables over what has been flushed, adds holes and replaces the metadata, in one
 // durable step. The tables are linked, and so must be on the tree's file system.
 // The memtables must be empty, and stay so meanwhile.
-func (t *Tree) Ingest(paths []string, note []byte, holes ...Hole) error {
-	out := output{tree: t, tally: t.opts.tally(note)}
+func (t *Tree) Ingest(paths []string, metadata []byte, holes ...Hole) error {
+	out := output{tree: t, seqNum: t.opts.seqNum(metadata)}
 	for _, path := range paths {
 		id := out.newID()
 		err := vfs.LinkOrCopy(t.opts.FS, path, t.opts.path(tableName(id)))
@@ -99,7 +99,7 @@ func (t *Tree) Ingest(paths []string, note []byte, holes ...Hole) error {
 			return err
 		}
 	}
-	return t.install(change{partitions: over(out.pieces), note: note, holes: holes})
+	return t.install(change{partitions: over(out.tables), metadata: metadata, holes: holes})
 }
 
 // Checkpoint makes dir a tree that holds what has been flushed. Its tables are

@@ -6,64 +6,64 @@ import "slices"
 // and still say what they have changed, until a compaction folds them into it. So the caller can
 // fill the hole from a copy that lacks those changes.
 
-// Doubt returns the tally at or below which lies all that is in doubt between two keys,
+// Doubt returns the sequence number at or below which lies all that is in doubt between two keys,
 // unless some hole there is in no layer.
-func (w *Walk) Doubt(from, to []byte) (tally uint64, layered bool) {
+func (w *Walk) Doubt(from, to []byte) (seqNum uint64, layered bool) {
 	for _, h := range w.merge.holes {
 		if !h.span().overlaps(span{from, to}) {
 			continue
 		} else if h.Layer == 0 {
 			return 0, false
 		}
-		tally = max(tally, h.Layer-1)
+		seqNum = max(seqNum, h.Layer-1)
 	}
-	return tally, true
+	return seqNum, true
 }
 
-// FoldedAcross reports whether a compaction has folded changes from both sides of a tally, between two keys.
-func (w *Walk) FoldedAcross(from, to []byte, tally uint64) bool {
-	return slices.ContainsFunc(w.version.partitions, func(p partition) bool { return p.foldedAcross(span{from, to}, tally) })
+// FoldedAcross reports whether a compaction has folded changes from both sides of a sequence number, between two keys.
+func (w *Walk) FoldedAcross(from, to []byte, seqNum uint64) bool {
+	return slices.ContainsFunc(w.version.partitions, func(p partition) bool { return p.foldedAcross(span{from, to}, seqNum) })
 }
 
-func (p *partition) foldedAcross(s span, tally uint64) bool {
-	return slices.ContainsFunc(p.pieces, func(piece piece) bool {
-		f := piece.file
-		return f.merged && tally < f.tally && (f.under() == 0 || f.under() < tally) && piece.overlaps(s)
+func (p *partition) foldedAcross(s span, seqNum uint64) bool {
+	return slices.ContainsFunc(p.tables, func(table virtualTable) bool {
+		f := table.file
+		return f.merged && seqNum < f.seqNum && (f.under() == 0 || f.under() < seqNum) && table.overlaps(s)
 	})
 }
 
-// tallyUnder returns a tally below that of every flush in some pieces, or zero.
-func tallyUnder(pieces []piece) uint64 {
-	under := newestTally(pieces)
-	for _, p := range pieces {
+// seqNumUnder returns a sequence number below that of every flush in some virtual tables, or zero.
+func seqNumUnder(tables []virtualTable) uint64 {
+	under := newestSeqNum(tables)
+	for _, p := range tables {
 		under = min(under, p.file.under())
 	}
 	return under
 }
 
-// under is tallyUnder for one table.
+// under is seqNumUnder for one table.
 func (f *file) under() uint64 {
 	switch {
 	case !f.merged:
-		return less(f.tally, 1)
+		return less(f.seqNum, 1)
 	case f.spans == 0:
 		return 0
 	}
-	return less(f.tally, f.spans)
+	return less(f.seqNum, f.spans)
 }
 
-// Above makes a new walk one of the changes above a tally that is no lower than Doubt's, and that nothing is FoldedAcross.
+// Above makes a new walk one of the changes above a sequence number that is no lower than Doubt's, and that nothing is FoldedAcross.
 // Each Value is then a change, unless Whole says otherwise.
-func (w *Walk) Above(tally uint64) { w.above, w.Lenient = &tally, true }
+func (w *Walk) Above(seqNum uint64) { w.above, w.Lenient = &seqNum, true }
 
 // Whole reports whether the current value replaces all that is older.
 func (w *Walk) Whole() bool { return w.above == nil || w.merge.stack.whole }
 
-func (w *Walk) pieces() []piece {
+func (w *Walk) tables() []virtualTable {
 	if w.above == nil {
-		return w.partition.pieces
+		return w.partition.tables
 	}
-	return slices.DeleteFunc(slices.Clone(w.partition.pieces), func(p piece) bool { return p.file.tally <= *w.above })
+	return slices.DeleteFunc(slices.Clone(w.partition.tables), func(p virtualTable) bool { return p.file.seqNum <= *w.above })
 }
 
 // sparedShare bounds a partition's flushes while they are kept apart: as a multiple of its base, or of a memtable.
@@ -84,9 +84,9 @@ func (c *compactor) sparedLayer(p *partition) (layer uint64) {
 			layer = max(layer, h.Layer)
 		}
 	}
-	unopenable := func(piece piece) bool { return slices.Contains(known.lost[piece.file.id], summaryOffset) }
-	if layer == 0 || len(p.pieces) > depthMax*3/2 || slices.ContainsFunc(p.pieces, unopenable) ||
-		p.freshBytes > sparedShare*max(p.baseBytes, c.tree.opts.MemtableBytes) {
+	unopenable := func(table virtualTable) bool { return slices.Contains(known.lost[table.file.id], summaryOffset) }
+	if layer == 0 || len(p.tables) > depthMax*3/2 || slices.ContainsFunc(p.tables, unopenable) ||
+		p.l0Bytes > sparedShare*max(p.baseBytes, c.tree.opts.MemtableBytes) {
 		return 0
 	}
 	return layer
@@ -94,8 +94,8 @@ func (c *compactor) sparedLayer(p *partition) (layer uint64) {
 
 // topJob returns the compaction that keeps a spared partition from growing too deep, if one is due. It merges only the newest tables.
 func (p *partition) topJob(layer uint64) job {
-	first := len(p.pieces) - depthMax/4
-	if len(p.pieces) <= depthMax || tallyUnder(p.pieces[first:])+1 < layer {
+	first := len(p.tables) - depthMax/4
+	if len(p.tables) <= depthMax || seqNumUnder(p.tables[first:])+1 < layer {
 		return job{}
 	}
 	return job{partition: p, first: first, asked: true}

@@ -16,8 +16,8 @@ type LongForm struct {
 	ShortBytesMax int
 	// Lengthen returns the long form of a change.
 	Lengthen func(short []byte) ([]byte, error)
-	// Fold is as the tree's own, but writes a long result to out and returns only a short one.
-	Fold func(out io.Writer, operands []Operand, whole bool) (short []byte, err error)
+	// MergeOperator is as the tree's own, but writes a long result to out and returns only a short one.
+	MergeOperator func(out io.Writer, operands []Operand, whole bool) (short []byte, err error)
 }
 
 // An Operand is one of a key's changes.
@@ -121,7 +121,7 @@ func (l *Long) Close() {
 
 // foldLong folds the merge's current key into e, whose long value it writes as it goes.
 func (o *output) foldLong(m *merge, e sstable.Entry) (_ sstable.Entry, err error) {
-	e.Value, err = o.tree.opts.Long.Fold(writerFunc(func(p []byte) error {
+	e.Value, err = o.tree.opts.Long.MergeOperator(writerFunc(func(p []byte) error {
 		if err := o.create(); err != nil {
 			return err
 		}
@@ -134,7 +134,7 @@ func (o *output) foldLong(m *merge, e sstable.Entry) (_ sstable.Entry, err error
 
 // foldShort folds the merge's current key into e, which becomes long if it has outgrown the usual form.
 func (o *output) foldShort(m *merge, e *sstable.Entry) (err error) {
-	e.Value, err = m.stack.fold(o.fold, e.Whole)
+	e.Value, err = m.stack.fold(o.operator, e.Whole)
 	if form := o.tree.opts.Long; form != nil && len(m.stack.values) > 1 && len(e.Value) > form.ShortBytesMax && err == nil {
 		e.Value, err = form.Lengthen(e.Value)
 		e.Long = true

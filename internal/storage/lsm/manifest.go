@@ -25,8 +25,8 @@ var manifestNames = []string{"MANIFEST", "MANIFEST.copy"}
 // the durable tree changes, so a crash leaves some version, whole.
 type manifest struct {
 	Sequence uint64 // tells the later of two copies
-	Note     []byte
-	// Past and the pieces' ages only save reading. An older binary drops them, and all then seems new.
+	Metadata []byte `json:"Note"`
+	// Past and the virtual tables' ages only save reading. An older binary drops them, and all then seems new.
 	Past       []byte `json:",omitempty"`
 	Partitions []savedPartition
 	Holes      []Hole             `json:",omitempty"`
@@ -35,14 +35,14 @@ type manifest struct {
 
 type savedPartition struct {
 	From   []byte
-	Pieces []savedPiece
+	Tables []savedTable `json:"Pieces"`
 }
 
-// A savedPiece has its bounds, so that a table which cannot be opened costs only those keys.
-type savedPiece struct {
+// A savedTable has its bounds, so that a table which cannot be opened costs only those keys.
+type savedTable struct {
 	Table    uint64
 	Stamp    sstable.Stamp
-	Age      uint64 `json:",omitempty"` // the note's tally, less the table's
+	Age      uint64 `json:",omitempty"` // the metadata's sequence number, less the table's
 	From, To []byte
 	Merged   bool `json:",omitempty"`
 	// Spans is as in a file.
@@ -55,11 +55,11 @@ func (o *Options) path(name string) string { return o.FS.PathJoin(o.Dir, name) }
 
 // manifest describes v as it is once a flush is durable, with some more holes.
 func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest {
-	m := manifest{Sequence: v.sequence, Note: v.note, Past: v.past, Holes: append(known.asOf(flushed), holes...), Lost: known.lost}
+	m := manifest{Sequence: v.sequence, Metadata: v.metadata, Past: v.past, Holes: append(known.asOf(flushed), holes...), Lost: known.lost}
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
-		for _, piece := range p.pieces {
-			saved.Pieces = append(saved.Pieces, savedPiece{piece.file.id, piece.file.Stamp(), less(v.tally, piece.file.tally), piece.from, piece.to, piece.file.merged, piece.file.spans})
+		for _, table := range p.tables {
+			saved.Tables = append(saved.Tables, savedTable{table.file.id, table.file.Stamp(), less(v.seqNum, table.file.seqNum), table.from, table.to, table.file.merged, table.file.spans})
 		}
 		m.Partitions = append(m.Partitions, saved)
 	}
@@ -117,22 +117,22 @@ func (t *Tree) load() (_ *version, err error) {
 	t.oneManifest = !both
 	t.damage.add(m.Holes...)
 	maps.Copy(t.damage.lost, m.Lost)
-	files, a := map[uint64]*file{}, annals{m.Note, m.Past, t.opts.tally(m.Note)}
+	files, a := map[uint64]*file{}, flushHistory{m.Metadata, m.Past, t.opts.seqNum(m.Metadata)}
 	partitions := make([]partition, len(m.Partitions))
 	for i, saved := range m.Partitions {
 		p := &partitions[i]
 		if p.from = saved.From; i+1 < len(partitions) {
 			p.to = m.Partitions[i+1].From
 		}
-		var pieces []piece
-		for _, s := range saved.Pieces {
+		var tables []virtualTable
+		for _, s := range saved.Tables {
 			f := files[s.Table]
 			if f == nil {
 				f, err = t.opts.openSaved(s)
 			}
 			if errors.Is(err, disk.ErrDamaged) {
 				t.damage.lost[s.Table] = nil
-				t.damage.add(Hole{From: s.From, To: s.To, Layer: less(a.tally, s.Age) + 1})
+				t.damage.add(Hole{From: s.From, To: s.To, Layer: less(a.seqNum, s.Age) + 1})
 				t.tell(err)
 				err = nil
 				continue
@@ -142,10 +142,10 @@ func (t *Tree) load() (_ *version, err error) {
 				}
 				return nil, err
 			}
-			files[s.Table], f.tally, f.merged, f.spans = f, less(a.tally, s.Age), s.Merged, s.Spans
-			pieces = append(pieces, newPiece(f, f.span().within(span{s.From, s.To})))
+			files[s.Table], f.seqNum, f.merged, f.spans = f, less(a.seqNum, s.Age), s.Merged, s.Spans
+			tables = append(tables, newVirtualTable(f, f.span().within(span{s.From, s.To})))
 		}
-		*p = p.with(pieces...)
+		*p = p.with(tables...)
 	}
 	v := t.newVersion(partitions, a)
 	v.sequence = m.Sequence
@@ -164,7 +164,7 @@ func (t *Tree) create(missing error) (*version, error) {
 	for i, fence := range t.opts.Fences {
 		partitions[i].to, partitions[i+1].from = fence, fence
 	}
-	v := t.newVersion(partitions, annals{})
+	v := t.newVersion(partitions, flushHistory{})
 	return v, v.manifest(t.damage, 0, nil).save(t.opts.FS, t.opts.Dir)
 }
 
@@ -175,7 +175,7 @@ func (o *Options) openFile(id uint64) (*file, error) {
 	return &file{Table: opened, id: id}, err
 }
 
-func (o *Options) openSaved(s savedPiece) (*file, error) {
+func (o *Options) openSaved(s savedTable) (*file, error) {
 	f, err := o.openFile(s.Table)
 	if err == nil && f.Stamp() != s.Stamp {
 		return nil, errors.Join(fmt.Errorf("%s is not the table that was written there: %w", o.path(tableName(s.Table)), disk.ErrDamaged), f.Close())

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// strandKeys is how many keys are sorted at once, while they are still in
+	// sortedRunKeys is how many keys are sorted at once, while they are still in
 	// the processor's cache. It takes under a millisecond.
-	strandKeys = 4096
+	sortedRunKeys = 4096
 	// keyBytes is about what a key takes in a memtable beside its own bytes.
 	keyBytes                     = 48
 	chunkBytesMin, chunkBytesMax = 4 << 10, 256 << 10
@@ -27,7 +27,7 @@ const (
 
 // A memtable holds recent entries. It is a hash table, so adding one costs a
 // single cache miss, where a skip list costs twenty. For key order it sorts its
-// keys a strand at a time, and whoever needs them in order merges the strands.
+// keys one run at a time, and whoever needs them in order merges the sorted runs.
 // It holds few pointers, so the collector has little to look at.
 type memtable struct {
 	seed   maphash.Seed
@@ -43,7 +43,7 @@ type memtable struct {
 	began time.Time
 
 	// These are set when it is frozen.
-	note     []byte
+	metadata []byte
 	filledIn time.Duration
 }
 
@@ -158,7 +158,7 @@ func (m *memtable) warm(ids []keyID) (sum byte) {
 	return sum
 }
 
-// An order is keys in sorted strands. A strand is replaced, and never changed.
+// An order is a memtable's keys, in sorted runs. A run is replaced, and never changed.
 type order struct {
 	full     [][]keyID
 	partial  []keyID
@@ -166,13 +166,13 @@ type order struct {
 }
 
 func (o *order) add(id keyID, keys *keyList) {
-	if o.unsorted = append(o.unsorted, id); len(o.partial)+len(o.unsorted) == strandKeys {
+	if o.unsorted = append(o.unsorted, id); len(o.partial)+len(o.unsorted) == sortedRunKeys {
 		o.sort(keys)
 		o.full, o.partial = append(o.full, o.partial), nil
 	}
 }
 
-// sort moves the unsorted keys into the partial strand.
+// sort moves the unsorted keys into the partial sorted run.
 func (o *order) sort(keys *keyList) {
 	if len(o.unsorted) == 0 {
 		return
@@ -231,9 +231,9 @@ func (k *keyList) sort(ids []keyID) {
 	}
 }
 
-// below counts the keys of a strand that are below key.
-func (k *keyList) below(strand []keyID, key []byte) int {
-	n, _ := slices.BinarySearchFunc(strand, key, func(id keyID, key []byte) int { return bytes.Compare(k.at(id), key) })
+// below counts the keys of a sorted run that are below key.
+func (k *keyList) below(sortedRun []keyID, key []byte) int {
+	n, _ := slices.BinarySearchFunc(sortedRun, key, func(id keyID, key []byte) int { return bytes.Compare(k.at(id), key) })
 	return n
 }
 

@@ -16,13 +16,13 @@ type stack struct {
 	longs          []longEntry
 	whole          bool
 	summarized     bool   // it has a summary of many entries
-	tally          uint64 // in a merge, no less than that of the newest
+	seqNum         uint64 // in a merge, no less than that of the newest
 	copies, folded []byte
 }
 
 func (s *stack) reset() {
 	clear(s.values) // they would keep a memtable alive
-	s.values, s.whole, s.tally, s.copies = s.values[:0], false, 0, s.copies[:0]
+	s.values, s.whole, s.seqNum, s.copies = s.values[:0], false, 0, s.copies[:0]
 	s.longs, s.summarized = nil, false
 }
 
@@ -30,7 +30,7 @@ func (s *stack) push(value []byte, whole bool) { s.values, s.whole = append(s.va
 
 // fold returns the one value that does what the stack does. It is whole if the
 // stack is, or if the caller knows that there is nothing older.
-func (s *stack) fold(fold Fold, nothingOlder bool) (value []byte, err error) {
+func (s *stack) fold(operator MergeOperator, nothingOlder bool) (value []byte, err error) {
 	switch {
 	case len(s.values) == 0:
 		return nil, nil
@@ -42,7 +42,7 @@ func (s *stack) fold(fold Fold, nothingOlder bool) (value []byte, err error) {
 	if len(changes[0]) == 0 {
 		changes = changes[1:]
 	}
-	s.folded, err = fold(s.folded[:0], changes, s.whole || nothingOlder)
+	s.folded, err = operator(s.folded[:0], changes, s.whole || nothingOlder)
 	return s.folded, err
 }
 
@@ -54,22 +54,22 @@ type source interface {
 	take(s *stack) ([]byte, error)
 }
 
-// A pieceSource reads a piece of a table.
-type pieceSource struct {
+// A tableSource reads one virtual table.
+type tableSource struct {
 	cursor sstable.Cursor
 	to     []byte
-	tally  uint64
+	seqNum uint64
 	file   *file
 	merge  *merge
 }
 
-func (m *merge) newPieceSource(p piece, skipAge uint64) *pieceSource {
-	s := &pieceSource{cursor: sstable.Cursor{SkipAge: skipAge, Lost: m.lost[p.file.id]}, to: p.to, tally: p.file.tally, file: p.file, merge: m}
+func (m *merge) newTableSource(p virtualTable, skipAge uint64) *tableSource {
+	s := &tableSource{cursor: sstable.Cursor{SkipAge: skipAge, Lost: m.lost[p.file.id]}, to: p.to, seqNum: p.file.seqNum, file: p.file, merge: m}
 	s.cursor.Reset(p.file.Table)
 	return s
 }
 
-func (p *pieceSource) key(found bool) ([]byte, error) {
+func (p *tableSource) key(found bool) ([]byte, error) {
 	if key := p.cursor.Entry().Key; found && bytes.Compare(key, p.to) < 0 {
 		return key, nil
 	}
@@ -81,7 +81,7 @@ func (p *pieceSource) key(found bool) ([]byte, error) {
 	if !isHole {
 		return nil, err
 	}
-	if bytes.Compare(hole.From, p.to) >= 0 { // it is another piece's
+	if bytes.Compare(hole.From, p.to) >= 0 { // it is another virtual table's
 		return nil, nil
 	}
 	p.merge.holes = append(slices.Clip(p.merge.holes), hole.Hole)
@@ -89,23 +89,23 @@ func (p *pieceSource) key(found bool) ([]byte, error) {
 	return p.seek(hole.To)
 }
 
-func (p *pieceSource) seek(key []byte) ([]byte, error) { return p.key(p.cursor.Seek(key)) }
+func (p *tableSource) seek(key []byte) ([]byte, error) { return p.key(p.cursor.Seek(key)) }
 
-func (p *pieceSource) take(s *stack) ([]byte, error) {
+func (p *tableSource) take(s *stack) ([]byte, error) {
 	if e := p.cursor.Entry(); !s.whole {
 		s.pushStored(p.merge.tree, p.file, &p.cursor)
-		s.tally = max(s.tally, less(p.tally, e.Age))
+		s.seqNum = max(s.seqNum, less(p.seqNum, e.Age))
 	}
 	return p.key(p.cursor.Next())
 }
 
 // A memView is a memtable as it was at one moment.
 type memView struct {
-	memtable *memtable
-	mu       *sync.RWMutex // guards memtable
-	keys     keyList
-	upTo     place
-	strands  [][]keyID
+	memtable   *memtable
+	mu         *sync.RWMutex // guards memtable
+	keys       keyList
+	upTo       place
+	sortedRuns [][]keyID
 }
 
 // view needs mu to be held for writing.
@@ -114,38 +114,38 @@ func (m *memtable) view(mu *sync.RWMutex) *memView {
 	for i := range m.orders {
 		o := &m.orders[i]
 		if o.sort(&m.keys); len(o.partial) > 0 {
-			v.strands = append(v.strands, o.partial)
+			v.sortedRuns = append(v.sortedRuns, o.partial)
 		}
-		v.strands = append(v.strands, o.full...)
+		v.sortedRuns = append(v.sortedRuns, o.full...)
 	}
 	return v
 }
 
-// A strandSource reads one strand of a memtable.
-type strandSource struct {
+// A sortedRunSource reads one sorted run of a memtable.
+type sortedRunSource struct {
 	*memView
 	rest   []keyID
 	taken  int
 	warmed byte
 }
 
-func (s *strandSource) skip(n int) ([]byte, error) {
+func (s *sortedRunSource) skip(n int) ([]byte, error) {
 	if s.rest = s.rest[n:]; len(s.rest) == 0 {
 		return nil, nil
 	}
 	return s.keys.at(s.rest[0]), nil
 }
 
-func (s *strandSource) seek(key []byte) ([]byte, error) { return s.skip(s.keys.below(s.rest, key)) }
+func (s *sortedRunSource) seek(key []byte) ([]byte, error) { return s.skip(s.keys.below(s.rest, key)) }
 
-func (s *strandSource) take(into *stack) ([]byte, error) {
+func (s *sortedRunSource) take(into *stack) ([]byte, error) {
 	s.mu.RLock()
 	if s.taken++; s.taken%warmAhead == 0 {
 		s.warmed += s.memtable.warm(s.rest[1:min(len(s.rest), 1+warmAhead)])
 	}
 	s.memtable.gather(s.rest[0], nowhere, s.upTo, into)
 	s.mu.RUnlock()
-	into.tally = math.MaxUint64
+	into.seqNum = math.MaxUint64
 	return s.skip(1)
 }
 
@@ -155,7 +155,7 @@ type merge struct {
 	tree  *Tree
 	lost  map[uint64][]int64
 	holes []Hole
-	since *uint64 // if not nil, blocks of that tally or less are left out
+	since *uint64 // if not nil, blocks of that sequence number or less are left out
 
 	heads []head // a heap: the least key first, and of equal keys the newest
 	key   []byte
@@ -176,23 +176,23 @@ func (h *head) before(other *head) bool {
 	return order < 0 || order == 0 && h.age < other.age
 }
 
-// start begins at from. Memtables and pieces are both oldest first.
-func (m *merge) start(from []byte, memtables []*memView, pieces []piece) {
+// start begins at from. Memtables and virtual tables are both oldest first.
+func (m *merge) start(from []byte, memtables []*memView, tables []virtualTable) {
 	m.heads = m.heads[:0]
 	for _, v := range slices.Backward(memtables) {
-		for _, strand := range v.strands {
-			if bytes.Compare(v.keys.at(strand[len(strand)-1]), from) >= 0 {
-				m.add(&strandSource{memView: v, rest: strand}, v.keys.at(strand[0]))
+		for _, sortedRun := range v.sortedRuns {
+			if bytes.Compare(v.keys.at(sortedRun[len(sortedRun)-1]), from) >= 0 {
+				m.add(&sortedRunSource{memView: v, rest: sortedRun}, v.keys.at(sortedRun[0]))
 			}
 		}
 	}
-	for _, p := range slices.Backward(pieces) {
+	for _, p := range slices.Backward(tables) {
 		switch {
 		case bytes.Compare(p.to, from) <= 0:
 		case m.since == nil:
-			m.add(m.newPieceSource(p, 0), p.from)
-		case p.file.tally > *m.since:
-			m.add(m.newPieceSource(p, p.file.tally-*m.since), p.from)
+			m.add(m.newTableSource(p, 0), p.from)
+		case p.file.seqNum > *m.since:
+			m.add(m.newTableSource(p, p.file.seqNum-*m.since), p.from)
 		}
 	}
 	for i := len(m.heads)/2 - 1; i >= 0; i-- {

@@ -23,8 +23,8 @@ type output struct {
 	tree     *Tree
 	ctx      context.Context
 	style    sstable.Style
-	fold     Fold
-	tally    uint64                        // of the newest that it may hold
+	operator MergeOperator
+	seqNum   uint64                        // of the newest that it may hold
 	merged   bool                          // it is a compaction's
 	spans    uint64                        // as in a file
 	bytesMax int64                         // of a table, if not zero
@@ -32,7 +32,7 @@ type output struct {
 
 	writer *sstable.Writer
 	ids    []uint64
-	pieces []piece
+	tables []virtualTable
 	work   int
 	task   budget.Task
 }
@@ -100,8 +100,8 @@ func (o *output) open(id uint64) error {
 		_ = f.Close()
 		return o.tree.opts.FS.Remove(o.tree.opts.path(tableName(id)))
 	}
-	f.tally, f.merged, f.spans = o.tally, o.merged, o.spans
-	o.pieces = append(o.pieces, newPiece(f, f.span()))
+	f.seqNum, f.merged, f.spans = o.seqNum, o.merged, o.spans
+	o.tables = append(o.tables, newVirtualTable(f, f.span()))
 	return nil
 }
 
@@ -110,7 +110,7 @@ func (o *output) discard() {
 	if o.writer != nil {
 		o.writer.Abandon()
 	}
-	for _, p := range o.pieces {
+	for _, p := range o.tables {
 		_ = p.file.Close()
 	}
 	for _, id := range o.ids {

@@ -25,7 +25,7 @@ type intake struct {
 	credit int64
 }
 
-func (c *compactor) tookIn(flushed []piece, took time.Duration) {
+func (c *compactor) tookIn(flushed []virtualTable, took time.Duration) {
 	c.tree.mu.Lock()
 	defer c.tree.mu.Unlock()
 	c.intake.bytes, c.intake.took = 0, took
@@ -80,9 +80,9 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 
 // compactionRest shortens as compactions fall behind, and is none well before
 // writes stall.
-func (c *compactor) compactionRest(pieces []piece, lasts time.Duration) func(taken int) time.Duration {
+func (c *compactor) compactionRest(tables []virtualTable, lasts time.Duration) func(taken int) time.Duration {
 	tt := timetable{began: time.Now(), lasts: lasts, restMin: c.tree.opts.ifShared(restMin)}
-	for _, p := range pieces {
+	for _, p := range tables {
 		tt.entries += float64(p.file.Count()) * float64(p.bytes) / float64(p.file.Size())
 	}
 	return func(taken int) time.Duration {
@@ -93,9 +93,9 @@ func (c *compactor) compactionRest(pieces []piece, lasts time.Duration) func(tak
 		switch {
 		case behind >= 1:
 			return 0
-		case c.excess(v, freshPercent*3/2) > c.intake.bytes:
+		case c.excess(v, l0Percent*3/2) > c.intake.bytes:
 			rest = c.tree.opts.ifShared(restMin / 4)
-		case c.excess(v, freshPercent) > c.intake.bytes || c.queued.Load() > 0:
+		case c.excess(v, l0Percent) > c.intake.bytes || c.queued.Load() > 0:
 			rest = c.tree.opts.ifShared(restMin)
 		}
 		return max(rest, c.tree.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, shareMax*behind))
@@ -105,6 +105,6 @@ func (c *compactor) compactionRest(pieces []piece, lasts time.Duration) func(tak
 // behind is 0 while the tree is within its bounds, and 1 when live edits are no reason to wait any longer.
 func (c *compactor) behind(v *version) float64 {
 	deep := float64(v.depth-depthMax) / (depthMax * 3 / 4)
-	over := c.excess(v, freshPercent)
-	return max(deep, float64(over)/float64(over-c.excess(v, 3*freshPercent)+1), 0)
+	over := c.excess(v, l0Percent)
+	return max(deep, float64(over)/float64(over-c.excess(v, 3*l0Percent)+1), 0)
 }

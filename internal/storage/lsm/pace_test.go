@@ -13,7 +13,7 @@ import (
 	"depotledger.example/depot/internal/storage/vfs/vfstest"
 )
 
-// Every partition starts with nothing fresh, as after an import, and so all would fall due together.
+// Every partition starts with nothing in L0, as after an import, and so all would fall due together.
 func TestALargeTreeCompactsAtOneRateFromEarlyOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perWindow, perFlush = 12, churnKeys / 60 // as at the standard size
@@ -84,7 +84,7 @@ func TestSmallTreesThatTakeTheSameEditsCompactAtDifferentFlushes(t *testing.T) {
 				s.flush()
 				time.Sleep(time.Minute)
 				synctest.Wait()
-				if s.current.partitionOf(key(1000)).freshPieces == 0 {
+				if s.current.partitionOf(key(1000)).l0Tables == 0 {
 					together[flushes]++
 					return
 				}
@@ -102,7 +102,7 @@ func TestAFlushIsSpreadOverTimeUnlessItIsAwaited(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			opts := options(vfstest.NewMem())
 			opts.MemtableBytes = 64 << 20
-			opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+			opts.MergeOperator = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 				time.Sleep(foldTime)
 				return concatenate(b, changes, whole)
 			}
@@ -111,7 +111,7 @@ func TestAFlushIsSpreadOverTimeUnlessItIsAwaited(t *testing.T) {
 				s.Apply([]sstable.Entry{{Key: key(n), Value: make([]byte, 100)}})
 			}
 			time.Sleep(fillTime)
-			began, flush, want := time.Now(), s.Freeze(s.note()), fillTime*4/5
+			began, flush, want := time.Now(), s.Freeze(s.metadata()), fillTime*4/5
 			if awaited {
 				must(t, s.Await(t.Context(), flush))
 				want = keys * foldTime
@@ -132,7 +132,7 @@ func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
 			var slack budget.Budget
 			opts := options(vfstest.NewMem())
 			opts.Budget = &slack
-			opts.Fold = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
+			opts.MergeOperator = func(b []byte, changes [][]byte, whole bool) ([]byte, error) {
 				time.Sleep(foldTime)
 				return append(b, changes[len(changes)-1]...), nil
 			}

@@ -83,7 +83,7 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 			return r, nil
 		}
 	}
-	value, err := s.stack.fold(t.opts.Fold, r.Whole)
+	value, err := s.stack.fold(t.opts.MergeOperator, r.Whole)
 	if errors.Is(err, disk.ErrDamaged) {
 		err = t.Spoil(key, err)
 	} else if err == nil && len(value) > 0 {
@@ -99,7 +99,7 @@ type Walk struct {
 	Lenient bool
 
 	above       *uint64 // see Above
-	fold        Fold
+	operator    MergeOperator
 	version     *version
 	memtables   []*memView
 	partition   *partition // that merge reads
@@ -114,7 +114,7 @@ type Walk struct {
 func (t *Tree) Walk() *Walk {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	w := &Walk{fold: t.opts.Fold, version: t.use(), merge: merge{tree: t, lost: t.damage.lost, holes: t.damage.open}}
+	w := &Walk{operator: t.opts.MergeOperator, version: t.use(), merge: merge{tree: t, lost: t.damage.lost, holes: t.damage.open}}
 	for _, m := range t.frozen {
 		w.memtables = append(w.memtables, m.view(&t.mu))
 	}
@@ -135,7 +135,7 @@ func (w *Walk) Seek(from, to []byte) bool {
 
 func (w *Walk) enter(from []byte) {
 	w.partition = w.version.partitionOf(from)
-	w.merge.start(from, w.memtables, w.pieces())
+	w.merge.start(from, w.memtables, w.tables())
 }
 
 // Next moves to the next key, and reports whether there is one.
@@ -148,7 +148,7 @@ func (w *Walk) Next() bool {
 				w.value, w.valid = nil, true
 				continue
 			}
-			w.value, w.err = w.merge.stack.fold(w.fold, w.above == nil)
+			w.value, w.err = w.merge.stack.fold(w.operator, w.above == nil)
 			spoilt := errors.Is(w.err, disk.ErrDamaged)
 			if spoilt {
 				w.Spoil(w.err)

@@ -1,65 +1,66 @@
 package lsm
 
-// An entry's tally is that of the note with which it was flushed or ingested. The manifest keeps one
+// An entry's sequence number is that of the metadata with which it was flushed or ingested. The manifest keeps one
 // for each table, and a table one for each block, which a compaction carries over. Each is
 // rounded up, so an entry may seem newer than it is, but never older.
 
-// annals are a version's note, and what follows from that and the notes before it.
-type annals struct {
-	note, past []byte
-	tally      uint64
+// flushHistory is a version's checkpoint metadata, its sequence number, and the caller's summary of
+// earlier flushes. With it a state delta can skip the blocks that the asker already has.
+type flushHistory struct {
+	metadata, past []byte
+	seqNum         uint64
 }
 
-func (o *Options) annalsAfter(earlier annals, note []byte) annals {
-	if note == nil {
+func (o *Options) historyAfter(earlier flushHistory, metadata []byte) flushHistory {
+	if metadata == nil {
 		return earlier
 	}
-	a := annals{note: note, tally: o.tally(note)}
+	a := flushHistory{metadata: metadata, seqNum: o.seqNum(metadata)}
 	if o.Remember != nil {
-		a.past = o.Remember(earlier.past, earlier.note, note)
+		a.past = o.Remember(earlier.past, earlier.metadata, metadata)
 	}
 	return a
 }
 
-func (o *Options) tally(note []byte) uint64 {
-	if o.Tally == nil {
+func (o *Options) seqNum(metadata []byte) uint64 {
+	if o.SeqNum == nil {
 		return 0
 	}
-	return o.Tally(note)
+	return o.SeqNum(metadata)
 }
 
-func newestTally(pieces []piece) (tally uint64) {
-	for _, p := range pieces {
-		tally = max(tally, p.file.tally)
+func newestSeqNum(tables []virtualTable) (seqNum uint64) {
+	for _, p := range tables {
+		seqNum = max(seqNum, p.file.seqNum)
 	}
-	return tally
+	return seqNum
 }
 
 // less subtracts, but stops at zero.
 func less(a, b uint64) uint64 { return a - min(a, b) }
 
-// Past returns the durable note, and what Remember kept with it, which may have been lost.
-func (t *Tree) Past() (note, past []byte) {
+// Past returns the durable metadata, and what Remember kept with it, which may have been lost.
+func (t *Tree) Past() (metadata, past []byte) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.current.note, t.current.past
+	return t.current.metadata, t.current.past
 }
 
-// WalkSince returns a walk of the entries above a tally, and of their neighbours in a block.
+// WalkSince returns a walk of the entries above a sequence number, and of their neighbours in a block.
 // A key's value is folded from those alone.
-func (t *Tree) WalkSince(tally uint64) *Walk {
+func (t *Tree) WalkSince(seqNum uint64) *Walk {
 	w := t.Walk()
-	w.merge.since = &tally
+	w.merge.since = &seqNum
 	return w
 }
 
 // SizeSince returns the bytes that WalkSince would read from tables.
-func (t *Tree) SizeSince(tally uint64) (bytes int64) {
+func (t *Tree) SizeSince(seqNum uint64) (bytes int64) {
 	v := t.useCurrent()
 	defer v.release()
 	for _, f := range v.files {
-		if f.tally > tally {
-			bytes += f.BytesYounger(f.tally - tally)
+		if f.seqNum > seqNum {
+			bytes += f.BytesYounger(f.seqNum - seqNum)
 		}
 	}
 	return bytes

@@ -14,24 +14,24 @@ import (
 
 func tallied(files vfs.FS) Options {
 	opts := options(files)
-	opts.Tally = func(note []byte) uint64 {
-		n, _ := strconv.Atoi(string(note))
+	opts.SeqNum = func(metadata []byte) uint64 {
+		n, _ := strconv.Atoi(string(metadata))
 		return uint64(n)
 	}
 	return opts
 }
 
-// wantSince checks that a walk since a note finds each change made after it, and returns how many keys it found.
-func (s *subject) wantSince(note int) (keys int) {
+// wantSince checks that a walk since a flush finds each change made after it, and returns how many keys it found.
+func (s *subject) wantSince(metadata int) (keys int) {
 	s.t.Helper()
-	w, got := s.WalkSince(uint64(note)), map[string]string{}
+	w, got := s.WalkSince(uint64(metadata)), map[string]string{}
 	for w.Seek(nil, nil); w.Valid(); w.Next() {
 		got[string(w.Key())] = string(w.Value())
 	}
 	must(s.t, w.Close())
 	for key, value := range s.want {
-		if added := strings.TrimPrefix(value, s.notes[note][key]); !strings.HasSuffix(got[key], added) {
-			s.t.Fatalf("key %s gained %q since note %d, and the walk found %q", key, added, note, got[key])
+		if added := strings.TrimPrefix(value, s.notes[metadata][key]); !strings.HasSuffix(got[key], added) {
+			s.t.Fatalf("key %s gained %q since note %d, and the walk found %q", key, added, metadata, got[key])
 		}
 	}
 	return len(got)
@@ -44,8 +44,8 @@ func (s *subject) forgetAges() {
 	var m manifest
 	must(s.t, disk.LoadUpTo(s.opts.FS, s.opts.path(manifestNames[0]), manifestFormat, &m))
 	for _, p := range m.Partitions {
-		for i := range p.Pieces {
-			p.Pieces[i].Age = 0
+		for i := range p.Tables {
+			p.Tables[i].Age = 0
 		}
 	}
 	must(s.t, disk.SaveAs(s.opts.FS, s.opts.path(manifestNames[0]), manifestFormat, m))
@@ -57,7 +57,7 @@ func TestNoEntrySeemsOlderThanItIs(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSubject(t, tallied(vfstest.NewMem()), seed)
-			var durable []int // a restart loses other notes
+			var durable []int // a restart loses other flushes
 			for range 150 {
 				if s.step(12_000); s.random.IntN(50) == 0 {
 					s.forgetAges()

@@ -1,16 +1,17 @@
-// Package lsm is a sorted map on a disk, for values that are changed far more
-// often than they are read. A change is stored as it comes, and is folded into
-// what is older only by a read or a compaction.
+// Package lsm is a log-structured merge tree, for values that are changed far more
+// often than they are read. A change is stored as it comes, and a merge operator
+// folds it into what is older only in a read or a compaction.
 //
 // Entries go into a memtable. The keys are cut into a few dozen partitions, and
-// a flush lays one table over each. A partition is rewritten only when those
-// tables are about as large as its base, so an entry is written about
+// a flush lays one SSTable over each. A partition is rewritten only when those
+// L0 tables are about as large as its base, so an entry is written about
 // twice. Reads stay cheap, as every filter and index is in memory.
 // journal/own-tree.md says why this is not a library's.
 //
 // A block that cannot be read costs only its keys, which become a Hole.
 //
-// The tree has no log. What survives a crash is some flush, and its note says which.
+// The tree has no write-ahead log. What survives a crash is some flush, and the
+// checkpoint metadata that the caller gave with that flush says which.
 package lsm
 
 import (
@@ -25,13 +26,13 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// A Fold appends to b the one change that does all the given ones, which are
+// A MergeOperator appends to b the one change that does all the given ones, which are
 // oldest first and not empty. It must be associative. If whole is set nothing
 // is older, and the result is the key's value; it may then be empty, for none.
 // With an error that wraps disk.ErrDamaged it returns what it could fold, and the key becomes a hole.
-type Fold func(b []byte, changes [][]byte, whole bool) ([]byte, error)
+type MergeOperator func(b []byte, changes [][]byte, whole bool) ([]byte, error)
 
-// Options says where a tree is and how it behaves. Of the functions, only Fold is needed.
+// Options says where a tree is and how it behaves. Of the functions, only MergeOperator is needed.
 type Options struct {
 	FS            vfs.FS
 	Dir           string
@@ -43,21 +44,21 @@ type Options struct {
 	ReadOnly  bool
 	// Fences, in order, part keys that are used so differently that they should
 	// never share a table.
-	Fences [][]byte
-	Fold   Fold
+	Fences        [][]byte
+	MergeOperator MergeOperator
 	// Long, if not nil, lets a value outgrow memory.
 	Long *LongForm
-	// FoldUnder gives the Fold for a flush or a compaction, whose tables will never
-	// be durable with an earlier note than this one.
-	FoldUnder func(note []byte) Fold
-	// Tally measures how far a note has come, for WalkSince. It must never fall.
-	Tally func(note []byte) uint64
-	// Remember returns what Past should give when note replaces earlier, whose past is given.
-	Remember func(past, earlier, note []byte) []byte
+	// OperatorUnder gives the MergeOperator for a flush or a compaction, whose tables will never
+	// be durable with earlier metadata than this.
+	OperatorUnder func(metadata []byte) MergeOperator
+	// SeqNum returns the sequence number of a flush with this metadata, for WalkSince. It must never fall.
+	SeqNum func(metadata []byte) uint64
+	// Remember returns what Past should give when metadata replaces earlier, whose past is given.
+	Remember func(past, earlier, metadata []byte) []byte
 	// Expired says that a compaction may drop a key. All that lie between two such keys are such too.
 	Expired func(key []byte) bool
-	// Check, if not nil, may refuse the tree by its note, before any file is changed.
-	Check func(note []byte) error
+	// Check, if not nil, may refuse the tree by its metadata, before any file is changed.
+	Check func(metadata []byte) error
 	// BeforeFlushed is called before a flush becomes durable.
 	BeforeFlushed func() error
 	// Budget, if not nil, gives compaction its time while it is not behind.
@@ -113,7 +114,7 @@ func Open(opts Options) (_ *Tree, err error) {
 	}
 	t.ctx, t.stop = context.WithCancelCause(context.Background())
 	if opts.Check != nil {
-		err = opts.Check(t.Note())
+		err = opts.Check(t.Metadata())
 	}
 	if err == nil && !opts.ReadOnly {
 		err = t.sweep()
@@ -179,11 +180,11 @@ func (t *Tree) Close() {
 	})
 }
 
-func (o *Options) foldUnder(note []byte) Fold {
-	if o.FoldUnder == nil {
-		return o.Fold
+func (o *Options) operatorUnder(metadata []byte) MergeOperator {
+	if o.OperatorUnder == nil {
+		return o.MergeOperator
 	}
-	return o.FoldUnder(note)
+	return o.OperatorUnder(metadata)
 }
 
 // use returns the current version, which must be released. It needs mu.
@@ -227,11 +228,11 @@ func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	return eased, len(t.frozen) > 0 && held > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
 }
 
-// Note returns the note of the last flush or ingest that is durable.
-func (t *Tree) Note() []byte {
+// Metadata returns the checkpoint metadata of the last flush or ingest that is durable.
+func (t *Tree) Metadata() []byte {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.current.note
+	return t.current.metadata
 }
 
 // Size returns the bytes in the tree's tables.

@@ -39,7 +39,7 @@ func concatenate(b []byte, changes [][]byte, _ bool) ([]byte, error) {
 }
 
 func options(files vfs.FS) Options {
-	return Options{FS: files, Dir: dir, MemtableBytes: 32 << 10, Fences: [][]byte{key(1000)}, Fold: concatenate}
+	return Options{FS: files, Dir: dir, MemtableBytes: 32 << 10, Fences: [][]byte{key(1000)}, MergeOperator: concatenate}
 }
 
 func key(n int) []byte { return fmt.Appendf(nil, "%06d", n) }
@@ -50,12 +50,12 @@ type subject struct {
 	t      testing.TB
 	random *rand.Rand
 	want   map[string]string
-	notes  []map[string]string // what each note stands for
+	notes  []map[string]string // what each flush's metadata stands for
 }
 
 func newSubject(t testing.TB, opts Options, seed uint64) *subject {
 	s := &subject{t: t, random: rand.New(rand.NewPCG(seed, 0)), want: map[string]string{}}
-	s.note()
+	s.metadata()
 	s.open(opts)
 	return s
 }
@@ -67,17 +67,17 @@ func (s *subject) open(opts Options) {
 	s.Tree = tree
 }
 
-func (s *subject) note() []byte {
+func (s *subject) metadata() []byte {
 	s.notes = append(s.notes, maps.Clone(s.want))
 	return []byte(strconv.Itoa(len(s.notes) - 1))
 }
 
 func noted(t *Tree) int {
-	n, _ := strconv.Atoi(string(t.Note()))
+	n, _ := strconv.Atoi(string(t.Metadata()))
 	return n
 }
 
-func (s *subject) flush() { must(s.t, s.Await(context.Background(), s.Freeze(s.note()))) }
+func (s *subject) flush() { must(s.t, s.Await(context.Background(), s.Freeze(s.metadata()))) }
 
 // entry makes a change, a value or a deletion, and expects it.
 func (s *subject) entry(n int) sstable.Entry {
@@ -116,7 +116,7 @@ func (s *subject) ingest(keys int) {
 		}
 		must(s.t, w.Close())
 	}
-	must(s.t, s.Ingest(paths, s.note()))
+	must(s.t, s.Ingest(paths, s.metadata()))
 	for _, path := range paths {
 		must(s.t, s.opts.FS.Remove(path))
 	}
@@ -157,7 +157,7 @@ func (s *subject) probe(keys int) {
 
 func TestATreeBehavesAsAMap(t *testing.T) {
 	const keys = 12_000
-	var splits, joins, cutPieces atomic.Int32
+	var splits, joins, cutTables atomic.Int32
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -177,8 +177,8 @@ func TestATreeBehavesAsAMap(t *testing.T) {
 					} else if len(v.partitions) < partitions {
 						joins.Add(1)
 					}
-					if v.fileBytes > (v.baseBytes+v.freshBytes)*21/20 {
-						cutPieces.Add(1)
+					if v.fileBytes > (v.baseBytes+v.l0Bytes)*21/20 {
+						cutTables.Add(1)
 					}
 					partitions = len(v.partitions)
 					v.release()
@@ -187,8 +187,8 @@ func TestATreeBehavesAsAMap(t *testing.T) {
 			})
 		}
 	})
-	if splits.Load() == 0 || joins.Load() == 0 || cutPieces.Load() == 0 {
-		t.Errorf("it reached %d splits, %d joins and %d partly dead tables", splits.Load(), joins.Load(), cutPieces.Load())
+	if splits.Load() == 0 || joins.Load() == 0 || cutTables.Load() == 0 {
+		t.Errorf("it reached %d splits, %d joins and %d partly dead tables", splits.Load(), joins.Load(), cutTables.Load())
 	}
 }
 
@@ -210,7 +210,7 @@ func (s *subject) step(keys int) {
 	case n < 8:
 		s.flush()
 	case n < 16:
-		s.Freeze(s.note())
+		s.Freeze(s.metadata())
 	default:
 		s.edit(s.random.IntN(800), keys)
 	}
@@ -266,7 +266,7 @@ func TestAFailedWriteStopsTheTreeAndLosesNoFlush(t *testing.T) {
 			for n := range 200 {
 				s.Apply([]sstable.Entry{s.entry(n)})
 			}
-			if err := s.Await(t.Context(), s.Freeze(s.note())); err == nil {
+			if err := s.Await(t.Context(), s.Freeze(s.metadata())); err == nil {
 				promised = len(s.notes) - 1
 			} else if !errors.Is(err, syscall.EIO) {
 				t.Fatal(err)
@@ -282,7 +282,7 @@ func TestAFailedWriteStopsTheTreeAndLosesNoFlush(t *testing.T) {
 	}
 }
 
-// The log drops what the note covers, so a start must not show one that a power cut would take back.
+// The log drops what the metadata covers, so a start must not show one that a power cut would take back.
 func TestAStartMakesTheManifestThatItFindsDurable(t *testing.T) {
 	files := disktest.New()
 	s := newSubject(t, options(files), 1)
@@ -295,7 +295,7 @@ func TestAStartMakesTheManifestThatItFindsDurable(t *testing.T) {
 		}
 		return nil
 	})
-	_ = s.Await(t.Context(), s.Freeze(s.note()))
+	_ = s.Await(t.Context(), s.Freeze(s.metadata()))
 	s.Close()
 	files.Before(nil)
 	s.open(options(files))
@@ -376,9 +376,9 @@ func TestReadersSeeEachBatchWhole(t *testing.T) {
 			}
 		})
 	}
-	for n := 1; n <= 3*strandKeys; n++ {
+	for n := 1; n <= 3*sortedRunKeys; n++ {
 		s.Apply([]sstable.Entry{{Key: key(0), Value: key(n), Whole: true}, {Key: key(n), Value: key(n)}, {Key: key(999_999), Value: key(n), Whole: true}})
-		if n < strandKeys && n%200 == 0 {
+		if n < sortedRunKeys && n%200 == 0 {
 			s.Freeze([]byte("note"))
 		}
 	}

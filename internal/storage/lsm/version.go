@@ -35,9 +35,9 @@ func (s span) within(other span) span {
 type file struct {
 	*sstable.Table
 	id       uint64
-	tally    uint64 // its blocks' ages count back from this
+	seqNum   uint64 // its blocks' ages count back from this
 	merged   bool   // by a compaction
-	spans    uint64 // if it is merged, and this is not zero: every flush in it is less than so far below its tally
+	spans    uint64 // if it is merged, and this is not zero: every flush in it is less than so far below its sequence number
 	versions atomic.Int32
 }
 
@@ -46,71 +46,71 @@ func (f *file) span() span {
 	return span{from, to}
 }
 
-// A piece is the part of a table that one partition uses. It is the whole table
+// A virtualTable is the part of an SSTable that one partition uses. It is the whole table
 // unless the partition's bounds have changed since that was begun.
-type piece struct {
+type virtualTable struct {
 	file *file
 	span
 	bytes int64
 }
 
-func newPiece(f *file, s span) piece {
-	return piece{f, s, max(1, f.BytesBefore(s.to)-f.BytesBefore(s.from))}
+func newVirtualTable(f *file, s span) virtualTable {
+	return virtualTable{f, s, max(1, f.BytesBefore(s.to)-f.BytesBefore(s.from))}
 }
 
 // A partition is a span of keys that is compacted on its own. It never changes.
 type partition struct {
 	span
-	pieces []piece // oldest first
-	// A piece is fresh if it lies over an older one, or has a filter, which takes
+	tables []virtualTable // oldest first
+	// A virtual table is in L0 if it lies over an older one, or has a filter, which takes
 	// memory. The others are the base.
-	baseBytes, freshBytes int64
-	freshPieces           int
+	baseBytes, l0Bytes int64
+	l0Tables           int
 }
 
-// with returns p with whatever it spans of some newer pieces.
-func (p partition) with(pieces ...piece) partition {
-	p.pieces = slices.Clip(p.pieces)
-	for _, added := range pieces {
+// with returns p with whatever it spans of some newer virtual tables.
+func (p partition) with(tables ...virtualTable) partition {
+	p.tables = slices.Clip(p.tables)
+	for _, added := range tables {
 		if !added.overlaps(p.span) {
 			continue
 		}
 		if s := added.within(p.span); !bytes.Equal(s.from, added.from) || !bytes.Equal(s.to, added.to) {
-			added = newPiece(added.file, s)
+			added = newVirtualTable(added.file, s)
 		}
-		if added.file.Filtered() || slices.ContainsFunc(p.pieces, func(older piece) bool { return older.overlaps(added.span) }) {
-			p.freshBytes, p.freshPieces = p.freshBytes+added.bytes, p.freshPieces+1
+		if added.file.Filtered() || slices.ContainsFunc(p.tables, func(older virtualTable) bool { return older.overlaps(added.span) }) {
+			p.l0Bytes, p.l0Tables = p.l0Bytes+added.bytes, p.l0Tables+1
 		} else {
 			p.baseBytes += added.bytes
 		}
-		p.pieces = append(p.pieces, added)
+		p.tables = append(p.tables, added)
 	}
 	return p
 }
 
-func (p *partition) bytes() int64 { return p.baseBytes + p.freshBytes }
+func (p *partition) bytes() int64 { return p.baseBytes + p.l0Bytes }
 
-// A version is the tables at one moment, and the note that describes them.
+// A version is the tables at one moment, and the metadata that describes them.
 type version struct {
 	tree       *Tree
 	partitions []partition // in order, and spanning every key
-	annals
+	flushHistory
 	sequence uint64 // of its manifest
 	files    map[uint64]*file
 	users    atomic.Int32
 
-	fileBytes, baseBytes, freshBytes int64
-	depth                            int // the most pieces in a partition
+	fileBytes, baseBytes, l0Bytes int64
+	depth                         int // the most virtual tables in a partition
 }
 
 // newVersion returns a version with one user.
-func (t *Tree) newVersion(partitions []partition, a annals) *version {
-	v := &version{tree: t, partitions: partitions, annals: a, files: map[uint64]*file{}}
+func (t *Tree) newVersion(partitions []partition, a flushHistory) *version {
+	v := &version{tree: t, partitions: partitions, flushHistory: a, files: map[uint64]*file{}}
 	v.users.Store(1)
 	for _, p := range partitions {
-		v.baseBytes, v.freshBytes, v.depth = v.baseBytes+p.baseBytes, v.freshBytes+p.freshBytes, max(v.depth, len(p.pieces))
-		for _, piece := range p.pieces {
-			if f := piece.file; v.files[f.id] == nil {
+		v.baseBytes, v.l0Bytes, v.depth = v.baseBytes+p.baseBytes, v.l0Bytes+p.l0Bytes, max(v.depth, len(p.tables))
+		for _, table := range p.tables {
+			if f := table.file; v.files[f.id] == nil {
 				v.files[f.id], v.fileBytes = f, v.fileBytes+f.Size()
 				f.versions.Add(1)
 			}
@@ -152,9 +152,9 @@ func (v *version) partitionOf(key []byte) *partition {
 
 // find adds key's entries to s.
 func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor, known *damage) error {
-	hash, pieces := sstable.HashOf(key), v.partitionOf(key).pieces
-	for i := len(pieces) - 1; i >= 0 && !s.whole; i-- {
-		if p := &pieces[i]; p.file.MayHold(hash) && p.holds(key) {
+	hash, tables := sstable.HashOf(key), v.partitionOf(key).tables
+	for i := len(tables) - 1; i >= 0 && !s.whole; i-- {
+		if p := &tables[i]; p.file.MayHold(hash) && p.holds(key) {
 			cursor.Lost = known.lost[p.file.id]
 			e, err := cursor.Find(p.file.Table, key)
 			if err != nil {

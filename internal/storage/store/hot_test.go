@@ -47,7 +47,7 @@ func TestAnIngestReachesAHotRecord(t *testing.T) {
 	must(t, err)
 	must(t, table.Change("k", change(9, 1, 2)))
 	must(t, table.Close())
-	must(t, s.tree.Ingest([]string{"/staged.sst"}, s.tree.Note()))
+	must(t, s.tree.Ingest([]string{"/staged.sst"}, s.tree.Metadata()))
 	if got := held(t, s, "k"); !slices.Equal(got, []uint64{3, 4, 9}) {
 		t.Errorf("the record holds %v", got)
 	}

@@ -27,8 +27,8 @@ var ErrUnlayered = errors.New("the damaged records' later changes are not known"
 func (s *Store) Later(keys Range) *Later {
 	l, h := &Later{Missed: causal.Clock{}, walk: s.tree.Walk(), store: s}, Hole{Range: keys}.inTree()
 	doubt, layered := l.walk.Doubt(h.From, h.To)
-	note, past := s.tree.Past()
-	flushed := progressOf(note)
+	metadata, past := s.tree.Past()
+	flushed := progressOf(metadata)
 	if l.Since, l.swept = flushed.Clock, flushed.swept; !layered || l.Outdated() {
 		l.Close()
 		return nil
@@ -41,9 +41,9 @@ func (s *Store) Later(keys Range) *Later {
 	then := l.Since.Clone()
 	for _, step := range parsePast(past, l.Since) {
 		step.undo(then)
-		if tally := then.Total() + l.swept; tally < doubt {
+		if seqNum := then.Total() + l.swept; seqNum < doubt {
 			break
-		} else if !l.walk.FoldedAcross(h.From, h.To, tally) {
+		} else if !l.walk.FoldedAcross(h.From, h.To, seqNum) {
 			l.Since = then.Clone()
 		}
 	}

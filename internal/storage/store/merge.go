@@ -16,19 +16,21 @@ const chainMax = 32
 
 var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}
 
-// A folder folds changes, and drops the ancestors of what is stable.
-type folder struct{ Progress }
+// A mergeOperator folds changes, and drops the ancestors of what is stable.
+type mergeOperator struct{ Progress }
 
 // stable also knows that an origin which has a version here, and has left the clock, is retired (R17).
-func (f folder) stable(d causal.Dot) bool {
+func (f mergeOperator) stable(d causal.Dot) bool {
 	return f.Watermark.Covers(d) || f.retired.Edits > 0 && f.Clock[d.Origin] == 0 && !f.Copies.Carry(d.Origin)
 }
 
-// foldUnder goes by a note's watermark, since a crash may lose any later one (R10).
-func foldUnder(note []byte) lsm.Fold { return folder{progressOf(note)}.fold }
+// operatorUnder goes by the watermark in a flush's metadata, since a crash may lose any later one (R10).
+func operatorUnder(metadata []byte) lsm.MergeOperator {
+	return mergeOperator{progressOf(metadata)}.fold
+}
 
-// fold is a lsm.Fold. Only records have changes: all else is set whole.
-func (f folder) fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread error) {
+// fold is an lsm.MergeOperator. Only records have changes: all else is set whole.
+func (f mergeOperator) fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread error) {
 	if len(changes) == 1 && causal.OnlyAdds(changes[0]) { // as most of a transfer does
 		return append(b, changes[0]...), nil
 	}
@@ -67,7 +69,7 @@ func (f folder) fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread e
 }
 
 // longForm is how the tree keeps wide records.
-var longForm = &lsm.LongForm{ShortBytesMax: wide.NarrowBytesMax, Lengthen: lengthen, Fold: foldWide}
+var longForm = &lsm.LongForm{ShortBytesMax: wide.NarrowBytesMax, Lengthen: lengthen, MergeOperator: foldWide}
 
 func lengthen(narrow []byte) ([]byte, error) {
 	c, err := new(causal.Parser).Change(narrow)

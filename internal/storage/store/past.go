@@ -20,9 +20,9 @@ const (
 	pastBytesWhole = 8 << 10
 )
 
-// tally orders a store's notes. Its clock only rises, but for what is swept, so the lower total is the covered clock.
-func tally(note []byte) uint64 {
-	p := progressOf(note)
+// seqNum orders a store's flushes by their metadata. Its clock only rises, but for what is swept, so the lower total is the covered clock.
+func seqNum(metadata []byte) uint64 {
+	p := progressOf(metadata)
 	return p.Clock.Total() + p.swept
 }
 
@@ -49,8 +49,8 @@ func (s step) undo(c causal.Clock) {
 }
 
 // remember is a tree's Remember.
-func remember(past, earlier, note []byte) []byte {
-	was, now := progressOf(earlier), progressOf(note)
+func remember(past, earlier, metadata []byte) []byte {
+	was, now := progressOf(earlier), progressOf(metadata)
 	before, steps := was.Clock, parsePast(past, was.Clock)
 	// A step cannot name an origin that has left the clock. Every asker has that origin's edits, so the past may end there.
 	gone := before.Beyond(now.Clock)

@@ -10,18 +10,18 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// A diary is the notes of a store's flushes, without the store.
+// A diary is the metadata of a store's flushes, without the store.
 type diary struct {
 	Progress
-	note, past []byte
-	totals     []uint64 // of each flush
+	metadata, past []byte
+	totals         []uint64 // of each flush
 }
 
 func newDiary() *diary { return &diary{Progress: progressOf(nil), totals: []uint64{0}} }
 
 func (d *diary) flush() {
-	note := d.append(nil)
-	d.note, d.past, d.totals = note, remember(d.past, d.note, note), append(d.totals, d.Clock.Total())
+	metadata := d.append(nil)
+	d.metadata, d.past, d.totals = metadata, remember(d.past, d.metadata, metadata), append(d.totals, d.Clock.Total())
 }
 
 // recalled returns the clocks that the past holds, newest first.

@@ -38,7 +38,7 @@ func (p *Progress) raise(position uint64, clock, watermark, retiring []causal.Do
 	}
 }
 
-// append appends the note that the tree keeps with a flush.
+// append appends the checkpoint metadata that the tree keeps with a flush.
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
 	b = p.Retiring.Append(p.Copies.Append(p.Watermark.Append(p.Clock.Append(b))))
@@ -47,11 +47,11 @@ func (p *Progress) append(b []byte) []byte {
 	return codec.AppendFixed(codec.AppendFixed(b, p.retired.Hash[0]), p.retired.Hash[1])
 }
 
-func parseProgress(note []byte) (Progress, error) {
-	if len(note) == 0 {
+func parseProgress(metadata []byte) (Progress, error) {
+	if len(metadata) == 0 {
 		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}, Retiring: causal.Clock{}, Branches: causal.Branches{}.Clone()}, nil
 	}
-	r := codec.NewReader(note)
+	r := codec.NewReader(metadata)
 	found := r.Uint()
 	if found != format {
 		return Progress{}, wrongFormat(found)
@@ -62,8 +62,8 @@ func parseProgress(note []byte) (Progress, error) {
 	return p, damaged("clock", r.Done())
 }
 
-func progressOf(note []byte) Progress {
-	p, _ := parseProgress(note) // Open reports a bad one
+func progressOf(metadata []byte) Progress {
+	p, _ := parseProgress(metadata) // Open reports a bad one
 	return p
 }
 
@@ -86,7 +86,7 @@ func (s *Store) Copies() causal.Copies {
 
 // Stored returns the log position up to which the store would survive a crash.
 func (s *Store) Stored() uint64 {
-	r := codec.NewReader(s.tree.Note())
+	r := codec.NewReader(s.tree.Metadata())
 	r.Uint() // the format
 	return r.Uint()
 }

@@ -14,8 +14,8 @@ const recentShare, gapShare = 4, 64
 // Ignore lets SkipOld pass records that hold no version which known lacks. The store must be read-only.
 func (w *Records) Ignore(known causal.Clock) {
 	t := w.store.tree
-	note, past := t.Past()
-	now := progressOf(note)
+	metadata, past := t.Past()
+	now := progressOf(metadata)
 	then := now.Clock
 	gap := known.Lacks(then)
 	for _, s := range parsePast(past, then) {

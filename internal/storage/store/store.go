@@ -89,11 +89,11 @@ func (s *Store) open() (err error) {
 	}
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
-		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, Fold: folder{}.fold, Long: longForm, FoldUnder: foldUnder, Expired: s.expired,
+		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
-		Tally: tally, Remember: remember,
-		Check: func(note []byte) (err error) {
-			s.progress, err = parseProgress(note)
+		SeqNum: seqNum, Remember: remember,
+		Check: func(metadata []byte) (err error) {
+			s.progress, err = parseProgress(metadata)
 			s.position.Store(s.progress.Position)
 			return err
 		},

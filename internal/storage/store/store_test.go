@@ -298,7 +298,7 @@ func FuzzStoredChanges(f *testing.F) {
 	f.Add((&Progress{Position: 1, Clock: causal.Clock{origin: 1}}).append(nil), []byte{})
 	f.Fuzz(func(t *testing.T, older, newer []byte) {
 		_, _ = parseProgress(older)
-		folded, err := folder{}.fold(nil, [][]byte{older, newer}, false)
+		folded, err := mergeOperator{}.fold(nil, [][]byte{older, newer}, false)
 		if err != nil && !errors.Is(err, disk.ErrDamaged) {
 			t.Fatal(err)
 		}
