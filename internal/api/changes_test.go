@@ -62,3 +62,18 @@ func TestTheFeedGivesEveryEditOnceWhereverItsPagesEnd(t *testing.T) {
 	}
 	d.do("GET", "/v1/changes?after=yesterday", "").refused(400, badRequest)
 }
+
+func TestTheFeedListsTheDeleteOfADocumentWhoseCounterHasGoneOn(t *testing.T) {
+	d := running(t)
+	const increment = `{"n":{"$inc":2}}`
+	d.do("PATCH", docPath+"d", increment).is(200)
+	d.do("PATCH", docPath+"d", increment).is(200)
+	read := d.do("GET", docPath+"d", "").is(200)
+	d.do("PATCH", docPath+"d", increment).is(200)
+	_, start := d.changes("", "now")
+	d.do("DELETE", docPath+"d", "", contextHeader, read.Context).is(200)
+	d.do("PATCH", docPath+"d", `{"n":null}`, contextHeader, d.do("GET", docPath+"d", "").is(200).Context).is(200)
+	if got, _ := d.changes("", start); !slices.Equal(got, []string{"delete_doc d", `patch d {"n":null}`}) {
+		t.Errorf("got %q", got)
+	}
+}
