@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,9 +31,10 @@ const roundTrip = 10 * time.Millisecond
 type Load struct {
 	Seed     uint64
 	Duration time.Duration
-	Rate     int           // requests a second
-	Settle   time.Duration // how long to wait for the members to agree
-	Rerun    string        // the command that repeats the run, for the report
+	Rate     int              // requests a second
+	Settle   time.Duration    // how long to wait for the members to agree
+	Authors  []traffic.Author // whose tokens make the writes, if there are any
+	Rerun    string           // the command that repeats the run, for the report
 	Progress io.Writer
 }
 
@@ -76,6 +78,13 @@ func (l Local) Run(ctx context.Context) error {
 	}
 	if err := c.Start(ctx); err != nil {
 		return err
+	}
+	for _, name := range []string{"fitter", "j.patel", "Søren Ødegård"} {
+		token, err := c.Depot(ctx, "token", "create", "--cluster", filepath.Dir(c.AdminDir()), "--name", name, "--rights", "write")
+		if err != nil {
+			return err
+		}
+		l.Authors = append(l.Authors, traffic.Author{Name: name, Token: strings.TrimSpace(string(token))})
 	}
 	var members []traffic.Member
 	for _, m := range c.Members() {
@@ -166,7 +175,7 @@ func (l Load) record(path string, header history.Header, members []traffic.Membe
 		return err
 	}
 	fmt.Fprintf(l.Progress, "seed %d: %v of load on %d members, recorded in %s\n", l.Seed, l.Duration, len(members), path)
-	t := traffic.Start(traffic.Config{Members: members, Token: token, Seed: l.Seed, Rate: l.Rate, Duration: l.Duration}, record)
+	t := traffic.Start(traffic.Config{Members: members, Token: token, Authors: l.Authors, Seed: l.Seed, Rate: l.Rate, Duration: l.Duration}, record)
 	err = drive(t, record)
 	t.Close()
 	return errors.Join(err, record.Close())

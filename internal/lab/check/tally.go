@@ -24,6 +24,7 @@ const (
 var requiredCalls = []string{
 	"get", "scan", "change", "put", "delete", "batch",
 	"document get", "document scan", "document change", "document patch", "document delete", "document batch",
+	"conditional put", "conditional document patch", "copied put", "copied document patch", "feed",
 }
 
 var requiredPaths = []string{stateDeltas, trims, expiries, fullResyncs, lostSessions, quietWatches}

@@ -10,7 +10,7 @@ import (
 // Kind is the call that an Op made.
 type Kind string
 
-// The kinds of Op. A Change is one event of a watch.
+// The kinds of Op. A Change is one event of a watch, and a Feed is one page of /v1/changes.
 const (
 	Get    Kind = "get"
 	Scan   Kind = "scan"
@@ -19,6 +19,7 @@ const (
 	Delete Kind = "delete"
 	Batch  Kind = "batch"
 	Patch  Kind = "patch"
+	Feed   Kind = "feed"
 )
 
 // Op is one request and its answer. Each retry is an Op of its own, with the same Writes.
@@ -36,6 +37,12 @@ type Op struct {
 	IdempotencyKey string  `json:"idempotency_key,omitempty"`
 	Writes         []Write `json:"writes,omitempty"`
 	Page           *Page   `json:"page,omitempty"`
+	// Author is the name in the token, if the run knows it.
+	Author    string     `json:"author,omitempty"`
+	Condition *Condition `json:"condition,omitempty"`
+	// CopiesWanted and Copies are the Depot-Copies of the request and of the answer.
+	CopiesWanted int `json:"copies_wanted,omitempty"`
+	Copies       int `json:"copies,omitempty"`
 
 	// Status is the HTTP status, or zero if no whole answer came, in which case Error says why.
 	Status int    `json:"status,omitempty"`
@@ -47,6 +54,23 @@ type Op struct {
 	Flaw    string   `json:"flaw,omitempty"`
 	Results []Result `json:"results,omitempty"`
 	Items   []Item   `json:"items,omitempty"`
+	Edits   []Edit   `json:"edits,omitempty"`
+	// More says that a Feed had further pages.
+	More bool `json:"more,omitempty"`
+}
+
+// Condition is what a write with If-Match or If-None-Match expects its member to hold.
+type Condition struct {
+	Held []Item `json:"held"`
+	// ReadAt is the start of a read that showed just that there, or zero if none did.
+	ReadAt Time `json:"read_at,omitempty"`
+}
+
+// Edit is one entry of a Feed. Only a put's Sibling has a Write.
+type Edit struct {
+	Sibling
+	Key string `json:"key"`
+	Op  string `json:"op"`
 }
 
 // WriteID names a put or a delete. A put's value is made from it, so a value names the put that wrote it.
@@ -113,11 +137,12 @@ type Sibling struct {
 	Write  WriteID `json:"write"`
 	Dot    string  `json:"dot"`
 	Member string  `json:"member"`
+	Author string  `json:"author,omitempty"`
 }
 
 // Answered reports whether the member did what was asked.
 func (o *Op) Answered() bool {
-	return o.Status == http.StatusOK || o.Status == http.StatusNotFound && o.Kind == Get
+	return o.Status == http.StatusOK || o.Status == http.StatusNotFound && o.Kind == Get || o.Status == http.StatusAccepted && o.CopiesWanted > 0
 }
 
 // Refused reports whether the request is sure to have changed nothing.
@@ -130,10 +155,17 @@ func (o *Op) SessionLost() bool { return o.Code == "session_lost" }
 
 // Call names what was asked.
 func (o *Op) Call() string {
+	call := string(o.Kind)
 	if o.Documents {
-		return "document " + string(o.Kind)
+		call = "document " + call
 	}
-	return string(o.Kind)
+	switch {
+	case o.Condition != nil:
+		return "conditional " + call
+	case o.CopiesWanted > 0:
+		return "copied " + call
+	}
+	return call
 }
 
 func (o *Op) String() string {

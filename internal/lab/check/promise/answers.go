@@ -27,6 +27,8 @@ func checkAnswers(m *model, v *Verdict) {
 		case op.Flaw != "":
 			v.broken("%v: %s", op, op.Flaw)
 		case op.Code == "context_required" && op.Documents && m.forgotAttempt(op):
+		case op.Code == "precondition_failed" && op.Status == http.StatusPreconditionFailed && op.Condition != nil:
+		case op.Code == "position_gone" && op.Status == http.StatusGone && op.Kind == history.Feed:
 		case op.Status != 0 && !op.Answered() && !slices.Contains(excuses[op.Status], op.Code):
 			v.broken("%v: %s", op, op.Error)
 		case op.Code == "idempotency_mismatch" && len(op.Writes) > 0 && senders[op.IdempotencyKey] == m.requestOf(op):

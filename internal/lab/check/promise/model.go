@@ -54,6 +54,12 @@ func newModel(h *history.History) *model {
 			m.addAnswer(op)
 		}
 	}
+	for _, r := range m.requests {
+		if r.ack != nil && !r.twinned {
+			m.addConditionMet(r)
+			m.addCopies(r)
+		}
+	}
 	for _, survey := range h.Surveys {
 		for _, view := range survey.Views {
 			m.addView(survey, view)
@@ -95,7 +101,7 @@ func (m *model) addAttempt(op *history.Op) {
 }
 
 func (m *model) addRequest(op *history.Op) {
-	r := &request{member: op.Member}
+	r := &request{member: op.Member, kind: op.Kind}
 	for _, write := range op.Writes {
 		v := &version{Write: write, request: r}
 		m.versions[write.ID] = v

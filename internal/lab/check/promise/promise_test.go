@@ -370,6 +370,7 @@ func TestEachCheckerCatchesDoctoredHistories(t *testing.T) {
 	for _, checker := range checkers {
 		all := maps.Collect(maps.All(stories[checker.name]))
 		maps.Copy(all, documentStories[checker.name])
+		maps.Copy(all, optionStories[checker.name])
 		if len(all) == 0 {
 			t.Errorf("no story breaks %s", checker.name)
 		}

@@ -66,7 +66,7 @@ func (m *model) debts(l *lot) []lapse {
 func (m *model) owed(l *lot, t history.Time) *observer {
 	o := newObserver()
 	for _, r := range l.requests {
-		if r.owedAt(t, m.losses[r.member]) {
+		if r.owedAt(t, m.Losses) {
 			o.learn(&sight{op: r.ack, acked: r})
 		}
 	}

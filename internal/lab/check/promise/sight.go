@@ -16,6 +16,8 @@ type sight struct {
 	items      []history.Item
 	shown      []*version
 	acked      *request
+	// vouched is the request whose answer implied this sight: by its condition, or by counting a copy at every member.
+	vouched *request
 }
 
 func (s *sight) shows(v *version) bool { return slices.Contains(s.shown, v) }

@@ -9,6 +9,7 @@ import (
 // request is a put, delete or batch, with every attempt to send it. All attempts go to one member.
 type request struct {
 	member   string
+	kind     history.Kind
 	attempts []*history.Op // those that were not refused, in order
 	ack      *history.Op   // the first that was answered, if any
 	versions []*version
@@ -34,17 +35,18 @@ func (r *request) mayPrecede(t history.Time) bool {
 }
 
 // owedAt reports whether promise 1 covers the request at time t: it was acknowledged, and the disk that
-// took it has not since gone back to before it.
+// took it has not since gone back to before it, or fewer disks have than the answer counted.
 func (r *request) owedAt(t history.Time, losses []*history.Loss) bool {
 	if r.ack == nil || r.ack.End > t {
 		return false
 	}
+	lost := map[string]bool{}
 	for _, loss := range losses {
 		if loss.From <= t && loss.Kept <= r.ack.End && r.attempts[0].Start <= loss.Until {
-			return false
+			lost[loss.Member] = true
 		}
 	}
-	return true
+	return !lost[r.member] || len(lost) < r.ack.Copies
 }
 
 // overwrittenIn reports whether s gives v a reason to be absent: a chain of writes, each made with a

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"depotledger.example/depot/internal/lab/check/history"
@@ -19,29 +20,35 @@ import (
 // callTimeout is shorter than many pauses, so that some writes are made after their clients have given up.
 const callTimeout = 2 * time.Second
 
+// copiesWait is how long a member may wait for the copies that a write asks for.
+const copiesWait = 5 * time.Second
+
 type api struct {
-	http   *http.Client
-	token  string
-	record *history.Recorder
-	digits *digits
+	http    *http.Client
+	token   string
+	authors []Author
+	record  *history.Recorder
+	digits  *digits
 }
 
 // call is a request about keys. Its op has only the question filled in.
 type call struct {
-	op           history.Op
-	method, path string
-	context      string
-	body         []byte
-	key          string  // that a get asks for
-	next         []basis // for each record that is written, what the context in the answer will have seen
+	op                   history.Op
+	method, path         string
+	context              string
+	ifMatch, ifNoneMatch string
+	body                 []byte
+	key                  string  // that a get asks for
+	next                 []basis // for each record that is written, what the context in the answer will have seen
 }
 
 // reply is a call's op, completed, and what a client needs from the answer to go on.
 type reply struct {
 	*history.Op
-	session    string
-	bases      []basis
-	conflicted []string // the documents among them that have a conflict
+	session, etag string
+	position      string // from which a feed goes on
+	bases         []basis
+	conflicted    []string // the records among them that have a conflict
 }
 
 // wireAnswer has the fields of a batch's answer, a page and a problem.
@@ -64,6 +71,7 @@ type wireItem struct {
 	Siblings []struct {
 		Dot    string `json:"dot"`
 		Member string `json:"member"`
+		Author string `json:"author"`
 		Value  string `json:"value"`
 		Binary []byte `json:"value_base64"`
 	} `json:"siblings"`
@@ -79,7 +87,7 @@ func (a *api) decode(w wireItem, document bool) ([]history.Item, basis, error) {
 	item, b := history.Item{Key: w.Key}, basis{key: w.Key, context: w.Context}
 	for _, sibling := range w.Siblings {
 		id := writerOf(append(sibling.Binary, sibling.Value...))
-		item.Siblings = append(item.Siblings, history.Sibling{Write: id, Dot: sibling.Dot, Member: sibling.Member})
+		item.Siblings = append(item.Siblings, history.Sibling{Write: id, Dot: sibling.Dot, Member: sibling.Member, Author: sibling.Author})
 		b.saw = append(b.saw, id)
 	}
 	return []history.Item{item}, b, nil
@@ -105,7 +113,18 @@ func (a *api) open(ctx context.Context, method, url string, headers map[string]s
 func (a *api) send(ctx context.Context, member Member, c call, session string) reply {
 	op := c.op
 	op.Member, op.Start = member.Name, a.record.Now()
-	headers := map[string]string{"depot-context": c.context, "depot-session": session, "idempotency-key": op.IdempotencyKey}
+	headers := map[string]string{
+		"depot-context": c.context, "depot-session": session, "idempotency-key": op.IdempotencyKey,
+		"if-match": c.ifMatch, "if-none-match": c.ifNoneMatch,
+	}
+	if op.CopiesWanted > 0 {
+		headers["depot-copies"] = strconv.Itoa(op.CopiesWanted)
+	}
+	if len(op.Writes) > 0 && len(a.authors) > 0 {
+		// By the clock, so that a retry often has another token.
+		author := a.authors[int(op.Start.Microseconds())%len(a.authors)]
+		op.Author, headers["Authorization"] = author.Name, "Bearer "+author.Token
+	}
 	response, err := a.open(ctx, c.method, member.URL+c.path, headers, c.body)
 	var body []byte
 	if err == nil {
@@ -120,6 +139,8 @@ func (a *api) send(ctx context.Context, member Member, c call, session string) r
 		return r
 	}
 	op.Status, r.session = response.StatusCode, response.Header.Get("Depot-Session")
+	r.etag = response.Header.Get("ETag")
+	op.Copies, _ = strconv.Atoi(response.Header.Get("Depot-Copies")) // a missing one is judged as none
 	if err := r.decode(a, c, response.Header, body); err != nil {
 		op.Flaw = fmt.Sprintf("%v, in %.300q", err, body)
 	}
@@ -140,6 +161,8 @@ func (r *reply) decode(a *api, c call, header http.Header, body []byte) error {
 			return errors.New("no Retry-After")
 		}
 		return nil
+	case r.Kind == history.Feed:
+		return r.addEdits(body)
 	case r.session == "":
 		return errors.New("no Depot-Session")
 	case r.Kind == history.Get:
@@ -171,7 +194,7 @@ func (r *reply) addItems(a *api, wires ...wireItem) error {
 		if err != nil {
 			return err
 		}
-		if wire.conflicted() {
+		if wire.conflicted() || len(wire.Siblings) > 1 {
 			r.conflicted = append(r.conflicted, wire.Key)
 		} else if r.Documents && r.Page != nil && (r.Page.Conflicts || !wire.exists()) {
 			return fmt.Errorf("%q does not belong in this list", wire.Key)

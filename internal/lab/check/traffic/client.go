@@ -27,6 +27,7 @@ const (
 type client struct {
 	traffic *Traffic
 	space   *space
+	habits  []habit
 	random  *rand.Rand
 	pace    *rate.Limiter
 	member  Member
@@ -52,7 +53,7 @@ func (c *client) run(ctx context.Context) {
 		if c.session == nil {
 			c.member = pick(c.random, c.traffic.members)
 		}
-		pick(c.random, c.space.habits)(c, ctx)
+		pick(c.random, c.habits)(c, ctx)
 	}
 }
 
@@ -62,7 +63,11 @@ func (c *client) call(ctx context.Context, member Member, request call) reply {
 		return reply{Op: &history.Op{Unsent: true}}
 	}
 	defer c.traffic.admit(member)()
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	timeout := callTimeout
+	if request.op.CopiesWanted > 0 {
+		timeout += copiesWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	pinned, header := c.session != nil && member == c.member, ""
 	if pinned {

@@ -90,6 +90,7 @@ type wireDocument struct {
 	Sources   []struct {
 		Path   string `json:"path"`
 		Member string `json:"member"`
+		Author string `json:"author"`
 	} `json:"sources"`
 }
 
@@ -99,6 +100,7 @@ func (w wireDocument) conflicted() bool { return len(w.Conflicts) > len("[]") }
 type wireValue struct {
 	Value  json.RawMessage `json:"value"`
 	Member string          `json:"member"`
+	Author string          `json:"author"`
 }
 
 // leaves returns the values at each path that is not an object, with their members where the answer names them.
@@ -117,7 +119,7 @@ func (w wireDocument) leaves() (map[string][]wireValue, error) {
 	walk("", w.Doc)
 	for _, source := range w.Sources {
 		if leaves[source.Path] != nil {
-			leaves[source.Path][0].Member = source.Member
+			leaves[source.Path][0].Member, leaves[source.Path][0].Author = source.Member, source.Author
 		}
 	}
 	var conflicts []struct {
@@ -172,7 +174,7 @@ func element(name string, values []wireValue) history.Sibling {
 	if err != nil || len(values) != 1 || string(values[0].Value) != "true" {
 		id = 0
 	}
-	return history.Sibling{Write: history.WriteID(id), Member: values[0].Member}
+	return history.Sibling{Write: history.WriteID(id), Member: values[0].Member, Author: values[0].Author}
 }
 
 // siblings returns the writes that the values of a register or a counter show. A counter has
@@ -186,7 +188,7 @@ func (d *digits) siblings(f field, key string, values []wireValue) (siblings []h
 			if string(v.Value) != strconv.Quote(textOf(history.WriteID(id))) {
 				id = 0
 			}
-			siblings = append(siblings, history.Sibling{Write: history.WriteID(id), Member: v.Member})
+			siblings = append(siblings, history.Sibling{Write: history.WriteID(id), Member: v.Member, Author: v.Author})
 		} else if total, err := strconv.ParseInt(string(v.Value), 10, 64); err == nil {
 			d.count(key, f.sign*total, times)
 		} else {

@@ -7,8 +7,11 @@ import (
 	"depotledger.example/depot/internal/lab/check/history"
 )
 
+// A habit is one thing that a client does, in one call or a few.
+type habit func(*client, context.Context)
+
 // valueHabits are what a client of values does, each as often as it is listed.
-var valueHabits = []func(*client, context.Context){
+var valueHabits = []habit{
 	(*client).read, (*client).read, (*client).read,
 	(*client).update, (*client).update, (*client).update, (*client).update,
 	(*client).carryContext, (*client).carryContext,

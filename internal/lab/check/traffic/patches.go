@@ -13,7 +13,7 @@ import (
 )
 
 // documentHabits are what a client of documents does, each as often as it is listed.
-var documentHabits = []func(*client, context.Context){
+var documentHabits = []habit{
 	(*client).read, (*client).read, (*client).read,
 	(*client).update, (*client).update, (*client).update, (*client).update,
 	(*client).carryContext, (*client).carryContext,

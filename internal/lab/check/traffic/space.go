@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"context"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -15,7 +14,6 @@ type space struct {
 	route     string
 	keys      *keys
 	contexts  contexts
-	habits    []func(*client, context.Context)
 	writeCall func(*client, basis) call
 }
 

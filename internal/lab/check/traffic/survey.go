@@ -123,16 +123,17 @@ func (t *Traffic) scanAll(ctx context.Context, survey *history.Survey) {
 func (t *Traffic) scanMember(ctx context.Context, member Member) ([]history.Item, error) {
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
-	values, _, errValues := t.scanSpace(ctx, member, t.values, false)
+	values, conflictedValues, errValues := t.scanSpace(ctx, member, t.values, false)
 	documents, conflicted, errDocuments := t.scanSpace(ctx, member, t.documents, false)
 	if err := cmp.Or(errValues, errDocuments); err != nil {
 		return nil, err
 	}
-	return append(values, documents...), t.compareConflicts(ctx, member, conflicted)
+	return append(values, documents...), cmp.Or(
+		t.compareConflicts(ctx, member, t.values, conflictedValues), t.compareConflicts(ctx, member, t.documents, conflicted))
 }
 
 // compareConflicts waits for a member to say that its list of conflicts is exact, and holds it to that.
-func (t *Traffic) compareConflicts(ctx context.Context, member Member, held []string) error {
+func (t *Traffic) compareConflicts(ctx context.Context, member Member, s *space, held []string) error {
 	for {
 		if status := t.recordStatus(ctx, member); status != nil && status.ConflictsLagSeconds == 0 {
 			break
@@ -140,14 +141,14 @@ func (t *Traffic) compareConflicts(ctx context.Context, member Member, held []st
 			return errors.New("it never says that its list of conflicts is exact")
 		}
 	}
-	_, listed, err := t.scanSpace(ctx, member, t.documents, true)
+	_, listed, err := t.scanSpace(ctx, member, s, true)
 	if err == nil && !slices.Equal(listed, held) {
 		err = fmt.Errorf("it lists the conflicts %q, but holds %q", listed, held)
 	}
 	return err
 }
 
-// scanSpace returns a member's items, and the keys of the documents among them that have a conflict.
+// scanSpace returns a member's items, and the keys of the records among them that have a conflict.
 func (t *Traffic) scanSpace(ctx context.Context, member Member, s *space, conflicts bool) (items []history.Item, conflicted []string, _ error) {
 	for page := (history.Page{Prefix: s.keys.run + "/", Limit: surveyPageItems, Conflicts: conflicts}); ; {
 		r := t.api.send(ctx, member, s.scanCall(page), "")

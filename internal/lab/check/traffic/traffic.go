@@ -24,15 +24,23 @@ const (
 	watchersMax = 3
 	// Each member has two clients of documents as well, of which one is pinned. The first member has a watcher of them.
 	documentClientsPerMember = 2
+	// Conditional writes and those that wait for copies have clients of their own, which are this many times slower.
+	specialistPace = 4
+	// followersMax is how many members, from the last, have their feeds read.
+	followersMax = 2
 )
 
 // Member is a replica that clients can call.
 type Member struct{ Name, URL string }
 
+// Author is a token that may write, and the name in it.
+type Author struct{ Name, Token string }
+
 // Config describes the load.
 type Config struct {
 	Members  []Member
 	Token    string
+	Authors  []Author // whose tokens make the writes, if there are any
 	Seed     uint64
 	Rate     int           // requests a second, from all clients of values together; those of documents add two thirds
 	Duration time.Duration // of the whole run, to size the set of keys
@@ -63,15 +71,15 @@ func Start(config Config, record *history.Recorder) *Traffic {
 	transport := &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 2 * (clientsPerMember + documentClientsPerMember)}
 	run := fmt.Sprintf("check-%x", time.Now().UnixMilli())
 	t := &Traffic{
-		api:     &api{http: &http.Client{Transport: transport}, token: config.Token, record: record, digits: &digits{owners: map[string][]history.WriteID{}}},
+		api:     &api{http: &http.Client{Transport: transport}, token: config.Token, authors: config.Authors, record: record, digits: &digits{owners: map[string][]history.WriteID{}}},
 		members: config.Members,
 		values: &space{
 			route: "/v1/kv", keys: newKeys(run, slots, config.Rate, config.Duration),
-			habits: valueHabits, writeCall: (*client).valueCall,
+			writeCall: (*client).valueCall,
 		},
 		documents: &space{
 			documents: true, route: "/v1/docs", keys: newKeys(run+"-docs", documentSlots, config.Rate, config.Duration),
-			habits: documentHabits, writeCall: (*client).patchCall,
+			writeCall: (*client).patchCall,
 		},
 		sampling: map[Member]*sync.Mutex{},
 		calling:  map[Member]*sync.RWMutex{},
@@ -81,11 +89,11 @@ func Start(config Config, record *history.Recorder) *Traffic {
 		t.sampling[member], t.calling[member] = new(sync.Mutex), new(sync.RWMutex)
 	}
 	pace := rate.Limit(config.Rate) / rate.Limit(clientsPerMember*len(config.Members))
-	add := func(s *space, perMember int) {
+	add := func(s *space, perMember int, pace rate.Limit, habits ...habit) {
 		for _, member := range config.Members {
 			for n := range perMember {
 				random := rand.New(rand.NewPCG(config.Seed, uint64(len(t.clients))))
-				c := &client{traffic: t, space: s, random: random, pace: rate.NewLimiter(pace, burst), member: member}
+				c := &client{traffic: t, space: s, habits: habits, random: random, pace: rate.NewLimiter(pace, burst), member: member}
 				if n < perMember-1 {
 					c.session = t.newSession()
 				}
@@ -93,11 +101,18 @@ func Start(config Config, record *history.Recorder) *Traffic {
 			}
 		}
 	}
-	add(t.values, clientsPerMember)
-	add(t.documents, documentClientsPerMember)
+	add(t.values, clientsPerMember, pace, valueHabits...)
+	add(t.documents, documentClientsPerMember, pace, documentHabits...)
+	for _, s := range []*space{t.values, t.documents} {
+		add(s, 1, pace/specialistPace, (*client).writeConditionally)
+		add(s, 1, pace/specialistPace, (*client).writeCopies)
+	}
 	for i, member := range config.Members {
 		if i < watchersMax {
 			t.watchers = append(t.watchers, &watcher{traffic: t, space: t.values, member: member})
+		}
+		if i >= len(config.Members)-followersMax {
+			t.background.Go(func() { t.followFeed(ctx, member) })
 		}
 		t.background.Go(func() { t.sample(ctx, member) })
 	}
