@@ -17,15 +17,23 @@ import (
 	"time"
 )
 
-// readmeBlock returns the README's block of commands that holds text.
-func readmeBlock(t *testing.T, text string) string {
-	readme, err := os.ReadFile("../../README.md")
+// blocksOf returns the blocks of commands in a page.
+func blocksOf(t *testing.T, page string) (blocks []string) {
+	text, err := os.ReadFile("../../" + page)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(readme), -1) {
-		if strings.Contains(block[1], text) {
-			return block[1]
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
+		blocks = append(blocks, block[1])
+	}
+	return blocks
+}
+
+// readmeBlock returns the README's block of commands that holds text.
+func readmeBlock(t *testing.T, text string) string {
+	for _, block := range blocksOf(t, "README.md") {
+		if strings.Contains(block, text) {
+			return block
 		}
 	}
 	t.Fatalf("no commands in the README hold %q", text)
@@ -94,21 +102,35 @@ func wantPage(t *testing.T, url, token, text string) {
 	}
 }
 
-func TestTheReadmesTwoDepotsEndWithBothEdits(t *testing.T) {
-	t.Parallel()
+// follow runs a page's commands, and returns what they print.
+func follow(t *testing.T, blocks ...string) string {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the commands need curl")
 	}
 	// The program is built outside the checkout.
 	bin := t.TempDir()
-	script := strings.NewReplacer("-o bin/", "-o "+bin+"/", "$PWD/bin", bin).Replace(readmeBlock(t, "cluster init"))
+	script := strings.NewReplacer("-o bin/", "-o "+bin+"/", "$PWD/bin", bin).Replace(strings.Join(blocks, "\n"))
 	out, err := shell(t, withFreePorts(t, script)+"wait").Output()
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, out)
 	}
-	_, last, _ := strings.Cut(string(out), "wagon/7 has 2 siblings")
-	if !strings.Contains(last, "brake pad replaced") || !strings.Contains(last, "coupling greased") {
-		t.Errorf("the last read does not show both edits:\n%s", out)
+	return string(out)
+}
+
+func TestTheReadmesFirstWriteIsReadBack(t *testing.T) {
+	t.Parallel()
+	out := follow(t, readmeBlock(t, "go build"), readmeBlock(t, "cluster init"))
+	if !strings.Contains(out, `"doc":{"pads":"worn","status":"running"},"conflicts":[]}`) {
+		t.Errorf("the read does not show the write:\n%s", out)
+	}
+}
+
+func TestTheTutorialsTwoDepotsEndWithEveryEdit(t *testing.T) {
+	t.Parallel()
+	out := follow(t, blocksOf(t, "docs/tutorial.md")...)
+	want := `(?s)/status has 2 values.*york.*"fit".*"pads": "new",\s+"spare_pads": 4,\s+"status": "stopped",\s+"wheel": "cracked"`
+	if !regexp.MustCompile(want).MatchString(out) {
+		t.Errorf("the reads do not show the conflict, and then every edit:\n%s", out)
 	}
 }
 
