@@ -44,14 +44,16 @@ func TestThePastHoldsTrueClocksAndAtMostDoublesAGap(t *testing.T) {
 		d.flush()
 		now, clocks := d.Clock.Total(), d.recalled()
 		flushed[now] = d.Clock.Clone()
-		for _, c := range clocks {
-			if want, ok := flushed[c.Total()]; !ok || !maps.Equal(c, want) {
+		totals := make([]uint64, len(clocks))
+		for i, c := range clocks {
+			totals[i] = c.Total()
+			if want, ok := flushed[totals[i]]; !ok || !maps.Equal(c, want) {
 				t.Fatalf("it recalls %v, which no flush had", c)
 			}
 		}
 		for _, total := range d.totals {
-			i := slices.IndexFunc(clocks, func(c causal.Clock) bool { return c.Total() <= total })
-			if i < 0 || now-clocks[i].Total() > 2*(now-total) {
+			i := slices.IndexFunc(totals, func(recalled uint64) bool { return recalled <= total })
+			if i < 0 || now-totals[i] > 2*(now-total) {
 				t.Fatalf("at %d edits, the flush at %d has no clock near it among %d", now, total, len(clocks))
 			}
 		}
