@@ -18,13 +18,16 @@ type Stretch struct {
 type Copies []Stretch
 
 // With returns c, and those of others that it lacks.
-func (c Copies) With(others ...Stretch) Copies {
-	for _, s := range others {
-		if !slices.Contains(c, s) {
-			c = append(slices.Clip(c), s)
+func (c Copies) With(others ...Stretch) Copies { return appendMissing(c, others) }
+
+// appendMissing returns shared, and those of others that it lacks. It never writes to shared's array.
+func appendMissing[T comparable](shared, others []T) []T {
+	for _, other := range others {
+		if !slices.Contains(shared, other) {
+			shared = append(slices.Clip(shared), other)
 		}
 	}
-	return c
+	return shared
 }
 
 // Original returns the dot that d is a copy of, or else d.

@@ -73,14 +73,7 @@ func (f Fork) Change(touched []Version, had Cover) (c Change) {
 type Forks []Fork
 
 // With returns f, and those of others that it lacks.
-func (f Forks) With(others ...Fork) Forks {
-	for _, fork := range others {
-		if !slices.Contains(f, fork) {
-			f = append(slices.Clip(f), fork)
-		}
-	}
-	return f
-}
+func (f Forks) With(others ...Fork) Forks { return appendMissing(f, others) }
 
 // Doubles reports whether d may name more than one edit.
 func (f Forks) Doubles(d Dot) bool {

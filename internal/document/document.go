@@ -6,7 +6,7 @@
 // kernel drops a version that has none left. So rules R1 to R12 hold for each field as
 // they do for a key, and nothing that stores or sends a document looks inside it.
 //
-// [Merge] reads a record as a document, and [Document.Draft] turns a patch into an edit.
+// [Merge] reads a record as a document, and [Document.Prepare] turns a patch into an edit.
 // The rules R20 to R23 are stated in docs/protocol.md.
 package document
 

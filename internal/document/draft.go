@@ -35,19 +35,9 @@ type draft struct {
 	inherited map[string]bool
 }
 
-// Draft returns the edit that a write makes, without its key and with its value not yet
-// encoded, and the context for the writer. Afterwards d is of no further use.
-func (d *Document) Draft(w Write) (causal.Edit, causal.Context, error) {
-	drafted, err := d.Prepare(w)
-	if err != nil {
-		return causal.Edit{}, nil, err
-	}
-	e, written := drafted.As(w.Dot)
-	return e, written, nil
-}
-
-// Prepare is Draft for an edit whose dot may yet become a later one of the same origin.
-// So a large document can be drafted while that origin goes on with other keys.
+// Prepare drafts the edit that a write makes, without its key and with its value not yet encoded.
+// Its dot may yet become a later one of the same origin, so a large document can be drafted
+// while that origin goes on with other keys. Afterwards d is of no further use.
 func (d *Document) Prepare(w Write) (Drafted, error) {
 	text := w.Patch
 	if text == nil {
