@@ -13,7 +13,7 @@ import (
 const timerSlack = 400 * time.Microsecond
 
 // keepStacks can be set only before a program starts. Without it, each collection halves the stack
-// of every idle connection, whose next request doubles it again. See journal/less-garbage.md.
+// of every idle connection, whose next request doubles it again.
 const keepStacks = "gcshrinkstackoff=1"
 
 // What a process inherits across exec is its first thread's, so main must start there.

@@ -1,7 +1,7 @@
 // Package budget shares out the processor time that live work leaves. Clients'
 // requests and pushed edits are live work, and are never held back. All else is
 // a background task with a priority, which works in short slices and rests
-// between them. See journal/one-cpu-budget.md.
+// between them. See journal/protocol-core.md.
 package budget
 
 import (

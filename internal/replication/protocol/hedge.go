@@ -19,7 +19,7 @@ type hedge struct {
 
 // hedges keep one late member or link from making all late. When a member's edits stand
 // still, they are also taken from a neighbour that is ahead. That changes no route, so
-// it can start on a suspicion. See journal/hedge-silent-links.md.
+// it can start on a suspicion. See journal/protocol-core.md.
 type hedges struct {
 	c       *Core
 	active  map[causal.MemberID]hedge

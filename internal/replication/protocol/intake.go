@@ -85,7 +85,7 @@ func (l *link) grant(credit, step uint64) {
 // reviewBacklog is told whether a peer is the source of its own edits. If it has many
 // from while it was away, they go in the catch-up lane. Every member must take and relay
 // them on top of the live edits, so they come at a pace. That lasts some seconds, and holds
-// up no other repair. See journal/pace-backlogs.md.
+// up no other repair. See journal/catching-up.md.
 func (r *repair) reviewBacklog(l *link, wanted bool) {
 	c := r.c
 	if !wanted && l.intake.isBacklog() {

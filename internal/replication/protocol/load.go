@@ -8,7 +8,7 @@ type Load uint8
 // Saturated is the load of a member that edits reach faster than it can deliver them.
 const Saturated Load = 100
 
-// load works out this member's score. See journal/shed-relaying.md.
+// load works out this member's score. See journal/protocol-core.md.
 type load struct {
 	c     *Core
 	score Load

@@ -1,4 +1,4 @@
-// Package sstable writes and reads files of sorted entries, which never change
+// Package sstable writes and reads SSTables: files of sorted entries, which never change
 // once written.
 //
 // A file is a run of data blocks, a summary block, and four bytes each of the

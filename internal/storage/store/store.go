@@ -1,4 +1,4 @@
-// Package store keeps a replica's records in a tree.
+// Package store keeps a replica's records in an LSM tree.
 //
 // An edit is applied without reading its record: it is written as a change,
 // and the tree folds changes when it reads or compacts. The tree has no log.
