@@ -50,9 +50,10 @@ type Options struct {
 	Formats format.Range // format.Supported, unless it is set
 	Logger  *slog.Logger
 
-	Suspended func() time.Duration // as in replica.Options
-	TrailEra  uint64               // likewise
-	Resumed   causal.Origin        // likewise
+	Suspended   func() time.Duration // as in replica.Options
+	ShortOfDisk bool                 // likewise
+	TrailEra    uint64               // likewise
+	Resumed     causal.Origin        // likewise
 
 	// FS, Network and WallClock are the real ones unless set.
 	WallClock func() time.Time

@@ -40,7 +40,7 @@ func Open(opts Options) (*Replica, error) {
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
 	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
-	r.dictionaries.r = r
+	r.dictionaries.r, r.unsent.r = r, r
 	r.values.init(&r.dictionaries)
 	r.writer.jumps = jumpWatch{began: time.Now(), offset: r.writer.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
@@ -195,6 +195,7 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 		First:     stored + 1,
 		VoidAt:    renamed,
 		Stored:    rc.stored,
+		Spare:     r.unsent.spare,
 		OnFailure: r.fail,
 	})
 	if err != nil {

@@ -63,6 +63,8 @@ type Options struct {
 	Format func() int
 	// Resumed, if set, is the origin to go on with. Only a simulation sets it, to stand for a snapshot of memory.
 	Resumed causal.Origin
+	// ShortOfDisk makes unsent edits yield to LogLimit, as they do on a disk with little room. Only tests set it.
+	ShortOfDisk bool
 	// TrailEra is store.Options.TrailEra.
 	TrailEra uint64
 	// Budget, if not nil, holds compaction and trimming to the time that is spare.
@@ -101,6 +103,7 @@ type Replica struct {
 	opened     chan struct{} // closed once log is set
 	origins    Origins
 	damage     Damage
+	unsent     Unsent
 	writer     writer
 	reader     reader
 	touched    touchedKeys

@@ -17,6 +17,8 @@ type Unsent struct {
 	// Waited is how long it is since some last left. Stranded says that this is too long.
 	Waited   time.Duration
 	Stranded bool
+	// Held is the rest of its edits. It is never changed.
+	Held causal.Clock
 
 	sent  uint64
 	since time.Time
@@ -41,7 +43,7 @@ func (t *Tracker) reviewUnsent(r Round) {
 		}
 	}
 	u := &t.unsent
-	u.Edits = held.Lacks(own)
+	u.Edits, u.Held = held.Lacks(own), held
 	sent := own.Total() - u.Edits
 	if u.Edits == 0 || sent > u.sent || len(t.members) == 0 || u.since.IsZero() {
 		u.since = r.Now

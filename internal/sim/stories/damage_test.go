@@ -511,3 +511,44 @@ func TestARepairIsBackdatedPastMoreFlushesThanAStoreKeepsApart(t *testing.T) {
 		wantRepaired(c, records/2)
 	})
 }
+
+// They are many times its log's limit, and a restart forgets which of them have left.
+func TestADamagedBlockNeitherLosesNorStrandsTheEditsThatReachedNobody(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, Retention: shortRetention, SpareUnsent: true}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, stocked/2)
+		a.PowerCut()
+		a.Start()
+		fill(a, stocked/2, stocked/2)
+		fill(b, stocked, 1000)
+		c.Rounds(90) // so that it needs a full resync too
+		rotAt(a, 50)
+		check(c, len(refusedKeys(c, a)) > 0, "it did not notice")
+		c.Heal()
+		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool {
+			check(c, sound(b), "a member that was sound has taken the hole")
+			return sound(a)
+		})
+		wantRepaired(c, stocked+1000)
+		c.Await("the log to keep to its limit", 3, func() bool { return a.Status().LogBytes <= tinyLog })
+	})
+}
+
+func TestUnsentEditsPassTheLogLimitOnlyWhileTheDiskHasRoom(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, stocked)
+		check(c, a.Status().LogBytes > 4*tinyLog, "the log has only %d bytes", a.Status().LogBytes)
+		a.Disk.SetCapacity(a.Disk.Used())
+		c.Await("the log to keep to its limit", 3, func() bool { return a.Status().LogBytes <= tinyLog })
+		a.Disk.SetCapacity(sim.Roomy)
+		c.Heal()
+		wantRepaired(c, stocked)
+	})
+}

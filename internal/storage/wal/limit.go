@@ -16,7 +16,7 @@ func (l *Log) Reserve(ctx context.Context, size int) error {
 	return l.progressed.Until(ctx, func() (bool, error) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		used := l.Size() + l.unwritten
+		used := l.limited() + l.unwritten
 		// Two segments are left for own edits on their way out of the window.
 		fits := used == 0 || used+int64(size) <= l.opts.Limit-2*l.window.segmentBytes
 		if fits && l.unwritten < unwrittenBytesMax {
@@ -32,10 +32,18 @@ func (l *Log) Reserve(ctx context.Context, size int) error {
 	})
 }
 
+// limited returns the bytes that count against the limit.
+func (l *Log) limited() int64 {
+	if l.sparing.Load() {
+		return l.window.size()
+	}
+	return l.Size()
+}
+
 // overLimit reports whether entries must go whether or not they are stable. It
 // is true well before Reserve has to wait.
 func (l *Log) overLimit(roomWanted int64) bool {
-	return l.Size()+roomWanted > l.opts.Limit-4*l.window.segmentBytes
+	return l.limited()+roomWanted > l.opts.Limit-4*l.window.segmentBytes
 }
 
 // Trim lets the log drop what stable covers, once the store holds it durably
@@ -73,13 +81,16 @@ func anyMember(causal.MemberID) bool { return true }
 
 // shedSegment drops the one segment that is least needed, if any should go.
 func (l *Log) shedSegment() (dropped bool, err error) {
+	kept, _ := l.kept.oldest()
+	if l.sparing.Load() && !l.spares(kept) {
+		l.sparing.Store(false)
+	}
 	l.mu.Lock()
 	stable, flush, overLimit, err := l.stable, l.flushToTrim, l.overLimit(l.roomWanted), l.err
 	l.mu.Unlock()
 	if err != nil {
 		return false, err
 	}
-	kept, _ := l.kept.oldest()
 	oldest, sealed := l.window.oldest()
 	switch {
 	case !kept.empty() && !kept.beyond(stable, anyMember):
@@ -88,12 +99,21 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 		return l.dropFromWindow(stable, flush || overLimit)
 	case !overLimit:
 		return false, nil
-	case !kept.empty() && l.window.size() <= l.opts.Limit/8:
-		return true, l.dropKept() // own edits go last: a smaller window would flush the store too often
+	case !kept.empty() && !l.sparing.Load() && (l.window.size() <= l.opts.Limit/8 || l.kept.size() > l.opts.Limit):
+		// Own edits go last, but a smaller window would flush the store too often.
+		if l.spares(kept) {
+			l.sparing.Store(true)
+			return true, nil
+		}
+		return true, l.dropKept()
 	case !oldest.empty():
 		return l.dropFromWindow(stable, true)
 	}
 	return false, nil
+}
+
+func (l *Log) spares(own segment) bool {
+	return !own.empty() && l.opts.Spare != nil && l.opts.Spare(own.clock(anyMember), l.Size())
 }
 
 func (l *Log) dropKept() error {

@@ -5,7 +5,8 @@
 // Recent edits of every member are in a window that rolls. When a segment
 // leaves the window, this member's own unstable edits in it move to a second
 // stream, where they are kept until they are stable. So unstable history is
-// held once in the network, at its origin. Both streams share one size limit.
+// held once in the network, at its origin. Both streams share one size limit,
+// which only the own edits that the caller spares may pass.
 package wal
 
 import (
@@ -74,6 +75,9 @@ type Options struct {
 	// Stored returns the position up to which the store is durable without the
 	// log. If flush is set it first makes that as high as it can.
 	Stored func(flush bool) (uint64, error)
+	// Spare, if set, is asked before the limit forces out own edits. It is given the last
+	// of them and the log's size. While it says yes they stay, and the limit bounds only the window.
+	Spare func(last causal.Clock, logBytes int64) bool
 	// OnFailure is told when the log stops taking entries.
 	OnFailure func(error)
 }
@@ -84,6 +88,7 @@ type Log struct {
 	window, kept *stream
 	witness      *witnessFile
 	flushWanted  atomic.Bool
+	sparing      atomic.Bool   // kept is outside the limit
 	keptClock    causal.Clock  // owned by shed
 	writing      chan struct{} // held to write to the window
 

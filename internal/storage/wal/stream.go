@@ -72,7 +72,8 @@ func (s *stream) last() *segment {
 func (s *stream) append(entries []Entry) error {
 	for len(entries) > 0 {
 		last, n := s.last(), 0
-		room := min(chunkBytes, s.segmentBytes-s.shortBy-last.bytes)
+		full := max(s.segmentBytes, min(s.size()/16, segmentBytesMax)) - s.shortBy // so that one which is spared has few files
+		room := min(chunkBytes, full-last.bytes)
 		for s.blocks = s.blocks[:0]; n == 0 || n < len(entries) && int64(len(s.blocks)) < room; {
 			taken := entries[n:][:blockEntries(entries[n:], min(blockBytes, s.segmentBytes))]
 			at, h := place{last.salt, last.bytes + int64(len(s.blocks))}, header{entries: len(taken), first: last.next + uint64(n), synced: s.synced}
@@ -86,7 +87,7 @@ func (s *stream) append(entries []Entry) error {
 		if err := s.write(s.blocks, entries[:n]); err != nil {
 			return err
 		}
-		if entries = entries[n:]; last.bytes >= s.segmentBytes-s.shortBy {
+		if entries = entries[n:]; last.bytes >= full {
 			s.shortBy = 0
 			if err := s.roll(); err != nil {
 				return err
