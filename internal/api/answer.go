@@ -129,11 +129,8 @@ func (a *answer) result(key string, r replica.Result) {
 	a.raw("}")
 }
 
-// item writes no more siblings than most, unless that is zero.
+// item writes no more siblings than most, unless that is zero. The context must have seen no others.
 func (a *answer) item(it replica.Item, most int) {
-	if most > 0 {
-		it = it.First(most)
-	}
 	a.raw(`{"key":`).quote(clientKey(it.Key)).raw(",").context(it.Key, it.Context)
 	if document.IsKey(it.Key) {
 		a.document(it.Document)

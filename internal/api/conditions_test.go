@@ -83,3 +83,15 @@ func TestALoneMemberSavesAWriteThatWantsCopiesAndSaysThatItIsBehind(t *testing.T
 		d.get(wanted).holds("v")
 	}
 }
+
+func TestAReadOfSomeSiblingsHasNoTagThatWouldReplaceTheRest(t *testing.T) {
+	d := running(t)
+	d.put("k", "shown")
+	d.put("k", "unseen")
+	if tag := d.do("GET", keyPath+"k?limit=1", "").holds("shown").etag(); tag != "" {
+		d.do("PUT", keyPath+"k", "merged", ifMatchHeader, tag)
+		t.Errorf("a write with its tag leaves %q", d.get("k").values())
+	}
+	d.put("k", "merged", ifMatchHeader, d.do("GET", keyPath+"k?limit=2", "").etag())
+	d.get("k").holds("merged")
+}

@@ -29,6 +29,9 @@ func (c *call) get() error {
 		c.metrics.Siblings.Observe(float64(item.Context.Values()))
 	}
 	c.setSession(at)
+	if most > 0 {
+		item = item.First(most) // before its tag, which would stand for siblings that are not shown
+	}
 	c.setETag(item)
 	status := http.StatusOK
 	if !item.Exists() {

@@ -26,7 +26,7 @@ func (i Item) Tag() (_ Tag, ok bool) {
 	}
 	for _, seen := range i.Context {
 		if !seen.Tombstone {
-			shown = seen.Dot.Append(shown)
+			shown = seen.Mark.Append(seen.Dot.Append(shown)) // a dot may have been used twice (R15)
 		}
 	}
 	sum := sha256.Sum256(shown)

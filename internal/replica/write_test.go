@@ -226,3 +226,13 @@ func TestTheLogLimitCountsIdempotencyRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestATagDoesNotMatchAnotherEditUnderTheSameDot(t *testing.T) {
+	here, there := newDepot(t, 1), newDepot(t, 2)
+	for i, d := range []*depot{here, there} {
+		d.deliver(causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: 1}, Time: int64(100 + i), Edits: []causal.Edit{{Key: wagon, Value: []byte{'a' + byte(i)}}}}.Append(nil))
+	}
+	tag, _ := there.get(wagon).Tag()
+	_, _, err := here.Write(here.ctx, Request{Ops: []Op{{Key: wagon, Delete: true}}, If: &Precondition{Exists: true, Tags: []Tag{tag}}})
+	wantError(t, "a delete of what was never read", err, ErrPreconditionFailed)
+}
