@@ -192,3 +192,14 @@ func TestSourcesSayWhoLastWroteEachField(t *testing.T) {
 		t.Error("a read that did not ask has sources")
 	}
 }
+
+func TestARefusedIncrementShowsNoValueToATokenThatCannotRead(t *testing.T) {
+	d := running(t)
+	d.do("PATCH", docPath+"k", `{"code": "7654321", "count": 7654321}`).is(200)
+	writer := d.as(d.sign(d.authority.NewGrant(token.Write)))
+	for _, field := range []string{"code", "count"} {
+		if r := writer.do("PATCH", docPath+"k", `{"`+field+`": {"$inc": 9223372036854775807}}`); r.resp.StatusCode == 200 || strings.Contains(r.Detail, "7654321") {
+			t.Errorf("it is told %s", r.body)
+		}
+	}
+}

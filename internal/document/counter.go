@@ -96,6 +96,7 @@ func increments(parts []*part) (total *big.Int, newest *part) {
 
 // checkIncrement passes an increment that leaves each of a field's values within 64 bits,
 // or that brings nearer one which concurrent increments have taken beyond.
+// Its errors name no value, since the writer may have no right to read.
 func (n *node) checkIncrement(f field) error {
 	if n == nil {
 		return nil
@@ -105,11 +106,11 @@ func (n *node) checkIncrement(f field) error {
 	}
 	for _, v := range n.values {
 		if _, ok := integer(v.JSON); !ok && !v.counted {
-			return fmt.Errorf("%q is %.40s: %w", f.path, v.JSON, ErrNotACounter)
+			return fmt.Errorf("%q holds another kind of value: %w", f.path, ErrNotACounter)
 		}
 		before, _ := new(big.Int).SetString(string(v.JSON), 10)
 		if after := new(big.Int).Add(before, big.NewInt(f.amount)); !after.IsInt64() && after.CmpAbs(before) > 0 {
-			return fmt.Errorf("%w: %q is %s, and adding %d would overflow 64 bits", ErrBadPatch, f.path, before, f.amount)
+			return fmt.Errorf("%w: adding %d to %q would overflow 64 bits", ErrBadPatch, f.amount, f.path)
 		}
 	}
 	return nil
