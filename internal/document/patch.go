@@ -54,12 +54,15 @@ func CheckPatch(body []byte) ([]byte, error) {
 }
 
 // PatchOf returns the patch in an edit's decoded value, or nil if the edit is a delete.
-func PatchOf(value []byte) []byte {
+func PatchOf(value []byte) ([]byte, error) {
 	text, err := jsontext.NewDecoder(bytes.NewBuffer(value)).ReadValue()
-	if err != nil || text.Kind() != '{' {
-		return nil
+	switch {
+	case err != nil || text.Kind() == 'n':
+		return nil, err
+	case text.Kind() != '{':
+		return nil, errNotAnObject
 	}
-	return value[:len(text)]
+	return bytes.Clone(text), nil
 }
 
 var errNotAnObject = fmt.Errorf("%w: it must be a JSON object", ErrBadPatch)
