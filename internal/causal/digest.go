@@ -62,6 +62,9 @@ func (h Head) Append(b []byte) []byte { return h.Digest.Append(h.Dot.Append(b)) 
 // ReadHead reads what Head.Append wrote.
 func ReadHead(r *codec.Reader) Head { return Head{ReadDot(r), ReadDigest(r)} }
 
+// ReadHeads reads a list of them.
+func ReadHeads(r *codec.Reader) []Head { return codec.ReadList(r, dotBytes+4, ReadHead) }
+
 // Branches says which edits a clock's dots stand for. It goes wherever a store's clock does.
 type Branches struct {
 	Digests map[Origin]Digest // at the clock's counters

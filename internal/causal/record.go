@@ -60,6 +60,12 @@ func (r Record) Context(stable Clock) Context {
 	return ctx
 }
 
+// Holds reports whether r has a version with that dot.
+func (r Record) Holds(d Dot) bool {
+	_, held := findVersion(r.Versions, d)
+	return held
+}
+
 // Mistaken reports whether r holds another edit under m's dot (R15).
 func (r Record) Mistaken(m Marked) bool {
 	i, held := findVersion(r.Versions, m.Dot)

@@ -25,7 +25,7 @@ func (p *Repair) Backdate(ctx context.Context) error {
 	}
 	defer p.r.lock.Unlock()
 	if later := p.r.store.Later(p.Ask.Range); later != nil {
-		p.back = &backdate{later, causal.Cover{Clock: later.Since, Copies: p.r.history.Copies, Retired: &p.r.origins}, map[string]bool{}}
+		p.back = &backdate{later, causal.Cover{Clock: later.Since, Copies: p.r.history.Copies, Retired: sweptOrigins{&p.r.origins}}, map[string]bool{}}
 		p.Ask.Clock = later.Since.Clone()
 		p.Ask.Clock.Join(later.Missed)
 		p.Ask.Clock.Join(p.r.Watermark()) // so the peer has the origins that clocks here leave out (R17)
@@ -40,7 +40,9 @@ func (p *Repair) recall() error {
 	}
 	removed := map[string]causal.Change{}
 	err := p.back.later.Each(p.Ask.Range, func(key string, c causal.Change, whole bool) {
-		p.back.whole[key], removed[key] = whole, causal.Change{Removes: c.Removes, Cuts: c.Cuts}
+		// An earlier repair of a wide record has removed each dot that it put back.
+		gone := slices.DeleteFunc(c.Removes, causal.Record{Versions: c.Adds}.Holds)
+		p.back.whole[key], removed[key] = whole, causal.Change{Removes: gone, Cuts: c.Cuts}
 	})
 	if err == nil {
 		err = p.lock(p.r.ctx)
@@ -61,7 +63,7 @@ func (p *Repair) recall() error {
 func (b *backdate) sift(key string, joined, left causal.Record, own causal.Cover) causal.Record {
 	joined.Versions = slices.DeleteFunc(joined.Versions, func(v causal.Version) bool {
 		unharmed := b.whole[key] || own.Covers(v.Dot) && !b.since.Covers(v.Dot)
-		return unharmed && !slices.ContainsFunc(left.Versions, func(held causal.Version) bool { return held.Dot == v.Dot })
+		return unharmed && !left.Holds(v.Dot)
 	})
 	return joined
 }

@@ -116,6 +116,11 @@ func (b *Branches) agree(offer Offer) error {
 			return fmt.Errorf("the sender holds another branch of %s", t.Origin)
 		}
 	}
+	return b.share(heads)
+}
+
+// share returns an error if any of a sender's heads is of another branch than this replica holds.
+func (b *Branches) share(heads []causal.Head) error {
 	_, other, err := b.Compare(heads, false)
 	if len(other) > 0 {
 		return fmt.Errorf("the sender holds another branch of %s", other[0].Origin)

@@ -32,6 +32,7 @@ type RangeAsk struct {
 type RangeCopy struct {
 	store.Range
 	Clock, Watermark causal.Clock
+	Heads            []causal.Head // which say what edits the clock stands for (R15)
 	// Exact is as in a causal.Remnant. It covers the clock that was asked with, unless remnants were asked for.
 	Exact   causal.Cover
 	Records causal.Columns // which name origins by Clock
@@ -77,7 +78,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 		walk = r.store.Remnants
 	}
 	records, pending := walk(ask.From), r.history.PendingByKey()
-	c = RangeCopy{Range: ask.Range, Clock: r.history.Clock.Clone(), Watermark: r.Watermark()}
+	c = RangeCopy{Range: ask.Range, Clock: r.history.Clock.Clone(), Watermark: r.Watermark(), Heads: r.branches.Heads(r.history.Clock)}
 	c.Clock.Join(ask.Clock) // some of which may have left this clock (R17)
 	c.Exact = causal.Cover{Clock: c.Clock, Copies: r.history.Copies}
 	r.lock.Unlock()

@@ -44,6 +44,7 @@ type Repair struct {
 	pending   []causal.Pending
 	exact     causal.Cover
 	clock     causal.Clock
+	heads     []causal.Head
 	watermark causal.Clock
 }
 
@@ -69,7 +70,7 @@ func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants boo
 // begin makes ready for answers from this moment on. It needs the write lock.
 func (p *Repair) begin() {
 	p.Ask.Clock, p.watched, p.removed, p.edits = p.r.history.Clock.Clone(), p.Ask.Range, map[string]causal.Change{}, 0
-	p.records, p.through, p.pending = map[string]causal.Record{}, causal.LastDot, nil
+	p.records, p.through, p.pending, p.heads = map[string]causal.Record{}, causal.LastDot, nil, nil
 	p.exact, p.clock = causal.Cover{Clock: causal.Clock{}}, causal.Clock{}
 }
 
@@ -105,7 +106,7 @@ func (p *Repair) Add(c RangeCopy) error {
 		return codec.ErrMalformed
 	}
 	if c.Exact.Clock.CoversAll(c.Clock) { // the peer has all that was retired here when it was asked (R17)
-		c.Exact.Retired = &p.r.origins
+		c.Exact.Retired = sweptOrigins{&p.r.origins}
 	}
 	sent := map[string]causal.Record{}
 	err := c.Records.Each(c.Clock.Origins(), func(d causal.Delta) error {
@@ -131,6 +132,7 @@ func (p *Repair) Add(c RangeCopy) error {
 	p.exact.Clock.Join(c.Exact.Clock)
 	p.exact.Retired = cmp.Or(p.exact.Retired, c.Exact.Retired)
 	p.clock.Join(c.Clock)
+	p.heads = append(p.heads, c.Heads...)
 	p.watermark.Join(c.Watermark)
 	return nil
 }
@@ -147,6 +149,10 @@ func include(records map[string]causal.Record, key string) {
 func (p *Repair) Install(ctx context.Context) error {
 	r := p.r
 	if err := r.damage.awaitClock(ctx, p.clock); err != nil {
+		return err
+	}
+	// The peer may be a stranger, with which no link has compared digests (R15).
+	if err := r.branches.share(p.heads); err != nil {
 		return err
 	}
 	if err := p.recall(); err != nil {
@@ -180,6 +186,7 @@ func (p *Repair) Install(ctx context.Context) error {
 		return err
 	}
 	r.history.Pending = joined.Pending
+	clear(r.removals[:]) // an accepted loss, here or at the peer, may have undone some
 	r.pending.Store(int64(len(r.history.Pending)))
 	r.membership.rosterEdits.Add(1)
 	r.publishWatermark(p.watermark)

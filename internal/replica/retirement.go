@@ -41,12 +41,20 @@ func (o *Origins) Last(origin causal.Origin) uint64 {
 	if n := (*o.retiring.Load())[origin]; n > 0 {
 		return n
 	}
-	table := o.r.store.Retired()
+	return sweptOrigins{o}.Last(origin)
+}
+
+// sweptOrigins are only those that have left the clock. They are all that may be assumed of a
+// clock from the past, which can leave out a retiring origin because that had yet to be heard of.
+type sweptOrigins struct{ origins *Origins }
+
+func (s sweptOrigins) Last(origin causal.Origin) uint64 {
+	table := s.origins.r.store.Retired()
 	if table.Empty() {
 		return 0
 	}
 	n, err := table.Last(origin)
-	o.check(err)
+	s.origins.check(err)
 	return n
 }
 

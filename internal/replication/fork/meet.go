@@ -32,8 +32,6 @@ func appendHeads(b []byte, heads []causal.Head) []byte {
 	return codec.AppendList(b, heads, causal.Head.Append)
 }
 
-func readHeads(r *codec.Reader) []causal.Head { return codec.ReadList(r, 13, causal.ReadHead) }
-
 // A meeting is one end of the exchange that opens a link:
 //
 //	called                       caller
@@ -83,7 +81,7 @@ func (m *meeting) hearHello() error {
 		return err
 	}
 	r := codec.NewReader(payload)
-	if m.peer = (hello{int(r.Uint()), readHeads(r), causal.ReadForks(r)}); r.Done() != nil {
+	if m.peer = (hello{int(r.Uint()), causal.ReadHeads(r), causal.ReadForks(r)}); r.Done() != nil {
 		return codec.ErrMalformed
 	}
 	for _, f := range m.peer.forks {
@@ -138,7 +136,7 @@ func (m *meeting) listen() error {
 		switch {
 		case err != nil:
 		case kind == wire.KindTurn:
-			m.mine, m.retiredThere = append(m.mine, readHeads(r)...), readHeads(r)
+			m.mine, m.retiredThere = append(m.mine, causal.ReadHeads(r)...), causal.ReadHeads(r)
 			return r.Done()
 		case kind == wire.KindSteps:
 			err = m.answer(r)

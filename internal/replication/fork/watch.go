@@ -46,7 +46,7 @@ func (w *Watch) Tell(r *replica.Replica, raised []causal.Dot) []byte {
 // Hear returns an error if the peer holds another branch. The link must then end, so that the two Meet again.
 func Hear(r *replica.Replica, frame []byte) error {
 	reader := codec.NewReader(frame)
-	heads := readHeads(reader)
+	heads := causal.ReadHeads(reader)
 	if reader.Done() != nil || len(heads) > headsPerRound {
 		return codec.ErrMalformed
 	}

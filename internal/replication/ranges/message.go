@@ -67,7 +67,7 @@ func serveCopy(ctx context.Context, damage *replica.Damage, request *codec.Reade
 	} else if err != nil {
 		return []byte{replyNotNow}, nil
 	}
-	b := c.Watermark.Append(c.Clock.Append(c.Append([]byte{replyDone})))
+	b := codec.AppendList(c.Watermark.Append(c.Clock.Append(c.Append([]byte{replyDone}))), c.Heads, causal.Head.Append)
 	if b = c.Exact.Copies.Append(codec.AppendBool(b, c.Exact.Clock.CoversAll(c.Clock))); !c.Exact.Clock.CoversAll(c.Clock) {
 		b = c.Exact.Clock.Append(b)
 	}
@@ -83,7 +83,7 @@ func parseReply(reply []byte) (c replica.RangeCopy, err error) {
 	default:
 		return c, errNotNow
 	}
-	c.Range, c.Clock, c.Watermark = store.ReadRange(r), causal.ReadClock(r), causal.ReadClock(r)
+	c.Range, c.Clock, c.Watermark, c.Heads = store.ReadRange(r), causal.ReadClock(r), causal.ReadClock(r), causal.ReadHeads(r)
 	sound := r.Bool()
 	if c.Exact = (causal.Cover{Clock: c.Clock, Copies: causal.ReadCopies(r)}); !sound {
 		c.Exact.Clock = causal.ReadClock(r)

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+// restful keeps a depot from compacting its tables for want of anything else to do.
+func restful(o *Options) { o.Round, o.Memory = time.Hour, 16<<20 }
+
+// rot flushes the store, spoils some text in the oldest table that has it, and has the scrubber find that.
+func (d *depot) rot(text string) {
+	d.t.Helper()
+	must(d.t, d.store.Flush(d.ctx))
+	names, err := d.files.List(d.path(StoreDir))
+	must(d.t, err)
+	slices.Sort(names)
+	for _, name := range names {
+		data, err := disk.ReadFile(d.files, d.path(StoreDir, name))
+		if at := bytes.Index(data, []byte(text)); err == nil && at >= 0 && strings.HasSuffix(name, disk.TableSuffix) {
+			f, err := d.files.OpenReadWrite(d.path(StoreDir, name))
+			must(d.t, err)
+			_, err = f.WriteAt([]byte{^data[at]}, int64(at))
+			must(d.t, errors.Join(err, f.Close()))
+			break
+		}
+	}
+	pass, err := d.Damage().BeginScrub()
+	for err == nil && !pass.Done() {
+		_, err = d.Damage().Scrub(&pass)
+	}
+	if must(d.t, err); len(d.Damage().Ranges()) != 1 {
+		d.t.Fatalf("the damage is %q", d.Damage().Ranges())
+	}
+}
+
+// repairBackdated makes one attempt on a depot's hole, as the node would.
+func (d *depot) repairBackdated(peer *depot) error {
+	d.t.Helper()
+	p, err := d.Damage().BeginRepair(d.ctx, d.Damage().Ranges()[0], false)
+	must(d.t, err)
+	defer p.End()
+	must(d.t, p.Backdate(d.ctx))
+	p.Ask.BytesMax = RangeBytesMax
+	c, err := peer.Damage().Copy(d.ctx, p.Ask)
+	must(d.t, err)
+	return errors.Join(p.Add(c), p.Install(d.ctx))
+}
+
+func TestSiblingsThatAnAcceptedLossBroughtBackCanBeReplacedAgain(t *testing.T) {
+	d := newDepot(t, 1, restful)
+	d.crowd(contendedFrom, 1, 10)
+	must(t, d.store.Flush(d.ctx))
+	d.put(wagon, "the lost merge", d.get(wagon).Context)
+	d.rot("the lost merge")
+	p, err := d.Damage().BeginRepair(d.ctx, d.Damage().Ranges()[0], true)
+	must(t, err)
+	must(t, p.Install(d.ctx))
+	p.End()
+	wantCrowd(t, d.get(wagon), contendedFrom, 10)
+
+	d.put(wagon, "merged again", d.get(wagon).Context)
+	d.want(wagon, "merged again")
+}
+
+func TestASecondRepairKeepsWhatTheFirstPutBack(t *testing.T) {
+	d, peer := newDepot(t, 1, restful), newDepot(t, 2)
+	d.crowd(1, 1, 40<<10) // which makes the record wide
+	must(t, d.store.Flush(d.ctx))
+	d.put(wagon, "a small sibling", nil)
+	peer.replay(d)
+	d.rot("a small sibling")
+	d.repair(peer)
+	wantSame(t, d, peer)
+
+	d.rot(string(d.get(wagon).Siblings[1].Value[:100]))
+	must(t, d.repairBackdated(peer))
+	wantSame(t, d, peer)
+}
+
+func TestAHoleIsNotRepairedFromAnotherBranch(t *testing.T) {
+	d, peer := newDepot(t, 1, restful), newDepot(t, 2)
+	twice := causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: 2}
+	batch := func(first causal.Dot, time int64, key, value string) []byte {
+		return causal.Batch{First: first, Time: time, Edits: []causal.Edit{{Key: key, Value: []byte(value)}}}.Append(nil)
+	}
+	common := batch(causal.Dot{Origin: twice.Origin, Counter: 1}, 1, wagon, "before the snapshot")
+	d.deliver(common)
+	must(t, d.store.Flush(d.ctx))
+	d.deliver(batch(twice, 2, wagon, "only here"))
+	peer.deliver(common, batch(twice, 3, "other", "only there"))
+	d.rot("before the snapshot")
+
+	if d.repairBackdated(peer) == nil {
+		d.want(wagon, "before the snapshot", "only here")
+	}
+	sound := newDepot(t, 4)
+	sound.replay(d)
+	if len(d.Damage().Ranges()) > 0 {
+		must(t, d.repairBackdated(sound))
+	}
+	d.want(wagon, "before the snapshot", "only here")
+}
+
+// retiredPut returns the only edit of some origin, and then its retirement.
+func retiredPut(value string) [][]byte {
+	only := causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: 1}
+	return [][]byte{
+		causal.Batch{First: only, Edits: []causal.Edit{{Key: wagon, Value: []byte(value)}}}.Append(nil),
+		causal.Retirement(causal.NewOrigin(3, 2), 0, []causal.Dot{only}).Append(nil),
+	}
+}
+
+// The peer lacks the overwrite, and the store has folded that and its version away.
+func TestABackdatedRepairBringsBackNoValueOfARetiringOrigin(t *testing.T) {
+	d, peer := newDepot(t, 1, restful), newDepot(t, 2)
+	d.put("wagon/6", "in the old table", nil)
+	d.put("wagon/8", "and so is this", nil)
+	must(t, d.store.Flush(d.ctx))
+	d.deliver(retiredPut("overwritten")...)
+	peer.replay(d)
+	d.put(wagon, "new", d.get(wagon).Context)
+	d.rot("in the old table")
+	must(t, d.repairBackdated(peer))
+	d.want(wagon, "new")
+}
+
+// A depot that was away for several restarts returns while the peer's copy is on a slow link.
+func TestARepairKeepsAValueWhoseOriginIsRetiredMeanwhile(t *testing.T) {
+	d, peer := newDepot(t, 1, restful), newDepot(t, 2)
+	d.put(wagon, "in the old table", nil)
+	peer.replay(d)
+	d.rot("in the old table")
+	p, err := d.Damage().BeginRepair(d.ctx, d.Damage().Ranges()[0], false)
+	must(t, err)
+	defer p.End()
+	c, err := peer.Damage().Copy(d.ctx, p.Ask)
+	must(t, err)
+	d.deliver(retiredPut("late")...)
+	must(t, errors.Join(p.Add(c), p.Install(d.ctx)))
+	d.want(wagon, "in the old table", "late")
+}
