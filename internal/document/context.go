@@ -14,9 +14,11 @@ import (
 // out is safe: a write with it leaves those, and the next read names them.
 const contextBytesMax = 512 << 10
 
+// seenBytes is about what it takes to name a version.
+const seenBytes = 20
+
 // Context returns what a reader of d has seen: a dot for each patch that still has a part.
 func (d *Document) Context(stable causal.Clock) causal.Context {
-	const seenBytes = 20
 	var record causal.Record
 	var notes []string
 	named := make(map[causal.Dot]bool, len(d.record.Versions))

@@ -49,14 +49,17 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	}
 	w.Context = w.Context.Without(d.record.Mistaken)
 	dr := &draft{Write: w, doc: d, scope: scopeOf(fields), seen: sightOf(w.Context), spent: map[*part]bool{}, inherited: map[string]bool{}}
+	drafted := Drafted{Work: d.memory + len(text), textBytes: len(text), inherited: dr.inherited}
 	for _, f := range fields {
 		if err := dr.check(f); err != nil {
 			return Drafted{}, err
 		}
+		drafted.Work += partBytes + len(f.path)
 	}
 	mine := dr.version(text, fields)
-	e, written, err := dr.edit(mine)
-	return Drafted{e, written, mine, len(text), dr.inherited}, err
+	drafted.edit, drafted.written, err = dr.edit(mine)
+	drafted.keepCounters(mine)
+	return drafted, err
 }
 
 // check passes a field that may be written to the document as it is here.

@@ -6,28 +6,63 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// A Drafted write lacks only its dot. It keeps nothing of the document in memory.
+// A Drafted write lacks only its dot. Of the document and the patch's fields it keeps only its counters in memory.
 type Drafted struct {
+	// Work is about how much memory drafting it went through.
+	Work int
+
 	edit      causal.Edit
 	written   causal.Context
-	mine      *version
+	dot       causal.Dot
+	parts     int
+	counters  map[int]part // its running sums and offsets, by their numbers
 	textBytes int
 	inherited map[string]bool
+}
+
+func (d *Drafted) keepCounters(mine *version) {
+	d.dot, d.parts = mine.Dot, len(mine.parts)
+	for i, p := range mine.parts {
+		if p.seenByDot() {
+			continue
+		} else if d.counters == nil {
+			d.counters = map[int]part{}
+		}
+		p.of = nil
+		d.counters[i] = p
+	}
+}
+
+// Size returns about how many bytes the edit and its answer take. They spell out whole
+// paths, and so can be a hundred times as long as the patch.
+func (d Drafted) Size() int {
+	size := len(d.edit.Value) + len(d.edit.Sums)
+	for _, p := range d.edit.Replaces {
+		size += seenBytes + len(p.Cut)
+	}
+	for _, s := range d.written {
+		size += seenBytes + len(s.Note)
+	}
+	for _, p := range d.counters {
+		size += seenBytes + len(p.path)
+	}
+	return size
 }
 
 // As returns the edit as it is made under a dot, and the context for the writer.
 // Of all that was drafted only its own running sums depend on that.
 func (d Drafted) As(dot causal.Dot) (causal.Edit, causal.Context) {
-	if dot == d.mine.Dot {
+	if dot == d.dot {
 		return d.edit, d.written
 	}
-	parts := slices.Clone(d.mine.parts)
-	for i := range parts {
-		if s := &parts[i].sum; parts[i].kind == kindSum {
-			if s.last = dot; s.first == d.mine.Dot {
+	parts := make([]part, d.parts)
+	for i, p := range d.counters {
+		if s := &p.sum; p.kind == kindSum {
+			if s.last = dot; s.first == d.dot {
 				s.first = dot
 			}
 		}
+		parts[i] = p
 	}
 	if len(d.edit.Value) > d.textBytes {
 		d.edit.Value = appendCounters(d.edit.Value[:d.textBytes:d.textBytes], parts)

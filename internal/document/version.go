@@ -33,10 +33,19 @@ type version struct {
 	parts          []part
 }
 
+// ErrUnparsable says that a stored version is no patch. No sound replica makes one.
+var ErrUnparsable = fmt.Errorf("it is no patch: %w", codec.ErrMalformed)
+
+// Parses reports whether a decoded value is one that a version with that dot may have.
+func Parses(dot causal.Dot, value []byte) bool {
+	_, err := parseVersion(causal.Version{Dot: dot, Value: value})
+	return err == nil
+}
+
 func parseVersion(v causal.Version) (*version, error) {
 	fields, rest, err := parsePatch(v.Value)
 	if err != nil {
-		return nil, fmt.Errorf("version %s of a document: %w: %v", v.Dot, codec.ErrMalformed, err)
+		return nil, fmt.Errorf("version %s of a document: %w: %v", v.Dot, ErrUnparsable, err)
 	}
 	parsed := &version{Version: v, parts: make([]part, 0, len(fields))}
 	for _, f := range fields {
@@ -45,7 +54,7 @@ func parseVersion(v causal.Version) (*version, error) {
 		}
 	}
 	if err := parsed.readCounters(codec.NewReader(rest)); err != nil {
-		return nil, fmt.Errorf("version %s of a document: %w", v.Dot, err)
+		return nil, fmt.Errorf("version %s of a document: %w: %v", v.Dot, ErrUnparsable, err)
 	}
 	described := describedScope(v.Cut.Descriptions())
 	for i := range parsed.parts {

@@ -67,7 +67,7 @@ func (d documents) dismiss(bytes int) {
 }
 
 // merge calls use with the document in a record. It loads only the patches that the merge has room for.
-// One that cannot be decoded counts as empty if op is a delete that has seen it, or nothing could remove it.
+// One that cannot be decoded or parsed counts as empty if op is a delete that has seen it, or nothing could remove it.
 func (d documents) merge(ctx context.Context, op Op, record store.Record, use func(*document.Document)) error {
 	bytes := documentBytes(record)
 	if err := d.admit(ctx, bytes); err != nil {
@@ -76,6 +76,7 @@ func (d documents) merge(ctx context.Context, op Op, record store.Record, use fu
 	defer d.dismiss(bytes)
 	heads, patches := record.Cursor(), record.Cursor()
 	first := heads.Page(store.Limit{Versions: documentVersionsMax})
+	var last causal.Version
 	doc, err := document.Merge(first, func(v causal.Version) ([]byte, error) {
 		for patches.Valid() && patches.Head().Dot != v.Dot {
 			patches.Next()
@@ -87,11 +88,16 @@ func (d documents) merge(ctx context.Context, op Op, record store.Record, use fu
 			return nil, err
 		}
 		patch, err := d.r.values.of(op.Key, v)
-		if errors.Is(err, envelope.ErrUndecodable) && op.Delete && slices.ContainsFunc(op.Context, func(s causal.Seen) bool { return s.Dot == v.Dot }) {
-			return []byte("{}"), nil
+		if last = v; op.Delete && slices.ContainsFunc(op.Context, func(s causal.Seen) bool { return s.Dot == v.Dot }) {
+			if errors.Is(err, envelope.ErrUndecodable) || err == nil && !document.Parses(v.Dot, patch) {
+				return []byte("{}"), nil
+			}
 		}
 		return patch, err
 	})
+	if errors.Is(err, document.ErrUnparsable) {
+		err = undecodable(op.Key, last)
+	}
 	if err = cmp.Or(heads.Err(), err); err != nil {
 		return err
 	}
@@ -169,9 +175,12 @@ func (d documents) prepare(ctx context.Context, op Op, record store.Record, orig
 
 // draft makes e the edit of a patch or a delete, and returns the writer's context. It needs the write lock.
 // e comes with the patch's envelope, which serves unless a counter adds to the patch.
-func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc *encoder) (written causal.Context, err error) {
+func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc *encoder, cost *draftCost) (written causal.Context, err error) {
 	p := held.patch
 	if p == nil {
+		if cost.lockedWork > lockedWorkMax {
+			return nil, errLongDraft
+		}
 		record := held.document
 		if record == nil { // it is small, and has not changed
 			read, err := d.r.store.Read(op.Key)
@@ -186,6 +195,7 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 		if p = &prepared; err != nil {
 			return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 		}
+		cost.lockedWork += p.Work
 	}
 	if err = p.refusal; errors.Is(err, document.ErrTooManyValues) {
 		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
@@ -196,6 +206,9 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 		return nil, errWidened
 	}
 	drafted, written := p.As(dot)
+	if err := cmp.Or(cost.add(p.Drafted), checkPendingCuts(&d.r.history, &drafted)); err != nil {
+		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
+	}
 	if len(drafted.Value) > document.BytesMax { // its sums are a little longer than they were drafted
 		return nil, document.ErrTooLarge
 	}

@@ -3,10 +3,13 @@ package replica
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 )
 
 func (d *depot) patch(patch string, ctx causal.Context) causal.Context {
@@ -38,6 +41,71 @@ func TestAReplicaThatNeverReadsADocumentStillDropsWhatWasReplaced(t *testing.T) 
 		}
 		if got, want := other.get(worldDocument).Document.JSON, writer.get(worldDocument).Document.JSON; string(got) != string(want) {
 			t.Errorf("collapsed, it is %.100s", got)
+		}
+	})
+}
+
+// sprawl returns a patch that gives one value to many fields, whose paths are a hundred times as long as their text.
+func sprawl(first, fields int, value string) []byte {
+	patch := fmt.Appendf(nil, `{"%s":{`, strings.Repeat("p", 1000))
+	for i := range fields {
+		patch = fmt.Appendf(patch, `"%d":%s,`, first+i, value)
+	}
+	return append(patch[:len(patch)-1], "}}"...)
+}
+
+func TestASmallRequestCannotMakeABatchThatNoLinkCarries(t *testing.T) {
+	d := newDepot(t, 1)
+	var ops []Op
+	for i := range 70 {
+		key := fmt.Sprint(document.Prefix, i)
+		old := d.write(Op{Key: key, Value: []byte(`{"a":1}`)})[0].Context
+		d.write(Op{Key: key, Value: []byte(`{"a":2}`), Context: old})
+		ops = append(ops, Op{Key: key, Value: sprawl(0, 500, "null"), Context: old})
+	}
+	_, _, err := d.Write(d.ctx, Request{Ops: ops})
+	if err == nil {
+		t.Fatalf("patches of %d bytes made a batch of %d", len(ops)*len(ops[0].Value), len(d.lastBatch()))
+	}
+	wantError(t, "the batch", err, document.ErrTooLarge)
+	d.write(ops[:5]...)
+}
+
+func TestPatchesOfAVersionThatHasNotArrivedDoNotPileUpInMemory(t *testing.T) {
+	d, away := newDepot(t, 1), newDepot(t, 2)
+	carried := away.patch(`{"a":1}`, nil)
+	for i := range 10 {
+		if _, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: worldDocument, Value: sprawl(500*i, 500, "null"), Context: carried}}}); err != nil {
+			wantError(t, "a patch", err, document.ErrTooLarge)
+		}
+	}
+	if held := len(d.history.Pending[carried[0].Dot].Cut); held > 2<<20 {
+		t.Errorf("one pending removal holds %d bytes, at every member", held)
+	}
+	d.patch(`{"b":1}`, d.get(worldDocument).Context)
+}
+
+func TestABatchOfManyDocumentsIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		defer d.stop()
+		const documents = 5
+		var ops []Op
+		for i := range documents {
+			ops = append(ops, Op{Key: fmt.Sprint(document.Prefix, i), Value: sprawl(0, 1500, `{"$inc":1}`)})
+		}
+		d.write(ops...)
+		must(t, d.wideKeys.lock(d.ctx, longKey)) // as while another such batch is being drafted
+		var writer sync.WaitGroup
+		writer.Go(func() { d.write(ops...) })
+		synctest.Wait()
+		if other := d.put("other", "v", nil); other[0].Dot.Counter != documents+1 {
+			t.Errorf("a write of another key came after the batch, as %s", other[0].Dot)
+		}
+		d.wideKeys.unlock(longKey)
+		writer.Wait()
+		if got := d.get(ops[documents-1].Key).Document.JSON; strings.Count(string(got), ":2") != 1500 {
+			t.Errorf("the last document ends %s", got[len(got)-40:])
 		}
 	})
 }

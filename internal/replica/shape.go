@@ -87,13 +87,17 @@ var errWidened = errors.New("the record has changed")
 // client's write can change those meanwhile, and a peer's edit that does is concurrent with this one.
 type wideShapes struct {
 	r      *Replica
+	long   bool // every document counts as large
 	shapes map[string]shape
 }
+
+// longKey is locked before any other by a long request, so that only one at a time holds its drafts in memory.
+const longKey = ""
 
 // needed reports whether a record must be measured under its own lock.
 func (w *wideShapes) needed(key string, s shape) bool {
 	_, measured := w.shapes[key]
-	return !measured && (s.unmeasured || w.r.wideKeys.busy(key))
+	return !measured && (s.unmeasured || w.long && document.IsKey(key) || w.r.wideKeys.busy(key))
 }
 
 // missed reports whether any record is still to be measured. It needs the write lock.
@@ -119,11 +123,26 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 	}
 	slices.SortFunc(places, func(i, j int) int { return strings.Compare(ops[i].Key, ops[j].Key) })
 	w.shapes = map[string]shape{}
+	if w.long {
+		if err := w.r.wideKeys.lock(ctx, longKey); err != nil {
+			return err
+		}
+		w.shapes[longKey] = shape{}
+	}
+	var cost draftCost
+	var refusal error // which is given under the write lock, since a retry is owed its first answer
 	for _, i := range places {
 		if err := w.r.wideKeys.lock(ctx, ops[i].Key); err != nil {
 			return err
 		}
-		held[i], err = w.measureOne(ctx, ops[i])
+		if refusal == nil || !document.IsKey(ops[i].Key) {
+			held[i], err = w.measureOne(ctx, ops[i])
+		} else {
+			held[i] = shape{patch: &preparedPatch{refusal: refusal}}
+		}
+		if p := held[i].patch; p != nil && refusal == nil {
+			refusal = cost.add(p.Drafted)
+		}
 		if w.shapes[ops[i].Key] = held[i]; err != nil {
 			return err
 		}

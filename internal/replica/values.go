@@ -38,11 +38,15 @@ func (e *encoder) Append(b, value []byte) []byte { return e.codec.Append(b, valu
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (v *values) Decode(stored []byte) ([]byte, error) { return v.codec.Decode(stored) }
 
-// An Undecodable is a version whose envelope does not hold a value. No sound member makes one.
+// An Undecodable is a version whose envelope does not hold a value, or in a document a patch. No sound member makes one.
 // Its key cannot be read until a write has replaced it, and every other key can.
 type Undecodable struct {
 	Key     string
 	Context causal.Context // which has seen that version alone
+}
+
+func undecodable(key string, v causal.Version) error {
+	return Undecodable{key, causal.Context{{Dot: v.Dot, Mark: causal.MarkOf(v.Time)}}}
 }
 
 func (u Undecodable) Error() string { return fmt.Sprintf("%q: %v", u.Key, envelope.ErrUndecodable) }
@@ -52,7 +56,7 @@ func (u Undecodable) Unwrap() error { return envelope.ErrUndecodable }
 func (v *values) of(key string, version causal.Version) ([]byte, error) {
 	value, err := v.Decode(version.Value)
 	if errors.Is(err, envelope.ErrUndecodable) {
-		err = Undecodable{key, causal.Context{{Dot: version.Dot, Mark: causal.MarkOf(version.Time)}}}
+		err = undecodable(key, version)
 	}
 	return value, err
 }

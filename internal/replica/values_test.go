@@ -57,3 +57,22 @@ func TestAValueThatCannotBeDecodedCostsOnlyItsKeyUntilItIsDeleted(t *testing.T) 
 		}
 	}
 }
+
+func TestAPatchThatCannotBeParsedCostsOnlyItsDocumentUntilItIsDeleted(t *testing.T) {
+	d, ctx := newDepot(t, 1), t.Context()
+	d.patch(`{"sound":1}`, nil)
+	d.deliver(causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(2, 1), Counter: 1}, Edits: []causal.Edit{{Key: worldDocument, Value: []byte(`{"cut short`)}}}.Append(nil))
+	page, _, err := d.Feed().Read(ctx, FeedQuery{Limit: 10})
+	if must(t, err); !page.Edits[1].Unreadable {
+		t.Errorf("the feed gives %+v", page.Edits[1])
+	}
+	_, _, err = d.Get(ctx, worldDocument)
+	met, named := errors.AsType[Undecodable](err)
+	if !named {
+		t.Fatalf("a read gives %v", err)
+	}
+	d.write(Op{Key: met.Key, Delete: true, Context: met.Context})
+	if got := d.get(worldDocument).Document.JSON; string(got) != `{"sound":1}` {
+		t.Errorf("the document is %s", got)
+	}
+}

@@ -31,6 +31,8 @@ type Request struct {
 	IdempotencyKey string
 	// Fingerprint tells a retry from another request under the same key.
 	Fingerprint [16]byte
+
+	long bool // its patches are drafted before it takes the write lock
 }
 
 // A Result names what an op wrote. Its context has seen that and nothing concurrent.
@@ -54,7 +56,8 @@ type writer struct {
 // any error but ErrOutcomeUnknown, this call has made none of them.
 func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, error) {
 	idempotency, position, err := r.writer.accept(ctx, req)
-	for errors.Is(err, errWidened) {
+	for errors.Is(err, errWidened) || errors.Is(err, errLongDraft) {
+		req.long = req.long || errors.Is(err, errLongDraft)
 		idempotency, position, err = r.writer.accept(ctx, req)
 	}
 	if err != nil {
@@ -89,7 +92,7 @@ func (w *writer) accept(ctx context.Context, req Request) (*idempotencyRecord, u
 	}
 	checked := r.touched.moment()
 	req, unmet := w.checkPrecondition(ctx, req) // which a retry need not meet
-	wide := wideShapes{r: r}
+	wide := wideShapes{r: r, long: req.long}
 	defer wide.unlock()
 	held, err := lookAhead(r, keys, wide.read)
 	if err == nil {
@@ -181,10 +184,11 @@ func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape,
 	r.branches.heed(req.Ops)
 	b.First, b.Time = w.nextDot(now), max(0, now.UnixMilli())
 	b.Follows = r.branches.digests[b.First.Origin].Link()
+	var cost draftCost
 	for i, op := range req.Ops {
 		e := &b.Edits[i]
 		if document.IsKey(op.Key) {
-			written, err := r.documents.draft(e, op, b.Dot(i), held[i], enc)
+			written, err := r.documents.draft(e, op, b.Dot(i), held[i], enc, &cost)
 			if err != nil {
 				return err
 			}
