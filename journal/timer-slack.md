@@ -19,3 +19,5 @@ at once, median CPU of the member:
 
 `depot serve` now starts itself again with a slack of 0.4 ms, which is less than was measured so that a blocked sync
 gives up the processor sooner. We had expected a second thread to help, by overlapping disk waits; it cost more than it saved.
+
+The monitor thread has since been given [a slack of its own](fewer-wakeups.md), of 4 ms.
