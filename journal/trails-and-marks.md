@@ -38,6 +38,12 @@ Delivering 1.5 million edits of 600 origins to one replica, with its flushes, to
 
 **Wrong guess.** The first marks were wrong for tombstones, whose time a write did not keep. A thousand schedules passed, since a state delta mended each refusal. The slow-model tests failed at once.
 
+## Sessions of the other life
+
+A session named only an incarnation and a position, so a reverted member that was cut off accepted its other life's, once its own log was as long. The client then missed its own write.
+A session now has a stamp too: two bytes of the time at which its position was logged. A trail's digest would not do, since a session also covers what was read of other members' edits.
+One random value for each second would take less memory, but both lives share the second of the snapshot.
+
 ## What no design can do
 
 Take a disk whose last write, *w*, no peer had confirmed. In one history that disk is an image taken after *w*, which then spread, was deleted, and was trimmed. In another the machine was resumed from just before *w*, made it, and lost power.
@@ -49,6 +55,6 @@ That shows that there is a horizon, and not that ours is the furthest. Two bytes
 ## Still open
 
 - A carried context's removal does nothing at a holder of the other branch. If that holder passes the edit on by a state delta, and others get it from a log, replicas can differ by that sibling until the key is next written. Nothing is lost.
-- A reverted member that is cut off accepts a session from its other life, once its own log is as long. A digest in each session would find that, at the price of a look-up for each request.
+- Stamps are only in memory. A reverted member that has restarted, and is still cut off, accepts a session from its other life if its own log had grown as long.
 - The marks in memory reach back half a million edits. An edit over one branch, that comes by an open link later than that after the other branch did and before the link has compared that origin, is still applied.
 - A member that follows another's rename does not ask which sums have ended. That matters only for a counter that the first renamer's part of the branch had not touched.

@@ -55,8 +55,8 @@ func (c *call) watch() error {
 // later keeps a watch that resumes from long ago from setting its client's
 // session back. A member's positions rise through all of its incarnations.
 func later(at, after replica.Session) replica.Session {
-	if after.Origin.Member() == at.Origin.Member() {
-		at.Position = max(at.Position, after.Position)
+	if after.Origin.Member() == at.Origin.Member() && after.Position > at.Position {
+		at.Position, at.Stamp = after.Position, after.Stamp
 	}
 	return at
 }

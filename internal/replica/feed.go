@@ -94,7 +94,7 @@ func (f *Feed) Read(ctx context.Context, q FeedQuery) (page FeedPage, session Se
 	if gone {
 		return FeedPage{}, Session{}, ErrPositionGone
 	}
-	page.Next.Origin, page.Next.Began = session.Origin, session.Began
+	page.Next.Session = f.r.reader.moved(session, page.Next.Position)
 	page.More = page.Next.Unread > 0 || page.Next.Position < end
 	return page, session, err
 }

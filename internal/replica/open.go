@@ -123,7 +123,7 @@ func (rc *recovery) beginIncarnation() error {
 	} else if previous == 0 {
 		return context.Cause(ctx)
 	}
-	r.reader.earlierIncarnation.Store(&Session{previous, head, r.opts.Began})
+	r.reader.earlierIncarnation.Store(&Session{Origin: previous, Position: head, Began: r.opts.Began})
 	r.users.Go(func() {
 		if r.store.Flush(r.ctx) == nil {
 			r.reader.earlierIncarnation.Store(nil)

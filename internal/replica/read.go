@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // A Session is a moment in one replica's history. The zero Session is none.
@@ -13,6 +14,8 @@ type Session struct {
 	Position uint64
 	// Began orders a member's incarnations, even those that were lost with a disk.
 	Began uint64
+	// Stamp is a wal.Stamp, of Position.
+	Stamp uint16
 }
 
 // A reader turns records into items for clients, and shows nothing that is not yet on the disk.
@@ -26,9 +29,15 @@ func (rd *reader) session() Session { return rd.sessionAt(rd.r.log.Synced()) }
 
 func (rd *reader) sessionAt(position uint64) Session {
 	if end := rd.earlierIncarnation.Load(); end != nil {
-		return Session{end.Origin, min(position, end.Position), end.Began}
+		return Session{Origin: end.Origin, Position: min(position, end.Position), Began: end.Began}
 	}
-	return Session{rd.r.incarnation, position, rd.r.opts.Began}
+	return rd.moved(Session{Origin: rd.r.incarnation, Began: rd.r.opts.Began}, position)
+}
+
+// moved returns s at another position. A session must never have one position and another's stamp.
+func (rd *reader) moved(s Session, position uint64) Session {
+	s.Position, s.Stamp = position, uint16(rd.r.log.Stamp(position))
+	return s
 }
 
 // Holds reports whether this disk has been through the moment s. A crash loses
@@ -36,7 +45,7 @@ func (rd *reader) sessionAt(position uint64) Session {
 // unable to tell, it returns ErrSessionLost: that is no sign that the disk is old.
 func (r *Replica) Holds(s Session) (bool, error) {
 	if s.Origin == r.incarnation {
-		return s.Position <= r.log.Synced(), nil
+		return s.Position <= r.log.Synced() && !r.log.Stamp(s.Position).Differs(wal.Stamp(s.Stamp)), nil
 	}
 	if err := r.enter(); err != nil {
 		return false, err

@@ -176,7 +176,8 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 		return nil, err
 	}
 	if w.keys = w.keys[len(changes):]; len(w.keys) == 0 {
-		changes[len(changes)-1].At.Position = end
+		last := &changes[len(changes)-1]
+		last.At = w.r.reader.moved(last.At, end)
 	}
 	return changes, nil
 }

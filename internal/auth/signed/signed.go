@@ -36,7 +36,7 @@ const (
 
 const (
 	macBytes       = 16
-	sessionBytes   = 24
+	sessionBytes   = 26
 	recentSessions = 8
 )
 
@@ -55,6 +55,7 @@ type Signer struct {
 type Session struct {
 	Origin          causal.Origin
 	Position, Began uint64
+	Stamp           uint16
 }
 
 type session struct {
@@ -103,6 +104,7 @@ func (s *Signer) Session(at Session) string {
 	m.message = binary.BigEndian.AppendUint64(m.message, uint64(at.Origin))
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Position)
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Began)
+	m.message = binary.BigEndian.AppendUint16(m.message, at.Stamp)
 	var buf [64]byte
 	text := string(m.appendSigned(buf[:0], ""))
 	s.recent[s.signed.Add(1)%recentSessions].Store(&session{at, text})
@@ -123,7 +125,7 @@ func (s *Signer) OpenSession(text string) (Session, error) {
 		return Session{}, ErrBadSession
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(payload[8*i:]) }
-	return Session{causal.Origin(number(0)), number(1), number(2)}, nil
+	return Session{causal.Origin(number(0)), number(1), number(2), binary.BigEndian.Uint16(payload[24:])}, nil
 }
 
 // A mac is a keyed hash with buffers to reuse.

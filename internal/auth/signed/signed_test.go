@@ -26,7 +26,7 @@ func TestWhatOneMemberSignsAnotherOpens(t *testing.T) {
 	if got, err := signer().OpenContext("k", string(signer().AppendContext(nil, "k", nil))); err != nil || len(got) != 0 {
 		t.Errorf("empty context = %v, %v", got, err)
 	}
-	if at, err := signer().OpenSession(signer().Session(Session{origin, 42, 7})); err != nil || at != (Session{origin, 42, 7}) {
+	if at, err := signer().OpenSession(signer().Session(Session{origin, 42, 7, 513})); err != nil || at != (Session{origin, 42, 7, 513}) {
 		t.Errorf("session = %v, %v", at, err)
 	}
 }
@@ -36,14 +36,14 @@ func TestASignatureIsBoundToItsKeyClusterAndKind(t *testing.T) {
 	for name, text := range map[string]string{
 		"another key's":     string(s.AppendContext(nil, "wagon/8", seen)),
 		"another cluster's": string(foreign.AppendContext(nil, "wagon/7", seen)),
-		"a session":         s.Session(Session{origin, 1, 1}),
+		"a session":         s.Session(Session{origin, 1, 1, 1}),
 	} {
 		if _, err := s.OpenContext("wagon/7", text); !errors.Is(err, ErrBadContext) {
 			t.Errorf("%s as a context: %v", name, err)
 		}
 	}
 	for name, text := range map[string]string{
-		"another cluster's": foreign.Session(Session{origin, 1, 1}),
+		"another cluster's": foreign.Session(Session{origin, 1, 1, 1}),
 		"a context":         string(s.AppendContext(nil, "", seen)),
 	} {
 		if _, err := s.OpenSession(text); !errors.Is(err, ErrBadSession) {
@@ -76,7 +76,7 @@ func FuzzOpenContext(f *testing.F) {
 
 func FuzzOpenSession(f *testing.F) {
 	s := signer()
-	genuine := s.Session(Session{origin, 42, 1})
+	genuine := s.Session(Session{origin, 42, 1, 1})
 	damage(f, genuine)
 	f.Fuzz(func(t *testing.T, text string) {
 		if _, err := s.OpenSession(text); (err == nil) != (text == genuine) {

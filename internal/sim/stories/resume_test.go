@@ -116,3 +116,23 @@ func TestATwinLeftRunningAddsNoOriginButItsOwn(t *testing.T) {
 		check(c, len(b.Clock()) == 1, "every clock now has %d entries", len(b.Clock()))
 	})
 }
+
+// The other life's next moment is made up: it has the next position, and an earlier stamp than this life gives that.
+func TestAResumedMemberRefusesASessionOfItsOtherLifeThoughItsLogIsAsLong(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		lost := resumed(c, a, b)
+		c.Rounds(1)
+		var own replica.Session
+		for i := range 3 {
+			a.Put(key(i), "x", nil)
+			var err error
+			own, err = tryRead(c, a, own)
+			c.Must(err)
+		}
+		check(c, own.Position > lost.Position, "its log is not as long")
+		_, err := tryRead(c, a, lost)
+		wantError(c, "a read that would miss the client's own write", err, node.ErrSyncing)
+	})
+}
