@@ -52,3 +52,6 @@ only its neighbours could ever reach such a member. Those requests are now relay
 
 Six more of 3,454 schedules failed, for three reasons. A partition whose compaction waited for a repair was chosen over and over, so no other was compacted, and a table with a damaged end stopped every snapshot.
 Empty state deltas counted as progress, so a sender put off naming its holes for ever. And a wide record, whose repair cannot be backdated, made accepting a loss fail at the first try.
+
+Seed 1656 failed two runs in ten. The only member had a hole over the record of a removal, and knew of it from its second copy of the roster. A new member took the hole but not that copy, so it waited for the removed member's word, and would have let it in.
+A state delta's offer now carries the copy.

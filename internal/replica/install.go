@@ -108,6 +108,11 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	if err := r.branches.agree(s.Offer); err != nil {
 		return err
 	}
+	if len(s.Holes) > 0 {
+		if err := r.membership.inherit(s.Offer.Roster); err != nil {
+			return err
+		}
+	}
 	pending := map[causal.Dot]causal.Pending{}
 	joined := causal.History{Pending: maps.Clone(r.history.Pending)}
 	for _, p := range s.Pending {

@@ -62,6 +62,7 @@ func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err err
 	r.lock.Unlock()
 	var kept []byte
 	var damaged bool
+	installs := r.installs.Load()
 	_, err = r.reader.view(ctx, func() (_ uint64, err error) {
 		records := r.store.Remnants(roster.Prefix)
 		for values = nil; records.Valid() && records.Key() < dictionaryPrefix; records.Next() {
@@ -74,22 +75,49 @@ func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err err
 		kept, err = r.store.Roster()
 		return r.log.Head(), errors.Join(err, records.Close())
 	})
-	for copied := codec.NewReader(kept); damaged && copied.More(); {
-		if v := copied.Bytes(); !slices.ContainsFunc(values, func(held []byte) bool { return bytes.Equal(held, v) }) {
-			values = append(values, v)
+	if damaged {
+		values = withCopy(values, kept)
+	}
+	if err == nil && !bytes.Equal(rosterCopy(values), kept) && r.lock.Lock(ctx) == nil {
+		defer r.lock.Unlock()
+		if r.installs.Load() == installs { // or the copy may have inherited more since
+			m.saveCopy(values)
 		}
 	}
-	var all []byte
+	return values, err
+}
+
+// inherit adds a sender's copy of the roster's values to this replica's, before that sender's holes are installed.
+// A new member would otherwise not know of a removal or a revoked token whose record is in one. It needs the write lock.
+func (m *Membership) inherit(sent []byte) error {
+	kept, err := m.r.store.Roster()
+	if err == nil {
+		m.saveCopy(withCopy(withCopy(nil, kept), sent))
+	}
+	return err
+}
+
+func (m *Membership) saveCopy(values [][]byte) {
+	b := m.r.store.NewBatch()
+	b.SaveRoster(rosterCopy(values))
+	b.Commit(0)
+}
+
+func rosterCopy(values [][]byte) (all []byte) {
 	for _, v := range values {
 		all = codec.AppendBytes(all, v)
 	}
-	if err == nil && !bytes.Equal(all, kept) && r.lock.Lock(ctx) == nil {
-		defer r.lock.Unlock()
-		b := r.store.NewBatch()
-		b.SaveRoster(all)
-		b.Commit(0)
+	return all
+}
+
+// withCopy adds to values those of a rosterCopy that they lack.
+func withCopy(values [][]byte, copied []byte) [][]byte {
+	for r := codec.NewReader(copied); r.More(); {
+		if v := r.Bytes(); !slices.ContainsFunc(values, func(held []byte) bool { return bytes.Equal(held, v) }) {
+			values = append(values, v)
+		}
 	}
-	return values, err
+	return values
 }
 
 // Declare writes a fact into the roster.

@@ -41,6 +41,8 @@ type Offer struct {
 	Watermark causal.Clock
 	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
 	Retired causal.Clock
+	// Roster is the sender's copy of the roster's values, for an asker that takes holes: one may hide their records (R14).
+	Roster  []byte
 	Full    bool
 	Records uint64 // about how many the pass reads
 	Bytes   int64  // about how much disk the asker needs
@@ -164,7 +166,12 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 	whole.Join(s.Clock)
 	// An error costs only some evidence here, and the pass will meet it too.
 	trails, _ := s.store.Trails.Between(ask.Clock, whole, int(min(max(size/16, trailBytesMin), trailBytesMax)))
+	var roster []byte
+	if ask.TakesHoles {
+		roster, _ = s.store.Roster() // if that is lost too, there is nothing to send
+	}
 	return Offer{
+		Roster:    roster,
 		Trails:    trails,
 		Snapshot:  s.name,
 		Clock:     s.Clock,

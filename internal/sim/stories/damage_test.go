@@ -552,3 +552,23 @@ func TestUnsentEditsPassTheLogLimitOnlyWhileTheDiskHasRoom(t *testing.T) {
 		wantRepaired(c, stocked)
 	})
 }
+
+func TestANewMemberKnowsOfARemovalWhoseRecordIsInItsSendersHole(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, removed := c.Members[0], c.Members[1]
+		removed.Wipe()
+		_, err := a.Node().RemoveMember(c.T.Context(), removed.Name, true)
+		c.Must(err)
+		fill(a, 0, stocked)
+		c.Rounds(20)
+		joiner := c.Recruit()
+		c.Must(a.Node().AddMember(c.T.Context(), joiner.Member))
+		rotAt(a, 0)
+		scrub(c, a)
+		check(c, !sound(a) && a.Node().Damaged()[0].From < key(0), "the damage is at %q", a.Node().Damaged())
+		joiner.Start()
+		c.Await("it to answer", sim.ConvergeRounds, joiner.Node().Ready)
+		check(c, !sound(joiner) && joiner.Node().Replica().Roster().Removed(removed.ID), "it has no hole, or would let the removed member in")
+	})
+}
