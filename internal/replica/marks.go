@@ -14,20 +14,24 @@ const marksMax = 1 << 19
 type marks struct {
 	r *Replica
 	// recent has a slot for each of the latest dots: a hash of the dot, and the bits of its time that a digest has too.
-	recent []uint32
+	// The hash is long because a false match makes a write spare a version that it had seen.
+	recent []uint64
 }
 
 func newMarks(r *Replica) marks {
-	return marks{r, make([]uint32, min(max(r.opts.Memory>>8, 1), marksMax))}
+	return marks{r, make([]uint64, min(max(r.opts.Memory>>8, 1), marksMax))}
 }
 
-const timeBits = 1<<12 - 1
+const (
+	timeBits = 1<<12 - 1
+	inUse    = 1 << 63 // so that no dot matches an empty slot
+)
 
 // slot returns a dot's place, and what that holds if it was made at some time. An origin's dots lie side by side.
-func (m *marks) slot(d causal.Dot, time int64) (*uint32, uint32) {
+func (m *marks) slot(d causal.Dot, time int64) (*uint64, uint64) {
 	const odd = 0x9e3779b97f4a7c15
 	start := uint64(d.Origin) * odd
-	return &m.recent[uint32(start>>32+d.Counter)%uint32(len(m.recent))], uint32((start+d.Counter)*odd>>32)&^timeBits | uint32(time&timeBits)
+	return &m.recent[uint32(start>>32+d.Counter)%uint32(len(m.recent))], inUse | (start+d.Counter)*odd&^timeBits | uint64(time&timeBits)
 }
 
 // note takes in a batch that is being delivered.
