@@ -41,6 +41,13 @@ func (v visit) heard() bool {
 	return up && n == v.node
 }
 
+// clockIsGone reports whether the power has gone since the answer, and with it the retired origins
+// that are needed to judge it. Any other answer that was heard is judged, whatever follows.
+func (v visit) clockIsGone() bool {
+	_, err := v.node.Replica().Origins().Whole(causal.Clock{})
+	return err != nil && !v.heard()
+}
+
 func (v visit) moment() oracle.Moment {
 	r := v.node.Replica()
 	after, _ := r.Origins().Whole(r.Clock()) // which fails only once the power has gone
@@ -94,7 +101,7 @@ func (p *play) get(v visit, key string) {
 		return
 	}
 	p.withdrawDisplaced()
-	if err := p.oracle.CheckGet(item, v.moment()); err != nil && v.heard() {
+	if err := p.oracle.CheckGet(item, v.moment()); err != nil && !v.clockIsGone() {
 		p.fail("read at %s: %v", v, err)
 	}
 	p.offer(key, item.Context)
@@ -125,7 +132,7 @@ func (p *play) scan(v visit, documents bool) {
 		return
 	}
 	p.withdrawDisplaced()
-	if err := p.oracle.CheckScan(page.Items, documents, v.moment()); err != nil && v.heard() {
+	if err := p.oracle.CheckScan(page.Items, documents, v.moment()); err != nil && !v.clockIsGone() {
 		p.fail("scan at %s: %v", v, err)
 	}
 	p.shown(v, v.before, session)
@@ -157,7 +164,7 @@ func (p *play) answered(v visit, err error) bool {
 		p.reached[DiskFull]++
 	case is(replica.ErrDiskFailed) && v.mayFail, is(node.ErrRemoved) && v.dismissed:
 	case is(replica.ErrOverloaded, replica.ErrTooManySiblings, replica.ErrOutcomeUnknown):
-	case is(document.ErrContextRequired, document.ErrNotACounter):
+	case is(document.ErrContextRequired, document.ErrNotACounter) && p.schedule.Load.Documents:
 	default:
 		p.fail("%s answered: %v", v, err)
 	}
@@ -168,7 +175,7 @@ func (p *play) answered(v visit, err error) bool {
 // back on them, nor answer a pinned client from before what it has seen.
 func (p *play) shown(v visit, edits causal.Clock, session replica.Session) {
 	v.kept.Join(edits)
-	if lacks := delivered(v.node.Replica()).Lacking(v.client.seen); len(lacks) > 0 && v.heard() {
+	if lacks := delivered(v.node.Replica()).Lacking(v.client.seen); len(lacks) > 0 && !v.clockIsGone() {
 		p.fail("%s answered a pinned client who had seen %v, which it lacks", v, lacks.Dots())
 	}
 	if v.pins {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,6 +29,7 @@ type depot struct {
 	// mayTakeHoles says that it may have been syncing for that reason, or that a loss has been accepted.
 	mayTakeHoles bool
 	saved        map[time.Duration]saved
+	spoiltTables atomic.Int32 // how many of its rots have struck a table
 
 	disks    int             // how many times its disk has been replaced
 	origins  []causal.Origin // of its runs on this disk

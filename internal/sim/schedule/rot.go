@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -61,6 +62,7 @@ func (d *depot) aPlace(text string) (path string, offset int64) {
 	}
 	f := files[d.play.rand.IntN(1+d.play.rand.IntN(len(files)))]
 	d.noteRot(strings.Contains(f.Path, "standing"))
+	d.noteSpoilt(f.Path)
 	return f.Path, d.play.rand.Int64N(f.Size)
 }
 
@@ -71,8 +73,14 @@ func (d *depot) noteRot(ofNodeState bool) {
 	d.doubtful = d.doubtful || ofNodeState
 }
 
-// mayHaveForgotten reports whether both copies of an incarnation's end or an idempotency record may be lost. It needs play.mu.
-func (d *depot) mayHaveForgotten() bool { return d.rots >= 2 }
+func (d *depot) noteSpoilt(path string) {
+	if strings.HasSuffix(path, disk.TableSuffix) {
+		d.spoiltTables.Add(1)
+	}
+}
+
+// mayHaveForgotten reports whether both copies of an incarnation's end or an idempotency record may be lost. They are in different tables.
+func (d *depot) mayHaveForgotten() bool { return d.spoiltTables.Load() >= 2 }
 
 func (p *planner) spoil(at time.Duration, w who) {
 	text, how, spoil := p.aPath(), "flip a bit", (*sim.Disk).Flip
@@ -90,7 +98,14 @@ func (p *planner) stray(at time.Duration, w who) {
 	text, n, misdirected := p.aPath(), 1+p.IntN(4), p.IntN(2) == 0
 	p.add(at, func(s *play) {
 		d := s.depots[w]
-		chosen := sim.Nth(n, func(op sim.Op) bool { return sim.On("write", text)(op) && d.mayRot(op.Path) })
+		nth := sim.Nth(n, func(op sim.Op) bool { return sim.On("write", text)(op) && d.mayRot(op.Path) })
+		chosen := func(op sim.Op) bool {
+			strikes := nth(op)
+			if strikes {
+				d.noteSpoilt(op.Path)
+			}
+			return strikes
+		}
 		if d.noteRot(d.ID > 1 && strings.Contains("standing.json", text)); misdirected {
 			path, offset := d.aPlace("")
 			d.Disk.MisdirectWriteAt(chosen, path, offset)

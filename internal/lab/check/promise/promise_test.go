@@ -256,6 +256,11 @@ var stories = map[string]map[string]func(*story){
 			s.get("b", 1).Items[0].Siblings[0].Write = either[id](s, 1, 0)
 			s.settle(1)
 		},
+		"one write is listed twice": func(s *story) {
+			s.put("a", 1)
+			s.get("b", s.shows([]id{1}, []id{1, 1})...)
+			s.settle(1)
+		},
 		"a dot is spelled two ways": func(s *story) {
 			s.put("a", 1).Results[0].Dot = either(s, "dot1", "dot9")
 			s.settle(1)

@@ -34,6 +34,10 @@ func checkSiblings(m *model, s *sight, item history.Item, v *Verdict) {
 	listed := map[history.Sibling]bool{}
 	for _, sibling := range item.Siblings {
 		var wrong string
+		name := history.Sibling{Dot: sibling.Dot}
+		if history.IsField(item.Key) {
+			name = history.Sibling{Write: sibling.Write} // a field's values have no dots
+		}
 		switch w := m.versions[sibling.Write]; {
 		case w == nil || w.Delete || w.Key != item.Key:
 			wrong = "no client put that value there"
@@ -41,13 +45,13 @@ func checkSiblings(m *model, s *sight, item history.Item, v *Verdict) {
 			wrong = "that is " + w.String()
 		case sibling.Member != w.request.member && (sibling.Member != "" || !history.IsField(item.Key)):
 			wrong = "it was accepted by " + w.request.member
-		case listed[sibling] && !w.Counter:
+		case listed[name] && !w.Counter:
 			wrong = "it is listed twice"
 		}
 		if wrong != "" {
 			v.broken("key %q: %v shows %+v\nbut %s", item.Key, s, sibling, wrong)
 		}
-		listed[sibling] = true
+		listed[name] = true
 	}
 }
 
