@@ -157,6 +157,29 @@ func TestEveryExchangeIsFramedAsNetHTTPWould(t *testing.T) {
 	}
 }
 
+// A reachedAt connection was made to another of the machine's addresses.
+type reachedAt struct {
+	net.Conn
+	ip string
+}
+
+func (c reachedAt) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.ip)} }
+
+func TestOnlyAClientOnLoopbackMayChoosePlainHTTP(t *testing.T) {
+	ln := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
+	server := Server{Handler: http.NotFoundHandler(), TLS: new(tls.Config), PlainOnLoopback: true, Connections: 4, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
+	go server.Serve(t.Context(), ln)
+	for ip, want := range map[string]int{"127.0.0.9": http.StatusNotFound, "192.0.2.1": http.StatusBadRequest} {
+		near, far := net.Pipe()
+		ln.conns <- reachedAt{far, ip}
+		go io.WriteString(near, request("/", 0))
+		if resp, err := http.ReadResponse(bufio.NewReader(near), nil); err != nil || resp.StatusCode != want {
+			t.Errorf("a plain client of %s heard %v, %v", ip, resp, err)
+		}
+		near.Close()
+	}
+}
+
 func TestATLSPortSaysSoToAPlainClient(t *testing.T) {
 	lender := httptest.NewTLSServer(nil) // of a certificate, and a client that trusts it
 	defer lender.Close()

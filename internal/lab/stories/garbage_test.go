@@ -1,8 +1,6 @@
 package stories
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -13,8 +11,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/format"
@@ -38,15 +34,10 @@ func TestGarbageAndHugeFramesOnThePeerPortChangeNothing(t *testing.T) {
 	s.wantHangUp("a stranger's noise", s.dial(victim), func(w io.Writer) { io.CopyN(w, noise, floodBytes) })
 	s.wantHangUp("a stranger's silence", s.dial(victim), func(io.Writer) {})
 	s.wantHangUp("a member's noise", s.dialAs(rogue, victim), func(w io.Writer) { io.CopyN(w, noise, floodBytes) })
-	bomb := packedZeros(floodBytes)
 	for kind := range byte(16) {
-		s.wantHangUp("a frame of noise", s.dialAs(rogue, victim), func(w io.Writer) { sendFrame(w, kind, 1000, 0, noise) })
-		s.wantHangUp("a huge frame", s.dialAs(rogue, victim), func(w io.Writer) { sendFrame(w, kind, floodBytes, 0, zeros{}) })
-		for _, claimed := range []uint64{floodBytes, 1 << 20} {
-			s.wantHangUp("a frame that unpacks to be huge", s.dialAs(rogue, victim), func(w io.Writer) {
-				sendFrame(w, kind, claimed, uint64(len(bomb)), bytes.NewReader(bomb))
-			})
-		}
+		s.wantHangUp("a frame of noise", s.dialAs(rogue, victim), func(w io.Writer) { sendFrame(w, kind, 1000, noise) })
+		s.wantHangUp("a huge frame", s.dialAs(rogue, victim), func(w io.Writer) { sendFrame(w, kind, floodBytes, zeros{}) })
+		s.wantHangUp("a frame of zeros", s.dialAs(rogue, victim), func(w io.Writer) { sendFrame(w, kind, 1<<20, zeros{}) })
 	}
 
 	usage, err := process.UsageOf(victim.PID())
@@ -90,18 +81,10 @@ func (s *stage) wantHangUp(what string, conn net.Conn, send func(io.Writer)) {
 	}
 }
 
-// sendFrame frames a payload as transport.Conn does. If packed is not zero, that many bytes are sent.
-func sendFrame(w io.Writer, kind byte, length, packed uint64, payload io.Reader) {
-	w.Write(binary.AppendUvarint(binary.AppendUvarint([]byte{kind}, length), packed))
-	io.CopyN(w, payload, int64(cmp.Or(packed, length)))
-}
-
-func packedZeros(length int64) []byte {
-	var packed bytes.Buffer
-	stream, _ := zstd.NewWriter(&packed, zstd.WithWindowSize(zstd.MinWindowSize<<6), zstd.WithEncoderConcurrency(1))
-	io.CopyN(stream, zeros{}, length)
-	stream.Close()
-	return packed.Bytes()
+// sendFrame frames a payload as transport.Conn does.
+func sendFrame(w io.Writer, kind byte, length uint64, payload io.Reader) {
+	w.Write(binary.AppendUvarint([]byte{kind}, length))
+	io.CopyN(w, payload, int64(length))
 }
 
 type zeros struct{}

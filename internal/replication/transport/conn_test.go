@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
+	"net"
+	"os"
 	"runtime"
 	"testing"
+	"time"
 )
 
 func bufferConn(stream *bytes.Buffer) *Conn { return newConn(1, nil, stream) }
@@ -40,6 +44,15 @@ func TestAFramesLengthAloneCostsNoMemory(t *testing.T) {
 		if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 16<<20 {
 			t.Errorf("a claim of 1 GiB, under a limit of %d, took %d bytes and gave: %v", limit, spent, err)
 		}
+	}
+}
+
+func TestAWireFailsWhenItsPeerIsSilent(t *testing.T) {
+	socket, peer := net.Pipe()
+	defer peer.Close()
+	w := &wire{Conn: socket, total: new(Traffic), timeout: time.Millisecond, opened: time.Now()}
+	if _, err := w.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the read gave %v", err)
 	}
 }
 
