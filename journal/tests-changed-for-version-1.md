@@ -1,0 +1,66 @@
+# Review the tests that changed for version 1, and restore what was weakened
+
+2027-01-05. In force.
+
+A fault test that changes must stay [as strict](replace-wrong-tests.md), and someone else must check that. The reviewer wrote none of the changes.
+The review read every change from `00cc468` to `9b3e537` in `internal/sim`, the outside check and the lab's stories, and each changed test function elsewhere but the console's.
+It compared the names of the tests, of which 59 of 550 had gone, and of the mutations. Where a change looked lenient, the old demand was put back and run.
+
+A change is *justified* if it follows a changed rule, or if the test demanded what was never promised.
+
+## Weakened, and restored
+
+All of these pass.
+
+| test | what had been lost | now |
+| --- | --- | --- |
+| the schedules' oracle | a wrong answer was ignored if the power went just after it was heard | only if the retired origins, which are needed to judge it, can no longer be read |
+| the same | `context_required` and `not_a_counter` were allowed in any schedule | only in those with documents |
+| the same, `mayHaveForgotten` | any two disk faults excused a lost session or a doubled retry, even ones that never struck | two must have struck tables, where the two copies are |
+| the checker `values` | "listed twice" compared whole siblings, where it had compared dots | it compares dots, or writes for a field |
+| `TestGarbageAndHugeFramesOnThePeerPortChangeNothing` | it still wrote the old frame header, and compressed frames that nothing unpacks any more | it writes today's header. `TestAValueDecodesToNoMoreThanItDeclares` has the decompression bomb |
+| `tls.txtar` | it stopped refusing plain HTTP on loopback, rightly. But allowing plain HTTP on *every* address then passed the tests of the API and of the command | `TestOnlyAClientOnLoopbackMayChoosePlainHTTP`, which that mistake fails |
+| `TestAGatheringWireStillFailsWhenItsPeerIsSilent` | it went with gathering, though the timeout stayed | `TestAWireFailsWhenItsPeerIsSilent` |
+
+The authors had already undone three excuses in the schedules of reverted machines (`ca30a43`). None is left.
+
+## Justified
+
+| change | why | with the old demand |
+| --- | --- | --- |
+| two long replays have a repair rate of 48 KiB/s, not 4 (`cc57574`) | frames are no longer compressed as a whole, so these empty edits take six bytes each. The bound allows for bytes | 14,000 of 137,000 edits arrive in 20 rounds, which is the full rate |
+| two empty disks are "refilled", not "ready", in 68 rounds | R16: one sender is no majority. The story now also demands their silence | both hold every edit, and wait |
+| an expired member stays silent when cut off; it, the refilled leavers and a schedule use `--accept-stale-data`; a story of salvage has four members | R16 | |
+| a founder with no edits may be `syncing` until its first answer | R16. It must still be ready within the bound | 4 of 1,834 schedules fail |
+| `damageStore` spoils the manifests, not a table; a missing or misnamed table is a hole | R13. Tables have stories of their own, with every file spoilt in five ways | |
+| the loss of edits that cannot leave a damaged member is accepted before convergence, whose bound then starts again | R14. The member must say `no_good_copy`, and all that had a good copy must survive. Sound members must take no hole, which is new | 4 of 300 schedules fail |
+| other members' rosters say who was removed, while the first has a hole | otherwise a removed member is expected to converge | seed 120 fails 25 times in 30 |
+| rotting schedules of slow transfers keep their smaller values (`755b9f0`) | 12 KiB/s cannot carry the larger ones within limits that ignore bytes. This change of workload had not been recorded | 2 of 100 run out of time. With 60 rounds for repairs and up to 100 for transfers, all of 300 pass |
+| schedules of uneven members let queued bytes go when links are mended | the model kept them at the old rate | 1 of 1,300 misses the bound |
+| a lost session or a doubled retry after two tables are spoilt | both copies may be gone, as the protocol and the promises say | 1 of 400 fails |
+| rotting logs look for good copies after a start too (`26c9d48`) | the start can set off a misdirected write. Only what is in neither the log nor the store is excused | |
+| the checker demands a field's ancestors only of a patch's context | R21. Values are checked as before. It is a real limit: a false conflict may show until a patch arrives, though nothing is lost | |
+| the checker allows 428 on a retry across a lost disk, and `damaged` after a flipped bit | the first attempt may have come back from a peer; a checker of its own bounds `damaged` | |
+| a context of 1,024 siblings may take 22 KiB, not 20 | R15 adds two bytes to each, which is exactly the difference | |
+| `TestNothingHoldsAWholeRecordInMemory` lets its trails expire | it measures what is left of replaced values, and trails are kept on purpose | |
+
+## As strict
+
+- The outside check keeps its seeds, plans and limits, and only gains clients and checkers.
+- All 53 mutations remain. Some were respelled or renamed to follow the code, and over 100 were added.
+- Stories that now wait for a compaction or for dead links before their fault, and `monitoring_test.go`, whose members have distinct addresses, demand what they did.
+- The deleted tests were of deleted mechanisms: the HTTP parser, phrase books, packed frames and tables, rests, stretched lingers, heap warming, turns for bulky reads, the search of logs, the second store format and the example's merge.
+  The rest have successors, and that for damage to a log is stricter. No story or schedule was deleted.
+
+## What the review found in the system
+
+Seed 848 of the rotting disks failed once in 1,500 schedules, and never in 60 more runs: a write had left out a version that its context had seen, with no fork anywhere.
+[The marks](trails-and-marks.md) kept 20 bits of each dot's hash. This dot's were all zero, so an empty slot passed for another edit under the same dot.
+About one in a million writes over a version that the replica did not hold would have spared it. The slots now keep 51 bits, and take up to 4 MiB where they took 2.
+
+## Left
+
+- The mutations were not run for this review. They were only checked to apply.
+- Two schedules in three, and most stories, keep unsent edits within the log's limit, as a disk that is short of room does. So the usual setting gets the smaller share.
+- A peer's failure is now forgotten when a run of repairs ends, not after a time, and no test of its own says so.
+- The checker allows `damaged` at any member after a flip at any other. Only the schedules hold a sound member to R14.
