@@ -30,11 +30,12 @@ The first two runs, both with seed 1801, failed.
 | Removed elements shown | The client removed an element named after a delete, which had never existed | Fixed in the client |
 | 428 on a retry | The member had lost its disk and the memory of the first attempt, and a peer had brought the field back | Excused, only across a lost disk |
 
-Three later runs with `--flips` failed.
+Four later runs with `--flips` failed.
 
 | failure | cause | what was done |
 | --- | --- | --- |
 | Seed 12, with two uncallable members: a stocktake read as its value plus increments that it had seen | Its context had passed through a depot where another edit had replaced those running sums, and lost them there. They counted until that edit arrived | Fixed in the store: `TestAStocktakeReplacesASumThatWasGoneWhereItsContextPassed` |
 | Seed 12 again: a watch showed a value beside its replacement's replacement | A patch that was ahead of its parent left out an ancestor that had gone from its own replica, but not from all | Fixed in the store: `TestAPatchAheadOfItsParentCutsAnAncestorThatHasGoneFromHere` |
-| Seed 12, both times: one member ended damaged, holding edits that had reached no other | Not traced | Open |
+| Seed 12, both times: one member ended damaged, holding edits that had reached no other | The store was the only copy of those edits, and a compaction ended the repair's last chance | [The log now keeps them](spare-unsent-edits.md) |
+| Seed 12 once more: two fields showed a value beside its replacement | Another crew had replaced the value at the client's depot. The client's next patch made it an ancestor, and the one after left it out, though other replicas lacked that crew's edit | Fixed in the store: a patch whose context is not current cuts up to 16 such ancestors. `TestAPatchCutsAnAncestorThatAnEditWhichItHasNotSeenRemovedHere`. Cutting every ancestor would lengthen nearly every patch |
 | Seed 1804: every member ended with a hole, and none had a good copy | Not traced, but at the time sound members took on their senders' holes | They no longer do (R14), and the same seed then passed |

@@ -147,10 +147,14 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Sums: sums, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept), err
 }
 
+// current reports whether the context has seen all there is here, and so also whatever has cut what it saw.
+func (d *draft) current() bool {
+	return !slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
+}
+
 // cutHeld cuts by number from the versions that were read, and notes those that are kept (R21).
 func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
-	// If the context has seen all there is, it has also seen which parts were cut already.
-	current := !slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
+	current := d.current()
 	for _, v := range d.doc.versions {
 		wanted := false
 		cut, _ := causal.CutParts(len(v.parts), func(i int) bool {
@@ -201,11 +205,22 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 	for _, s := range d.Context {
 		cut(s)
 	}
+	// A replica that gets this edit may hold an ancestor that has gone from here: until s arrives,
+	// or if an edit that the context has not seen removed it. A patch's context has the latest first.
+	doubted := 0
+	if !d.current() {
+		doubted = causal.AncestorsMax
+	}
 	for _, s := range d.Context {
 		for _, a := range s.Ancestors {
-			// Until s arrives, a replica that gets this edit may hold an ancestor that has gone from here.
-			if !d.Cover.Delivered(a.Dot) || !d.Cover.Delivered(s.Dot) {
+			if _, done := kept[a.Dot]; done {
+				continue
+			}
+			if ahead := !d.Cover.Delivered(a.Dot) || !d.Cover.Delivered(s.Dot); ahead || doubted > 0 {
 				cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"})
+				if !ahead {
+					doubted--
+				}
 			}
 		}
 	}
