@@ -157,6 +157,7 @@ func TestConflictsAreResolvedAFieldAtATime(t *testing.T) {
 	b.press("Save 2 fields")
 	d.holdsDocument("k", `{"brakes":{"type":"disc"},"serial":9007199254740993,"status":"awaiting test"}`, "/brakes/pads 1 2")
 
+	b.want(".keys .badge", "1 conflict", "2 siblings") // a save draws the list anew, and a link of the old one would lose the focus
 	b.press("2 siblings")
 	b.see(".siblings", "other")
 	b.press("Keep d000's")
