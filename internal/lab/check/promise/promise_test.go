@@ -298,6 +298,11 @@ var stories = map[string]map[string]func(*story){
 		},
 	},
 	"syncing": {
+		"a founder that has held an edit waits as an empty one does": func(s *story) {
+			s.put(either(s, "b", "a"), 1)
+			fail(s.get("a"), 503, "syncing")
+			s.settle(1)
+		},
 		"an old disk that can know it answers at once": func(s *story) {
 			s.put("a", 1)
 			s.settle(1)

@@ -8,6 +8,7 @@ import (
 
 // checkSyncing wants a member that has only crashed or fallen behind to keep answering, and one with an empty
 // or old disk not to answer until it has caught up. An expired member may be syncing, but only for a full resync.
+// A founder that has yet to hold an edit has an empty disk, however often it has started.
 func checkSyncing(m *model, v *Verdict) {
 	v.blame(m.lapses, func(l lapse) bool { return l.scope == freshDisk })
 
@@ -16,12 +17,13 @@ func checkSyncing(m *model, v *Verdict) {
 		since  history.Time
 	}
 	resyncFrom, servingAgain := map[spell]history.Time{}, map[spell]history.Time{}
+	firstHeld := m.firstHeld()
 	for _, op := range m.Ops {
 		if op.Code != "syncing" {
 			continue
 		}
 		since, until := m.scansAround(op.Member, op.Start)
-		if m.lostBetween(op.Member, since, op.End) {
+		if m.lostBetween(op.Member, since, op.End) || op.Start < firstHeld[op.Member] && since == 0 {
 			continue
 		}
 		s := spell{op.Member, since}
@@ -35,6 +37,21 @@ func checkSyncing(m *model, v *Verdict) {
 			v.broken("%v\nbut the member was ready at %s, and has neither lost its disk nor done a full resync since", op, history.Stamp(servingAgain[s]))
 		}
 	}
+}
+
+// firstHeld returns when each member first showed or acknowledged a write.
+func (m *model) firstHeld() map[string]history.Time {
+	first := map[string]history.Time{}
+	for _, l := range m.lots {
+		for _, s := range l.sights {
+			for _, member := range s.members {
+				if at, known := first[member]; s.vouched == nil && (s.acked != nil || len(s.shown) > 0) && (!known || s.end < at) {
+					first[member] = s.end
+				}
+			}
+		}
+	}
+	return first
 }
 
 // resyncDue returns the earliest time at which a member can have been refused for having expired, or Never.
