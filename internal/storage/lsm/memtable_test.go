@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -34,10 +35,10 @@ func BenchmarkMemtable(b *testing.B) {
 	const keys, frameEdits = 400_000, 50
 	entries := make([]sstable.Entry, keys)
 	for i := range entries {
-		entries[i] = sstable.Entry{Key: fmt.Appendf(nil, "wagon/%08d/part/%04d", rand.N(keys), rand.N(10)), Value: make([]byte, 300)}
+		entries[i] = sstable.Entry{Key: fmt.Appendf(nil, "wagon/%08d/part/%04d", rand.N(keys), rand.N(10)), Value: make([]byte, 100)}
 	}
 	fill := func() *memtable {
-		m := newMemtable(nil, keys)
+		m := newMemtable(&Options{}, keys)
 		for frame := range slices.Chunk(entries, frameEdits) {
 			m.addAll(frame)
 		}
@@ -56,5 +57,28 @@ func BenchmarkMemtable(b *testing.B) {
 				m.stack.copies = append(m.stack.copies, m.stack.values[0]...)
 			}
 		}
+	})
+	b.Run("merge in slices", func(b *testing.B) { // as a flush does, with other work between them to empty the caches
+		const sliceKeys = 600
+		view, other := fill().view(new(sync.RWMutex)), make([]byte, 32<<20)
+		var slicesTook []time.Duration
+		for b.Loop() {
+			var m merge
+			m.start(nil, []*memView{view}, nil)
+			for more := true; more; {
+				for i := 0; i < len(other); i += lineBytes {
+					other[i]++
+				}
+				began := time.Now()
+				for i := 0; i < sliceKeys && more; i++ {
+					if more = m.next(nil); more {
+						m.stack.copies = append(m.stack.copies, m.stack.values[0]...)
+					}
+				}
+				slicesTook = append(slicesTook, time.Since(began))
+			}
+		}
+		slices.Sort(slicesTook)
+		b.ReportMetric(float64(slicesTook[len(slicesTook)/2])/sliceKeys, "ns/key")
 	})
 }

@@ -121,31 +121,86 @@ func (m *memtable) view(mu *sync.RWMutex) *memView {
 	return v
 }
 
-// A sortedRunSource reads one sorted run of a memtable.
-type sortedRunSource struct {
+// A memSource reads a memtable. It puts a few keys in order before it reads their entries, so that their
+// cache misses overlap just before they are used. A flush rests often, and what is read sooner does not stay.
+type memSource struct {
 	*memView
-	rest   []keyID
-	taken  int
+	runs   merge   // gives its keys to ready
+	ready  []keyID // the next keys, from at on
+	at     int
 	warmed byte
+}
+
+// newMemSource returns nil if there is no key at or above from.
+func newMemSource(v *memView, from []byte) *memSource {
+	s := &memSource{memView: v}
+	for _, run := range v.sortedRuns {
+		if bytes.Compare(v.keys.at(run[len(run)-1]), from) >= 0 {
+			s.runs.add(&sortedRunSource{of: s, rest: run}, v.keys.at(run[0]))
+		}
+	}
+	if s.runs.heapify(); len(s.runs.heads) == 0 {
+		return nil
+	}
+	return s
+}
+
+// key returns the current key, after making that many ready if none is.
+func (s *memSource) key(ahead int) ([]byte, error) {
+	if s.at == len(s.ready) {
+		s.ready, s.at = s.ready[:0], 0
+		for s.runs.place(); len(s.ready) < ahead && len(s.runs.heads) > 0; s.runs.place() {
+			s.runs.moved(s.runs.heads[0].source.take(nil))
+		}
+		if len(s.ready) == 0 {
+			return nil, nil
+		}
+		s.mu.RLock()
+		s.warmed += s.memtable.warm(s.ready)
+		s.mu.RUnlock()
+	}
+	return s.keys.at(s.ready[s.at]), nil
+}
+
+func (s *memSource) seek(key []byte) ([]byte, error) {
+	s.at += s.keys.below(s.ready[s.at:], key)
+	s.runs.seek(key)
+	return s.key(1)
+}
+
+func (s *memSource) take(into *stack) ([]byte, error) {
+	s.mu.RLock()
+	s.memtable.gather(s.ready[s.at], nowhere, s.upTo, into)
+	s.mu.RUnlock()
+	into.seqNum = math.MaxUint64
+	s.at++
+	return s.key(min(2*len(s.ready), warmAhead))
+}
+
+// A sortedRunSource reads the keys of one sorted run, for a memSource.
+type sortedRunSource struct {
+	of   *memSource
+	rest []keyID
 }
 
 func (s *sortedRunSource) skip(n int) ([]byte, error) {
 	if s.rest = s.rest[n:]; len(s.rest) == 0 {
 		return nil, nil
 	}
-	return s.keys.at(s.rest[0]), nil
+	return s.of.keys.at(s.rest[0]), nil
 }
 
-func (s *sortedRunSource) seek(key []byte) ([]byte, error) { return s.skip(s.keys.below(s.rest, key)) }
+func (s *sortedRunSource) seek(key []byte) ([]byte, error) {
+	return s.skip(s.of.keys.below(s.rest, key))
+}
 
-func (s *sortedRunSource) take(into *stack) ([]byte, error) {
-	s.mu.RLock()
-	if s.taken++; s.taken%warmAhead == 0 {
-		s.warmed += s.memtable.warm(s.rest[1:min(len(s.rest), 1+warmAhead)])
+func (s *sortedRunSource) take(*stack) ([]byte, error) {
+	const keysAhead = 4
+	if s.of.ready = append(s.of.ready, s.rest[0]); len(s.rest)%keysAhead == 0 {
+		for _, id := range s.rest[1:min(len(s.rest), 1+keysAhead)] {
+			s.of.warmed += s.of.keys.arena.first(s.of.keys.places[id])
+		}
 	}
-	s.memtable.gather(s.rest[0], nowhere, s.upTo, into)
-	s.mu.RUnlock()
-	into.seqNum = math.MaxUint64
 	return s.skip(1)
 }
 
@@ -180,10 +235,8 @@ func (h *head) before(other *head) bool {
 func (m *merge) start(from []byte, memtables []*memView, tables []virtualTable) {
 	m.heads = m.heads[:0]
 	for _, v := range slices.Backward(memtables) {
-		for _, sortedRun := range v.sortedRuns {
-			if bytes.Compare(v.keys.at(sortedRun[len(sortedRun)-1]), from) >= 0 {
-				m.add(&sortedRunSource{memView: v, rest: sortedRun}, v.keys.at(sortedRun[0]))
-			}
+		if s := newMemSource(v, from); s != nil {
+			m.add(s, s.runs.heads[0].key)
 		}
 	}
 	for _, p := range slices.Backward(tables) {
@@ -195,10 +248,14 @@ func (m *merge) start(from []byte, memtables []*memView, tables []virtualTable) 
 			m.add(m.newTableSource(p, p.file.seqNum-*m.since), p.from)
 		}
 	}
+	m.heapify()
+	m.seek(from)
+}
+
+func (m *merge) heapify() {
 	for i := len(m.heads)/2 - 1; i >= 0; i-- {
 		m.sink(i)
 	}
-	m.seek(from)
 }
 
 // add needs a key that is no higher than the source's first.
