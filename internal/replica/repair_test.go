@@ -2,11 +2,15 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -39,6 +43,19 @@ func (d *depot) rot(text string) {
 	if must(d.t, err); len(d.Damage().Ranges()) != 1 {
 		d.t.Fatalf("the damage is %q", d.Damage().Ranges())
 	}
+}
+
+// holdCompactions stops a compaction at its next use of the disk, until resume is called.
+func (d *depot) holdCompactions() (resume func()) {
+	held, resume := context.WithCancel(context.Background())
+	d.t.Cleanup(resume)
+	d.files.Before(func(errorfs.Op) error {
+		if bytes.Contains(debug.Stack(), []byte("lsm.(*compactor)")) {
+			<-held.Done()
+		}
+		return nil
+	})
+	return resume
 }
 
 // repairBackdated makes one attempt on a depot's hole, as the node would.
@@ -77,10 +94,12 @@ func TestASecondRepairKeepsWhatTheFirstPutBack(t *testing.T) {
 	d.put(wagon, "a small sibling", nil)
 	peer.replay(d)
 	d.rot("a small sibling")
+	resume := d.holdCompactions() // one follows the repair, and would replace the table that is to rot next
 	d.repair(peer)
 	wantSame(t, d, peer)
 
 	d.rot(string(d.get(wagon).Siblings[1].Value[:100]))
+	resume()
 	must(t, d.repairBackdated(peer))
 	wantSame(t, d, peer)
 }
