@@ -74,7 +74,9 @@ func (l *Log) writeAndGather() error {
 	l.mu.Unlock()
 	began := time.Now()
 	err := l.write()
-	if callers >= crowd && err == nil {
+	if Exp != "" && callers > 0 {
+		time.Sleep(6*time.Millisecond - time.Since(began))
+	} else if callers >= crowd && err == nil {
 		time.Sleep(gather - time.Since(began))
 	}
 	return err
@@ -121,3 +123,5 @@ func (l *Log) write() error {
 	l.progressed.Send()
 	return nil
 }
+
+var Exp string
