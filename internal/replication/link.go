@@ -38,7 +38,6 @@ type link struct {
 func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string) error {
 	g.mu.Lock()
 	links := len(g.links)
-	transport.UntilBeat = func() time.Duration { const l = 5600 * time.Microsecond; return l - time.Since(g.began)%l }
 	g.mu.Unlock()
 	if err := fork.Meet(g.ctx, conn, g.Replica, dialed, links); err != nil {
 		return err

@@ -74,9 +74,7 @@ func (l *Log) writeAndGather() error {
 	l.mu.Unlock()
 	began := time.Now()
 	err := l.write()
-	if Exp != "" && callers > 0 {
-		time.Sleep(6*time.Millisecond - time.Since(began))
-	} else if callers >= crowd && err == nil {
+	if callers >= crowd && err == nil {
 		time.Sleep(gather - time.Since(began))
 	}
 	return err
@@ -123,5 +121,3 @@ func (l *Log) write() error {
 	l.progressed.Send()
 	return nil
 }
-
-var Exp string
