@@ -14,8 +14,8 @@ The schedules now have logs of 16 KiB at every even seed, and excuse nothing.
 | and sums in the trails | 6,000 | 0 | 1 |
 
 That one, seed 4378, took in one branch between a transfer's meeting and its ask, and was sent the other. A state delta is now compared again as it lands.
-Seed 5497 of the same run ended with replicas that differed by one sibling. It did not fail again in 500 runs. The likely cause is the first under "Still open", of which one form has been mended since: a write no longer names a dot that was lately delivered as another edit's.
-With both changes, seeds 1 to 6,000 passed.
+Seed 5497 of the same run ended with replicas that differed by one sibling. It did not fail again in 500 runs. The likely cause was a removal that met the wrong branch, and was forgotten. A write no longer names a dot that was lately delivered as another edit's, and [the other form](#removing-the-right-version) is mended too.
+Seeds 1 to 6,000 passed before that last change, and 5,001 to 9,000 after it.
 
 ## Finding a fork
 
@@ -33,6 +33,9 @@ A link no longer searches the log, and that code is gone.
 
 Putting the mark inside the dot would make every comparison exact, and every dot half as large again in memory. Reading the record for each removal would end blind writes.
 So the mark only travels beside the dot, in two bytes, and a record is read where there is cause for doubt.
+
+A carried context's removal used to do nothing at a holder of the other branch. If that holder passed the edit on by a state delta, and others got it from a log, replicas differed by that sibling.
+`TestACarriedContextRemovesWhatItSawThoughItMeetsTheOtherBranchFirst` showed the value staying, every time. Such a removal now stays pending. The marks in memory were not enough to tell when, where the branches had given the dot to different keys, so the trails are asked.
 
 Delivering 1.5 million edits of 600 origins to one replica, with its flushes, took 2.4, 2.4 and 2.6 µs of processor an edit before, and 2.5, 2.9 and 2.9 with trails and marks, on a shared machine. That is about 1% of a core at full load.
 
@@ -54,7 +57,7 @@ That shows that there is a horizon, and not that ours is the furthest. Two bytes
 
 ## Still open
 
-- A carried context's removal does nothing at a holder of the other branch. If that holder passes the edit on by a state delta, and others get it from a log, replicas can differ by that sibling until the key is next written. Nothing is lost.
+- A replica keeps one pending removal for each dot. If carried contexts name both branches' edits under one dot before the fork is mended, it forgets the earlier, and that value can stay as a sibling at some replicas until the key is next written. Nothing is lost.
 - Stamps are only in memory. A reverted member that has restarted, and is still cut off, accepts a session from its other life if its own log had grown as long.
 - The marks in memory reach back half a million edits. An edit over one branch, that comes by an open link later than that after the other branch did and before the link has compared that origin, is still applied.
 - A member that follows another's rename does not ask which sums have ended. That matters only for a counter that the first renamer's part of the branch had not touched.

@@ -45,14 +45,21 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		}
 	}
 	g.r.marks.note(b.First, len(b.Edits), b.Time)
+	var mistaken []causal.Pending // they meant other edits, made under the same dots (R15)
 	for i := range b.Edits {
-		g.r.marks.aim(&b.Edits[i])
+		for _, p := range g.r.marks.aim(&b.Edits[i]) {
+			g.writes.Pend(g.r.history.Pend(p))
+		}
+		waiting := g.r.history.Pending[b.Original(i)]
 		effect := g.r.history.Deliver(b, i)
 		if idempotency != nil && len(effect.Change.Adds) > 0 {
 			// The accepting replica knows more of the lineage than the edit carries.
 			effect.Change.Adds[0].Ancestors = idempotency.results[i].Context[0].Ancestors
 		}
 		g.record(b.Dot(i), b.Original(i), &b.Edits[i], &effect)
+		if effect.Preempted && waiting.Mark.Differs(causal.MarkOf(b.Time)) {
+			mistaken = append(mistaken, waiting)
+		}
 		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
 	}
 	if b.IsCopy() && b.First.Counter == 1 {
@@ -60,6 +67,9 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 	}
 	g.writes.RaiseClock(head, len(b.Edits), noteSums(b))
 	g.entries = append(g.entries, entry)
+	for _, p := range mistaken {
+		g.r.marks.settle(g.writes, p)
+	}
 	g.bytes += len(encoded)
 }
 

@@ -169,12 +169,7 @@ func (t *Transfers) settlePending() {
 	b := r.store.NewBatch()
 	for d, p := range r.history.Pending {
 		if r.history.Covers(d) {
-			if meant, found := r.marks.find(p.Key, causal.Marked{Dot: d, Mark: p.Mark}); found {
-				p.Dot = meant
-				b.Change(p.Key, p.Change())
-			}
-			b.Unpend(d)
-			delete(r.history.Pending, d)
+			r.marks.settle(b, p)
 		}
 	}
 	r.pending.Store(int64(len(r.history.Pending)))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // marksMax is twenty seconds of edits at full load, in which every open link has compared every digest.
@@ -74,15 +75,20 @@ func (m *marks) astray(b causal.Batch) bool {
 }
 
 // aim points the removals of versions that e's origin did not have at those that they meant. No link vouches for these.
-func (m *marks) aim(e *causal.Edit) {
+// It returns those that must wait for another branch.
+func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
 	doubtful := func(p causal.Replaced) bool { return p.Unseen && p.Mark != 0 && m.r.history.Covers(p.Dot) }
 	if !slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return p.Unseen }) {
-		return
+		return nil
 	}
 	var aimed []causal.Replaced
 	for _, p := range e.Replaces {
 		found := true
 		if doubtful(p) {
+			removal := causal.Pending{Key: e.Key, Removal: causal.Removal{Dot: p.Dot, Cut: p.Cut, Mark: p.Mark}}
+			if m.awaitsBranch(removal) {
+				waiting = append(waiting, removal)
+			}
 			p.Dot, found = m.find(e.Key, causal.Marked{Dot: p.Dot, Mark: p.Mark})
 		}
 		if found {
@@ -90,6 +96,39 @@ func (m *marks) aim(e *causal.Edit) {
 		}
 	}
 	e.Replaces = aimed
+	return waiting
+}
+
+// awaitsBranch reports whether a removal's dot has come here as another edit's, and the one that it meant may yet come
+// under a new name. It then stays pending, or a state delta from here would pass its edit on without it.
+func (m *marks) awaitsBranch(p causal.Pending) bool {
+	for _, f := range m.r.branches.Forks() {
+		if p.Dot.Origin == f.As || f.Doubles(p.Dot) && m.r.history.Covers(f.Dot(p.Dot)) {
+			return false
+		}
+	}
+	if held := m.held(p.Key, p.Dot); held != 0 {
+		return p.Mark.Differs(held)
+	}
+	end, found := m.r.branches.reaching(p.Dot) // the trails outlast a restart, but lack the batches of this group
+	if found && end.Digest != 0 && p.Mark > 1 {
+		return end.Digest.Link() != causal.LinkTo(int64(p.Mark))
+	}
+	return m.foreign(causal.Marked{Dot: p.Dot, Mark: p.Mark})
+}
+
+// settle carries out a pending removal whose dot is covered, unless it awaits another branch.
+func (m *marks) settle(b *store.Batch, p causal.Pending) {
+	if m.awaitsBranch(p) {
+		b.Pend(m.r.history.Pend(p))
+		return
+	}
+	b.Unpend(p.Dot)
+	delete(m.r.history.Pending, p.Dot)
+	if meant, found := m.find(p.Key, causal.Marked{Dot: p.Dot, Mark: p.Mark}); found {
+		p.Dot = meant
+		b.Change(p.Key, p.Change())
+	}
 }
 
 // find returns the dot that a version has here, unless the record holds another edit in its place.

@@ -188,6 +188,55 @@ func TestAContextFromBeforeAForkWasMendedRemovesOnlyWhatItSaw(t *testing.T) {
 	}
 }
 
+// The write is made where neither branch is held, and meets only the other. The holders of its own get it by a state delta.
+func TestACarriedContextRemovesWhatItSawThoughItMeetsTheOtherBranchFirst(t *testing.T) {
+	t.Parallel()
+	for _, sameKey := range []bool{true, false} {
+		for _, seenByMore := range []bool{true, false} { // which decides who renames
+			t.Run(fmt.Sprintf("on one key: %t, seen by more: %t", sameKey, seenByMore), func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 7, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+					a, writer, own, other := c.Members[0], c.Members[1], c.Members[2:3], c.Members[3:]
+					if seenByMore {
+						own, other = c.Members[3:], c.Members[2:3]
+					}
+					settle(c)
+					snapshot := a.Snapshot()
+					live := func(side []*sim.Member, key, value string) causal.Context {
+						c.Partition(a)
+						a.Revert(snapshot)
+						isolate(c, side...)
+						for _, m := range side {
+							c.Net.Mend(a, m)
+						}
+						seen := a.Put(key, value, nil)
+						c.Converge(append(slices.Clip(side), a)...)
+						return seen
+					}
+					seen, want := live(own, wagon, "seen"), []string{"later"}
+					writer.Put(wagon, "later", seen)
+					if sameKey {
+						live(other, wagon, "unseen")
+						want = append(want, "unseen")
+					} else {
+						live(other, "another", "x")
+					}
+					a.PowerCut()
+					for _, m := range other {
+						c.Net.Mend(writer, m)
+					}
+					fill(writer, 0, 1000)
+					c.Converge(append(slices.Clip(other), writer)...)
+					a.Start()
+					mend(c)
+					writer.Want(wagon, want...)
+					check(c, every(c.Members, func(m *sim.Member) bool { return m.Status().PendingRemovals == 0 })(), "the removal is still pending")
+				})
+			})
+		}
+	}
+}
+
 // The clones' edits are made up, since one address has only one node here.
 func TestTwoBranchesThatArriveAtOnceOverOpenLinksAreFound(t *testing.T) {
 	t.Parallel()
