@@ -40,7 +40,7 @@ func (p *Repair) recall() error {
 	}
 	removed := map[string]causal.Change{}
 	err := p.back.later.Each(p.Ask.Range, func(key string, c causal.Change, whole bool) {
-		// An earlier repair of a wide record has removed each dot that it put back.
+		// A repair of a wide record, a rename and a state delta may each remove a dot in the change that adds it.
 		gone := slices.DeleteFunc(c.Removes, causal.Record{Versions: c.Adds}.Holds)
 		p.back.whole[key], removed[key] = whole, causal.Change{Removes: gone, Cuts: c.Cuts}
 	})

@@ -245,11 +245,17 @@ func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cov
 		s.Pending = append(s.Pending, causal.Pending{Key: d.Key, Removal: removal})
 	}
 	for _, v := range change.Adds {
+		carrier, _ := offered.Carrier(v.Dot)
 		if v.Tombstone {
-			carrier, _ := offered.Carrier(v.Dot)
 			s.enqueue(carrier, d.Key)
 		}
+		// No clock will say when a retired origin's version came, so a backdated repair of an older table must
+		// be able to find its removal. That would cancel out with the add, unless the add comes with one of its own.
+		if s.Offer.Clock[carrier.Origin] == 0 && len(own.Clock) > 0 {
+			change.Removes = append(change.Removes, v.Dot)
+		}
 	}
+	slices.SortFunc(change.Removes, causal.Dot.Compare)
 	return s.table.ChangeSome(d.Key, change, more)
 }
 

@@ -166,3 +166,23 @@ func TestARepairKeepsAValueWhoseOriginIsRetiredMeanwhile(t *testing.T) {
 	must(t, errors.Join(p.Add(c), p.Install(d.ctx)))
 	d.want(wagon, "in the old table", "late")
 }
+
+func TestABackdatedRepairKeepsJustWhatIsLeftOfAnOriginThatCameRetired(t *testing.T) {
+	for _, want := range []string{"as it came", "overwritten"} {
+		d, peer := newDepot(t, 1, restful), newDepot(t, 2, restful)
+		d.put("wagon/6", "in the old table", nil)
+		d.put("wagon/8", "and so is this", nil)
+		must(t, d.store.Flush(d.ctx))
+		peer.replay(d)
+		peer.deliver(retiredPut("as it came")...)
+		must(t, peer.lock.Lock(peer.ctx))
+		must(t, peer.origins.move(*peer.origins.retiring.Load()))
+		peer.lock.Unlock()
+		if d.transfer(peer); want == "overwritten" {
+			d.put(wagon, want, d.get(wagon).Context)
+		}
+		d.rot("in the old table")
+		must(t, d.repairBackdated(peer))
+		d.want(wagon, want)
+	}
+}
