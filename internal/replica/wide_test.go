@@ -376,14 +376,18 @@ func TestALargeDocumentIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
 			return d.write(Op{Key: key, Value: []byte(text), Context: seen, Blind: seen == nil})[0].Context
 		}
 		seen := patch(`{"notes":"`+strings.Repeat("n", 2*smallDocumentBytes)+`"}`, nil)
-		for range 4 {
+		patchLate := func(text string, seen causal.Context) (written causal.Context) {
 			d.documents.large <- struct{}{} // as while another is being merged
 			var patcher sync.WaitGroup
-			patcher.Go(func() { seen = patch(`{"stock":{"$inc":5}}`, seen) })
+			patcher.Go(func() { written = patch(text, seen) })
 			synctest.Wait()
 			d.put("other", "takes the dot that the patch was drafted with", d.get("other").Context)
 			<-d.documents.large
 			patcher.Wait()
+			return written
+		}
+		for range 4 {
+			seen = patchLate(`{"stock":{"$inc":5}}`, seen)
 		}
 		wantStock := func(want string) {
 			t.Helper()
@@ -392,7 +396,7 @@ func TestALargeDocumentIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
 			}
 		}
 		wantStock("20")
-		patch(`{"stock":{"$inc":1}}`, nil)
+		patchLate(`{"stock":{"$inc":1}}`, nil)
 		patch(`{"stock":100}`, seen)
 		wantStock("101")
 	})
