@@ -84,7 +84,9 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	r.lock.Unlock()
 
 	c.fill(records, pending, ask)
-	if holes := records.Holes(); lenient && len(overlapping(holes, c.Range)) > 0 {
+	holes := records.Holes()
+	damaged := lenient && len(overlapping(holes, c.Range)) > 0
+	if damaged {
 		c.Exact = d.exactIn(c.Range, holes)
 	}
 	if err := records.Close(); err != nil && !store.IsHole(err) {
@@ -92,7 +94,15 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	} else if hole, met := store.HoleMet(err); met && hole.From <= c.From || lenient && !suffices(c.Exact.Clock) {
 		return c, ErrNoGoodCopy
 	}
-	return c, r.log.Sync(ctx, r.log.Head()) // R5
+	if !damaged || !ask.Remnants {
+		return c, r.log.Sync(ctx, r.log.Head()) // R5
+	}
+	// This hole will be filled with what is left once the loss is accepted, which no edit tells a watch of.
+	if err := r.lock.Lock(ctx); err != nil {
+		return c, err
+	}
+	defer r.lock.Unlock()
+	return c, r.transfers.markHole(ctx)
 }
 
 // fill encodes the records of c's range, and ends that early at bytesMax or at a hole.

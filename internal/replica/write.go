@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -61,12 +62,28 @@ func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, er
 		idempotency, position, err = r.writer.accept(ctx, req)
 	}
 	if err != nil {
-		return nil, Session{}, err
+		return nil, Session{}, r.writer.refuse(ctx, req, err)
 	}
 	if err := r.log.Sync(ctx, position); err != nil {
 		return nil, Session{}, fmt.Errorf("%w: %v", ErrOutcomeUnknown, err)
 	}
 	return idempotency.results, r.reader.session(), nil
+}
+
+// refuse returns why a request was not made. If that tells of what a key holds, it first waits until no crash can take that back (R5).
+func (w *writer) refuse(ctx context.Context, req Request, why error) error {
+	telling := []error{ErrPreconditionFailed, ErrTooManySiblings, document.ErrContextRequired, document.ErrNotACounter}
+	if !slices.ContainsFunc(telling, func(kind error) bool { return errors.Is(why, kind) }) {
+		return why
+	}
+	var position uint64
+	for _, op := range req.Ops {
+		position = max(position, w.r.touched.slot(op.Key).Load())
+	}
+	if _, err := w.r.reader.view(ctx, func() (uint64, error) { return position, nil }); err != nil {
+		return err
+	}
+	return why
 }
 
 // accept applies a request, or finds that it already has been, and returns the

@@ -236,3 +236,12 @@ func TestATagDoesNotMatchAnotherEditUnderTheSameDot(t *testing.T) {
 	_, _, err := here.Write(here.ctx, Request{Ops: []Op{{Key: wagon, Delete: true}}, If: &Precondition{Exists: true, Tags: []Tag{tag}}})
 	wantError(t, "a delete of what was never read", err, ErrPreconditionFailed)
 }
+
+func TestACrashDoesNotTakeBackTheEditThatARefusalSpokeOf(t *testing.T) {
+	d, other := newDepot(t, 1), newDepot(t, 2)
+	other.put(wagon, "booked", nil)
+	d.replay(other)
+	_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: wagon, Value: []byte("mine")}}, If: &Precondition{}})
+	wantError(t, "a second booking", err, ErrPreconditionFailed)
+	d.crash().want(wagon, "booked")
+}
