@@ -176,6 +176,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Fourth review: a leaver hands over earlier leavers' edits too](review-of-removals.md) | 2027-01-04 | In force |
 | [Fifth review: a member that accepts stale data makes no edit again](review-of-client-and-commands.md) | 2027-01-04 | In force |
 | [Eighth review: mend announcements and the copies made by salvage](review-of-announcements.md) | 2027-01-04 | Replaced by [the leaver's own claim](edits-of-the-removed.md) and [copies that carry their originals](salvaged-copies.md) |
+| [Attack the newest code before version 1](attack-before-version-1.md) | 2027-01-05 | In force |
 | [Review the tests that changed for version 1, and restore what was weakened](tests-changed-for-version-1.md) | 2027-01-05 | In force |
 
 ## Measuring
