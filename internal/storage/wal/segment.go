@@ -88,6 +88,18 @@ func (s *segment) clock(chosen func(causal.MemberID) bool) causal.Clock {
 	return c
 }
 
+// appendClockOf appends the encoding of one member's clock in s. Every sync needs that, so it makes no map.
+func (s *segment) appendClockOf(b []byte, member causal.MemberID) []byte {
+	from, _ := s.find(causal.NewOrigin(member, 0))
+	to := from
+	for to < len(s.spans) && s.spans[to].origin.Member() == member {
+		to++
+	}
+	return codec.AppendList(b, s.spans[from:to], func(s span, b []byte) []byte {
+		return causal.Dot{Origin: s.origin, Counter: s.high}.Append(b)
+	})
+}
+
 // appendIndex appends what seals s.
 func (s *segment) appendIndex(b []byte, synced int64) []byte {
 	start := len(b)

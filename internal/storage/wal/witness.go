@@ -57,7 +57,7 @@ func (w *witnessFile) note(seg *segment, member causal.MemberID) {
 		return
 	}
 	body := codec.AppendUint(codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), seg.salt), seg.bytes), seg.next)
-	body = seg.clock(func(m causal.MemberID) bool { return m == member }).Append(body)
+	body = seg.appendClockOf(body, member)
 	_, _ = w.file.WriteAt(binary.BigEndian.AppendUint32(codec.AppendBytes(nil, body), crc32.Checksum(body, castagnoli)), 0)
 	w.notes.Add(1)
 }
