@@ -36,7 +36,7 @@ stripped; the C library's trainer was not tried. The earlier coder, with twelve 
 
 ## Old against new
 
-`174ae7b` stands for `00cc468`: it has the same protocol and store, and the `depot` benchmark. It already serves with net/http. Each pair ran alternately, three times, on 32 EPYC cores
+`174ae7b` stands for `00cc468`: it has the same protocol and store, and the `depot` benchmark. It still serves with [our own HTTP loop](http-loop.md), which is cheaper than net/http. Each pair ran alternately, three times, on 32 EPYC cores
 that ran nothing else. **The full 40 million records were not run,** since six such runs take two hours. The largest has a quarter of the records and of the memory.
 
 `depot-lab bench depot --records 10000000 --memory 256MiB --duration 30s`, after two minutes of load. New is `364fb35`. The host took time from the first old run and the last new one.
@@ -63,7 +63,7 @@ Smaller runs, in µs an edit:
 | the same with `--own-rate 42`, an average depot's | `fc5e2cd` | 18.7; 17.2; 17.3 | 13.5; 13.5; 12.4 | 0.78 |
 
 In the first, the new code wrote 441, 459 and 444 bytes an edit, and the old 458 to 475. Its edit-to-everywhere p99 was 7.6 to 9.8 s there, against 0.3 to 3.1: two stand-ins, at over six cores each, seem not to have kept up.
-In the other two it was 0.7 to 4.9 s against 0.1, with saves of up to 25 ms over a fsync and reads of up to 29. **That came after `364fb35`, and its cause has not been found.**
+In the other two it was 0.7 to 4.9 s against 0.1, with saves of up to 25 ms over a fsync and reads of up to 29. [A second look](fewer-wakeups.md#against-174ae7b) puts that down to the stand-ins, and to `--memory 64MiB`.
 The machine had 25 cores busy where it had 22, and the busiest stand-in stood at three cores, so the stand-ins may again be what is slow.
 
 Wire bytes for other values, one run each, with `--members 3 --records 200000 --memory 64MiB --rate 4000 --settle 0 --warmup 10s --duration 15s`. New is `c3eae57`.
