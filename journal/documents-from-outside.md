@@ -30,7 +30,7 @@ The first two runs, both with seed 1801, failed.
 | Removed elements shown | The client removed an element named after a delete, which had never existed | Fixed in the client |
 | 428 on a retry | The member had lost its disk and the memory of the first attempt, and a peer had brought the field back | Excused, only across a lost disk |
 
-Four later runs with `--flips` failed.
+Five later runs with `--flips` failed.
 
 | failure | cause | what was done |
 | --- | --- | --- |
@@ -38,4 +38,5 @@ Four later runs with `--flips` failed.
 | Seed 12 again: a watch showed a value beside its replacement's replacement | A patch that was ahead of its parent left out an ancestor that had gone from its own replica, but not from all | Fixed in the store: `TestAPatchAheadOfItsParentCutsAnAncestorThatHasGoneFromHere` |
 | Seed 12, both times: one member ended damaged, holding edits that had reached no other | The store was the only copy of those edits, and a compaction ended the repair's last chance | [The log now keeps them](spare-unsent-edits.md) |
 | Seed 12 once more: two fields showed a value beside its replacement | Another crew had replaced the value at the client's depot. The client's next patch made it an ancestor, and the one after left it out, though other replicas lacked that crew's edit | Fixed in the store: a patch whose context is not current cuts up to 16 such ancestors. `TestAPatchCutsAnAncestorThatAnEditWhichItHasNotSeenRemovedHere`. Cutting every ancestor would lengthen nearly every patch |
+| Seed 12, the run after that: a feed listed the removal of a set's element before the element | The checker took it that a member has all that the context of its answer to a patch names. That context had been carried from another depot, and the member rightly did not wait (R4) | The checker now follows the context back to the answer that showed the element. The same record then passes, and the run before still fails |
 | Seed 1804: every member ended with a hole, and none had a good copy | Not traced, but at the time sound members took on their senders' holes | They no longer do (R14), and the same seed then passed |

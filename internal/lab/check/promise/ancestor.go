@@ -48,13 +48,33 @@ func (m *model) traceLines(l *lot) {
 	}
 }
 
-// originHad reports whether the disk that accepted heir had parent: it gave the context, or accepted parent too.
+// originHad reports whether the disk that accepted heir had parent: it showed that, or accepted it too.
 func (m *model) originHad(parent, heir *version) bool {
 	r, p := heir.request, parent.request
 	sameDisk := func(member string, since history.Time) bool {
 		return member == r.member && !m.lostBetween(member, since, r.attempts[len(r.attempts)-1].End)
 	}
-	return sameDisk(heir.Source.Member, heir.Source.Start) || len(p.attempts) > 0 && sameDisk(p.member, p.attempts[0].Start)
+	shown := m.firstSource(heir, parent)
+	return sameDisk(shown.Member, shown.Start) || len(p.attempts) > 0 && sameDisk(p.member, p.attempts[0].Start)
+}
+
+// firstSource follows v's context back to the answer that brought parent into it. A patch returns
+// the elements of a set that its own context had seen, whether or not its member has them.
+func (m *model) firstSource(v, parent *version) history.Source {
+	source := v.Source
+	if source.Read() || !history.IsField(v.Key) {
+		return source
+	}
+	for _, r := range m.lotOf(v.Key).requests {
+		gave := func(op *history.Op) bool { return op.Member == source.Member && op.Start == source.Start }
+		if r == v.request || r == parent.request || !slices.ContainsFunc(r.attempts, gave) {
+			continue
+		}
+		if i := slices.IndexFunc(r.versions, func(w *version) bool { return w.Key == v.Key }); i >= 0 && r.versions[i].Source != (history.Source{}) {
+			return m.firstSource(r.versions[i], parent)
+		}
+	}
+	return source
 }
 
 // remembered returns what the context of heir named on behalf of parent: the whole line if it came from the
