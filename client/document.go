@@ -67,6 +67,23 @@ func (c *Client) GetDoc(ctx context.Context, key string) (Document, error) {
 	return doc, err
 }
 
+// Counters returns the paths of the fields of a document whose values include increments, as JSON Pointers.
+func (c *Client) Counters(ctx context.Context, key string) (paths []string, err error) {
+	var doc struct {
+		Sources []struct {
+			Path    string `json:"path"`
+			Counter bool   `json:"counter"`
+		} `json:"sources"`
+	}
+	err = c.do(ctx, call{method: http.MethodGet, path: docPath(key) + "?sources=true", absentOK: true}, &doc)
+	for _, s := range doc.Sources {
+		if s.Counter {
+			paths = append(paths, s.Path)
+		}
+	}
+	return paths, err
+}
+
 // Patch applies a JSON merge patch (RFC 7396): anything that marshals as an object, such as
 // a map or a [json.RawMessage]. In each field that it names, it replaces the values that seen
 // had seen. With an empty context it may only add fields or increment them.

@@ -39,6 +39,7 @@ func (*damageAcceptCmd) Help() string {
 }
 
 func (c *damageAcceptCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	t.notef("gathering what is left from every member, which can take minutes")
 	lost, err := depot.AcceptLoss(ctx)
 	if errors.Is(err, client.ErrConflict) {
 		return fail(exitUnavailable, "again once they are back and level, or after removing those that are gone for good", "%w", err)

@@ -62,5 +62,8 @@ func (c *importCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 	if tally.Conflicts > 0 {
 		t.notef("%s already had another value, which was kept: see depot conflicts", count(tally.Conflicts, "key"))
 	}
+	if tally.Counters > 0 {
+		t.notef("left %s unchanged, though the file has another count: set a counter with depot patch", count(tally.Counters, "counter"))
+	}
 	return nil
 }

@@ -41,11 +41,11 @@ func (c *scrubCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 	case now.Scrub.Passes <= before.Scrub.Passes:
 		return fail(exitFailed, "depot status, and the member's log", "the scrub stopped before its end")
 	case now.Damage.Ranges > 0:
-		return fail(exitUnavailable, "depot damage list", "%d key ranges are damaged, and have not been repaired yet", now.Damage.Ranges)
+		return fail(exitUnavailable, "depot damage list", "the keys in %s are damaged, and have not been repaired yet", count(now.Damage.Ranges, "range"))
 	case c.JSON:
 		return t.json(map[string]any{"bytes": read, "found": found})
 	case found > 0:
-		t.printf("read %s; the damage found in %d places has been repaired\n", size(read), found)
+		t.printf("read %s; the damage found in %s has been repaired\n", size(read), count(found, "place"))
 	default:
 		t.printf("read %s, and found no damage\n", size(read))
 	}

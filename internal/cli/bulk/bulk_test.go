@@ -145,6 +145,15 @@ func TestAnotherValueIsNeverReplaced(t *testing.T) {
 	wantExport(t, depot, []string{crews, files})
 }
 
+func TestACountIsNeverAddedToACounter(t *testing.T) {
+	depot := startMember(t).client(t)
+	_, err := depot.Patch(t.Context(), "k", map[string]any{"a/b": map[string]any{"n": client.Inc(8)}, "trips": client.Inc(2)}, "")
+	must(t, err)
+	mustImport(t, depot, []string{`{"key":"k","doc":{"a/b":{"n":3},"trips":2}}`}, parallel, Tally{Skipped: 1, Counters: 1})
+	mustImport(t, depot, []string{`{"key":"k","doc":{"a/b":{"n":8,"note":"<1.0>"},"trips":2}}`}, parallel, Tally{Imported: 1})
+	wantExport(t, depot, []string{`{"key":"k","doc":{"a/b":{"n":8,"note":"<1.0>"},"trips":2}}`})
+}
+
 func TestABadLineIsNamed(t *testing.T) {
 	for _, bad := range []string{
 		`pad replaced`, `{"key":"k"}`, `{"value":"v"}`, `{"key":"k","value":null}`, `{"key":"a\nb","value":"v"}`,

@@ -117,19 +117,24 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 	lacking := slices.DeleteFunc(slices.Clone(chunk), func(l line) bool {
 		return held[l.key].has(l.fields) || im.opts.SkipExisting && !given[l.key].has(held[l.key])
 	})
+	if lacking, err = im.spareCounters(ctx, lacking, held); err != nil {
+		return err
+	}
 	im.add(Tally{Skipped: int64(len(chunk) - len(lacking))})
 
 	// A patch without a context may not name a field that exists. That of an
 	// empty patch has seen nothing else, so a patch with it replaces nothing.
 	var empty []line
+	contested := map[string]bool{}
 	for _, l := range lacking {
 		if lines[l.key] > 1 || lines[l.key] == 1 && held[l.key] != nil {
 			empty, lines[l.key] = append(empty, line{key: l.key, value: []byte("{}"), fields: facts{}}), 0
-			if held[l.key].contradicts(given[l.key]) && !given[l.key].has(held[l.key]) {
-				im.add(Tally{Conflicts: 1})
-			}
+		}
+		if held[l.key].contradicts(l.fields) && !given[l.key].has(held[l.key]) {
+			contested[l.key] = true
 		}
 	}
+	im.add(Tally{Conflicts: int64(len(contested))})
 	contexts := map[string]client.Context{}
 	for _, batch := range batches(empty) {
 		results, err := im.depot.Batch(ctx, puts(batch))
@@ -158,11 +163,7 @@ func factsOf(doc client.Document) facts {
 	_ = f.add("", doc.Doc) // a replica shows no name that begins with $
 	for _, c := range doc.Conflicts {
 		for _, v := range c.Values {
-			var patch bytes.Buffer
-			encoder := json.NewEncoder(&patch)
-			encoder.SetEscapeHTML(false)
-			_ = encoder.Encode(c.Patch(v.Value)) // it has been parsed
-			_ = f.add("", patch.Bytes())
+			_ = f.add("", spell(c.Patch(v.Value)))
 		}
 	}
 	return f

@@ -27,6 +27,7 @@ type Tally struct {
 	Imported  int64 `json:"imported"`  // values written
 	Skipped   int64 `json:"skipped"`   // values that were not
 	Conflicts int64 `json:"conflicts"` // keys that were given a sibling of a value they already had
+	Counters  int64 `json:"counters"`  // counters that were left alone, though the input has another count
 }
 
 type importer struct {
@@ -134,6 +135,7 @@ func (im *importer) add(t Tally) {
 	im.tally.Imported += t.Imported
 	im.tally.Skipped += t.Skipped
 	im.tally.Conflicts += t.Conflicts
+	im.tally.Counters += t.Counters
 }
 
 func puts(batch []line) []client.Op {

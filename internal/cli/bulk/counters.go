@@ -1,0 +1,77 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"strings"
+
+	"depotledger.example/depot/client"
+)
+
+var pointerUnescaper = strings.NewReplacer("~0", "~", "~1", "/")
+
+// spareCounters takes the replica's counters out of lines, and drops the lines that then bring nothing new.
+// An import replaces nothing, so a count that it wrote would be added to the increments that are there.
+func (im *importer) spareCounters(ctx context.Context, lines []line, held map[string]facts) (rest []line, err error) {
+	counters := map[string][]string{}
+	for _, l := range lines {
+		paths, asked := counters[l.key]
+		if !asked && held[l.key] != nil {
+			if paths, err = im.depot.Counters(ctx, l.key); err != nil {
+				return nil, err
+			}
+			counters[l.key] = paths
+		}
+		for _, path := range paths {
+			var count json.RawMessage
+			if l.value, count = cutField(l.value, strings.Split(path, "/")[1:]); count == nil {
+				continue
+			}
+			l.fields = facts{}
+			_ = l.fields.add("", l.value) // it has been parsed
+			if !held[l.key].has(factsAt(path, count)) {
+				im.add(Tally{Counters: 1})
+			}
+		}
+		if !held[l.key].has(l.fields) {
+			rest = append(rest, l)
+		}
+	}
+	return rest, nil
+}
+
+// cutField removes an integer from an object, by the steps of its JSON Pointer. The count is nil if there is no such integer.
+func cutField(object json.RawMessage, steps []string) (rest, count json.RawMessage) {
+	var members map[string]json.RawMessage
+	if json.Unmarshal(object, &members) != nil {
+		return object, nil
+	}
+	name := pointerUnescaper.Replace(steps[0])
+	if value, ok := members[name]; ok && len(steps) > 1 {
+		members[name], count = cutField(value, steps[1:])
+	} else if ok && len(bytes.Trim(value, "-0123456789")) == 0 {
+		count = value
+		delete(members, name)
+	}
+	if count == nil {
+		return object, nil
+	}
+	return spell(members), count
+}
+
+// factsAt returns the facts of a document that has one field.
+func factsAt(path string, value json.RawMessage) facts {
+	f := facts{}
+	_ = f.add("", spell(client.Conflict{Path: path}.Patch(value)))
+	return f
+}
+
+// spell encodes JSON that has been parsed, and keeps its strings as they were written.
+func spell(v any) json.RawMessage {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(v)
+	return bytes.TrimSpace(text.Bytes())
+}
