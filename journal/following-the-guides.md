@@ -19,4 +19,4 @@ Import leaves a counter, and does not set it, because it promises to replace not
 
 **Left as it is:** accepting a loss repairs a few keys at a time. With over half of a 15 MiB store overwritten on all three members, on a busy machine, it took 85 s for one range of 35,000 keys.
 
-**Not followed:** the packages, systemd and Docker steps; an upgrade to a second release; a machine resumed from a snapshot of its memory; `removal_incomplete`; two replicas that really differ; and a certificate that has run out.
+**Not followed:** the packages, systemd and Docker steps; an upgrade to a second release; a machine resumed from a snapshot of its memory; `removal_incomplete`; `log_damaged`; and two replicas that really differ.
