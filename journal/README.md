@@ -166,6 +166,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Check documents from outside, a field at a time](documents-from-outside.md) | 2027-01-05 | In force |
 | [Flip bits in the outside check without excusing a write](flipped-bits-from-outside.md) | 2027-01-05 | In force |
 | [Repeat the checks after the last fixes: the runs before version 1](checks-before-version-1.md) | 2027-01-05 | In force |
+| [Check version 1 from outside, against a fresh list of its promises](check-of-version-1.md) | 2027-01-05 | In force |
 
 ## Independent reviews
 

@@ -1,0 +1,75 @@
+# Check version 1 from outside, against a fresh list of its promises
+
+2027-01-05. In force.
+
+Someone who wrote none of the code listed the promises again from the guides, compared the list with what [`depot-lab check`](../docs/check.md) judged, and ran it on new seeds.
+Conditional writes, copies, the feed and authors had no checker, and no client of the check used them. Each now has one, with doctored histories that make it fail.
+They have clients of their own, so the older clients and each seed's faults are as they were. The first run that read the feed found a bug.
+
+## What is promised, and what judges it
+
+| promise | guide | checker |
+| --- | --- | --- |
+| 1. An acknowledged write is on the disk, and reaches every replica | README | `durability`; that it was synced, only with real power cuts |
+| 2. No lost updates | README | `updates` |
+| 3. A pinned client reads its writes, and never goes backwards; `session_lost` only after a lost disk | README, API | `sessions` |
+| 4. Identical siblings, in one order, within the bound | README | `convergence` |
+| 5. Nothing deleted returns, and an expired member resyncs | README | `trimming` |
+| All five for each field; a conflict has no winner; a removed element stays removed | documents | the same, and `answers` |
+| An increment counts once, until a write that saw it | documents | `counters` |
+| A batch or a patch is seen all at once | API | `batches` |
+| A retry gets the first answer, under another token too | API | `retries`; the other token is **new** |
+| A refused write was not made; bytes and dots are the same everywhere | API | `values` |
+| A context works anywhere, at any age; pages and errors have their form | API | `answers` |
+| A watch reports every change, or `reset` | API | `watches` |
+| The list of conflicts is exact when the status says so | API | each survey; **new** for values |
+| `If-Match` and `If-None-Match` order one member's writers, and a tag stands for a context | API | `conditions`, **new** |
+| `Depot-Copies` counts disks that hold the write, and the status agrees | API | `copies`, **new** |
+| The feed has every edit once, across restarts, or says `position_gone` | API | `feed`, **new** |
+| A value names its member and its author | API, security | `values`; `authors`, **new** |
+| An empty or old disk catches up first, and a member that is only behind answers | runbook | `syncing` |
+| Damage costs some keys for a while, and no write that has a good copy | runbook | `damage` |
+| Two releases replicate; a member can go back until it is pinned, and is then refused | upgrading | every checker, under `--upgrade` |
+| SIGTERM stops a member cleanly, and none dies by itself | deployment | the run itself |
+
+**Not judged from outside,** and so resting on [the project's own tests](../docs/promises.md):
+
+- API: `Depot-Behind`, `If-Match: *`, a write's count of `siblings`, partial reads, digests, a patch's text in the feed, how long the feed keeps edits, the status's counts, limits, and the refusal of bad requests.
+- Documents: equal values, an object beside another value, overflow, and the limits.
+- Runbook: backups, adding, moving and removing members, full disks, accepting a loss, and machines resumed from a snapshot of their memory.
+- Security: all but authors. That is rights, prefixes, revocation, forged contexts, TLS, floods and the rotation of keys.
+
+## Runs on one machine
+
+Each was made once, on 8 cores of a machine whose load average was 100 to 280. A star marks those whose data was in memory, away from the disk that the machine's other work shared.
+Faults are kills, cuts, pauses, lost disks (wiped, restored or rolled back) and flipped bits. Rounds are the most that any survey took.
+
+| commit | seed | flags | operations | faults | rounds | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| before `57aa578` | 7001 | 30 s | 54,630 | 5, 10, 2, 7, 0 | 3 | **`feed` and `answers` broken** (1) |
+| `57aa578`, before a rebase | 7001 | 45 s | 79,179 | 14, 13, 3, 9, 0 | 5 | all kept |
+| `9dd8121` | 7002 | 2 min, `--phase 10s --flips --uncallable 2` | 138,560 | 48, 22, 4, 14, 18 | 29 | **`convergence` broken** (2) |
+| `9dd8121` | 7003 | 2 min, `--phase 15s --upgrade --flips` | 129,397 | 80, 29, 4, 13, 19 | 12 | all kept |
+| `9dd8121` | 7004 | 2 min, `--phase 15s --link-mbit 10 --uncallable 3` | 153,590 | 46, 30, 7, 26, 0 | 30 | **`syncing` broken** (3) |
+| `9dd8121` | 7005 | 2 min, `--members 5 --log-limit 4MiB --phase 12s` | 259,440 | 39, 21, 4, 16, 0 | 3 | all kept |
+| `27845dc` | 7006\* | 3 min, `--phase 10s --flips --uncallable 2 --upgrade` | 261,684 | 149, 45, 4, 19, 47 | 16 | **`updates` and `watches` broken** (4) |
+| `27845dc` | 7007 | 3 min, `--phase 20s --members 4 --flips --log-limit 4MiB` | 370,941 | 44, 29, 2, 9, 32 | 8 | all kept, but the run failed: with so large a log it reached no partial state delta |
+| `27845dc` | 7008\* | 3 min, `--phase 8s --flips --members 5 --log-limit 256KiB` | 508,227 | 59, 21, 2, 10, 36 | 2 | all kept |
+| `27845dc` | 7009 | 3 min, `--phase 10s --members 3` | 363,151 | 17, 28, 4, 15, 0 | 8 | all kept |
+| `ba7c135` | 7010\* | 3 min, `--phase 10s --flips --uncallable 2 --upgrade` | 327,522 | 173, 42, 5, 17, 62 | 9 | **`feed` broken** (5) |
+| `ba7c135` | 7011\* | 3 min, `--phase 15s --members 6 --flips --log-limit 128KiB --link-mbit 10` | 357,728 | 67, 35, 4, 14, 49 | 9 | **`feed` broken** (5) |
+
+A further rehearsal at `9dd8121`, seed 7100, drove nine members by `--urls` with `--memory 2MiB`, killed them all and wiped one: 80,895 operations, all kept.
+
+## The failures
+
+1. **A page of the feed was not JSON.** The delete of a document whose counter has a running sum is stored as a value, to hold its offset. The feed listed it as a patch with nothing after `"value":`,
+   so no reader could ever pass that position. Fixed in `57aa578`, with `TestTheFeedListsTheDeleteOfADocumentWhoseCounterHasGoneOn`.
+2. **One survey took 29 rounds, and the bound is 20.** Three members each took about 13 s to install a delta of some 40 kB, and finished within 0.3 s of each other, while their status answered in a millisecond.
+   So the shared disk had stalled, as far as the logs can show. [The bound is not promised then](../docs/promises.md#what-is-not-promised). Nothing was changed, and the run was not repeated.
+3. **A member said `syncing` for half a second with a sound disk.** It had been stopped 12 ms into the run, before its first edit, and R16 makes any start with no edits wait. The checker was wrong.
+   It now excuses a founder that has never shown or acknowledged a write, before the first survey (`e84f535`). The same record then kept every promise.
+4. **A field showed a value beside the one that overwrote it,** at one member, for under half a second. The patch had the context of the patch before it, and a third edit had already removed the value at its replica, so it did not name it.
+   Another seed had shown the same, and `c23e692` had fixed it minutes after this build.
+5. **A feed listed the removal of a set's element before its addition,** once in each of two runs. The element had been read at one member, and the context carried to another, which lacked it, and passed on by a patch there.
+   The check took any member that returns a context to have all that it names, which a patch does not promise. The checker was wrong, and since `7e8b96c` follows a context back to its read. Both records then kept every promise.
