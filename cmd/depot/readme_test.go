@@ -128,9 +128,15 @@ func TestTheReadmesFirstWriteIsReadBack(t *testing.T) {
 func TestTheTutorialsTwoDepotsEndWithEveryEdit(t *testing.T) {
 	t.Parallel()
 	out := follow(t, blocksOf(t, "docs/tutorial.md")...)
-	want := `(?s)/status has 2 values.*york.*"fit".*"pads": "new",\s+"spare_pads": 4,\s+"status": "stopped",\s+"wheel": "cracked"`
-	if !regexp.MustCompile(want).MatchString(out) {
-		t.Errorf("the reads do not show the conflict, and then every edit:\n%s", out)
+	_, since, _ := strings.Cut(out, "/status has 2 values")
+	for _, want := range []string{
+		`from york .*"fit"`,
+		`from leeds .*"stopped"`,
+		`"pads": "new",\s+"spare_pads": 4,\s+"status": "stopped",\s+"wheel": "cracked"`,
+	} {
+		if !regexp.MustCompile(want).MatchString(since) {
+			t.Errorf("the reads do not show the conflict, and then %s:\n%s", want, out)
+		}
 	}
 }
 

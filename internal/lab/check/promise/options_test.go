@@ -33,6 +33,19 @@ func (s *story) page(writes ...id) *history.Op {
 	return op
 }
 
+// removeAfterPatch has b add an element, which a client reads at one member. The client adds a second element at
+// another, and with the context from that it removes the first at c. The feed lists the removal before the element.
+func (s *story) removeAfterPatch(readAt, patchedAt string) {
+	s.page()
+	s.write("b", to(parts, 1))
+	read := s.read(readAt, 1)
+	patch := s.write(patchedAt, to(parts, 2))
+	patch.Writes[0].Source = history.Source{Kind: history.Get, Member: readAt, Start: read.Start}
+	s.write("c", removal(parts, 3, 1)).Writes[0].Source = history.Source{Kind: history.Patch, Member: patchedAt, Start: patch.Start}
+	s.page(2, 3, 1)
+	s.settleOn(2)
+}
+
 // optionStories are told as stories are. They are of what a client gets only if it asks.
 var optionStories = map[string]map[string]func(*story){
 	"conditions": {
@@ -119,6 +132,12 @@ var optionStories = map[string]map[string]func(*story){
 			s.put("b", 2, 1)
 			s.page(s.shows([]id{1, 2}, []id{2, 1})...)
 			s.settle(2)
+		},
+		"a removal comes before an element that its member showed, and then passed on in a patch's context": func(s *story) {
+			s.removeAfterPatch(either(s, "b", "c"), "c")
+		},
+		"a removal comes before an element that its member showed, and another passed on": func(s *story) {
+			s.removeAfterPatch(either(s, "b", "c"), "b")
 		},
 		"a refused delete is listed": func(s *story) {
 			s.put("b", 1)

@@ -303,6 +303,14 @@ var stories = map[string]map[string]func(*story){
 			fail(s.get("a"), 503, "syncing")
 			s.settle(1)
 		},
+		"a founder with no edits still waits after a survey": func(s *story) {
+			if s.doctored {
+				s.settle()
+			}
+			fail(s.get("a"), 503, "syncing")
+			s.put("a", 1)
+			s.settle(1)
+		},
 		"an old disk that can know it answers at once": func(s *story) {
 			s.put("a", 1)
 			s.settle(1)
