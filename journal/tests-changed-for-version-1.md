@@ -64,3 +64,30 @@ About one in a million writes over a version that the replica did not hold would
 - Two schedules in three, and most stories, keep unsent edits within the log's limit, as a disk that is short of room does. So the usual setting gets the smaller share.
 - A peer's failure is now forgotten when a run of repairs ends, not after a time, and no test of its own says so.
 - The checker allows `damaged` at any member after a flip at any other. Only the schedules hold a sound member to R14.
+
+## The second review
+
+Another reviewer, who also wrote none of the changes, read those from `9b3e537` to `4e97dfb`, the first reviewer's among them, and the last few before.
+Only the checkers' stories and the tutorial's test were run. The other verdicts come from reading.
+
+| change | verdict | why |
+| --- | --- | --- |
+| the README's two depots moved to the tutorial (`1394f21`) | **weakened, and restored** | the old test demanded both crews' values in the conflict. The new one demanded only York's, since its "stopped" came from the write that resolves it. It now demands each, with its member, and passes. Siblings of plain values are in `conflict.txtar` |
+| the checker `syncing` excuses a founder that has yet to hold an edit (`e84f535`) | looser, and justified | R16, third row. The excuse ends at the member's first edit, or at the first survey. Only the first limit had a doctored history, and now both have. Taking either away fails its story |
+| the checkers follow a set's context back through patches (`7e8b96c`) | justified, and in one way stricter | R4: a member need not have an element that a carried context names. It now counts as having one that it showed, even if another member passed the context on. Two new doctored histories of the feed hold both sides. The old checker fails each, one by a false alarm and one by a miss, and so does a checker that excuses every patch's context |
+| `scripts/test` runs real processes apart from the simulations (`c94c7e0`) | justified | this followed a failure: on two starved cores, convergence took 25 and 37 rounds. The bound is not promised under overload, and no limit, seed or load of the test changed. The cause was inferred from one run that passed alone |
+| it gives each test of the schedules a process (`2c5be7e`) | as strict | every test is still run under the race detector, and a failure in any part fails the script |
+| `TestASecondRepairKeepsWhatTheFirstPutBack` holds back compactions (`94f2a44`) | as strict | a compaction replaced the table that was to rot, so there was no damage to repair. Compactions resume before the second repair |
+| `TestALargeDocumentIsDraftedWhileOtherKeysAreWritten` drafts its last increment late too (`6fdfee2`) | stricter | the totals are the same, and a wrong dot now shows in the last |
+| the garbage test sends 1 MiB of zeros for its compressed frames (`a2ea768`) | as strict | the transport unpacks nothing. The old header's extra length was read as payload. The noise, the huge frame and the limits stay, and the zeros are small enough to reach the decoders |
+| the first reviewer's changes to the oracle and to `values` (`518cce0`) | stricter | each narrows an excuse |
+| the outside check judges conditions, copies, the feed and authors (`9dd8121`) | stricter | 412 is allowed only to a conditional write, and 410 only to the feed. A write with several copies is owed through more lost disks |
+| simulated disks are short of room unless told otherwise (`9b3e537`) | as strict | the stories keep the behaviour that they had. The schedules that now spare unsent edits have the same demands |
+| a lying replica answers a write as a member does (`2d883b4`); the test of past clocks sums each once (`1a66024`); the console's test waits for its list (`3c02ba5`) | as strict | the same inputs and demands, and the console's has one more |
+| mutations that were moved or respelled, and the stamp in the tests of sessions | as strict | they follow the code. None was removed |
+
+Left:
+
+- The excuse for a founder does not ask whether it was restarted, since only lost disks and flipped bits excuse anything in a record. So a founder that turned to `syncing` for no reason, before its first edit, would pass.
+- `go test ./...` still runs real processes beside the simulations, so on a small machine it can miss the bound where `scripts/test` does not.
+- The test that holds back compactions knows them by a name in their stack. If that name changes, its race will come back.
