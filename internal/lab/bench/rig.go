@@ -125,12 +125,11 @@ func (r *rig) found(ctx context.Context) error {
 		}
 	}
 	flags := []string{"--memory", r.Memory, "--log-limit", r.LogLimit, "--gossip-interval", r.Round.String()}
-	if fewer, err := r.fewerNeighbours(); err != nil {
+	fit, err := r.flagsToFit()
+	if err != nil {
 		return err
-	} else if fewer > 0 {
-		r.say("the lab has descriptors for only %d neighbours each, which is fewer than members would choose", fewer)
-		flags = append(flags, "--neighbours", strconv.Itoa(fewer))
 	}
+	flags = append(flags, fit...)
 	r.Cluster, err = cluster.Found(ctx, cluster.Config{
 		Binary: binary, Dir: filepath.Join(dir, "cluster"), Members: r.plan.Members + r.absent, Flags: append(flags, r.Serve...),
 		Links: &shaper.Links{RoundTrip: r.RoundTrip, BitsPerSecond: int64(r.Mbit * 1e6), Loss: r.Loss / 100},
@@ -151,6 +150,28 @@ func (r *rig) found(ctx context.Context) error {
 		m.Flags = append(m.Flags, "--pprof", m.Pprof.String())
 	}
 	return nil
+}
+
+// flagsToFit returns what makes the members cheap enough for this machine. Their defaults suit
+// a core each, and hundreds that share a few would spend them all on waking for frames.
+func (r *rig) flagsToFit() ([]string, error) {
+	const membersPerCoreMax, crowdedNeighbours, crowdedLinger = 12, 8, "200ms"
+	fewer, err := r.fewerNeighbours()
+	if err != nil {
+		return nil, err
+	}
+	if r.plan.Members > membersPerCoreMax*runtime.NumCPU() {
+		if fewer == 0 || fewer > crowdedNeighbours {
+			fewer = crowdedNeighbours
+		}
+		r.say("the machine has cores for only %d neighbours each, and a linger of %s", fewer, crowdedLinger)
+		return []string{"--neighbours", strconv.Itoa(fewer), "--linger", crowdedLinger}, nil
+	}
+	if fewer > 0 {
+		r.say("the lab has descriptors for only %d neighbours each, which is fewer than members would choose", fewer)
+		return []string{"--neighbours", strconv.Itoa(fewer)}, nil
+	}
+	return nil, nil
 }
 
 // fewerNeighbours returns how many neighbours the shaper has room for, or zero if it has for the usual number.
