@@ -193,3 +193,4 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Time later versions against the first that worked](first-baseline.md) | 2027-01-04 | Replaced by [the baseline among stand-ins](stand-ins.md#the-baseline) |
 | [Advise two cores, after the miss on 300 machines](advise-two-cores.md) | 2027-01-04 | Replaced by [the run of 600 members](six-hundred-members.md) |
 | [Report every run, with its misses: the results before version 1](results-before-version-1.md) | 2027-01-05 | Replaced by [the run of 600 members](six-hundred-members.md) and [the benchmarks among stand-ins](stand-ins.md) |
+| [Report every run, with its misses: version 1 on one machine](results-of-version-1.md) | 2027-01-05 | In force |

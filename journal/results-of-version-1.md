@@ -1,0 +1,99 @@
+# Report every run, with its misses: version 1 on one machine
+
+2027-01-05. In force.
+
+These are the benchmarks that fit on one machine: 32 EPYC cores of a shared host, with nothing else running unless it says so. *Old* is `174ae7b`, which has the protocol and store of `00cc468`.
+There were 70 minutes for them all, so **every run is shorter than the standard, and many were made fewer than three times.** Every run is listed. None that reached its final check lost an edit.
+
+## `wide`, `storm` and `split`
+
+New is `1b6eb7f`, and all have `--dir /dev/shm`.
+
+### With the members' defaults, 600 no longer fit on 32 cores
+
+`wide --warmup 8s --duration 20s --idle 10s`, with seeds 1, 2 and 3, alternately. A `small` ran beside each.
+
+| | must | old | new |
+| --- | --- | --- | --- |
+| resident, MiB | 80 | 62; 56; 68 | 61; 63; 70 |
+| idle, kB/s | 5 | 2.2; 2.0; 2.0 | **10.7; 9.2; 7.5: missed** |
+| everywhere p99, ms | | 648; 587; 616 | 14,387; 8,419; 4,296 |
+| received twice | | 0 | 60; 58; 36% |
+| cores busy | | 20; 18; 18 | 30; 30; 30 |
+
+The old code had 8 neighbours, and stretched its linger to 150 ms when it was starved of CPU. The new has 16, and no such rule, since a depot has a core to itself. One run each, with 16 unless it says:
+
+| | |
+| --- | --- |
+| as above, with a linger of 100 ms | p99 7,750 ms, 32 cores |
+| 150 ms, and `--idle 20s` | p99 3,960 ms, 71 MiB, 31 cores; **8.1 kB/s idle** |
+| 150 ms and 8 neighbours | p99 871 ms, 76 MiB, 27 cores; 1.9 kB/s idle |
+| the defaults, `--rate 100 --warmup 3s --duration 6s --idle 20s` | p99 1,055 ms, 56 MiB, 26 cores; 1.1 kB/s idle |
+| `storm --duration 30s`, 150 ms | **no figures.** The machine stayed full, the members had not been seen to converge, and we stopped it 110 s after its load |
+| `storm --documents --duration 24s`, 150 ms | the total was exact; p99 6,529 ms |
+| `split`, as below, 150 ms | **33.5 rounds** |
+
+So 16 neighbours are quiet when idle, unless the cluster has just been overloaded. We did not find what is sent then, nor why that `storm` did not recover.
+
+### With 8 neighbours and a linger of 200 ms
+
+The lab now passes these when there are more than twelve members to a core. **Such a run tests numbers of members, and not the overlay that a real cluster has.**
+
+| `depot-lab bench` | must | runs | |
+| --- | --- | --- | --- |
+| `wide --warmup 6s --duration 15s --idle 10s`: resident | 80 MiB | 69; 65 | met |
+| idle | 5 kB/s | 1.8; 1.7 | met |
+| p99; cores busy | | 1,076 and 1,005 ms; 27 and 22 | |
+| and `--members 1000 --rate 500`: resident | 80 MiB | **86.6** | **missed** |
+| idle; p99; cores busy | 5 kB/s | 1.8; 2,330 ms; 31 | met |
+| `storm --duration 30s`: siblings, by thirds of 15 s | level off | **40, 47, 54; 42, 65, 91** | **not shown** |
+| the most siblings; rate times latency | | 85 and 181; 173 and 182 | |
+| the resolved record | as one author's | 195 bytes, with a context of 42, after 62 s, in both | met |
+| other keys' p99, over normal | | 1.37; 4.28 | |
+| `storm --documents --duration 20s` | an exact total | 1,926 increments by 500 members; a read takes 10 ms, and its context is 25 kB; p99 1,030 ms | met |
+| `split --warmup 5s --duration 35s --log-limit 1MiB` | 20 rounds | **24.6; 21.7**, all by state delta | **missed** |
+
+The old code's `storm` and `split` were not run again. [Earlier](results-before-version-1.md), at their full length, they had 26 to 33 siblings, and took 12 to 14 rounds.
+
+## `small` and `aged`
+
+| `small`, beside the first `wide` runs | must | old | new, `1b6eb7f` |
+| --- | --- | --- | --- |
+| resident at the start, MiB | 90, and the aim is 40 | 163; 156; 162 | 32; 33; 32: met, with the aim |
+| after its load | | 200; 197; 199 | 75; 51; 50 |
+
+`aged --idle 6s --warmup 3s --duration 10s` ran at `5c1e9d1`, on six cores of a machine that was otherwise busy. Seed 1, and one run of the old code, were in a final check when we stopped them, at 70 and 80 s. Seeds 2 and 3:
+
+| over a new cluster's | idle CPU | idle traffic | resident | CPU under load | everywhere p99 | save p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| must 1.1 | 0.17% of a core, against 0.17 and 0 | 1.00; 1.00 | 0.94; 1.01 | 0.99; 1.00 | 1.06; 1.00 | **1.23**; 0.95 |
+
+## `depot`, with 40 million records
+
+`depot --seed 1 --settle 0 --warmup 290s --duration 30s`, once, at `5c1e9d1`. That is 5 minutes of load where the standard is 18, so **the folder had not reached its full size, and compaction may not have settled.**
+
+| | must | |
+| --- | --- | --- |
+| CPU an edit | | 18.6 µs |
+| wire bytes an edit | 130; aim 115 | 81: met, with the aim |
+| save p99 over a bare fsync's | 20 ms | **21.0: missed** |
+| read p99 | 20 ms | 10.2 |
+| resident | 1.5 GiB | 1,030 MiB |
+| the data folder, with a member away | 16 GiB | 5.2 |
+| written an edit | 450 bytes | 316 |
+| ready after SIGKILL | 30 s | 2.6 |
+| everywhere p50; p99 | | 76; 100 ms |
+
+Its final check took 343 s. **Documents were not run at this size:** their check would take about 20 minutes, and a run could have 15.
+
+## `outage`
+
+`outage --every-record --members 7 --records 2000000 --memory 256MiB --log-limit 64MiB --warmup 10s --duration 15s --after 70s`, once, at `5c1e9d1`. **That is a twentieth of the records.**
+It had 22 cores, and ran beside `aged` and the final check of `depot`, whose stand-ins could use the sender's core.
+
+| | must | |
+| --- | --- | --- |
+| caught up, after 109 s and 2.7 million edits | 600 s at full size | 33.3 s. Twenty times that is **666 s: not shown, and probably missed** |
+| the sender's save p99, over its normal 18 ms | 2 | **4.23: missed** |
+| bytes over the compressed size missed | | 1.21 |
+| its own offline edits everywhere | | 6.5 s |
