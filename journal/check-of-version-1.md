@@ -41,8 +41,9 @@ They have clients of their own, so the older clients and each seed's faults are 
 
 ## Runs on one machine
 
-Each was made once, on 8 cores of a machine whose load average was 100 to 280. A star marks those whose data was in memory, away from the disk that the machine's other work shared.
-Faults are kills, cuts, pauses, lost disks (wiped, restored or rolled back) and flipped bits. Rounds are the most that any survey took.
+Each was made once, on 8 cores of a machine whose load average was 20 to 280. A star marks those whose data was in memory, away from the disk that the machine's other work shared.
+Faults are kills, cuts, pauses, lost disks (wiped, restored or rolled back) and flipped bits. Rounds are the most that any survey took; a run with `--link-mbit` is allowed more than 20, for its bytes.
+`4e97dfb` is the product as it was frozen for the closing checks.
 
 | commit | seed | flags | operations | faults | rounds | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -58,8 +59,23 @@ Faults are kills, cuts, pauses, lost disks (wiped, restored or rolled back) and 
 | `27845dc` | 7009 | 3 min, `--phase 10s --members 3` | 363,151 | 17, 28, 4, 15, 0 | 8 | all kept |
 | `ba7c135` | 7010\* | 3 min, `--phase 10s --flips --uncallable 2 --upgrade` | 327,522 | 173, 42, 5, 17, 62 | 9 | **`feed` broken** (5) |
 | `ba7c135` | 7011\* | 3 min, `--phase 15s --members 6 --flips --log-limit 128KiB --link-mbit 10` | 357,728 | 67, 35, 4, 14, 49 | 9 | **`feed` broken** (5) |
+| `ba7c135` | 7012\* | 3 min, `--phase 10s --flips --members 6 --rate 2000` | 572,534 | 68, 34, 4, 15, 50 | 7 | all kept |
+| `ba7c135` | 7013\* | 3 min, `--phase 10s --members 4 --uncallable 2 --flips` | 407,834 | 40, 26, 2, 7, 27 | 2 | all kept |
+| `4e97dfb` | 7014\* | 90 min, `--phase 15s --flips --uncallable 2 --upgrade` | 192,225 | 71, 24, 2, 11, 35 | 0 | all kept |
+| `4e97dfb` | 7015 | 90 min, `--phase 15s --flips --members 6` | 202,414 | 26, 18, 3, 7, 25 | 2 | all kept |
+| `4e97dfb` | 7016\* | 3 min, `--phase 15s --flips --uncallable 2 --upgrade` | 307,592 | 143, 47, 6, 18, 64 | 7 | all kept |
+| `4e97dfb` | 7017 | 3 min, `--phase 15s --flips --link-mbit 10` | 306,683 | 73, 47, 6, 20, 59 | 25 | all kept |
 
 A further rehearsal at `9dd8121`, seed 7100, drove nine members by `--urls` with `--memory 2MiB`, killed them all and wiped one: 80,895 operations, all kept.
+
+## Runs with real power cuts
+
+Nine members on one-core machines and the clients on a tenth, with a round trip of 10 ms, 1% packet loss each way, and `--memory 2MiB`, so that each store wrote some 800 tables.
+A cut of all nine took them one after another, and none started until all were down. In each run one such cut came while every member was cut off from the others, so that no edit could be synced elsewhere.
+
+| commit | seed | settings | operations | faults | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `4e97dfb` | 7101 | 190 s, a log of 1 MiB, a retention of 15 s | 293,787 | 2 power cuts of all and 6 of one; 3 partitions, one of them one-way; a disk of 100 operations a second; a wiped disk, named with `--destroyed` | all kept; 22 expiries, 6 full resyncs |
 
 ## The failures
 
