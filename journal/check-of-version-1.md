@@ -61,8 +61,8 @@ Faults are kills, cuts, pauses, lost disks (wiped, restored or rolled back) and 
 | `ba7c135` | 7011\* | 3 min, `--phase 15s --members 6 --flips --log-limit 128KiB --link-mbit 10` | 357,728 | 67, 35, 4, 14, 49 | 9 | **`feed` broken** (5) |
 | `ba7c135` | 7012\* | 3 min, `--phase 10s --flips --members 6 --rate 2000` | 572,534 | 68, 34, 4, 15, 50 | 7 | all kept |
 | `ba7c135` | 7013\* | 3 min, `--phase 10s --members 4 --uncallable 2 --flips` | 407,834 | 40, 26, 2, 7, 27 | 2 | all kept |
-| `4e97dfb` | 7014\* | 90 min, `--phase 15s --flips --uncallable 2 --upgrade` | 192,225 | 71, 24, 2, 11, 35 | 0 | all kept |
-| `4e97dfb` | 7015 | 90 min, `--phase 15s --flips --members 6` | 202,414 | 26, 18, 3, 7, 25 | 2 | all kept |
+| `4e97dfb` | 7014\* | 90 s, `--phase 15s --flips --uncallable 2 --upgrade` | 192,225 | 71, 24, 2, 11, 35 | 0 | all kept |
+| `4e97dfb` | 7015 | 90 s, `--phase 15s --flips --members 6` | 202,414 | 26, 18, 3, 7, 25 | 2 | all kept |
 | `4e97dfb` | 7016\* | 3 min, `--phase 15s --flips --uncallable 2 --upgrade` | 307,592 | 143, 47, 6, 18, 64 | 7 | all kept |
 | `4e97dfb` | 7017 | 3 min, `--phase 15s --flips --link-mbit 10` | 306,683 | 73, 47, 6, 20, 59 | 25 | all kept |
 
