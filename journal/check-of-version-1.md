@@ -65,17 +65,23 @@ Faults are kills, cuts, pauses, lost disks (wiped, restored or rolled back) and 
 | `4e97dfb` | 7015 | 90 s, `--phase 15s --flips --members 6` | 202,414 | 26, 18, 3, 7, 25 | 2 | all kept |
 | `4e97dfb` | 7016\* | 3 min, `--phase 15s --flips --uncallable 2 --upgrade` | 307,592 | 143, 47, 6, 18, 64 | 7 | all kept |
 | `4e97dfb` | 7017 | 3 min, `--phase 15s --flips --link-mbit 10` | 306,683 | 73, 47, 6, 20, 59 | 25 | all kept |
+| `4e97dfb` | 7018\* | 6 min, `--phase 20s --members 12 --flips --uncallable 3` | 567,618 | 240, 125, 16, 59, 182 | 7 | all kept |
+| `4e97dfb` | 7019 | 6 min, `--phase 20s --members 6 --flips --upgrade --uncallable 1 --log-limit 64KiB` | 703,204 | 162, 73, 8, 29, 103 | 6 | all kept |
 
 A further rehearsal at `9dd8121`, seed 7100, drove nine members by `--urls` with `--memory 2MiB`, killed them all and wiped one: 80,895 operations, all kept.
 
 ## Runs with real power cuts
 
-Nine members on one-core machines and the clients on a tenth, with a round trip of 10 ms, 1% packet loss each way, and `--memory 2MiB`, so that each store wrote some 800 tables.
+Nine members on one-core machines and the clients on a tenth, with a round trip of 10 ms, 1% packet loss each way, and `--memory 2MiB`, so that the stores flush and compact throughout.
 A cut of all nine took them one after another, and none started until all were down. In each run one such cut came while every member was cut off from the others, so that no edit could be synced elsewhere.
 
 | commit | seed | settings | operations | faults | verdict |
 | --- | --- | --- | --- | --- | --- |
 | `4e97dfb` | 7101 | 190 s, a log of 1 MiB, a retention of 15 s | 293,787 | 2 power cuts of all and 6 of one; 3 partitions, one of them one-way; a disk of 100 operations a second; a wiped disk, named with `--destroyed` | all kept; 22 expiries, 6 full resyncs |
+| `4e97dfb` | 7102 | 180 s, a log of 16 KiB, a retention of 60 s | 250,791 | 2 power cuts of all and 7 of one, some a second or less after a heal; 3 partitions, one of them one-way; a pause; a disk of 200 operations a second | all kept; 486 partial state deltas |
+
+A file that was never synced came back empty from 47 of the 49 cuts. The other two were the first on each slow disk, and slowing a disk saves what it holds.
+No disk was filled in these runs, and they are not held to the bound on rounds.
 
 ## The failures
 
