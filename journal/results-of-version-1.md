@@ -86,6 +86,24 @@ The old code's `storm` and `split` were not run again. [Earlier](results-before-
 
 Its final check took 343 s. **Documents were not run at this size:** their check would take about 20 minutes, and a run could have 15.
 
+## `depot`, old against new
+
+`depot --records 5000000 --memory 256MiB --duration 25s`, after 60 s of load, with seeds 1, 2 and 3, alternately. New is `4e97dfb`. The host took time from the first old run.
+
+| | must | old | new |
+| --- | --- | --- | --- |
+| µs an edit | 0.6 times | 21.1; 19.8; 20.0 | 18.5; 18.3; 18.5. **0.93 times: missed** |
+| wire bytes an edit | 130 | 110; 110; 110 | 78; 78; 79 |
+| save p99 over a bare fsync's, ms | 20 | 12.9; 8.6; 14.7 | 9.6; 10.6; 11.5 |
+| read p99, ms | 20 | 8.6; 5.7; 5.7 | 5.6; 7.1; 7.9 |
+| bytes written an edit | 450 | 471; 470; 471 | 433; 428; 435 |
+| resident, MiB | | 279; 282; 281 | 273; 279; 276 |
+| data folder, GiB | | 1.30 in each | 0.90 in each |
+| ready after SIGKILL, s | 30 | 0.8; 0.7; 0.7 | 0.8; 0.7; 0.8 |
+| everywhere p50, ms | | 87; 86; 85 | 76; 75; 76 |
+| everywhere p99, ms | | 104; 101; 207 | 86; 84; 91 |
+| cores busy, with the stand-ins | | 19 | 22 |
+
 ## `outage`
 
 `outage --every-record --members 7 --records 2000000 --memory 256MiB --log-limit 64MiB --warmup 10s --duration 15s --after 70s`, once, at `5c1e9d1`. **That is a twentieth of the records.**
