@@ -104,6 +104,21 @@ Its final check took 343 s. **Documents were not run at this size:** their check
 | everywhere p99, ms | | 104; 101; 207 | 86; 84; 91 |
 | cores busy, with the stand-ins | | 19 | 22 |
 
+## Documents against plain values
+
+`depot --seed 1 --records 2000000 --memory 256MiB --warmup 25s --duration 20s`, once with `--documents` and once without, at `cb853a8`.
+[Three earlier pairs](encode-once.md), which were smaller and overloaded, gave 1.56 times the CPU.
+
+| | must | plain | documents | |
+| --- | --- | --- | --- | --- |
+| µs an edit | 1.5 times | 17.4 | 20.8 | 1.20: met; the aim of 1 is missed |
+| store, MiB; data folder, GiB | 1.5 times | 290; 0.42 | 273; 0.37 | met |
+| wire bytes an edit | no more; aim 70 | 77 | 49 | met, with the aim |
+| bytes written an edit | | 321 | 252 | |
+| save p99 over a bare fsync's; read p99, ms | 20; 20 | 9.2; 5.2 | 17.2; 9.2 | met |
+| resident, MiB; ready after SIGKILL, s | | 278; 0.7 | 276; 1.0 | |
+| everywhere p99, ms | | 91 | 147 | |
+
 ## `outage`
 
 `outage --every-record --members 7 --records 2000000 --memory 256MiB --log-limit 64MiB --warmup 10s --duration 15s --after 70s`, once, at `5c1e9d1`. **That is a twentieth of the records.**
@@ -115,3 +130,16 @@ It had 22 cores, and ran beside `aged` and the final check of `depot`, whose sta
 | the sender's save p99, over its normal 18 ms | 2 | **4.23: missed** |
 | bytes over the compressed size missed | | 1.21 |
 | its own offline edits everywhere | | 6.5 s |
+
+## The main job, against the first version that worked
+
+`wide --members 16 --records 200000 --memory 256MiB --rate 5000 --sample 250 --away 0 --idle 0 --warmup 3s --duration 10s`, on disk, with seeds 1, 2 and 3, alternately. Each version ran under its own lab.
+
+| | `ff26845` | `cb853a8` |
+| --- | --- | --- |
+| **everywhere p99, ms** | 274; 285; 202 | **89; 83; 84** |
+| everywhere p50, ms | 106; 112; 91 | 76; 75; 75 |
+| save p99, ms | 164; 201; 143 | 9.7; 5.4; 5.8 |
+| a member's CPU, % of a core | 53; 44; 49 | 25; 23; 25 |
+| the largest member, MiB | 227; 217; 222 | 124; 118; 134 |
+| wire bytes an edit | 109; 109; 111 | 82; 82; 83 |
