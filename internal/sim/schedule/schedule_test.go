@@ -71,6 +71,13 @@ func TestRevertsThatOnceFailed(t *testing.T) {
 	}
 }
 
+// In both, three attempts at one table met a write that went astray, and the member stopped.
+func TestABurstOfStrayWritesStopsNoMember(t *testing.T) {
+	for _, seed := range []uint64{1003067, 1079212} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfRottingDisks", schedule.Rotting(seed)) })
+	}
+}
+
 func TestSchedulesOfDocuments(t *testing.T) {
 	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
 }

@@ -149,7 +149,7 @@ func (t *Tree) work(nudge signal.Nudge, step func() (bool, error)) {
 
 // retried repeats a step whose new tables could not be read back, as after a lost write.
 func retried(step func() (bool, error)) (worked bool, err error) {
-	const attempts = 3
+	const attempts = 16 // writes are lost in bursts, and to give up stops the member
 	for failed := 0; failed < attempts; {
 		if worked, err = step(); errors.Is(err, ErrUnwritten) {
 			failed++
