@@ -11,7 +11,7 @@ All 13 families were played at `a1aba96` on 100 machines, from seed 1,000,000. O
 
 | failures | what happened | outcome |
 | --- | --- | --- |
-| 19 | A member stopped with `disk_failed`. Three attempts at one table had each met a write that went astray. | **Fixed.** A flush or compaction now tries 16 times. Seventeen of the seeds were played five times each: all failed before, and none after. The other two passed ten plays of ten after it. |
+| 19 | A member stopped with `disk_failed`. Three attempts at one table had each met a write that went astray. | **Fixed.** A flush or compaction now tries 16 times. Seventeen of the seeds were played five times each: each failed before, and none after. Another passed ten plays after it, and the last one's seed was cut from its log. |
 | 1 | After a machine was reverted, two replicas differed with equal clocks. | **Open,** and not traced. It fails 18 plays of 20. |
 | 1 | A value could not be decoded, with a rotting disk. | **Open,** and not traced. It fails 1 play of 10. |
 | 3 | A loss could not be accepted, since a member did not answer. | **Open.** They fail most plays. |
