@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -23,6 +24,12 @@ type Wait struct {
 
 // size allows for the decoded form as well.
 func (a arrival) size() int64 { return int64(len(a.encoded) + 160*len(a.Edits)) }
+
+// detached returns a copy whose edits delivery may change, while waits still reads the parked ones.
+func (a arrival) detached() arrival {
+	a.Edits = slices.Clone(a.Edits)
+	return a
+}
 
 func (p *parking) holds(d causal.Dot) bool {
 	q := p.queues[d.Origin]
@@ -67,7 +74,7 @@ func (p *parking) release(cover causal.Cover, deliver func(arrival) bool) {
 				if readiness == causal.Dependent {
 					q[n].awaited, _ = cover.Dependency(q[n].Batch)
 				}
-				if readiness != causal.Duplicate && (readiness != causal.Ready || !deliver(q[n])) {
+				if readiness != causal.Duplicate && (readiness != causal.Ready || !deliver(q[n].detached())) {
 					break
 				}
 				progress = true
