@@ -28,7 +28,20 @@ The gain in p99 is in the minutes of a catch-up. Before any fault the new code w
 
 Each depot has twice its real share of the edits, and `--skew 4` leaves the busiest at about Hollin's. The machines were slower than the 20: a fill took 74 to 143 s, against 73 to 104.
 
-@TABLE@
+| | must | `ba7c135`: 25,000 a second, 40 million records, 700 s, seed 71 | `a1aba96`: 50,000 a second, 10 million records, 160 s, no cuts, seed 72 |
+| --- | --- | --- | --- |
+| edit-to-everywhere p99 | 412 ms; 500 at 50,000 | **557 ms: missed** | **14,703 ms: missed** |
+| p50; worst | | 222; 1,538 ms | 1,133 ms; 7 of 7,335 count as never shown |
+| level after 20 s down: median; worst | 15 s | 18.8; **32.7 s: missed** | 62.5; 88.0 s, and 17 of the 30 only after the load |
+| after a 90 s cut | 40 s | 50.4; **80.8 s: missed** | |
+| after a 300 s cut | 130 s | 118; **323 s: missed** | |
+| offline edits everywhere | 10 s | 7.6 s | |
+| save p99; read p99 | | 75; 39 ms | 2,966; 2,785 ms |
+| a member's CPU | | 43% | 58%, and its core was 8 to 16% idle |
+| wire bytes an edit; received twice | 130 | 78; 0.66% | 79; 3.2% |
+| edits that failed | | 53,603 | 109,840 |
+
+The failed edits are somewhat more than the killed members' share. We did not list them.
 
 ## What stands in the way
 
@@ -38,6 +51,9 @@ Each depot has twice its real share of the edits, and `--skew 4` leaves the busi
   it asked for a state delta instead, and that one sender took 219 s for 859 MB. Another's had taken 78 s for 722 MB. The logs do not say whether the replay ended for the kill, or because a log of 1 GiB no longer held the gap.
   A state delta has one sender, and gets only what that core can spare. Dividing it among several, as [a replay is](catching-up.md), has not been tried.
 - **The slowest return from a 90 s cut,** 81 s, was on the machine whose final check was also the slowest.
+
+- **Twice the load does not fit on these cores.** Before any fault the p99 of each 6 s was 1 to 3.7 s. Once the 30 killed members returned it passed 20 s, and it had not recovered when the load ended.
+  Each core also ran its depot's load generator and a network tunnel, and each depot made twice its real share, so 600 members may do better. That is not measured.
 
 ## Wrong guesses
 
