@@ -25,7 +25,7 @@ type Dictionary struct {
 	// A phrase that they leave out is an escape, and is then coded by anywhere.
 	after    []odds
 	anywhere odds
-	matcher  func() *matcher // which a dictionary that only decodes does without
+	encoding func() (*matcher, pairs) // which a dictionary that only decodes does without
 }
 
 // Parse reads what Train returned.
@@ -50,16 +50,20 @@ func Parse(data []byte) (*Dictionary, error) {
 	if d.anywhere = readOdds(r, len(d.phrases)); len(d.anywhere) != len(d.phrases) {
 		r.Fail()
 	}
-	d.matcher = sync.OnceValue(func() *matcher { return newMatcher(d.phrases[singles:]) })
+	d.encoding = sync.OnceValues(func() (*matcher, pairs) { return newMatcher(d.phrases[singles:]), newPairs(d.after) })
 	return d, r.Done()
 }
 
 // Encode appends text's codes to b.
 func (d *Dictionary) Encode(b, text []byte) []byte {
 	e, last := newRangeEncoder(b), len(d.phrases)
-	for c := range d.matcher().split(text) {
-		if !d.after[last].encode(&e, c) {
-			d.anywhere.encode(&e, c)
+	matcher, pairs := d.encoding()
+	for c := range matcher.split(text) {
+		if at, _ := pairs.place(last, c); pairs[at].key != 0 {
+			e.narrow(uint32(pairs[at].start), uint32(pairs[at].end))
+		} else {
+			e.narrow(d.after[last].bounds(len(d.after[last])))
+			e.narrow(d.anywhere.bounds(int(c)))
 		}
 		last = int(c)
 	}

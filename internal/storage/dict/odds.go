@@ -69,20 +69,42 @@ func (o odds) bounds(i int) (start, end uint32) {
 	return start, end
 }
 
-// encode writes c, or else an escape.
-func (o odds) encode(e *rangeEncoder, c code) (found bool) {
-	i := 0
-	for left := len(o); left > 0; left /= 2 { // the processor could not guess a branch, and this compiles to none
-		i += (left - left/2) & ((int(o[i+(left-1)/2].code) - int(c)) >> 31)
-	}
-	if found = i < len(o) && o[i].code == c; !found {
-		i = len(o)
-	}
-	e.narrow(o.bounds(i))
-	return found
+// A pairs is a hash table of the shares of all a dictionary's odds. Encoding finds a share
+// there in one look, where a search of the odds took half of its time.
+type pairs []struct {
+	key        uint32 // zero for none
+	start, end uint16
 }
 
-// decode reads what encode wrote.
+func newPairs(after []odds) pairs {
+	shares := 0
+	for _, o := range after {
+		shares += len(o)
+	}
+	p := make(pairs, 2*shares+1)
+	for last, o := range after {
+		for i := range o {
+			start, end := o.bounds(i)
+			at, key := p.place(last, o[i].code)
+			p[at].key, p[at].start, p[at].end = key, uint16(start), uint16(end)
+		}
+	}
+	return p
+}
+
+// place returns where the share of c after last is, or else an empty place.
+func (p pairs) place(last int, c code) (at int, key uint32) {
+	const spread = 0x9e3779b1
+	key = uint32(last*codesMax) + uint32(c) + 1
+	for at = int(uint64(key*spread) * uint64(len(p)) >> 32); p[at].key != key && p[at].key != 0; {
+		if at++; at == len(p) {
+			at = 0
+		}
+	}
+	return at, key
+}
+
+// decode reads a code, or else an escape.
 func (o odds) decode(d *rangeDecoder) (_ code, found bool) {
 	point, i := d.point(), 0
 	if len(o) > 0 {
