@@ -113,6 +113,10 @@ The member wakes over a thousand times a second, each time with cold caches, whi
 
 ## What got worse
 
-- **Whatever reads every value.** A digest takes 2.3 times as long, since each value is decoded alone. Scans and exports decode in the same way, and were not timed.
+- **Whatever reads every value.** Scans and exports decode each value alone, and were not timed. So did a digest, which took 2.3 times as long for it.
+  It now hashes the envelopes, which are the same bytes everywhere, and checks only that their dictionaries are there: 4 million records took 3.7 s on one core of a busy machine, against 18.5.
+  Documents are still merged for it, because each replica rewrites their patches when it likes.
+- **Filling a replica in the lab** encodes every value, and took three times as long. Finding a phrase's share in a hash table, and not by a binary search, cut a million records from 5.7 or 5.9 s to between 4.0 and 4.3,
+  for 320 kB more beside the dictionary in use. Choosing the longest phrase without branches lost half of that gain, and was not kept.
 - **A member that makes thousands of edits a second** pays for encoding each, and decoding what it read. In the first small run the busiest stand-in took 630% of a core where it took 500%.
 - **Random values** wrote 870 bytes an edit against 685, in the one small run above. Their dictionary saves 2%, and is the slowest to use.

@@ -13,8 +13,12 @@ import (
 	"depotledger.example/depot/internal/replica"
 )
 
+// digestPageMax keeps a page within the processor's cache, and what it holds up short.
+const digestPageMax = 2000
+
 // A digest sums up a range of keys. It depends on what they hold, and never on
-// how the replica pages them or how far it has trimmed.
+// how the replica pages them or how far it has trimmed. It takes values as they are
+// stored: their origin encoded them, so replicas that agree have the same bytes.
 type digest struct {
 	until string // empty for no end
 	limit int
@@ -36,7 +40,7 @@ func (c *call) digest() error {
 		return err
 	}
 	for more := true; more; {
-		if page, at, err = c.readPage(at, replica.Query{Prefix: c.grant.Prefix, After: page.Next, Limit: d.pageSize()}); err != nil {
+		if page, at, err = c.readPage(at, replica.Query{Prefix: c.grant.Prefix, After: page.Next, Limit: d.pageSize(), Stored: true}); err != nil {
 			return err
 		}
 		if last := len(page.Items) - 1; last >= 0 && page.Items[last].Rest != nil { // any other page is done with at once
@@ -62,7 +66,7 @@ func (c *call) digest() error {
 // pageSize starts small and doubles, since the range's end may be near. One
 // key past the limit shows whether the range is exhausted.
 func (d *digest) pageSize() int {
-	return min(max(d.count, scanLimitDefault), d.limit-d.count+1, scanLimitMax)
+	return min(max(d.count, scanLimitDefault), d.limit-d.count+1, digestPageMax)
 }
 
 // addPage reports whether the next page is wanted.

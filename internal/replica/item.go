@@ -50,8 +50,12 @@ type Rest struct {
 	key    string
 	record store.Record
 	cursor store.Cursor
+	open   opener
 	r      *Replica
 }
+
+// An opener returns what an item shows as the value of one of a key's versions.
+type opener func(key string, v causal.Version) ([]byte, error)
 
 // All yields the siblings, and then an error if it could not read them all. It holds
 // one of the Rest at a time, and can go through them only once.
@@ -133,13 +137,13 @@ func (s *Rest) next() (v causal.Version, err error) {
 		v, _ = s.cursor.Take(true)
 	}
 	if err = s.cursor.Err(); err == nil {
-		v.Value, err = s.r.values.of(s.key, v)
+		v.Value, err = s.open(s.key, v)
 	}
 	return v, err
 }
 
 // item makes an item of a record, which it takes over. One with fewer than siblingsMin may come without them.
-func (rd *reader) item(ctx context.Context, key string, record store.Record, siblingsMin int) (item Item, err error) {
+func (rd *reader) item(ctx context.Context, key string, record store.Record, siblingsMin int, open opener) (item Item, err error) {
 	r := rd.r
 	defer func() {
 		if item.Rest == nil {
@@ -170,7 +174,7 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, sib
 	if siblings < siblingsMin && !item.Partial {
 		return item, nil
 	}
-	rest, size := Rest{key, record, record.Cursor(), r}, 0
+	rest, size := Rest{key, record, record.Cursor(), open, r}, 0
 	for item.Siblings = make([]causal.Version, 0, min(siblings, itemBytesMax/siblingBytes)); size < itemBytesMax && rest.more(); {
 		v, err := rest.next()
 		if err != nil {

@@ -115,6 +115,6 @@ func (rd *reader) readItem(ctx context.Context, key string) (item Item, position
 		return Item{}, 0, err
 	}
 	position = rd.r.touched.slot(key).Load()
-	item, err = rd.item(ctx, key, record, 0)
+	item, err = rd.item(ctx, key, record, 0, rd.r.values.of)
 	return item, position, err
 }

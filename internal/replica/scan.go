@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -26,6 +27,9 @@ type Query struct {
 	Prefix, After string
 	Limit         int
 	ConflictsOnly bool
+	// Stored asks for values in their envelopes, which are the same bytes at every replica (R18), and for no contexts.
+	// It changes nothing for documents, whose patches each replica rewrites when it likes.
+	Stored bool
 }
 
 // A Page is part of a scan. Next is the After of the next page, or empty at the end.
@@ -74,6 +78,10 @@ func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64
 	}
 	records := rd.r.store.Records(from)
 	position = rd.r.log.Head()
+	open, copies := opener(rd.r.values.of), storedItems{values: &rd.r.values}
+	if q.Stored {
+		open, page.Items = rd.r.values.stored, make([]Item, 0, min(q.Limit, pageRecordsMax))
+	}
 	var last string
 	for bytes, passed := 0, 0; listed.seek(records); records.Next() {
 		key := records.Key()
@@ -86,7 +94,12 @@ func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64
 		}
 		if whole, narrow := records.Peek().Narrow(); !narrow || len(whole.Siblings()) >= siblingsMin {
 			var item Item
-			if item, err = rd.item(ctx, key, records.Record(), siblingsMin); err != nil {
+			if q.Stored && narrow && !document.IsKey(key) {
+				item, err = copies.item(key, whole)
+			} else {
+				item, err = rd.item(ctx, key, records.Record(), siblingsMin, open)
+			}
+			if err != nil {
 				break
 			}
 			if item.Exists() && (item.Conflicted() || !q.ConflictsOnly) { // a document's patches may agree
@@ -109,4 +122,32 @@ func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64
 		page.Next, err = last, nil // the next page meets it, unless it has been repaired by then
 	}
 	return page, position, err
+}
+
+// storedItems copies narrow records out of a walk, for a Stored query. They share their
+// memory, since allocating for each would take longer than reading it.
+type storedItems struct {
+	values   *values
+	versions []causal.Version
+	bytes    []byte
+}
+
+func (s *storedItems) item(key string, record causal.Record) (Item, error) {
+	const versionsAtOnce, bytesAtOnce = 256, 32 << 10
+	siblings := record.Siblings()
+	if len(siblings) > cap(s.versions)-len(s.versions) {
+		s.versions = make([]causal.Version, 0, max(len(siblings), versionsAtOnce))
+	}
+	first := len(s.versions)
+	for _, v := range siblings {
+		value, err := s.values.stored(key, v)
+		if err != nil {
+			return Item{}, err
+		} else if len(value) > cap(s.bytes)-len(s.bytes) {
+			s.bytes = make([]byte, 0, max(len(value), bytesAtOnce))
+		}
+		s.bytes = append(s.bytes, value...)
+		s.versions = append(s.versions, causal.Version{Dot: v.Dot, Value: s.bytes[len(s.bytes)-len(value):]})
+	}
+	return Item{Key: key, Siblings: s.versions[first:]}, nil
 }

@@ -61,6 +61,15 @@ func (v *values) of(key string, version causal.Version) ([]byte, error) {
 	return value, err
 }
 
+// stored returns a version's envelope. It fails as a read would if the replica lacks the dictionary for that.
+func (v *values) stored(key string, version causal.Version) ([]byte, error) {
+	if v.codec.Ready(version.Value) {
+		return version.Value, nil
+	}
+	_, err := v.of(key, version)
+	return version.Value, err
+}
+
 // encode returns a request's batch, as far as that can be made without the write lock.
 func (e *encoder) encode(req Request) (causal.Batch, error) {
 	if len(req.Author) > causal.AuthorBytesMax {

@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"crypto/rand"
 	"errors"
+	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -23,6 +27,53 @@ func TestAnEditThatDeclaresTooLongAValueIsNeverLogged(t *testing.T) {
 	if wantError(t, "a delivery", err, codec.ErrMalformed); d.Log().Head() > 0 {
 		t.Error("it is in the log")
 	}
+}
+
+// A digest hashes what a Stored scan returns.
+func TestAStoredScanHasEveryValueAsItsOriginEncodedIt(t *testing.T) {
+	york, leeds := newDepot(t, 1, roomy), newDepot(t, 2, roomy)
+	var want []string
+	for i := range 1000 { // the last key is wide, and has more than an item holds
+		value := strings.Repeat("pad ", i%60) + rand.Text()
+		if i >= 700 {
+			for range 80 {
+				value += rand.Text()
+			}
+		}
+		york.put(numbered(min(i/2, 350)), value, nil)
+		want = append(want, value)
+	}
+	leeds.replay(york)
+	stored := func(d *depot) (envelopes [][]byte) {
+		page, _, err := d.Scan(d.ctx, Query{Limit: 1000, Stored: true})
+		must(t, err)
+		defer page.Close()
+		for _, item := range page.Items {
+			for v, err := range item.All() {
+				must(t, err)
+				envelopes = append(envelopes, v.Value)
+			}
+		}
+		return envelopes
+	}
+	var got []string
+	for _, e := range stored(leeds) {
+		value, err := leeds.values.Decode(e)
+		must(t, err)
+		got = append(got, string(value))
+	}
+	if !slices.Equal(got, want) || !reflect.DeepEqual(stored(york), stored(leeds)) || len(stored(york)[59]) >= len(want[59]) {
+		t.Error("the envelopes are not those that were written")
+	}
+}
+
+func TestAStoredScanFailsWithoutTheDictionaryThatAReadWouldNeed(t *testing.T) {
+	const tagCoded = 0xfd
+	d := newDepot(t, 1)
+	edit := causal.Edit{Key: wagon, Value: []byte{tagCoded, 1, 2, 3, 4, 100, 0}}
+	d.deliver(causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(2, 1), Counter: 1}, Edits: []causal.Edit{edit}}.Append(nil))
+	_, _, err := d.Scan(d.ctx, Query{Stored: true})
+	wantError(t, "the scan", err, envelope.ErrUndecodable)
 }
 
 func TestAValueThatCannotBeDecodedCostsOnlyItsKeyUntilItIsDeleted(t *testing.T) {

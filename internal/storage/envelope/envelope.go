@@ -130,6 +130,16 @@ func DictionaryOf(stored []byte) (_ ID, needed bool) {
 	return o.dictionary, o.tag == tagCoded
 }
 
+// Ready reports whether an envelope's header is sound, and the codec has any dictionary that it names.
+// Then every codec that is ready for it decodes it alike.
+func (c *Codec) Ready(stored []byte) bool {
+	o, err := open(stored)
+	if err == nil && o.tag == tagCoded {
+		_, err = c.find(o.dictionary)
+	}
+	return err == nil
+}
+
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (c *Codec) Decode(stored []byte) (value []byte, err error) {
 	o, err := open(stored)
