@@ -59,5 +59,4 @@ That shows that there is a horizon, and not that ours is the furthest. Two bytes
 
 - A replica keeps one pending removal for each dot. If carried contexts name both branches' edits under one dot before the fork is mended, it forgets the earlier, and that value can stay as a sibling at some replicas until the key is next written. Nothing is lost.
 - Stamps are only in memory. A reverted member that has restarted, and is still cut off, accepts a session from its other life if its own log had grown as long.
-- The marks in memory reach back half a million edits. An edit over one branch, that comes by an open link later than that after the other branch did and before the link has compared that origin, is still applied.
 - A member that follows another's rename does not ask which sums have ended. That matters only for a counter that the first renamer's part of the branch had not touched.

@@ -21,6 +21,7 @@ type Branches struct {
 	r       *Replica
 	digests map[causal.Origin]causal.Digest // at the history's clock; needs the write lock
 	renamed bool                            // just before it was opened
+	local   *Source
 
 	mu sync.Mutex
 	// left has the last counter that this process made of each origin that it gave up on proof of a resume.
@@ -29,6 +30,10 @@ type Branches struct {
 
 // Branches returns what the replica knows of which edits its dots stand for.
 func (r *Replica) Branches() *Branches { return &r.branches }
+
+// NewSource returns a source of batches, and keeps the clock up to which the two are known to hold the same branches.
+// An empty one will do, at the cost of a few reads of the store for each origin.
+func (b *Branches) NewSource(common causal.Clock) *Source { return &Source{b.r, common} }
 
 // fingerprint hashes what an edit leaves in a record, apart from its dot.
 func fingerprint(key string, time int64, value []byte) uint64 {

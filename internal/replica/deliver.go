@@ -24,6 +24,7 @@ const groupBytesMax = 64 << 10
 type arrival struct {
 	causal.Batch
 	encoded []byte
+	from    *Source
 	awaited causal.Dot // what it lacked when it was last looked at
 }
 
@@ -63,7 +64,7 @@ func (f *parsedFrame) parse(batches [][]byte) (size int, err error) {
 func (f *parsedFrame) recycle() {
 	for i := range f.arrivals {
 		f.arrivals[i].Reset()
-		f.arrivals[i].encoded = nil
+		f.arrivals[i].encoded, f.arrivals[i].from = nil, nil
 	}
 	parsedFrames.Put(f)
 }
@@ -76,11 +77,23 @@ type Tally struct {
 	Oldest int64
 }
 
-// Deliver applies encoded batches from a peer, in order, and keeps their bytes.
+// A Source is where batches come from: one link, or one spool.
+type Source struct {
+	r *Replica
+	// common has the dots by which it is known to mean the same edits as this replica (R15). It needs the write lock.
+	common causal.Clock
+}
+
+// Deliver is Source.Deliver for batches that this member has made or recovered.
+func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
+	return r.branches.local.Deliver(ctx, batches)
+}
+
+// Deliver applies encoded batches, in order, and keeps their bytes.
 // It never waits for a dependency, since two links could then deadlock: such a
 // batch is parked, or dropped for a later replay to bring again (R3).
-func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
-	parsed := parsedFrames.Get().(*parsedFrame)
+func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
+	r, parsed := s.r, parsedFrames.Get().(*parsedFrame)
 	defer parsed.recycle()
 	size, err := parsed.parse(batches)
 	if err != nil {
@@ -102,6 +115,7 @@ func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) 
 
 	d := delivery{r: r, ctx: ctx}
 	for _, a := range parsed.arrivals {
+		a.from = s
 		switch readiness := r.history.Readiness(a.Batch); {
 		case readiness == causal.Duplicate || a.First.Origin == r.Origin():
 			d.Duplicates += len(a.Edits)
@@ -143,8 +157,8 @@ func (d *delivery) deliver(a arrival) bool {
 		d.refused = fmt.Errorf("%s does not keep to its origin's stretch of copies: %w", a.First, codec.ErrMalformed)
 		return true // so that it leaves the parking
 	}
-	if !d.r.branches.digests[a.First.Origin].Admits(a.Batch) || d.r.marks.astray(a.Batch) { // its link ends, and the next finds the fork (R15)
-		d.refused = fmt.Errorf("%s is of another branch than the edits before it", a.First)
+	if !d.r.branches.digests[a.First.Origin].Admits(a.Batch) || d.r.marks.astray(a.Batch, a.from) { // the next comparison of digests finds the fork (R15)
+		d.refused = fmt.Errorf("%s was made over another branch than is held here", a.First)
 		return true
 	}
 	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {

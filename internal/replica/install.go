@@ -151,7 +151,6 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
 	r.branches.digests = r.store.Progress().Branches.Digests
-	r.marks.noteTrails(offer.Trails)
 	t.settlePending()
 	r.membership.rosterEdits.Add(1)
 	r.mu.Lock()

@@ -7,14 +7,14 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// marksMax is twenty seconds of edits at full load, in which every open link has compared every digest.
+// marksMax is twenty seconds of edits at full load.
 const marksMax = 1 << 19
 
 // marks keeps a removal from taking another edit than it meant, which was made under the same dot (R15). Edits are
 // applied without reading their records, so it reads one only where there is cause for doubt. It needs the write lock.
 type marks struct {
 	r *Replica
-	// recent has a slot for each of the latest dots: a hash of the dot, and the bits of its time that a digest has too.
+	// recent is a cache in front of the trails. A slot has a hash of a dot, and the bits of its time that a digest has too.
 	// The hash is long because a false match makes a write spare a version that it had seen.
 	recent []uint64
 }
@@ -43,31 +43,64 @@ func (m *marks) note(d causal.Dot, edits int, time int64) {
 	}
 }
 
-// noteTrails takes in those that a state delta has brought.
-func (m *marks) noteTrails(trails []causal.Trail) {
-	for _, t := range trails {
-		next := causal.Dot{Origin: t.Origin, Counter: t.After + 1}
-		for h := range t.Heads() {
-			m.note(next, int(h.Counter+1-next.Counter), int64(h.Digest))
-			next.Counter = h.Counter + 1
+// made returns what is known of when a delivered edit was made. It reads the store unless the edit is recent.
+func (m *marks) made(d causal.Dot) causal.Link {
+	if slot, named := m.slot(d, 0); *slot&^timeBits == named {
+		return causal.LinkTo(int64(*slot & timeBits))
+	}
+	if b, found := m.inGroup(d); found {
+		return causal.LinkTo(b.Time)
+	}
+	end, _ := m.r.branches.reaching(d)
+	return end.Digest.Link()
+}
+
+// inGroup returns the batch that has a dot, if it is of the latest group, which the store may not have yet.
+func (m *marks) inGroup(d causal.Dot) (causal.Batch, bool) {
+	for i := range m.r.group.entries {
+		if e := &m.r.group.entries[i]; e.First.Origin == d.Origin && e.First.Counter <= d.Counter && d.Counter <= e.Last().Counter {
+			b, err := causal.ParseBatch(e.Batch)
+			return b, err == nil
 		}
 	}
+	return causal.Batch{}, false
 }
 
-// foreign reports whether a version's dot was lately delivered here as another edit's. A write must not name such a
-// version: that would remove it only at the replicas that happen to have it first.
-func (m *marks) foreign(v causal.Marked) bool {
-	slot, meant := m.slot(v.Dot, int64(v.Mark))
-	return v.Mark > 1 && *slot != meant && *slot^meant <= timeBits // a mark of 1 may stand for 0
+// judge says whether a version is the edit that was delivered here under its dot.
+func (m *marks) judge(d causal.Dot, mark causal.Mark) causal.Finding {
+	if mark <= 1 || !m.r.history.Delivered(d) { // a mark of 1 may stand for 0
+		return causal.Unknown
+	}
+	switch m.made(d) {
+	case 0:
+		return causal.Unknown
+	case causal.LinkTo(int64(mark)):
+		return causal.Common
+	}
+	return causal.Parted
 }
 
-// astray reports whether a batch was made where another branch is held. Its link's ends had no fork when they
-// last compared digests, so this replica has come by its own branch lately.
-func (m *marks) astray(b causal.Batch) bool {
+// vet takes another branch's versions out of what a local edit replaces. The edit must not name
+// one as if it had been delivered here, or every replica that holds this branch would refuse it.
+func (m *marks) vet(replaces []causal.Replaced, holds func(causal.Dot) bool) []causal.Replaced {
+	return slices.DeleteFunc(replaces, func(p causal.Replaced) bool {
+		return !holds(p.Dot) && m.judge(p.Dot, p.Mark) == causal.Parted
+	})
+}
+
+// astray reports whether a batch was made over another branch than this replica holds, and so lacks a dependency that
+// it seems to have (R3). Its source and this replica may each have come by their branch since they compared digests.
+func (m *marks) astray(b causal.Batch, from *Source) bool {
 	for i := range b.Edits {
 		for _, p := range b.Edits[i].Replaces {
-			if !p.Unseen && m.foreign(causal.Marked{Dot: p.Dot, Mark: p.Mark}) && p.Mark.Differs(m.held(b.Edits[i].Key, p.Dot)) {
+			if p.Unseen || from.common.Covers(p.Dot) || m.r.history.Clock[p.Dot.Origin] == 0 {
+				continue
+			}
+			switch m.judge(p.Dot, p.Mark) {
+			case causal.Parted:
 				return true
+			case causal.Common:
+				from.common.Raise(p.Dot) // branches never join again, so the earlier edits are common too
 			}
 		}
 	}
@@ -110,11 +143,7 @@ func (m *marks) awaitsBranch(p causal.Pending) bool {
 	if held := m.held(p.Key, p.Dot); held != 0 {
 		return p.Mark.Differs(held)
 	}
-	end, found := m.r.branches.reaching(p.Dot) // the trails outlast a restart, but lack the batches of this group
-	if found && end.Digest != 0 && p.Mark > 1 {
-		return end.Digest.Link() != causal.LinkTo(int64(p.Mark))
-	}
-	return m.foreign(causal.Marked{Dot: p.Dot, Mark: p.Mark})
+	return m.judge(p.Dot, p.Mark) == causal.Parted
 }
 
 // settle carries out a pending removal whose dot is covered, unless it awaits another branch.
@@ -143,12 +172,8 @@ func (m *marks) find(key string, v causal.Marked) (_ causal.Dot, found bool) {
 
 // held returns the mark of a key's version, or zero if none is known.
 func (m *marks) held(key string, d causal.Dot) causal.Mark {
-	for _, e := range m.r.group.entries { // which the store may not have yet
-		if e.First.Origin == d.Origin && e.First.Counter <= d.Counter && d.Counter <= e.Last().Counter {
-			if b, err := causal.ParseBatch(e.Batch); err == nil && b.Edits[d.Counter-e.First.Counter].Key == key {
-				return causal.MarkOf(b.Time)
-			}
-		}
+	if b, found := m.inGroup(d); found && b.Edits[d.Counter-b.First.Counter].Key == key {
+		return causal.MarkOf(b.Time)
 	}
 	record, err := m.r.store.Read(key)
 	if err != nil {

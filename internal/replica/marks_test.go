@@ -14,3 +14,22 @@ func TestAWriteReplacesAVersionThatHasNotArrivedWhateverItsDotHashesTo(t *testin
 		t.Error("the version was taken for another branch's, and will be shown when it arrives")
 	}
 }
+
+// An origin that goes on after it was retired has no digest, so its trail says nothing of when its edits were made.
+func TestATrailWithNoDigestsKeepsNoRemovalPending(t *testing.T) {
+	a, b := newDepot(t, 1), newDepot(t, 2)
+	first := a.put("first", "x", nil)[0].Dot
+	a.deliver(causal.Retirement(DrawOrigin(1), 0, []causal.Dot{first}).Append(nil))
+	must(t, a.lock.Lock(a.ctx))
+	must(t, a.origins.move(*a.origins.retiring.Load()))
+	a.lock.Unlock()
+	later := causal.Batch{First: causal.Dot{Origin: first.Origin, Counter: 2}, Time: 1234, Edits: []causal.Edit{{Key: wagon, Value: []byte("old")}}}
+	a.Branches().Renew()
+	a.deliver(later.Append(nil))
+	seen := a.get(wagon).Context
+	a.put(wagon, "at a", seen)
+	b.put(wagon, "at b", seen)
+	if b.transfer(a); b.PendingRemovals() != 0 {
+		t.Error("a removal waits for another branch, though no dot was used twice")
+	}
+}

@@ -34,12 +34,12 @@ type siblingSize struct {
 // mistaken reports whether the record holds another edit under the dot of something seen (R15).
 func (s shape) mistaken(seen causal.Marked) bool {
 	i, held := slices.BinarySearchFunc(s.siblings, seen.Dot, func(v siblingSize, d causal.Dot) int { return v.dot.Compare(d) })
-	return held && seen.Mark.Differs(s.siblings[i].mark)
+	return held && seen.Mark.Differs(s.siblings[i].mark) || s.tombstones.Mistaken(seen)
 }
 
 func (s shape) has(d causal.Dot) bool {
 	_, held := slices.BinarySearchFunc(s.siblings, d, func(v siblingSize, d causal.Dot) int { return v.dot.Compare(d) })
-	return held
+	return held || s.tombstones.Holds(d)
 }
 
 // quickShape returns a record's shape, unless that would be slow. It reads no file.

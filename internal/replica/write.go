@@ -213,8 +213,8 @@ func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape,
 			idempotency.results = append(idempotency.results, Result{Dot: b.Dot(i), Context: written})
 			continue
 		}
-		op.Context = op.Context.Without(func(v causal.Marked) bool { return held[i].mistaken(v) || !held[i].has(v.Dot) && r.marks.foreign(v) })
-		e.Replaces = causal.Replacing(op.Context, held[i].tombstones, r.history.Cover)
+		op.Context = op.Context.Without(held[i].mistaken)
+		e.Replaces = r.marks.vet(causal.Replacing(op.Context, held[i].tombstones, r.history.Cover), held[i].has)
 		result := Result{Dot: b.Dot(i), Context: causal.Context{{Dot: b.Dot(i), Mark: causal.MarkOf(b.Time), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}}}
 		kept, replaced := held[i].split(e.Replaces, r.opts.Member)
 		e.Contested = kept.all.siblings > 0 || replaced.all.siblings > 1

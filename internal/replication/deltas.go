@@ -17,7 +17,9 @@ type deltaHost struct{ g *Gossip }
 
 func (h deltaHost) Step(e protocol.Event) { h.g.step(e) }
 
-func (h deltaHost) Deliver(batches [][]byte) (replica.Tally, error) { return h.g.deliver(batches) }
+func (h deltaHost) Deliver(from *replica.Source, batches [][]byte) (replica.Tally, error) {
+	return h.g.deliver(from, batches)
+}
 
 func (h deltaHost) Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (*transport.Conn, func(), error) {
 	return h.g.call(ctx, to, kind, request)

@@ -184,8 +184,8 @@ func (g *Gossip) carryOut(r protocol.Ready) {
 }
 
 // deliver hands a frame's batches to the replica.
-func (g *Gossip) deliver(batches [][]byte) (replica.Tally, error) {
-	tally, err := g.Replica.Deliver(g.ctx, batches)
+func (g *Gossip) deliver(from *replica.Source, batches [][]byte) (replica.Tally, error) {
+	tally, err := from.Deliver(g.ctx, batches)
 	g.Counters.Delivered.Add(uint64(tally.Delivered))
 	g.Counters.Duplicates.Add(uint64(tally.Duplicates))
 	return tally, err

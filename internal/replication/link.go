@@ -29,6 +29,7 @@ type link struct {
 	acks    acks
 
 	// The reader's.
+	source        *replica.Source
 	clocks        causal.Abridger
 	live, catchUp frame.Decoder
 	catchUpID     uint64
@@ -39,14 +40,15 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string) erro
 	g.mu.Lock()
 	links := len(g.links)
 	g.mu.Unlock()
-	if err := fork.Meet(g.ctx, conn, g.Replica, dialed, links); err != nil {
+	common, err := fork.Meet(g.ctx, conn, g.Replica, dialed, links)
+	if err != nil {
 		return err
 	}
 	clock, err := g.Replica.DurableClock(g.ctx)
 	if err != nil {
 		return err
 	}
-	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address}
+	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address, source: g.Replica.Branches().NewSource(common)}
 	if !l.open(dialed, clock) {
 		return wire.RefusedBusy
 	}
@@ -189,7 +191,7 @@ func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
 	if g.mu.Unlock(); refused {
 		return replica.Tally{}, nil
 	}
-	tally, err := g.deliver(batches)
+	tally, err := g.deliver(l.source, batches)
 	if errors.Is(err, codec.ErrMalformed) {
 		return tally, err
 	} else if errors.Is(err, replica.ErrDiskFull) {

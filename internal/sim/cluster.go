@@ -209,10 +209,15 @@ func (c *Cluster) Converge(members ...*Member) float64 {
 	want := members[0].contents()
 	for _, m := range members[1:] {
 		if got := m.contents(); !slices.Equal(got, want) {
-			c.T.Fatalf("with equal clocks, %s shows\n%.2000s\nand %s shows\n%.2000s", m, strings.Join(got, "\n"), members[0], strings.Join(want, "\n"))
+			c.T.Fatalf("with equal clocks, only %s shows\n%.2000s\nand only %s shows\n%.2000s", m, without(got, want), members[0], without(want, got))
 		}
 	}
 	return rounds
+}
+
+// without joins those of the lines that are not among the others.
+func without(lines, others []string) string {
+	return strings.Join(slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return slices.Contains(others, line) }), "\n")
 }
 
 // Note adds a line to what is logged if the test fails.

@@ -66,7 +66,7 @@ func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) 
 		return ask, "", err
 	}
 	if fresh {
-		if err := fork.Meet(ctx, conn, s.Replica, false, 1); err != nil { // so the asker gives way
+		if _, err := fork.Meet(ctx, conn, s.Replica, false, 1); err != nil { // so the asker gives way
 			return ask, "", err
 		}
 	}

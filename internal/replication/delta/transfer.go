@@ -44,7 +44,7 @@ type Host interface {
 	HasLinkOtherThan(causal.MemberID) bool
 	// Whole reports whether the member may answer clients (R16).
 	Whole() bool
-	Deliver(batches [][]byte) (replica.Tally, error)
+	Deliver(from *replica.Source, batches [][]byte) (replica.Tally, error)
 	Step(protocol.Event)
 	// Installed is told that the incoming delta has become part of the replica.
 	Installed(full bool)
@@ -126,7 +126,7 @@ func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full
 		return nil, nil, err
 	}
 	// Either may have gained another branch since their link began, and a state delta would hide that (R15).
-	if err := fork.Meet(ctx, in.Conn, r.Replica, true, 0); err != nil {
+	if _, err := fork.Meet(ctx, in.Conn, r.Replica, true, 0); err != nil {
 		in.hangUp()
 		return nil, nil, err
 	}

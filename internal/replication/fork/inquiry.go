@@ -24,12 +24,9 @@ const (
 // inquire takes this end's turn. It looks into the origins that are known to have forked, and into those
 // of its own that went on or ended without it, since the peer may no longer have the digest that would tell.
 func (m *meeting) inquire() error {
-	theirs, retired := causal.Clock{}, causal.Clock{}
+	theirs, retired := m.theirs(), causal.Clock{}
 	for _, h := range m.retiredThere {
 		retired.Raise(h.Dot)
-	}
-	for _, h := range slices.Concat(m.peer.heads, m.retiredThere) {
-		theirs.Raise(h.Dot)
 	}
 	// The peer has ended these, so it is this end's that go on as another origin.
 	_, ended, err := m.branches.Compare(m.retiredThere, false)

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -53,9 +54,10 @@ type meeting struct {
 	retiredThere []causal.Head
 }
 
-// Meet is for both ends of a new link or transfer, each with the number of other links that it has. It returns nil
-// if the link may be used. If this end is to give up a branch, the replica has failed with replica.Forked.
-func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller bool, links int) error {
+// Meet is for both ends of a new link or transfer, each with the number of other links that it has. If the link may be used,
+// it returns the clock that both ends had, and have found to be of the same branches.
+// If this end is to give up a branch, the replica has failed with replica.Forked.
+func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller bool, links int) (common causal.Clock, _ error) {
 	m := &meeting{ctx: ctx, conn: conn, replica: r, branches: r.Branches(), self: r.Origin().Member()}
 	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks()}
 	steps := []func() error{m.greet, m.hearHello, m.listen, m.inquire, m.endTurn, m.listen}
@@ -64,13 +66,26 @@ func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller 
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if len(m.yours) > 0 {
-		return fmt.Errorf("it has yet to give up its branch of %s", m.yours[0].Origin)
+		return nil, fmt.Errorf("it has yet to give up its branch of %s", m.yours[0].Origin)
 	}
-	return nil
+	theirs, common := m.theirs(), causal.Clock{}
+	for _, h := range m.own.heads {
+		common.Raise(causal.Dot{Origin: h.Origin, Counter: min(h.Counter, theirs[h.Origin])})
+	}
+	return common, nil
+}
+
+// theirs returns how much the peer holds of each origin, in its clock or retired.
+func (m *meeting) theirs() causal.Clock {
+	theirs := causal.Clock{}
+	for _, h := range slices.Concat(m.peer.heads, m.retiredThere) {
+		theirs.Raise(h.Dot)
+	}
+	return theirs
 }
 
 func (m *meeting) greet() error { return m.conn.Send(wire.KindHeads, m.own.append(nil)) }

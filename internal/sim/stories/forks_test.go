@@ -537,21 +537,80 @@ func TestAContextFromALostLifeRemovesNothingThatTheNextWrites(t *testing.T) {
 	}
 }
 
+// Applied, it would remove the wrong version. Or it would stand in the clock without the edit that it
+// replaced, and no state delta would then bring that edit's own removals.
 func TestAnEditThatWasMadeOverOneBranchIsNotAppliedToTheOther(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-		m, doubled := c.Members[0], causal.Dot{Origin: replica.DrawOrigin(7), Counter: 1}
-		deliver := func(first causal.Dot, time int64, value string, replaces ...causal.Replaced) error {
-			b := causal.Batch{First: first, Time: time, Edits: []causal.Edit{{Key: wagon, Value: []byte(value), Replaces: replaces}}}
-			_, err := m.Node().Replica().Deliver(c.T.Context(), [][]byte{b.Append(nil)})
-			return err
+	for _, key := range []string{wagon, "another key"} {
+		for _, restarted := range []bool{false, true} { // which empties the marks in memory
+			t.Run(fmt.Sprintf("of %s, restarted: %t", key, restarted), func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+					m, doubled := c.Members[0], causal.Dot{Origin: replica.DrawOrigin(7), Counter: 1}
+					deliver := func(first causal.Dot, time int64, key, value string, replaces ...causal.Replaced) error {
+						b := causal.Batch{First: first, Time: time, Edits: []causal.Edit{{Key: key, Value: []byte(value), Replaces: replaces}}}
+						_, err := m.Node().Replica().Deliver(c.T.Context(), [][]byte{b.Append(nil)})
+						return err
+					}
+					if c.Must(deliver(doubled, 100, wagon, "here")); restarted {
+						forgetLogs(c, m)
+					}
+					over := causal.Dot{Origin: replica.DrawOrigin(8), Counter: 1}
+					err := deliver(over, 300, key, "over", causal.Replaced{Dot: doubled, Mark: causal.MarkOf(200)})
+					check(c, err != nil && !m.Clock().Covers(over), "it was delivered")
+					m.Want(wagon, "here")
+				})
+			})
 		}
-		c.Must(deliver(doubled, 100, "here"))
-		err := deliver(causal.Dot{Origin: replica.DrawOrigin(8), Counter: 1}, 300, "over", causal.Replaced{Dot: doubled, Mark: causal.MarkOf(200)})
-		check(c, err != nil, "its link goes on")
-		m.Want(wagon, "here")
+	}
+}
 
-		written := m.Put("another key", "x", causal.Context{{Dot: doubled, Mark: causal.MarkOf(200)}})
-		check(c, len(written[0].Ancestors) == 0, "a write names the other branch's version as if it had been delivered here")
+// The tablet's context is of a life that was lost, so no fork will ever be found to explain a refusal.
+func TestAWriteWithTheContextOfAnotherBranchSpreadsAsAnyOther(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, a)
+		seen, seenDoc := a.Put(wagon, "lost", nil), a.Patch(wagon, `{"by":"lost"}`, nil)
+		a.Revert(snapshot)
+		fill(a, 0, 2)
+		c.Heal()
+		forgetLogs(c, b)
+		settle(c)
+		b.Put(wagon, "tablet", seen)
+		b.Patch(wagon, `{"by":"tablet"}`, seenDoc)
+		c.Sleep(c.Config.Round / 2)
+		other.Want(wagon, "tablet")
+		other.WantDoc(wagon, `{"by":"tablet"}`)
+	})
+}
+
+// The late member links with both sides while it holds neither branch, so neither link has a fork to find.
+func TestAMemberThatMeetsBothBranchesAtOnceMissesNoRemoval(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, late := abc(c)
+		old := a.Put(wagon, "old", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, late)
+		first := a.Put(wagon, "first life", old)
+		c.Converge(a, b)
+		position := b.Node().Replica().Log().Head()
+		b.Put(wagon, "over it", first)
+		entries, err := b.Node().Replica().Log().From(position + 1).Next()
+		c.Must(err)
+
+		c.Partition(a)
+		a.Revert(snapshot)
+		a.Put("another key", "second life", nil)
+		c.Net.Mend(a, late)
+		c.Converge(a, late)
+		_, _ = late.Node().Replica().Deliver(c.T.Context(), [][]byte{entries[0].Batch}) // as by such a link
+		mend(c)
+		late.Want(wagon, "over it")
 	})
 }

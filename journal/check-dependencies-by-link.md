@@ -1,0 +1,31 @@
+# Check an edit's dependencies against what its link has proved
+
+2027-01-05. In force.
+
+**The problem.** Seed 1013002 of the reverted machines ended with replicas that differed under equal clocks, 18 times in 20.
+A member that held neither branch linked with holders of both, so no link had a fork to find. It took the second life's edits from one.
+From another it took an edit that replaced the *first* life's edit 20, and delivered that, since its clock covered a dot 20.
+[The marks](trails-and-marks.md) disagreed, but that counted only if the record held a version under the dot, and here the second life had given it to another key.
+
+No wrong version was removed. But the member now covered an edit without its dependency, which R3 forbids, and a state delta relies on that:
+it sends only the keys that have a dot which the asker lacks. The key's one version was covered, so the first life's removals never came.
+
+**Wrong guess.** We had taken marks to guard only against removing the wrong version. They also guard the order of delivery.
+
+The marks in memory were a weaker guard than we had written, too. Origins share one table, so at full load about one entry in twenty is overwritten within a second, by arithmetic, and a restart empties it.
+
+| option | why not |
+| --- | --- |
+| follow every fork with a full resync | it brings the missing removals, but ships every key to 600 members, and does not bring back a version that was wrongly removed |
+| put the mark in the store's removals | the opposite: it spares the wrong version, and does nothing for the order |
+| look up every dependency in the trails | a read of the store for most edits |
+| **look up only what the link has not proved** | chosen |
+
+Branches never join again, so one dependency that agrees proves all the earlier edits of its origin. Each link keeps a clock of those, which starts at what both ends had when they compared digests.
+An old dependency is below it and costs one look in a map. A recent one is in the table in memory, which is now only a cache. The rest are read from the trails, and each such read raises the clock.
+
+**A second bug went with it.** A state delta used to copy its trails into that table. An origin that goes on after it was retired has no digest, and the copy took that for a time of zero.
+A carried context's removal then waited for ever for another branch. This was why `TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes` failed once in several hundred runs.
+Its rapid seeds 18376622067450490755 and 11983324419274340567 failed 30 and 26 times in 30, and now never do. A cache needs no such copy, so it is gone.
+
+**A refusal does not end the link,** though the protocol's guide said that it did. It is better so. The gap is repaired, in the end by a state delta, which compares digests. A mark that is merely wrong then costs that, and not a link that flaps for good.
