@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -51,7 +52,7 @@ type Markers struct {
 
 	files         vfs.FS
 	dir           string
-	raising       chan struct{} // a lock that is held while the disk is written
+	raising       signal.Mutex // held while the disk is written
 	pinned, inUse atomic.Int64
 }
 
@@ -72,7 +73,7 @@ func Open(files vfs.FS, dir string, reads Range, holdsData bool) (*Markers, erro
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
-	m := &Markers{Reads: reads, files: files, dir: dir, raising: make(chan struct{}, 1)}
+	m := &Markers{Reads: reads, files: files, dir: dir, raising: signal.NewMutex()}
 	m.pinned.Store(int64(pinned))
 	m.inUse.Store(int64(inUse))
 	return m, nil
@@ -108,8 +109,8 @@ func (m *Markers) raise(current *atomic.Int64, prefix string, format int, prepar
 	if int64(format) <= current.Load() {
 		return nil
 	}
-	m.raising <- struct{}{}
-	defer func() { <-m.raising }()
+	m.raising.Lock()
+	defer m.raising.Unlock()
 	if int64(format) <= current.Load() {
 		return nil
 	}

@@ -95,11 +95,9 @@ func (d *Dictionaries) stored(prefix string) (map[envelope.ID]causal.Version, er
 
 // declared returns the stored versions, each under a dot of the clock's that brought it, which an edit can depend on (R12).
 func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]causal.Version, err error) {
-	// Whoever raised rosterEdits has committed by the time the write lock is free.
-	if err := d.r.lock.Lock(ctx); err != nil {
+	if err := d.r.lock.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	d.r.lock.Unlock()
 	_, err = d.r.reader.view(ctx, func() (_ uint64, err error) {
 		versions, err = d.stored(dictionaryPrefix)
 		return 0, err

@@ -10,6 +10,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wide"
@@ -26,10 +27,10 @@ const (
 // Everything else in a replica treats a document as it does any record.
 type documents struct {
 	r     *Replica
-	large chan struct{} // held while a large one is merged, after its key's lock and never with the write lock
+	large signal.Mutex // held while a large one is merged, after its key's lock and never with the write lock
 }
 
-func newDocuments(r *Replica) documents { return documents{r, make(chan struct{}, 1)} }
+func newDocuments(r *Replica) documents { return documents{r, signal.NewMutex()} }
 
 // documentBytes returns the length of a record's patches, which for a wide one is only known to be large.
 func documentBytes(record store.Record) int {
@@ -52,17 +53,12 @@ func (d documents) admit(ctx context.Context, bytes int) error {
 	if bytes <= smallDocumentBytes {
 		return nil
 	}
-	select {
-	case d.large <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return d.large.LockContext(ctx)
 }
 
 func (d documents) dismiss(bytes int) {
 	if bytes > smallDocumentBytes {
-		<-d.large
+		d.large.Unlock()
 	}
 }
 

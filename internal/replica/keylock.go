@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"sync"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 // waiterMemoryShare lets 64 calls wait for one key at 1 GiB, which is a
@@ -21,7 +23,7 @@ type keyLocks struct {
 }
 
 type keyLock struct {
-	held  chan struct{}
+	held  signal.Mutex
 	users int
 }
 
@@ -34,7 +36,7 @@ func (k *keyLocks) lock(ctx context.Context, key string) error {
 	k.mu.Lock()
 	l := k.locks[key]
 	if l == nil {
-		l = &keyLock{held: make(chan struct{}, 1)}
+		l = &keyLock{held: signal.NewMutex()}
 		k.locks[key] = l
 	}
 	if l.users > k.waitersMax {
@@ -43,13 +45,11 @@ func (k *keyLocks) lock(ctx context.Context, key string) error {
 	}
 	l.users++
 	k.mu.Unlock()
-	select {
-	case l.held <- struct{}{}:
-		return nil
-	case <-ctx.Done():
+	err := l.held.LockContext(ctx)
+	if err != nil {
 		k.leave(key)
-		return ctx.Err()
 	}
+	return err
 }
 
 // busy reports whether any call has key's lock, or is waiting for it.
@@ -59,7 +59,7 @@ func (k *keyLocks) busy(key string) bool {
 	return k.locks[key] != nil
 }
 
-func (k *keyLocks) unlock(key string) { <-k.leave(key).held }
+func (k *keyLocks) unlock(key string) { k.leave(key).held.Unlock() }
 
 func (k *keyLocks) leave(key string) *keyLock {
 	k.mu.Lock()

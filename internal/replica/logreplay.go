@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -14,7 +15,7 @@ import (
 // repaired them. That cannot end a hole, since the log may lack some of what was there. But it
 // puts among the remnants every write whose only good copy is in the log, before the log drops it.
 type logReplay struct {
-	running chan struct{}
+	running signal.Mutex
 	found   uint64 // Damage.Found as of the last, plus one
 }
 
@@ -25,12 +26,10 @@ func (d *Damage) ReplayLog() error {
 		return err
 	}
 	defer r.leave()
-	select {
-	case l.running <- struct{}{}:
-		defer func() { <-l.running }()
-	case <-r.ctx.Done():
-		return r.explain(nil)
+	if err := l.running.LockContext(r.ctx); err != nil {
+		return err
 	}
+	defer l.running.Unlock()
 	found := r.damage.Found() + 1
 	if found == l.found || len(ownHoles(r.store)) == 0 {
 		return nil

@@ -39,7 +39,7 @@ func Open(opts Options) (*Replica, error) {
 	r.documents = newDocuments(r)
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
-	r.damage.r, r.damage.replay.running = r, make(chan struct{}, 1)
+	r.damage.r, r.damage.replay.running = r, signal.NewMutex()
 	r.dictionaries.r, r.unsent.r = r, r
 	r.values.init(&r.dictionaries)
 	r.writer.jumps = jumpWatch{began: time.Now(), offset: r.writer.unseen()}

@@ -55,11 +55,9 @@ func (m *Membership) CurrentRoster(ctx context.Context) (*roster.Roster, error) 
 // that had forgotten a removal or a revoked token would let a thief in.
 func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err error) {
 	r := m.r
-	// Whoever raised rosterEdits has committed by the time the write lock is free.
-	if err := r.lock.Lock(ctx); err != nil {
+	if err := r.lock.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	r.lock.Unlock()
 	var kept []byte
 	var damaged bool
 	installs := r.installs.Load()

@@ -74,12 +74,13 @@ type Snapshot struct {
 // TakeSnapshot makes a snapshot that covers the current clock, and returns its folder.
 func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (dir string, err error) {
 	r := t.r
-	// Whoever last raised the clock has committed by the time the write lock is free.
-	if err := r.lock.Lock(ctx); err != nil {
+	if err := r.enter(); err != nil {
 		return "", err
 	}
-	<-r.lock.held
 	defer r.leave()
+	if err := r.lock.Barrier(ctx); err != nil {
+		return "", err
+	}
 	if r.volume.Full() {
 		return "", ErrDiskFull
 	}

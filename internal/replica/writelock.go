@@ -65,6 +65,16 @@ func (l *writeLock) awaitRoom(ctx context.Context) bool {
 	return false
 }
 
+// Barrier waits for whoever holds the lock now. An edit raises the clock before it changes
+// the store, so only after this does the store hold all that the clock covered.
+func (l *writeLock) Barrier(ctx context.Context) error {
+	err := l.Lock(ctx)
+	if err == nil {
+		l.Unlock()
+	}
+	return err
+}
+
 func (l *writeLock) Unlock() {
 	<-l.held
 	l.r.leave()

@@ -16,8 +16,8 @@ import (
 // A writer is the sending half of a link.
 type writer struct {
 	*link
-	// turn is held to use the connection. It is a channel so that fake time passes while one waits.
-	turn chan struct{}
+	// turn is held to use the connection.
+	turn signal.Mutex
 
 	clocks         causal.Abridger
 	forks          fork.Watch
@@ -33,7 +33,7 @@ type writer struct {
 
 // write sends messages and edits as they come. An idle link sends at once, and a busy one after each linger.
 func (l *link) write(ctx context.Context) error {
-	w := &writer{link: l, turn: make(chan struct{}, 1), live: stream.NewLive(l.g.Replica), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
+	w := &writer{link: l, turn: signal.NewMutex(), live: stream.NewLive(l.g.Replica), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
 	close(w.served)
 	defer func() {
 		l.conn.Close()
@@ -86,7 +86,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 
 	sends := out.Send || m.Gap || len(w.frame) > 0 || question.Counter+answer.Counter > 0
 	if now := time.Now(); sends || now.Sub(w.sentAt) >= out.Heartbeat {
-		w.turn <- struct{}{}
+		w.turn.Lock()
 		if m.Summary != nil { // first, so that no summary from another branch is heard
 			if heads := w.forks.Tell(w.g.Replica, m.Summary.Clock); heads != nil {
 				w.conn.Queue(wire.KindHeads, heads)
@@ -103,7 +103,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		w.queueDot(wire.KindHolds, question)
 		w.queueDot(wire.KindHeld, answer)
 		w.sentAt, err = now, w.conn.Flush()
-		<-w.turn
+		w.turn.Unlock()
 	}
 	if w.pingAt = w.sentAt.Add(out.Heartbeat); cap(w.frame) > 2*stream.FrameBytes {
 		w.frame = nil
@@ -166,7 +166,7 @@ func (w *writer) newCatchUp(s *protocol.Subscription, urgent bool) *stream.Catch
 
 // sendOf sends a frame of one subscription in the catch-up lane.
 func (w *writer) sendOf(id uint64, kind byte, payload []byte) error {
-	w.turn <- struct{}{}
-	defer func() { <-w.turn }()
+	w.turn.Lock()
+	defer w.turn.Unlock()
 	return w.conn.Send(kind, append(codec.AppendUint(nil, id), payload...))
 }

@@ -1,5 +1,5 @@
-// Package signal holds the two ways in which goroutines here wake each other.
-// Both are channels, so a wait can always be given up.
+// Package signal holds the ways in which goroutines here wake each other, and wait for each other.
+// All are channels, so a wait can always be given up.
 //
 // Its timed waits never select on a timer that is already due, as a ticker can
 // be. On fake time that crashes Go's race detector: see

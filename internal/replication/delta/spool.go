@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -28,7 +29,7 @@ type spool struct {
 	stop  context.CancelFunc
 	log   *wal.Log // nil if it could not be made
 	limit int64
-	turn  chan struct{} // is held to append
+	turn  signal.Mutex // is held to append
 
 	mu  sync.Mutex
 	has causal.Clock
@@ -37,7 +38,7 @@ type spool struct {
 func (r *Receiver) startSpool(ctx context.Context, sender causal.MemberID, from causal.Clock) *spool {
 	volume := r.Replica.Volume()
 	limit, dir := min(spoolBytesMax, volume.Room()/4), volume.PathJoin(volume.Dir(), spoolDir)
-	s := &spool{limit: limit * 2 / 3, turn: make(chan struct{}, 1), has: from.Clone()}
+	s := &spool{limit: limit * 2 / 3, turn: signal.NewMutex(), has: from.Clone()}
 	if s.ctx, s.stop = context.WithCancel(ctx); limit < wal.LimitMin || disk.RemoveAll(volume, dir) != nil {
 		return s
 	}
@@ -68,8 +69,8 @@ func (r *Receiver) Spool(batches [][]byte) {
 
 // append reports whether the spool can take more.
 func (s *spool) append(batches [][]byte) bool {
-	s.turn <- struct{}{}
-	defer func() { <-s.turn }()
+	s.turn.Lock()
+	defer s.turn.Unlock()
 	for _, b := range batches {
 		first, edits, err := causal.BatchSpan(b)
 		if err != nil || s.ctx.Err() != nil || s.log.Size() > s.limit || s.log.Reserve(s.ctx, len(b)) != nil {
@@ -116,9 +117,9 @@ func (r *Receiver) closeSpool(s *spool) {
 	r.spool.Store(nil)
 	r.host.Step(protocol.Spooling{})
 	if s.stop(); s.log != nil {
-		s.turn <- struct{}{}
+		s.turn.Lock()
 		_ = s.log.Close()
-		<-s.turn
+		s.turn.Unlock()
 	}
 	removeSpool(r.Replica.Volume())
 }

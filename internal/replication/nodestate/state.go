@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/stability"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -70,7 +71,7 @@ type Marker struct {
 type File struct {
 	files  vfs.FS
 	path   string
-	saving chan struct{}
+	saving signal.Mutex
 
 	mu             sync.Mutex
 	state          State
@@ -79,7 +80,7 @@ type File struct {
 
 // New returns the file in dir, with the given content, not yet saved.
 func New(files vfs.FS, dir string, s State) *File {
-	return &File{files: files, path: files.PathJoin(dir, FileName), saving: make(chan struct{}, 1), state: s, changes: 1}
+	return &File{files: files, path: files.PathJoin(dir, FileName), saving: signal.NewMutex(), state: s, changes: 1}
 }
 
 // Load reads the file in dir.
@@ -106,8 +107,8 @@ func (f *File) Change(change func(*State)) {
 
 // Save makes every change so far durable. It does nothing if they are.
 func (f *File) Save() error {
-	f.saving <- struct{}{}
-	defer func() { <-f.saving }()
+	f.saving.Lock()
+	defer f.saving.Unlock()
 	f.mu.Lock()
 	state, changes := f.state, f.changes
 	f.mu.Unlock()

@@ -67,7 +67,7 @@ type Repairer struct {
 	// lackingSince is zero unless the last search found no good copy. Only Run's goroutine uses it.
 	lackingSince time.Time
 
-	busy      chan struct{} // is held for a search, and guards the rest
+	busy      signal.Mutex // is held for a search, and guards the rest
 	partBytes int
 	relays    map[causal.MemberID]causal.MemberID // while a loss is being accepted
 	strangers int                                 // how many have been tried
@@ -75,7 +75,7 @@ type Repairer struct {
 
 // New returns a repairer, which does nothing until it is Run.
 func New(opts Options) *Repairer {
-	return &Repairer{Options: opts, damage: opts.Replica.Damage(), busy: make(chan struct{}, 1), partBytes: partBytesFirst, strangers: rand.IntN(1 << 20)}
+	return &Repairer{Options: opts, damage: opts.Replica.Damage(), busy: signal.NewMutex(), partBytes: partBytesFirst, strangers: rand.IntN(1 << 20)}
 }
 
 // Stuck reports whether some range had no good copy at any peer that the last search reached.
@@ -107,12 +107,10 @@ func (r *Repairer) Run(ctx context.Context) {
 
 // exclusively does some repairs, and makes them durable.
 func (r *Repairer) exclusively(ctx context.Context, repair func(context.Context) error) error {
-	select {
-	case r.busy <- struct{}{}:
-		defer func() { <-r.busy }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if err := r.busy.LockContext(ctx); err != nil {
+		return err
 	}
+	defer r.busy.Unlock()
 	before := r.Counters.Parts.Load()
 	err := repair(ctx)
 	if r.Counters.Parts.Load() > before {

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"io"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 // A signal is a single byte between frames. Receive acts on it, and does not return it.
@@ -13,30 +15,27 @@ const (
 
 // A sharedWriter lets signals in between the frames that another goroutine sends.
 type sharedWriter struct {
-	to io.Writer
-	// turn is a channel, so that a wait for it can be given up.
-	turn chan struct{}
+	to   io.Writer
+	turn signal.Mutex
 }
 
-func newSharedWriter(to io.Writer) sharedWriter { return sharedWriter{to, make(chan struct{}, 1)} }
+func newSharedWriter(to io.Writer) sharedWriter { return sharedWriter{to, signal.NewMutex()} }
 
 // Write must be given whole frames.
 func (w sharedWriter) Write(frames []byte) (int, error) {
-	w.turn <- struct{}{}
-	defer func() { <-w.turn }()
+	w.turn.Lock()
+	defer w.turn.Unlock()
 	return w.to.Write(frames)
 }
 
 // signal sends one. It does not wait for the write, which ends with the connection at the latest.
-func (w sharedWriter) signal(ctx context.Context, signal byte) error {
-	select {
-	case w.turn <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+func (w sharedWriter) signal(ctx context.Context, which byte) error {
+	if err := w.turn.LockContext(ctx); err != nil {
+		return err
 	}
 	go func() {
-		defer func() { <-w.turn }()
-		_, _ = w.to.Write([]byte{signal}) // whoever else uses the connection sees the error
+		defer w.turn.Unlock()
+		_, _ = w.to.Write([]byte{which}) // whoever else uses the connection sees the error
 	}()
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -48,8 +49,8 @@ var BaseStyle, l0Style = sstable.Style{BlockBytes: blockBytes}, sstable.Style{Bl
 // A compactor chooses, paces and runs a tree's compactions, one at a time.
 type compactor struct {
 	tree *Tree
-	// compacting is held to take virtual tables away or change partitions' bounds. It is a channel so that a wait can be given up.
-	compacting chan struct{}
+	// compacting is held to take virtual tables away or change partitions' bounds.
+	compacting signal.Mutex
 	intake     intake
 	queued     atomic.Int32 // calls to Compact
 	fellDue    atomic.Bool  // for its L0 bytes, since the tree was opened
@@ -201,8 +202,8 @@ func (p *partition) newestTier() (first int) {
 
 // compactOnce does the one thing that is most due, if any is.
 func (c *compactor) compactOnce() (worked bool, err error) {
-	c.compacting <- struct{}{}
-	defer func() { <-c.compacting }()
+	c.compacting.Lock()
+	defer c.compacting.Unlock()
 	v := c.tree.useCurrent()
 	bytesMax := c.partitionBytesMax(v)
 	reshaped := !slices.EqualFunc(v.partitions, c.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
@@ -225,10 +226,8 @@ func (t *Tree) Compact(ctx context.Context) error {
 	t.compactor.queued.Add(1)
 	defer t.compactor.queued.Add(-1)
 	for from := []byte{}; from != nil; {
-		select {
-		case t.compactor.compacting <- struct{}{}:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := t.compactor.compacting.LockContext(ctx); err != nil {
+			return err
 		}
 		v := t.useCurrent()
 		p, bytesMax := v.partitionOf(from), t.compactor.partitionBytesMax(v)
@@ -237,7 +236,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 		if len(p.tables) > 0 {
 			_, err = retried(func() (bool, error) { return true, t.compactor.compact(ctx, job{partition: p, asked: true}, bytesMax) })
 		}
-		if <-t.compactor.compacting; err != nil {
+		if t.compactor.compacting.Unlock(); err != nil {
 			return err
 		}
 		from = p.to

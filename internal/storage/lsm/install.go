@@ -21,8 +21,8 @@ type change struct {
 // install makes a change durable, and then shows it to readers. After an error
 // nobody knows which version the disk holds, so the tree stops.
 func (t *Tree) install(c change) error {
-	t.installing <- struct{}{}
-	defer func() { <-t.installing }()
+	t.installing.Lock()
+	defer t.installing.Unlock()
 	old := t.current
 	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), t.opts.historyAfter(old.flushHistory, c.metadata))
 	t.mu.RLock()
@@ -109,12 +109,10 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 	if err := t.checkTails(); err != nil {
 		return err
 	}
-	select {
-	case t.installing <- struct{}{}: // no table is removed meanwhile
-		defer func() { <-t.installing }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if err := t.installing.LockContext(ctx); err != nil { // no table is removed meanwhile
+		return err
 	}
+	defer t.installing.Unlock()
 	if err := disk.MakeDir(files, dir); err != nil {
 		return err
 	}

@@ -73,8 +73,8 @@ func (t *Tree) Scrub(s *Scrub, bytesMax int64) (read int64, err error) {
 func (t *Tree) readTail(f *file, buf []byte) ([]byte, error) {
 	buf, err := f.ReadTail(buf)
 	if _, missing := t.opts.FS.Stat(t.opts.path(tableName(f.id))); errors.Is(missing, fs.ErrNotExist) {
-		t.installing <- struct{}{} // so that one which has only been compacted away is known to be
-		<-t.installing
+		t.installing.Lock() // so that one which has only been compacted away is known to be
+		defer t.installing.Unlock()
 		t.lose(f, errors.Join(disk.ErrDamaged, missing))
 	} else if errors.Is(err, disk.ErrDamaged) {
 		t.lose(f, err)

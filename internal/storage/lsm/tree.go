@@ -81,8 +81,8 @@ type Tree struct {
 	oneManifest bool // was found at the start, in place of two alike
 	compactor   compactor
 
-	// installing is held to change current. It is a channel so that a wait for the I/O can be given up.
-	installing chan struct{}
+	// installing is held to change current.
+	installing signal.Mutex
 
 	mu      sync.RWMutex
 	active  *memtable
@@ -105,10 +105,10 @@ type Tree struct {
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
 	t := &Tree{
-		opts: opts, epoch: 1, damage: new(damage).clone(), installing: make(chan struct{}, 1),
+		opts: opts, epoch: 1, damage: new(damage).clone(), installing: signal.NewMutex(),
 		active: newMemtable(&opts, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
-	t.compactor = compactor{tree: t, compacting: make(chan struct{}, 1)}
+	t.compactor = compactor{tree: t, compacting: signal.NewMutex()}
 	if t.current, err = t.load(); err != nil {
 		return nil, err
 	}

@@ -146,8 +146,8 @@ func (l *Log) dropFromWindow(stable causal.Clock, flush bool) (dropped bool, err
 }
 
 func (l *Log) rollWindow() error {
-	l.writing <- struct{}{}
-	defer func() { <-l.writing }()
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	l.mu.Lock()
 	err := l.err
 	l.mu.Unlock()

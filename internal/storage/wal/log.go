@@ -88,9 +88,9 @@ type Log struct {
 	window, kept *stream
 	witness      *witnessFile
 	flushWanted  atomic.Bool
-	sparing      atomic.Bool   // kept is outside the limit
-	keptClock    causal.Clock  // owned by shed
-	writing      chan struct{} // held to write to the window
+	sparing      atomic.Bool  // kept is outside the limit
+	keptClock    causal.Clock // owned by shed
+	writing      signal.Mutex // held to write to the window
 
 	toWrite, toShed      signal.Nudge
 	appended, progressed signal.Broadcast
@@ -125,7 +125,7 @@ func Exists(files vfs.FS, dir string) bool {
 // disk.ErrDamaged, and other damage is found as Lost entries.
 func Open(opts Options) (*Log, error) {
 	l := &Log{
-		opts: opts, writing: make(chan struct{}, 1), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
+		opts: opts, writing: signal.NewMutex(), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
 		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
 	}
 	newStream := func(name string) *stream {

@@ -82,8 +82,8 @@ func (l *Log) writeAndGather() error {
 
 // write puts the unwritten entries in the window, and syncs it if anyone waits.
 func (l *Log) write() error {
-	l.writing <- struct{}{}
-	defer func() { <-l.writing }()
+	l.writing.Lock()
+	defer l.writing.Unlock()
 
 	l.mu.Lock()
 	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
