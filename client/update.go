@@ -7,14 +7,14 @@ import (
 	"fmt"
 )
 
-// modifyAttempts bounds the rereads on a key that stays crowded.
+// modifyAttempts bounds the rereads on a key that stays at the limit of siblings.
 const modifyAttempts = 8
 
 // Modify reads key, asks edit for the one value that should replace all its
 // siblings, and writes that with the read's context. A value written by someone
 // else in between is not lost: it stays as a sibling for the next edit to merge.
 //
-// If the key is too crowded to take one more sibling, Modify reads again, so
+// If the key has too many siblings to take one more, Modify reads again, so
 // edit may be called more than once. An error from edit stops it, unwritten.
 func (c *Client) Modify(ctx context.Context, key string, edit func(Item) ([]byte, error)) (Result, error) {
 	for attempt := 1; ; attempt++ {
@@ -27,8 +27,8 @@ func (c *Client) Modify(ctx context.Context, key string, edit func(Item) ([]byte
 			return Result{}, err
 		}
 		result, err := c.Put(ctx, key, value, item.Context)
-		crowded := errors.Is(err, ErrTooManySiblings) && !errors.Is(err, ErrOutcomeUnknown)
-		if !crowded || attempt == modifyAttempts {
+		full := errors.Is(err, ErrTooManySiblings) && !errors.Is(err, ErrOutcomeUnknown)
+		if !full || attempt == modifyAttempts {
 			return result, err
 		}
 	}

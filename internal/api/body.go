@@ -33,7 +33,7 @@ func (c *call) readBody(most int) ([]byte, error) {
 	for {
 		if len(body) == cap(body) {
 			size := min(4*cap(body), room)
-			if err := c.hold(copies*size, 0); err != nil {
+			if err := c.hold(bodyCopies*size, 0); err != nil {
 				return nil, err
 			}
 			body = append(make([]byte, 0, size), body...)

@@ -27,8 +27,8 @@ const (
 	// freeBytes of a request or an answer are paid for with its connection.
 	// So bulk traffic that uses up the budget never shuts out a crew's edit.
 	freeBytes = 16 << 10
-	// copies is how often a body is held at once: as read, as parsed, and as logged.
-	copies = 3
+	// bodyCopies is how often a body is held at once: as read, as parsed, and as logged.
+	bodyCopies = 3
 	// pageWeight is how many reads of one key a page of a scan counts as.
 	pageWeight = 8
 	// nodePatience is far beyond any sync of a working disk.
@@ -50,7 +50,7 @@ type limits struct {
 // limitsFor gives the API a quarter of the node's memory, and never less than
 // the largest batch needs.
 func limitsFor(memory int64) limits {
-	bytes := max(cmp.Or(memory, 1<<30)/4, (copies+1)*batchBytesMax)
+	bytes := max(cmp.Or(memory, 1<<30)/4, (bodyCopies+1)*batchBytesMax)
 	connections := max(bytes/(64<<10), 1024)
 	return limits{
 		bytes:        bytes,

@@ -162,7 +162,7 @@ func TestAFloodOfSmallWritesIsRefusedWhileReadsGoOn(t *testing.T) {
 
 func TestAFloodOfLargeWritesStaysWithinTheBudget(t *testing.T) {
 	flood(t, 50, strings.Repeat("v", valueBytesMax), func(d *depot, atDisk int64) {
-		if held := atDisk * copies * valueBytesMax; held == 0 || held > d.server.bytes.Size() {
+		if held := atDisk * bodyCopies * valueBytesMax; held == 0 || held > d.server.bytes.Size() {
 			t.Errorf("%d bytes were admitted on a budget of %d", held, d.server.bytes.Size())
 		}
 	})

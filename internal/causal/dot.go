@@ -9,7 +9,7 @@
 //	and that no covered edit replaced.
 //
 // So equal clocks mean equal sibling sets. The rules that comments cite as
-// R1 to R12 are stated in docs/protocol.md.
+// R1, R2 and so on are stated in docs/protocol.md.
 package causal
 
 import (
@@ -24,25 +24,25 @@ import (
 type MemberID uint32
 
 // MaxMemberID is the highest MemberID. The lowest is 1.
-const MaxMemberID MemberID = 1<<(64-runBits) - 1
+const MaxMemberID MemberID = 1<<(64-incarnationBits) - 1
 
-// Phase spreads members evenly from 0 to 1, for chores that they should not all
-// do at the same moment.
+// Phase spreads members evenly from 0 to 1, for background tasks that they should not
+// all do at the same moment.
 func (m MemberID) Phase() float64 { return math.Mod(float64(m)*math.Phi, 1) }
 
 // An Origin is one incarnation of one member: the member's ID, and random bits drawn
 // when it started (R1).
 type Origin uint64
 
-const runBits = 40
+const incarnationBits = 40
 
 // NewOrigin returns the origin of member m for the given random draw.
 func NewOrigin(m MemberID, random uint64) Origin {
-	return Origin(uint64(m)<<runBits | random&(1<<runBits-1))
+	return Origin(uint64(m)<<incarnationBits | random&(1<<incarnationBits-1))
 }
 
 // Member returns the member whose incarnation this is.
-func (o Origin) Member() MemberID { return MemberID(o >> runBits) }
+func (o Origin) Member() MemberID { return MemberID(o >> incarnationBits) }
 
 func (o Origin) String() string { return strconv.FormatUint(uint64(o), 16) }
 

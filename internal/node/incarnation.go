@@ -116,8 +116,8 @@ func reopens(failure error) bool {
 	return forked || errors.Is(failure, disk.ErrDamaged)
 }
 
-// mayRetire reports whether no own edit is still to come back, from a peer or from edit recovery.
-func (r *incarnation) mayRetire() bool { return r.ready() && !r.editRecovery.unfinished.Load() }
+// hasOwnEdits reports whether it has them all: none is still to come back, from a peer or from edit recovery.
+func (r *incarnation) hasOwnEdits() bool { return r.ready() && !r.editRecovery.unfinished.Load() }
 
 func (n *Node) reopen(damaged *incarnation, why error) error {
 	_ = damaged.close() // its files are about to go

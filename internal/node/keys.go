@@ -78,14 +78,14 @@ func (n *Node) Changes(ctx context.Context, after replica.Session, q replica.Fee
 // Write makes a request's edits, whose keys and sizes the caller has checked.
 func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Request) ([]replica.Result, replica.Session, error) {
 	departing := n.departing()
-	if departing && (req.IdempotencyKey == "" || !n.incarnation.Load().mayRetire()) {
+	if departing && (req.IdempotencyKey == "" || !n.incarnation.Load().hasOwnEdits()) {
 		return nil, replica.Session{}, ErrRemoved
 	}
 	r, err := n.admit(after)
 	if err == nil && departing {
-		// It may be a retry of a write that was made. A retired replica answers
+		// It may be a retry of a write that was made. A replica that has stopped writes answers
 		// those, and refuses the rest.
-		err = r.Retire(ctx)
+		err = r.StopWrites(ctx)
 	}
 	if err != nil {
 		return nil, replica.Session{}, err

@@ -149,14 +149,14 @@ func (n *Node) departing() bool {
 // drain is the leaving member's part in its removal.
 func (n *Node) drain(ctx context.Context, current *incarnation) {
 	members, self := current.replica.Roster(), n.Self().ID
-	if !members.Leaving(self) || !current.mayRetire() {
+	if !members.Leaving(self) || !current.hasOwnEdits() {
 		return
 	}
 	// A drain made on an earlier disk may name edits that were lost with it, and would be waited for in vain.
 	if named, drained := members.Drained(self); drained && len(delivered(current.replica).Lacking(named)) == 0 {
 		return
 	}
-	err := current.replica.Retire(ctx)
+	err := current.replica.StopWrites(ctx)
 	if err == nil {
 		// It may hold the only copy of what an earlier leaver handed over.
 		edits := current.replica.ClockOf(func(m causal.MemberID) bool { return members.Leaving(m) || members.Removed(m) })

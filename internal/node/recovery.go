@@ -52,7 +52,7 @@ type editRecovery struct {
 	urgent     atomic.Bool  // the node does not answer yet
 	kept       atomic.Int64 // files that have been read, and may still hold the only copy of something
 
-	// The rest is the keeper's.
+	// The rest belongs to the goroutine of Node.keep.
 	roundsLeft int            // of being urgent
 	blocked    []causal.Batch // each incarnation's first that the last pass left
 	failed     bool

@@ -45,14 +45,14 @@ func (r *Replica) durableClock(ctx context.Context, gap time.Duration) (causal.C
 
 // An indexedClock is a clock with a list of each member's origins, since each change of route asks for those of a few.
 type indexedClock struct {
-	all  causal.Clock
-	runs map[causal.MemberID][]causal.Origin
+	all     causal.Clock
+	origins map[causal.MemberID][]causal.Origin
 }
 
 func (c *indexedClock) raise(d causal.Dot) {
-	origins := len(c.all)
-	if c.all.Raise(d); len(c.all) > origins {
-		c.runs[d.Origin.Member()] = append(c.runs[d.Origin.Member()], d.Origin)
+	before := len(c.all)
+	if c.all.Raise(d); len(c.all) > before {
+		c.origins[d.Origin.Member()] = append(c.origins[d.Origin.Member()], d.Origin)
 	}
 }
 
@@ -63,7 +63,7 @@ func (c *indexedClock) join(other causal.Clock) {
 }
 
 func (c *indexedClock) reset(to causal.Clock) {
-	c.all, c.runs = causal.Clock{}, map[causal.MemberID][]causal.Origin{}
+	c.all, c.origins = causal.Clock{}, map[causal.MemberID][]causal.Origin{}
 	c.join(to)
 }
 
@@ -72,9 +72,9 @@ func (r *Replica) ClockOf(chosen func(causal.MemberID) bool) causal.Clock {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	of := causal.Clock{}
-	for m, runs := range r.clock.runs {
+	for m, origins := range r.clock.origins {
 		if chosen(m) {
-			for _, o := range runs {
+			for _, o := range origins {
 				of[o] = r.clock.all[o]
 			}
 		}

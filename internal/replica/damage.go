@@ -185,5 +185,5 @@ func (d *Damage) requeued() {
 	r := d.r
 	r.tombstones.stale.Store(true)
 	r.trimmer.repaired.Store(true)
-	r.trimmer.stabler.Send()
+	r.trimmer.toTrim.Send()
 }

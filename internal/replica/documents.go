@@ -183,7 +183,7 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 			if read.Close(); err != nil {
 				return nil, d.r.explain(err)
 			} else if documentBytes(read) > smallDocumentBytes {
-				return nil, errWidened
+				return nil, errRecordChanged
 			}
 			record = &read
 		}
@@ -199,7 +199,7 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 	if err != nil {
 		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 	} else if p.origin != dot.Origin {
-		return nil, errWidened
+		return nil, errRecordChanged
 	}
 	drafted, written := p.As(dot)
 	if err := cmp.Or(cost.add(p.Drafted), checkPendingCuts(&d.r.history, &drafted)); err != nil {

@@ -341,7 +341,7 @@ func (s *IncomingDelta) Discard() error {
 		return err
 	}
 	r.transfers.incoming.Store(nil)
-	r.trimmer.stabler.Send()
+	r.trimmer.toTrim.Send()
 	return nil
 }
 

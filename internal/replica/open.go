@@ -146,7 +146,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		MustExist:     r.opts.Used,
 		BeforeFlushed: rc.syncLogFirst,
 		Budget:        r.opts.Budget,
-		OnUntidy:      r.trimmer.collapseSoon,
+		OnLongChain:   r.trimmer.collapseSoon,
 		OnFailure:     r.fail,
 		OnDamage:      r.damage.note,
 	})

@@ -71,7 +71,8 @@ type Options struct {
 	Budget *budget.Budget
 }
 
-// A Replica is safe for concurrent use.
+// A Replica is safe for concurrent use. Most of its fields are parts that each have one
+// duty, a file of their own, and a pointer r back to the whole.
 type Replica struct {
 	opts         Options
 	incarnation  causal.Origin
@@ -82,7 +83,7 @@ type Replica struct {
 	values       values
 	dictionaries Dictionaries
 
-	// lock guards these five.
+	// lock guards the rest of this group.
 	lock     writeLock
 	history  causal.History
 	parked   parking

@@ -80,8 +80,8 @@ func replaces(replaced []causal.Replaced, d causal.Dot) bool {
 	return found
 }
 
-// errWidened says that a write must begin again, because what it found before it took the write lock no longer holds.
-var errWidened = errors.New("the record has changed")
+// errRecordChanged says that a write must begin again, because what it found before it took the write lock no longer holds.
+var errRecordChanged = errors.New("the record has changed")
 
 // wideShapes holds the locks of a request's large records, and their shapes (R19). No other
 // client's write can change those meanwhile, and a peer's edit that does is concurrent with this one.

@@ -44,80 +44,80 @@ func NewTrainer(r *Replica, sampleBytes int) *Trainer {
 }
 
 // Round is called once a round. It returns the dictionary that it has declared, if any.
-func (l *Trainer) Round(ctx context.Context) (*envelope.Dictionary, error) {
-	dictionaries := &l.r.dictionaries
-	if dictionaries.reviewed.Load() != l.r.membership.rosterEdits.Load() || !l.gather() { // a new one may not be in use yet
+func (t *Trainer) Round(ctx context.Context) (*envelope.Dictionary, error) {
+	dictionaries := &t.r.dictionaries
+	if dictionaries.reviewed.Load() != t.r.membership.rosterEdits.Load() || !t.gather() { // a new one may not be in use yet
 		return nil, nil
 	}
-	if d := dictionaries.InUse(); d != l.inUse {
-		l.inUse, l.passed, l.ratio = d, 0, 0
+	if d := dictionaries.InUse(); d != t.inUse {
+		t.inUse, t.passed, t.ratio = d, 0, 0
 	}
-	sample, ratio := l.sample, float64(l.stored)/float64(l.plain)
-	if l.sample, l.stored, l.plain = nil, 0, 0; !l.due(ratio) {
-		l.passed++
+	sample, ratio := t.sample, float64(t.stored)/float64(t.plain)
+	if t.sample, t.stored, t.plain = nil, 0, 0; !t.due(ratio) {
+		t.passed++
 		return nil, nil
 	}
-	next, err := l.train(ctx, sample)
-	if l.passed, l.ratio = 0, ratio; next == nil {
+	next, err := t.train(ctx, sample)
+	if t.passed, t.ratio = 0, ratio; next == nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, l.r.opts.Round)
+	ctx, cancel := context.WithTimeout(ctx, t.r.opts.Round)
 	defer cancel()
 	if _, err := dictionaries.declare(ctx, next); err != nil {
-		l.ratio /= 2 // so that it tries again after restMin
+		t.ratio /= 2 // so that it tries again after restMin
 		return nil, err
 	}
 	return next, nil
 }
 
 // due reports whether a sample that compressed by that ratio is worth training on.
-func (l *Trainer) due(ratio float64) bool {
+func (t *Trainer) due(ratio float64) bool {
 	switch {
-	case l.ratio > 0:
-		return l.passed >= restMax || l.passed >= restMin && ratio >= l.ratio*(100+driftPercent)/100
-	case l.inUse != nil:
-		return l.passed >= 1<<min(l.inUse.Generation, doublingsMax)
+	case t.ratio > 0:
+		return t.passed >= restMax || t.passed >= restMin && ratio >= t.ratio*(100+driftPercent)/100
+	case t.inUse != nil:
+		return t.passed >= 1<<min(t.inUse.Generation, doublingsMax)
 	}
 	return true
 }
 
 // gather adds the values that have come since the last call, and reports whether the sample is full.
-func (l *Trainer) gather() bool {
-	head := l.r.log.Head()
-	if from := head - min(head, lookBackMax); from > l.cursor.Position() {
-		l.cursor = l.r.log.From(from)
+func (t *Trainer) gather() bool {
+	head := t.r.log.Head()
+	if from := head - min(head, lookBackMax); from > t.cursor.Position() {
+		t.cursor = t.r.log.From(from)
 	}
-	for l.cursor.Position() <= head && l.plain < l.sampleBytes {
-		entries, err := l.cursor.Next()
+	for t.cursor.Position() <= head && t.plain < t.sampleBytes {
+		entries, err := t.cursor.Next()
 		if err != nil || len(entries) == 0 {
 			break
 		}
-		for i := 0; i < len(entries) && l.plain < l.sampleBytes; i++ {
-			l.add(entries[i].Batch)
+		for i := 0; i < len(entries) && t.plain < t.sampleBytes; i++ {
+			t.add(entries[i].Batch)
 		}
 	}
-	l.cursor = l.r.log.From(max(head+1, l.cursor.Position()))
-	return l.plain >= l.sampleBytes
+	t.cursor = t.r.log.From(max(head+1, t.cursor.Position()))
+	return t.plain >= t.sampleBytes
 }
 
-func (l *Trainer) add(encoded []byte) {
+func (t *Trainer) add(encoded []byte) {
 	b, _ := causal.ParseBatch(encoded) // a hole has no edits
 	for _, e := range b.Edits {
-		if n := wide.Length(e.Value); n > 0 && n <= envelope.CodedBytesMax && l.plain < l.sampleBytes && !roster.Reserved(e.Key) {
-			l.sample, l.stored, l.plain = append(l.sample, bytes.Clone(e.Value)), l.stored+len(e.Value), l.plain+n
+		if n := wide.Length(e.Value); n > 0 && n <= envelope.CodedBytesMax && t.plain < t.sampleBytes && !roster.Reserved(e.Key) {
+			t.sample, t.stored, t.plain = append(t.sample, bytes.Clone(e.Value)), t.stored+len(e.Value), t.plain+n
 		}
 	}
 }
 
-func (l *Trainer) train(ctx context.Context, sample [][]byte) (*envelope.Dictionary, error) {
-	if err := l.r.enter(); err != nil {
+func (t *Trainer) train(ctx context.Context, sample [][]byte) (*envelope.Dictionary, error) {
+	if err := t.r.enter(); err != nil {
 		return nil, err
 	}
-	defer l.r.leave()
+	defer t.r.leave()
 	var task budget.Task
 	for i, stored := range sample {
-		sample[i], _ = l.r.values.Decode(stored) // one that cannot be read teaches nothing
+		sample[i], _ = t.r.values.Decode(stored) // one that cannot be read teaches nothing
 		task.Yield(ctx)
 	}
-	return l.r.values.codec.Improve(l.inUse, sample, func() { task.Yield(ctx) }), nil
+	return t.r.values.codec.Improve(t.inUse, sample, func() { task.Yield(ctx) }), nil
 }

@@ -21,17 +21,17 @@ const (
 	// passRest is the same between passes over the queue. A pass costs nearly as
 	// much for a second's tombstones as for ten, since each origin has its own place.
 	passRest, passRestMax = 2000, 5 * time.Second
-	// untidyMax bounds the records waiting to be rewritten. One that finds no
+	// toCollapseMax bounds the records waiting to be rewritten. One that finds no
 	// place is noticed again when it next costs a read as much.
-	untidyMax = 256
+	toCollapseMax = 256
 )
 
 // A trimmer is the state of the one goroutine that drops tombstones and rewrites records whole.
 type trimmer struct {
-	r       *Replica
-	stabler signal.Nudge
-	untidy  chan string
-	removed atomic.Uint64 // queue entries dealt with in this incarnation
+	r          *Replica
+	toTrim     signal.Nudge  // sent when there may be more to trim
+	toCollapse chan string   // keys
+	removed    atomic.Uint64 // queue entries dealt with in this incarnation
 
 	// The queue holds nothing that done covers, unless a transfer has been installed since, or a repair.
 	done     causal.Clock
@@ -41,13 +41,13 @@ type trimmer struct {
 }
 
 func (t *trimmer) init() {
-	t.stabler, t.untidy, t.done = signal.NewNudge(), make(chan string, untidyMax), causal.Clock{}
-	t.stabler.Send()
+	t.toTrim, t.toCollapse, t.done = signal.NewNudge(), make(chan string, toCollapseMax), causal.Clock{}
+	t.toTrim.Send()
 }
 
 func (t *trimmer) collapseSoon(key string) {
 	select {
-	case t.untidy <- key:
+	case t.toCollapse <- key:
 	default:
 	}
 }
@@ -77,7 +77,7 @@ func (r *Replica) publishWatermark(raised causal.Clock) {
 	w := r.Watermark().Clone()
 	w.Join(raised)
 	r.watermark.Store(&w)
-	r.trimmer.stabler.Send()
+	r.trimmer.toTrim.Send()
 }
 
 // trim drops stable tombstones and collapses records, until the replica stops.
@@ -85,17 +85,17 @@ func (t *trimmer) trim() {
 	for restUntil := time.Now(); ; {
 		var err error
 		var rested <-chan time.Time
-		stabler, rest := t.stabler, time.Until(restUntil)
+		toTrim, rest := t.toTrim, time.Until(restUntil)
 		if rest > 0 {
-			stabler, rested = nil, time.After(rest)
+			toTrim, rested = nil, time.After(rest)
 		}
 		select {
 		case <-t.r.ctx.Done():
 			return
-		case key := <-t.untidy:
+		case key := <-t.toCollapse:
 			err = t.collapse(key)
 		case <-rested:
-		case <-stabler:
+		case <-toTrim:
 			rest, err = t.trimSome()
 			restUntil = time.Now().Add(rest)
 		}
@@ -131,7 +131,7 @@ func (t *trimmer) trimSome() (rest time.Duration, err error) {
 		}
 	}
 	t.done.Raise(last)
-	t.stabler.Send()
+	t.toTrim.Send()
 	rest = max(trimRest*took, r.opts.Budget.Charge(budget.Compaction, took))
 	return min(rest, r.opts.Round), nil
 }

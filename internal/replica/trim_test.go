@@ -128,7 +128,7 @@ func (d *depot) longChain(key string) bool {
 	d.trimmer.collapseSoon("another key")
 	synctest.Wait()
 	d.get(key)
-	return len(d.trimmer.untidy) > 0
+	return len(d.trimmer.toCollapse) > 0
 }
 
 func TestAHotKeysChainOfChangesIsCut(t *testing.T) {

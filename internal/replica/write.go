@@ -47,7 +47,7 @@ type Result struct {
 // A writer checks clients' requests, and turns them into this member's edits. The write lock guards its fields.
 type writer struct {
 	r              *Replica
-	retired        bool // takes no more writes from clients
+	leaving        bool // takes no more writes from clients
 	jumps          jumpWatch
 	uncheckedBytes int    // have come since the disk was last found to have room
 	lastWrite      uint64 // the log position of the last local write
@@ -57,7 +57,7 @@ type writer struct {
 // any error but ErrOutcomeUnknown, this call has made none of them.
 func (r *Replica) Write(ctx context.Context, req Request) ([]Result, Session, error) {
 	idempotency, position, err := r.writer.accept(ctx, req)
-	for errors.Is(err, errWidened) || errors.Is(err, errLongDraft) {
+	for errors.Is(err, errRecordChanged) || errors.Is(err, errLongDraft) {
 		req.long = req.long || errors.Is(err, errLongDraft)
 		idempotency, position, err = r.writer.accept(ctx, req)
 	}
@@ -141,7 +141,7 @@ func (w *writer) accept(ctx context.Context, req Request) (*idempotencyRecord, u
 		return nil, 0, r.explain(err)
 	}
 	if wide.missed(keys, held.records) || req.If != nil && !r.touched.unchangedSince(keys[0], checked) {
-		return nil, 0, errWidened
+		return nil, 0, errRecordChanged
 	}
 	if err := w.draft(&batch, enc, req, held.records, idempotency); err != nil {
 		return nil, 0, err
@@ -153,8 +153,8 @@ func (w *writer) accept(ctx context.Context, req Request) (*idempotencyRecord, u
 // refusal returns why a write of key cannot be made now, if it cannot.
 func (w *writer) refusal(key string) error {
 	switch {
-	case w.retired && !roster.Reserved(key):
-		return ErrRetired
+	case w.leaving && !roster.Reserved(key):
+		return ErrLeaving
 	// The roster may use the reserve, so that whoever filled the disk can be shut out.
 	case w.fullForWrite() && (!roster.Reserved(key) || w.r.volume.Spent()):
 		return ErrDiskFull

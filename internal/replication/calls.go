@@ -32,7 +32,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 	g.workers.Go(func() {
 		kind := wire.KindLink
 		if g.removed() {
-			kind = wire.KindRetiredLink
+			kind = wire.KindRemovedLink
 		}
 		conn, hangUp, err := g.call(g.ctx, to, kind, []byte(g.Endpoint.Identity.Self().Address))
 		var detail []byte
@@ -77,8 +77,8 @@ func (g *Gossip) answer(conn *transport.Conn) {
 	case err != nil:
 	case g.Replica.Roster().Removed(conn.Peer):
 		err = g.refuseRemoved(conn)
-	case g.removed() && !g.servesRetired(conn.Peer, kind):
-		err = wire.RefusedRetired.Send(conn)
+	case g.removed() && !g.servesWhenRemoved(conn.Peer, kind):
+		err = wire.RefusedSelfRemoved.Send(conn)
 	default:
 		err = g.serve(conn, kind, payload)
 	}
@@ -89,7 +89,7 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 	switch kind {
 	case wire.KindLink:
 		return g.acceptLink(conn, request)
-	case wire.KindRetiredLink:
+	case wire.KindRemovedLink:
 		if g.NodeState.Get().Stale != "" {
 			return wire.RefusedStale.Send(conn)
 		}
@@ -105,7 +105,7 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 // call connects to a member, and sends it a request. hangUp must be called.
 func (g *Gossip) call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (conn *transport.Conn, hangUp func(), err error) {
 	connect := g.connector.Call
-	if kind == wire.KindLink || kind == wire.KindRetiredLink {
+	if kind == wire.KindLink || kind == wire.KindRemovedLink {
 		connect = g.connector.Dial
 	}
 	if conn, err = connect(ctx, to); err != nil {

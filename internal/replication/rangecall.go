@@ -31,7 +31,7 @@ func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request 
 	}
 	defer hangUp()
 	reply, err := wire.Expect(conn, wire.KindRange, wire.FrameBytesMax)
-	if errors.Is(err, wire.RefusedRetired) {
+	if errors.Is(err, wire.RefusedSelfRemoved) {
 		err = ranges.ErrRemoved
 	}
 	return reply, err

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// retiredCallRounds is how often a drained member that owes nothing asks whether it is still removed.
-	retiredCallRounds = 8
+	// removedCallRounds is how often a drained member that owes nothing asks whether it is still removed.
+	removedCallRounds = 8
 	// dotBytesMax is above the size of any dot.
 	dotBytesMax = 32
 )
@@ -103,13 +103,13 @@ func (g *Gossip) callsIn() bool {
 	if disk.Forced || g.roster.Forced(g.self) {
 		return false
 	}
-	return !disk.Removed || disk.Owes || len(g.links) > 0 || time.Since(g.dialer.calledAt) >= retiredCallRounds*g.Round-g.Round/2
+	return !disk.Removed || disk.Owes || len(g.links) > 0 || time.Since(g.dialer.calledAt) >= removedCallRounds*g.Round-g.Round/2
 }
 
-// servesRetired reports whether a removed member takes a call. An empty disk would take its copy
+// servesWhenRemoved reports whether a removed member takes a call. An empty disk would take its copy
 // for a current one, so it serves only a peer that has accepted its link, knowing what it is.
-func (g *Gossip) servesRetired(peer causal.MemberID, kind byte) bool {
+func (g *Gossip) servesWhenRemoved(peer causal.MemberID, kind byte) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return kind != wire.KindLink && kind != wire.KindRetiredLink && g.links[peer] != nil
+	return kind != wire.KindLink && kind != wire.KindRemovedLink && g.links[peer] != nil
 }

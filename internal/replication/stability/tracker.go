@@ -60,7 +60,7 @@ type member struct {
 	statement
 	counted    packed // the clock of the last report that could be counted
 	countedPin int    // and its pinned format
-	waiting    bool   // the latest report is yet to be counted
+	uncounted  bool   // the latest report is yet to be counted
 	heardAt    time.Time
 	alive      bool // it has reported again since the first that was heard, which may have been old
 	// clearedAt is when Held was last forgiven.
@@ -147,7 +147,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	}
 	before := m.claims
 	if r.Claims != nil {
-		m.claims, m.clock, m.waiting = r.Claims.summary, heard.last, true
+		m.claims, m.clock, m.uncounted = r.Claims.summary, heard.last, true
 		m.holdsOwn = t.ownPart(m.clock)
 	} else if r.Since != m.stamp.Since {
 		return false

@@ -22,8 +22,8 @@ func (t *Tracker) minimum(r Round) causal.Clock {
 	lowest := slices.Collect(t.unstable(r).entries)
 	for id, m := range t.members {
 		// A report counts once its author's edits are here, and so whom the author has admitted.
-		if m.waiting && t.authorDelivered(id, m.clock, r.Clock) {
-			m.counted, m.countedPin, m.waiting = m.clock, m.claims.software.Pinned, false
+		if m.uncounted && t.authorDelivered(id, m.clock, r.Clock) {
+			m.counted, m.countedPin, m.uncounted = m.clock, m.claims.software.Pinned, false
 		}
 		if !m.Expired && len(lowest) > 0 {
 			lowest = meet(lowest, m.counted)

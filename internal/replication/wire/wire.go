@@ -35,7 +35,7 @@ const (
 	KindTransfer
 	KindValues
 	KindResync      // a transfer that will ask for every record
-	KindRetiredLink // a link whose caller has been told that it is removed
+	KindRemovedLink // a link whose caller has been told that it is removed
 	KindOwed        // its answer to being refused: one edit that it holds and the peer lacks
 	KindHeads       // each origin's digest, in full at a link's start and a few each round (R15)
 	KindSteps       // some of an origin's history, and what the peer finds of it
@@ -54,12 +54,12 @@ type Refusal string
 
 // The reasons.
 const (
-	RefusedRemoved Refusal = "you have been removed from the cluster"
-	RefusedRetired Refusal = "I have been removed from the cluster"
-	RefusedBusy    Refusal = "busy; ask another"
-	RefusedStale   Refusal = "I must catch up with a current member first"
-	RefusedDamaged Refusal = "my store has holes, which you should not take"
-	RefusedGone    Refusal = "that snapshot is gone"
+	RefusedRemoved     Refusal = "you have been removed from the cluster"
+	RefusedSelfRemoved Refusal = "I have been removed from the cluster"
+	RefusedBusy        Refusal = "busy; ask another"
+	RefusedStale       Refusal = "I must catch up with a current member first"
+	RefusedDamaged     Refusal = "my store has holes, which you should not take"
+	RefusedGone        Refusal = "that snapshot is gone"
 )
 
 func (r Refusal) Error() string { return "refused: " + string(r) }

@@ -244,7 +244,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 	return nil
 }
 
-// compact needs t.compactor.compacting.
+// compact needs c.compacting.
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}

@@ -26,7 +26,7 @@ var manifestNames = []string{"MANIFEST", "MANIFEST.copy"}
 type manifest struct {
 	Sequence uint64 // tells the later of two copies
 	Metadata []byte `json:"Note"`
-	// Past and the virtual tables' ages only save reading. An older binary drops them, and all then seems new.
+	// Past and the virtual tables' ages only save reading: without them every entry seems new.
 	Past       []byte `json:",omitempty"`
 	Partitions []savedPartition
 	Holes      []Hole             `json:",omitempty"`
@@ -117,7 +117,7 @@ func (t *Tree) load() (_ *version, err error) {
 	t.oneManifest = !both
 	t.damage.add(m.Holes...)
 	maps.Copy(t.damage.lost, m.Lost)
-	files, a := map[uint64]*file{}, flushHistory{m.Metadata, m.Past, t.opts.seqNum(m.Metadata)}
+	files, history := map[uint64]*file{}, flushHistory{m.Metadata, m.Past, t.opts.seqNum(m.Metadata)}
 	partitions := make([]partition, len(m.Partitions))
 	for i, saved := range m.Partitions {
 		p := &partitions[i]
@@ -132,7 +132,7 @@ func (t *Tree) load() (_ *version, err error) {
 			}
 			if errors.Is(err, disk.ErrDamaged) {
 				t.damage.lost[s.Table] = nil
-				t.damage.add(Hole{From: s.From, To: s.To, Layer: less(a.seqNum, s.Age) + 1})
+				t.damage.add(Hole{From: s.From, To: s.To, Layer: less(history.seqNum, s.Age) + 1})
 				t.tell(err)
 				err = nil
 				continue
@@ -142,12 +142,12 @@ func (t *Tree) load() (_ *version, err error) {
 				}
 				return nil, err
 			}
-			files[s.Table], f.seqNum, f.merged, f.spans = f, less(a.seqNum, s.Age), s.Merged, s.Spans
+			files[s.Table], f.seqNum, f.merged, f.spans = f, less(history.seqNum, s.Age), s.Merged, s.Spans
 			tables = append(tables, newVirtualTable(f, f.span().within(span{s.From, s.To})))
 		}
 		*p = p.with(tables...)
 	}
-	v := t.newVersion(partitions, a)
+	v := t.newVersion(partitions, history)
 	v.sequence = m.Sequence
 	return v, nil
 }

@@ -15,11 +15,11 @@ func (o *Options) historyAfter(earlier flushHistory, metadata []byte) flushHisto
 	if metadata == nil {
 		return earlier
 	}
-	a := flushHistory{metadata: metadata, seqNum: o.seqNum(metadata)}
+	next := flushHistory{metadata: metadata, seqNum: o.seqNum(metadata)}
 	if o.Remember != nil {
-		a.past = o.Remember(earlier.past, earlier.metadata, metadata)
+		next.past = o.Remember(earlier.past, earlier.metadata, metadata)
 	}
-	return a
+	return next
 }
 
 func (o *Options) seqNum(metadata []byte) uint64 {

@@ -104,8 +104,8 @@ type version struct {
 }
 
 // newVersion returns a version with one user.
-func (t *Tree) newVersion(partitions []partition, a flushHistory) *version {
-	v := &version{tree: t, partitions: partitions, flushHistory: a, files: map[uint64]*file{}}
+func (t *Tree) newVersion(partitions []partition, history flushHistory) *version {
+	v := &version{tree: t, partitions: partitions, flushHistory: history, files: map[uint64]*file{}}
 	v.users.Store(1)
 	for _, p := range partitions {
 		v.baseBytes, v.l0Bytes, v.depth = v.baseBytes+p.baseBytes, v.l0Bytes+p.l0Bytes, max(v.depth, len(p.tables))

@@ -39,6 +39,7 @@ func (s *Store) NewBatch() *Batch {
 	return b
 }
 
+// setOnce gives a value to a key of a table that is not mirrored.
 func (b *Batch) setOnce(key, value []byte) {
 	b.entries = append(b.entries, sstable.Entry{Key: key, Value: value, Whole: true})
 }

@@ -71,7 +71,7 @@ func TestHotRecordsStayWithinTheirMemory(t *testing.T) {
 
 func TestALongChainIsReportedOnceAndNotAtEveryRead(t *testing.T) {
 	s, reports := open(t, vfstest.NewMem()), 0
-	s.hot.sizeMax, s.opts.OnUntidy = 1<<20, func(string) { reports++ }
+	s.hot.sizeMax, s.opts.OnLongChain = 1<<20, func(string) { reports++ }
 	for position := uint64(1); position < 2*chainMax; position++ {
 		apply(s, "k", position)
 		held(t, s, "k")

@@ -45,8 +45,8 @@ func (s *Store) Read(key string) (Record, error) {
 	if (reading.Whole || reading.Value != nil) && max(now.entries, last.entries) >= hotEntries {
 		s.hot.put(key, now)
 	}
-	if now.entries/chainMax > (now.entries-reading.Entries)/chainMax && s.opts.OnUntidy != nil {
-		s.opts.OnUntidy(key)
+	if now.entries/chainMax > (now.entries-reading.Entries)/chainMax && s.opts.OnLongChain != nil {
+		s.opts.OnLongChain(key)
 	}
 	return Record{narrow: now.record}, nil
 }

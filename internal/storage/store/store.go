@@ -37,8 +37,8 @@ type Options struct {
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
 	// edit log, so that the store is never durable ahead of it.
 	BeforeFlushed func() error
-	// OnUntidy is told of a record that is worth rewriting whole.
-	OnUntidy func(key string)
+	// OnLongChain is told of a record that is worth rewriting whole.
+	OnLongChain func(key string)
 	// Budget, if not nil, gives compaction its time while it is not behind.
 	Budget *budget.Budget
 	// OnFailure is told of the error after which nothing more is flushed.

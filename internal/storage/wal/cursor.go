@@ -110,3 +110,21 @@ func (l *Log) seekRecent(wanted []causal.Dot) (position uint64, rest []causal.Do
 	}
 	return position, slices.Clip(rest)
 }
+
+// Oldest returns a cursor over all that the log holds, beginning with the own edits that have left the window.
+func (l *Log) Oldest() *Cursor {
+	window, _ := l.window.oldest()
+	kept, _ := l.kept.oldest()
+	c := l.From(window.first)
+	c.kept = &reader{stream: l.kept, position: kept.first}
+	return c
+}
+
+// Of returns a cursor at or before the first entry of an origin.
+func (l *Log) Of(origin causal.Origin) *Cursor {
+	c := l.Oldest()
+	if _, held := l.kept.clock()[origin]; !held {
+		c.kept, c.position = nil, l.window.firstWith(origin)
+	}
+	return c
+}

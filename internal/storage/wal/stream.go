@@ -264,3 +264,16 @@ func (s *stream) clock() causal.Clock {
 	}
 	return c
 }
+
+// firstWith returns the first position of the oldest segment that has an origin's edits, or else of the last.
+func (s *stream) firstWith(origin causal.Origin) (first uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		first = seg.first
+		if _, held := seg.find(origin); held {
+			break
+		}
+	}
+	return first
+}

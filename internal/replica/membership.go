@@ -133,12 +133,12 @@ func (m *Membership) Declare(ctx context.Context, fact roster.Fact) error {
 	return err
 }
 
-// Retire refuses clients' writes from now on. The clock then covers all that it took.
-func (r *Replica) Retire(ctx context.Context) error {
+// StopWrites refuses clients' writes from now on. The clock then covers all that it took.
+func (r *Replica) StopWrites(ctx context.Context) error {
 	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
 	defer r.lock.Unlock()
-	r.writer.retired = true
+	r.writer.leaving = true
 	return nil
 }
