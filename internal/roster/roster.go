@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -80,32 +79,24 @@ func Reserved(key string) bool { return strings.HasPrefix(key, Prefix) }
 
 // A Roster is the membership as one replica knows it. It never changes.
 type Roster struct {
-	all     map[causal.MemberID]Member
-	leaving map[causal.MemberID]bool
-	drained map[causal.MemberID]causal.Clock
-	owing   map[causal.MemberID]causal.Clock
-	attempt map[causal.MemberID]uint64
-	forced  map[causal.MemberID]bool
-	removed map[causal.MemberID]bool
-	revoked map[string]bool
-	moves   map[causal.MemberID]Move // the latest of each member
-	members []Member
+	all        map[causal.MemberID]Member
+	departures map[causal.MemberID]departure
+	revoked    map[string]bool
+	moves      map[causal.MemberID]Move // the latest of each member
+	members    []Member
+}
+
+// A departure is how far a member's removal has come, in its latest attempt.
+type departure struct {
+	attempt                  uint64
+	leaving, removed, forced bool
+	drained, owing           causal.Clock // nil until the member has named those edits
 }
 
 // New returns the roster made by the founders and the values of the roster's
 // records. It skips values that it cannot read, which a later version may write.
 func New(founders []Member, values [][]byte) *Roster {
-	r := &Roster{
-		all:     map[causal.MemberID]Member{},
-		leaving: map[causal.MemberID]bool{},
-		drained: map[causal.MemberID]causal.Clock{},
-		owing:   map[causal.MemberID]causal.Clock{},
-		attempt: map[causal.MemberID]uint64{},
-		forced:  map[causal.MemberID]bool{},
-		removed: map[causal.MemberID]bool{},
-		revoked: map[string]bool{},
-		moves:   map[causal.MemberID]Move{},
-	}
+	r := &Roster{all: map[causal.MemberID]Member{}, departures: map[causal.MemberID]departure{}, revoked: map[string]bool{}, moves: map[causal.MemberID]Move{}}
 	for _, m := range founders {
 		r.all[m.ID] = m
 	}
@@ -120,35 +111,41 @@ func New(founders []Member, values [][]byte) *Roster {
 		r.learn(f)
 	}
 	r.applyMoves()
-	r.members = slices.DeleteFunc(r.All(), func(m Member) bool { return r.removed[m.ID] })
+	r.members = slices.DeleteFunc(r.All(), func(m Member) bool { return r.Removed(m.ID) })
 	return r
 }
 
 // learn must be given the facts in the order of their attempts.
 func (r *Roster) learn(f Fact) {
-	if m := cmp.Or(f.Leaving, f.Drained, f.Removed, f.Owing); f.Attempt > r.attempt[m] {
-		r.attempt[m], r.leaving[m], r.removed[m] = f.Attempt, true, r.forced[m]
-		delete(r.drained, m)
-		delete(r.owing, m)
-	}
-	switch {
+	switch id := cmp.Or(f.Leaving, f.Drained, f.Removed, f.Owing); {
 	case f.Admitted != nil:
 		r.all[f.Admitted.ID] = *f.Admitted
 	case f.Moved != nil:
 		r.learnMove(*f.Moved)
-	case f.Leaving != 0:
-		r.leaving[f.Leaving] = true
-	case f.Drained != 0:
-		r.drained[f.Drained] = f.editsAnd(r.drained[f.Drained])
-	case f.Removed != 0 && f.Edits != nil:
-		r.leaving[f.Removed], r.removed[f.Removed] = true, true
-	case f.Removed != 0:
-		r.removed[f.Removed], r.forced[f.Removed] = true, true
-	case f.Owing != 0:
-		r.owing[f.Owing] = f.editsAnd(r.owing[f.Owing])
+	case id != 0:
+		r.departures[id] = r.departures[id].after(f)
 	case f.Revoked != "":
 		r.revoked[f.Revoked] = true
 	}
+}
+
+func (d departure) after(f Fact) departure {
+	if f.Attempt > d.attempt {
+		d = departure{attempt: f.Attempt, leaving: true, removed: d.forced, forced: d.forced}
+	}
+	switch {
+	case f.Leaving != 0:
+		d.leaving = true
+	case f.Drained != 0:
+		d.drained = f.editsAnd(d.drained)
+	case f.Removed != 0 && f.Edits != nil:
+		d.leaving, d.removed = true, true
+	case f.Removed != 0:
+		d.removed, d.forced = true, true
+	case f.Owing != 0:
+		d.owing = f.editsAnd(d.owing)
+	}
+	return d
 }
 
 func (f Fact) editsAnd(others causal.Clock) causal.Clock {
@@ -179,7 +176,7 @@ func (r *Roster) Member(id causal.MemberID) (Member, bool) {
 // then one whose removal was reopened. NAME@ID finds any other that has had the name.
 func (r *Roster) Named(name string) (found Member, ok bool) {
 	for _, m := range r.All() {
-		better := !ok || r.removed[found.ID] || r.attempt[found.ID] > 0 && !r.removed[m.ID]
+		better := !ok || r.Removed(found.ID) || r.Attempt(found.ID) > 0 && !r.Removed(m.ID)
 		if m.Name == name && better || m.exactName() == name {
 			found, ok = m, true
 		}
@@ -198,41 +195,42 @@ func (r *Roster) Name(id causal.MemberID) string {
 }
 
 // Leaving reports whether the member has been told to take no more writes.
-func (r *Roster) Leaving(id causal.MemberID) bool { return r.leaving[id] }
+func (r *Roster) Leaving(id causal.MemberID) bool { return r.departures[id].leaving }
 
 // Drained returns the edits that a leaving member hands over, once it has named them.
 func (r *Roster) Drained(id causal.MemberID) (causal.Clock, bool) {
-	edits, ok := r.drained[id]
-	return edits, ok
+	edits := r.departures[id].drained
+	return edits, edits != nil
 }
 
 // Removed reports whether the member is out of the cluster.
-func (r *Roster) Removed(id causal.MemberID) bool { return r.removed[id] }
+func (r *Roster) Removed(id causal.MemberID) bool { return r.departures[id].removed }
 
 // Forced reports whether the member is out for good, whatever edits it may hold.
-func (r *Roster) Forced(id causal.MemberID) bool { return r.forced[id] }
+func (r *Roster) Forced(id causal.MemberID) bool { return r.departures[id].forced }
 
 // Attempt counts how often an operator has reopened the member's removal.
-func (r *Roster) Attempt(id causal.MemberID) uint64 { return r.attempt[id] }
+func (r *Roster) Attempt(id causal.MemberID) uint64 { return r.departures[id].attempt }
 
 // Owes reports whether a member that was drained and removed says that it holds edits beyond had.
 func (r *Roster) Owes(id causal.MemberID, had causal.Cover) bool {
-	return r.removed[id] && !r.forced[id] && len(had.Lacking(r.owing[id])) > 0
+	d := r.departures[id]
+	return d.removed && !d.forced && len(had.Lacking(d.owing)) > 0
 }
 
 // Owing names the members that Owes is true of.
 func (r *Roster) Owing(had causal.Cover) []string {
-	return r.namesForRemoval(maps.Keys(r.owing), func(id causal.MemberID) bool { return r.Owes(id, had) })
+	return r.namesForRemoval(func(id causal.MemberID) bool { return r.Owes(id, had) })
 }
 
 // Reopened names the members that are leaving once more, since their removal missed some edits.
 func (r *Roster) Reopened() []string {
-	return r.namesForRemoval(maps.Keys(r.attempt), func(id causal.MemberID) bool { return !r.removed[id] })
+	return r.namesForRemoval(func(id causal.MemberID) bool { return r.Attempt(id) > 0 && !r.Removed(id) })
 }
 
 // namesForRemoval returns names by which Named finds the chosen members, and no namesake.
-func (r *Roster) namesForRemoval(among iter.Seq[causal.MemberID], chosen func(causal.MemberID) bool) (names []string) {
-	for _, id := range slices.Sorted(among) {
+func (r *Roster) namesForRemoval(chosen func(causal.MemberID) bool) (names []string) {
+	for _, id := range slices.Sorted(maps.Keys(r.departures)) {
 		if !chosen(id) {
 			continue
 		}
