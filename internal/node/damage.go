@@ -2,15 +2,10 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"slices"
-	"strings"
 	"sync"
 
 	"depotledger.example/depot/internal/node/scrub"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/ranges"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -68,29 +63,4 @@ func (n *Node) AcceptLoss(ctx context.Context) ([]store.Range, error) {
 	defer cancel()
 	defer context.AfterFunc(u.ctx, cancel)()
 	return u.repairer.AcceptLoss(ctx)
-}
-
-const setAsidePrefix = "damaged-store-"
-
-// storesSetAside returns the names of the stores that could not be opened. Nothing says what
-// they hold, so only the operator may remove them.
-func (f *folder) storesSetAside() []string {
-	names, _ := f.opts.FS.List(f.opts.Dir)
-	return slices.Sorted(slices.Values(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, setAsidePrefix) })))
-}
-
-// setStoreAside moves the store's folder out of the way, if it has a table.
-func (f *folder) setStoreAside() error {
-	files := f.opts.FS
-	if names, _ := files.List(f.path(replica.StoreDir)); !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }) {
-		return nil
-	}
-	for i := 0; ; i++ {
-		if to := f.path(fmt.Sprintf("%s%04d", setAsidePrefix, i)); !disk.Exists(files, to) {
-			if err := files.Rename(f.path(replica.StoreDir), to); err != nil {
-				return err
-			}
-			return disk.SyncDir(files, f.opts.Dir)
-		}
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strconv"
+	"strings"
 
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
@@ -15,7 +17,12 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-const lockName = "lock"
+const (
+	lockName = "lock"
+	// A damaged log or store is set aside under one of these and a number. Nothing says what
+	// such a store holds, so only the operator may remove it.
+	quarantinedLogPrefix, quarantinedStorePrefix = "salvage-", "damaged-store-"
+)
 
 // Found makes the data folder of a founder, whose first start is ready at once.
 func Found(dataDir string) error { return FoundOn(vfs.Default, dataDir) }
@@ -150,11 +157,11 @@ func (f *folder) clear() error {
 	if len(folders) == 0 {
 		return nil
 	}
-	if err := f.setLogAside(); err != nil {
+	if err := f.setAside(replica.LogDir, quarantinedLogPrefix); err != nil {
 		return err
 	}
-	if slices.Contains(folders, replica.StoreDir) && f.nodeState.Get().Stale == nodestate.Damaged {
-		if err := f.setStoreAside(); err != nil {
+	if slices.Contains(folders, replica.StoreDir) && f.nodeState.Get().Stale == nodestate.Damaged && f.hasTables() {
+		if err := f.setAside(replica.StoreDir, quarantinedStorePrefix); err != nil {
 			return err
 		}
 	}
@@ -165,4 +172,35 @@ func (f *folder) clear() error {
 	}
 	f.nodeState.Change(func(s *nodestate.State) { s.Clear = nil })
 	return f.nodeState.Save()
+}
+
+func (f *folder) hasTables() bool {
+	names, _ := f.opts.FS.List(f.path(replica.StoreDir))
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) })
+}
+
+// quarantined returns the names of the folders that have been set aside under a prefix, oldest first.
+func (f *folder) quarantined(prefix string) []string {
+	names, _ := f.opts.FS.List(f.opts.Dir) // the next start looks again
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	slices.Sort(names)
+	return names
+}
+
+// setAside durably moves one of the replica's folders out of the way, if it exists.
+func (f *folder) setAside(name, prefix string) error {
+	files := f.opts.FS
+	if !disk.Exists(files, f.path(name)) {
+		return nil
+	}
+	next := 0
+	for _, older := range f.quarantined(prefix) {
+		if n, err := strconv.Atoi(strings.TrimPrefix(older, prefix)); err == nil {
+			next = max(next, n+1)
+		}
+	}
+	if err := files.Rename(f.path(name), f.path(fmt.Sprintf("%s%04d", prefix, next))); err != nil {
+		return err
+	}
+	return disk.SyncDir(files, f.opts.Dir)
 }

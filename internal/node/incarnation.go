@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -56,7 +55,7 @@ func (n *Node) open(acceptStale bool) error {
 		return errors.Join(fmt.Errorf("listen for peers (--peer-listen says where): %w", err), r.Close())
 	}
 	current := &incarnation{replica: r}
-	if len(n.folder.quarantinedLogs()) > 0 {
+	if len(n.folder.quarantined(quarantinedLogPrefix)) > 0 {
 		current.editRecovery.begin(n.folder.nodeState.Get().Stale != "")
 	}
 	current.gossip = replication.Start(replication.Options{
@@ -79,14 +78,14 @@ func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
 }
 
 func (n *Node) replicaOptions() replica.Options {
-	var resumed causal.Origin
-	if n.incarnation.Load() == nil {
-		resumed = n.opts.Resumed
+	simulated := n.opts.Simulated
+	if n.incarnation.Load() != nil {
+		simulated.Resumed = 0 // only the first incarnation
 	}
 	return replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Suspended: n.opts.Suspended, Resumed: resumed, ShortOfDisk: n.opts.ShortOfDisk, TrailEra: n.opts.TrailEra, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse,
+		Simulated: simulated, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse,
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)

@@ -28,6 +28,7 @@ func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 	return nil, replica.ErrSessionLost
 }
 
+// syncingIfDamaged hides a failure that the node is about to mend by opening the replica again.
 func syncingIfDamaged(err error) error {
 	if reopens(err) {
 		return ErrSyncing
@@ -35,44 +36,34 @@ func syncingIfDamaged(err error) error {
 	return err
 }
 
-// Get returns every value of key that has not been overwritten.
-func (n *Node) Get(ctx context.Context, after replica.Session, key string) (replica.Item, replica.Session, error) {
+// read asks the replica, if that may answer the client.
+func read[T any](n *Node, after replica.Session, ask func(*replica.Replica) (T, replica.Session, error)) (answer T, at replica.Session, err error) {
 	r, err := n.admit(after)
 	if err != nil {
-		return replica.Item{}, replica.Session{}, err
+		return answer, at, err
 	}
-	item, session, err := r.Get(ctx, key)
-	return item, session, syncingIfDamaged(err)
+	answer, at, err = ask(r)
+	return answer, at, syncingIfDamaged(err)
+}
+
+// Get returns every value of key that has not been overwritten.
+func (n *Node) Get(ctx context.Context, after replica.Session, key string) (replica.Item, replica.Session, error) {
+	return read(n, after, func(r *replica.Replica) (replica.Item, replica.Session, error) { return r.Get(ctx, key) })
 }
 
 // Scan returns a page of keys.
 func (n *Node) Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error) {
-	r, err := n.admit(after)
-	if err != nil {
-		return replica.Page{}, replica.Session{}, err
-	}
-	page, session, err := r.Scan(ctx, q)
-	return page, session, syncingIfDamaged(err)
+	return read(n, after, func(r *replica.Replica) (replica.Page, replica.Session, error) { return r.Scan(ctx, q) })
 }
 
 // Watch follows the keys with a prefix, from the moment from or else from now.
 func (n *Node) Watch(ctx context.Context, after replica.Session, prefix string, from replica.Session) (*replica.Watcher, replica.Session, error) {
-	r, err := n.admit(after)
-	if err != nil {
-		return nil, replica.Session{}, err
-	}
-	watcher, session, err := r.Watch(ctx, prefix, from)
-	return watcher, session, syncingIfDamaged(err)
+	return read(n, after, func(r *replica.Replica) (*replica.Watcher, replica.Session, error) { return r.Watch(ctx, prefix, from) })
 }
 
 // Changes returns a page of the feed of edits.
 func (n *Node) Changes(ctx context.Context, after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error) {
-	r, err := n.admit(after)
-	if err != nil {
-		return replica.FeedPage{}, replica.Session{}, err
-	}
-	page, session, err := r.Feed().Read(ctx, q)
-	return page, session, syncingIfDamaged(err)
+	return read(n, after, func(r *replica.Replica) (replica.FeedPage, replica.Session, error) { return r.Feed().Read(ctx, q) })
 }
 
 // Write makes a request's edits, whose keys and sizes the caller has checked.

@@ -9,8 +9,8 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -50,10 +50,7 @@ type Options struct {
 	Formats format.Range // format.Supported, unless it is set
 	Logger  *slog.Logger
 
-	Suspended   func() time.Duration // as in replica.Options
-	ShortOfDisk bool                 // likewise
-	TrailEra    uint64               // likewise
-	Resumed     causal.Origin        // likewise
+	replica.Simulated
 
 	// FS, Network and WallClock are the real ones unless set.
 	WallClock func() time.Time

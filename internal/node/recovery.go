@@ -3,45 +3,15 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
 )
-
-const quarantinedLogPrefix = "salvage-"
-
-// quarantinedLogs returns the names of the logs set aside, oldest first.
-func (f *folder) quarantinedLogs() []string {
-	names, _ := f.opts.FS.List(f.opts.Dir) // the next start looks again
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantinedLogPrefix) })
-	slices.Sort(names)
-	return names
-}
-
-func (f *folder) setLogAside() error {
-	files := f.opts.FS
-	if !disk.Exists(files, f.path(replica.LogDir)) {
-		return nil
-	}
-	next := 0
-	if older := f.quarantinedLogs(); len(older) > 0 {
-		last, _ := strconv.Atoi(strings.TrimPrefix(older[len(older)-1], quarantinedLogPrefix))
-		next = last + 1
-	}
-	if err := files.Rename(f.path(replica.LogDir), f.path(fmt.Sprintf("%s%04d", quarantinedLogPrefix, next))); err != nil {
-		return err
-	}
-	return disk.SyncDir(files, f.opts.Dir)
-}
 
 // recoveryRounds is how long a node puts off answering, so as to show all its own edits from the start.
 const recoveryRounds = 10
@@ -100,7 +70,7 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 
 // readQuarantined makes one pass over the logs.
 func (n *Node) readQuarantined(s *recoveryPass) error {
-	for _, name := range n.folder.quarantinedLogs() {
+	for _, name := range n.folder.quarantined(quarantinedLogPrefix) {
 		remains, err := wal.RecoverBatches(n.opts.FS, n.folder.path(name), s.self, s.putBack)
 		if err != nil {
 			return err

@@ -138,7 +138,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Owing: members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),
 	}
-	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.storesSetAside()
+	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.quarantined(quarantinedStorePrefix)
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	if s := &current.editRecovery; s.unfinished.Load() && !s.urgent.Load() {
 		f.RecoveringEdits, f.MayHoldOwn = true, current.gossip.MayHoldOwn()

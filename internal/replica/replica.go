@@ -57,18 +57,23 @@ type Options struct {
 	OnWrite func(edits int)
 	// Began numbers this incarnation in its sessions.
 	Began uint64
-	// Suspended, if set, is the time that only the wall clock has counted. Fake time has just one clock.
-	Suspended func() time.Duration
 	// Format, if set, returns the cluster's format, which is the one to write in.
 	Format func() int
-	// Resumed, if set, is the origin to go on with. Only a simulation sets it, to stand for a snapshot of memory.
+	// Budget, if not nil, holds compaction and trimming to the time that is spare.
+	Budget *budget.Budget
+	Simulated
+}
+
+// Simulated holds the options that only tests set, to bring about what they otherwise could not.
+type Simulated struct {
+	// Suspended returns the time that only the wall clock has counted. Fake time has just one clock.
+	Suspended func() time.Duration
+	// Resumed is the origin to go on with, as after a snapshot of memory.
 	Resumed causal.Origin
-	// ShortOfDisk makes unsent edits yield to LogLimit, as they do on a disk with little room. Only tests set it.
+	// ShortOfDisk makes unsent edits yield to LogLimit, as they do on a disk with little room.
 	ShortOfDisk bool
 	// TrailEra is store.Options.TrailEra.
 	TrailEra uint64
-	// Budget, if not nil, holds compaction and trimming to the time that is spare.
-	Budget *budget.Budget
 }
 
 // A Replica is safe for concurrent use. Most of its fields are parts that each have one

@@ -76,7 +76,7 @@ func (d *depot) open(key string) Item {
 
 // onRealDisk starts a depot whose files are not in the heap.
 func onRealDisk(t *testing.T, member causal.MemberID) *depot {
-	r, err := Open(Options{FS: vfs.Default, Dir: t.TempDir(), Member: member, LogLimit: 8 << 20, Memory: 16 << 20, MaxSiblings: 1024, Round: time.Hour, TrailEra: 1, OnFailure: func(error) {}})
+	r, err := Open(Options{FS: vfs.Default, Dir: t.TempDir(), Member: member, LogLimit: 8 << 20, Memory: 16 << 20, MaxSiblings: 1024, Round: time.Hour, Simulated: Simulated{TrailEra: 1}, OnFailure: func(error) {}})
 	must(t, err)
 	d := &depot{Replica: r, t: t}
 	t.Cleanup(d.stop)

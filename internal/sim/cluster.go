@@ -29,6 +29,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
 )
 
 // ConvergeRounds is the bound on convergence, beside the time for transfers.
@@ -123,7 +124,7 @@ func (c *Cluster) Recruit() *Member {
 	m := &Member{Member: id.Self(), Disk: newDisk(), cluster: c, Options: node.Options{
 		Dir: DataDir, Identity: id, GossipInterval: c.Config.Round, Retention: c.Config.Retention,
 		LogLimit: c.Config.LogLimit, Memory: c.Config.Memory, RepairRate: c.Config.RepairRate, MaxSiblings: c.Config.MaxSiblings, RetireAfter: c.Config.RetireAfter, KeepChanges: c.Config.KeepChanges,
-		SampleBytes: c.Config.SampleBytes, ScrubInterval: c.Config.ScrubInterval, ShortOfDisk: !c.Config.SpareUnsent,
+		SampleBytes: c.Config.SampleBytes, ScrubInterval: c.Config.ScrubInterval, Simulated: replica.Simulated{ShortOfDisk: !c.Config.SpareUnsent},
 	}}
 	c.Members = append(c.Members, m)
 	return m

@@ -4,6 +4,7 @@ package scrub
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -122,11 +123,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 	}
 }
 
-type stop string
-
-func (s stop) Error() string { return string(s) }
-
-const errAskedAgain stop = "a new pass has been asked for"
+var errAskedAgain = errors.New("a new pass has been asked for")
 
 func (s *Scrubber) pass(ctx context.Context) error {
 	r := s.opts.Replica
