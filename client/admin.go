@@ -37,16 +37,12 @@ func (c *Client) Members(ctx context.Context) ([]Member, error) {
 // AddMember declares a member whose identity the authority has issued. It needs
 // admin rights.
 func (c *Client) AddMember(ctx context.Context, name string, id uint32, address string) error {
-	return c.post(ctx, "/v1/members", map[string]any{"name": name, "id": id, "address": address})
+	return c.sendJSON(ctx, http.MethodPost, "/v1/members", map[string]any{"name": name, "id": id, "address": address})
 }
 
 // SetAddress changes the host:port at which peers call a member. It needs admin rights.
 func (c *Client) SetAddress(ctx context.Context, name, address string) error {
-	req, err := jsonCall(http.MethodPatch, "/v1/members/"+url.PathEscape(name), map[string]any{"address": address})
-	if err != nil {
-		return err
-	}
-	return c.do(ctx, req, nil)
+	return c.sendJSON(ctx, http.MethodPatch, "/v1/members/"+url.PathEscape(name), map[string]any{"address": address})
 }
 
 // RemoveMember starts or continues a member's removal: call it until removed is
@@ -67,7 +63,7 @@ func (c *Client) RemoveMember(ctx context.Context, name string, force bool) (rem
 // RevokeToken revokes the token with that id at every replica, as the
 // revocation spreads. It needs admin rights.
 func (c *Client) RevokeToken(ctx context.Context, id string) error {
-	return c.post(ctx, "/v1/revocations", map[string]any{"id": id})
+	return c.sendJSON(ctx, http.MethodPost, "/v1/revocations", map[string]any{"id": id})
 }
 
 // Revocations returns the ids of the tokens that the replica knows to be revoked. It needs admin rights.
@@ -98,8 +94,8 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err er
 	return io.Copy(w, resp.Body)
 }
 
-func (c *Client) post(ctx context.Context, path string, body any) error {
-	req, err := jsonCall(http.MethodPost, path, body)
+func (c *Client) sendJSON(ctx context.Context, method, path string, body any) error {
+	req, err := jsonCall(method, path, body)
 	if err != nil {
 		return err
 	}

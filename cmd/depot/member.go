@@ -63,3 +63,7 @@ func link(m client.Member) string {
 	}
 	return "-"
 }
+
+func noMember(name string) error {
+	return fail(exitNotFound, "depot member list", "there is no member called %s", name)
+}

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 
 	"depotledger.example/depot/client"
@@ -27,7 +26,7 @@ func (c *memberSetAddressCmd) Validate() error { return identity.CheckAddress(c.
 
 func (c *memberSetAddressCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
 	if err := depot.SetAddress(ctx, c.Name, c.Address); errors.Is(err, client.ErrNotFound) {
-		return fail(exitNotFound, "depot member list", "there is no member called %s", c.Name)
+		return noMember(c.Name)
 	} else if err != nil {
 		return err
 	}
@@ -38,32 +37,4 @@ func (c *memberSetAddressCmd) Run(ctx context.Context, t *terminal, depot *clien
 	host, _, _ := net.SplitHostPort(c.Address)
 	t.notef("If its clients will call it as %s too, run: depot member renew %s --host %[1]s", host, c.Name)
 	return nil
-}
-
-type memberTargetsCmd struct {
-	Port int `default:"7400" help:"The port of the members' client API."`
-	remote
-}
-
-func (*memberTargetsCmd) Help() string {
-	return help("Prints a file for Prometheus's file_sd_configs. Each target is the host of a member's peer address, "+
-		"and its instance label is the member's name. Removed members are left out.",
-		"depot member targets > /etc/prometheus/depots.json")
-}
-
-func (c *memberTargetsCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	members, err := depot.Members(ctx)
-	if err != nil {
-		return err
-	}
-	var groups []any
-	for _, m := range members {
-		if host, _, _ := net.SplitHostPort(m.Address); m.State != "removed" {
-			groups = append(groups, map[string]any{
-				"targets": []string{net.JoinHostPort(host, fmt.Sprint(c.Port))},
-				"labels":  map[string]string{"instance": m.Name},
-			})
-		}
-	}
-	return t.json(groups)
 }

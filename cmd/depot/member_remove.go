@@ -26,7 +26,7 @@ func (*memberRemoveCmd) Help() string {
 
 func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
 	if err := c.remove(ctx, t, depot); errors.Is(err, client.ErrNotFound) {
-		return fail(exitNotFound, "depot member list", "there is no member called %s", c.Name)
+		return noMember(c.Name)
 	} else if err != nil {
 		return err
 	}

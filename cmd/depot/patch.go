@@ -4,7 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/client"
 )
@@ -65,12 +66,12 @@ func members(value json.RawMessage) (object map[string]json.RawMessage) {
 
 // overwrites reports whether a patch replaces what is at a JSON Pointer.
 func overwrites(patch json.RawMessage, path string) bool {
-	for _, name := range strings.Split(path, "/")[1:] {
+	for name := range jsontext.Pointer(path).Tokens() {
 		fields := members(patch)
 		if fields == nil {
 			break
 		}
-		patch = fields[strings.NewReplacer("~0", "~", "~1", "/").Replace(name)]
+		patch = fields[name]
 	}
 	return patch != nil && members(patch)["$inc"] == nil
 }

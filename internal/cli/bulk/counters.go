@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"strings"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/client"
 )
-
-var pointerUnescaper = strings.NewReplacer("~0", "~", "~1", "/")
 
 // spareCounters takes the replica's counters out of lines, and drops the lines that then bring nothing new.
 // An import replaces nothing, so a count that it wrote would be added to the increments that are there.
@@ -25,7 +25,7 @@ func (im *importer) spareCounters(ctx context.Context, lines []line, held map[st
 		}
 		for _, path := range paths {
 			var count json.RawMessage
-			if l.value, count = cutField(l.value, strings.Split(path, "/")[1:]); count == nil {
+			if l.value, count = cutField(l.value, slices.Collect(jsontext.Pointer(path).Tokens())); count == nil {
 				continue
 			}
 			l.fields = facts{}
@@ -47,7 +47,7 @@ func cutField(object json.RawMessage, steps []string) (rest, count json.RawMessa
 	if json.Unmarshal(object, &members) != nil {
 		return object, nil
 	}
-	name := pointerUnescaper.Replace(steps[0])
+	name := steps[0]
 	if value, ok := members[name]; ok && len(steps) > 1 {
 		members[name], count = cutField(value, steps[1:])
 	} else if ok && len(bytes.Trim(value, "-0123456789")) == 0 {
