@@ -24,11 +24,9 @@ var (
 	noSniff     = []string{"nosniff"}
 )
 
-const (
-	// valuePiece is how much of a value is encoded at once. Escapes can make
-	// text six times longer. It is a multiple of three, as base64 needs.
-	valuePiece = 3 << 11
-)
+// valuePiece is how much of a value is encoded at once. Escapes can make
+// text six times longer. It is a multiple of three, as base64 needs.
+const valuePiece = 3 << 11
 
 func (c *call) setType(contentType []string) {
 	h := c.w.Header()

@@ -52,7 +52,7 @@ func (p *pass) append(b []byte, d Dot) []byte {
 	}
 	moved := int64(d.Counter - p.rest[skip].Counter)
 	p.rest[skip], p.rest = d, p.rest[skip+1:]
-	return codec.AppendUint(codec.AppendUint(b, skip+1), uint64(moved<<1^moved>>63))
+	return codec.AppendInt(codec.AppendUint(b, skip+1), moved)
 }
 
 func (p *pass) read(r *codec.Reader) Dot {
@@ -64,8 +64,8 @@ func (p *pass) read(r *codec.Reader) Dot {
 		r.Fail()
 		return Dot{}
 	}
-	d, moved := &p.rest[place-1], r.Uint()
-	if d.Counter += moved>>1 ^ -(moved & 1); !d.valid() {
+	d := &p.rest[place-1]
+	if d.Counter += uint64(r.Int()); !d.valid() {
 		r.Fail()
 	}
 	p.rest = p.rest[place:]

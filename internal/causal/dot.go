@@ -94,7 +94,7 @@ func ReadDot(r *codec.Reader) Dot {
 
 // AppendOptional is Append for a dot that may be zero.
 func (d Dot) AppendOptional(b []byte) []byte {
-	if d == (Dot{}) {
+	if d.Counter == 0 {
 		return codec.AppendBool(b, false)
 	}
 	return d.Append(codec.AppendBool(b, true))

@@ -198,28 +198,13 @@ func (e *Edit) read(r *codec.Reader) {
 // Append appends the batch's encoding to buf.
 func (b Batch) Append(buf []byte) []byte {
 	buf = codec.AppendUint(codec.AppendUint(b.First.Append(buf), b.Time), uint64(b.Follows))
-	buf = codec.AppendBytes(appendOptional(appendOptional(buf, b.Of), b.Needs), b.Author)
+	buf = codec.AppendBytes(b.Needs.AppendOptional(b.Of.AppendOptional(buf)), b.Author)
 	return codec.AppendList(buf, b.Edits, Edit.append)
 }
 
 // readHeader reads all of a batch that comes before its number of edits.
 func readHeader(r *codec.Reader) Batch {
-	return Batch{First: ReadDot(r), Time: int64(r.Uint()), Follows: Link(r.Uint()), Of: readOptional(r), Needs: readOptional(r), Author: readAuthor(r)}
-}
-
-// appendOptional appends a dot that may be zero.
-func appendOptional(b []byte, d Dot) []byte {
-	if b = codec.AppendBool(b, d.Counter > 0); d.Counter > 0 {
-		b = d.Append(b)
-	}
-	return b
-}
-
-func readOptional(r *codec.Reader) Dot {
-	if !r.Bool() {
-		return Dot{}
-	}
-	return ReadDot(r)
+	return Batch{First: ReadDot(r), Time: int64(r.Uint()), Follows: Link(r.Uint()), Of: ReadOptionalDot(r), Needs: ReadOptionalDot(r), Author: readAuthor(r)}
 }
 
 func readAuthor(r *codec.Reader) []byte {

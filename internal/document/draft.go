@@ -237,6 +237,5 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 
 // awaits reports whether a version that was not read may still be shown here.
 func (d *draft) awaits(dot causal.Dot) bool {
-	_, unread := slices.BinarySearchFunc(d.doc.record.Versions, dot, func(v causal.Version, dot causal.Dot) int { return v.Dot.Compare(dot) })
-	return unread || !d.Cover.Delivered(dot)
+	return d.doc.record.Holds(dot) || !d.Cover.Delivered(dot)
 }

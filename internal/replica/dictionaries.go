@@ -158,7 +158,7 @@ func later(a, b *envelope.Dictionary) bool {
 
 // save makes a dictionary's file sound and durable. It does not wait for space.
 func (d *Dictionaries) save(id envelope.ID, record []byte) error {
-	files, dir := d.r.volume.Unwrap(), d.r.path(DictionariesDir)
+	files, dir := disk.Impatient(d.r.volume), d.r.path(DictionariesDir)
 	if err := disk.MakeDir(files, dir); err != nil {
 		return err
 	}

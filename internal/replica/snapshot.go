@@ -89,7 +89,7 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (dir string, 
 	defer context.AfterFunc(r.ctx, cancel)()
 	dir = r.path(SnapshotsDir, name)
 	// Unlike an edit that was accepted, a snapshot must not wait for space.
-	files := r.volume.Unwrap()
+	files := disk.Impatient(r.volume)
 	if err = disk.MakeDir(files, r.path(SnapshotsDir)); err == nil {
 		err = r.store.Checkpoint(ctx, files, dir)
 	}

@@ -146,7 +146,7 @@ func (w *writer) accept(ctx context.Context, req Request) (*idempotencyRecord, u
 	if err := w.draft(&batch, enc, req, held.records, idempotency); err != nil {
 		return nil, 0, err
 	}
-	position, err := w.commitOwn(ctx, batch, sizeHint(batch), idempotency)
+	position, err := w.commitOwn(ctx, batch, idempotency)
 	return idempotency, position, err
 }
 
@@ -162,13 +162,13 @@ func (w *writer) refusal(key string) error {
 	return nil
 }
 
-// commitOwn logs and applies a drafted batch, whose encoding is about size bytes.
-func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, size int, idempotency *idempotencyRecord) (position uint64, err error) {
+// commitOwn logs and applies a drafted batch.
+func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, idempotency *idempotencyRecord) (position uint64, err error) {
 	r := w.r
 	if err := r.origins.fetch(batch); err != nil {
 		return 0, err
 	}
-	encoded := batch.Append(make([]byte, 0, size))
+	encoded := batch.Append(make([]byte, 0, sizeHint(batch)))
 	idempotency.note = idempotency.encode()
 	if err := r.log.Reserve(ctx, len(encoded)+len(idempotency.note)); err != nil {
 		return 0, r.explain(err)
@@ -228,6 +228,7 @@ func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape,
 	return nil
 }
 
+// sizeHint returns about how long a batch's encoding is.
 func sizeHint(b causal.Batch) int {
 	size := 40 + len(b.Author)
 	for _, e := range b.Edits {

@@ -47,14 +47,18 @@ func newConn(l *listener, raw net.Conn) *conn {
 	c := &conn{listener: l, socket: newSocket(raw, l.largeHeaders)}
 	c.Conn, c.in = c.socket, bufio.NewReader(c.socket)
 	local, _ := raw.LocalAddr().(*net.TCPAddr)
-	if c.mayBePlain = l.tls != nil && l.plainOnLoopback && local != nil && local.IP.IsLoopback(); l.tls != nil && !c.mayBePlain {
+	switch {
+	case l.server.TLS == nil:
+	case l.server.PlainOnLoopback && local != nil && local.IP.IsLoopback():
+		c.mayBePlain = true
+	default:
 		c.startTLS()
 	}
 	return c
 }
 
 func (c *conn) startTLS() {
-	c.Conn = tls.Server(buffered{c.socket, c.in}, c.listener.tls)
+	c.Conn = tls.Server(buffered{c.socket, c.in}, c.listener.server.TLS)
 	c.in = bufio.NewReader(c.Conn)
 }
 

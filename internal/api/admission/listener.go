@@ -3,7 +3,6 @@ package admission
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -22,12 +21,10 @@ const quietEnough = time.Second
 // room even for that, it waits in the kernel.
 type listener struct {
 	net.Listener
-	running         context.Context
-	tls             *tls.Config
-	plainOnLoopback bool
-	limit           int
-	largeHeaders    chan struct{}
-	freed           signal.Nudge
+	server       Server
+	running      context.Context
+	largeHeaders chan struct{}
+	freed        signal.Nudge
 
 	mu        sync.Mutex
 	conns     list.List // of *conn, by when they last fell quiet
@@ -35,15 +32,7 @@ type listener struct {
 }
 
 func newListener(running context.Context, ln net.Listener, s Server) *listener {
-	return &listener{
-		Listener:        ln,
-		running:         running,
-		tls:             s.TLS,
-		plainOnLoopback: s.PlainOnLoopback,
-		limit:           s.Connections,
-		largeHeaders:    make(chan struct{}, s.LargeHeaders),
-		freed:           signal.NewNudge(),
-	}
+	return &listener{Listener: ln, server: s, running: running, largeHeaders: make(chan struct{}, s.LargeHeaders), freed: signal.NewNudge()}
 }
 
 // Accept returns the next connection, once it has a place.
@@ -68,10 +57,10 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) place(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.conns.Len()-l.overLimit >= l.limit {
+	for l.conns.Len()-l.overLimit >= l.server.Connections {
 		if old := l.quietest(); old != nil {
 			l.evict(old)
-		} else if l.overLimit < l.limit/4 {
+		} else if l.overLimit < l.server.Connections/4 {
 			l.overLimit++
 			c.overLimit = true
 			break

@@ -3,7 +3,6 @@ package delta
 import (
 	"context"
 	"errors"
-	"sync"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -11,7 +10,6 @@ import (
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
-	"depotledger.example/depot/internal/signal"
 )
 
 // Serve sends a state delta, from a new snapshot or the one named.
@@ -80,14 +78,7 @@ func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) 
 // openLeased opens a lease's snapshot, first taking it if it is new. That needs
 // a flush, so the asker is pinged meanwhile.
 func (s *Sender) openLeased(ctx context.Context, conn *transport.Conn, l *lease, fresh bool) (*replica.Snapshot, error) {
-	pinging, stop := context.WithCancel(ctx)
-	var pinger sync.WaitGroup
-	pinger.Go(func() {
-		for signal.Sleep(pinging, s.Round) && conn.Send(wire.KindPing, nil) == nil {
-		}
-	})
-	defer pinger.Wait()
-	defer stop()
+	defer wire.KeepOpen(ctx, conn, s.Round)()
 	if fresh {
 		if _, err := s.Replica.Transfers().TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) {
 			return nil, err

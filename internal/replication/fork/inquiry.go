@@ -1,17 +1,14 @@
 package fork
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/wire"
-	"depotledger.example/depot/internal/signal"
 )
 
 const (
@@ -102,12 +99,12 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 		q.stable = 0
 	}
 	var page []replica.Step
-	pinger := m.keepOpen()
+	pinger := wire.KeepOpen(m.ctx, m.conn, pingEvery)
 	err := m.branches.Steps(head, func(step replica.Step) (err error) {
 		if page = append(page, step); len(page) == stepsMax || step.Counter == head.Counter {
 			pinger()
 			page, err = page[:0], m.ask(&q, page, theirs)
-			pinger = m.keepOpen()
+			pinger = wire.KeepOpen(m.ctx, m.conn, pingEvery)
 		}
 		return err
 	})
@@ -148,7 +145,7 @@ func (m *meeting) tellEndings(r *codec.Reader) error {
 	if err := r.Done(); err != nil {
 		return err
 	}
-	stop := m.keepOpen()
+	stop := wire.KeepOpen(m.ctx, m.conn, pingEvery)
 	endings, err := m.branches.Endings(common)
 	if stop(); err != nil {
 		return err
@@ -181,7 +178,7 @@ func (m *meeting) answer(r *codec.Reader) error {
 	if r.Done() != nil || len(steps) == 0 || len(steps) > stepsMax {
 		return codec.ErrMalformed
 	}
-	stop := m.keepOpen()
+	stop := wire.KeepOpen(m.ctx, m.conn, pingEvery)
 	findings, err := m.branches.Judge(steps)
 	if stop(); err != nil {
 		return err
@@ -191,15 +188,4 @@ func (m *meeting) answer(r *codec.Reader) error {
 		reply[i] = byte(f)
 	}
 	return m.conn.Send(wire.KindSteps, reply)
-}
-
-// keepOpen pings the peer until stop is called. Nothing else may be sent meanwhile.
-func (m *meeting) keepOpen() (stop func()) {
-	ctx, cancel := context.WithCancel(m.ctx)
-	var pinger sync.WaitGroup
-	pinger.Go(func() {
-		for signal.Sleep(ctx, pingEvery) && m.conn.Send(wire.KindPing, nil) == nil {
-		}
-	})
-	return func() { cancel(); pinger.Wait() }
 }

@@ -6,11 +6,9 @@ import (
 	"time"
 )
 
-const (
-	// writePatience is how many timeouts a write may take. A peer that is only slow
-	// still sends, so reads find a dead one first.
-	writePatience = 12
-)
+// writePatience is how many timeouts a write may take. A peer that is only slow
+// still sends, so reads find a dead one first.
+const writePatience = 12
 
 // Traffic counts bytes on the wire, encryption included.
 type Traffic struct{ Sent, Received atomic.Uint64 }

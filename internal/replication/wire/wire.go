@@ -3,10 +3,16 @@ package wire
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/signal"
 
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/replication/transport"
 )
 
@@ -44,10 +50,8 @@ const (
 	KindRange       // a request for damaged records, and its reply
 )
 
-const (
-	// FrameBytesMax holds the largest batch, with its contexts.
-	FrameBytesMax = 32 << 20
-)
+// FrameBytesMax holds the largest batch, with its contexts.
+const FrameBytesMax = frame.BytesMax
 
 // A Refusal is a peer's reason for saying no.
 type Refusal string
@@ -101,4 +105,15 @@ func Expect(conn *transport.Conn, want byte, bytesMax int) ([]byte, error) {
 // Unexpected is the error for a frame that is out of place.
 func Unexpected(kind byte) error {
 	return fmt.Errorf("a frame of kind %d: %w", kind, codec.ErrMalformed)
+}
+
+// KeepOpen pings the peer until stop is called or ctx ends. Nothing else may be sent meanwhile.
+func KeepOpen(ctx context.Context, conn *transport.Conn, every time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var pinger sync.WaitGroup
+	pinger.Go(func() {
+		for signal.Sleep(ctx, every) && conn.Send(KindPing, nil) == nil {
+		}
+	})
+	return func() { cancel(); pinger.Wait() }
 }

@@ -155,9 +155,6 @@ func (v *Volume) MkdirAll(dir string, perm fs.FileMode) error {
 	return v.patiently(func() error { return v.FS.MkdirAll(dir, perm) })
 }
 
-// Unwrap returns the file system beneath, on which a write that finds no space fails.
-func (v *Volume) Unwrap() vfs.FS { return v.FS }
-
 // A patientFile waits out a lack of space on writes, but never on a sync: what
 // a failed sync left on the disk is unknown (R5).
 type patientFile struct {
