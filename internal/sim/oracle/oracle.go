@@ -82,6 +82,17 @@ func (o *Oracle) Withdraw(b *Batch) {
 	}
 }
 
+// Postpone gives a batch the next dots, since its first has gone to an edit of the member's own.
+func (o *Oracle) Postpone(b *Batch) {
+	for _, e := range slices.Backward(b.edits) {
+		delete(o.edits, e.dot)
+		e.dot.Counter++
+		o.edits[e.dot] = e
+	}
+	b.First.Counter++
+	b.Last.Counter++
+}
+
 // AcceptLoss allows the effects of a key's edits to be missing, apart from those
 // that some good copy had: each is given by the clock of the member that held it.
 func (o *Oracle) AcceptLoss(key string, good []causal.Clock) {

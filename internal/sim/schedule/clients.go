@@ -100,7 +100,7 @@ func (p *play) get(v visit, key string) {
 	if !p.answered(v, err) {
 		return
 	}
-	p.withdrawDisplaced()
+	p.noteDisplaced()
 	if err := p.oracle.CheckGet(item, v.moment()); err != nil && !v.clockIsGone() {
 		p.fail("read at %s: %v", v, err)
 	}
@@ -131,7 +131,7 @@ func (p *play) scan(v visit, documents bool) {
 	if !p.answered(v, err) || page.Next != "" {
 		return
 	}
-	p.withdrawDisplaced()
+	p.noteDisplaced()
 	if err := p.oracle.CheckScan(page.Items, documents, v.moment()); err != nil && !v.clockIsGone() {
 		p.fail("scan at %s: %v", v, err)
 	}

@@ -65,8 +65,9 @@ func TestSchedulesOfRevertedMachines(t *testing.T) {
 }
 
 // In the first no log was left to show the fork. In the second a branch came between a meeting and its state delta.
+// In the third a member took an edit over one branch while it held the other.
 func TestRevertsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{1555, 4378} {
+	for _, seed := range []uint64{1555, 4378, 1013002} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfRevertedMachines", schedule.Reverting(seed)) })
 	}
 }
@@ -132,6 +133,11 @@ func TestARosterRecordIsNotTakenForAWriteInFlight(t *testing.T) {
 		s.Length = 10 * time.Second
 		s.Play(t)
 	}
+}
+
+// In this seed a member records that a removed one is owed, between a client's write being expected and being made.
+func TestARosterRecordOnlyPostponesAWriteInFlight(t *testing.T) {
+	play(t, "TestRandomSchedules", schedule.Random(1029278))
 }
 
 // The long outages have longer rounds, so that they are some thousands of them.

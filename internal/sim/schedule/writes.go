@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -102,6 +103,7 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	results, session, err := v.node.Write(ctx, v.client.session, w.Request)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.postpone(v.awaited)
 	v.writing, v.awaited = false, nil
 	p.noteOutcome(v, w, batch, err)
 	if !p.answered(v, err) {
@@ -126,7 +128,7 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	after, unknown := v.node.Replica().Clock(), errors.Is(err, replica.ErrOutcomeUnknown)
 	next := batch.First
-	for v.dismissed && after.Covers(next) && ofRoster(v.node.Replica(), next) {
+	for v.dismissed && after.Covers(next) && roster.Reserved(keyOf(v.node.Replica(), next)) {
 		next.Counter++
 	}
 	made := after.Covers(next)
@@ -150,27 +152,40 @@ func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	}
 }
 
-// withdrawDisplaced must come before a read is judged. If a leaving member's
+// noteDisplaced must come before a read is judged. If a leaving member's
 // roster record has taken the first dot of a write in flight, that write can only
 // be refused, or be a retry. Were it made after all, nobody may show it.
-func (p *play) withdrawDisplaced() {
+func (p *play) noteDisplaced() {
 	for _, d := range p.depots {
-		if e := d.awaited; e != nil && d.dismissed && e.at.Clock().Covers(e.First) && ofRoster(e.at, e.First) {
+		e := d.awaited
+		if e == nil {
+			continue
+		}
+		if p.postpone(e); d.dismissed && roster.Reserved(keyOf(e.at, e.First)) {
 			p.oracle.Withdraw(e.Batch)
 		}
 	}
 }
 
-// ofRoster reports whether the log shows d to be a roster record, which a
-// member that is leaving may write while a client's retry is being answered.
-func ofRoster(r *replica.Replica, d causal.Dot) bool {
+// postpone moves a write in flight past the records that a removed member is owed, which any member may write at any time.
+func (p *play) postpone(e *expected) {
+	for strings.HasPrefix(keyOf(e.at, e.First), roster.Prefix+"owing/") {
+		p.oracle.Postpone(e.Batch)
+	}
+}
+
+// keyOf returns the key of the batch that begins with d, if the log has it.
+func keyOf(r *replica.Replica, d causal.Dot) string {
+	if !r.Clock().Covers(d) {
+		return ""
+	}
 	cursor, _ := r.Log().Seek([]causal.Dot{d}, 0)
 	for entries, _ := cursor.Next(); len(entries) > 0; entries, _ = cursor.Next() {
 		for _, e := range entries {
 			if b, err := causal.ParseBatch(e.Batch); err == nil && b.First == d {
-				return roster.Reserved(b.Edits[0].Key)
+				return b.Edits[0].Key
 			}
 		}
 	}
-	return false
+	return ""
 }
