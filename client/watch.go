@@ -65,6 +65,7 @@ func (c *Client) events(ctx context.Context, from watch) iter.Seq2[Event, error]
 	}
 }
 
+// A watch is the state that outlasts each of its connections.
 type watch struct {
 	client         *Client
 	prefix, lastID string

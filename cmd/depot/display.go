@@ -58,6 +58,7 @@ func byAuthor(name string) string {
 
 func timestamp(t time.Time) string { return t.Local().Format(time.DateTime) }
 
+// count spells a number of things, as in "1 key" or "2,000 keys".
 func count[N int | int64](n N, noun string) string {
 	if n != 1 {
 		noun += "s"
@@ -67,6 +68,7 @@ func count[N int | int64](n N, noun string) string {
 
 func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
 
+// span rounds some seconds for a person to read.
 func span(seconds float64) time.Duration {
 	d := time.Duration(seconds * float64(time.Second))
 	if d < time.Second {

@@ -70,6 +70,7 @@ type Options struct {
 
 func (o Options) logger() *slog.Logger { return cmp.Or(o.Logger, slog.Default()) }
 
+// A server is the API of one node, and what all its calls share.
 type server struct {
 	node    Node
 	signer  *signed.Signer

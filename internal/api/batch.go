@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 )
 
+// A batchOp is one op of a batch, as the client spelled it.
 type batchOp struct {
 	Op      string         `json:"op"`
 	Key     string         `json:"key"`

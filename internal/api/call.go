@@ -96,6 +96,7 @@ func (c *call) hold(n int, spare int64) error {
 	return nil
 }
 
+// release gives back all that hold has taken.
 func (c *call) release() {
 	c.bytes.Give(c.held)
 	c.held = 0

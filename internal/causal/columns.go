@@ -120,6 +120,7 @@ func (c Columns) Each(origins []Origin, visit func(Delta) error) error {
 	return r.numbers.Done()
 }
 
+// A columnReader decodes what a ColumnWriter wrote.
 type columnReader struct {
 	shapes, numbers *codec.Reader
 	values          []byte

@@ -48,7 +48,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 		return err
 	}
 	name := "backup-" + rand.Text()
-	if _, err := r.Transfers().TakeSnapshot(ctx, name); err != nil {
+	if err := r.Transfers().TakeSnapshot(ctx, name); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Transfers().DropSnapshot(name)) }()
@@ -177,6 +177,7 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 	}
 }
 
+// readThrough checks every byte of a store that has been unpacked.
 func readThrough(files vfs.FS, dir string) error {
 	s, err := store.Open(store.Options{FS: files, Dir: dir, Memory: 8 << 20, MustExist: true, ReadOnly: true})
 	if err != nil {

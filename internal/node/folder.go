@@ -131,6 +131,7 @@ func (f *folder) checkCluster() error {
 	return nil
 }
 
+// replicaFolders returns the folders that a quarantine clears.
 func replicaFolders(withStore bool) []string {
 	folders := []string{replica.LogDir, replica.IncomingDir, replica.SnapshotsDir}
 	if withStore {

@@ -94,19 +94,20 @@ func (n *Node) replicaOptions() replica.Options {
 	}
 }
 
-func (r *incarnation) close() error {
-	if r.closed.Swap(true) {
+func (in *incarnation) close() error {
+	if in.closed.Swap(true) {
 		return nil
 	}
 	// Gossip may be waiting for a disk that will never have room.
-	r.replica.Interrupt()
-	r.upkeep.close()
-	r.gossip.Close()
-	return r.replica.Close()
+	in.replica.Interrupt()
+	in.upkeep.close()
+	in.gossip.Close()
+	return in.replica.Close()
 }
 
-func (r *incarnation) ready() bool {
-	return r.gossip.Ready() && !r.editRecovery.urgent.Load() && !reopens(r.replica.Failure())
+// ready reports whether it may answer about keys.
+func (in *incarnation) ready() bool {
+	return in.gossip.Ready() && !in.editRecovery.urgent.Load() && !reopens(in.replica.Failure())
 }
 
 // reopens reports whether a replica that has failed in this way is about to be opened again.
@@ -116,8 +117,9 @@ func reopens(failure error) bool {
 }
 
 // hasOwnEdits reports whether it has them all: none is still to come back, from a peer or from edit recovery.
-func (r *incarnation) hasOwnEdits() bool { return r.ready() && !r.editRecovery.unfinished.Load() }
+func (in *incarnation) hasOwnEdits() bool { return in.ready() && !in.editRecovery.unfinished.Load() }
 
+// reopen quarantines what is damaged, and begins another incarnation.
 func (n *Node) reopen(damaged *incarnation, why error) error {
 	_ = damaged.close() // its files are about to go
 	if err := n.folder.quarantine(why); err != nil {

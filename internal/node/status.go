@@ -126,6 +126,7 @@ func holdsBack(p replication.Peer) bool {
 	return !p.Expired && (p.Hops == 0 || p.Stalled || p.Behind > 0)
 }
 
+// facts gathers what the conditions are judged from.
 func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.nodeState.Get()
 	f := health.Facts{

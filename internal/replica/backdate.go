@@ -18,7 +18,7 @@ type backdate struct {
 	whole map[string]bool // the records that have been replaced since, and so have lost nothing
 }
 
-// Backdate does that if it can. It must come before any answer, and is not for remnants.
+// Backdate makes the repair a backdated one, if it can. It must come before any answer, and is not for remnants.
 func (p *Repair) Backdate(ctx context.Context) error {
 	if err := p.lock(ctx); err != nil {
 		return err

@@ -42,6 +42,7 @@ func (r *Replica) explain(err error) error {
 // fail stops all further edits. What is already durable can still be read.
 func (r *Replica) fail(err error) { r.halt(fmt.Errorf("%w: %w", ErrDiskFailed, err)) }
 
+// halt stops the replica, and tells the owner of the first cause.
 func (r *Replica) halt(err error) {
 	if errors.Is(context.Cause(r.ctx), ErrClosed) {
 		return

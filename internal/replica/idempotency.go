@@ -89,6 +89,7 @@ func (w *writer) readIdempotencyRecord(key string) (*idempotencyRecord, error) {
 	return parseIdempotencyRecord(data)
 }
 
+// beginEra starts an era of idempotency records, which lets those of the one before last expire.
 func (w *writer) beginEra() {
 	r := w.r
 	if r.lock.Lock(r.ctx) != nil {

@@ -19,7 +19,7 @@ type logReplay struct {
 	found   uint64 // Damage.Found as of the last, plus one
 }
 
-// ReplayLog does that, unless no damage has been found since it was last done.
+// ReplayLog applies the log again to the damaged records, unless no damage has been found since it last did.
 func (d *Damage) ReplayLog() error {
 	r, l := d.r, &d.replay
 	if err := r.enter(); err != nil {
@@ -56,6 +56,7 @@ func (d *Damage) ReplayLog() error {
 	return r.store.Flush(r.ctx)
 }
 
+// ownHoles returns the holes that this disk's damage made, and not those that came with a state delta.
 func ownHoles(s *store.Store) []store.Hole {
 	return slices.DeleteFunc(s.Holes().Records(), func(h store.Hole) bool { return len(h.Exact) > 0 })
 }

@@ -22,6 +22,7 @@ type Membership struct {
 // Membership returns the keeper of the replica's roster.
 func (r *Replica) Membership() *Membership { return &r.membership }
 
+// A rosterAt is a roster, and the count of rosterEdits at which it was read.
 type rosterAt struct {
 	*roster.Roster
 	edits uint64

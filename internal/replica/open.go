@@ -65,6 +65,7 @@ type StoreDamage struct{ error }
 
 func (d StoreDamage) Unwrap() error { return d.error }
 
+// blameStore marks damage as a StoreDamage, and leaves any other error as it is.
 func blameStore(err error) error {
 	if errors.Is(err, disk.ErrDamaged) {
 		return StoreDamage{err}
@@ -208,6 +209,7 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 	return nil
 }
 
+// stored is wal.Options.Stored.
 func (rc *recovery) stored(flush bool) (uint64, error) {
 	r := rc.r
 	if flush {

@@ -145,6 +145,7 @@ func (c *RangeCopy) fill(records *store.Records, pending map[string][]causal.Rem
 	c.Records = w.Columns
 }
 
+// overlapping returns the holes among the records that touch a range.
 func overlapping(holes store.Holes, keys store.Range) []store.Hole {
 	return slices.DeleteFunc(holes.Records(), func(h store.Hole) bool {
 		_, overlaps := h.Within(keys)

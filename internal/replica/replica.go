@@ -97,12 +97,12 @@ type Replica struct {
 	group    group
 
 	branches   Branches
-	applied    atomic.Uint64 // the log position that the store has reached
-	progressed signal.Broadcast
-	installs   atomic.Uint64 // odd while a transfer is installed
+	applied    atomic.Uint64    // the log position that the store has reached
+	progressed signal.Broadcast // sent when that rises, an install ends or the replica stops
+	installs   atomic.Uint64    // odd while a transfer is installed
 	documents  documents
 	wideKeys   *keyLocks
-	seed       maphash.Seed
+	seed       maphash.Seed                 // of the tables that hash keys
 	watermark  atomic.Pointer[causal.Clock] // never changed in place
 	pending    atomic.Int64
 	failure    atomic.Pointer[error]

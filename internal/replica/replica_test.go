@@ -153,7 +153,7 @@ func (d *depot) ask(sender *depot) (*IncomingDelta, []Part) {
 // borrow takes sender's snapshot for an incoming delta that has begun.
 func (d *depot) borrow(incoming *IncomingDelta, sender *depot) (parts []Part) {
 	d.t.Helper()
-	_, err := sender.Transfers().TakeSnapshot(d.ctx, "lent")
+	err := sender.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
 	snapshot, err := sender.Transfers().OpenSnapshot("lent")
 	must(d.t, err)

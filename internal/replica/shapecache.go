@@ -24,6 +24,7 @@ type shapeCache struct {
 	reads [recentSlots]atomic.Pointer[recentRead]
 }
 
+// A recentRead is one entry of a shapeCache.
 type recentRead struct {
 	key   string
 	shape shape

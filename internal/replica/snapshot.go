@@ -71,23 +71,23 @@ type Snapshot struct {
 	retired causal.Clock
 }
 
-// TakeSnapshot makes a snapshot that covers the current clock, and returns its folder.
-func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (dir string, err error) {
+// TakeSnapshot makes a snapshot that covers the current clock.
+func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (err error) {
 	r := t.r
 	if err := r.enter(); err != nil {
-		return "", err
+		return err
 	}
 	defer r.leave()
 	if err := r.lock.Barrier(ctx); err != nil {
-		return "", err
+		return err
 	}
 	if r.volume.Full() {
-		return "", ErrDiskFull
+		return ErrDiskFull
 	}
 	ctx, cancel := r.volume.UnlessFull(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
-	dir = r.path(SnapshotsDir, name)
+	dir := r.path(SnapshotsDir, name)
 	// Unlike an edit that was accepted, a snapshot must not wait for space.
 	files := disk.Impatient(r.volume)
 	if err = disk.MakeDir(files, r.path(SnapshotsDir)); err == nil {
@@ -99,9 +99,9 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (dir string, 
 		err = errors.Join(ErrDamaged, err)
 	}
 	if err != nil {
-		return "", errors.Join(err, t.DropSnapshot(name))
+		return errors.Join(err, t.DropSnapshot(name))
 	}
-	return dir, disk.SyncDir(files, r.path(SnapshotsDir))
+	return disk.SyncDir(files, r.path(SnapshotsDir))
 }
 
 // Snapshots returns the names of the snapshots on the disk. One that was being

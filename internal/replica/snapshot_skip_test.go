@@ -41,7 +41,7 @@ func collect(sent *causal.Columns, read *int) func(Part) error {
 
 // sendSnapshot returns what a state delta sends, and how many records it reads. A whole pass skips none.
 func (d *depot) sendSnapshot(ask Ask, after string, whole bool) (sent causal.Columns, read int) {
-	_, err := d.Transfers().TakeSnapshot(d.ctx, "lent")
+	err := d.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
 	snapshot, err := d.Transfers().OpenSnapshot("lent")
 	must(d.t, err)
@@ -99,7 +99,7 @@ func TestRecordsThatAreReadAndSkippedStillEndParts(t *testing.T) {
 	}
 	ask := Ask{Clock: d.Clock()}
 	d.put(shelfKey(records), "new, in the same flush", nil)
-	_, err := d.Transfers().TakeSnapshot(d.ctx, "lent")
+	err := d.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(t, err)
 	snapshot, err := d.Transfers().OpenSnapshot("lent")
 	must(t, err)
@@ -172,7 +172,7 @@ func (w *stockedWorld) Collapse(t *rapid.T) {
 func (w *stockedWorld) SendSnapshot(t *rapid.T) {
 	d := w.depots[w.draw(t)]
 	for _, ask := range rapid.SliceOfN(rapid.SampledFrom(w.asks), 3, 3).Draw(t, "asks") {
-		_, err := d.Transfers().TakeSnapshot(d.ctx, "compared") // both passes read one, since trimming goes on meanwhile
+		err := d.Transfers().TakeSnapshot(d.ctx, "compared") // both passes read one, since trimming goes on meanwhile
 		must(t, err)
 		s, err := d.Transfers().OpenSnapshot("compared")
 		must(t, err)

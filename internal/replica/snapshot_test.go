@@ -26,7 +26,7 @@ func TestASnapshotDoesNotWaitForSpace(t *testing.T) {
 	r, err := Open(opts)
 	must(t, err)
 	defer r.Close()
-	_, err = r.transfers.TakeSnapshot(t.Context(), "backup")
+	err = r.transfers.TakeSnapshot(t.Context(), "backup")
 	wantError(t, "a snapshot", err, ErrDiskFull)
 	if left := r.transfers.Snapshots(); len(left) > 0 {
 		t.Errorf("it left %v", left)

@@ -45,6 +45,7 @@ func (t *trimmer) init() {
 	t.toTrim.Send()
 }
 
+// collapseSoon asks for a record to be rewritten whole. It never waits, and may drop the request.
 func (t *trimmer) collapseSoon(key string) {
 	select {
 	case t.toCollapse <- key:

@@ -111,7 +111,7 @@ func (d *depot) resync(sender *depot, after func(*Snapshot)) {
 	d.t.Helper()
 	incoming, err := d.Transfers().BeginIncoming(d.ctx, sender.opts.Member, true)
 	must(d.t, err)
-	_, err = sender.Transfers().TakeSnapshot(d.ctx, "lent")
+	err = sender.Transfers().TakeSnapshot(d.ctx, "lent")
 	must(d.t, err)
 	snapshot, err := sender.Transfers().OpenSnapshot("lent")
 	must(d.t, err)

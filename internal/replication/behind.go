@@ -20,7 +20,7 @@ func (g *Gossip) Behind() (since time.Duration, behind bool) {
 	return time.Since(g.rounds.levelAt), behind
 }
 
-// judgeLevel needs mu.
+// judgeLevel asks the core whether this member is level, and notes when it last was. It needs mu.
 func (g *Gossip) judgeLevel() bool {
 	level := g.core.Level()
 	if g.level.Store(level); !level {

@@ -18,7 +18,7 @@ import (
 // askEvery is how often a neighbour is asked again. It may have had the question before the edit.
 const askEvery = 100 * time.Millisecond
 
-// acks is one link's part in that.
+// acks is one link's questions and answers about which edits are on a disk.
 type acks struct {
 	answering atomic.Bool // a sync for the peer is under way
 

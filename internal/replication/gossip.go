@@ -158,7 +158,7 @@ func (g *Gossip) change(alter func()) {
 	}
 }
 
-// carryOut needs mu, so whatever waits is left to other goroutines.
+// carryOut does what the core has decided. It needs mu, so whatever waits is left to other goroutines.
 func (g *Gossip) carryOut(r protocol.Ready) {
 	if r.Refuse != nil {
 		g.refuse(r.Refuse)

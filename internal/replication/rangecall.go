@@ -13,6 +13,7 @@ import (
 // RangePeers returns the network as the repair of damaged ranges needs it.
 func (g *Gossip) RangePeers() ranges.Peers { return rangePeers{g} }
 
+// A rangePeers is a Gossip as package ranges needs it.
 type rangePeers struct{ g *Gossip }
 
 func (p rangePeers) Linked() (linked []causal.MemberID) {

@@ -21,6 +21,7 @@ type lastRound struct {
 	lag            time.Duration
 }
 
+// keepTicking gives the core its ticks, until Close.
 func (g *Gossip) keepTicking() {
 	silence := func(peer causal.MemberID) time.Duration { return g.links[peer].conn.Silence() }
 	for next := time.Now(); signal.Sleep(g.ctx, time.Until(next)); {
@@ -35,6 +36,7 @@ func (g *Gossip) keepTicking() {
 	}
 }
 
+// keepRounds runs a round in each interval, and sooner when there is news to tell, until Close.
 func (g *Gossip) keepRounds() {
 	spare, reviewed := 1.0, time.Now()
 	for due := time.Now().Add(g.Round); ; {
@@ -104,7 +106,7 @@ func (g *Gossip) round(spare float64) error {
 	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets
 }
 
-// setRoster needs mu.
+// setRoster tells the core of a new roster, and hangs up on those who have been removed. It needs mu.
 func (g *Gossip) setRoster(r *roster.Roster) {
 	if r == g.roster {
 		return

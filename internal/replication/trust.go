@@ -61,6 +61,7 @@ func (g *Gossip) Distrust(seen replica.Session) {
 	g.saveNodeState()
 }
 
+// markStale stops the node answering until it has caught up, unless the operator has accepted stale data.
 func (g *Gossip) markStale(why string) {
 	if g.AcceptStale || g.NodeState.Get().Stale != "" {
 		return

@@ -40,7 +40,7 @@ type CatchUp struct {
 	Total uint64 `json:"total"`
 }
 
-// catchUp returns nil if there is none. It needs mu.
+// catchUp describes the repair in progress, or is nil. It needs mu.
 func (g *Gossip) catchUp() *CatchUp {
 	if p := g.receiver.Progress(); p != nil {
 		return &CatchUp{p.Kind, g.name(p.Sender), p.Done, max(p.Done, p.Total)}

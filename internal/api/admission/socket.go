@@ -60,6 +60,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// takeTurn waits for one of the few places for large headers.
 func (s *socket) takeTurn() error {
 	select {
 	case s.turns <- struct{}{}:

@@ -81,6 +81,7 @@ func (m *Metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Write(held.body.Bytes())
 }
 
+// A heldAnswer gathers a body in memory, and passes the headers through.
 type heldAnswer struct {
 	http.ResponseWriter
 	body bytes.Buffer

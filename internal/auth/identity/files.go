@@ -31,6 +31,7 @@ const (
 	secret fs.FileMode = 0o600
 )
 
+// A file is one that is to be written to an identity's or the authority's folder.
 type file struct {
 	name string
 	mode fs.FileMode

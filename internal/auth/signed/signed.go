@@ -58,6 +58,7 @@ type Session struct {
 	Stamp           uint16
 }
 
+// A session is a Session with its signed form.
 type session struct {
 	Session
 	text string

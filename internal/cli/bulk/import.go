@@ -30,6 +30,7 @@ type Tally struct {
 	Counters  int64 `json:"counters"`  // counters that were left alone, though the input has another count
 }
 
+// An importer is one import in progress. Several chunks use it at once.
 type importer struct {
 	depot *client.Client
 	opts  Options

@@ -63,6 +63,7 @@ type Result struct {
 	Truncated   bool         `json:"truncated"` // stopped at the limit
 }
 
+// A comparison is one in progress. Its suspects are keys that differed once, and await a second look.
 type comparison struct {
 	here, there *client.Client
 	opts        Options

@@ -307,6 +307,7 @@ func List(names []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
 }
 
+// rough spells a duration in one unit.
 func rough(d time.Duration) string {
 	switch {
 	case d >= 2*time.Hour:

@@ -80,7 +80,7 @@ func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) 
 func (s *Sender) openLeased(ctx context.Context, conn *transport.Conn, l *lease, fresh bool) (*replica.Snapshot, error) {
 	defer wire.KeepOpen(ctx, conn, s.Round)()
 	if fresh {
-		if _, err := s.Replica.Transfers().TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) {
+		if err := s.Replica.Transfers().TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) {
 			return nil, err
 		}
 	}

@@ -44,6 +44,7 @@ type upstream struct {
 	Cost
 }
 
+// An offer is one neighbour's distance from a member.
 type offer struct {
 	from *upstream
 	hops int

@@ -52,6 +52,7 @@ func (d Difference) entries() int { return len(d.Gone) + len(d.Changed) }
 // more or less there than its author claimed, but the same link brings that watermark.
 type Series struct{ last packed }
 
+// A summary is all that a report claims, apart from the clock.
 type summary struct {
 	delivered uint64 // edits in the author's clock
 	foreign   uint64 // those of them that other members made

@@ -56,6 +56,7 @@ type statement struct {
 	clock  packed
 }
 
+// A member is what a Tracker knows of another: its latest report, and what has been made of that.
 type member struct {
 	statement
 	counted    packed // the clock of the last report that could be counted
@@ -95,6 +96,7 @@ func (t *Tracker) SetMembers(ids []causal.MemberID) {
 	t.members = declared
 }
 
+// interval is the time between two of this member's reports.
 func (t *Tracker) interval() time.Duration {
 	return max(t.round, min(t.round*time.Duration(len(t.members))/reportsPerRound, t.retention/10))
 }
@@ -222,6 +224,7 @@ type Round struct {
 	Software         Software
 }
 
+// unstable returns what this member claims beyond the watermark.
 func (t *Tracker) unstable(r Round) packed {
 	return t.origins.apply(nil, Difference{Changed: r.Claim.Beyond(r.Watermark).Dots()})
 }

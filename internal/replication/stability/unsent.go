@@ -53,7 +53,7 @@ func (t *Tracker) reviewUnsent(r Round) {
 	u.sent, u.Stranded, t.urgent = sent, stranded, t.urgent || stranded != u.Stranded
 }
 
-// Unsent returns them as of the last round.
+// Unsent describes the edits that no other disk is known to hold, as of the last round.
 func (t *Tracker) Unsent() Unsent { return t.unsent }
 
 // Holders returns the other members whose reports show an edit of this one's. Reports leave out what is stable.

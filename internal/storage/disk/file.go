@@ -119,6 +119,7 @@ func WriteFile(files vfs.FS, path string, data []byte) error {
 // firstFormat is the version of a file whose meaning has never changed.
 const firstFormat = 1
 
+// A stateFile is the JSON around a saved state.
 type stateFile struct {
 	Format   int             `json:"format"`
 	Checksum uint32          `json:"checksum"`

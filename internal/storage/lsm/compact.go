@@ -165,6 +165,7 @@ func (v *version) paceForDepth() (deepest *partition, pace float64) {
 
 func (p *partition) worthRewriting() bool { return p.l0Bytes > 0 && p.l0Bytes >= p.baseBytes/8 }
 
+// churns reports whether p is rewritten faster than it grows, as a queue is.
 func (p *partition) churns() bool {
 	return p.l0Tables >= churnTables && p.l0Bytes > p.baseBytes*churnPercent/100
 }

@@ -91,6 +91,7 @@ func firstHole(holes []Hole, s span) error {
 	return first
 }
 
+// only returns the span of one key.
 func only(key []byte) span { return span{key, append(slices.Clip(key), 0)} }
 
 // Holes returns the holes, which may overlap, in the order in which they were found.
@@ -152,6 +153,7 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 	return hole
 }
 
+// tell reports damage to the owner, if there is any.
 func (t *Tree) tell(damage error) {
 	if t.opts.OnDamage != nil && damage != nil {
 		t.opts.OnDamage(damage)

@@ -219,6 +219,7 @@ type merge struct {
 	err   error
 }
 
+// A head is a source in a merge's heap. Until it is placed, its key is only a lower bound.
 type head struct {
 	key    []byte
 	age    int32

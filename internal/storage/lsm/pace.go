@@ -25,6 +25,7 @@ type intake struct {
 	credit int64
 }
 
+// tookIn notes the tables of a flush, and how long its memtable took to fill.
 func (c *compactor) tookIn(flushed []virtualTable, took time.Duration) {
 	c.tree.mu.Lock()
 	defer c.tree.mu.Unlock()
@@ -54,6 +55,7 @@ func (tt timetable) rest(taken int) time.Duration {
 	return min(max(time.Until(due), tt.restMin), restMax)
 }
 
+// ifShared returns rest if background work shares a core with live work, and otherwise zero.
 func (o *Options) ifShared(rest time.Duration) time.Duration {
 	if o.Budget.Shared() {
 		return rest

@@ -57,6 +57,7 @@ func (c *Cursor) Long() *io.SectionReader {
 	return io.NewSectionReader(v, 0, v.size)
 }
 
+// A longValue reads a long value from its pages, and checks each.
 type longValue struct {
 	table *Table
 	end   int64 // of its pages, where its block begins

@@ -21,6 +21,7 @@ type Batch struct {
 	store            *Store
 }
 
+// A batchEnd is what the clock and the trails need of one batch of edits.
 type batchEnd struct {
 	causal.Head
 	edits int

@@ -61,6 +61,7 @@ func (h *Hole) UnmarshalText(text []byte) error {
 	return errors.Join(err, r.Done())
 }
 
+// inTree returns h in the tree's keys, with its clocks as the note.
 func (h Hole) inTree() lsm.Hole {
 	hole := lsm.Hole{From: appendRecordKey(nil, h.From), To: afterRecords}
 	if h.To != "" {

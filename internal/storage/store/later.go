@@ -23,7 +23,7 @@ type Later struct {
 // ErrUnlayered says that the changes since the damage cannot be told from what is left of the rest.
 var ErrUnlayered = errors.New("the damaged records' later changes are not known")
 
-// Later returns that as of now, or nil if it is not known. It must be closed.
+// Later returns what has been done to a damaged range until now, or nil if it is not known. It must be closed.
 func (s *Store) Later(keys Range) *Later {
 	l, h := &Later{Missed: causal.Clock{}, walk: s.tree.Walk(), store: s}, Hole{Range: keys}.inTree()
 	doubt, layered := l.walk.Doubt(h.From, h.To)

@@ -222,7 +222,7 @@ func (b *Batch) Sweep(entries causal.Clock) (err error) {
 	return err
 }
 
-// sweep is the progress's part of that.
+// sweep is the progress's part of Batch.Sweep.
 func (p *Progress) sweep(entries causal.Clock, sum causal.Sum) {
 	for o, n := range entries {
 		if p.Retiring[o] <= n {

@@ -35,6 +35,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// A header is a block's, once it has been checked.
 type header struct {
 	crc             uint32
 	length, entries int

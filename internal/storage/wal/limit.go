@@ -58,6 +58,7 @@ func (l *Log) Trim(stable causal.Clock, flush bool) {
 // KeepAfter makes the log keep the entries after position, though they are stable, while it has room.
 func (l *Log) KeepAfter(position uint64) { l.keepAfter.Store(position) }
 
+// shed drops the segments that are stable, or that the limit has no room for.
 func (l *Log) shed() error {
 	l.witness.settle()
 	if l.flushWanted.Swap(false) { // the store's memory may have all that is left of some entries
@@ -112,6 +113,7 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 	return false, nil
 }
 
+// spares reports whether the caller wants a segment of own edits kept past the limit.
 func (l *Log) spares(own segment) bool {
 	return !own.empty() && l.opts.Spare != nil && l.opts.Spare(own.clock(anyMember), l.Size())
 }

@@ -85,7 +85,7 @@ type Options struct {
 // A Log is safe for concurrent use, but Reserve and Append need one caller at a time.
 type Log struct {
 	opts         Options
-	window, kept *stream
+	window, kept *stream // everyone's recent edits, and this member's older ones
 	witness      *witnessFile
 	flushWanted  atomic.Bool
 	sparing      atomic.Bool  // kept is outside the limit
