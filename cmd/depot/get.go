@@ -50,8 +50,10 @@ func (c *getCmd) printDocument(t *terminal, doc client.Document) (err error) {
 	case c.JSON:
 		err = t.json(doc)
 	case !doc.Exists():
-	case c.Raw && (len(doc.Conflicts) > 0 || doc.Partial):
+	case c.Raw && len(doc.Conflicts) > 0:
 		return hasConflicts(doc, "--raw would leave that out")
+	case c.Raw && doc.Partial:
+		return fail(exitFailed, "without --raw, to see the part that can be read", "%s is too large to read whole", doc.Key)
 	case c.Raw:
 		_, err = t.out.Write(doc.Doc)
 	default:
