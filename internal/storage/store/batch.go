@@ -10,15 +10,15 @@ import (
 
 // A Batch is a set of writes that readers see all at once.
 type Batch struct {
-	entries          []sstable.Entry
-	bytes            []byte // of the records' keys and values
-	clock, watermark []causal.Dot
-	heads            []batchEnd
-	copies           causal.Copies
-	retiring         []causal.Dot
-	swept            causal.Clock
-	retired          *retiredChange
-	store            *Store
+	entries   []sstable.Entry
+	bytes     []byte // of the records' keys and values
+	watermark []causal.Dot
+	heads     []batchEnd
+	copies    causal.Copies
+	retiring  []causal.Dot
+	swept     causal.Clock
+	retired   *retiredChange
+	store     *Store
 }
 
 // A batchEnd is what the clock and the trails need of one batch of edits.
@@ -89,12 +89,7 @@ func (b *Batch) SaveIdempotencyRecord(era uint64, id, idempotency []byte) {
 
 // RaiseClock makes the stored clock cover a head, which ends a batch of so many edits. The note is for its trail.
 func (b *Batch) RaiseClock(h causal.Head, edits int, note []byte) {
-	d := h.Dot
 	b.heads = append(b.heads, batchEnd{h, edits, note})
-	if last := len(b.clock) - 1; last >= 0 && b.clock[last].Origin == d.Origin {
-		b.clock = b.clock[:last]
-	}
-	b.clock = append(b.clock, d)
 }
 
 // NoteCopies makes the stored copies include c.
@@ -112,7 +107,7 @@ func (b *Batch) Commit(position uint64) {
 	s.mu.Unlock()
 	if cap(b.bytes) <= reusedBytesMax {
 		clear(b.entries)
-		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], clock: b.clock[:0], heads: b.heads[:0]}
+		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], heads: b.heads[:0]}
 		batches.Put(b)
 	}
 }
@@ -121,17 +116,14 @@ func (b *Batch) Commit(position uint64) {
 func (b *Batch) applied(position uint64, memtableBytes int64) {
 	s := b.store
 	if b.retired != nil {
+		s.heads.drain()
 		s.retired.take(b.retired)
 		s.progress.sweep(b.swept, b.retired.sum)
 	}
-	for _, h := range b.heads {
-		s.progress.Branches.Digests[h.Origin] = h.Digest
-		s.Trails.extend(h)
-	}
+	s.heads.add(b.heads)
 	s.position.Store(max(position, s.progress.Position))
-	if s.progress.raise(position, b.clock, b.watermark, b.retiring, b.copies); memtableBytes >= s.flushAt {
-		s.Trails.writeOut()
-		s.tree.Freeze(s.progress.append(nil))
+	if s.progress.raise(position, b.watermark, b.retiring, b.copies); memtableBytes >= s.flushAt {
+		s.tree.Freeze(s.heads.checkpoint())
 		s.flushAt = s.memtableBytes
 	}
 }

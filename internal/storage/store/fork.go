@@ -13,6 +13,7 @@ import (
 func (s *Store) Heads(of causal.Clock) []causal.Head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.heads.drain()
 	heads := make([]causal.Head, 0, len(of))
 	for o := range of {
 		if n := s.progress.Clock[o]; n > 0 {

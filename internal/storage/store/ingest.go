@@ -114,7 +114,8 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 	}
 	return s.ingest(ctx, tables, added, retired, func(raised *Progress) {
 		raised.Branches.Join(raised.Clock, p.Branches, p.Clock)
-		raised.raise(p.Position, p.Clock.Entries(), p.Watermark.Entries(), retiring.Entries(), p.Copies)
+		raised.Clock.Join(p.Clock)
+		raised.raise(p.Position, p.Watermark.Entries(), retiring.Entries(), p.Copies)
 	})
 }
 
@@ -134,6 +135,7 @@ func (s *Store) ingest(ctx context.Context, tables []string, added []lsm.Hole, r
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		s.heads.drain()
 		s.progress = raised
 		s.retired.take(retired)
 		return nil

@@ -25,11 +25,8 @@ type Progress struct {
 	swept   uint64     // edits that have left the clock
 }
 
-func (p *Progress) raise(position uint64, clock, watermark, retiring []causal.Dot, copies causal.Copies) {
+func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot, copies causal.Copies) {
 	p.Position, p.Copies = max(p.Position, position), p.Copies.With(copies...)
-	for _, d := range clock {
-		p.Clock.Raise(d)
-	}
 	for _, d := range watermark {
 		p.Watermark.Raise(d)
 	}
@@ -67,10 +64,46 @@ func progressOf(metadata []byte) Progress {
 	return p
 }
 
+// A headQueue holds the ends of the batches that have been committed, and that the clock, the digests and the trails
+// have yet to take in. Those are seldom read, and a frame's few edits would find them all gone from the processor's cache.
+// It needs the store's mu.
+type headQueue struct {
+	s       *Store
+	waiting []batchEnd
+}
+
+// headsMax is some edits for each origin of a large cluster, and takes a third of a millisecond.
+const headsMax = 2048
+
+func (q *headQueue) add(heads []batchEnd) {
+	if q.waiting = append(q.waiting, heads...); len(q.waiting) >= headsMax {
+		q.drain()
+	}
+}
+
+// drain must come before any use of the clock, the digests or the open trails.
+func (q *headQueue) drain() {
+	for _, h := range q.waiting {
+		q.s.progress.Clock.Raise(h.Dot)
+		q.s.progress.Branches.Digests[h.Origin] = h.Digest
+		q.s.Trails.extend(h)
+	}
+	clear(q.waiting)
+	q.waiting = q.waiting[:0]
+}
+
+// checkpoint readies the memtable for a flush, and returns that flush's metadata.
+func (q *headQueue) checkpoint() []byte {
+	q.drain()
+	q.s.Trails.writeOut()
+	return q.s.progress.append(nil)
+}
+
 // Progress returns a copy of how far the store has come.
 func (s *Store) Progress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.heads.drain()
 	p := s.progress
 	p.Clock, p.Watermark, p.Retiring = p.Clock.Clone(), p.Watermark.Clone(), p.Retiring.Clone()
 	p.Branches = p.Branches.Clone()

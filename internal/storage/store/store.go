@@ -63,6 +63,7 @@ type Store struct {
 
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
+	heads    headQueue
 	flushAt  int64 // the size at which this memtable is full
 }
 
@@ -71,7 +72,7 @@ const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1)}
-	s.mirrored.s, s.Trails = s, Trails{s, map[causal.Origin]*causal.Trail{}}
+	s.mirrored.s, s.heads.s, s.Trails = s, s, Trails{s, map[causal.Origin]*causal.Trail{}}
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
@@ -143,8 +144,7 @@ func (s *Store) beginFlush(ctx context.Context, meanwhile func(lsm.Flush) error)
 		return f, err
 	}
 	s.mu.Lock()
-	s.Trails.writeOut()
-	f = s.tree.Freeze(s.progress.append(nil))
+	f = s.tree.Freeze(s.heads.checkpoint())
 	s.mu.Unlock()
 	return f, meanwhile(f)
 }

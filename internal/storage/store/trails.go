@@ -45,7 +45,7 @@ func trailEntry(era uint64, t causal.Trail) sstable.Entry {
 	return sstable.Entry{Key: trailKey(era, causal.Dot{Origin: t.Origin, Counter: t.Last}), Value: t.Append(nil), Whole: true}
 }
 
-// extend takes in a batch before the clock does. It needs the store's mu.
+// extend takes in a batch. It needs the store's mu.
 func (t *Trails) extend(h batchEnd) {
 	trail := t.open[h.Origin]
 	if trail == nil && h.Digest == 0 && len(h.note) == 0 {
@@ -75,6 +75,7 @@ func (t *Trails) writeOut() {
 func (t *Trails) Recent(o causal.Origin) (trail causal.Trail) {
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
+	t.s.heads.drain()
 	if open := t.open[o]; open != nil {
 		trail = *open
 		trail.Batches = bytes.Clone(trail.Batches)
