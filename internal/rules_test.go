@@ -66,7 +66,7 @@ func TestNoTypeHasMoreThanFiftyMethods(t *testing.T) {
 // layers lists the server's packages from the kernel out. Each may import only
 // those of earlier layers.
 var layers = [][]string{
-	{"codec", "signal", "node/health", "auth/token", "storage/vfs"},
+	{"codec", "signal", "prefetch", "node/health", "auth/token", "storage/vfs"},
 	{"budget"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format"},

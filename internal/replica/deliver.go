@@ -114,7 +114,10 @@ func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
 	}
 
 	d := delivery{r: r, ctx: ctx}
-	for _, a := range parsed.arrivals {
+	for i, a := range parsed.arrivals {
+		if i%prefetchBatches == 0 {
+			d.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))])
+		}
 		a.from = s
 		switch readiness := r.history.Readiness(a.Batch); {
 		case readiness == causal.Duplicate || a.First.Origin == r.Origin():

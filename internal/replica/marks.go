@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -33,6 +34,11 @@ func (m *marks) slot(d causal.Dot, time int64) (*uint64, uint64) {
 	const odd = 0x9e3779b97f4a7c15
 	start := uint64(d.Origin) * odd
 	return &m.recent[uint32(start>>32+d.Counter)%uint32(len(m.recent))], inUse | (start+d.Counter)*odd&^timeBits | uint64(time&timeBits)
+}
+
+func (m *marks) prefetch(d causal.Dot) {
+	slot, _ := m.slot(d, 0)
+	prefetch.Of(slot)
 }
 
 // note takes in a batch that is being delivered.

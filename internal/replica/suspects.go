@@ -142,11 +142,16 @@ type recentBucket [8]struct {
 
 const recentBucketBytes, tickMillis = 32, 256
 
+func (r *recentEdits) bucket(key string) (_ *recentBucket, fingerprint uint16) {
+	hash := maphash.String(r.seed, key)
+	return &r.buckets[hash>>32*uint64(len(r.buckets))>>32], uint16(hash)
+}
+
 // add notes an edit, and reports whether the key's last one was made at nearly the same time.
 func (r *recentEdits) add(key string, made int64) (concurrent bool) {
 	const within = int16(concurrentWithin / time.Millisecond / tickMillis)
-	hash := maphash.String(r.seed, key)
-	bucket, fingerprint, tick := &r.buckets[hash>>32*uint64(len(r.buckets))>>32], uint16(hash), int16(made/tickMillis)
+	bucket, fingerprint := r.bucket(key)
+	tick := int16(made / tickMillis)
 	for i := range bucket {
 		if last := &bucket[i]; last.fingerprint == fingerprint {
 			apart := tick - last.tick

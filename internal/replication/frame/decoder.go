@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 // BytesMax bounds a frame, and the batches that it holds. It is above the largest batch, with its contexts.
@@ -27,6 +28,7 @@ const reusedBytesMax = 512 << 10
 // Batches returns a frame's batches, encoded as they were given to Append. The caller
 // may keep them, and must parse them: the decoder checks only the frame.
 func (d *Decoder) Batches(frame []byte) ([][]byte, error) {
+	prefetch.All(d.origins[:min(len(d.origins), len(frame))]) // a short frame names too few to repay all
 	r := codec.NewReader(frame)
 	for d.plain, d.ends = d.plain[:0], d.ends[:0]; r.More(); d.batch.Reset() {
 		if d.full() {
@@ -79,7 +81,7 @@ func (d *Decoder) readBatch(r *codec.Reader) {
 		edits = r.Count(2)
 	}
 	d.joined = append(d.joined[:0], d.author(s.author)...)
-	b.First, b.Time, b.Needs, b.Author = causal.Dot{Origin: s.origin, Counter: s.next}, s.time, s.needs, d.joined
+	b.First, b.Time, b.Needs, b.Author = causal.Dot{Origin: d.origins[number-1], Counter: s.next}, s.time, s.needs, d.joined
 	for i := 0; i < edits && !r.Failed(); i++ {
 		d.readEdit(r, b.AddEdit())
 	}
@@ -90,7 +92,7 @@ func (d *Decoder) readBatch(r *codec.Reader) {
 // readOrigin returns the number that it is given, or if that is 0 the number of the origin that follows.
 func (d *Decoder) readOrigin(r *codec.Reader, number uint64) int {
 	if number == 0 {
-		d.sources = append(d.sources, source{origin: causal.Origin(r.Fixed())})
+		d.addOrigin(causal.Origin(r.Fixed()))
 	} else if number <= uint64(len(d.sources)) {
 		return int(number)
 	} else {
@@ -100,7 +102,7 @@ func (d *Decoder) readOrigin(r *codec.Reader, number uint64) int {
 }
 
 func (d *Decoder) readDot(r *codec.Reader, number uint64) causal.Dot {
-	return causal.Dot{Origin: d.sources[d.readOrigin(r, number)-1].origin, Counter: r.Uint()}
+	return causal.Dot{Origin: d.origins[d.readOrigin(r, number)-1], Counter: r.Uint()}
 }
 
 func (d *Decoder) readAuthor(r *codec.Reader) int {

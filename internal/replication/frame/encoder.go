@@ -5,20 +5,30 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 // An Encoder makes frames. The zero value is ready.
 type Encoder struct {
 	past
-	sourceNumbers map[causal.Origin]int
+	originNumbers []uint32 // a hash table of their numbers, in a quarter of what a map would take
 	authorNumbers map[string]int
 	batch         causal.Batch
 }
 
+// Prefetch brings into the processor's cache what appending so many batches will look up, if they are enough to repay that.
+func (e *Encoder) Prefetch(batches int) {
+	const originsPerBatch = 128
+	if len(e.origins) <= batches*originsPerBatch {
+		prefetch.All(e.originNumbers)
+		prefetch.All(e.origins)
+	}
+}
+
 // Append appends to a frame an encoded batch, which must have been parsed once, as those in a log have.
 func (e *Encoder) Append(frame, encoded []byte) []byte {
-	if e.sourceNumbers == nil || e.full() {
-		*e = Encoder{sourceNumbers: map[causal.Origin]int{}, authorNumbers: map[string]int{}}
+	if e.authorNumbers == nil || e.full() {
+		*e = Encoder{originNumbers: make([]uint32, 16), authorNumbers: map[string]int{}}
 	}
 	b := &e.batch
 	if err := b.Parse(encoded); err != nil {
@@ -36,7 +46,7 @@ func (e *Encoder) appendHeader(frame []byte, b *causal.Batch) []byte {
 	at := len(frame)
 	frame, number := e.appendOrigin(append(frame, 0), b.First.Origin, 0, 0)
 	last := e.sources[number-1]
-	now := source{origin: last.origin, next: b.Last().Counter + 1, time: b.Time, needs: b.Needs, author: last.author}
+	now := source{next: b.Last().Counter + 1, time: b.Time, needs: b.Needs, author: last.author}
 	if b.First.Counter != last.next {
 		frame[at] |= batchJumps
 		frame = codec.AppendUint(frame, b.First.Counter)
@@ -68,13 +78,29 @@ func (e *Encoder) appendHeader(frame []byte, b *causal.Batch) []byte {
 
 // appendOrigin appends an origin's number, with some flags under it, or else 0 and the origin.
 func (e *Encoder) appendOrigin(frame []byte, o causal.Origin, flags uint64, flagBits int) (_ []byte, number int) {
-	number = e.sourceNumbers[o]
+	slot := e.slot(o)
+	number = int(*slot)
 	if frame = codec.AppendUint(frame, uint64(number)<<flagBits|flags); number > 0 {
 		return frame, number
 	}
-	e.sources = append(e.sources, source{origin: o})
-	e.sourceNumbers[o] = len(e.sources)
-	return codec.AppendFixed(frame, uint64(o)), len(e.sources)
+	number = e.addOrigin(o)
+	if *slot = uint32(number); number > len(e.originNumbers)*5/8 {
+		e.originNumbers = make([]uint32, 2*len(e.originNumbers))
+		for i, o := range e.origins {
+			*e.slot(o) = uint32(i + 1)
+		}
+	}
+	return codec.AppendFixed(frame, uint64(o)), number
+}
+
+// slot returns the place in originNumbers that has o's number, or the empty one that would.
+func (e *Encoder) slot(o causal.Origin) *uint32 {
+	const spread = 0x9e3779b97f4a7c15
+	for i := uint64(o^o>>32) * spread >> 32; ; i++ {
+		if slot := &e.originNumbers[i&uint64(len(e.originNumbers)-1)]; *slot == 0 || e.origins[*slot-1] == o {
+			return slot
+		}
+	}
 }
 
 func (e *Encoder) appendDot(frame []byte, d causal.Dot, flags uint64, flagBits int) []byte {

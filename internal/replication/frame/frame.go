@@ -50,9 +50,8 @@ const (
 	maskedBytes = 64
 )
 
-// A source is an origin, and what its last batch had.
+// A source is what an origin's last batch had.
 type source struct {
-	origin causal.Origin
 	next   uint64
 	time   int64
 	needs  causal.Dot
@@ -61,10 +60,18 @@ type source struct {
 
 // A past is what both ends remember.
 type past struct {
-	sources []source
+	// A link carries the batches of a few origins, which replace the dots of all. So origins is
+	// apart from sources, and small enough to stay in the processor's cache.
+	origins []causal.Origin
+	sources []source // of each origin
 	authors []string
 	key     string
 	head    [headBytes]byte
+}
+
+func (p *past) addOrigin(o causal.Origin) (number int) {
+	p.origins, p.sources = append(p.origins, o), append(p.sources, source{})
+	return len(p.origins)
 }
 
 func (p *past) full() bool { return max(len(p.sources), len(p.authors)) > namesMax }

@@ -85,7 +85,7 @@ func TestBothEndsForgetTheirNamesTogether(t *testing.T) {
 	for n := range 3 * namesMax {
 		carry(t, &e, &d, update(causal.Origin(1+n), n), update(1, n))
 	}
-	if max(len(e.sourceNumbers), len(e.authorNumbers), len(d.sources), len(d.authors)) > namesMax+3 {
+	if max(len(e.origins), len(e.authorNumbers), len(d.sources), len(d.authors)) > namesMax+3 {
 		t.Errorf("they remember %d origins and %d authors", len(d.sources), len(d.authors))
 	}
 }

@@ -22,15 +22,14 @@ const (
 // Live is one link's live lane. It has no end and needs no credit, and its members come and go.
 type Live struct {
 	stream
-	members map[causal.MemberID]bool
-	paused  bool
+	paused bool
 }
 
 // NewLive returns a lane with no members, at the end of the log.
 func NewLive(r *replica.Replica) *Live {
-	l := &Live{members: map[causal.MemberID]bool{}}
-	l.stream = stream{replica: r, self: r.Origin().Member(), has: causal.Clock{}, wants: func(e *wal.Entry) bool {
-		return l.members[e.First.Origin.Member()] && e.First.Counter == l.had().Last(e.First.Origin)+1
+	l := new(Live)
+	l.stream = stream{replica: r, self: r.Origin().Member(), has: causal.Clock{}, members: newMemberSet(), wants: func(e *wal.Entry) bool {
+		return l.members.has(e.First.Origin.Member()) && e.First.Counter == l.had().Last(e.First.Origin)+1
 	}}
 	l.skipToEnd()
 	return l
@@ -52,13 +51,11 @@ func (l *Live) Subscribe(changes map[causal.MemberID]causal.Clock, paused bool) 
 	if changed(l.self) {
 		l.unsynced = nil
 	}
-	for m, has := range changes {
-		if delete(l.members, m); has != nil {
-			l.members[m] = true
-			l.has.Join(has)
-		}
+	l.members.change(changes)
+	for _, has := range changes {
+		l.has.Join(has)
 	}
-	return !paused && l.rewind(func(m causal.MemberID) bool { return l.members[m] && (resumed || changed(m)) })
+	return !paused && l.rewind(func(m causal.MemberID) bool { return l.members.has(m) && (resumed || changed(m)) })
 }
 
 // rewind goes back to the first edit of the chosen members that the peer lacks.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/storage/wal"
@@ -19,6 +20,8 @@ type stream struct {
 	has     causal.Clock // what the peer has, or has been sent
 	// wants says whether an entry is to be sent.
 	wants func(*wal.Entry) bool
+	// members, if the lane has a set of them, says which entries to prefetch.
+	members *memberSet
 	// ordered says that nothing may pass an own edit.
 	ordered bool
 
@@ -53,6 +56,9 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 				frame = s.appendSynced(frame, l)
 				return frame, s.full(frame, l), err
 			}
+			if s.members != nil {
+				s.prefetch()
+			}
 		}
 		e := &s.unread[0]
 		s.unread, s.read = s.unread[1:], s.read+uint64(e.Edits)
@@ -65,6 +71,19 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 		}
 	}
 	return s.appendSynced(frame, l), true, nil
+}
+
+// prefetch brings into the processor's cache the unread batches that may be sent, and the encoder's tables.
+func (s *stream) prefetch() {
+	const batchBytesMax = 256 // past which the processor sees for itself what comes next
+	batches := 0
+	for i := range s.unread {
+		if e := &s.unread[i]; s.members.mayHave(e.First.Origin.Member()) {
+			prefetch.All(e.Batch[:min(len(e.Batch), batchBytesMax)])
+			batches++
+		}
+	}
+	s.encoder.Prefetch(batches)
 }
 
 func (s *stream) append(frame []byte, e *wal.Entry) []byte {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -19,10 +20,10 @@ const (
 	keyBytes                     = 48
 	chunkBytesMin, chunkBytesMax = 4 << 10, 256 << 10
 	// warmAhead is about how many cache misses a processor can wait for at once.
-	warmAhead = 16
-	// The processor fetches a line at a time, and past warmBytesMax sees for itself what comes next.
-	lineBytes, warmBytesMax = 64, 512
-	slotsMin                = 64
+	warmAhead = 32
+	// A string's length is not known until its start has come, so it is taken to be that of a usual key or entry.
+	usualKeyBytes, usualEntryBytes = 32, 160
+	slotsMin                       = 64
 )
 
 // A memtable holds recent entries. It is a hash table, so adding one costs a
@@ -38,7 +39,6 @@ type memtable struct {
 	opts   *Options
 	orders []order // of the keys between each two fences
 	bytes  int64
-	warmed byte // keeps the compiler from dropping reads whose point is the cache
 
 	began time.Time
 
@@ -77,15 +77,13 @@ func (m *memtable) slot(key []byte, hash uint64) *uint64 {
 	}
 }
 
-// addAll first reads the slots of several entries, so that their cache misses overlap.
+// addAll first fetches the slots of several entries, so that their cache misses overlap.
 func (m *memtable) addAll(entries []sstable.Entry) {
 	var hashes [warmAhead]uint64
 	for some := range slices.Chunk(entries, warmAhead) {
 		for i := range some {
 			hashes[i] = m.hash(some[i].Key)
-		}
-		for _, hash := range hashes[:len(some)] {
-			m.warmed += byte(m.slots[hash&uint64(len(m.slots)-1)])
+			prefetch.Of(&m.slots[hashes[i]&uint64(len(m.slots)-1)])
 		}
 		for i, e := range some {
 			m.add(e, hashes[i])
@@ -138,24 +136,14 @@ func (m *memtable) find(key []byte, after place, s *stack) {
 	}
 }
 
-// warm reads some keys and their newest entries, so that their cache misses
-// overlap. It returns a sum, which keeps the compiler from dropping the reads.
-func (m *memtable) warm(ids []keyID) (sum byte) {
-	var places [warmAhead]place
-	for i, id := range ids {
-		places[i] = m.chains[id].newest
-		sum += byte(m.keys.places[id])
+// prefetch brings some keys' newest entries into the processor's cache.
+func (m *memtable) prefetch(ids []keyID) {
+	for _, id := range ids {
+		prefetch.Of(&m.chains[id])
 	}
-	for i, id := range ids {
-		sum += m.values.first(places[i]) + m.keys.arena.first(m.keys.places[id])
+	for _, id := range ids {
+		m.values.prefetch(m.chains[id].newest, usualEntryBytes)
 	}
-	for _, at := range places[:len(ids)] {
-		b := m.values.at(at)
-		for i := min(len(b), warmBytesMax) - 1; i > 0; i -= lineBytes {
-			sum += b[i]
-		}
-	}
-	return sum
 }
 
 // An order is a memtable's keys, in sorted runs. A run is replaced, and never changed.
@@ -287,4 +275,8 @@ func (a *arena) at(p place) []byte {
 	return b[lengthBytes:end:end]
 }
 
-func (a *arena) first(p place) byte { return a.chunks[p>>32-1][uint32(p)] }
+// prefetch brings the first bytes of a string into the processor's cache.
+func (a *arena) prefetch(p place, bytes int) {
+	b := a.chunks[p>>32-1][uint32(p):]
+	prefetch.All(b[:min(len(b), bytes)])
+}

@@ -59,7 +59,7 @@ func BenchmarkMemtable(b *testing.B) {
 		}
 	})
 	b.Run("merge in slices", func(b *testing.B) { // as a flush does, with other work between them to empty the caches
-		const sliceKeys = 600
+		const sliceKeys, lineBytes = 600, 64
 		view, other := fill().view(new(sync.RWMutex)), make([]byte, 32<<20)
 		var slicesTook []time.Duration
 		for b.Loop() {

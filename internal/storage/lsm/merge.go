@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -125,10 +126,9 @@ func (m *memtable) view(mu *sync.RWMutex) *memView {
 // cache misses overlap just before they are used. A flush rests often, and what is read sooner does not stay.
 type memSource struct {
 	*memView
-	runs   merge   // gives its keys to ready
-	ready  []keyID // the next keys, from at on
-	at     int
-	warmed byte
+	runs  merge   // gives its keys to ready
+	ready []keyID // the next keys, from at on
+	at    int
 }
 
 // newMemSource returns nil if there is no key at or above from.
@@ -156,7 +156,7 @@ func (s *memSource) key(ahead int) ([]byte, error) {
 			return nil, nil
 		}
 		s.mu.RLock()
-		s.warmed += s.memtable.warm(s.ready)
+		s.memtable.prefetch(s.ready)
 		s.mu.RUnlock()
 	}
 	return s.keys.at(s.ready[s.at]), nil
@@ -195,11 +195,10 @@ func (s *sortedRunSource) seek(key []byte) ([]byte, error) {
 }
 
 func (s *sortedRunSource) take(*stack) ([]byte, error) {
-	const keysAhead = 4
-	if s.of.ready = append(s.of.ready, s.rest[0]); len(s.rest)%keysAhead == 0 {
-		for _, id := range s.rest[1:min(len(s.rest), 1+keysAhead)] {
-			s.of.warmed += s.of.keys.arena.first(s.of.keys.places[id])
-		}
+	s.of.ready = append(s.of.ready, s.rest[0])
+	if keys := &s.of.keys; len(s.rest) > 3 { // each step of the way to a key is fetched a turn before it is taken
+		prefetch.Of(&keys.places[s.rest[3]])
+		keys.arena.prefetch(keys.places[s.rest[2]], usualKeyBytes)
 	}
 	return s.skip(1)
 }

@@ -1,0 +1,37 @@
+package replica
+
+import "depotledger.example/depot/internal/prefetch"
+
+// prefetchBatches is how many are looked at ahead. What is fetched for many more would not stay until its turn.
+const prefetchBatches = 64
+
+// prefetch brings into the processor's cache what delivering some arrivals will look up, since delivery
+// would wait for each of a dozen misses an edit in turn. It changes nothing, and needs the write lock.
+//
+// A map can be fetched only by reading it. The sum keeps the compiler from dropping those reads.
+//
+//go:noinline
+func (d *delivery) prefetch(arrivals []arrival) (sum uint64) {
+	r := d.r
+	for i := range arrivals {
+		a := &arrivals[i]
+		r.marks.prefetch(a.First)
+		for j := range a.Edits[:min(len(a.Edits), prefetchBatches)] {
+			e := &a.Edits[j]
+			bucket, _ := r.conflicts.suspects.recent.bucket(e.Key)
+			prefetch.Of(bucket)
+			prefetch.Of(r.touched.slot(e.Key))
+			for _, p := range e.Replaces {
+				r.marks.prefetch(p.Dot)
+			}
+		}
+	}
+	for i := range arrivals {
+		o := arrivals[i].First.Origin
+		sum += r.history.Clock[o] + r.clock.all[o] + uint64(r.branches.digests[o])
+		for _, p := range arrivals[i].Edits[0].Replaces {
+			sum += r.history.Clock[p.Dot.Origin]
+		}
+	}
+	return sum
+}
