@@ -47,7 +47,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	}
 	defer r.leave()
 	if ask.Remnants {
-		if err := d.ReplayLog(); err != nil {
+		if err := d.concede(ctx, ask.Range); err != nil {
 			return c, err
 		}
 	}

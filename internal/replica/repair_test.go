@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -36,13 +37,18 @@ func (d *depot) rot(text string) {
 			break
 		}
 	}
+	if d.scrub(); len(d.Damage().Ranges()) != 1 {
+		d.t.Fatalf("the damage is %q", d.Damage().Ranges())
+	}
+}
+
+func (d *depot) scrub() {
+	d.t.Helper()
 	pass, err := d.Damage().BeginScrub()
 	for err == nil && !pass.Done() {
 		_, err = d.Damage().Scrub(&pass)
 	}
-	if must(d.t, err); len(d.Damage().Ranges()) != 1 {
-		d.t.Fatalf("the damage is %q", d.Damage().Ranges())
-	}
+	must(d.t, err)
 }
 
 // holdCompactions stops a compaction at its next use of the disk, until resume is called.
@@ -198,5 +204,50 @@ func TestAWatchIsResetWhenAnotherMemberAcceptsALossThatItShares(t *testing.T) {
 	d.put("z", "the next change", nil)
 	if changes, err := watcher.Next(d.ctx); err != nil || !changes[0].Reset {
 		t.Errorf("a mirror would keep the lost value, since it hears only %+v: %v", changes, err)
+	}
+}
+
+// The member that accepts the loss has lost an overwrite. The other has lost only an older table, and still knows of it.
+func TestEveryMemberTakesTheResultOfAnAcceptedLossAsItIs(t *testing.T) {
+	for _, crash := range []string{"nobody", "the member that accepts", "the other"} {
+		t.Run("a crash of "+crash, func(t *testing.T) {
+			knowing, forgetful, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3)
+			for _, age := range []string{"older", "newer"} {
+				writer.put("wagon/6", "in the "+age+" table", nil)
+				writer.put("wagon/8", "and so is this", nil)
+				for i := range 20 { // so that the last names no version of the older table as an ancestor
+					writer.put(wagon, fmt.Sprint(age, i), writer.get(wagon).Context)
+				}
+				knowing.transfer(writer) // so that no log has the edits
+				forgetful.transfer(writer)
+			}
+			knowing.rot("in the older table")
+			forgetful.rot("in the newer table")
+			must(t, knowing.Damage().ReplayLog()) // as it does when it has waited long for a good copy
+			accepter, other := forgetful, knowing
+			if crash == "the member that accepts" {
+				accepter, other = other, accepter
+			}
+
+			p, err := accepter.Damage().BeginRepair(accepter.ctx, accepter.Damage().Ranges()[0], true)
+			must(t, err)
+			p.Ask.BytesMax = RangeBytesMax
+			remnants, err := other.Damage().Copy(other.ctx, p.Ask)
+			must(t, errors.Join(err, p.Add(remnants), p.Install(accepter.ctx)))
+			p.End()
+			accepter.want(wagon, "newer19", "older19")
+			if crash == "the other" {
+				other = other.crash()
+				other.scrub()
+			}
+			must(t, other.repairBackdated(accepter))
+			if crash == "the member that accepts" {
+				accepter = accepter.crash()
+				if accepter.scrub(); len(accepter.Damage().Ranges()) > 0 {
+					must(t, accepter.repairBackdated(other))
+				}
+			}
+			wantSame(t, accepter, other)
+		})
 	}
 }

@@ -55,9 +55,6 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 		if len(ranges) > 0 && len(unasked) > 0 {
 			return r.noAnswer(unasked)
 		}
-		if err := r.damage.ReplayLog(); err != nil {
-			return err
-		}
 		for _, keys := range ranges {
 			for rest, more := keys, true; more; {
 				done, err := r.repairPart(ctx, rest, true, others...)

@@ -90,9 +90,11 @@ func (holes Holes) Records() (found []Hole) {
 	return found
 }
 
-// Ranges returns the keys of Records as ranges that do not touch, in order.
-func (holes Holes) Ranges() (ranges []Range) {
-	records := holes.Records()
+// Ranges returns the Union of Records.
+func (holes Holes) Ranges() []Range { return Union(holes.Records()) }
+
+// Union returns the keys of some holes, which it sorts, as ranges that do not touch, in order.
+func Union(records []Hole) (ranges []Range) {
 	slices.SortFunc(records, func(a, b Hole) int { return strings.Compare(a.From, b.From) })
 	for _, h := range records {
 		if last := len(ranges) - 1; last < 0 || ranges[last].To != "" && ranges[last].To < h.From {
