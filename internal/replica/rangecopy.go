@@ -153,8 +153,14 @@ func overlapping(holes store.Holes, keys store.Range) []store.Hole {
 	})
 }
 
-// evenPart returns the first part of a range in which no hole begins or ends.
+// evenPart returns the first part of a range whose records can all be believed as far as one another.
 func (d *Damage) evenPart(keys store.Range) store.Range {
+	for _, own := range store.Union(ownHoles(d.r.store)) {
+		if own.Holds(keys.From) { // however many blocks that was
+			keys, _ = keys.Within(own)
+			return keys
+		}
+	}
 	for _, h := range d.r.store.Holes().Records() {
 		for _, bound := range []string{h.From, h.To} {
 			if bound > keys.From && keys.Holds(bound) {

@@ -56,7 +56,7 @@ func (p *Repair) patchWide(ctx context.Context) (patched map[string]bool, err er
 // the record without the write lock: what it holds can only have been removed since, which the repair remembers.
 func (p *Repair) patch(key string, record store.Record) error {
 	if p.known = p.r.store.Unlayer(store.Range{From: key, To: keyAfter(key)}, p.known); p.back != nil {
-		return errOvertaken // the next is not backdated
+		return store.ErrUnlayered // the next is not backdated
 	}
 	versions := record.Cursor()
 	versions.SkipThrough(p.Ask.After)

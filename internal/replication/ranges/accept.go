@@ -19,6 +19,8 @@ const (
 	// levelRounds is how long AcceptLoss waits for the others to take this member's edits.
 	levelRounds = 120
 	pollsMax    = 64 // at a time
+	// attemptsMax is how often AcceptLoss tries. A link that is replaced, or a state delta, can spoil one attempt though all is well.
+	attemptsMax = 3
 )
 
 // ErrUnasked says that a loss cannot be accepted yet, since a member that may have a good copy has not answered.
@@ -31,60 +33,80 @@ var ErrUnasked = errors.New("not every member has said that it has no good copy"
 // Every member must answer. One that was passed over might have a good copy, and would
 // then differ from the rest for good, with an equal clock.
 func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err error) {
+	a := acceptance{Repairer: r, began: time.Now()}
 	err = r.exclusively(ctx, func(ctx context.Context) error {
-		if len(r.damage.Ranges()) == 0 {
-			return nil
-		}
-		r.relays = map[causal.MemberID]causal.MemberID{}
-		defer clear(r.relays)
-		others, silent := r.findRelays(ctx, r.others())
-		if len(silent) > 0 {
-			return r.noAnswer(silent)
-		}
-		if err := r.level(ctx, others); err != nil {
-			return err
-		}
-		var unasked []causal.MemberID
-		for _, peer := range others {
-			if err := r.repairFrom(ctx, peer); err != nil && !errors.Is(err, replica.ErrNoGoodCopy) {
-				r.Logger.Info("a member did not say whether it has a good copy", "error", err)
-				unasked = append(unasked, peer)
+		for attempts := 1; ; attempts++ {
+			if err := a.attempt(ctx); err == nil || attempts == attemptsMax || !signal.Sleep(ctx, r.Round) {
+				return err
 			}
 		}
-		ranges := r.damage.Ranges()
-		if len(ranges) > 0 && len(unasked) > 0 {
-			return r.noAnswer(unasked)
-		}
-		for _, keys := range ranges {
-			for rest, more := keys, true; more; {
-				done, err := r.repairPart(ctx, rest, true, others...)
-				if err != nil {
-					return fmt.Errorf("%w: %v", ErrUnasked, err)
-				}
-				rest.From, more = done.To, done.To != rest.To
-			}
-			r.Logger.Warn("accepted that some records may have been lost", "from", keys.From, "to", keys.To)
-			lost = append(lost, keys)
-		}
-		return nil
 	})
+	lost = store.Union(a.ended)
+	for _, keys := range lost {
+		r.Logger.Warn("accepted that some records may have been lost", "from", keys.From, "to", keys.To)
+	}
 	return lost, err
+}
+
+// An acceptance is one call of AcceptLoss.
+type acceptance struct {
+	*Repairer
+	began time.Time
+	ended []store.Hole // the parts that are served again
+}
+
+// attempt goes on from wherever the last one failed.
+func (a *acceptance) attempt(ctx context.Context) error {
+	if len(a.damage.Ranges()) == 0 {
+		return nil
+	}
+	a.relays = map[causal.MemberID]causal.MemberID{}
+	defer clear(a.relays)
+	others, silent := a.findRelays(ctx, a.others())
+	if len(silent) > 0 {
+		return a.noAnswer(silent)
+	}
+	if err := a.level(ctx, others); err != nil {
+		return err
+	}
+	var unasked []causal.MemberID
+	for _, peer := range others {
+		if err := a.repairFrom(ctx, peer); err != nil && !errors.Is(err, replica.ErrNoGoodCopy) {
+			a.Logger.Info("a member did not say whether it has a good copy", "error", err)
+			unasked = append(unasked, peer)
+		}
+	}
+	ranges := a.damage.Ranges()
+	if len(ranges) > 0 && len(unasked) > 0 {
+		return a.noAnswer(unasked)
+	}
+	for _, keys := range ranges {
+		for rest, more := keys, true; more; {
+			done, err := a.repairPart(ctx, rest, true, others...)
+			if err != nil {
+				return fmt.Errorf("%w: %v", ErrUnasked, err)
+			}
+			a.ended = append(a.ended, store.Hole{Range: done})
+			rest.From, more = done.To, done.To != rest.To
+		}
+	}
+	return nil
 }
 
 // level gets this member's edits to every other, since a copy is of use only beside those. Some may be able
 // to leave only with the holes, which sound members are invited to take once all are known to be in reach (R14).
-func (r *Repairer) level(ctx context.Context, others []causal.MemberID) error {
-	clock, began := r.Replica.Clock(), time.Now()
+func (a *acceptance) level(ctx context.Context, others []causal.MemberID) error {
+	clock := a.Replica.Clock()
 	for invited := false; ; invited = true {
-		r.damage.Invite()
-		_, behind, silent := r.poll(ctx, others, appendReach(nil, clock, invited))
+		a.damage.Invite()
+		_, behind, silent := a.poll(ctx, others, appendReach(nil, clock, invited))
 		switch {
 		case len(silent) > 0:
-			return r.noAnswer(silent)
+			return a.noAnswer(silent)
 		case len(behind) == 0:
 			return nil
-		case time.Since(began) > levelRounds*r.Round || !signal.Sleep(ctx, r.Round/2):
-			return fmt.Errorf("%w: this member's edits are still on their way to %s", ErrUnasked, r.names(behind))
+		case time.Since(a.began) > levelRounds*a.Round || !signal.Sleep(ctx, a.Round/2):
+			return fmt.Errorf("%w: this member's edits are still on their way to %s", ErrUnasked, a.names(behind))
 		}
 	}
 }

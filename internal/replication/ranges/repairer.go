@@ -69,6 +69,7 @@ type Repairer struct {
 
 	busy      signal.Mutex // is held for a search, and guards the rest
 	partBytes int
+	nextAsk   time.Time                           // when Rate has paid for the last answer
 	relays    map[causal.MemberID]causal.MemberID // while a loss is being accepted
 	strangers int                                 // how many have been tried
 }
@@ -185,6 +186,7 @@ func (r *Repairer) repairFrom(ctx context.Context, peer causal.MemberID) (lacks 
 
 // repairPart repairs as much of a range as one answer from each of the peers covers, and returns that.
 func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bool, peers ...causal.MemberID) (done store.Range, err error) {
+	signal.Sleep(ctx, time.Until(r.nextAsk)) // before it begins, since a state delta would overtake it
 	repair, err := r.damage.BeginRepair(ctx, keys, remnants)
 	if err != nil {
 		return done, err
@@ -220,6 +222,7 @@ func (r *Repairer) fetchAndInstall(ctx context.Context, repair *replica.Repair, 
 }
 
 func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causal.MemberID) error {
+	signal.Sleep(ctx, time.Until(r.nextAsk))
 	asking, cancel := context.WithTimeout(ctx, partRounds*r.Round)
 	defer cancel()
 	began := time.Now()
@@ -239,6 +242,6 @@ func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causa
 	if answer.Records.Size() >= r.partBytes && time.Since(began) < partRounds/4*r.Round {
 		r.partBytes = min(2*r.partBytes, replica.RangeBytesMax)
 	}
-	signal.Sleep(ctx, time.Duration(len(reply))*time.Second/time.Duration(r.Rate)-time.Since(began))
+	r.nextAsk = began.Add(time.Duration(len(reply)) * time.Second / time.Duration(r.Rate))
 	return repair.Add(answer)
 }

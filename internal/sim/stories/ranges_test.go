@@ -1,0 +1,73 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/sim"
+)
+
+// rotBetween spoils every block of the largest table between two percentages of its length, and has the scrubber find that.
+func rotBetween(c *sim.Cluster, m *sim.Member, from, to int64) {
+	table := storeFiles(m)[0]
+	for at := table.Size * from / 100; at < table.Size*to/100; at += sim.SectorBytes {
+		m.Disk.Flip(table.Path, at)
+	}
+	scrub(c, m)
+}
+
+// Each copy takes some ten rounds of the repair rate. It is of no use to anyone while it waits, and a state delta could overtake it.
+func TestAGoodCopyIsUsedAtOnceAndOnlyTheNextWaitsForTheRate(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, RepairRate: 4 << 10}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		stock(c)
+		c.Partition(a)
+		rotBetween(c, a, 20, 28)
+		rotBetween(c, a, 60, 68)
+		c.Heal()
+		c.Await("the first range to be repaired", 2, func() bool { return a.Status().Damage.RepairedParts > 0 })
+		c.Rounds(2)
+		check(c, !sound(a), "the second has not waited")
+		c.Rounds(10)
+		wantRepaired(c, stocked)
+	})
+}
+
+// loseEverywhere damages much the same keys on every disk.
+func loseEverywhere(c *sim.Cluster) {
+	stock(c)
+	for _, m := range c.Members {
+		c.Partition(m)
+		rotBetween(c, m, 20, 80)
+	}
+	c.Heal()
+	c.Await("all to say that there is no good copy", 30, every(c.Members, func(m *sim.Member) bool { return has(m, "no_good_copy") }))
+}
+
+func TestALossOfManyBlocksIsAcceptedInFewParts(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		loseEverywhere(c)
+		before := a.Status().Damage
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		parts := a.Status().Damage.RepairedParts - before.RepairedParts
+		check(c, err == nil && parts <= 2, "it took %d parts: %v", parts, err)
+	})
+}
+
+func TestAConnectionThatIsResetDoesNotStopALossFromBeingAccepted(t *testing.T) {
+	t.Parallel()
+	for after := 5 * time.Millisecond; after < 300*time.Millisecond; after += 50 * time.Millisecond {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			loseEverywhere(c)
+			time.AfterFunc(after, func() { c.Net.Reset(a, b) })
+			lost, err := a.Node().AcceptLoss(c.T.Context())
+			check(c, err == nil && len(lost) == 1, "with a reset after %v, accepting the loss gave %q: %v", after, lost, err)
+			c.Await("the other to copy the result", 8, func() bool { return sound(b) })
+			c.Converge()
+		})
+	}
+}
