@@ -47,7 +47,7 @@ func (d *Damage) concede(ctx context.Context, keys store.Range) error {
 		}
 	}
 	r.lock.Unlock()
-	return errors.Join(d.ReplayLog(), d.Save(ctx))
+	return d.Save(ctx)
 }
 
 // recall adds what was removed between that flush and the beginning to what the repair remembers.

@@ -47,7 +47,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	}
 	defer r.leave()
 	if ask.Remnants {
-		if err := d.concede(ctx, ask.Range); err != nil {
+		if err := errors.Join(d.concede(ctx, ask.Range), d.ReplayLog()); err != nil {
 			return c, err
 		}
 	}

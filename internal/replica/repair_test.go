@@ -223,7 +223,7 @@ func TestEveryMemberTakesTheResultOfAnAcceptedLossAsItIs(t *testing.T) {
 			}
 			knowing.rot("in the older table")
 			forgetful.rot("in the newer table")
-			must(t, knowing.Damage().ReplayLog()) // as it does when it has waited long for a good copy
+			must(t, knowing.Damage().ReplayLog()) // as after a long wait for a good copy; the first time, that flushes
 			accepter, other := forgetful, knowing
 			if crash == "the member that accepts" {
 				accepter, other = other, accepter

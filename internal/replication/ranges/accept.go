@@ -80,6 +80,9 @@ func (a *acceptance) attempt(ctx context.Context) error {
 	if len(ranges) > 0 && len(unasked) > 0 {
 		return a.noAnswer(unasked)
 	}
+	if err := a.damage.ReplayLog(); err != nil {
+		return err
+	}
 	for _, keys := range ranges {
 		for rest, more := keys, true; more; {
 			done, err := a.repairPart(ctx, rest, true, others...)
