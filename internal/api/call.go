@@ -57,16 +57,8 @@ func (c *call) recycle() {
 
 var errRevoked = unauthenticated.with("the token has been revoked")
 
-// header is Header.Get for a name that is canonical already.
-func (c *call) header(name string) string {
-	if values := c.r.Header[name]; len(values) > 0 {
-		return values[0]
-	}
-	return ""
-}
-
 func (c *call) authenticate() error {
-	scheme, text, _ := strings.Cut(c.header("Authorization"), " ")
+	scheme, text, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return unauthenticated.with("send the header Authorization: Bearer TOKEN")
 	}
@@ -144,7 +136,7 @@ func (c *call) narrow(prefix string) (string, error) {
 
 // session returns the moment that the client has seen, or zero.
 func (c *call) session() (replica.Session, error) {
-	return c.openSession(c.header(sessionHeader))
+	return c.openSession(c.r.Header.Get(sessionHeader))
 }
 
 func (c *call) openSession(text string) (replica.Session, error) {

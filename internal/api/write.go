@@ -41,7 +41,7 @@ func (c writeCall) pathOp(deletes bool) (replica.Op, error) {
 	if len(c.r.Header[contextHeader]) > 1 {
 		return replica.Op{}, badContext.with("send one %s header, not several", contextHeader)
 	}
-	return c.newOp(c.space, c.subject, c.header(contextHeader), deletes)
+	return c.newOp(c.space, c.subject, c.r.Header.Get(contextHeader), deletes)
 }
 
 // newOp checks the parts that a put and a delete have in common.
@@ -52,7 +52,7 @@ func (c writeCall) newOp(in space, key, context string, deletes bool) (op replic
 	}
 	if context != "" {
 		op.Context, err = c.signer.OpenContext(op.Key, context)
-	} else if deletes && !strings.Contains(c.header(ifMatchHeader), `"`) { // a matching tag serves as one
+	} else if deletes && !strings.Contains(c.r.Header.Get(ifMatchHeader), `"`) { // a matching tag serves as one
 		err = contextRequired.with("a delete removes what its context has seen: read the key, and send the context that you get")
 	}
 	return op, err
@@ -72,7 +72,7 @@ func (c writeCall) writeOne(op replica.Op) error {
 
 // write makes checked ops, and returns the status to answer with. Once it has succeeded, nothing may refuse the call.
 func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int, err error) {
-	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.header(idempotencyHeader)}
+	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.r.Header.Get(idempotencyHeader)}
 	after, sessionErr := c.session()
 	copies, copiesErr := c.copiesWanted()
 	if request.If, err = c.precondition(); cmp.Or(sessionErr, copiesErr, err) != nil {

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"hash"
 	"sync"
-	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -35,9 +34,8 @@ const (
 )
 
 const (
-	macBytes       = 16
-	sessionBytes   = 26
-	recentSessions = 8
+	macBytes     = 16
+	sessionBytes = 26
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -45,10 +43,6 @@ var encoding = base64.RawURLEncoding.Strict()
 // A Signer signs and opens under one secret. It is safe for concurrent use.
 type Signer struct {
 	macs sync.Pool // of *mac: keying an HMAC costs more than using it
-	// recent are the last sessions signed: every answer between two syncs has the same,
-	// and most requests bring back one of the last few.
-	recent [recentSessions]atomic.Pointer[session]
-	signed atomic.Uint32 // how many; it says which is the latest
 }
 
 // A Session is a moment in one replica's history, as the replica describes it.
@@ -56,12 +50,6 @@ type Session struct {
 	Origin          causal.Origin
 	Position, Began uint64
 	Stamp           uint16
-}
-
-// A session is a Session with its signed form.
-type session struct {
-	Session
-	text string
 }
 
 // New returns a signer for the cluster that has this secret.
@@ -96,9 +84,6 @@ func (s *Signer) OpenContext(key, text string) (causal.Context, error) {
 
 // Session signs a moment in one replica's history. The origin names the member.
 func (s *Signer) Session(at Session) string {
-	if known := s.recent[s.signed.Load()%recentSessions].Load(); known != nil && known.Session == at {
-		return known.text
-	}
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	m.message = append(m.message[:0], formatSession)
@@ -107,18 +92,11 @@ func (s *Signer) Session(at Session) string {
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Began)
 	m.message = binary.BigEndian.AppendUint16(m.message, at.Stamp)
 	var buf [64]byte
-	text := string(m.appendSigned(buf[:0], ""))
-	s.recent[s.signed.Add(1)%recentSessions].Store(&session{at, text})
-	return text
+	return string(m.appendSigned(buf[:0], ""))
 }
 
 // OpenSession returns the moment in text.
 func (s *Signer) OpenSession(text string) (Session, error) {
-	for age := range uint32(recentSessions) {
-		if known := s.recent[(s.signed.Load()-age)%recentSessions].Load(); known != nil && known.text == text {
-			return known.Session, nil
-		}
-	}
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	payload, ok := m.open(formatSession, "", text)
