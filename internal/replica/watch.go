@@ -158,7 +158,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	if err := w.awaitApplied(ctx, end); err != nil {
 		return nil, err
 	}
-	if _, err := w.r.reader.view(ctx, func() (uint64, error) { return end, w.r.log.SyncSoon(ctx, end, 0) }); err != nil {
+	if _, err := w.r.reader.view(ctx, func() (uint64, error) { return end, nil }); err != nil {
 		return nil, err
 	}
 	if w.reset {
