@@ -1,6 +1,6 @@
 # Make the busiest member's requests cheaper, with a parser of our own
 
-2027-01-04. Withdrawn: it served only the benchmark `rate`, whose load [no depot has](stand-ins.md). The parser was deleted in `bd162a1`, and shared frames in `0edcb68`. Changes that have entries of their own may stand.
+2027-01-04. Withdrawn: it served only the benchmark `rate`, whose load [no depot has](stand-ins.md). The parser was deleted in `bd162a1`, shared frames in `0edcb68`, and the remembered sessions [later](where-the-lines-went.md). Changes that have entries of their own may stand.
 
 In this entry, `rate` was a benchmark of 16 one-core members that shared 25,000 edits a second; to *fold* is to merge a record's stored changes.
 

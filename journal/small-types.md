@@ -14,4 +14,4 @@
 A house rule fails any type with more than 50 methods.
 
 **What it did not do.** Each part still points back at the whole, so the coupling is named and not removed. Nor did the product shrink. It had 26,982 lines of Go at `00cc468`, and 44,649 late in the work on version 1, since
-documents, range repair, forks, dictionaries, the conflict index and upgrades were all added. [Replication alone](protocol-core.md) grew too. The aim of less machinery was missed.
+documents, range repair, forks, dictionaries, the conflict index and upgrades were all added. [Replication alone](protocol-core.md) grew too. The aim of less machinery [was missed](where-the-lines-went.md).

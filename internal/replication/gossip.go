@@ -82,7 +82,7 @@ type Gossip struct {
 	level     atomic.Bool // as of the last look: see Behind
 	acked     signal.Broadcast
 
-	// mu guards the rest. No I/O is done under it.
+	// mu guards the rest. Nothing waits for the network or a sync under it.
 	mu        sync.Mutex
 	core      *protocol.Core
 	tracker   *stability.Tracker
