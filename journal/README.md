@@ -21,6 +21,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Sync other members' edits only when something waits for them](lazy-sync.md) | 2027-01-04 | In force |
 | [Conditions, copies and "behind" are answered by one member alone](conditional-writes-and-copies.md) | 2027-01-05 | In force |
 | [Limit the bytes in a key's siblings](limit-sibling-bytes.md) | 2027-01-04 | In force |
+| [Keep pending removals on the disk, an entry for each](pending-removals-on-disk.md) | 2027-01-05 | In force |
 | [Stream the records that do not fit in memory](wide-records.md) | 2027-01-05 | In force |
 | [Store a document as its patches](document-layout.md) | 2027-01-05 | In force |
 | [Keep a counter as a running sum for each origin](counters.md) | 2027-01-05 | In force |

@@ -24,7 +24,7 @@ Each of these failed its new test, and is fixed.
 | A crash took back the value that a 412 had spoken of | refusals did not wait for the sync | `TestACrashDoesNotTakeBackTheEditThatARefusalSpokeOf` |
 | A token with no right to read was shown 40 bytes of any field | a refused increment quoted the value | `TestARefusedIncrementShowsNoValueToATokenThatCannotRead` |
 | Patches of 640 kB made a batch of 50 MB, which no link carries | cuts spell out whole paths | `TestASmallRequestCannotMakeABatchThatNoLinkCarries` |
-| Forty patches of 7 kB left a pending removal of 20 MB, and more would have added to it | descriptions added up with no bound | `TestPatchesOfAVersionThatHasNotArrivedDoNotPileUpInMemory` |
+| Forty patches of 7 kB left a pending removal of 20 MB, and more would have added to it | descriptions added up with no bound | replaced when [pending removals moved to the disk](pending-removals-on-disk.md) |
 | A batch of 200 documents held up a write of another key for 1.8 s | each was small enough to draft with the write lock | `TestABatchOfManyDocumentsIsDraftedWhileOtherKeysAreWritten` |
 | A faulty peer's patch that was no JSON read as `disk_failed`, with no context that would delete it | only envelopes were treated as undecodable | `TestAPatchThatCannotBeParsedCostsOnlyItsDocumentUntilItIsDeleted` |
 
@@ -45,12 +45,6 @@ The lesson is that an invariant such as "a dot is added once" or "a retired orig
 These were only read, and no fault was seen: token prefixes in scans, digests, watches and the feed; the feed's positions across restarts, restores and state deltas; paging of the conflict index;
 backup and restore, with formats; the two steps of an upgrade; the count of copies; the waits of an empty or old disk; counters' offsets; and the dictionaries' dependencies.
 Storage below the store, the log and the routing were not attacked.
-
-## Still open
-
-**Many depots can still swell one pending removal.** The bound is on local patches, since no acknowledged edit may be refused. If 30 depots each take one patch of 12 kB, with a thousand long paths and the context of a version that
-none has, a replica that gets them all holds 30 MB for that version, and rewrites it under the write lock for each. It lasts until the version arrives.
-To see it, make each patch of `TestPatchesOfAVersionThatHasNotArrivedDoNotPileUpInMemory` at a new depot, and deliver them all to one. A cure would keep descriptions on the disk, one entry for each edit.
 
 ## What is not promised
 

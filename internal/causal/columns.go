@@ -68,13 +68,12 @@ func (w *ColumnWriter) Add(d Delta) {
 	}
 	w.dots(d.Shared)
 	w.removals(d.Cuts)
-	w.removals(d.Pending)
 }
 
 func (w *ColumnWriter) removals(removals []Removal) {
 	w.Shapes = codec.AppendUint(w.Shapes, len(removals))
 	for _, r := range removals {
-		w.marked(Marked{r.Dot, r.Mark})
+		w.dot(r.Dot)
 		w.Shapes = codec.AppendBytes(w.Shapes, r.Cut)
 	}
 }
@@ -141,7 +140,7 @@ func (r *columnReader) delta() (d Delta) {
 	for n := shape >> 1; n > 0 && r.sound(); n-- {
 		d.Lacked = append(d.Lacked, r.version())
 	}
-	d.Shared, d.Cuts, d.Pending = r.dots(), r.removals(), r.removals()
+	d.Shared, d.Cuts = r.dots(), r.removals()
 	if d.Key == "" || !inOrder(d.Lacked, d.Last(), Version.dot) || !inOrder(d.Shared, d.Last(), Dot.dot) || !inOrder(d.Cuts, d.Last(), Removal.dot) {
 		r.shapes.Fail()
 	}
@@ -183,7 +182,7 @@ func (r *columnReader) dot() (d Dot) {
 
 func (r *columnReader) removals() (removals []Removal) {
 	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-		removals = append(removals, Removal{Dot: r.dot(), Mark: ReadMark(r.numbers), Cut: Cut(r.shapes.Bytes())})
+		removals = append(removals, Removal{Dot: r.dot(), Cut: Cut(r.shapes.Bytes())})
 	}
 	return removals
 }

@@ -53,9 +53,12 @@ func (c Cut) Numbers(part int) bool {
 	return stay != "" && (at >= len(stay) || stay[at]&(1<<((part+1)%8)) == 0)
 }
 
+// Describes reports whether c has any description.
+func (c Cut) Describes() bool { return c != "" && c[0]&described != 0 }
+
 // Descriptions returns those that c has, in order.
 func (c Cut) Descriptions() (descriptions []string) {
-	if c != "" && c[0]&described != 0 {
+	if c.Describes() {
 		r := codec.NewReader([]byte(c[1:]))
 		for r.Bytes(); r.More(); {
 			descriptions = append(descriptions, string(r.Bytes()))
@@ -65,7 +68,7 @@ func (c Cut) Descriptions() (descriptions []string) {
 }
 
 func (c Cut) bitmap() Cut {
-	if c == "" || c[0]&described == 0 {
+	if !c.Describes() {
 		return c
 	}
 	return Cut(codec.NewReader([]byte(c[1:])).Bytes())

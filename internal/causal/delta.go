@@ -5,19 +5,18 @@ import "slices"
 // A Delta is one key's part of a state delta: the sender's whole record, with
 // values only for the versions that the asker lacks (R6).
 type Delta struct {
-	Key     string
-	Lacked  []Version
-	Shared  []Dot     // the sender's other versions, in order
-	Cuts    []Removal // what has been cut from those, in dot order
-	Pending []Removal // the sender's pending removals for this key
+	Key    string
+	Lacked []Version
+	Shared []Dot     // the sender's other versions, in order
+	Cuts   []Removal // what has been cut from those, in dot order
 	// Through is set if the record is too large for one Delta. This one then speaks of the dots
 	// up to that, from where the one before left off, and the next is of the same key (R19).
 	Through Dot
 }
 
 // NewDelta describes a record to an asker that has at least asked.
-func NewDelta(key string, r Record, pending []Removal, asked Cover) Delta {
-	d := Delta{Key: key, Pending: pending}
+func NewDelta(key string, r Record, asked Cover) Delta {
+	d := Delta{Key: key}
 	for _, v := range r.Versions {
 		if asked.Covers(v.Dot) {
 			d.Shared = append(d.Shared, v.Dot)

@@ -79,7 +79,7 @@ func FuzzColumns(f *testing.F) {
 	}
 	earlier := causal.Version{Dot: someDots[0], Time: someVersion.Time - 1000, Tombstone: true, Value: []byte{}}
 	seed := []causal.Delta{
-		{Key: wagon, Lacked: []causal.Version{someVersion}, Shared: someDots, Cuts: someCuts, Pending: someCuts},
+		{Key: wagon, Lacked: []causal.Version{someVersion}, Shared: someDots, Cuts: someCuts},
 		{Key: wagon + "/1", Lacked: []causal.Version{earlier}},
 	}
 	c := write(seed)

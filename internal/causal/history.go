@@ -2,30 +2,11 @@ package causal
 
 import "slices"
 
-// A History is what a replica knows apart from its records.
-type History struct {
-	Cover
-	// Pending holds each dot that was replaced, or cut from, before it arrived (R4).
-	Pending map[Dot]Pending
-}
-
-// A Pending removal waits for its dot.
-type Pending struct {
-	Key string
-	Removal
-}
-
-// Pend adds a pending removal, and returns all that now waits for its dot.
-func (h *History) Pend(p Pending) Pending {
-	if earlier, found := h.Pending[p.Dot]; found && earlier.Key == p.Key && !earlier.Mark.Differs(p.Mark) {
-		p.Removal = p.with(earlier.Cut)
-	}
-	h.Pending[p.Dot] = p
-	return p
-}
+// A History is a cover that advances as edits are delivered.
+type History struct{ Cover }
 
 // NewHistory returns the history of a replica that has delivered nothing.
-func NewHistory() History { return History{Cover: Cover{Clock: Clock{}}, Pending: map[Dot]Pending{}} }
+func NewHistory() History { return History{Cover{Clock: Clock{}}} }
 
 // A Readiness says whether a batch can be delivered now.
 type Readiness int
@@ -69,16 +50,15 @@ func (c Cover) Dependency(b Batch) (d Dot, lacks bool) {
 // An Effect is what delivering one edit does to a replica's stored state.
 type Effect struct {
 	Change Change
-	// Pends lists the pending removals that are new, or have grown.
+	// Pends lists the removals that must wait for their dots (R4).
 	Pends []Pending
-	// Preempted is set if the edit's original dot was a pending removal, and no longer is.
-	Preempted bool
 	// Retires has the last dot of each origin that the edit retires (R17).
 	Retires []Dot
 }
 
 // Deliver advances h over the i-th edit of a Ready batch, and returns what
-// that does to the edit's record. The edits must be delivered in order.
+// that does to the edit's record. The edits must be delivered in order. The caller
+// keeps the pending removals, and takes from the new version those that have waited for it.
 func (h *History) Deliver(b Batch, i int) (effect Effect) {
 	e, carrier, dot := &b.Edits[i], b.Dot(i), b.Original(i)
 	if b.IsCopy() && carrier.Counter == 1 {
@@ -104,7 +84,7 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 			line.addParent(Marked{p.Dot, p.Mark}, p.Tombstone)
 		}
 		if !h.Covers(p.Dot) {
-			effect.Pends = append(effect.Pends, h.Pend(Pending{e.Key, Removal{p.Dot, p.Cut, p.Mark}}))
+			effect.Pends = append(effect.Pends, Pending{e.Key, Removal{p.Dot, p.Cut, p.Mark}})
 		} else if p.Cut == "" {
 			effect.Change.Removes = append(effect.Change.Removes, p.Dot)
 		} else {
@@ -113,24 +93,7 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 	}
 	version.Ancestors = line.kept(older)
 	slices.SortFunc(effect.Change.Removes, Dot.Compare)
-	var waiting Pending
-	if waiting, effect.Preempted = h.Pending[dot]; effect.Preempted {
-		delete(h.Pending, dot)
-	}
-	if waiting.Key != e.Key || waiting.Mark.Differs(MarkOf(b.Time)) { // any that there was meant another edit, made under the same dot (R15)
-		effect.Change.Adds = []Version{version}
-	} else if version.Cut = waiting.Cut; version.Cut != "" {
-		effect.Change.Adds = []Version{version}
-	}
+	effect.Change.Adds = []Version{version}
 	h.Clock[carrier.Origin] = carrier.Counter
 	return effect
-}
-
-// PendingByKey groups the pending removals by their keys.
-func (h *History) PendingByKey() map[string][]Removal {
-	byKey := map[string][]Removal{}
-	for _, p := range h.Pending {
-		byKey[p.Key] = append(byKey[p.Key], p.Removal)
-	}
-	return byKey
 }

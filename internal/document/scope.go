@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // A scope is the paths at which a patch replaces what its context had seen (R21). An object
@@ -57,4 +59,32 @@ func describedScope(descriptions []string) (s scope) {
 		}
 	}
 	return s
+}
+
+// Parts are the paths at which a description can take something from one version.
+type Parts map[string]bool // false if its parts are only inside
+
+// PartsOf returns those of a version whose value has been decoded.
+func PartsOf(v causal.Version) (Parts, error) {
+	parsed, err := parseVersion(causal.Version{Dot: v.Dot, Value: v.Value})
+	if err != nil {
+		return nil, err
+	}
+	parts := Parts{"": false}
+	for _, p := range parsed.parts {
+		parts[p.path] = true
+		for path := parent(p.path); path != ""; path = parent(path) {
+			if _, known := parts[path]; known {
+				break
+			}
+			parts[path] = false
+		}
+	}
+	return parts, nil
+}
+
+// Fit reports whether a description may cover any of the parts. One that does not can be forgotten.
+func (p Parts) Fit(description string) bool {
+	at, found := p[description[min(1, len(description)):]]
+	return at || found && strings.HasPrefix(description, describesInside)
 }

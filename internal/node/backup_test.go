@@ -59,7 +59,7 @@ func restored(t testing.TB, id *identity.Identity, backup []byte) (contents stri
 	for ; records.Valid(); records.Next() {
 		contents += fmt.Sprintln(records.Key(), records.Peek())
 	}
-	pending, pendingErr := s.Pending()
+	pending, _, pendingErr := s.Pending().Page(store.Range{}, "", 1<<20)
 	tombstones, queueErr := s.QueueLength()
 	contents += fmt.Sprintln(s.Progress().Clock, pending, tombstones)
 	must(t, errors.Join(records.Close(), pendingErr, queueErr, s.Close()))

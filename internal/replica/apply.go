@@ -45,21 +45,19 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		}
 	}
 	g.r.marks.note(b.First, len(b.Edits), b.Time)
-	var mistaken []causal.Pending // they meant other edits, made under the same dots (R15)
+	var mistaken []store.Waiting // they meant other edits, made under the same dots (R15)
 	for i := range b.Edits {
 		for _, p := range g.r.marks.aim(&b.Edits[i]) {
-			g.writes.Pend(g.r.history.Pend(p))
+			g.r.pending.add(g.writes, p)
 		}
-		waiting := g.r.history.Pending[b.Original(i)]
 		effect := g.r.history.Deliver(b, i)
 		if idempotency != nil && len(effect.Change.Adds) > 0 {
 			// The accepting replica knows more of the lineage than the edit carries.
 			effect.Change.Adds[0].Ancestors = idempotency.results[i].Context[0].Ancestors
 		}
-		g.record(b.Dot(i), b.Original(i), &b.Edits[i], &effect)
-		if effect.Preempted && waiting.Mark.Differs(causal.MarkOf(b.Time)) {
-			mistaken = append(mistaken, waiting)
-		}
+		g.r.documents.narrow(&b.Edits[i], &effect.Change)
+		mistaken = append(mistaken, g.r.pending.meet(g.writes, b.Edits[i].Key, &effect.Change)...)
+		g.record(b.Dot(i), &b.Edits[i], &effect)
 		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
 	}
 	if b.IsCopy() && b.First.Counter == 1 {
@@ -67,26 +65,21 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 	}
 	g.writes.RaiseClock(head, len(b.Edits), noteSums(b))
 	g.entries = append(g.entries, entry)
-	for _, p := range mistaken {
-		g.r.marks.settle(g.writes, p)
-	}
+	g.r.pending.settle(g.writes, mistaken)
 	g.bytes += len(encoded)
 }
 
-func (g *group) record(dot, original causal.Dot, e *causal.Edit, effect *causal.Effect) {
+func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
 	g.r.damage.observe(e.Key, effect)
 	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
 	g.r.documents.notice(dot, e)
 	for _, p := range effect.Pends {
-		g.writes.Pend(p)
+		g.r.pending.add(g.writes, p)
 	}
 	if len(effect.Retires) > 0 {
 		g.writes.Retiring(effect.Retires)
 		g.retires = append(g.retires, effect.Retires...)
-	}
-	if effect.Preempted {
-		g.writes.Unpend(original)
 	}
 	if e.Tombstone && len(effect.Change.Adds) > 0 {
 		g.writes.Enqueue(dot, e.Key) // a copy will be stable, though its original may never be
@@ -167,6 +160,6 @@ func (g *group) apply(position uint64) {
 		r.origins.note(g.retires)
 	}
 	r.applied.Store(position)
-	r.pending.Store(int64(len(r.history.Pending)))
+	r.pending.committed()
 	r.progressed.Send()
 }

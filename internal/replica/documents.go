@@ -202,7 +202,7 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 		return nil, errRecordChanged
 	}
 	drafted, written := p.As(dot)
-	if err := cmp.Or(cost.add(p.Drafted), checkPendingCuts(&d.r.history, &drafted)); err != nil {
+	if err := cost.add(p.Drafted); err != nil {
 		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 	}
 	if len(drafted.Value) > document.BytesMax { // its sums are a little longer than they were drafted

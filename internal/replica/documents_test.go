@@ -71,20 +71,6 @@ func TestASmallRequestCannotMakeABatchThatNoLinkCarries(t *testing.T) {
 	d.write(ops[:5]...)
 }
 
-func TestPatchesOfAVersionThatHasNotArrivedDoNotPileUpInMemory(t *testing.T) {
-	d, away := newDepot(t, 1), newDepot(t, 2)
-	carried := away.patch(`{"a":1}`, nil)
-	for i := range 10 {
-		if _, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: worldDocument, Value: sprawl(500*i, 500, "null"), Context: carried}}}); err != nil {
-			wantError(t, "a patch", err, document.ErrTooLarge)
-		}
-	}
-	if held := len(d.history.Pending[carried[0].Dot].Cut); held > 2<<20 {
-		t.Errorf("one pending removal holds %d bytes, at every member", held)
-	}
-	d.patch(`{"b":1}`, d.get(worldDocument).Context)
-}
-
 func TestABatchOfManyDocumentsIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -41,6 +40,7 @@ type IncomingDelta struct {
 	versions   store.Cursor // in the record that held stands at, while that is split
 	joining    bool         // versions is set
 	queue      []byte       // encoded dots and keys, for the trimming queue
+	pending    []causal.Pending
 	chunkBytes int
 }
 
@@ -61,13 +61,13 @@ type IncomingTerms struct {
 
 // IncomingProgress is how much has been staged.
 type IncomingProgress struct {
-	Through    string       // the last key staged
-	Split      store.Queued // the next key and its last dot staged, if only some have been (R19)
-	SplitBytes int          // of that key so far
-	Read       uint64       // of Offer.Records
-	Complete   bool
-	Chunks     int
-	Pending    []causal.Pending // the sender's pending removals
+	Through       string       // the last key staged
+	Split         store.Queued // the next key and its last dot staged, if only some have been (R19)
+	SplitBytes    int          // of that key so far
+	Read          uint64       // of Offer.Records
+	Complete      bool
+	Chunks        int
+	PendingChunks []int // those that have some of the sender's pending removals
 	// Holes are the sender's, and Unread this replica's own. The incoming delta removes nothing in the first, and
 	// too little in the second, so all are holes here once it has been installed (R14).
 	Holes, Unread []store.Hole
@@ -97,10 +97,7 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 	if err != nil {
 		return nil, err
 	}
-	ask := Ask{Clock: whole, Listed: slices.Collect(maps.Keys(r.history.PendingByKey())), Full: full, TakesHoles: r.damage.takesHoles()}
-	if len(ask.Listed) > listedMax {
-		ask.Listed, ask.Full = nil, true
-	}
+	ask := Ask{Clock: whole, Full: full, TakesHoles: r.damage.takesHoles()}
 	s := &IncomingDelta{r: r}
 	s.Sender, s.Ask = sender, ask
 	if !t.incoming.CompareAndSwap(nil, s) {
@@ -109,7 +106,8 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 	return s, nil
 }
 
-// Accept takes the sender's offer. From here on the incoming delta outlives a restart.
+// Accept takes the sender's offer, and lists the keys that the sender must then be told of. If they
+// are too many, it makes the offer Full. From here on the incoming delta outlives a restart.
 func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	if !offer.Copies.Fit(offer.Clock) {
 		return codec.ErrMalformed
@@ -122,6 +120,14 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 		return err
 	}
 	s.Offer = offer
+	if !offer.Full {
+		listed, fit, err := s.r.pending.keysToList(offer.cover())
+		if err != nil {
+			return err
+		} else if s.Offer.Full = !fit; fit {
+			s.Ask.Listed = listed
+		}
+	}
 	if err := disk.MakeDir(s.r.volume, s.r.path(IncomingDir)); err != nil {
 		return err
 	}
@@ -130,6 +136,17 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 
 func (s *IncomingDelta) chunkPath(chunk int, suffix string) string {
 	return s.r.path(IncomingDir, fmt.Sprintf("%06d.%s", chunk, suffix))
+}
+
+// tables returns the files that have been staged.
+func (s *IncomingDelta) tables() (paths []string) {
+	for chunk := range s.Chunks {
+		paths = append(paths, s.chunkPath(chunk, "sst"))
+	}
+	for _, chunk := range s.PendingChunks {
+		paths = append(paths, store.Sides(s.chunkPath(chunk, "pending"))...)
+	}
+	return paths
 }
 
 // Add stages the next part. After ErrClosed the incoming delta may be paused, and after
@@ -154,6 +171,9 @@ func (s *IncomingDelta) Add(part Part) error {
 	}
 	for _, keys := range part.Holes {
 		s.Holes = withHole(s.Holes, store.Hole{Range: keys})
+	}
+	for _, p := range part.Pending {
+		s.pending, s.chunkBytes = append(s.pending, p), s.chunkBytes+p.Size()
 	}
 	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies(), Retired: s.Ask.Clock}
 	err := part.Deltas.Each(s.Offer.Clock.Origins(), func(d causal.Delta) error {
@@ -236,13 +256,10 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 
 // stage joins a delta with the versions held here that it speaks of.
 func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
-	offered := causal.Cover{Clock: s.Offer.Clock, Copies: s.Offer.Copies, Retired: s.Offer.Retired}
+	offered := s.Offer.cover()
 	change := d.Join(held, own, offered)
 	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) }) {
 		change.Removes = nil
-	}
-	for _, removal := range d.Pending {
-		s.Pending = append(s.Pending, causal.Pending{Key: d.Key, Removal: removal})
 	}
 	for _, v := range change.Adds {
 		carrier, _ := offered.Carrier(v.Dot)
@@ -291,7 +308,12 @@ func (s *IncomingDelta) closeChunk() error {
 		}
 	}
 	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue))
-	s.table, s.held, s.queue, s.chunkBytes = nil, nil, s.queue[:0], 0
+	pending := s.pending
+	if s.table, s.held, s.queue, s.pending, s.chunkBytes = nil, nil, s.queue[:0], nil, 0; err == nil && len(pending) > 0 {
+		if err = s.r.store.Pending().Stage(s.chunkPath(s.Chunks, "pending"), pending); err == nil {
+			s.PendingChunks = append(s.PendingChunks, s.Chunks)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -39,9 +38,7 @@ func (s *IncomingDelta) Install(ctx context.Context) error {
 
 func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 	r := s.r
-	tables := make([]string, s.Chunks)
-	for chunk := range tables {
-		tables[chunk] = s.chunkPath(chunk, "sst")
+	for chunk := range s.Chunks {
 		// These can go ahead: if their records are never installed, they are dropped again.
 		if err := s.fillQueue(ctx, chunk); err != nil {
 			return err
@@ -55,7 +52,7 @@ func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 		return err
 	}
 	defer r.lock.Unlock()
-	return r.transfers.install(tables, s.IncomingState)
+	return r.transfers.install(s.tables(), s.IncomingState)
 }
 
 func (s *IncomingDelta) fillQueue(ctx context.Context, chunk int) error {
@@ -113,11 +110,6 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 			return err
 		}
 	}
-	pending := map[causal.Dot]causal.Pending{}
-	joined := causal.History{Pending: maps.Clone(r.history.Pending)}
-	for _, p := range s.Pending {
-		pending[p.Dot] = joined.Pend(p)
-	}
 	r.installs.Add(1)
 	r.conflicts.expect(false)
 	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
@@ -130,9 +122,8 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	for _, h := range s.Unread {
 		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock})
 	}
-	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "pending"), progress, pending, holes...)
+	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "retired"), progress, holes...)
 	if err == nil {
-		r.history.Pending = joined.Pending
 		err = t.takeInstalled(progress)
 	}
 	if err != nil && !errors.Is(err, store.ErrUnwritten) {
@@ -151,28 +142,16 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
 	r.branches.digests = r.store.Progress().Branches.Digests
-	t.settlePending()
 	r.membership.rosterEdits.Add(1)
 	r.mu.Lock()
 	r.clock.join(offer.Clock)
 	r.mu.Unlock()
 	r.publishWatermark(offer.Watermark)
 	r.origins.note(r.store.Progress().Retiring.Entries())
-	return t.markHole(r.ctx)
-}
-
-// settlePending carries out the pending removals whose dots came by a transfer.
-// If a crash undoes it, the next start does it again before anything is read.
-func (t *Transfers) settlePending() {
-	r := t.r
-	b := r.store.NewBatch()
-	for d, p := range r.history.Pending {
-		if r.history.Covers(d) {
-			r.marks.settle(b, p)
-		}
+	if err := r.pending.review(); err != nil {
+		return err
 	}
-	r.pending.Store(int64(len(r.history.Pending)))
-	b.Commit(0)
+	return t.markHole(r.ctx)
 }
 
 // markHole gives an install a position of its own, for sessions and watches.
@@ -199,8 +178,8 @@ func (rc *recovery) discardInstalled() error {
 		}
 		return s.Discard()
 	}
-	for chunk := range s.Chunks {
-		if !disk.Exists(r.volume, s.chunkPath(chunk, "sst")) {
+	for _, table := range s.tables() {
+		if !disk.Exists(r.volume, table) {
 			return s.Discard()
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/prefetch"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // marksMax is twenty seconds of edits at full load.
@@ -150,20 +149,6 @@ func (m *marks) awaitsBranch(p causal.Pending) bool {
 		return p.Mark.Differs(held)
 	}
 	return m.judge(p.Dot, p.Mark) == causal.Parted
-}
-
-// settle carries out a pending removal whose dot is covered, unless it awaits another branch.
-func (m *marks) settle(b *store.Batch, p causal.Pending) {
-	if m.awaitsBranch(p) {
-		b.Pend(m.r.history.Pend(p))
-		return
-	}
-	b.Unpend(p.Dot)
-	delete(m.r.history.Pending, p.Dot)
-	if meant, found := m.find(p.Key, causal.Marked{Dot: p.Dot, Mark: p.Mark}); found {
-		p.Dot = meant
-		b.Change(p.Key, p.Change())
-	}
 }
 
 // find returns the dot that a version has here, unless the record holds another edit in its place.

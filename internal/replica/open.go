@@ -89,7 +89,9 @@ func (rc *recovery) recover() error {
 	if err := rc.recoverIncoming(); err != nil {
 		return err
 	}
-	r.transfers.settlePending()
+	if err := r.pending.review(); err != nil {
+		return err
+	}
 	if err := rc.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)
 	}
@@ -162,8 +164,8 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	r.clock.reset(r.history.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
-	r.history.Pending, err = r.store.Pending()
-	return progress, err
+	r.pending.r = r
+	return progress, nil
 }
 
 // syncLogFirst keeps the store from being durable ahead of the log. Otherwise a

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -33,18 +32,20 @@ type pass struct {
 	deltas causal.ColumnWriter
 	saved  int // by the envelopes in the part
 	told   map[store.Range]bool
+	// pendingFrom is the first key whose pending removals have not been sent.
+	pendingFrom string
 }
 
 // pass closes records.
 func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string, send func(Part) error) (err error) {
 	// These keys are sent whatever their records hold, even if they have none.
-	named := slices.AppendSeq(append(slices.Clone(ask.Listed), ask.Split.Key), maps.Keys(s.pending))
+	named := append(slices.Clone(ask.Listed), ask.Split.Key)
 	named = slices.DeleteFunc(named, func(key string) bool { return key <= after })
 	slices.Sort(named)
 	named = slices.Compact(named)
 
 	p := pass{
-		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
+		records: records, pendingFrom: keyAfter(after), split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
 		asked:    causal.Cover{Clock: ask.Clock, Copies: s.Copies}, // the asker may know of more copies, and then ignores some values
 		withheld: func() bool { return s.damage.withholds(records.Holes(), ask) },
 	}
@@ -65,7 +66,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 			p.part.Read++
 		}
 		if wanted || p.lacksAny(record) {
-			err = p.add(key, record, s.pending[key])
+			err = p.add(key, record)
 		}
 		if p.part.Through = key; stored {
 			records.Next()
@@ -92,7 +93,7 @@ func (p *pass) lacksAny(record store.Record) bool {
 }
 
 // add adds a record's delta. One that is larger than a part goes in several, each of some of its dots (R19).
-func (p *pass) add(key string, record store.Record, pending []causal.Removal) error {
+func (p *pass) add(key string, record store.Record) error {
 	c := record.Cursor()
 	if key == p.split.Key {
 		c.SkipThrough(p.split.Dot)
@@ -102,9 +103,9 @@ func (p *pass) add(key string, record store.Record, pending []causal.Removal) er
 		if err := p.records.Err(); err != nil {
 			return err
 		}
-		d := causal.NewDelta(key, page, pending, p.asked)
+		d := causal.NewDelta(key, page, p.asked)
 		if c.Valid() {
-			d.Through, d.Pending = page.Last(), nil
+			d.Through = page.Last()
 		}
 		p.deltas.Add(d)
 		for _, v := range d.Lacked {
@@ -135,9 +136,35 @@ func (p *pass) flush() error {
 			p.told[h.Range], p.part.Holes = true, append(p.part.Holes, h.Range)
 		}
 	}
+	if err := p.addPending(); err != nil {
+		return err
+	}
 	p.part.Deltas = p.deltas.Columns
 	err := p.send(p.part)
 	p.part, p.saved = Part{}, 0
 	p.deltas.Reset()
 	return err
+}
+
+// addPending gives the part the pending removals of the keys that it ends. If they are many, the first go ahead in parts of their own.
+func (p *pass) addPending() error {
+	keys := store.Range{From: p.pendingFrom}
+	if !p.part.Last {
+		if keys.To = keyAfter(p.part.Through); keys.To <= keys.From {
+			return nil
+		}
+	}
+	p.pendingFrom = keys.To
+	for after := ""; ; {
+		page, more, err := p.records.Pending().Page(keys, after, partBytesMax)
+		if store.IsHole(err) {
+			return errors.Join(ErrDamaged, err)
+		} else if err != nil || !more {
+			p.part.Pending = page
+			return err
+		}
+		if after, err = store.WaitingOf(page[len(page)-1]).Place(), p.send(Part{Pending: page}); err != nil {
+			return err
+		}
+	}
 }

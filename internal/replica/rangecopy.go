@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -23,6 +22,8 @@ type RangeAsk struct {
 	BytesMax int
 	// After is set to go on with the record at From, whose dots up to this have been sent.
 	After causal.Dot
+	// AfterPending is the place of the last pending removal of that record that has been sent, if only some have.
+	AfterPending string
 	// Remnants asks for what is left of damaged records too, since their loss has been accepted.
 	Remnants bool
 }
@@ -36,6 +37,9 @@ type RangeCopy struct {
 	// Exact is as in a causal.Remnant. It covers the clock that was asked with, unless remnants were asked for.
 	Exact   causal.Cover
 	Records causal.Columns // which name origins by Clock
+	Pending []causal.Pending
+	// MorePending says that the range is of one key, whose pending removals go on. Its record comes with the last of them.
+	MorePending bool
 }
 
 // Copy answers a peer's RangeAsk with the first part of the range that is sound here.
@@ -77,13 +81,16 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	if lenient {
 		walk = r.store.Remnants
 	}
-	records, pending := walk(ask.From), r.history.PendingByKey()
+	records := walk(ask.From)
 	c = RangeCopy{Range: ask.Range, Clock: r.history.Clock.Clone(), Watermark: r.Watermark(), Heads: r.branches.Heads(r.history.Clock)}
 	c.Clock.Join(ask.Clock) // some of which may have left this clock (R17)
 	c.Exact = causal.Cover{Clock: c.Clock, Copies: r.history.Copies}
-	r.lock.Unlock()
+	err = c.fillPending(r.store.Pending(), ask)
+	if r.lock.Unlock(); err != nil {
+		return c, errors.Join(err, records.Close())
+	}
 
-	c.fill(records, pending, ask)
+	c.fill(records, ask)
 	holes := records.Holes()
 	damaged := lenient && len(overlapping(holes, c.Range)) > 0
 	if damaged {
@@ -105,14 +112,27 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	return c, r.transfers.markHole(ctx)
 }
 
-// fill encodes the records of c's range, and ends that early at bytesMax or at a hole.
-func (c *RangeCopy) fill(records *store.Records, pending map[string][]causal.Removal, ask RangeAsk) {
-	bytesMax := min(max(ask.BytesMax, 1), RangeBytesMax)
+func (ask RangeAsk) bytesMax() int { return min(max(ask.BytesMax, 1), RangeBytesMax) }
+
+// fillPending takes the pending removals of c's range, and ends that early if they are many.
+func (c *RangeCopy) fillPending(table store.PendingTable, ask RangeAsk) (err error) {
 	if ask.After != (causal.Dot{}) {
 		c.To = keyAfter(c.From)
 	}
-	w := causal.ColumnWriter{Origins: c.Clock.Origins()}
-	for ; records.Valid() && c.Holds(records.Key()); records.Next() {
+	var more bool
+	if c.Pending, more, err = table.Page(c.Range, ask.AfterPending, max(ask.bytesMax(), partBytesMax)); !more {
+		return err
+	}
+	if c.To = c.Pending[len(c.Pending)-1].Key; c.To == c.From {
+		c.To, c.MorePending = keyAfter(c.From), true
+	}
+	return nil
+}
+
+// fill encodes the records of c's range, and ends that early at bytesMax or at a hole.
+func (c *RangeCopy) fill(records *store.Records, ask RangeAsk) {
+	bytesMax, w := ask.bytesMax(), causal.ColumnWriter{Origins: c.Clock.Origins()}
+	for ; !c.MorePending && records.Valid() && c.Holds(records.Key()); records.Next() {
 		key := records.Key()
 		if w.Size() > 0 && w.Size() >= bytesMax {
 			c.To = key
@@ -124,7 +144,7 @@ func (c *RangeCopy) fill(records *store.Records, pending map[string][]causal.Rem
 		if !records.Valid() {
 			break
 		}
-		d := causal.NewDelta(key, page, pending[key], causal.Cover{})
+		d := causal.NewDelta(key, page, causal.Cover{})
 		if versions.Valid() && key > c.From {
 			c.To = key
 			break
@@ -132,16 +152,11 @@ func (c *RangeCopy) fill(records *store.Records, pending map[string][]causal.Rem
 			c.To, d.Through = keyAfter(key), page.Last()
 		}
 		w.Add(d)
-		delete(pending, key)
 	}
 	if hole, met := store.HoleMet(records.Err()); met && c.Holds(hole.From) {
 		c.To = hole.From
 	}
-	for _, key := range slices.Sorted(maps.Keys(pending)) {
-		if c.Holds(key) {
-			w.Add(causal.Delta{Key: key, Pending: pending[key]})
-		}
-	}
+	c.Pending = slices.DeleteFunc(c.Pending, func(p causal.Pending) bool { return !c.Holds(p.Key) })
 	c.Records = w.Columns
 }
 

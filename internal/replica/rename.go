@@ -77,7 +77,9 @@ func Rename(opts Options, forked Forked) (err error) {
 	if err := errors.Join(err, records.Close(), table.Close()); err != nil {
 		return err
 	}
-	n.pendAgain()
+	if err := n.pendAgain(); err != nil {
+		return err
+	}
 	r.conflicts.expect(true) // the other branch's edits will come under dots that seem to be checked
 	return r.store.Rename(r.ctx, path, f, n.made)
 }
@@ -205,15 +207,23 @@ func (n *renamer) renamePatch(branch *document.Branch, v *causal.Version) (chang
 }
 
 // pendAgain makes a pending removal wait under both names. Its key says which edit it meant.
-func (n *renamer) pendAgain() {
-	b := n.r.store.NewBatch()
-	for _, p := range n.r.history.Pending {
-		if n.fork.Doubles(p.Dot) {
-			p.Dot = n.fork.Dot(p.Dot)
-			b.Pend(p)
+func (n *renamer) pendAgain() error {
+	for after, more := "", true; more; {
+		page, goesOn, err := n.r.store.Pending().Page(store.Range{}, after, partBytesMax)
+		if more = goesOn; err != nil || len(page) == 0 {
+			return err
 		}
+		after = store.WaitingOf(page[len(page)-1]).Place()
+		b := n.r.store.NewBatch()
+		for _, p := range page {
+			if n.fork.Doubles(p.Dot) {
+				p.Dot = n.fork.Dot(p.Dot)
+				b.Pend(p)
+			}
+		}
+		b.Commit(0)
 	}
-	b.Commit(0)
+	return nil
 }
 
 // resolve returns ops whose contexts name what their readers saw, even if they read before a fork was mended.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -13,8 +12,8 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// editsMax bounds what a repair remembers. One that sees more is begun again.
-const editsMax = 1 << 17
+// editsMax bounds what a repair remembers. One that sees more is begun again. So many bytes of a cut count as another edit.
+const editsMax, cutBytesPerEdit = 1 << 17, 128
 
 var errOvertaken = errors.New("the repair has been overtaken by a state delta, another repair or too many edits")
 
@@ -39,13 +38,14 @@ type Repair struct {
 	edits   int
 
 	// What the answers say together.
-	records   map[string]causal.Record
-	through   causal.Dot // the last that they speak of, in the first record
-	pending   []causal.Pending
-	exact     causal.Cover
-	clock     causal.Clock
-	heads     []causal.Head
-	watermark causal.Clock
+	records     map[string]causal.Record
+	through     causal.Dot // the last that they speak of, in the first record
+	pending     []causal.Pending
+	morePending string // the place after which to ask for more of those, if they come ahead of their record
+	exact       causal.Cover
+	clock       causal.Clock
+	heads       []causal.Head
+	watermark   causal.Clock
 }
 
 // BeginRepair starts the repair of a range, and ends any other. It must be ended.
@@ -75,7 +75,7 @@ func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants boo
 // begin makes ready for answers from this moment on. It needs the write lock.
 func (p *Repair) begin() {
 	p.Ask.Clock, p.watched, p.removed, p.edits = p.r.history.Clock.Clone(), p.Ask.Range, map[string]causal.Change{}, 0
-	p.records, p.through, p.pending, p.heads = map[string]causal.Record{}, causal.LastDot, nil, nil
+	p.records, p.through, p.pending, p.morePending, p.heads = map[string]causal.Record{}, causal.LastDot, nil, "", nil
 	p.exact, p.clock = causal.Cover{Clock: causal.Clock{}}, causal.Clock{}
 }
 
@@ -85,7 +85,11 @@ func (d *Damage) observe(key string, effect *causal.Effect) {
 	if p == nil || !p.watched.Holds(key) {
 		return
 	}
-	p.removed[key] = p.removed[key].Then(effect.Removals())
+	removals := effect.Removals()
+	for _, r := range removals.Cuts {
+		p.edits += len(r.Cut) / cutBytesPerEdit
+	}
+	p.removed[key] = p.removed[key].Then(removals)
 	if p.edits++; p.edits > editsMax {
 		d.repair = nil
 	}
@@ -119,13 +123,16 @@ func (p *Repair) Add(c RangeCopy) error {
 		if include(p.records, d.Key); d.Last().Compare(p.through) < 0 {
 			p.through = d.Last()
 		}
-		for _, removal := range d.Pending {
-			p.pending = append(p.pending, causal.Pending{Key: d.Key, Removal: removal})
-		}
 		return nil
 	})
 	if err != nil {
 		return err
+	}
+	if p.pending = append(p.pending, c.Pending...); c.MorePending && len(c.Pending) == 0 {
+		return codec.ErrMalformed
+	} else if c.MorePending {
+		last := store.WaitingOf(c.Pending[len(c.Pending)-1]).Place()
+		p.morePending = min(last, cmp.Or(p.morePending, last))
 	}
 	if resumed := p.Ask.After != (causal.Dot{}); resumed && covered != p.Ask.Range || p.piecemeal() && covered.To != keyAfter(covered.From) || p.through == p.Ask.After {
 		return errOvertaken
@@ -160,6 +167,9 @@ func (p *Repair) Install(ctx context.Context) error {
 	if err := r.branches.share(p.heads); err != nil {
 		return err
 	}
+	if err := p.restorePending(ctx); err != nil || p.morePending != "" {
+		return err
+	}
 	if err := p.recall(); err != nil {
 		return err
 	}
@@ -175,12 +185,6 @@ func (p *Repair) Install(ctx context.Context) error {
 	if err := p.rewrite(b, patched); err != nil {
 		return err
 	}
-	joined := causal.History{Pending: maps.Clone(r.history.Pending)}
-	for _, removal := range p.pending { // which this replica has too, unless it has lost them
-		if !r.history.Covers(removal.Dot) {
-			b.Pend(joined.Pend(removal))
-		}
-	}
 	if err := r.Failure(); err != nil { // a retired origin could not be looked up
 		return err
 	}
@@ -190,9 +194,7 @@ func (p *Repair) Install(ctx context.Context) error {
 	if err := b.Mend(p.Ask.Range, p.known); err != nil {
 		return err
 	}
-	r.history.Pending = joined.Pending
 	clear(r.removals[:]) // an accepted loss, here or at the peer, may have undone some
-	r.pending.Store(int64(len(r.history.Pending)))
 	r.membership.rosterEdits.Add(1)
 	r.publishWatermark(p.watermark)
 	r.damage.requeued()
@@ -202,6 +204,20 @@ func (p *Repair) Install(ctx context.Context) error {
 	}
 	r.installs.Add(2) // records have changed by no edit
 	return r.transfers.markHole(r.ctx)
+}
+
+// restorePending stores the answers' pending removals. Those that come ahead of their record are then forgotten:
+// if their dots have come here, the next answer must cover those too. A backdated one need not.
+func (p *Repair) restorePending(ctx context.Context) error {
+	if p.morePending != "" && p.back != nil {
+		p.known = p.r.store.Unlayer(p.Ask.Range, p.known) // so the next is not backdated
+		return errOvertaken
+	} else if err := p.lock(ctx); err != nil {
+		return err
+	}
+	defer p.r.lock.Unlock()
+	p.r.pending.restore(p.pending)
+	return nil
 }
 
 // lock fails if the repair has been overtaken. An incoming delta removes only the versions that it has found here.

@@ -12,7 +12,7 @@ import (
 // its hole still hides it. Edits keep a patched page right, as they do any sound record (R19).
 
 // Unfinished reports whether the answers had only the start of a record. Install then leaves its hole.
-func (p *Repair) Unfinished() bool { return p.through != causal.LastDot }
+func (p *Repair) Unfinished() bool { return p.through != causal.LastDot || p.morePending != "" }
 
 // piecemeal reports whether the answers are of only some of one record's dots.
 func (p *Repair) piecemeal() bool { return p.Unfinished() || p.Ask.After != causal.Dot{} }
@@ -23,7 +23,11 @@ func (p *Repair) Continue(ctx context.Context) error {
 		return err
 	}
 	defer p.r.lock.Unlock()
-	p.Ask.After = p.through
+	if p.morePending != "" {
+		p.Ask.AfterPending = p.morePending
+	} else {
+		p.Ask.After = p.through
+	}
 	p.begin()
 	return nil
 }

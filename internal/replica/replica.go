@@ -91,6 +91,7 @@ type Replica struct {
 	// lock guards the rest of this group.
 	lock     writeLock
 	history  causal.History
+	pending  pendingRemovals
 	parked   parking
 	removals recentRemovals
 	marks    marks
@@ -104,7 +105,6 @@ type Replica struct {
 	wideKeys   *keyLocks
 	seed       maphash.Seed                 // of the tables that hash keys
 	watermark  atomic.Pointer[causal.Clock] // never changed in place
-	pending    atomic.Int64
 	failure    atomic.Pointer[error]
 	opened     chan struct{} // closed once log is set
 	origins    Origins
@@ -170,7 +170,7 @@ func (r *Replica) Volume() *disk.Volume { return r.volume }
 func (r *Replica) Watermark() causal.Clock { return *r.watermark.Load() }
 
 // PendingRemovals counts the replaced dots that have yet to arrive.
-func (r *Replica) PendingRemovals() int { return int(r.pending.Load()) }
+func (r *Replica) PendingRemovals() int { return int(r.pending.shown.Load()) }
 
 // Has reports whether the edit that was made as d has been delivered, as itself or as a copy.
 func (r *Replica) Has(ctx context.Context, d causal.Dot) (bool, error) {

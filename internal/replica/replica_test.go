@@ -159,7 +159,7 @@ func (d *depot) borrow(incoming *IncomingDelta, sender *depot) (parts []Part) {
 	must(d.t, err)
 	offer := snapshot.Offer(incoming.Ask)
 	must(d.t, incoming.Accept(d.ctx, offer))
-	err = snapshot.Send(incoming.Ask, offer.Full, "", func(p Part) error {
+	err = snapshot.Send(incoming.Ask, incoming.Offer.Full, "", func(p Part) error {
 		p.Deltas = causal.Columns{Shapes: slices.Clone(p.Deltas.Shapes), Numbers: slices.Clone(p.Deltas.Numbers), Values: slices.Clone(p.Deltas.Values)}
 		parts = append(parts, p)
 		return nil

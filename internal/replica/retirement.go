@@ -71,6 +71,11 @@ func (o *Origins) With(clock causal.Clock) causal.Cover {
 	return causal.Cover{Clock: clock, Retired: o}
 }
 
+// committed returns what the replica covers, without any group that is being filled. It needs no lock.
+func (o *Origins) committed() causal.Cover {
+	return causal.Cover{Clock: o.r.Clock(), Copies: o.r.store.Copies(), Retired: o}
+}
+
 // Unretired drops the entries that say no more than that a retired origin is delivered. It reuses their memory.
 func (o *Origins) Unretired(entries []causal.Dot) []causal.Dot {
 	return slices.DeleteFunc(entries, func(d causal.Dot) bool { return d.Counter <= o.Last(d.Origin) })

@@ -14,8 +14,6 @@ const (
 	// A part of a state delta ends at whichever of these comes first. Its values count as they were written.
 	partBytesMax   = 128 << 10
 	partRecordsMax = 4096
-	// listedMax bounds the keys in an Ask. Past it the asker wants every key.
-	listedMax = 4096
 	// An Offer's trails may take a sixteenth of the transfer, within these bounds.
 	trailBytesMin, trailBytesMax = 1 << 20, 16 << 20
 )
@@ -23,7 +21,7 @@ const (
 // An Ask is what the asker of a state delta has, from one moment (R6).
 type Ask struct {
 	Clock  causal.Clock // with the retired origins too
-	Listed []string     // keys with pending removals
+	Listed []string     // keys with pending removals of dots that the Offer covers, and so empty until that has come
 	Full   bool         // a full resync: every key counts as sent
 	// TakesHoles says that the asker would rather have the sender's holes than go without its edits (R14).
 	TakesHoles bool
@@ -48,10 +46,16 @@ type Offer struct {
 	Bytes   int64  // about how much disk the asker needs
 }
 
+func (o *Offer) cover() causal.Cover {
+	return causal.Cover{Clock: o.Clock, Copies: o.Copies, Retired: o.Retired}
+}
+
 // A Part is the state delta for the keys after the previous part's, up to and
 // including Through, and perhaps the start of the next. The last part covers all the rest.
 type Part struct {
 	Deltas causal.Columns // which name origins by the Offer's clock
+	// Pending has some of the sender's pending removals. Each comes no later than its key.
+	Pending []causal.Pending
 	// Holes are where the sender could not read (R14). Each comes no later than the first key in it.
 	Holes   []store.Range
 	Through string
@@ -67,7 +71,6 @@ type Snapshot struct {
 	name    string
 	store   *store.Store
 	damage  *Damage
-	pending map[string][]causal.Removal
 	retired causal.Clock
 }
 
@@ -133,15 +136,10 @@ func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 		return nil, err
 	}
 	s := &Snapshot{Progress: db.Progress(), name: name, store: db, damage: &r.damage}
-	history := causal.NewHistory()
-	if history.Pending, err = db.Pending(); err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
 	if s.retired, err = db.Retired().All(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	s.retired.Join(s.Retiring)
-	s.pending = history.PendingByKey()
 	return s, nil
 }
 

@@ -138,8 +138,9 @@ func (d *depot) repair(peer *depot) {
 	}
 }
 
-func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
-	// A concurrent collection counts as live all that is allocated while it runs, which depends on the machine's load.
+// heapIsExact runs the test in a process whose collections stop the world, unless this is that process.
+// A concurrent collection counts as live all that is allocated while it runs, which depends on the machine's load.
+func heapIsExact(t *testing.T) bool {
 	const exact = "gcstoptheworld=1"
 	if os.Getenv("GODEBUG") != exact {
 		again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
@@ -149,6 +150,13 @@ func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
 		if t.Logf("%s", said); err != nil {
 			t.Error(err)
 		}
+		return false
+	}
+	return true
+}
+
+func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
+	if !heapIsExact(t) {
 		return
 	}
 	// Held whole, even once, either would take over twice the bound.

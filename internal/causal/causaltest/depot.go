@@ -14,11 +14,13 @@ type Depot struct {
 	Watermark causal.Clock
 	// Table has the retired origins, which may have left Clock and Watermark (R17).
 	Table causal.Clock
+	// Pending has the removals that wait for each dot (R4).
+	Pending map[causal.Dot][]causal.Pending
 }
 
 // NewDepot returns an empty one.
 func NewDepot(member causal.MemberID) *Depot {
-	d := &Depot{causal.NewHistory(), causal.NewOrigin(member, 0), map[string]causal.Record{}, causal.Clock{}, causal.Clock{}}
+	d := &Depot{causal.NewHistory(), causal.NewOrigin(member, 0), map[string]causal.Record{}, causal.Clock{}, causal.Clock{}, map[causal.Dot][]causal.Pending{}}
 	d.Retired = d.Table
 	return d
 }
@@ -40,6 +42,27 @@ func (d *Depot) Change(key string, c causal.Change) {
 	d.Records[key] = causal.Record{Versions: causal.Change{Adds: slices.Clone(d.Records[key].Versions)}.Then(c).Adds}
 }
 
+// Deliver is History.Deliver, with the pending removals kept and carried out.
+func (d *Depot) Deliver(b causal.Batch, i int) causal.Effect {
+	effect := d.History.Deliver(b, i)
+	for _, p := range effect.Pends {
+		d.pend(p)
+	}
+	if len(effect.Change.Adds) > 0 {
+		for _, p := range d.Pending[b.Original(i)] {
+			effect.Change = effect.Change.Then(p.Change())
+		}
+		delete(d.Pending, b.Original(i))
+	}
+	return effect
+}
+
+func (d *Depot) pend(p causal.Pending) {
+	if !slices.Contains(d.Pending[p.Dot], p) {
+		d.Pending[p.Dot] = append(d.Pending[p.Dot], p)
+	}
+}
+
 // Apply delivers a Ready batch.
 func (d *Depot) Apply(b causal.Batch) {
 	for i, e := range b.Edits {
@@ -55,16 +78,21 @@ func (d *Depot) Apply(b causal.Batch) {
 func (d *Depot) Join(sender *Depot, keys []string) {
 	asked := d.Whole()
 	full := !asked.CoversAll(sender.Watermark) || !asked.CoversAll(sender.Table)
-	listed, pending := d.PendingByKey(), sender.PendingByKey()
+	listed := map[string]bool{}
+	for dot, waiting := range d.Pending {
+		listed[waiting[0].Key] = listed[waiting[0].Key] || sender.Covers(dot)
+	}
 	for _, key := range keys {
-		delta := causal.NewDelta(key, sender.Records[key], pending[key], causal.Cover{Clock: asked, Copies: sender.Copies})
-		if !full && len(delta.Lacked)+len(delta.Pending)+len(listed[key]) == 0 {
+		delta := causal.NewDelta(key, sender.Records[key], causal.Cover{Clock: asked, Copies: sender.Copies})
+		if !full && len(delta.Lacked) == 0 && !listed[key] {
 			continue
 		}
 		delta = sent(delta, sender.Clock.Origins())
 		d.Change(key, delta.Join(d.Records[key], d.Cover, sender.Cover))
-		for _, removal := range delta.Pending {
-			d.Pend(causal.Pending{Key: key, Removal: removal})
+	}
+	for _, waiting := range sender.Pending {
+		for _, p := range waiting {
+			d.pend(p)
 		}
 	}
 	d.Clock.Join(d.Lacking(sender.Clock))
@@ -75,9 +103,11 @@ func (d *Depot) Join(sender *Depot, keys []string) {
 	}
 	d.Copies = d.Copies.With(sender.Copies...)
 	d.Watermark.Join(sender.Watermark)
-	for dot, p := range d.Pending {
+	for dot, waiting := range d.Pending {
 		if d.Covers(dot) {
-			d.Change(p.Key, p.Change())
+			for _, p := range waiting {
+				d.Change(p.Key, p.Change())
+			}
 			delete(d.Pending, dot)
 		}
 	}

@@ -83,7 +83,7 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("seed %s: %w", dataDir, err)
 	}
-	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all, Retiring: past.clock(catalog.Seed)}, nil)
+	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all, Retiring: past.clock(catalog.Seed)})
 }
 
 // train returns the dictionary that a cluster would have learned from the catalog, if any.

@@ -11,15 +11,13 @@ import (
 const termsBytesMax = 256 << 20
 
 func appendAsk(b []byte, ask replica.Ask, after string) []byte {
-	b = codec.AppendList(ask.Clock.Append(b), ask.Listed, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
-	b = ask.Split.Dot.AppendOptional(codec.AppendBytes(b, ask.Split.Key))
+	b = ask.Split.Dot.AppendOptional(codec.AppendBytes(ask.Clock.Append(b), ask.Split.Key))
 	return codec.AppendBytes(codec.AppendBool(codec.AppendBool(b, ask.Full), ask.TakesHoles), after)
 }
 
 func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 	r := codec.NewReader(payload)
 	ask.Clock = causal.ReadClock(r)
-	ask.Listed = codec.ReadList(r, 2, func(r *codec.Reader) string { return string(r.Bytes()) })
 	ask.Split.Key, ask.Split.Dot = string(r.Bytes()), causal.ReadOptionalDot(r)
 	ask.Full, ask.TakesHoles, after = r.Bool(), r.Bool(), string(r.Bytes())
 	return ask, after, r.Done()
@@ -44,16 +42,28 @@ func parseOffer(payload []byte) (replica.Offer, error) {
 	return o, r.Done()
 }
 
+// appendAcceptance answers an offer: with the keys that are listed, and whether every key is wanted after all.
+func appendAcceptance(b []byte, listed []string, full bool) []byte {
+	return codec.AppendBool(codec.AppendList(b, listed, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) }), full)
+}
+
+func parseAcceptance(payload []byte) (listed []string, full bool, err error) {
+	r := codec.NewReader(payload)
+	listed, full = codec.ReadList(r, 2, func(r *codec.Reader) string { return string(r.Bytes()) }), r.Bool()
+	return listed, full, r.Done()
+}
+
 // appendPart leaves out the values, which go ahead in a frame of their own.
 func appendPart(b []byte, p replica.Part) []byte {
 	b = codec.AppendList(codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last), p.Holes, store.Range.Append)
-	b = codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent)
+	b = codec.AppendList(codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent), p.Pending, causal.Pending.Append)
 	return codec.AppendBytes(codec.AppendBytes(b, p.Deltas.Shapes), p.Deltas.Numbers)
 }
 
 func parsePart(payload []byte) (replica.Part, error) {
 	r := codec.NewReader(payload)
 	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Holes: codec.ReadList(r, 2, store.ReadRange), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
+	p.Pending = causal.ReadPendings(r)
 	p.Deltas = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes()}
 	return p, r.Done()
 }

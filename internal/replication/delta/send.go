@@ -43,12 +43,11 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	if resumed == "" {
 		ask.Full = ask.Full || describe(conn.Peer).Expired
 	}
-	offer, err := makeOffer(conn, snapshot, ask)
-	if err != nil {
+	if ask.Listed, ask.Full, err = makeOffer(conn, snapshot, ask); err != nil {
 		return err
 	}
 	lasts, keep = s.leaseTime(), true
-	if err := s.sendParts(ctx, conn, snapshot, ask, offer.Full, after); err != nil {
+	if err := s.sendParts(ctx, conn, snapshot, ask, after); err != nil {
 		if errors.Is(err, replica.ErrDamaged) { // a later snapshot may have been repaired
 			lasts, keep = 0, false
 			return errors.Join(err, wire.RefusedGone.Send(conn))
@@ -87,21 +86,25 @@ func (s *Sender) openLeased(ctx context.Context, conn *transport.Conn, l *lease,
 	return s.Replica.Transfers().OpenSnapshot(l.snapshot)
 }
 
-// makeOffer returns once the asker has accepted.
-func makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (replica.Offer, error) {
+// makeOffer returns the asker's acceptance.
+func makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (listed []string, full bool, err error) {
 	offer := snapshot.Offer(ask)
-	err := conn.Send(wire.KindOffer, appendOffer(nil, offer))
-	if err == nil {
-		_, err = wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
+	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
+		return nil, false, err
 	}
-	return offer, err
+	payload, err := wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
+	if err != nil {
+		return nil, false, err
+	}
+	listed, full, err = parseAcceptance(payload)
+	return listed, full || offer.Full, err
 }
 
 // sendParts returns once the asker has staged them all.
-func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, full bool, after string) error {
+func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, after string) error {
 	var frame []byte
 	task, ping := budget.Task{Budget: s.Budget, Priority: budget.Repair}, func() error { return conn.Send(wire.KindPing, nil) }
-	err := snapshot.Send(ask, full, after, func(part replica.Part) error {
+	err := snapshot.Send(ask, ask.Full, after, func(part replica.Part) error {
 		s.Counters.RecordsRead.Add(uint64(part.Read))
 		s.Counters.RecordsSent.Add(uint64(part.Sent))
 		frame = appendPart(frame[:0], part)

@@ -71,6 +71,7 @@ func serveCopy(ctx context.Context, damage *replica.Damage, request *codec.Reade
 	if b = c.Exact.Copies.Append(codec.AppendBool(b, c.Exact.Clock.CoversAll(c.Clock))); !c.Exact.Clock.CoversAll(c.Clock) {
 		b = c.Exact.Clock.Append(b)
 	}
+	b = codec.AppendBool(codec.AppendList(b, c.Pending, causal.Pending.Append), c.MorePending)
 	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, c.Records.Shapes), c.Records.Numbers), c.Records.Values), nil
 }
 
@@ -88,16 +89,18 @@ func parseReply(reply []byte) (c replica.RangeCopy, err error) {
 	if c.Exact = (causal.Cover{Clock: c.Clock, Copies: causal.ReadCopies(r)}); !sound {
 		c.Exact.Clock = causal.ReadClock(r)
 	}
+	c.Pending, c.MorePending = causal.ReadPendings(r), r.Bool()
 	c.Records = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes(), Values: r.Bytes()}
 	return c, r.Done()
 }
 
 func appendAsk(b []byte, ask replica.RangeAsk) []byte {
-	return ask.After.AppendOptional(codec.AppendBool(codec.AppendUint(ask.Clock.Append(ask.Append(append(b, requestCopy))), ask.BytesMax), ask.Remnants))
+	b = codec.AppendBool(codec.AppendUint(ask.Clock.Append(ask.Append(append(b, requestCopy))), ask.BytesMax), ask.Remnants)
+	return codec.AppendBytes(ask.After.AppendOptional(b), ask.AfterPending)
 }
 
 func readAsk(r *codec.Reader) (replica.RangeAsk, error) {
 	ask := replica.RangeAsk{Range: store.ReadRange(r), Clock: causal.ReadClock(r), BytesMax: int(min(r.Uint(), replica.RangeBytesMax)), Remnants: r.Bool()}
-	ask.After = causal.ReadOptionalDot(r)
+	ask.After, ask.AfterPending = causal.ReadOptionalDot(r), string(r.Bytes())
 	return ask, r.Done()
 }

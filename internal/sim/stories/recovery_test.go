@@ -357,7 +357,6 @@ func TestAnOriginalThatTurnsUpIsNotShownTwiceAndCostsNoEdit(t *testing.T) {
 	})
 }
 
-// Past 4,096 pending removals, every state delta would be a full resync.
 func TestOverwrittenCopiesLeaveNoPendingRemovals(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, Memory: 256 << 20}, func(c *sim.Cluster) { // so that only the log has the edits

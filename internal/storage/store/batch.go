@@ -76,12 +76,6 @@ func (b *Batch) Enqueue(d causal.Dot, key string) { b.setOnce(dotKey(tableQueue,
 // Dequeue undoes Enqueue.
 func (b *Batch) Dequeue(d causal.Dot) { b.setOnce(dotKey(tableQueue, d), nil) }
 
-// Pend notes a pending removal.
-func (b *Batch) Pend(p causal.Pending) { b.set(dotKey(tablePending, p.Dot), pendingValue(p)) }
-
-// Unpend undoes Pend.
-func (b *Batch) Unpend(d causal.Dot) { b.delete(dotKey(tablePending, d)) }
-
 // SaveIdempotencyRecord keeps the answer to an idempotent write.
 func (b *Batch) SaveIdempotencyRecord(era uint64, id, idempotency []byte) {
 	b.set(idempotencyKey(era, id), idempotency)

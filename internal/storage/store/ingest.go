@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -68,10 +67,10 @@ func (t *Table) Close() error { return errors.Join(t.endWide(), t.writer.Close()
 var ErrUnwritten = lsm.ErrUnwritten
 
 // Ingest links tables into the store, raises its progress to p,
-// and adds pending removals and holes, all in one durable step (R9). The tables are in the order of
+// and adds holes, all in one durable step (R9). The tables are in the order of
 // their keys, and scratch begins the names of free paths beside them. No batch may be committed
 // meanwhile. Origins that are in p.Retiring, and in neither clock, go straight to the table of retired ones.
-func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, pending map[causal.Dot]causal.Pending, holes ...Hole) error {
+func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, holes ...Hole) error {
 	own, retiring, ended := s.Progress().Clock, causal.Clock{}, causal.Clock{}
 	for o, n := range p.Retiring {
 		if own[o] > 0 || p.Clock[o] > 0 {
@@ -84,24 +83,12 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 	if err != nil {
 		return err
 	}
-	for _, side := range sides {
-		path := scratch + "-" + string(side) + disk.TableSuffix
-		t, err := s.NewTable(path)
-		if err != nil {
-			return err
-		}
-		// The writer remembers its first error, and Close returns it.
-		for _, d := range slices.SortedFunc(maps.Keys(pending), causal.Dot.Compare) {
-			_ = t.writer.Add(sstable.Entry{Key: onSide(side, dotKey(tablePending, d)), Value: pendingValue(pending[d]), Whole: true})
-		}
-		retired.each(func(key, value []byte) {
-			_ = t.writer.Add(sstable.Entry{Key: onSide(side, key), Value: value, Whole: true})
-		})
-		if err := t.Close(); err != nil {
-			return err
-		}
-		tables = append(slices.Clip(tables), path)
+	var pages []sstable.Entry
+	retired.each(func(key, value []byte) { pages = append(pages, sstable.Entry{Key: key, Value: value}) })
+	if err := s.mirrored.stage(scratch, pages); err != nil {
+		return err
 	}
+	tables = slices.Concat(tables, Sides(scratch))
 	if trails := s.Trails.taken(p.Trails, own); len(trails) > 0 {
 		tables = append(tables, scratch+"-trails"+disk.TableSuffix)
 		if err := s.Trails.stage(tables[len(tables)-1], trails); err != nil {

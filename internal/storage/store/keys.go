@@ -22,14 +22,15 @@ const (
 	tableEra          = 'g' // -> the current era of idempotency records
 	tableIdempotency  = 'i' // era, idempotency key -> idempotency record
 	tableRoster       = 'm' // -> the values of the roster's records, as last read
+	tablePendingDots  = 'n' // dot, hash -> mark and key of a pending removal
 	tableOrigin       = 'o' // -> the origin of the latest incarnation
-	tablePending      = 'p' // dot -> mark, cut and key of a pending removal
+	tablePending      = 'p' // key, dot, hash -> pending removal
 	tableRetired      = 'q' // page number -> retired origins and their last counters
 	tableIncarnations = 's' // origin -> the position at which that incarnation ended
 )
 
 // format is the version of the layout above, and of the log that goes with the store.
-const format = 10
+const format = 11
 
 func wrongFormat(found uint64) error {
 	return fmt.Errorf("it has format %d, and this version reads only %d", found, format)

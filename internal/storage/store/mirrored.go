@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
 )
@@ -55,15 +56,38 @@ func (m *mirrored) get(key []byte) (value []byte, err error) {
 	return value, err
 }
 
-// each visits the keys of one table, starting at from. After damage it visits some again.
-func (m *mirrored) each(from []byte, visit func(key, value []byte)) error {
+// between visits the keys from one up to another, until visit returns false.
+func (m *mirrored) between(walk func() *lsm.Walk, from, to []byte, visit func(key, value []byte) bool) error {
+	from = slices.Clone(from)
 	return m.fromEither(func(side byte) error {
-		w := m.s.tree.Walk()
-		for w.Seek(onSide(side, from), []byte{side, from[0] + 1}); w.Valid(); w.Next() {
-			visit(w.Key()[1:], w.Value())
+		w := walk()
+		for w.Seek(onSide(side, from), onSide(side, to)); w.Valid() && visit(w.Key()[1:], w.Value()); w.Next() {
+			from = append(append(from[:0], w.Key()[1:]...), 0)
 		}
 		return w.Close()
 	})
+}
+
+// Sides returns the files in which what is kept twice is staged, for an Ingest.
+func Sides(path string) []string {
+	return []string{path + "-" + string(sides[0]) + disk.TableSuffix, path + "-" + string(sides[1]) + disk.TableSuffix}
+}
+
+// stage writes entries, which are in order, to both of Sides(path).
+func (m *mirrored) stage(path string, entries []sstable.Entry) error {
+	for i, path := range Sides(path) {
+		t, err := m.s.NewTable(path)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries { // the writer remembers its first error, and Close returns it
+			_ = t.writer.Add(sstable.Entry{Key: onSide(sides[i], e.Key), Value: e.Value, Whole: true})
+		}
+		if err := t.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // MendTables fills the holes on each side from the other, and reports whether there were any.
@@ -132,7 +156,7 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 			entries = append(entries, sstable.Entry{Key: []byte{side, tableForgotten}, Value: codec.AppendUint(nil, untilNextIncarnation), Whole: true})
 		}
 	}
-	if lostTwice(tablePending) {
+	if lostTwice(tablePending) || lostTwice(tablePendingDots) {
 		s.tree.AddHole(Hole{}.inTree(), errors.New("both copies of some pending removals may be lost"))
 	}
 	_, err = s.tree.Mend(from, to, entries, known)

@@ -124,20 +124,6 @@ func (s *Store) Stored() uint64 {
 	return r.Uint()
 }
 
-// Pending returns the pending removals.
-func (s *Store) Pending() (map[causal.Dot]causal.Pending, error) {
-	pending := map[causal.Dot]causal.Pending{}
-	return pending, s.mirrored.each([]byte{tablePending}, func(key, value []byte) {
-		r := codec.NewReader(value)
-		removal := causal.Removal{Dot: parseDotKey(key), Mark: causal.ReadMark(r), Cut: causal.Cut(r.Bytes())}
-		pending[removal.Dot] = causal.Pending{Key: string(r.Rest()), Removal: removal}
-	})
-}
-
-func pendingValue(p causal.Pending) []byte {
-	return append(codec.AppendBytes(p.Mark.Append(nil), p.Cut), p.Key...)
-}
-
 // BeginIncarnation notes that the previous incarnation ended at position, and that origin's begins.
 // That is durable after a Flush.
 func (s *Store) BeginIncarnation(origin causal.Origin, position uint64) (previous causal.Origin, _ error) {

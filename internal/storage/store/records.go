@@ -65,6 +65,7 @@ func (s *Store) spoiler(key string) func(error) error {
 type Records struct {
 	store  *Store
 	it     *lsm.Walk
+	since  uint64    // the sequence number at which recent begins
 	recent *lsm.Walk // what was flushed after known was reached, if anything is ignored
 	known  causal.Clock
 	key    []byte

@@ -123,9 +123,10 @@ func (t *Retired) Last(o causal.Origin) (uint64, error) {
 func (t *Retired) All() (causal.Clock, error) {
 	all, sound := causal.Clock{}, true
 	err := t.read(func(s *Store) error {
-		return s.mirrored.each([]byte{tableRetired}, func(_, value []byte) {
+		return s.mirrored.between(s.tree.Walk, []byte{tableRetired}, []byte{tableRetired + 1}, func(_, value []byte) bool {
 			sound = sound && len(value)%retiredEntryBytes == 0
 			page(value).addTo(all)
+			return true
 		})
 	})
 	if err == nil && !sound {

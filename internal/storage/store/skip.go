@@ -26,7 +26,8 @@ func (w *Records) Ignore(known causal.Clock) {
 	if !w.Valid() || !known.CoversAll(then) || gap > t.Entries()/gapShare && t.SizeSince(then.Total()+now.swept) > t.Size()/recentShare {
 		return
 	}
-	w.recent, w.known = t.WalkSince(then.Total()+now.swept), known
+	w.since = then.Total() + now.swept
+	w.recent, w.known = t.WalkSince(w.since), known
 	w.recent.Lenient = w.it.Lenient
 	w.recent.Seek(w.it.Key(), afterRecords)
 }

@@ -140,6 +140,7 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		table, err := s.NewTable("/staged.sst")
 		must(t, err)
 		must(t, errors.Join(table.Change("k", change(2)), table.Close()))
+		must(t, s.Pending().Stage("/pending", []causal.Pending{{Key: "k", Removal: causal.Removal{Dot: dot(9)}}}))
 		b := s.NewBatch()
 		b.Change(unflushed, change(1))
 		b.Commit(0)
@@ -147,12 +148,12 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		var installed atomic.Uint64
 		for _, cut := range files.CutEverywhere(&installed, func() {
 			p := Progress{Clock: causal.Clock{origin: 2}, Watermark: causal.Clock{origin: 1}}
-			must(t, s.Ingest(t.Context(), []string{"/staged.sst"}, "/scratch.sst", p, map[causal.Dot]causal.Pending{dot(9): {Key: "k", Removal: causal.Removal{Dot: dot(9)}}}))
+			must(t, s.Ingest(t.Context(), append(Sides("/pending"), "/staged.sst"), "/scratch.sst", p))
 			installed.Store(1)
 		}) {
 			s := open(t, cut.Disk)
 			p := s.Progress()
-			pending, _ := s.Pending()
+			pending, _, _ := s.Pending().Page(Range{}, "", 1<<20)
 			parts := []bool{slices.Contains(held(t, s, "k"), 2), p.Clock[origin] == 2, p.Watermark[origin] == 1, len(pending) == 1}
 			some, all := slices.Contains(parts, true), !slices.Contains(parts, false)
 			if (some || cut.Promised == 1) && !(all && slices.Contains(held(t, s, unflushed), 1)) {
