@@ -22,6 +22,9 @@ func (t *trimmer) reclaim(rest *restState) {
 	}
 	rest.rounds++
 	resting := rest.rounds >= roundsToRest && !r.volume.Full()
+	if err := r.log.Relieve(); err != nil {
+		r.fail(err)
+	}
 	logBytes := r.log.Size()
 	r.log.KeepAfter(r.feed.keepAfter(time.Now(), r.log.Head()))
 	if len(r.damage.Ranges()) == 0 { // or the log may have the only good copy of a write

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -570,5 +571,26 @@ func TestANewMemberKnowsOfARemovalWhoseRecordIsInItsSendersHole(t *testing.T) {
 		joiner.Start()
 		c.Await("it to answer", sim.ConvergeRounds, joiner.Node().Ready)
 		check(c, !sound(joiner) && joiner.Node().Replica().Roster().Removed(removed.ID), "it has no hole, or would let the removed member in")
+	})
+}
+
+// The disk fills in the middle of a flush that the log is waiting for.
+func TestALogThatIsWaitingForRoomStillGivesUpItsOwn(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, stocked)
+		c.Rounds(1)
+		release := a.Disk.HangSyncs(".sst")
+		for i, err := stocked, error(nil); err == nil; i++ { // until the log can take no more
+			ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
+			_, _, err = a.Node().Replica().Write(ctx, replica.Request{Ops: []replica.Op{{Key: key(i), Value: noise()}}})
+			cancel()
+		}
+		a.Disk.SetCapacity(a.Disk.Used())
+		release()
+		c.Await("the log to keep to its limit", 3, func() bool { return a.Status().LogBytes <= tinyLog })
 	})
 }

@@ -95,7 +95,7 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 	oldest, sealed := l.window.oldest()
 	switch {
 	case !kept.empty() && !kept.beyond(stable, anyMember):
-		return true, l.dropKept()
+		return true, l.dropKept(kept)
 	case !oldest.empty() && !oldest.beyond(stable, anyMember) && (overLimit || (sealed || flush) && oldest.next-1 <= l.keepAfter.Load()):
 		return l.dropFromWindow(stable, flush || overLimit)
 	case !overLimit:
@@ -106,7 +106,7 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 			l.sparing.Store(true)
 			return true, nil
 		}
-		return true, l.dropKept()
+		return true, l.dropKept(kept)
 	case !oldest.empty():
 		return l.dropFromWindow(stable, true)
 	}
@@ -118,11 +118,31 @@ func (l *Log) spares(own segment) bool {
 	return !own.empty() && l.opts.Spare != nil && l.opts.Spare(own.clock(anyMember), l.Size())
 }
 
-func (l *Log) dropKept() error {
-	if _, sealed := l.kept.oldest(); !sealed {
+// Relieve drops the own edits that are past the limit and no longer spared. The log does that by itself too,
+// but on a full disk it may be waiting for the very room that this makes. This writes nothing.
+func (l *Log) Relieve() error {
+	for {
+		oldest, sealed := l.kept.oldest()
+		if !sealed || l.Size() <= l.opts.Limit || l.spares(oldest) {
+			return nil
+		}
+		if err := l.dropKept(oldest); err != nil {
+			return fmt.Errorf("drop old log entries: %w", err)
+		}
+	}
+}
+
+// dropKept drops a segment of own edits, unless it has just gone. Only shed may give it one that is not sealed.
+func (l *Log) dropKept(seg segment) error {
+	if oldest, sealed := l.kept.oldest(); !sealed && oldest.first == seg.first {
 		if err := l.kept.roll(); err != nil {
 			return err
 		}
+	}
+	l.droppingKept <- struct{}{}
+	defer func() { <-l.droppingKept }()
+	if oldest, _ := l.kept.oldest(); oldest.first != seg.first {
+		return nil
 	}
 	return l.kept.dropOldest()
 }

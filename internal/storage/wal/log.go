@@ -91,6 +91,7 @@ type Log struct {
 	sparing      atomic.Bool  // kept is outside the limit
 	keptClock    causal.Clock // owned by shed
 	writing      signal.Mutex // held to write to the window
+	droppingKept signal.Mutex
 
 	toWrite, toShed      signal.Nudge
 	appended, progressed signal.Broadcast
@@ -125,7 +126,7 @@ func Exists(files vfs.FS, dir string) bool {
 // disk.ErrDamaged, and other damage is found as Lost entries.
 func Open(opts Options) (*Log, error) {
 	l := &Log{
-		opts: opts, writing: signal.NewMutex(), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
+		opts: opts, writing: signal.NewMutex(), droppingKept: signal.NewMutex(), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
 		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
 	}
 	newStream := func(name string) *stream {
