@@ -136,13 +136,15 @@ func (m *memtable) find(key []byte, after place, s *stack) {
 	}
 }
 
-// prefetch brings some keys' newest entries into the processor's cache.
+// prefetch brings some keys and their newest entries into the processor's cache.
 func (m *memtable) prefetch(ids []keyID) {
 	for _, id := range ids {
 		prefetch.Of(&m.chains[id])
+		prefetch.Of(&m.keys.places[id])
 	}
 	for _, id := range ids {
 		m.values.prefetch(m.chains[id].newest, usualEntryBytes)
+		m.keys.arena.prefetch(m.keys.places[id], usualKeyBytes)
 	}
 }
 

@@ -61,7 +61,7 @@ func BenchmarkMemtable(b *testing.B) {
 	b.Run("merge in slices", func(b *testing.B) { // as a flush does, with other work between them to empty the caches
 		const sliceKeys, lineBytes = 600, 64
 		view, other := fill().view(new(sync.RWMutex)), make([]byte, 32<<20)
-		var slicesTook []time.Duration
+		var took time.Duration
 		for b.Loop() {
 			var m merge
 			m.start(nil, []*memView{view}, nil)
@@ -75,10 +75,9 @@ func BenchmarkMemtable(b *testing.B) {
 						m.stack.copies = append(m.stack.copies, m.stack.values[0]...)
 					}
 				}
-				slicesTook = append(slicesTook, time.Since(began))
+				took += time.Since(began)
 			}
 		}
-		slices.Sort(slicesTook)
-		b.ReportMetric(float64(slicesTook[len(slicesTook)/2])/sliceKeys, "ns/key")
+		b.ReportMetric(float64(took)/float64(b.N*len(view.keys.places)), "ns/key")
 	})
 }

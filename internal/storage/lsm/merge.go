@@ -122,8 +122,8 @@ func (m *memtable) view(mu *sync.RWMutex) *memView {
 	return v
 }
 
-// A memSource reads a memtable. It puts a few keys in order before it reads their entries, so that their
-// cache misses overlap just before they are used. A flush rests often, and what is read sooner does not stay.
+// A memSource reads a memtable. A flush rests often, and then finds a hundred sorted runs gone from the processor's cache.
+// So it puts many keys in order at once, and fetches their entries a few at a time, just before they are used.
 type memSource struct {
 	*memView
 	runs  merge   // gives its keys to ready
@@ -155,8 +155,10 @@ func (s *memSource) key(ahead int) ([]byte, error) {
 		if len(s.ready) == 0 {
 			return nil, nil
 		}
+	}
+	if s.at%warmAhead == 0 {
 		s.mu.RLock()
-		s.memtable.prefetch(s.ready)
+		s.memtable.prefetch(s.ready[s.at:min(s.at+warmAhead, len(s.ready))])
 		s.mu.RUnlock()
 	}
 	return s.keys.at(s.ready[s.at]), nil
@@ -174,7 +176,7 @@ func (s *memSource) take(into *stack) ([]byte, error) {
 	s.mu.RUnlock()
 	into.seqNum = math.MaxUint64
 	s.at++
-	return s.key(min(2*len(s.ready), warmAhead))
+	return s.key(min(2*len(s.ready), sortedRunKeys))
 }
 
 // A sortedRunSource reads the keys of one sorted run, for a memSource.
