@@ -19,8 +19,8 @@ const seenBytes = 20
 
 // Context returns what a reader of d has seen: a dot for each patch that still has a part.
 func (d *Document) Context(stable causal.Clock) causal.Context {
-	var record causal.Record
-	var notes []string
+	record := causal.Record{Versions: make([]causal.Version, 0, len(d.versions))}
+	notes := make([]string, 0, len(d.versions))
 	named := make(map[causal.Dot]bool, len(d.record.Versions))
 	for _, v := range d.record.Versions {
 		named[v.Dot] = true

@@ -26,6 +26,7 @@ type Document struct {
 	record   causal.Record
 	versions []*version // those that were read, in dot order
 	nodes    map[string]*node
+	spare    []node // are allocated together
 	memory   int
 	partial  bool
 }
@@ -39,6 +40,10 @@ type node struct {
 	// What the live parts come to.
 	values []Value // which differ
 	object *part   // the newest that shows the field to be an object, if any does
+
+	// Most nodes need no more room than this for their parts and values.
+	onePart  [1]*part
+	oneValue [1]Value
 }
 
 // A Value is one that a field has.
@@ -51,7 +56,8 @@ type Value struct {
 
 // Merge reads a record. decode returns a version's value as it was written.
 func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_ *Document, err error) {
-	d := &Document{record: record, nodes: map[string]*node{"": {}}}
+	d := &Document{record: record, versions: make([]*version, 0, len(record.Versions))}
+	fields := 0
 	for _, v := range record.Versions {
 		if v.Tombstone {
 			continue
@@ -65,7 +71,13 @@ func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_
 		if err != nil {
 			return nil, err
 		}
-		d.add(parsed)
+		d.versions, d.memory, fields = append(d.versions, parsed), d.memory+parsed.memory(), max(fields, len(parsed.parts))
+	}
+	fields++ // the longest patch is the best guess, and a later one may add another
+	d.nodes, d.spare = make(map[string]*node, fields+1), make([]node, fields)
+	d.nodes[""] = &node{children: make([]*node, 0, fields)}
+	for _, v := range d.versions {
+		d.place(v)
 	}
 	d.nodes[""].settle()
 	return d, nil
@@ -76,6 +88,11 @@ func (d *Document) LeaveOutRest() { d.partial = true }
 
 func (d *Document) add(v *version) {
 	d.versions, d.memory = append(d.versions, v), d.memory+v.memory()
+	d.place(v)
+}
+
+// place gives each of a version's parts to its node.
+func (d *Document) place(v *version) {
 	for i := range v.parts {
 		if p := &v.parts[i]; !p.cut {
 			n := d.node(p.path)
@@ -100,7 +117,11 @@ func (v *version) memory() int {
 func (d *Document) node(path string) *node {
 	n := d.nodes[path]
 	if n == nil {
-		n = &node{path: path}
+		if len(d.spare) == 0 {
+			d.spare = make([]node, 1+len(d.nodes)/8)
+		}
+		n, d.spare = &d.spare[0], d.spare[1:]
+		n.path, n.parts = path, n.onePart[:0]
 		above := d.node(parent(path))
 		d.nodes[path], above.children = n, append(above.children, n)
 	}
@@ -134,7 +155,7 @@ func (n *node) settle() (newest *part) {
 		n.object = newer(n.object, child.settle())
 	}
 	total, lastIncrement := increments(n.parts)
-	var distinct distinctValues
+	distinct := distinctValues{values: n.oneValue[:0]}
 	counted := false
 	for _, p := range n.parts {
 		if p.dead {

@@ -2,11 +2,11 @@ package document
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -70,36 +70,70 @@ var errNotAnObject = fmt.Errorf("%w: it must be a JSON object", ErrBadPatch)
 // parsePatch returns the fields of the patch that text starts with, each object
 // after those inside it. A null in place of the patch removes every field.
 func parsePatch(text []byte) (fields []field, rest []byte, err error) {
-	p := patchParser{text: text, dec: jsontext.NewDecoder(bytes.NewBuffer(text)), fields: make([]field, 0, 8)}
-	if kind := p.dec.PeekKind(); kind != '{' && kind != 'n' {
-		return nil, nil, errNotAnObject
-	}
-	if _, err = p.value(""); err == nil {
-		return p.fields, text[p.dec.InputOffset():], nil
-	}
-	if _, syntactic := errors.AsType[*jsontext.SyntacticError](err); syntactic || err == io.EOF {
-		err = fmt.Errorf("%w: %.300s", ErrBadPatch, strings.TrimPrefix(err.Error(), "jsontext: "))
-	}
-	return nil, nil, err
+	p := patchParsers.Get().(*patchParser)
+	defer p.release()
+	rest, err = p.parse(text)
+	return slices.Clone(p.fields), rest, err
 }
 
+// A patchParser has the JSON library check a patch whole, and then finds the fields in what it knows to be
+// well formed. Every read parses every patch, and taking them a token at a time was several times slower.
 type patchParser struct {
-	text   []byte
-	dec    *jsontext.Decoder
 	fields []field
+	text   []byte // the patch, and no more
+	at     int
+	paths  strings.Builder // of which the fields' are parts
+
+	input   bytes.Buffer
+	checker jsontext.Decoder
 }
 
-// value reads the next value, and reports whether it leaves any part.
-func (p *patchParser) value(path string) (hasPart bool, err error) {
+var patchParsers = sync.Pool{New: func() any { return new(patchParser) }}
+
+// release ends the life of p.fields. A parser that has grown large is left to the collector.
+func (p *patchParser) release() {
+	if len(p.text) > 0 && len(p.text) <= 4<<10 {
+		clear(p.fields)
+		p.fields, p.text, p.at, p.input = p.fields[:0], nil, 0, bytes.Buffer{}
+		p.checker.Reset(&p.input)
+		patchParsers.Put(p)
+	}
+}
+
+func (p *patchParser) parse(text []byte) (rest []byte, err error) {
+	p.input = *bytes.NewBuffer(text)
+	p.checker.Reset(&p.input)
+	if kind := p.checker.PeekKind(); kind != '{' && kind != 'n' {
+		return nil, errNotAnObject
+	} else if _, err := p.checker.ReadValue(); err != nil {
+		return nil, fmt.Errorf("%w: %.300s", ErrBadPatch, strings.TrimPrefix(err.Error(), "jsontext: "))
+	}
+	p.text = text[:p.checker.InputOffset()]
+	_, err = p.value("", 0)
+	return text[len(p.text):], err
+}
+
+// peek moves to the next token, and returns its first byte.
+func (p *patchParser) peek() byte {
+	for c := p.text[p.at]; c <= ' ' || c == ',' || c == ':'; c = p.text[p.at] {
+		p.at++
+	}
+	return p.text[p.at]
+}
+
+var errTooDeep = fmt.Errorf("%w: it is nested more than %d deep", ErrBadPatch, DepthMax)
+
+// value reads the next value, which is inside so many objects, and reports whether it leaves any part.
+func (p *patchParser) value(path string, depth int) (hasPart bool, err error) {
 	f := field{path: path}
-	switch p.dec.PeekKind() {
+	switch p.peek() {
 	case '{':
-		err = p.object(&f)
+		err = p.object(&f, depth+1)
 	case 'n':
-		f.kind, err = kindNull, p.dec.SkipValue()
+		f.kind, p.at = kindNull, p.at+len("null")
 	default:
-		f.text, err = p.leaf()
-		f.end = int(p.dec.InputOffset())
+		f.text, err = p.leaf(depth)
+		f.end = p.at
 	}
 	if p.fields = append(p.fields, f); err == nil && len(p.fields) > FieldsMax+1 {
 		err = fmt.Errorf("%w: a patch may have at most %d fields", ErrTooLarge, FieldsMax)
@@ -107,71 +141,109 @@ func (p *patchParser) value(path string) (hasPart bool, err error) {
 	return f.kind != kindNull, err
 }
 
-// token reads one, within the limit on depth.
-func (p *patchParser) token() (jsontext.Token, error) {
-	t, err := p.dec.ReadToken()
-	if err == nil && p.dec.StackDepth() > DepthMax {
-		err = fmt.Errorf("%w: it is nested more than %d deep", ErrBadPatch, DepthMax)
-	}
-	return t, err
-}
-
 // leaf returns the text of a value that is one field, however much is inside it.
-func (p *patchParser) leaf() ([]byte, error) {
-	start, depth := p.dec.InputOffset(), p.dec.StackDepth()
-	for {
-		if _, err := p.token(); err != nil {
-			return nil, err
-		} else if p.dec.StackDepth() == depth {
-			return bytes.TrimLeft(p.text[start:p.dec.InputOffset()], ": \t\r\n"), nil
+func (p *patchParser) leaf(depth int) ([]byte, error) {
+	p.peek()
+	for start, open := p.at, 0; ; {
+		switch p.peek() {
+		case '"':
+			p.quoted()
+		case '{', '[':
+			if open, p.at = open+1, p.at+1; depth+open > DepthMax {
+				return nil, errTooDeep
+			}
+		case '}', ']':
+			open, p.at = open-1, p.at+1
+		default:
+			for c := p.text[p.at]; c > ' ' && c != ',' && c != '}' && c != ']'; c = p.text[p.at] {
+				p.at++
+			}
+		}
+		if open == 0 {
+			return p.text[start:p.at], nil
 		}
 	}
+}
+
+// quoted returns the string that comes next, as it is spelled.
+func (p *patchParser) quoted() []byte {
+	start := p.at
+	for escaped := true; escaped; {
+		p.at += 1 + bytes.IndexByte(p.text[p.at+1:], '"')
+		escaped = p.text[p.at-1] == '\\' && (p.at-len(bytes.TrimRight(p.text[:p.at], `\`)))%2 == 1
+	}
+	p.at++
+	return p.text[start:p.at]
+}
+
+// name returns the name that comes next.
+func (p *patchParser) name() []byte {
+	name := p.quoted()
+	if bytes.IndexByte(name, '\\') < 0 {
+		return name[1 : len(name)-1]
+	}
+	name, _ = jsontext.AppendUnquote(nil, name) // it has been checked
+	return name
 }
 
 var pointerEscaper = strings.NewReplacer("~", "~0", "/", "~1")
 
-func (p *patchParser) object(f *field) error {
-	if _, err := p.token(); err != nil {
-		return err
+// pathOf returns the path of a member of an object. A few at a time share their memory.
+func (p *patchParser) pathOf(object string, name []byte) string {
+	const bytesAtOnce = 256
+	if bytes.IndexByte(name, '/') >= 0 || bytes.IndexByte(name, '~') >= 0 {
+		name = []byte(pointerEscaper.Replace(string(name)))
 	}
-	f.kind = kindMarker
-	for first := true; ; first = false {
-		t, err := p.token()
-		if err != nil || t.Kind() == '}' {
-			return err
-		}
-		name := t.String()
-		if name == "$inc" && first && f.path != "" {
-			return p.increment(f)
-		} else if strings.HasPrefix(name, "$") {
+	if size := len(object) + 1 + len(name); size > p.paths.Cap()-p.paths.Len() {
+		p.paths.Reset()
+		p.paths.Grow(max(size, bytesAtOnce))
+	}
+	start := p.paths.Len()
+	p.paths.WriteString(object)
+	p.paths.WriteByte('/')
+	p.paths.Write(name)
+	return p.paths.String()[start:]
+}
+
+func (p *patchParser) object(f *field, depth int) error {
+	if depth > DepthMax {
+		return errTooDeep
+	}
+	f.kind, p.at = kindMarker, p.at+1
+	for first := true; p.peek() != '}'; first = false {
+		name := p.name()
+		if string(name) == "$inc" && first && f.path != "" {
+			return p.increment(f, depth)
+		} else if len(name) > 0 && name[0] == '$' {
 			return fmt.Errorf(`%w: %.100q in %q: the only name that may begin with $ is that in {"field": {"$inc": 1}}, alone in its object`, ErrBadPatch, name, f.path)
 		}
-		path := f.path + "/" + pointerEscaper.Replace(name)
+		path := p.pathOf(f.path, name)
 		if len(path) > PathBytesMax {
 			return fmt.Errorf("%w: the path %.100q... is over %d bytes", ErrTooLarge, path, PathBytesMax)
 		}
-		if hasPart, err := p.value(path); err != nil {
+		if hasPart, err := p.value(path, depth); err != nil {
 			return err
 		} else if hasPart {
 			f.kind = kindObject
 		}
 	}
+	p.at++
+	return nil
 }
 
-func (p *patchParser) increment(f *field) error {
-	text, err := p.leaf()
+func (p *patchParser) increment(f *field, depth int) error {
+	text, err := p.leaf(depth)
 	if err != nil {
 		return err
 	}
 	var ok bool
 	if f.amount, ok = integer(text); !ok {
 		return fmt.Errorf("%w: the $inc of %q must be a 64-bit integer, and is %.40s", ErrBadPatch, f.path, text)
+	} else if p.peek() != '}' {
+		return fmt.Errorf("%w: the $inc of %q must be alone in its object", ErrBadPatch, f.path)
 	}
-	f.kind = kindIncrement
-	if t, err := p.token(); err != nil || t.Kind() == '}' {
-		return err
-	}
-	return fmt.Errorf("%w: the $inc of %q must be alone in its object", ErrBadPatch, f.path)
+	f.kind, p.at = kindIncrement, p.at+1
+	return nil
 }
 
 // integer reads a JSON value that is a 64-bit integer, spelled without a point or an exponent.

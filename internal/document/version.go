@@ -43,12 +43,14 @@ func Parses(dot causal.Dot, value []byte) bool {
 }
 
 func parseVersion(v causal.Version) (*version, error) {
-	fields, rest, err := parsePatch(v.Value)
+	parser := patchParsers.Get().(*patchParser)
+	defer parser.release()
+	rest, err := parser.parse(v.Value)
 	if err != nil {
 		return nil, fmt.Errorf("version %s of a document: %w: %v", v.Dot, ErrUnparsable, err)
 	}
-	parsed := &version{Version: v, parts: make([]part, 0, len(fields))}
-	for _, f := range fields {
+	parsed := &version{Version: v, parts: make([]part, 0, len(parser.fields)-1)}
+	for _, f := range parser.fields {
 		if f.isPart() {
 			parsed.parts = append(parsed.parts, part{field: f, of: parsed})
 		}

@@ -67,7 +67,11 @@ func (n *node) appendObject(b []byte) []byte {
 		} else if len(b) > start {
 			b = append(b, ',')
 		}
-		b, _ = jsontext.AppendQuote(b, pointerUnescaper.Replace(child.path[len(n.path)+1:])) // it has been parsed as UTF-8
+		name := child.path[len(n.path)+1:]
+		if strings.IndexByte(name, '~') >= 0 {
+			name = pointerUnescaper.Replace(name)
+		}
+		b, _ = jsontext.AppendQuote(b, name) // it has been parsed as UTF-8
 		if b = append(b, ':'); child.object != nil {
 			b = child.appendObject(b)
 		} else {
