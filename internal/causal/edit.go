@@ -12,7 +12,8 @@ type Edit struct {
 	Value     []byte // as it is stored, which only a read looks into
 	Tombstone bool
 	Replaces  []Replaced
-	// Contested says that the record had a conflict at the origin, before the edit or after. It is only a hint (R26).
+	// Contested says that the record had a conflict at the origin, before the edit or after, or that
+	// the origin was behind and could not tell. It is only a hint (R26).
 	Contested bool
 	// Sums is what a patch's running sums stood at before it. Trails keep it for a rename, and nothing else looks at it (R15).
 	Sums []byte

@@ -81,6 +81,7 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 	if err != nil {
 		return nil, replica.Session{}, err
 	}
+	_, req.Behind = n.Behind()
 	results, session, err := r.Write(ctx, req)
 	return results, session, syncingIfDamaged(err)
 }

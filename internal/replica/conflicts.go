@@ -18,8 +18,8 @@ import (
 
 const (
 	// While the replica is busy, the index rests this many times as long as it has worked:
-	// after checking suspects, after a step of a routine sweep, and when catching up on either.
-	suspectsRest, routineRest, urgentRest = 200, 100, 10
+	// before it looks at restless keys again, after a step of a routine sweep, and after all else.
+	restlessRest, routineRest, urgentRest = 200, 100, 10
 	restRoundsMax                         = 30
 	// routineRounds pass between the starts of two routine sweeps, however small the store is.
 	routineRounds = 600
@@ -49,22 +49,34 @@ type Conflicts struct {
 }
 
 type conflictState struct {
-	// checked covers the edits whose effects the table is known to show.
-	checked causal.Clock
-	sweep   *sweep    // in progress
-	owed    bool      // something has changed unchecked since that began
-	urgent  bool      // and is likely to have made conflicts
-	exactAt time.Time // when the table was last known to be right
+	// The routine sweeps answer for every change that has not been read. The urgent ones go first, and answer
+	// only for those that are likely to have made conflicts, so they pass over all but a few records.
+	urgent, routine sweeps
+	exactAt         time.Time // when the table was last known to be right
 
-	sweptAt, savedAt time.Time // when the last sweep began, and the checkpoint was last saved
+	sweptAt, savedAt time.Time // when the last routine sweep began, and the checkpoint was last saved
 }
+
+// sweeps is the state of one kind of them.
+type sweeps struct {
+	checked causal.Clock // covers the edits that need none
+	sweep   *sweep       // in progress
+	owed    bool         // something has changed unchecked since that began
+
+	restsUntil time.Time // is the goroutine's own
+}
+
+func (s *sweeps) behind() bool { return s.owed || s.sweep != nil }
+
+func (s *conflictState) behind() bool { return s.urgent.behind() || s.routine.behind() }
+
+func (s *conflictState) kinds() []*sweeps { return []*sweeps{&s.urgent, &s.routine} }
 
 // A sweep is a pass over the records. When it ends, its clock is checked.
 type sweep struct {
-	clock  causal.Clock
-	from   string // the first key that it has yet to reach
-	began  time.Time
-	urgent bool
+	clock causal.Clock
+	from  string // the first key that it has yet to reach
+	began time.Time
 }
 
 // Conflicts returns the index of the records that have one.
@@ -91,8 +103,6 @@ func (c *Conflicts) Lag() time.Duration {
 	return max(time.Since(c.exactAt), time.Millisecond)
 }
 
-func (s *conflictState) behind() bool { return s.owed || s.sweep != nil }
-
 // expect must be called before records change by no edit, with the write lock. If even old ones
 // may change, as in a repair, then nothing counts as checked any more.
 func (c *Conflicts) expect(oldToo bool) {
@@ -103,11 +113,13 @@ func (c *Conflicts) expect(oldToo bool) {
 	}
 	b := c.r.store.NewBatch()
 	if b.SetConflictsExact(0); oldToo {
-		c.checked, c.sweep = nil, nil
+		for _, kind := range c.kinds() {
+			kind.checked, kind.sweep = nil, nil
+		}
 		c.save(b)
 	}
 	b.Commit(0)
-	c.owed, c.urgent = true, true
+	c.urgent.owed, c.routine.owed = true, true
 	c.suspects.wake.Send()
 }
 
@@ -156,19 +168,20 @@ func (l *shortlist) seek(records *store.Records) bool {
 // tend keeps the index until the replica stops. After an error it tries again in the next round.
 func (c *Conflicts) tend() {
 	ctx, round := c.r.ctx, c.r.opts.Round
+	var restlessDue time.Time
 	c.recount()
 	for c.rest(round); ctx.Err() == nil; {
 		if !c.counted.Load() {
 			c.recount()
 		}
-		worked := c.work()
-		h := c.checkSuspects()
-		until := time.Now().Add(max(round, c.restAfter(worked(), h.busy, h.late, suspectsRest)))
-		for more, urgent := true, false; more && time.Now().Before(until); {
-			worked = c.work()
-			more, urgent = c.step()
-			c.rest(c.restAfter(worked(), h.busy, urgent, routineRest))
+		worked, all := c.work(), !time.Now().Before(restlessDue)
+		h := c.checkSuspects(all)
+		if all {
+			restlessDue = time.Now().Add(c.restAfter(worked(), h.busy, restlessRest))
 		}
+		until := time.Now().Add(max(round, c.restAfter(worked(), h.busy, urgentRest)))
+		c.sweepUntil(until, &c.urgent, h.busy, urgentRest)
+		c.sweepUntil(until, &c.routine, h.busy, routineRest)
 		if c.rest(time.Until(until)); c.Lag() == 0 {
 			select {
 			case <-c.suspects.wake:
@@ -182,11 +195,25 @@ func (c *Conflicts) tend() {
 	}
 }
 
-func (c *Conflicts) restAfter(worked time.Duration, busy, urgent bool, times time.Duration) time.Duration {
+// sweepUntil goes on with a kind of sweep until a time, or until it has ended. A rest
+// that is owed then is taken on the next call, so that no suspect waits for it.
+func (c *Conflicts) sweepUntil(until time.Time, kind *sweeps, busy bool, times time.Duration) {
+	for more := true; more && time.Now().Before(until); {
+		if !busy {
+			kind.restsUntil = time.Time{}
+		} else if kind.restsUntil.After(until) {
+			return
+		}
+		c.rest(time.Until(kind.restsUntil))
+		worked := c.work()
+		more = c.step(kind)
+		kind.restsUntil = time.Now().Add(c.restAfter(worked(), busy, times))
+	}
+}
+
+func (c *Conflicts) restAfter(worked time.Duration, busy bool, times time.Duration) time.Duration {
 	if !busy {
 		return 0
-	} else if urgent {
-		times = urgentRest
 	}
 	return min(times*worked, restRoundsMax*c.r.opts.Round)
 }
@@ -225,17 +252,22 @@ func (c *Conflicts) locked(change func(*store.Batch)) error {
 }
 
 // checkSuspects reads the records of the waiting keys, and begins a sweep if one is due.
-func (c *Conflicts) checkSuspects() (h haul) {
+func (c *Conflicts) checkSuspects(all bool) (h haul) {
 	var now sweep
 	var position uint64
 	err := c.locked(func(*store.Batch) {
-		h, now, position = c.suspects.take(c.r.opts.Round), sweep{clock: c.r.history.Clock.Clone(), began: time.Now()}, c.r.applied.Load()
-		c.owed, c.urgent = c.owed || h.passedOver, c.urgent || h.ebbed
-		if c.sweep != nil {
-			c.sweep.urgent = c.sweep.urgent || c.urgent
-		} else if c.owed && (c.urgent || !h.busy || time.Since(c.sweptAt) >= routineRounds*c.r.opts.Round) {
-			c.sweep = &sweep{clock: now.clock, began: now.began, urgent: c.urgent}
-			c.owed, c.urgent, c.sweptAt = false, false, now.began
+		h, now, position = c.suspects.take(c.r.opts.Round, all), sweep{clock: c.r.history.Clock.Clone(), began: time.Now()}, c.r.applied.Load()
+		urgent, routine := &c.urgent, &c.routine
+		urgent.owed, routine.owed = urgent.owed || h.dropped, routine.owed || h.passedOver
+		due := !h.busy || time.Since(c.sweptAt) >= routineRounds*c.r.opts.Round
+		if urgent.owed && urgent.sweep == nil && !h.flooded {
+			urgent.sweep, urgent.owed = new(now), false
+			if routine.sweep == nil && routine.checked.CoversAll(urgent.checked) { // one pass does for both
+				routine.sweep, routine.owed, c.sweptAt = urgent.sweep, false, now.began
+			}
+		}
+		if routine.owed && routine.sweep == nil && due {
+			routine.sweep, routine.owed, c.sweptAt = new(now), false, now.began
 		}
 	})
 	if err != nil {
@@ -243,8 +275,13 @@ func (c *Conflicts) checkSuspects() (h haul) {
 	}
 	err = c.check(slices.Sorted(slices.Values(h.keys)))
 	_ = c.locked(func(b *store.Batch) {
-		if c.owed = c.owed || err != nil; !c.behind() {
-			c.checked, c.exactAt = now.clock, now.began
+		for _, kind := range c.kinds() {
+			if kind.owed = kind.owed || err != nil; !kind.behind() && !h.partial {
+				kind.checked = now.clock
+			}
+		}
+		if !c.behind() && !h.partial {
+			c.exactAt = now.began
 			b.SetConflictsExact(position)
 		}
 		if c.suspects.checked(); time.Since(c.savedAt) >= checkpointRounds*c.r.opts.Round {
@@ -315,13 +352,13 @@ func (c *Conflicts) conflicted(key string, record store.Record) (has bool, err e
 	return has, err
 }
 
-// step takes the sweep some way further, if there is one, and reports whether there is more to do.
-func (c *Conflicts) step() (more, urgent bool) {
+// step takes a sweep some way further, if there is one, and reports whether there is more to do.
+func (c *Conflicts) step(kind *sweeps) (more bool) {
 	c.mu.Lock()
-	s, checked := c.sweep, c.checked
+	s, checked := kind.sweep, kind.checked
 	c.mu.Unlock()
 	if s == nil {
-		return false, false
+		return false
 	}
 	keys, next, err := c.search(s.from, checked)
 	if err == nil { // what is listed there may have been resolved
@@ -339,20 +376,27 @@ func (c *Conflicts) step() (more, urgent bool) {
 		err = c.check(slices.Compact(keys))
 	}
 	if err != nil {
-		return false, false
+		return false
 	} else if next == "" {
 		c.recount()
 	}
 	err = c.locked(func(b *store.Batch) {
-		if s.from = next; c.sweep == s && next == "" {
-			c.checked, c.exactAt, c.sweep = s.clock, s.began, nil
-			if !c.owed && c.suspects.edits == 0 {
-				b.SetConflictsExact(c.r.applied.Load())
-			}
-			c.save(b)
+		if s.from = next; next != "" {
+			return
+		} else if c.routine.sweep == s {
+			c.exactAt = s.began
 		}
+		for _, kind := range c.kinds() {
+			if kind.sweep == s {
+				kind.checked, kind.sweep = s.clock, nil
+			}
+		}
+		if _, none := c.suspects.unchecked(0); none && !c.behind() {
+			b.SetConflictsExact(c.r.applied.Load())
+		}
+		c.save(b)
 	})
-	return next != "" && err == nil, s.urgent
+	return next != "" && err == nil
 }
 
 // search returns the next keys that have a conflict, and where it stopped unless that is the end.
@@ -399,12 +443,13 @@ func (c *Conflicts) recount() {
 
 // save adds the checkpoint to a batch. It needs mu.
 func (c *Conflicts) save(b *store.Batch) {
-	appendMoment := func(b []byte, clock causal.Clock, at time.Time) []byte {
-		return codec.AppendUint(clock.Append(b), max(0, at.UnixMilli()))
-	}
-	checkpoint := appendMoment(nil, c.checked, c.exactAt)
-	if s := c.sweep; s != nil {
-		checkpoint = codec.AppendBytes(appendMoment(checkpoint, s.clock, s.began), s.from)
+	appendTime := func(b []byte, at time.Time) []byte { return codec.AppendUint(b, max(0, at.UnixMilli())) }
+	checkpoint := appendTime(nil, c.exactAt)
+	for _, kind := range c.kinds() {
+		s := kind.sweep
+		if checkpoint = codec.AppendBool(kind.checked.Append(checkpoint), s != nil); s != nil {
+			checkpoint = codec.AppendBytes(appendTime(s.clock.Append(checkpoint), s.began), s.from)
+		}
 	}
 	b.SetConflictCheckpoint(checkpoint)
 	c.savedAt = time.Now()
@@ -412,18 +457,18 @@ func (c *Conflicts) save(b *store.Batch) {
 
 // load goes on from the checkpoint, or from nothing if that cannot be read. It comes before the log is replayed.
 func (c *Conflicts) load() {
-	c.owed = !c.table().Exact() // the last incarnation's suspects are lost
+	owed := !c.table().Exact() // the last incarnation's suspects are lost
 	checkpoint, _ := c.table().Checkpoint()
 	r := codec.NewReader(checkpoint)
-	checked, exactAt := causal.ReadClock(r), time.UnixMilli(int64(r.Uint()))
-	var resumed *sweep
-	if r.More() {
-		resumed = &sweep{clock: causal.ReadClock(r), began: time.UnixMilli(int64(r.Uint())), from: string(r.Bytes())}
+	exactAt := time.UnixMilli(int64(r.Uint()))
+	for _, kind := range c.kinds() {
+		if *kind = (sweeps{checked: causal.ReadClock(r), owed: owed}); r.Bool() {
+			kind.sweep = &sweep{clock: causal.ReadClock(r), began: time.UnixMilli(int64(r.Uint())), from: string(r.Bytes())}
+		}
 	}
 	if r.Done() != nil {
-		return
-	}
-	if c.checked, c.sweep = checked, resumed; c.owed {
+		c.urgent, c.routine = sweeps{owed: owed}, sweeps{owed: owed}
+	} else if owed {
 		c.exactAt = exactAt
 	}
 }

@@ -138,6 +138,13 @@ func TestABusyReplicaFindsTheUsualConflictsWithoutASweep(t *testing.T) {
 				wait(10)
 				set(york, 2, nil)
 			},
+			"a returning depot's edit, still spreading": func(york, leeds *depot, send func(*depot), wait func(int)) {
+				set(york, 1, nil)
+				wait(10)
+				send(york)
+				wait(20)
+				set(leeds, 2, nil)
+			},
 			"a returning depot": func(york, leeds *depot, send func(*depot), wait func(int)) {
 				set(york, 1, nil)
 				wait(10)
@@ -169,7 +176,79 @@ func TestABusyReplicaFindsTheUsualConflictsWithoutASweep(t *testing.T) {
 	}
 }
 
-// Leeds lacks York's edit, though both reach this replica promptly, so nothing points to their conflict.
+func TestADocumentWhosePatchesAgreeIsNotListedWhileItIsSuspected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		d.justChecked()
+		d.write(Op{Key: worldDocument, Value: []byte(`{"a":1}`)})
+		d.write(Op{Key: worldDocument, Value: []byte(`{"b":1}`)})
+		d.wantConflicts(document.Prefix, 0)
+	})
+}
+
+// Leeds has not noticed that it is behind, but nearly all that it is sent is late.
+func TestADepotThatLagsFlagsItsEdits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, york, leeds, hull := newDepot(t, 1, roomy), newDepot(t, 2), newDepot(t, 3), newDepot(t, 4)
+		d.rounds(5, 100)
+		york.put(wagon, "v", nil)
+		hull.putRange(0, 100)
+		d.replay(york)
+		d.rounds(10, 100)
+		leeds.replay(hull)
+		synctest.Wait()
+		leeds.put(wagon, "v", nil)
+		d.replay(leeds)
+		d.rounds(2, 100)
+		d.wantConflicts("", 1, wagon)
+	})
+}
+
+func TestAFloodOfLateEditsIsSweptUpAtOnceAndAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood = 5000 // more than the suspects have room for
+		d, york, leeds := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+		york.putRange(0, flood)
+		york.putRange(flood-1, flood)
+		for _, peer := range []*depot{leeds, newDepot(t, 4)} { // a conflict that is left to a routine sweep
+			d.rounds(10, 10)
+			peer.put(wagon, "v", nil)
+			d.replay(peer)
+		}
+		d.rounds(2, 10)
+		d.replay(york)
+		d.rounds(4, 10)
+		d.wantConflicts("w/", 1, numbered(flood-1))
+	})
+}
+
+func TestOnlyRestlessKeysAreLeftWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s suspects
+		s.init(4 << 20)
+		round := func(all bool, want []string, suspected ...string) {
+			t.Helper()
+			for i := range 2 * s.calm {
+				s.notice(&causal.Edit{Key: fmt.Sprint(time.Now(), i)}, time.Now().UnixMilli())
+			}
+			for _, key := range suspected {
+				s.notice(&causal.Edit{Key: key, Contested: true}, time.Now().UnixMilli())
+			}
+			time.Sleep(time.Second)
+			got := slices.DeleteFunc(s.take(time.Second, all).keys, func(key string) bool { return key != "hot" && key != "cold" })
+			if !slices.Equal(got, want) {
+				t.Fatalf("it takes %q, want %q", got, want)
+			}
+		}
+		round(false, []string{"cold"}, "hot", "hot", "cold")
+		round(false, nil, "hot")
+		round(true, []string{"hot"}, "hot")
+		round(false, nil, "hot", "hot")
+		round(false, []string{"hot"})
+	})
+}
+
+// Leeds lacks York's edit and does not know it, and both reach this replica promptly, so nothing points to their conflict.
 func TestASweepFindsTheConflictThatNothingSuggests(t *testing.T) {
 	for name, wait := range map[string]func(*depot) *depot{
 		"still busy": func(d *depot) *depot { d.rounds(routineRounds+1, 10); return d },
@@ -233,7 +312,7 @@ func BenchmarkNotice(b *testing.B) {
 	made := time.Now().UnixMilli()
 	for i := 0; b.Loop(); i++ {
 		if s.notice(&edits[i%len(edits)], made+int64(i)*1000/perSecond); i%perSecond == 0 {
-			s.take(time.Second)
+			s.take(time.Second, true)
 		}
 	}
 }

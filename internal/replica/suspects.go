@@ -16,19 +16,23 @@ const (
 	// A replica is calm, and reads the record of every edit, while a round brings
 	// no more than one for each calmEditBytes of its memory, up to calmEditsMax.
 	calmEditBytes, calmEditsMax = 1 << 20, 256
-	// Two edits of a key that were made within concurrentWithin may not have seen each other.
-	concurrentWithin = 4 * time.Second
-	// An edit that arrives lateAfter it was made may be concurrent with any other.
-	lateAfter = 5 * time.Second
+	// An edit reaches every member that is not behind within spreadWithin of reaching this one.
+	spreadWithin = 4 * time.Second
+	// An edit that arrives lateAfter it was made may be concurrent with any other, and may take lateSpreadWithin.
+	lateAfter, lateSpreadWithin = 5 * time.Second, time.Minute
+	// A key that has been suspected again while it waited is restless, until restlessRounds pass without that.
+	restlessRounds = 2
 
 	// The waiting keys, and the table of recent edits, take these shares of the memory budget.
-	suspectsMemoryShare, recentEditsMemoryShare = 128, 2048
+	suspectsMemoryShare, recentEditsMemoryShare = 128, 1024
 	// suspectBytes is about what a waiting key takes, apart from its text.
-	suspectBytes = 48
+	suspectBytes = 56
 )
 
-// suspects chooses, as edits are applied, the keys that may have gained or lost a conflict.
-// It is only a guess, and goes by wall clocks. A sweep makes up for every edit that it passes over (R26).
+// suspects chooses, as edits are applied, the keys that may have gained or lost a conflict. Of two edits
+// that conflict, take the one that comes here second. Its origin had the first, and then flagged it; or was
+// behind, and flagged it; or it is late; or it was made while the first was still spreading.
+// That goes by wall clocks, and so is only a guess. A sweep makes up for every edit that it passes over (R26).
 type suspects struct {
 	calm    int
 	roomMax int64
@@ -39,20 +43,23 @@ type suspects struct {
 	// These need the write lock.
 	recent    recentEdits
 	now       int64 // Unix milliseconds, read every so many edits
-	edits     int   // since the last take, as are the next three
+	edits     int   // since the last take, as are the next five
 	allowance int   // of edits that are kept whatever they are
 	room      int64
 	late      int
-	flooded   bool // late edits have found no room, and none is kept until a take has passed with none
+	lateBytes int64
+	dropped   bool // a suspect was not kept
+	flooded   bool // late edits would take over half of the room, and none is kept until a take finds that they would not
+	lagging   bool // at the last take, most edits had been late
 	takenAt   time.Time
 
 	mu      sync.Mutex
-	waiting map[string]struct{}
-	taken   []string // until they have been checked
+	waiting map[string]int64 // when each was last suspected again, or zero
+	taken   []string         // until they have been checked
 }
 
 func (s *suspects) init(memory int64) {
-	s.wake, s.waiting, s.takenAt = signal.NewNudge(), map[string]struct{}{}, time.Now()
+	s.wake, s.waiting, s.takenAt = signal.NewNudge(), map[string]int64{}, time.Now()
 	s.calm, s.roomMax = int(min(memory/calmEditBytes, calmEditsMax)), memory/suspectsMemoryShare
 	s.room, s.allowance = s.roomMax, s.calm
 	s.recent = recentEdits{maphash.MakeSeed(), make([]recentBucket, max(memory/recentEditsMemoryShare/recentBucketBytes, 64))}
@@ -60,20 +67,22 @@ func (s *suspects) init(memory int64) {
 
 // notice is told of every edit, and of its origin's time for it. It needs the write lock.
 func (s *suspects) notice(e *causal.Edit, made int64) {
-	if s.edits%64 == 0 {
+	if s.edits%64 == 0 || s.edits < s.calm {
 		s.now = time.Now().UnixMilli()
 		s.wake.Send()
 	}
 	s.edits++
-	late := s.now-made > lateAfter.Milliseconds()
+	late, spread := s.now-made > lateAfter.Milliseconds(), spreadWithin
 	if late {
-		s.late++
-		s.flooded = s.flooded || s.room < s.roomMax/2 // the other half is for live edits
+		s.late, s.lateBytes = s.late+1, s.lateBytes+int64(suspectBytes+len(e.Key))
+		if s.flooded = s.flooded || s.lateBytes > s.roomMax/2; !s.flooded {
+			spread = lateSpreadWithin
+		}
 	}
-	concurrent := s.recent.add(e.Key, made)
-	if s.room > 0 && (concurrent || e.Contested || late && !s.flooded || s.edits <= s.allowance) {
+	suspect := s.recent.add(e.Key, min(made, s.now), s.now, spread) || e.Contested || late
+	if s.room > 0 && (suspect && !(late && s.flooded) || s.edits <= s.allowance) {
 		s.keep(e.Key)
-	} else if !s.passedOver.Load() {
+	} else if s.dropped = s.dropped || suspect; !s.passedOver.Load() {
 		s.passedOver.Store(true)
 	}
 }
@@ -81,34 +90,45 @@ func (s *suspects) notice(e *causal.Edit, made int64) {
 func (s *suspects) keep(key string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before := len(s.waiting)
-	if s.waiting[key] = struct{}{}; len(s.waiting) > before {
-		s.room -= int64(suspectBytes + len(key))
+	if _, again := s.waiting[key]; again {
+		s.waiting[key] = s.now
+	} else {
+		s.waiting[key], s.room = 0, s.room-int64(suspectBytes+len(key))
 	}
 }
 
 // A haul is the suspects of some time, and what the edits of that time were like.
 type haul struct {
 	keys       []string
+	partial    bool // restless keys are still waiting
 	passedOver bool
+	dropped    bool
+	flooded    bool // and more will be dropped
 	busy       bool // there were too many edits to read every record
-	late       bool // some of the keys are those of late edits
-	ebbed      bool // a flood of late edits has ended
 }
 
-// take returns the waiting keys. It needs the write lock, and checked must follow.
-func (s *suspects) take(round time.Duration) haul {
+// take returns the waiting keys. A busy replica leaves the restless ones unless it is asked for all,
+// since a look at those is out of date at once. It needs the write lock, and checked must follow.
+func (s *suspects) take(round time.Duration, all bool) haul {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	calm := s.calm * int(max(1, time.Since(s.takenAt)/round))
-	h := haul{keys: slices.Collect(maps.Keys(s.waiting)), passedOver: s.passedOver.Swap(false), busy: s.edits > calm}
-	h.late, h.ebbed = s.late > 0 && !s.flooded, s.flooded && s.late <= calm
+	h := haul{passedOver: s.passedOver.Swap(false), dropped: s.dropped, flooded: s.lateBytes > s.roomMax/2, busy: s.edits > calm}
+	restless, since := map[string]int64{}, time.Now().Add(-restlessRounds*round).UnixMilli()
+	s.room = s.roomMax
+	for key, again := range s.waiting {
+		if h.busy && !all && again > since && s.room > s.roomMax/2 {
+			restless[key], s.room, h.partial = again, s.room-int64(suspectBytes+len(key)), true
+		} else {
+			h.keys = append(h.keys, key)
+		}
+	}
 	if s.allowance = s.calm; h.busy {
 		s.allowance = 0
 	}
-	s.flooded = s.flooded && !h.ebbed
-	s.waiting, s.taken, s.takenAt = map[string]struct{}{}, h.keys, time.Now()
-	s.edits, s.late, s.room = 0, 0, s.roomMax
+	s.flooded, s.lagging = h.flooded, h.busy && 2*s.late > s.edits
+	s.waiting, s.taken, s.takenAt = restless, h.keys, time.Now()
+	s.edits, s.late, s.lateBytes, s.dropped = 0, 0, 0, false
 	return h
 }
 
@@ -128,16 +148,16 @@ func (s *suspects) unchecked(limit int) (keys []string, all bool) {
 	return slices.AppendSeq(slices.Clone(s.taken), maps.Keys(s.waiting)), !s.passedOver.Load()
 }
 
-// recentEdits remembers when the last edits were made, in one cache line for each look.
+// recentEdits remembers which keys have an edit that may still be spreading, in one cache line for each look.
 type recentEdits struct {
 	seed    maphash.Seed
 	buckets []recentBucket
 }
 
-// A recentBucket holds the last edits of the keys that hash to it, newest first.
+// A recentBucket holds, of the keys that hash to it, those whose edits will have spread last.
 type recentBucket [8]struct {
 	fingerprint uint16
-	tick        int16 // the origin's time, which wraps
+	spreadBy    uint16 // in ticks, which wrap
 }
 
 const recentBucketBytes, tickMillis = 32, 256
@@ -147,19 +167,23 @@ func (r *recentEdits) bucket(key string) (_ *recentBucket, fingerprint uint16) {
 	return &r.buckets[hash>>32*uint64(len(r.buckets))>>32], uint16(hash)
 }
 
-// add notes an edit, and reports whether the key's last one was made at nearly the same time.
-func (r *recentEdits) add(key string, made int64) (concurrent bool) {
-	const within = int16(concurrentWithin / time.Millisecond / tickMillis)
+// add notes an edit that has just arrived, and will take some time to spread.
+// It reports whether the edit was made before its key's earlier ones had.
+func (r *recentEdits) add(key string, made, now int64, spread time.Duration) (concurrent bool) {
 	bucket, fingerprint := r.bucket(key)
-	tick := int16(made / tickMillis)
+	// Ages are counted back from the latest time that an entry can have, so one that has wrapped is soon the oldest.
+	latest := now + lateSpreadWithin.Milliseconds()
+	age := func(i int) uint16 { return uint16(latest/tickMillis) - bucket[i].spreadBy }
+	spreadBy, oldest := now+spread.Milliseconds(), 0
 	for i := range bucket {
-		if last := &bucket[i]; last.fingerprint == fingerprint {
-			apart := tick - last.tick
-			last.tick = tick
-			return -within <= apart && apart <= within
+		if bucket[i].fingerprint == fingerprint {
+			earlier := latest - int64(age(i))*tickMillis
+			bucket[i].spreadBy = uint16(max(earlier, spreadBy) / tickMillis)
+			return made <= earlier
+		} else if age(i) > age(oldest) {
+			oldest = i
 		}
 	}
-	copy(bucket[1:], bucket[:])
-	bucket[0].fingerprint, bucket[0].tick = fingerprint, tick
+	bucket[oldest].fingerprint, bucket[oldest].spreadBy = fingerprint, uint16(spreadBy/tickMillis)
 	return false
 }

@@ -32,6 +32,8 @@ type Request struct {
 	IdempotencyKey string
 	// Fingerprint tells a retry from another request under the same key.
 	Fingerprint [16]byte
+	// Behind says that this member may lack edits which others have long had (R26).
+	Behind bool
 
 	long bool // its patches are drafted before it takes the write lock
 }
@@ -224,6 +226,11 @@ func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape,
 			}
 		}
 		idempotency.results = append(idempotency.results, result)
+	}
+	if req.Behind || r.conflicts.suspects.lagging {
+		for i := range b.Edits {
+			b.Edits[i].Contested = true
+		}
 	}
 	return nil
 }

@@ -26,3 +26,33 @@ func TestConflictsInADamagedRangeAreCountedOnceItIsRepaired(t *testing.T) {
 		check(c, a.Status().Conflicts == stocked, "it counts %d of %d conflicts", a.Status().Conflicts, stocked)
 	})
 }
+
+// The edits are made far apart, and each reaches a at once. Only b can tell that it may have missed one.
+func TestABusyMemberCountsTheConflictOfADepotThatWroteWhileItWasBehind(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		written := 0
+		busy := func() {
+			for range 10 {
+				written++
+				a.Put(key(written), "v", nil)
+			}
+			c.Rounds(1)
+		}
+		c.Converge()
+		c.Partition(b)
+		for round := range 30 {
+			if busy(); round == 10 {
+				a.Put("wagon", "brakes", nil)
+			}
+		}
+		b.Put("wagon", "wheels", nil)
+		for c.Heal(); len(a.Values("wagon")) < 2; {
+			busy()
+		}
+		busy()
+		busy()
+		check(c, a.Status().Conflicts == 1, "it counts %d conflicts", a.Status().Conflicts)
+	})
+}
