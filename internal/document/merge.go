@@ -83,6 +83,9 @@ func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_
 	return d, nil
 }
 
+// Memory returns about how much d holds.
+func (d *Document) Memory() int { return d.memory }
+
 // LeaveOutRest notes that the record had more versions than Merge was given.
 func (d *Document) LeaveOutRest() { d.partial = true }
 

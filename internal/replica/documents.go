@@ -28,9 +28,12 @@ const (
 type documents struct {
 	r     *Replica
 	large signal.Mutex // held while a large one is merged, after its key's lock and never with the write lock
+	read  *mergedDocuments
 }
 
-func newDocuments(r *Replica) documents { return documents{r, signal.NewMutex()} }
+func newDocuments(r *Replica) documents {
+	return documents{r, signal.NewMutex(), &mergedDocuments{r: r}}
+}
 
 // documentBytes returns the length of a record's patches, which for a wide one is only known to be large.
 func documentBytes(record store.Record) int {
@@ -105,20 +108,26 @@ func (d documents) merge(ctx context.Context, op Op, record store.Record, use fu
 }
 
 // item returns a document as a client reads it.
-func (d documents) item(ctx context.Context, key string, record store.Record, stable causal.Clock) (item Item, err error) {
-	if documentBytes(record) > smallDocumentBytes {
+func (d documents) item(ctx context.Context, key string, record store.Record, stable causal.Clock, how reading) (item Item, err error) {
+	small := documentBytes(record) <= smallDocumentBytes
+	if !small {
 		if err := d.r.wideKeys.lock(ctx, key); err != nil {
 			return Item{}, err
 		}
 		defer d.r.wideKeys.unlock(key)
 	}
 	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
-		item = Item{Key: key, Document: doc.View(), Context: doc.Context(stable)}
+		if item = (Item{Key: key, Document: doc.View()}); !how.stored {
+			item.Context = doc.Context(stable)
+		}
 		if document.WantsSources(ctx) {
 			item.Document.Sources = doc.Sources()
 		}
 		if doc.Collapsible(stable) {
 			d.r.trimmer.collapseSoon(key)
+		}
+		if small && how.at != nil {
+			d.read.keep(key, doc, *how.at)
 		}
 	})
 	return item, err
@@ -158,15 +167,36 @@ type preparedPatch struct {
 	refusal error
 }
 
-// prepare does all the work of a write that does not need its counter.
-func (d documents) prepare(ctx context.Context, op Op, record store.Record, origin causal.Origin, cover causal.Cover) (p preparedPatch, err error) {
-	w := document.Write{
+// prepare does all the work of a write that does not need its counter. doc is of no further use.
+func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover) *preparedPatch {
+	p := &preparedPatch{origin: origin}
+	p.Drafted, p.refusal = doc.Prepare(document.Write{
 		Patch: op.Value, Context: op.Context, Blind: op.Blind, Dot: causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
 		Cover: cover, ValuesMax: d.r.opts.MaxSiblings,
+	})
+	return p
+}
+
+// prepareSmall is prepare for a document that is small enough to merge with the write lock. The record may be nil.
+func (d documents) prepareSmall(op Op, record *store.Record, origin causal.Origin) (p *preparedPatch, err error) {
+	prepare := func(doc *document.Document) { p = d.prepare(op, doc, origin, d.r.history.Cover) }
+	if doc := d.read.take(op.Key); doc != nil {
+		prepare(doc)
+		return p, nil
 	}
-	p.origin = origin
-	err = d.merge(ctx, op, record, func(doc *document.Document) { p.Drafted, p.refusal = doc.Prepare(w) })
-	return p, err
+	if record == nil { // it is small, and has not changed
+		read, err := d.r.store.Read(op.Key)
+		if read.Close(); err != nil {
+			return nil, d.r.explain(err)
+		} else if documentBytes(read) > smallDocumentBytes {
+			return nil, errRecordChanged
+		}
+		record = &read
+	}
+	if err := d.merge(d.r.ctx, op, *record, prepare); err != nil {
+		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
+	}
+	return p, nil
 }
 
 // draft makes e the edit of a patch or a delete, and returns the writer's context. It needs the write lock.
@@ -176,20 +206,8 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 	if p == nil {
 		if cost.lockedWork > lockedWorkMax {
 			return nil, errLongDraft
-		}
-		record := held.document
-		if record == nil { // it is small, and has not changed
-			read, err := d.r.store.Read(op.Key)
-			if read.Close(); err != nil {
-				return nil, d.r.explain(err)
-			} else if documentBytes(read) > smallDocumentBytes {
-				return nil, errRecordChanged
-			}
-			record = &read
-		}
-		prepared, err := d.prepare(d.r.ctx, op, *record, dot.Origin, d.r.history.Cover)
-		if p = &prepared; err != nil {
-			return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
+		} else if p, err = d.prepareSmall(op, held.document, dot.Origin); err != nil {
+			return nil, err
 		}
 		cost.lockedWork += p.Work
 	}

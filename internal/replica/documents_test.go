@@ -95,3 +95,12 @@ func TestABatchOfManyDocumentsIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
 		}
 	})
 }
+
+func TestAPatchDoesNotUseAMergeThatAnEditHasOvertaken(t *testing.T) {
+	d, peer := newDepot(t, 1), newDepot(t, 2)
+	d.get(worldDocument)
+	peer.write(Op{Key: worldDocument, Value: []byte(`{"a":1}`)})
+	d.replay(peer)
+	_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: worldDocument, Value: []byte(`{"a":2}`), Blind: true}}})
+	wantError(t, "a patch with no context", err, document.ErrContextRequired)
+}

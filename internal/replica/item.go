@@ -50,12 +50,9 @@ type Rest struct {
 	key    string
 	record store.Record
 	cursor store.Cursor
-	open   opener
+	stored bool // as in a Query
 	r      *Replica
 }
-
-// An opener returns what an item shows as the value of one of a key's versions.
-type opener func(key string, v causal.Version) ([]byte, error)
 
 // All yields the siblings, and then an error if it could not read them all. It holds
 // one of the Rest at a time, and can go through them only once.
@@ -136,14 +133,23 @@ func (s *Rest) next() (v causal.Version, err error) {
 	if s.cursor.Valid() {
 		v, _ = s.cursor.Take(true)
 	}
-	if err = s.cursor.Err(); err == nil {
-		v.Value, err = s.open(s.key, v)
+	if err = s.cursor.Err(); err == nil && s.stored {
+		v.Value, err = s.r.values.stored(s.key, v)
+	} else if err == nil {
+		v.Value, err = s.r.values.of(s.key, v)
 	}
 	return v, err
 }
 
-// item makes an item of a record, which it takes over. One with fewer than siblingsMin may come without them.
-func (rd *reader) item(ctx context.Context, key string, record store.Record, siblingsMin int, open opener) (item Item, err error) {
+// A reading says what an item is wanted for.
+type reading struct {
+	siblingsMin int     // a record that has fewer may come without them
+	stored      bool    // as in a Query
+	at          *moment // before the record was read, if a write may follow
+}
+
+// item makes an item of a record, which it takes over.
+func (rd *reader) item(ctx context.Context, key string, record store.Record, how reading) (item Item, err error) {
 	r := rd.r
 	defer func() {
 		if item.Rest == nil {
@@ -155,7 +161,7 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, sib
 		r.trimmer.collapseSoon(key)
 	}
 	if document.IsKey(key) {
-		return r.documents.item(ctx, key, record, stable)
+		return r.documents.item(ctx, key, record, stable, how)
 	}
 	stored, _ := record.Size()
 	if stored > heavyBytes {
@@ -171,10 +177,10 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, sib
 	}
 	item = Item{Key: key, Context: seen.Context(stable), Partial: heads.Valid()}
 	siblings := len(seen.Siblings())
-	if siblings < siblingsMin && !item.Partial {
+	if siblings < how.siblingsMin && !item.Partial {
 		return item, nil
 	}
-	rest, size := Rest{key, record, record.Cursor(), open, r}, 0
+	rest, size := Rest{key, record, record.Cursor(), how.stored, r}, 0
 	for item.Siblings = make([]causal.Version, 0, min(siblings, itemBytesMax/siblingBytes)); size < itemBytesMax && rest.more(); {
 		v, err := rest.next()
 		if err != nil {

@@ -110,11 +110,12 @@ func (r *Replica) Get(ctx context.Context, key string) (item Item, session Sessi
 
 // readItem returns a key, and how far the log must be synced to show it.
 func (rd *reader) readItem(ctx context.Context, key string) (item Item, position uint64, err error) {
-	record, err := rd.r.shapes.readAndRemember(key)
+	at := rd.r.touched.moment()
+	record, err := rd.r.shapes.readAndRemember(key, at)
 	if err != nil {
 		return Item{}, 0, err
 	}
 	position = rd.r.touched.slot(key).Load()
-	item, err = rd.item(ctx, key, record, 0, rd.r.values.of)
+	item, err = rd.item(ctx, key, record, reading{at: &at})
 	return item, position, err
 }

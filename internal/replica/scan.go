@@ -28,7 +28,7 @@ type Query struct {
 	Limit         int
 	ConflictsOnly bool
 	// Stored asks for values in their envelopes, which are the same bytes at every replica (R18), and for no contexts.
-	// It changes nothing for documents, whose patches each replica rewrites when it likes.
+	// Documents are merged all the same, since each replica rewrites their patches when it likes.
 	Stored bool
 }
 
@@ -78,9 +78,9 @@ func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64
 	}
 	records := rd.r.store.Records(from)
 	position = rd.r.log.Head()
-	open, copies := opener(rd.r.values.of), storedItems{values: &rd.r.values}
+	copies := storedItems{values: &rd.r.values}
 	if q.Stored {
-		open, page.Items = rd.r.values.stored, make([]Item, 0, min(q.Limit, pageRecordsMax))
+		page.Items = make([]Item, 0, min(q.Limit, pageRecordsMax))
 	}
 	var last string
 	for bytes, passed := 0, 0; listed.seek(records); records.Next() {
@@ -92,18 +92,23 @@ func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64
 			page.Next = last
 			break
 		}
-		if whole, narrow := records.Peek().Narrow(); !narrow || len(whole.Siblings()) >= siblingsMin {
+		record := records.Peek()
+		if whole, narrow := record.Narrow(); !narrow || len(whole.Siblings()) >= siblingsMin {
 			var item Item
+			wideBytes, _ := record.Size()
 			if q.Stored && narrow && !document.IsKey(key) {
 				item, err = copies.item(key, whole)
 			} else {
-				item, err = rd.item(ctx, key, records.Record(), siblingsMin, open)
+				item, err = rd.item(ctx, key, records.Record(), reading{siblingsMin: siblingsMin, stored: q.Stored})
 			}
 			if err != nil {
 				break
 			}
 			if item.Exists() && (item.Conflicted() || !q.ConflictsOnly) { // a document's patches may agree
 				page.Items = append(page.Items, item)
+			}
+			if q.ConflictsOnly { // a record that many depots are editing takes long to merge, and may show little
+				bytes += int(wideBytes) + patchBytes(whole)
 			}
 			if bytes += item.Memory(); item.Rest != nil {
 				bytes = pageBytesMax

@@ -163,8 +163,9 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	}
 	defer record.Close()
 	if document.IsKey(op.Key) {
-		patch, err := r.documents.prepare(ctx, op, record, origin, cover)
-		return shape{patch: &patch}, err
+		var s shape
+		err := r.documents.merge(ctx, op, record, func(doc *document.Document) { s.patch = r.documents.prepare(op, doc, origin, cover) })
+		return s, err
 	}
 	named := causal.Replacing(op.Context, causal.Record{}, causal.Cover{})
 	return shapeOf(record, r.opts.Member, func(d causal.Dot) bool { return replaces(named, d) })

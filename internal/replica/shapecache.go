@@ -35,9 +35,8 @@ func (c *shapeCache) recentSlot(key string) *atomic.Pointer[recentRead] {
 	return &c.reads[maphash.String(c.r.seed, key)%recentSlots]
 }
 
-// readAndRemember reads a record for a client.
-func (c *shapeCache) readAndRemember(key string) (store.Record, error) {
-	at := c.r.touched.moment()
+// readAndRemember reads a record for a client, after the moment at.
+func (c *shapeCache) readAndRemember(key string, at moment) (store.Record, error) {
 	record, err := c.r.store.Read(key)
 	if whole, narrow := record.Narrow(); err == nil && narrow && (len(whole.Versions) <= recentVersionsMax || document.IsKey(key)) {
 		c.recentSlot(key).Store(&recentRead{key, c.quickShape(key, record), at})
@@ -54,4 +53,39 @@ func (c *shapeCache) readShape(key string) (shape, error) {
 	record, err := c.r.store.Read(key)
 	record.Close()
 	return c.quickShape(key, record), err
+}
+
+// These bound the documents that are kept merged to 8 MiB.
+const mergedSlots, mergedBytesMax = 16, 512 << 10
+
+// mergedDocuments hands the document that a read has merged to the patch that follows at once, as an Update's does.
+type mergedDocuments struct {
+	r     *Replica
+	slots [mergedSlots]atomic.Pointer[mergedDocument]
+}
+
+type mergedDocument struct {
+	key string
+	doc *document.Document
+	at  moment // before it was read
+}
+
+func (m *mergedDocuments) slot(key string) *atomic.Pointer[mergedDocument] {
+	return &m.slots[maphash.String(m.r.seed, key)%mergedSlots]
+}
+
+// keep takes over doc.
+func (m *mergedDocuments) keep(key string, doc *document.Document, at moment) {
+	if doc.Memory() <= mergedBytesMax {
+		m.slot(key).Store(&mergedDocument{key, doc, at})
+	}
+}
+
+// take gives up a key's document, or returns nil if it has none that is current. It needs the write lock.
+func (m *mergedDocuments) take(key string) *document.Document {
+	slot := m.slot(key)
+	if kept := slot.Load(); kept != nil && kept.key == key && slot.CompareAndSwap(kept, nil) && m.r.touched.unchangedSince(key, kept.at) {
+		return kept.doc
+	}
+	return nil
 }
