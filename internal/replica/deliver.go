@@ -25,21 +25,11 @@ type arrival struct {
 	causal.Batch
 	encoded []byte
 	from    *Source
-	awaited causal.Dot // what it lacked when it was last looked at
 }
 
 // sharedBytesMax is the largest frame that a few of its batches may keep alive. The
 // log and the parking count only the batches, and a returning member can use few of each frame's.
 const sharedBytesMax = 32 << 10
-
-// own returns a with edits of its own, which outlast its frame's, and if detach is set with its own bytes too.
-func (a arrival) own(detach bool) arrival {
-	if detach {
-		a.encoded = bytes.Clone(a.encoded)
-	}
-	a.Batch, _ = causal.ParseBatch(a.encoded) // it has been parsed once
-	return a
-}
 
 // A parsedFrame is one call's arrivals, in memory that is used again.
 type parsedFrame struct{ arrivals []arrival }
@@ -127,7 +117,10 @@ func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
 		case r.parked.holds(a.First):
 			d.Duplicates += len(a.Edits)
 		default:
-			r.parked.park(a.own(size > sharedBytesMax), readiness)
+			if size > sharedBytesMax {
+				a.encoded = bytes.Clone(a.encoded)
+			}
+			r.parked.park(a, readiness)
 		}
 	}
 	r.parked.release(r.history.Cover, d.deliver)

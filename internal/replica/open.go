@@ -30,7 +30,7 @@ func Open(opts Options) (*Replica, error) {
 		opened:   make(chan struct{}),
 		seed:     maphash.MakeSeed(),
 		wideKeys: newKeyLocks(opts.Memory),
-		parked:   parking{queues: map[causal.Origin][]arrival{}, room: opts.Memory * parkingMemoryPercent / 100},
+		parked:   parking{queues: map[causal.Origin]*queue{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	r.lock = writeLock{r: r, held: make(chan struct{}, 1)}
 	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
