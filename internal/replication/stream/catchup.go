@@ -18,6 +18,9 @@ const (
 	catchUpBytesMax = 64 << 10
 	// stepEntries are read between two looks at the budget.
 	stepEntries = 512
+	// A subscription is given up, once it has read searchEdits, if its log has turned out to hold
+	// under one part in shortShare of it. The subscriber will need a state delta, and is waiting.
+	searchEdits, shortShare = 100_000, 16
 )
 
 // Options is what a subscription in the catch-up lane is served with.
@@ -43,6 +46,8 @@ type CatchUp struct {
 	batch   causal.Batch // memory to parse in
 	task    budget.Task
 	sentAt  time.Time
+	// These count the edits that were asked for, those that holes keep back, and those that have been read.
+	asked, forgone, searched uint64
 
 	credit  atomic.Uint64
 	granted signal.Nudge
@@ -78,8 +83,8 @@ func (c *CatchUp) Serve(ctx context.Context) error {
 		l := limits{stepEntries, min(c.opts.Bandwidth.Burst(), catchUpBytesMax), c.credit.Load()}
 		frame, more, unreadable = c.next(frame, l)
 		c.opts.Read.Add(c.read)
-		c.read = 0
-		ended := unreadable != nil || !c.endless && len(c.unsynced) == 0 && (len(c.until) == 0 || !more)
+		c.searched, c.read = c.searched+c.read, 0
+		ended := unreadable != nil || !c.endless && len(c.unsynced) == 0 && (len(c.until) == 0 || !more || c.futile())
 		if more && !ended && !c.full(frame, l) && !c.overdue() {
 			continue
 		}
@@ -106,8 +111,9 @@ func (c *CatchUp) seek() bool {
 	if c.cursor, missing = log.Seek(c.nextDots(clock), 0); c.endless && c.cursor.Position() > head {
 		c.cursor = log.From(head + 1) // edits may have come since the clock was read
 	}
+	c.asked = c.has.Lacks(c.until)
 	for _, d := range missing {
-		delete(c.until, d.Origin)
+		c.forgo(d.Origin)
 	}
 	return len(missing) == 0 || !c.whole
 }
@@ -121,10 +127,23 @@ func (c *CatchUp) deliverable(e *wal.Entry) bool {
 	// An origin that comes to a hole, or depends on one, can go no further.
 	defer c.batch.Reset()
 	ready := c.batch.Parse(e.Batch) == nil && c.had().Readiness(c.batch) == causal.Ready
-	if !ready || c.until[origin] <= e.Last().Counter {
+	if !ready {
+		c.forgo(origin)
+	} else if c.until[origin] <= e.Last().Counter {
 		delete(c.until, origin)
 	}
 	return ready
+}
+
+// forgo gives up the rest of an origin's edits.
+func (c *CatchUp) forgo(origin causal.Origin) {
+	c.forgone += c.until[origin] - min(c.until[origin], c.has[origin])
+	delete(c.until, origin)
+}
+
+// futile reports whether to search no further. One origin that is left can lie at the far end of the log.
+func (c *CatchUp) futile() bool {
+	return c.searched > searchEdits && c.forgone > c.asked-c.asked/shortShare
 }
 
 func (c *CatchUp) overdue() bool { return time.Since(c.sentAt) >= c.opts.Round }

@@ -2,10 +2,16 @@ package stories
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/stream"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -67,5 +73,34 @@ func TestTheBacklogsOfMembersThatWereAwayTogetherComeAtAPace(t *testing.T) {
 		rounds := arrives(2*turns*editsEach - 1)
 		check(c, rounds > 2 && rounds < 7, "the backlogs took %.1f rounds", rounds)
 		c.Converge()
+	})
+}
+
+// Nearly all that is asked for follows an edit that the subscriber cannot deliver, and the rest is at the log's end.
+func TestALogThatCanGiveLittleOfAGapIsNotSearchedToItsEnd(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, Memory: 256 << 20, LogLimit: 256 << 20}, func(c *sim.Cluster) {
+		const edits, batchEdits = 120_000, 200
+		a, b, other := abc(c)
+		c.Members[3].PowerCut() // so that nothing is trimmed
+		other.Put(wagon, "x", nil)
+		c.Converge()
+		a.Put(wagon, "y", a.Get(wagon).Context)
+		for range edits / batchEdits {
+			writeEmpty(a, "", batchEdits)
+		}
+		c.Converge()
+		b.Put(wagon, "z", nil)
+
+		source := b.Node().Replica()
+		until := source.Clock()
+		delete(until, other.Node().Replica().Origin())
+		var read atomic.Uint64
+		replay := stream.NewCatchUp(&protocol.Subscription{From: causal.Clock{}, Until: until}, stream.Options{
+			Replica: source, Round: c.Config.Round, Bandwidth: budget.NewBandwidth(1 << 30), Read: &read, Send: func([]byte) error { return nil },
+		})
+		replay.Grant(math.MaxUint64)
+		c.Must(replay.Serve(c.T.Context()))
+		check(c, read.Load() > 0 && read.Load() < edits, "it read %d edits", read.Load())
 	})
 }
