@@ -242,3 +242,17 @@ func TestAContextHasNotSeenTheRestOfAPatchThatWasCutFromUnseen(t *testing.T) {
 	york.take(leeds)
 	york.shows(`{"note":"hot axle box","status":"fit"}`)
 }
+
+// Only its origin can know that a sum has ended.
+func TestAnOffsetOutlivesItsWritersOtherPatches(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	for range 5 {
+		leeds.write(`{"n":{"$inc":1}}`, nil)
+	}
+	york.take(leeds)
+	york.write(`{"n":100}`, york.read())
+	york.write(`{"other":1}`, york.read())
+	leeds.write(`{"n":{"$inc":1}}`, nil)
+	york.take(leeds)
+	york.shows(`{"n":101,"other":1}`)
+}

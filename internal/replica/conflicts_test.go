@@ -316,3 +316,20 @@ func BenchmarkNotice(b *testing.B) {
 		}
 	}
 }
+
+// The index only says where to look. This document has several patches still, but they no longer disagree.
+func TestAPageLeavesOutADocumentWhoseConflictHasJustBeenResolved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, other := newDepot(t, 1), newDepot(t, 2)
+		d.patch(`{"a":1,"b":1}`, nil)
+		other.patch(`{"a":2,"c":1}`, nil)
+		d.replay(other)
+		d.justChecked()
+		d.wantConflicts(document.Prefix, 1, worldDocument)
+		d.patch(`{"a":3}`, d.get(worldDocument).Context)
+		page, _, err := d.Scan(d.ctx, Query{Prefix: document.Prefix, Limit: 10, ConflictsOnly: true})
+		if must(t, err); len(page.Items) > 0 {
+			t.Errorf("it lists %s", page.Items[0].Document.JSON)
+		}
+	})
+}

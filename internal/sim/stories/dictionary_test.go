@@ -88,14 +88,16 @@ func TestOneMemberTrainsForAllAndOnlyWhenTheDataChangesInKind(t *testing.T) {
 
 func TestDictionariesStayFewThoughTheDataKeepsChanging(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, learning(sim.Config{Members: 1}), func(c *sim.Cluster) {
-		a := c.Members[0]
-		for round := range uint64(200) {
-			speak(a, round/3, 30)
-			c.Rounds(1)
-		}
-		check(c, len(dictionaryFiles(a)) <= 8, "there are %d", len(dictionaryFiles(a)))
-	})
+	for _, roundsEach := range []uint64{3, 1} { // with one, every training would gain
+		sim.Run(t, learning(sim.Config{Members: 1}), func(c *sim.Cluster) {
+			a := c.Members[0]
+			for round := range uint64(200) {
+				speak(a, round/roundsEach, 30)
+				c.Rounds(1)
+			}
+			check(c, len(dictionaryFiles(a)) <= 8, "there are %d", len(dictionaryFiles(a)))
+		})
+	}
 }
 
 func TestAnEditWaitsForItsDictionary(t *testing.T) {
@@ -161,6 +163,7 @@ func TestADictionarysFileIsWrittenAgainFromItsRecord(t *testing.T) {
 		a := c.Members[0]
 		teach(c, a, 1)
 		speak(a, 1, 300) // so that the last is in another block than the dictionary
+		check(c, len(dictionaryFiles(a)) > 0, "the dictionary is in use, and has no file")
 		file := dictionaryFiles(a)[0]
 		a.Disk.Flip(file.Path, file.Size/2)
 		restart(c, a)
