@@ -25,6 +25,9 @@ All 13 families were played at `a1aba96` on 100 machines, from seed 1,000,000. O
 All 178 were tried, at `4e97dfb` or `a1aba96`, whose products are the same. **165 were caught, 2 were not, and 11 are not shown to be:** those are credited to seed 56 of the rotting disks, which sometimes fails with nothing broken.
 The tests were also run four times with nothing broken. Two passed, one failed on that seed, and one failed `TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes`, which did so again in several hundred more runs, with a pending removal too many. Seed 56 failed 3 plays of about 96 before the fix above, once with replicas that differed, and none of 96 after it, which is too few to say that it is cured.
 
+Each of those 13 now names a test that must catch it. Nine were already caught by one. "R18 few" needed data that changes in every sample, since a training that gains nothing rests anyway. "R26 listed keys" needed a document, since a plain record with one value is passed over earlier.
+"R23 ending a series" was caught only by a random model, and "R18 second copy" only by a panic. With its mutation each test failed all of 10 or 20 runs.
+
 A later run of the whole suite found a data race, between the delivery of a parked batch and the look for what it awaits. Delivery now takes a copy.
 
 | rule | how it is broken | caught by |

@@ -89,7 +89,11 @@ func try(m mutation) (caught string, err error) {
 	if err != nil {
 		return "", err
 	}
-	for _, suite := range suites {
+	tried := suites
+	if m.test != "" { // so that a test which fails by chance gets no credit
+		tried = [][]string{{m.dir, "-run", "^" + m.test + "$"}}
+	}
+	for _, suite := range tried {
 		args := append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=10m"}, suite...)
 		test := exec.Command("go", args...)
 		test.Env = append(os.Environ(), "RAPID_NOFAILFILE=true") // a later run would replay the file, and so seem surer than it is

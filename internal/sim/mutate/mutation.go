@@ -15,6 +15,8 @@ var catalogue string
 type mutation struct {
 	name, what string
 	patches    []patch
+	// test, unless it is empty, is the one that must catch it, and dir is where that is.
+	dir, test string
 }
 
 // A patch replaces text that occurs exactly once in a file.
@@ -31,6 +33,8 @@ func parse(text string) (mutations []mutation, err error) {
 		case mark == "=":
 			name, what, _ := strings.Cut(rest, ": ")
 			mutations = append(mutations, mutation{name: name, what: what})
+		case mark == "?" && last >= 0:
+			mutations[last].dir, mutations[last].test, _ = strings.Cut("./internal/"+rest, " ")
 		case mark == "@":
 			file = "internal/" + rest
 		case mark == "-" && last >= 0:
