@@ -54,27 +54,33 @@ type Effect struct {
 	Pends []Pending
 	// Retires has the last dot of each origin that the edit retires (R17).
 	Retires []Dot
+
+	parents []Marked // memory for the new version's ancestors
 }
 
 // Deliver advances h over the i-th edit of a Ready batch, and returns what
 // that does to the edit's record. The edits must be delivered in order. The caller
 // keeps the pending removals, and takes from the new version those that have waited for it.
 func (h *History) Deliver(b Batch, i int) (effect Effect) {
+	h.DeliverInto(&effect, &b, i)
+	return effect
+}
+
+// DeliverInto is Deliver for a caller that has done with the last effect, whose memory it uses again.
+func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
+	*effect = Effect{Change: Change{Adds: effect.Change.Adds[:0], Removes: effect.Change.Removes[:0]}, parents: effect.parents[:0]}
 	e, carrier, dot := &b.Edits[i], b.Dot(i), b.Original(i)
 	if b.IsCopy() && carrier.Counter == 1 {
 		h.Copies = h.Copies.With(Stretch{carrier.Origin, dot})
 	}
 	if len(h.Copies) > 0 && h.Covers(dot) { // it has come already, by another carrier (R12)
 		h.Clock[carrier.Origin] = carrier.Counter
-		return effect
+		return
 	}
 	effect.Retires = h.retires(e)
-	var line lineage
+	line := lineage{values: effect.parents}
 	var older []Marked
 	version := Version{Dot: dot, Time: b.Time, Author: b.Author, Tombstone: e.Tombstone, Value: e.Value}
-	if n := len(e.Replaces); n > 1 {
-		effect.Change.Removes, line.values = make([]Dot, 0, n), make([]Marked, 0, min(n, AncestorsMax))
-	}
 	for _, p := range e.Replaces {
 		if p.Cut != "" && p.Unseen {
 			// No ancestor: whoever reads this version may never have seen the rest of that one.
@@ -91,9 +97,8 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 			effect.Change.cut(Removal{Dot: p.Dot, Cut: p.Cut})
 		}
 	}
-	version.Ancestors = line.kept(older)
+	version.Ancestors, effect.parents = line.kept(older), line.values
 	slices.SortFunc(effect.Change.Removes, Dot.Compare)
-	effect.Change.Adds = []Version{version}
+	effect.Change.Adds = append(effect.Change.Adds, version)
 	h.Clock[carrier.Origin] = carrier.Counter
-	return effect
 }

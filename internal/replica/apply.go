@@ -22,13 +22,14 @@ type group struct {
 	bytes   int
 	roster  bool
 	retires []causal.Dot
+	effect  causal.Effect // of the edit in hand
 }
 
 // newGroup needs the write lock, and lasts until the next.
 func (r *Replica) newGroup() *group {
 	g := &r.group
 	clear(g.entries)
-	*g = group{r: r, writes: r.store.NewBatch(), entries: g.entries[:0], slots: g.slots[:0]}
+	*g = group{r: r, writes: r.store.NewBatch(), entries: g.entries[:0], slots: g.slots[:0], effect: g.effect}
 	return g
 }
 
@@ -50,14 +51,15 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		for _, p := range g.r.marks.aim(&b.Edits[i]) {
 			g.r.pending.add(g.writes, p)
 		}
-		effect := g.r.history.Deliver(b, i)
+		effect := &g.effect
+		g.r.history.DeliverInto(effect, &b, i)
 		if idempotency != nil && len(effect.Change.Adds) > 0 {
 			// The accepting replica knows more of the lineage than the edit carries.
 			effect.Change.Adds[0].Ancestors = idempotency.results[i].Context[0].Ancestors
 		}
 		g.r.documents.narrow(&b.Edits[i], &effect.Change)
 		mistaken = append(mistaken, g.r.pending.meet(g.writes, b.Edits[i].Key, &effect.Change)...)
-		g.record(b.Dot(i), &b.Edits[i], &effect)
+		g.record(b.Dot(i), &b.Edits[i], effect)
 		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
 	}
 	if b.IsCopy() && b.First.Counter == 1 {

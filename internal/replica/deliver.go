@@ -106,7 +106,7 @@ func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
 	d := delivery{r: r, ctx: ctx}
 	for i, a := range parsed.arrivals {
 		if i%prefetchBatches == 0 {
-			d.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))])
+			d.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))], s)
 		}
 		a.from = s
 		switch readiness := r.history.Readiness(a.Batch); {

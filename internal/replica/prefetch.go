@@ -11,7 +11,7 @@ const prefetchBatches = 64
 // A map can be fetched only by reading it. The sum keeps the compiler from dropping those reads.
 //
 //go:noinline
-func (d *delivery) prefetch(arrivals []arrival) (sum uint64) {
+func (d *delivery) prefetch(arrivals []arrival, from *Source) (sum uint64) {
 	r := d.r
 	for i := range arrivals {
 		a := &arrivals[i]
@@ -30,7 +30,7 @@ func (d *delivery) prefetch(arrivals []arrival) (sum uint64) {
 		o := arrivals[i].First.Origin
 		sum += r.history.Clock[o] + r.clock.all[o] + uint64(r.branches.digests[o])
 		for _, p := range arrivals[i].Edits[0].Replaces {
-			sum += r.history.Clock[p.Dot.Origin]
+			sum += r.history.Clock[p.Dot.Origin] + from.common[p.Dot.Origin]
 		}
 	}
 	return sum
