@@ -92,6 +92,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Mend a dot that was used twice by renaming one branch](rename-forked-branches.md) | 2027-01-05 | In force |
 | [Keep every batch's digest, and mark every removal](trails-and-marks.md) | 2027-01-05 | In force |
 | [Check an edit's dependencies against what its link has proved](check-dependencies-by-link.md) | 2027-01-05 | In force |
+| [Stamp a session with a hash of the log, and keep that in the trails](durable-stamps.md) | 2027-01-05 | In force |
 | [A member that knows it may be wrong does not answer](who-may-answer.md) | 2027-01-05 | In force |
 | [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | In force |
 | [Keep unsent edits in the log, past its limit](spare-unsent-edits.md) | 2027-01-05 | In force |

@@ -46,6 +46,7 @@ Delivering 1.5 million edits of 600 origins to one replica, with its flushes, to
 A session named only an incarnation and a position, so a reverted member that was cut off accepted its other life's, once its own log was as long. The client then missed its own write.
 A session now has a stamp too: two bytes of the time at which its position was logged. A trail's digest would not do, since a session also covers what was read of other members' edits.
 One random value for each second would take less memory, but both lives share the second of the snapshot.
+Those stamps were only in memory, and [have been replaced](durable-stamps.md).
 
 ## What no design can do
 
@@ -58,5 +59,4 @@ That shows that there is a horizon, and not that ours is the furthest. Two bytes
 ## Still open
 
 - A replica keeps one pending removal for each dot. If carried contexts name both branches' edits under one dot before the fork is mended, it forgets the earlier, and that value can stay as a sibling at some replicas until the key is next written. Nothing is lost.
-- Stamps are only in memory. A reverted member that has restarted, and is still cut off, accepts a session from its other life if its own log had grown as long.
 - A member that follows another's rename does not ask which sums have ended. That matters only for a counter that the first renamer's part of the branch had not touched.

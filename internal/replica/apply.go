@@ -36,8 +36,9 @@ func (r *Replica) newGroup() *group {
 // add delivers a Ready batch. Only this replica's own writes have an idempotency record.
 func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyRecord) {
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
-	head := causal.Head{Dot: b.Last()}
-	entry.Prior, head.Digest = g.r.branches.extend(b)
+	head, hash := causal.Head{Dot: b.Last()}, hashOf(b)
+	entry.Prior, head.Digest = g.r.branches.extend(b, hash)
+	g.writes.Stamp(hash)
 	if idempotency != nil {
 		entry.Note = idempotency.note
 		if len(idempotency.id) > 0 {

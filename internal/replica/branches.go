@@ -49,19 +49,18 @@ func lastingPrint(key string, time int64, value []byte) uint64 {
 	return fingerprint(key, time, value)
 }
 
-// digestAfter leaves out what the edits replace, which an edit recovery may change.
-func digestAfter(prior causal.Digest, b causal.Batch) causal.Digest {
-	var hash uint64
+// hashOf leaves out what the edits replace, which an edit recovery may change.
+func hashOf(b causal.Batch) (hash uint64) {
 	for i := range b.Edits {
 		hash = hash*31 + fingerprint(b.Edits[i].Key, b.Time, b.Edits[i].Value)
 	}
-	return prior.Then(b, hash)
+	return hash
 }
 
 // extend takes in a batch that is being delivered, and returns its origin's digests before and after. It needs the write lock.
-func (b *Branches) extend(batch causal.Batch) (prior, after causal.Digest) {
+func (b *Branches) extend(batch causal.Batch, hash uint64) (prior, after causal.Digest) {
 	prior = b.digests[batch.First.Origin]
-	after = digestAfter(prior, batch)
+	after = prior.Then(batch, hash)
 	b.digests[batch.First.Origin] = after
 	return prior, after
 }
@@ -97,7 +96,7 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 		} else if end.Counter != h.Counter && quick {
 			end, found = b.r.store.Trails.Recent(h.Origin).Reaching(h.Counter)
 		} else if end.Counter != h.Counter {
-			end, found = b.reaching(h.Dot)
+			end, found = b.r.store.Trails.Reaching(h.Dot)
 		}
 		if finding := h.Judge(end); found && finding == causal.Common {
 			same = append(same, h)
@@ -133,15 +132,6 @@ func (b *Branches) share(heads []causal.Head) error {
 	return err
 }
 
-// reaching returns the end of the batch that has a dot, if a trail that can be read has it.
-func (b *Branches) reaching(d causal.Dot) (end causal.Head, found bool) {
-	_ = b.r.store.Trails.From(d, func(t causal.Trail) bool {
-		end, found = t.Reaching(d.Counter)
-		return false
-	})
-	return end, found
-}
-
 // Retired returns where the replica stands in an origin that it has retired. The counter is zero for any other.
 func (b *Branches) Retired(o causal.Origin) causal.Head {
 	if b.r.enter() != nil {
@@ -150,7 +140,7 @@ func (b *Branches) Retired(o causal.Origin) causal.Head {
 	defer b.r.leave()
 	last := causal.Head{Dot: causal.Dot{Origin: o, Counter: b.r.origins.Last(o)}}
 	if last.Counter > 0 {
-		end, _ := b.reaching(last.Dot)
+		end, _ := b.r.store.Trails.Reaching(last.Dot)
 		last.Digest = end.Digest
 	}
 	return last
@@ -246,7 +236,7 @@ func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
 			return err
 		}
 		edit := batch.Edits[len(batch.Edits)-1]
-		s := Step{causal.Head{Dot: e.Last(), Digest: digestAfter(e.Prior, batch)}, edit.Key, lastingPrint(edit.Key, batch.Time, edit.Value), causal.Dot{}}
+		s := Step{causal.Head{Dot: e.Last(), Digest: e.Prior.Then(batch, hashOf(batch))}, edit.Key, lastingPrint(edit.Key, batch.Time, edit.Value), causal.Dot{}}
 		if i := slices.IndexFunc(edit.Replaces, func(p causal.Replaced) bool { return p.Cut == "" && !p.Unseen }); i >= 0 {
 			s.Replaced = edit.Replaces[i].Dot
 		}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
@@ -114,6 +116,7 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	r.conflicts.expect(false)
 	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
 	progress.Branches, progress.Trails = s.Offer.Branches, s.Offer.Trails
+	progress.Stamp = causal.Digest(xxhash.Sum64String(s.Offer.Clock.Digest()))
 	exact.Join(r.history.Clock)
 	var holes []store.Hole
 	for _, h := range s.Holes {

@@ -56,7 +56,7 @@ func (m *marks) made(d causal.Dot) causal.Link {
 	if b, found := m.inGroup(d); found {
 		return causal.LinkTo(b.Time)
 	}
-	end, _ := m.r.branches.reaching(d)
+	end, _ := m.r.store.Trails.Reaching(d)
 	return end.Digest.Link()
 }
 

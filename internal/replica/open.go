@@ -240,6 +240,7 @@ func (rc *recovery) replayLog() error {
 			if err := g.replay(e); err != nil {
 				return err
 			}
+			g.writes.KeepStamp(e.Position)
 		}
 		g.commitAt(cursor.Position() - 1)
 	}

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // A Session is a moment in one replica's history. The zero Session is none.
@@ -14,8 +14,8 @@ type Session struct {
 	Position uint64
 	// Began orders a member's incarnations, even those that were lost with a disk.
 	Began uint64
-	// Stamp is a wal.Stamp, of Position.
-	Stamp uint16
+	// Stamp is a store.Stamp, of Position.
+	Stamp uint64
 }
 
 // A reader turns records into items for clients, and shows nothing that is not yet on the disk.
@@ -29,14 +29,17 @@ func (rd *reader) session() Session { return rd.sessionAt(rd.r.log.Synced()) }
 
 func (rd *reader) sessionAt(position uint64) Session {
 	if end := rd.earlierIncarnation.Load(); end != nil {
-		return Session{Origin: end.Origin, Position: min(position, end.Position), Began: end.Began}
+		return rd.moved(*end, min(position, end.Position))
 	}
 	return rd.moved(Session{Origin: rd.r.incarnation, Began: rd.r.opts.Began}, position)
 }
 
 // moved returns s at another position. A session must never have one position and another's stamp.
 func (rd *reader) moved(s Session, position uint64) Session {
-	s.Position, s.Stamp = position, uint16(rd.r.log.Stamp(position))
+	if s.Position, s.Stamp = position, 0; rd.r.enter() == nil {
+		defer rd.r.leave()
+		s.Stamp = uint64(rd.r.store.Trails.Stamp(position))
+	}
 	return s
 }
 
@@ -44,13 +47,13 @@ func (rd *reader) moved(s Session, position uint64) Session {
 // no such moment, since only synced positions are given out. If damage has left it
 // unable to tell, it returns ErrSessionLost: that is no sign that the disk is old.
 func (r *Replica) Holds(s Session) (bool, error) {
-	if s.Origin == r.incarnation {
-		return s.Position <= r.log.Synced() && !r.log.Stamp(s.Position).Differs(wal.Stamp(s.Stamp)), nil
-	}
 	if err := r.enter(); err != nil {
 		return false, err
 	}
 	defer r.leave()
+	if s.Origin == r.incarnation {
+		return s.Position <= r.log.Synced() && !r.reader.ofOtherLife(s), nil
+	}
 	end, ran, err := r.store.IncarnationEnd(s.Origin)
 	var forgotten uint64
 	if err == nil && !ran {
@@ -61,7 +64,12 @@ func (r *Replica) Holds(s Session) (bool, error) {
 	} else if forgotten > 0 && s.Position <= forgotten {
 		return false, ErrSessionLost
 	}
-	return ran && s.Position <= end, nil
+	return ran && s.Position <= end && !r.reader.ofOtherLife(s), nil
+}
+
+// ofOtherLife reports whether s was given out after a snapshot of this machine's memory, to which it has since gone back.
+func (rd *reader) ofOtherLife(s Session) bool {
+	return rd.r.store.Trails.Contradicts(s.Position, store.Stamp(s.Stamp))
 }
 
 // view calls read outside any install, then waits until the log position that

@@ -35,7 +35,7 @@ const (
 
 const (
 	macBytes     = 16
-	sessionBytes = 26
+	sessionBytes = 32
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -49,7 +49,7 @@ type Signer struct {
 type Session struct {
 	Origin          causal.Origin
 	Position, Began uint64
-	Stamp           uint16
+	Stamp           uint64
 }
 
 // New returns a signer for the cluster that has this secret.
@@ -90,7 +90,7 @@ func (s *Signer) Session(at Session) string {
 	m.message = binary.BigEndian.AppendUint64(m.message, uint64(at.Origin))
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Position)
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Began)
-	m.message = binary.BigEndian.AppendUint16(m.message, at.Stamp)
+	m.message = binary.BigEndian.AppendUint64(m.message, at.Stamp)
 	var buf [64]byte
 	return string(m.appendSigned(buf[:0], ""))
 }
@@ -104,7 +104,7 @@ func (s *Signer) OpenSession(text string) (Session, error) {
 		return Session{}, ErrBadSession
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(payload[8*i:]) }
-	return Session{causal.Origin(number(0)), number(1), number(2), binary.BigEndian.Uint16(payload[24:])}, nil
+	return Session{causal.Origin(number(0)), number(1), number(2), number(3)}, nil
 }
 
 // A mac is a keyed hash with buffers to reuse.

@@ -120,19 +120,32 @@ func TestATwinLeftRunningAddsNoOriginButItsOwn(t *testing.T) {
 // The other life's next moment is made up: it has the next position, and an earlier stamp than this life gives that.
 func TestAResumedMemberRefusesASessionOfItsOtherLifeThoughItsLogIsAsLong(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, _ := abc(c)
-		lost := resumed(c, a, b)
-		c.Rounds(1)
-		var own replica.Session
-		for i := range 3 {
-			a.Put(key(i), "x", nil)
-			var err error
-			own, err = tryRead(c, a, own)
-			c.Must(err)
-		}
-		check(c, own.Position > lost.Position, "its log is not as long")
-		_, err := tryRead(c, a, lost)
-		wantError(c, "a read that would miss the client's own write", err, node.ErrSyncing)
-	})
+	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){
+		"as it runs":        func(*sim.Cluster, *sim.Member) {},
+		"after a restart":   func(c *sim.Cluster, a *sim.Member) { c.Must(a.Stop()); a.Start() },
+		"after a power cut": func(_ *sim.Cluster, a *sim.Member) { a.PowerCut(); a.Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				lost := resumed(c, a, b)
+				c.Rounds(1)
+				var own replica.Session
+				for i := range 3 {
+					a.Put(key(i), "x", nil)
+					var err error
+					own, err = tryRead(c, a, own)
+					c.Must(err)
+				}
+				check(c, own.Position > lost.Position, "its log is not as long")
+				befall(c, a)
+				fill(a, 10, 300)
+				_, err := tryRead(c, a, own)
+				c.Must(err)
+				_, err = tryRead(c, a, lost)
+				wantError(c, "a read that would miss the client's own write", err, node.ErrSyncing)
+			})
+		})
+	}
 }

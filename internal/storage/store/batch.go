@@ -14,6 +14,8 @@ type Batch struct {
 	bytes     []byte // of the records' keys and values
 	watermark []causal.Dot
 	heads     []batchEnd
+	added     causal.Digest // to the sum that stamps are made of
+	stamps    []stampAt
 	copies    causal.Copies
 	retiring  []causal.Dot
 	swept     causal.Clock
@@ -101,7 +103,7 @@ func (b *Batch) Commit(position uint64) {
 	s.mu.Unlock()
 	if cap(b.bytes) <= reusedBytesMax {
 		clear(b.entries)
-		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], heads: b.heads[:0]}
+		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], heads: b.heads[:0], stamps: b.stamps[:0]}
 		batches.Put(b)
 	}
 }
@@ -115,6 +117,7 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 		s.progress.sweep(b.swept, b.retired.sum)
 	}
 	s.heads.add(b.heads)
+	b.keepStamps(position)
 	s.position.Store(max(position, s.progress.Position))
 	if s.progress.raise(position, b.watermark, b.retiring, b.copies); memtableBytes >= s.flushAt {
 		s.tree.Freeze(s.heads.checkpoint())

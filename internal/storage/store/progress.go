@@ -19,7 +19,8 @@ type Progress struct {
 	Branches causal.Branches
 	// Trails is set only for an Ingest.
 	Trails  []causal.Trail
-	Renamed uint64 // the position at which a branch was last renamed (R15)
+	Renamed uint64        // the position at which a branch was last renamed (R15)
+	Stamp   causal.Digest // the sum that stamps are made of; an Ingest adds to it
 
 	retired causal.Sum // of the table
 	swept   uint64     // edits that have left the clock
@@ -39,7 +40,7 @@ func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot, copi
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
 	b = p.Retiring.Append(p.Copies.Append(p.Watermark.Append(p.Clock.Append(b))))
-	b = codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed)
+	b = p.Stamp.Append(codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed))
 	b = codec.AppendUint(codec.AppendUint(b, p.swept), p.retired.Edits)
 	return codec.AppendFixed(codec.AppendFixed(b, p.retired.Hash[0]), p.retired.Hash[1])
 }
@@ -54,7 +55,7 @@ func parseProgress(metadata []byte) (Progress, error) {
 		return Progress{}, wrongFormat(found)
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Copies: causal.ReadCopies(r)}
-	p.Retiring, p.Branches, p.Renamed = causal.ReadClock(r), causal.ReadBranches(r, p.Clock), r.Uint()
+	p.Retiring, p.Branches, p.Renamed, p.Stamp = causal.ReadClock(r), causal.ReadBranches(r, p.Clock), r.Uint(), causal.ReadDigest(r)
 	p.swept, p.retired = r.Uint(), causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
 	return p, damaged("clock", r.Done())
 }
@@ -144,6 +145,7 @@ func (s *Store) BeginIncarnation(origin causal.Origin, position uint64) (previou
 	}
 	b.set([]byte{tableOrigin}, codec.AppendUint(nil, origin))
 	b.Commit(position)
+	s.Trails.recallStamp(position)
 	return previous, nil
 }
 

@@ -72,7 +72,7 @@ const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1)}
-	s.mirrored.s, s.heads.s, s.Trails = s, s, Trails{s, map[causal.Origin]*causal.Trail{}}
+	s.mirrored.s, s.heads.s, s.Trails = s, s, Trails{s: s, open: map[causal.Origin]*causal.Trail{}}
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))

@@ -19,12 +19,14 @@ const (
 	trailEras, trailEraPositions = 8, 1 << 24
 )
 
-// Trails keeps the digest after every batch, whatever the log drops (R15). A trail that is
+// Trails keeps the digest after every batch, whatever the log drops (R15), and the stamps of the log's positions. A trail that is
 // damaged or too old is simply missing, so a reader must not take silence for agreement.
 type Trails struct {
 	s *Store
 	// open has the trails that are not in the tree yet. It needs the store's mu, and each flush empties it.
 	open map[causal.Origin]*causal.Trail
+	// recentStamps is the end of ownLog's trail, where nearly every request's session is. It needs the store's mu.
+	recentStamps []stampAt
 }
 
 func (t *Trails) era() uint64 {
@@ -95,6 +97,15 @@ func (t *Trails) From(d causal.Dot, visit func(causal.Trail) bool) error {
 		visit(recent)
 	}
 	return nil
+}
+
+// Reaching returns the end of the batch that has a dot, if a trail that can be read has it.
+func (t *Trails) Reaching(d causal.Dot) (end causal.Head, found bool) {
+	_ = t.From(d, func(trail causal.Trail) bool {
+		end, found = trail.Reaching(d.Counter)
+		return false
+	})
+	return end, found
 }
 
 // stored is From for those in the tree, each with its era.

@@ -101,8 +101,7 @@ type Log struct {
 	keepAfter atomic.Uint64
 
 	mu                    sync.Mutex
-	tail                  tail   // ends at head, and has every unwritten entry
-	stamps                stamps // end at head too
+	tail                  tail // ends at head, and has every unwritten entry
 	unwritten             int64
 	head, written, synced uint64
 	syncing, syncWanted   uint64            // how far the last sync to begin goes, and the next must
@@ -201,13 +200,11 @@ func (l *Log) closeFiles() error { return errors.Join(l.window.close(), l.kept.c
 // Append adds entries and returns the last one's position. They can be read at
 // once, and are durable after Sync. The log keeps their bytes.
 func (l *Log) Append(entries ...Entry) uint64 {
-	stamp := stampOf(time.Now())
 	l.mu.Lock()
 	for _, e := range entries {
 		l.head++
 		e.Position = l.head
 		l.tail.add(e)
-		l.stamps.add(stamp)
 		l.unwritten += e.size()
 	}
 	head, blockFull := l.head, l.unwritten >= 2*chunkBytes
