@@ -21,8 +21,9 @@ The marks in memory were a weaker guard than we had written, too. Origins share 
 | look up every dependency in the trails | a read of the store for most edits |
 | **look up only what the link has not proved** | chosen |
 
-Branches never join again, so one dependency that agrees proves all the earlier edits of its origin. Each link keeps a clock of those, which starts at what both ends had when they compared digests.
+Branches never join again, so one dependency that agrees proves all the earlier edits of its origin. Each link keeps a clock of those, which also rises whenever its ends compare digests.
 An old dependency is below it and costs one look in a map. A recent one is in the table in memory, which is now only a cache. The rest are read from the trails, and each such read raises the clock.
+A local write asks only the cache about its context. It asked the trails too at first, but that is a walk of the tree under the write lock, and the worst that comes of a miss is a state delta for the members that refuse the write.
 
 **A second bug went with it.** A state delta used to copy its trails into that table. An origin that goes on after it was retired has no digest, and the copy took that for a time of zero.
 A carried context's removal then waited for ever for another branch. This was why `TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes` failed once in several hundred runs.

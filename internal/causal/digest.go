@@ -33,6 +33,17 @@ const linkKnown = 1 << 12
 // LinkTo returns the link to a batch that was made at some time.
 func LinkTo(time int64) Link { return linkKnown | Link(time&(linkKnown-1)) }
 
+// Judge says whether a version that has some mark can be of the batch that l links to.
+func (l Link) Judge(m Mark) Finding {
+	switch {
+	case l == 0 || m <= 1: // a mark of 1 may stand for 0
+		return Unknown
+	case l == LinkTo(int64(m)):
+		return Common
+	}
+	return Parted
+}
+
 // Link returns what the next batch must say.
 func (d Digest) Link() Link {
 	if d == 0 {

@@ -33,7 +33,6 @@ type draft struct {
 	spent map[*part]bool
 	// inherited has the paths at which the edit's sum includes increments that its context had not seen.
 	inherited map[string]bool
-	absent    map[causal.Dot]bool // for Drafted, and nil if there are none
 }
 
 // Prepare drafts the edit that a write makes, without its key and with its value not yet encoded.
@@ -59,7 +58,6 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	}
 	mine := dr.version(text, fields)
 	drafted.edit, drafted.written, err = dr.edit(mine)
-	drafted.absent = dr.absent
 	drafted.keepCounters(mine)
 	return drafted, err
 }
@@ -201,10 +199,7 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 			p.Cut = described
 		}
 		if kept[s.Dot] = p.Cut != "" && d.awaits(s.Dot); kept[s.Dot] || room > describedBytesMax/2 {
-			if d.absent == nil {
-				d.absent = map[causal.Dot]bool{}
-			}
-			replaces, room, d.absent[p.Dot] = append(replaces, p), room-len(p.Cut), true
+			replaces, room = append(replaces, p), room-len(p.Cut)
 		}
 	}
 	for _, s := range d.Context {

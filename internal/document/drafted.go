@@ -18,11 +18,7 @@ type Drafted struct {
 	counters  map[int]part // its running sums and offsets, by their numbers
 	textBytes int
 	inherited map[string]bool
-	absent    map[causal.Dot]bool // the versions that it replaces, and the record does not hold
 }
-
-// Holds reports whether the record had a version that the edit replaces.
-func (d *Drafted) Holds(dot causal.Dot) bool { return !d.absent[dot] }
 
 func (d *Drafted) keepCounters(mine *version) {
 	d.dot, d.parts = mine.Dot, len(mine.parts)

@@ -33,7 +33,7 @@ func (r *Replica) Branches() *Branches { return &r.branches }
 
 // NewSource returns a source of batches, and keeps the clock up to which the two are known to hold the same branches.
 // An empty one will do, at the cost of a few reads of the store for each origin.
-func (b *Branches) NewSource(common causal.Clock) *Source { return &Source{b.r, common} }
+func (b *Branches) NewSource(common causal.Clock) *Source { return &Source{r: b.r, common: common} }
 
 // fingerprint hashes what an edit leaves in a record, apart from its dot.
 func fingerprint(key string, time int64, value []byte) uint64 {

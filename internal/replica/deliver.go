@@ -72,6 +72,14 @@ type Source struct {
 	r *Replica
 	// common has the dots by which it is known to mean the same edits as this replica (R15). It needs the write lock.
 	common causal.Clock
+	agreed []causal.Head // yet to be added to that
+}
+
+// Agrees is told of heads that the source and this replica have both been through.
+// It is for the goroutine that delivers, and keeps only the latest few.
+func (s *Source) Agrees(heads []causal.Head) {
+	const keptMax = 256
+	s.agreed = append(s.agreed[max(0, len(s.agreed)-keptMax):], heads...)
 }
 
 // Deliver is Source.Deliver for batches that this member has made or recovered.
@@ -103,6 +111,12 @@ func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
 		r.writer.uncheckedBytes = 0
 	}
 
+	if len(s.agreed) > 0 {
+		for _, h := range s.agreed {
+			s.common.Raise(h.Dot)
+		}
+		s.agreed = nil
+	}
 	d := delivery{r: r, ctx: ctx}
 	for i, a := range parsed.arrivals {
 		if i%prefetchBatches == 0 {

@@ -227,7 +227,7 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 		return nil, document.ErrTooLarge
 	}
 	e.Contested, e.Sums = drafted.Contested, drafted.Sums
-	if e.Tombstone, e.Replaces = drafted.Tombstone, d.r.marks.vet(drafted.Replaces, p.Holds); len(drafted.Value) != len(op.Value) {
+	if e.Tombstone, e.Replaces = drafted.Tombstone, d.r.marks.vet(drafted.Replaces); len(drafted.Value) != len(op.Value) {
 		e.Value = enc.Append(nil, drafted.Value)
 	}
 	return written, nil

@@ -48,10 +48,18 @@ func (m *marks) note(d causal.Dot, edits int, time int64) {
 	}
 }
 
-// made returns what is known of when a delivered edit was made. It reads the store unless the edit is recent.
-func (m *marks) made(d causal.Dot) causal.Link {
+// cached returns what the cache has of when an edit was made.
+func (m *marks) cached(d causal.Dot) causal.Link {
 	if slot, named := m.slot(d, 0); *slot&^timeBits == named {
 		return causal.LinkTo(int64(*slot & timeBits))
+	}
+	return 0
+}
+
+// made returns what is known of when a delivered edit was made. It reads the store unless the edit is recent.
+func (m *marks) made(d causal.Dot) causal.Link {
+	if made := m.cached(d); made != 0 {
+		return made
 	}
 	if b, found := m.inGroup(d); found {
 		return causal.LinkTo(b.Time)
@@ -71,26 +79,10 @@ func (m *marks) inGroup(d causal.Dot) (causal.Batch, bool) {
 	return causal.Batch{}, false
 }
 
-// judge says whether a version is the edit that was delivered here under its dot.
-func (m *marks) judge(d causal.Dot, mark causal.Mark) causal.Finding {
-	if mark <= 1 || !m.r.history.Delivered(d) { // a mark of 1 may stand for 0
-		return causal.Unknown
-	}
-	switch m.made(d) {
-	case 0:
-		return causal.Unknown
-	case causal.LinkTo(int64(mark)):
-		return causal.Common
-	}
-	return causal.Parted
-}
-
-// vet takes another branch's versions out of what a local edit replaces. The edit must not name
-// one as if it had been delivered here, or every replica that holds this branch would refuse it.
-func (m *marks) vet(replaces []causal.Replaced, holds func(causal.Dot) bool) []causal.Replaced {
-	return slices.DeleteFunc(replaces, func(p causal.Replaced) bool {
-		return !holds(p.Dot) && m.judge(p.Dot, p.Mark) == causal.Parted
-	})
+// vet takes the recent versions of another branch out of what a local edit replaces, or the
+// replicas that hold this branch would refuse it. Their links have proved the older dots, and do not look at those.
+func (m *marks) vet(replaces []causal.Replaced) []causal.Replaced {
+	return slices.DeleteFunc(replaces, func(p causal.Replaced) bool { return m.cached(p.Dot).Judge(p.Mark) == causal.Parted })
 }
 
 // astray reports whether a batch was made over another branch than this replica holds, and so lacks a dependency that
@@ -98,10 +90,10 @@ func (m *marks) vet(replaces []causal.Replaced, holds func(causal.Dot) bool) []c
 func (m *marks) astray(b causal.Batch, from *Source) bool {
 	for i := range b.Edits {
 		for _, p := range b.Edits[i].Replaces {
-			if p.Unseen || from.common.Covers(p.Dot) || m.r.history.Clock[p.Dot.Origin] == 0 {
+			if p.Unseen || p.Mark == 0 || from.common.Covers(p.Dot) || m.r.history.Clock[p.Dot.Origin] == 0 {
 				continue
 			}
-			switch m.judge(p.Dot, p.Mark) {
+			switch m.made(p.Dot).Judge(p.Mark) {
 			case causal.Parted:
 				return true
 			case causal.Common:
@@ -148,7 +140,7 @@ func (m *marks) awaitsBranch(p causal.Pending) bool {
 	if held := m.held(p.Key, p.Dot); held != 0 {
 		return p.Mark.Differs(held)
 	}
-	return m.judge(p.Dot, p.Mark) == causal.Parted
+	return p.Mark != 0 && m.made(p.Dot).Judge(p.Mark) == causal.Parted
 }
 
 // find returns the dot that a version has here, unless the record holds another edit in its place.

@@ -28,7 +28,9 @@ func TestATrailWithNoDigestsKeepsNoRemovalPending(t *testing.T) {
 	a.deliver(later.Append(nil))
 	seen := a.get(wagon).Context
 	a.put(wagon, "at a", seen)
-	b.put(wagon, "at b", seen)
+	if b.put(wagon, "at b", seen); b.PendingRemovals() != 1 {
+		t.Fatal("the removal is not pending")
+	}
 	if b.transfer(a); b.PendingRemovals() != 0 {
 		t.Error("a removal waits for another branch, though no dot was used twice")
 	}

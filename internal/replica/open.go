@@ -35,7 +35,7 @@ func Open(opts Options) (*Replica, error) {
 	r.lock = writeLock{r: r, held: make(chan struct{}, 1)}
 	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
 	r.trimmer.init()
-	r.branches.r, r.branches.left, r.branches.local = r, causal.Clock{}, &Source{r, causal.Clock{}}
+	r.branches.r, r.branches.left, r.branches.local = r, causal.Clock{}, &Source{r: r, common: causal.Clock{}}
 	r.documents = newDocuments(r)
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)

@@ -37,11 +37,6 @@ func (s shape) mistaken(seen causal.Marked) bool {
 	return held && seen.Mark.Differs(s.siblings[i].mark) || s.tombstones.Mistaken(seen)
 }
 
-func (s shape) has(d causal.Dot) bool {
-	_, held := slices.BinarySearchFunc(s.siblings, d, func(v siblingSize, d causal.Dot) int { return v.dot.Compare(d) })
-	return held || s.tombstones.Holds(d)
-}
-
 // quickShape returns a record's shape, unless that would be slow. It reads no file.
 func (c *shapeCache) quickShape(key string, record store.Record) shape {
 	if document.IsKey(key) {

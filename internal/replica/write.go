@@ -216,7 +216,7 @@ func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape,
 			continue
 		}
 		op.Context = op.Context.Without(held[i].mistaken)
-		e.Replaces = r.marks.vet(causal.Replacing(op.Context, held[i].tombstones, r.history.Cover), held[i].has)
+		e.Replaces = r.marks.vet(causal.Replacing(op.Context, held[i].tombstones, r.history.Cover))
 		result := Result{Dot: b.Dot(i), Context: causal.Context{{Dot: b.Dot(i), Mark: causal.MarkOf(b.Time), Tombstone: op.Delete, Ancestors: op.Context.Lineage()}}}
 		kept, replaced := held[i].split(e.Replaces, r.opts.Member)
 		e.Contested = kept.all.siblings > 0 || replaced.all.siblings > 1

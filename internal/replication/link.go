@@ -103,7 +103,7 @@ func (l *link) read() error {
 		case kind == wire.KindMessage:
 			err = l.hearMessage(payload)
 		case kind == wire.KindHeads:
-			err = fork.Hear(l.g.Replica, payload)
+			err = fork.Hear(l.g.Replica, l.source, payload)
 		case kind == wire.KindEdits:
 			err = l.hearLive(payload)
 		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:

@@ -44,13 +44,14 @@ func (w *Watch) Tell(r *replica.Replica, raised []causal.Dot) []byte {
 }
 
 // Hear returns an error if the peer holds another branch. The link must then end, so that the two Meet again.
-func Hear(r *replica.Replica, frame []byte) error {
+func Hear(r *replica.Replica, peer *replica.Source, frame []byte) error {
 	reader := codec.NewReader(frame)
 	heads := causal.ReadHeads(reader)
 	if reader.Done() != nil || len(heads) > headsPerRound {
 		return codec.ErrMalformed
 	}
-	_, other, err := r.Branches().Compare(heads, true)
+	same, other, err := r.Branches().Compare(heads, true)
+	peer.Agrees(same)
 	if len(other) > 0 {
 		return fmt.Errorf("it holds another branch of %s", other[0].Origin)
 	}

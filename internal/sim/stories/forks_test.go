@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -578,11 +579,12 @@ func TestAWriteWithTheContextOfAnotherBranchSpreadsAsAnyOther(t *testing.T) {
 		a.Revert(snapshot)
 		fill(a, 0, 2)
 		c.Heal()
-		forgetLogs(c, b)
-		settle(c)
+		for !b.Clock().Covers(seenDoc[0].Dot) { // and not so long that the links compare these digests
+			c.Sleep(time.Millisecond)
+		}
 		b.Put(wagon, "tablet", seen)
 		b.Patch(wagon, `{"by":"tablet"}`, seenDoc)
-		c.Sleep(c.Config.Round / 2)
+		c.Sleep(c.Config.Round / 4)
 		other.Want(wagon, "tablet")
 		other.WantDoc(wagon, `{"by":"tablet"}`)
 	})

@@ -204,6 +204,7 @@ func TestADamagedTableIsReportedAndNeverRead(t *testing.T) {
 	apply(s, "k", 1)
 	must(t, errors.Join(s.Flush(t.Context()), s.Close()))
 	names, _ := files.List(storeDir)
+	slices.Sort(names) // the records' table comes before the trails'
 	table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) })]
 	disktest.Flip(t, files, files.PathJoin(storeDir, table), 20)
 
