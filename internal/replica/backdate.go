@@ -47,6 +47,9 @@ func (d *Damage) concede(ctx context.Context, keys store.Range) error {
 		}
 	}
 	r.lock.Unlock()
+	if err := r.membership.restate(ctx, keys); err != nil {
+		return err
+	}
 	return d.Save(ctx)
 }
 

@@ -112,7 +112,7 @@ func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]c
 	return versions, err
 }
 
-// review gives each stored dictionary a sound file, and then encodes with the latest.
+// review gives each dictionary a sound file, and then encodes with the latest.
 // After an error the last encoder stays in use, and the next round tries again.
 func (d *Dictionaries) review() {
 	edits := d.r.membership.rosterEdits.Load()
@@ -135,6 +135,11 @@ func (d *Dictionaries) review() {
 		}
 	}
 	d.r.values.current.Store(&latest)
+	for _, parsed := range d.parsed.Range { // which may be all that is left of one
+		if found := parsed.(*envelope.Dictionary); versions[found.ID].Value == nil && d.save(found.ID, found.Record) != nil {
+			return
+		}
+	}
 	d.unstored.Store(slices.ContainsFunc(d.files(), func(id envelope.ID) bool { return versions[id].Value == nil && d.file(id) != nil }))
 	d.reviewed.Store(edits)
 	d.reviewedAt = time.Now()
@@ -171,13 +176,7 @@ func (d *Dictionaries) save(id envelope.ID, record []byte) error {
 // declare writes a dictionary's record. The edit has an origin of its own,
 // so that whoever depends on it need wait for no other.
 func (d *Dictionaries) declare(ctx context.Context, dictionary *envelope.Dictionary) (causal.Dot, error) {
-	b := causal.Batch{
-		First: causal.Dot{Origin: DrawOrigin(d.r.opts.Member), Counter: 1},
-		Time:  max(0, time.Now().UnixMilli()),
-		Edits: []causal.Edit{{Key: DictionaryKey(dictionary.ID), Value: dictionary.Record}},
-	}
-	_, err := d.r.Deliver(ctx, [][]byte{b.Append(nil)})
-	return b.First, err
+	return announce(ctx, d.r, causal.Edit{Key: DictionaryKey(dictionary.ID), Value: dictionary.Record})
 }
 
 // Supply returns what a recovered batch can depend on in place of its Needs, which may

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
@@ -63,16 +64,8 @@ func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err err
 	var damaged bool
 	installs := r.installs.Load()
 	_, err = r.reader.view(ctx, func() (_ uint64, err error) {
-		records := r.store.Remnants(roster.Prefix)
-		for values = nil; records.Valid() && records.Key() < dictionaryPrefix; records.Next() {
-			whole, _ := records.Peek().Whole() // the walk has any error
-			for _, v := range whole.Siblings() {
-				values = append(values, bytes.Clone(v.Value))
-			}
-		}
-		damaged = len(overlapping(records.Holes(), store.Range{From: roster.Prefix, To: dictionaryPrefix})) > 0
-		kept, err = r.store.Roster()
-		return r.log.Head(), errors.Join(err, records.Close())
+		values, kept, damaged, err = m.read()
+		return r.log.Head(), err
 	})
 	if damaged {
 		values = withCopy(values, kept)
@@ -84,6 +77,39 @@ func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err err
 		}
 	}
 	return values, err
+}
+
+// read returns the values that are left in the roster's records, and the copy.
+func (m *Membership) read() (values [][]byte, kept []byte, damaged bool, err error) {
+	records := m.r.store.Remnants(roster.Prefix)
+	for ; records.Valid() && records.Key() < dictionaryPrefix; records.Next() {
+		whole, _ := records.Peek().Whole() // the walk has any error
+		for _, v := range whole.Siblings() {
+			values = append(values, bytes.Clone(v.Value))
+		}
+	}
+	damaged = len(overlapping(records.Holes(), store.Range{From: roster.Prefix, To: dictionaryPrefix})) > 0
+	kept, err = m.r.store.Roster()
+	return values, kept, damaged, errors.Join(err, records.Close())
+}
+
+// restate writes again the facts of the copy that some damaged records have lost. The copy stands
+// in only while they are damaged, so accepting their loss would otherwise undo a removal or a revocation.
+func (m *Membership) restate(ctx context.Context, keys store.Range) error {
+	values, kept, damaged, err := m.read()
+	if err != nil || !damaged {
+		return err
+	}
+	var edits []causal.Edit
+	for _, value := range withCopy(values, kept)[len(values):] {
+		if key, known := roster.KeyOf(value); known && keys.Holds(key) {
+			edits = append(edits, causal.Edit{Key: key, Value: value})
+		}
+	}
+	if len(edits) > 0 {
+		_, err = announce(ctx, m.r, edits...)
+	}
+	return err
 }
 
 // inherit adds a sender's copy of the roster's values to this replica's, before that sender's holes are installed.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"time"
@@ -14,6 +15,20 @@ func DrawOrigin(m causal.MemberID) causal.Origin {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails
 	return causal.NewOrigin(m, binary.BigEndian.Uint64(random[:]))
+}
+
+// announce makes edits of reserved keys under an origin of their own, and returns the first one's dot.
+// They replace nothing, so unlike writes they can be made inside a hole.
+func announce(ctx context.Context, r *Replica, edits ...causal.Edit) (causal.Dot, error) {
+	first := causal.Dot{Origin: DrawOrigin(r.opts.Member), Counter: 1}
+	b, batches := causal.Batch{First: first, Time: max(0, time.Now().UnixMilli())}, [][]byte{}
+	for i := range edits {
+		b.Edits = edits[i : i+1]
+		batches = append(batches, b.Append(nil))
+		b.First.Counter++
+	}
+	_, err := r.Deliver(ctx, batches)
+	return first, err
 }
 
 // drawIncarnation takes a fresh origin, so that no crash, wipe or restore can make

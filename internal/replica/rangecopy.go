@@ -51,7 +51,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	}
 	defer r.leave()
 	if ask.Remnants {
-		if err := errors.Join(d.concede(ctx, ask.Range), d.ReplayLog()); err != nil {
+		if err := d.ReplayLog(); err != nil {
 			return c, err
 		}
 	}
@@ -73,6 +73,12 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	}
 	if err := d.awaitClock(ctx, ask.Clock); err != nil {
 		return c, err
+	}
+	if ask.Remnants {
+		ctx = r.ctx // a flush may take longer than edits are waited for
+		if err := d.concede(ctx, ask.Range); err != nil {
+			return c, err
+		}
 	}
 	if err := r.lock.Lock(ctx); err != nil {
 		return c, err

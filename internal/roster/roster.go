@@ -74,6 +74,14 @@ func (f Fact) Record() (key string, value []byte) {
 	return Prefix + key, value
 }
 
+// KeyOf returns the key of the record that has a value, if that is a Fact.
+func KeyOf(value []byte) (key string, isFact bool) {
+	var f Fact
+	isFact = json.Unmarshal(value, &f) == nil
+	key, _ = f.Record()
+	return key, isFact
+}
+
 // Reserved reports whether key belongs to the roster and not to clients.
 func Reserved(key string) bool { return strings.HasPrefix(key, Prefix) }
 

@@ -208,6 +208,10 @@ func (p *play) revive() (members []*sim.Member) {
 		if !d.Up() && d.admitted() {
 			p.Must(d.start())
 		}
+		if d.ID == 1 { // an admission whose answer was given up on may be on its disk, and not yet in its roster
+			_, err := d.Node().Replica().Membership().CurrentRoster(p.T.Context())
+			p.Must(err)
+		}
 	}
 	for _, d := range p.depots {
 		// The first member makes every removal. But with both its copies damaged, it lacks that one until it is repaired.

@@ -208,6 +208,26 @@ func TestADictionaryWhoseRecordIsLostEverywhereIsDeclaredAgain(t *testing.T) {
 	})
 }
 
+func TestADictionaryThatIsLeftOnlyInMemoryIsDeclaredAgain(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, learning(sim.Config{Members: 1}), func(c *sim.Cluster) {
+		a := c.Members[0]
+		teach(c, a, 1)
+		speak(a, 1, 300)
+		settle(c)
+		c.Rounds(10)
+		a.Disk.Flip(dictionaryFiles(a)[0].Path, 0)
+		spoilDictionaryRecord(c, a)
+		scrub(c, a)
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Rounds(3)
+		a.PowerCut()
+		a.Start()
+		a.Want(proseKey(1, 299), prose(1, 299))
+	})
+}
+
 // The trainer's disk is gone, and the only other copy of the dictionary's edit is in a damaged log.
 func TestARecoveredEditBringsItsDictionaryFromTheFile(t *testing.T) {
 	t.Parallel()

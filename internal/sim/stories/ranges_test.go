@@ -71,3 +71,30 @@ func TestAConnectionThatIsResetDoesNotStopALossFromBeingAccepted(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAcceptedLossUndoesNoRevocation(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		c.Must(a.Node().Revoke(c.T.Context(), "mislaid"))
+		stock(c)
+		c.Partition(a)
+		for _, m := range c.Members {
+			rotAt(m, 0)
+			scrub(c, m)
+			check(c, !sound(m) && m.Node().Damaged()[0].From < key(0), "the damage is at %q", m.Node().Damaged())
+		}
+		c.Heal()
+		c.Await("it to say that there is no good copy", 30, func() bool { return has(a, "no_good_copy") })
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("the other to copy the result", 8, every(c.Members, sound))
+		c.Join(a)
+		c.Converge()
+		c.Rounds(2)
+		for _, m := range c.Members {
+			check(c, m.Node().Revoked("stolen") && m.Node().Revoked("mislaid"), "%s would let a thief in", m)
+		}
+	})
+}
