@@ -164,7 +164,10 @@ func (d *Damage) requeue() error {
 		}
 		task.Yield(r.ctx)
 	}
-	if err = errors.Join(err, records.Close()); err == nil {
+	if err = errors.Join(err, records.Close()); err == nil { // damage may have uncovered entries that were trimmed long ago
+		err = r.trimmer.dequeueBeyondClock(r.origins.hasSwept)
+	}
+	if err == nil {
 		err = r.lock.Lock(r.ctx)
 	}
 	if err == nil {

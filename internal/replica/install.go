@@ -85,19 +85,7 @@ func (t *Transfers) dequeueUninstalled() error {
 	if r.ctx.Err() != nil {
 		return nil // the records may have been installed, and only a start can tell
 	}
-	return r.store.QueuedBeyond(r.Clock(), func(d causal.Dot) error {
-		if err := r.lock.Lock(r.ctx); err != nil {
-			return err
-		}
-		defer r.lock.Unlock()
-		if !r.history.Delivered(d) { // or a client has just made it
-			b := r.store.NewBatch()
-			b.Dequeue(d)
-			r.tombstones.stale.Store(true)
-			b.Commit(0)
-		}
-		return nil
-	})
+	return r.trimmer.dequeueBeyondClock(func(d causal.Dot) bool { return !r.history.Delivered(d) }) // or a client has just made it
 }
 
 // install needs the write lock. Readers wait while it runs, and for good if it fails

@@ -279,9 +279,8 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 	if p.Ask.Remnants && !document.IsKey(key) { // whose ancestors may only have been cut
 		record = withoutAncestors(record)
 	}
-	h := &p.r.history
 	record.Versions = slices.DeleteFunc(record.Versions, func(v causal.Version) bool { // retired, so no watermark will come for it
-		return v.Tombstone && h.Clock[v.Dot.Origin] == 0 && h.Delivered(v.Dot)
+		return v.Tombstone && p.r.origins.hasSwept(v.Dot)
 	})
 	for _, v := range record.Versions {
 		if v.Tombstone {

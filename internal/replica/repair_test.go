@@ -2,16 +2,13 @@ package replica
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -51,19 +48,6 @@ func (d *depot) scrub() {
 	must(d.t, err)
 }
 
-// holdCompactions stops a compaction at its next use of the disk, until resume is called.
-func (d *depot) holdCompactions() (resume func()) {
-	held, resume := context.WithCancel(context.Background())
-	d.t.Cleanup(resume)
-	d.files.Before(func(errorfs.Op) error {
-		if bytes.Contains(debug.Stack(), []byte("lsm.(*compactor)")) {
-			<-held.Done()
-		}
-		return nil
-	})
-	return resume
-}
-
 // repairBackdated makes one attempt on a depot's hole, as the node would.
 func (d *depot) repairBackdated(peer *depot) error {
 	d.t.Helper()
@@ -100,7 +84,8 @@ func TestASecondRepairKeepsWhatTheFirstPutBack(t *testing.T) {
 	d.put(wagon, "a small sibling", nil)
 	peer.replay(d)
 	d.rot("a small sibling")
-	resume := d.holdCompactions() // one follows the repair, and would replace the table that is to rot next
+	resume := d.store.HoldCompactions() // one follows the repair, and would replace the table that is to rot next
+	defer resume()
 	d.repair(peer)
 	wantSame(t, d, peer)
 
@@ -250,4 +235,26 @@ func TestEveryMemberTakesTheResultOfAnAcceptedLossAsItIs(t *testing.T) {
 			wantSame(t, accepter, other)
 		})
 	}
+}
+
+func TestDamageLeavesNoTombstoneOfARetiredOriginInTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1, restful)
+		only := causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: 1}
+		d.deliver(causal.Batch{First: only, Edits: []causal.Edit{{Key: wagon, Tombstone: true}}}.Append(nil))
+		must(t, d.store.Flush(d.ctx))
+		d.deliver(causal.Retirement(causal.NewOrigin(3, 2), 0, []causal.Dot{only}).Append(nil))
+		d.stabilise()
+		time.Sleep(time.Minute) // in which it is trimmed
+		must(t, d.lock.Lock(d.ctx))
+		must(t, d.origins.move(*d.origins.retiring.Load()))
+		d.lock.Unlock()
+		d.delete("beside the trimming")
+		d.rot("beside the trimming") // in the records
+		d.rot("beside the trimming") // and in the queue
+		d.stabilise()
+		if time.Sleep(time.Minute); d.Tombstones() != 0 {
+			t.Errorf("%d tombstones wait for a watermark that will never come", d.Tombstones())
+		}
+	})
 }

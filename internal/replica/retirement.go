@@ -66,6 +66,11 @@ func (o *Origins) check(err error) error {
 	return nil
 }
 
+// hasSwept reports whether a dot was delivered, and its origin has since left the clock. It needs the write lock.
+func (o *Origins) hasSwept(d causal.Dot) bool {
+	return o.r.history.Clock[d.Origin] == 0 && o.r.history.Delivered(d)
+}
+
 // With returns what a clock covers, given that it may leave out the origins that are retired here.
 func (o *Origins) With(clock causal.Clock) causal.Cover {
 	return causal.Cover{Clock: clock, Retired: o}

@@ -162,6 +162,25 @@ func (t *trimmer) dropTombstones(queued []store.Queued) (done bool) {
 	return true
 }
 
+// dequeueBeyondClock drops those of the queue's entries that the clock does not cover and that
+// no watermark will ever reach, which stranded says with the write lock held.
+func (t *trimmer) dequeueBeyondClock(stranded func(causal.Dot) bool) error {
+	r := t.r
+	return r.store.QueuedBeyond(r.Clock(), func(d causal.Dot) error {
+		if err := r.lock.Lock(r.ctx); err != nil {
+			return err
+		}
+		defer r.lock.Unlock()
+		if stranded(d) {
+			b := r.store.NewBatch()
+			b.Dequeue(d)
+			r.tombstones.stale.Store(true)
+			b.Commit(0)
+		}
+		return nil
+	})
+}
+
 // collapse stores a record whole, without what is stable and useless. It leaves one that is large,
 // unless that is a document which has much to lose.
 func (t *trimmer) collapse(key string) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,12 @@ type compactor struct {
 	intake     intake
 	queued     atomic.Int32 // calls to Compact
 	fellDue    atomic.Bool  // for its L0 bytes, since the tree was opened
+}
+
+// HoldCompactions waits for any compaction to end, and lets no other begin until resume is called.
+func (t *Tree) HoldCompactions() (resume func()) {
+	t.compactor.compacting.Lock()
+	return sync.OnceFunc(t.compactor.compacting.Unlock)
 }
 
 func (c *compactor) partitionBytesMax(v *version) int64 {

@@ -158,6 +158,9 @@ func (s *Store) Checkpoint(ctx context.Context, files vfs.FS, dir string) error 
 	return s.tree.Checkpoint(ctx, files, dir)
 }
 
+// HoldCompactions is for tests that must keep a table. No compaction begins until resume is called.
+func (s *Store) HoldCompactions() (resume func()) { return s.tree.HoldCompactions() }
+
 // Compact rewrites the whole store, giving back the space of removed records.
 func (s *Store) Compact(ctx context.Context) error {
 	if err := s.Flush(ctx); err != nil {

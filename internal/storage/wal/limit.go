@@ -139,8 +139,8 @@ func (l *Log) dropKept(seg segment) error {
 			return err
 		}
 	}
-	l.droppingKept <- struct{}{}
-	defer func() { <-l.droppingKept }()
+	l.droppingKept.Lock()
+	defer l.droppingKept.Unlock()
 	if oldest, _ := l.kept.oldest(); oldest.first != seg.first {
 		return nil
 	}
