@@ -141,17 +141,18 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		return progress, err
 	}
 	r.store, err = store.Open(store.Options{
-		FS:            r.volume,
-		Dir:           r.path(StoreDir),
-		Memory:        r.opts.Memory * storeMemoryPercent / 100,
-		Phase:         r.opts.Member.Phase(),
-		TrailEra:      r.opts.TrailEra,
-		MustExist:     r.opts.Used,
-		BeforeFlushed: rc.syncLogFirst,
-		Budget:        r.opts.Budget,
-		OnLongChain:   r.trimmer.collapseSoon,
-		OnFailure:     r.fail,
-		OnDamage:      r.damage.note,
+		FS:               r.volume,
+		Dir:              r.path(StoreDir),
+		Memory:           r.opts.Memory * storeMemoryPercent / 100,
+		Phase:            r.opts.Member.Phase(),
+		TrailEra:         r.opts.TrailEra,
+		BeforeCompaction: r.opts.BeforeCompaction,
+		MustExist:        r.opts.Used,
+		BeforeFlushed:    rc.syncLogFirst,
+		Budget:           r.opts.Budget,
+		OnLongChain:      r.trimmer.collapseSoon,
+		OnFailure:        r.fail,
+		OnDamage:         r.damage.note,
 	})
 	if err != nil {
 		return progress, err

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,14 +79,13 @@ func TestSiblingsThatAnAcceptedLossBroughtBackCanBeReplacedAgain(t *testing.T) {
 }
 
 func TestASecondRepairKeepsWhatTheFirstPutBack(t *testing.T) {
-	d, peer := newDepot(t, 1, restful), newDepot(t, 2)
+	held, resume := context.WithCancel(t.Context()) // a compaction follows the repair, and would replace the table that is to rot next
+	d, peer := newDepot(t, 1, restful, func(o *Options) { o.BeforeCompaction = func() { <-held.Done() } }), newDepot(t, 2)
 	d.crowd(1, 1, 40<<10) // which makes the record wide
 	must(t, d.store.Flush(d.ctx))
 	d.put(wagon, "a small sibling", nil)
 	peer.replay(d)
 	d.rot("a small sibling")
-	resume := d.store.HoldCompactions() // one follows the repair, and would replace the table that is to rot next
-	defer resume()
 	d.repair(peer)
 	wantSame(t, d, peer)
 

@@ -74,6 +74,8 @@ type Simulated struct {
 	ShortOfDisk bool
 	// TrailEra is store.Options.TrailEra.
 	TrailEra uint64
+	// BeforeCompaction may put one off, so that a table stays as it is.
+	BeforeCompaction func()
 }
 
 // A Replica is safe for concurrent use. Most of its fields are parts that each have one

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,12 +54,6 @@ type compactor struct {
 	intake     intake
 	queued     atomic.Int32 // calls to Compact
 	fellDue    atomic.Bool  // for its L0 bytes, since the tree was opened
-}
-
-// HoldCompactions waits for any compaction to end, and lets no other begin until resume is called.
-func (t *Tree) HoldCompactions() (resume func()) {
-	t.compactor.compacting.Lock()
-	return sync.OnceFunc(t.compactor.compacting.Unlock)
 }
 
 func (c *compactor) partitionBytesMax(v *version) int64 {
@@ -210,6 +203,9 @@ func (p *partition) newestTier() (first int) {
 
 // compactOnce does the one thing that is most due, if any is.
 func (c *compactor) compactOnce() (worked bool, err error) {
+	if hook := c.tree.opts.BeforeCompaction; hook != nil {
+		hook()
+	}
 	c.compacting.Lock()
 	defer c.compacting.Unlock()
 	v := c.tree.useCurrent()

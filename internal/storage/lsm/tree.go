@@ -61,6 +61,8 @@ type Options struct {
 	Check func(metadata []byte) error
 	// BeforeFlushed is called before a flush becomes durable.
 	BeforeFlushed func() error
+	// BeforeCompaction, if not nil, is called before each compaction that nobody has asked for. Only tests set it.
+	BeforeCompaction func()
 	// Budget, if not nil, gives compaction its time while it is not behind.
 	Budget *budget.Budget
 	// OnFailure is told of the error after which nothing more is flushed.

@@ -39,6 +39,8 @@ type Options struct {
 	BeforeFlushed func() error
 	// OnLongChain is told of a record that is worth rewriting whole.
 	OnLongChain func(key string)
+	// BeforeCompaction is lsm.Options.BeforeCompaction.
+	BeforeCompaction func()
 	// Budget, if not nil, gives compaction its time while it is not behind.
 	Budget *budget.Budget
 	// OnFailure is told of the error after which nothing more is flushed.
@@ -91,7 +93,7 @@ func (s *Store) open() (err error) {
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
-		BeforeFlushed: o.BeforeFlushed, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
+		BeforeFlushed: o.BeforeFlushed, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
 		SeqNum: seqNum, Remember: remember,
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)
@@ -157,9 +159,6 @@ func (s *Store) Checkpoint(ctx context.Context, files vfs.FS, dir string) error 
 	}
 	return s.tree.Checkpoint(ctx, files, dir)
 }
-
-// HoldCompactions is for tests that must keep a table. No compaction begins until resume is called.
-func (s *Store) HoldCompactions() (resume func()) { return s.tree.HoldCompactions() }
 
 // Compact rewrites the whole store, giving back the space of removed records.
 func (s *Store) Compact(ctx context.Context) error {
