@@ -58,6 +58,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Catch up from several neighbours at once, with most of the core](catching-up.md) | 2027-01-05 | In force |
+| [Keep memtables small enough to replay in a few seconds](quick-restart.md) | 2027-01-05 | In force |
 | [Repair a long outage by one pass over a snapshot](state-deltas.md) | 2027-01-04 | In force |
 | [Send a state delta's records in columns](state-deltas-in-columns.md) | 2027-01-04 | In force |
 | [Keep each block's age, so that a small gap costs no pass](block-ages.md) | 2027-01-04 | In force |

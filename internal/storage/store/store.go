@@ -69,14 +69,16 @@ type Store struct {
 	flushAt  int64 // the size at which this memtable is full
 }
 
-const memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
+// A start after a crash replays up to two memtables, so past memtableBytesFair they take
+// half as much of the memory. See journal/quick-restart.md.
+const memtableBytesMin, memtableBytesFair, memtableBytesMax = 256 << 10, 64 << 20, 256 << 20
 
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1)}
 	s.mirrored.s, s.heads.s, s.Trails = s, s, Trails{s: s, open: map[causal.Origin]*causal.Trail{}}
 	s.lastFlush <- 0
-	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
+	s.memtableBytes = min(max(min(opts.Memory/4, memtableBytesFair), opts.Memory/8, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
