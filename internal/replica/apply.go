@@ -98,16 +98,10 @@ func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
 	g.roster = g.roster || roster.Reserved(e.Key)
 }
 
-// replay adds an entry that is already in the log.
-func (g *group) replay(e wal.Entry) error {
-	if e.Lost {
-		return fmt.Errorf("entry %d is in neither the log nor the store: %w", e.Position, disk.ErrDamaged)
-	} else if e.Hole() {
-		return nil
-	}
-	b, err := causal.ParseBatch(e.Batch)
+// replay adds an entry that is already in the log, and whose batch is b.
+func (g *group) replay(e wal.Entry, b causal.Batch) (err error) {
 	var note *idempotencyRecord
-	if err == nil && len(e.Note) > 0 {
+	if len(e.Note) > 0 {
 		note, err = parseIdempotencyRecord(e.Note)
 	}
 	if err != nil || note != nil && len(note.results) != len(b.Edits) || g.r.history.Readiness(b) != causal.Ready {

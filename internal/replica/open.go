@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -48,7 +49,7 @@ func Open(opts Options) (*Replica, error) {
 	if r.volume.Spent() {
 		r.volume.DropBallast()
 	}
-	if err := (&recovery{r}).recover(); err != nil {
+	if err := (&recovery{r: r}).recover(); err != nil {
 		if failure := r.Failure(); failure != nil {
 			err = failure
 		}
@@ -74,7 +75,10 @@ func blameStore(err error) error {
 }
 
 // A recovery opens the store and the log, and brings them level.
-type recovery struct{ r *Replica }
+type recovery struct {
+	r        *Replica
+	arrivals [prefetchBatches]arrival // memory to parse in
+}
 
 func (rc *recovery) recover() error {
 	r := rc.r
@@ -237,14 +241,41 @@ func (rc *recovery) replayLog() error {
 			return context.Cause(r.ctx)
 		}
 		g := r.newGroup()
-		for _, e := range entries {
-			if err := g.replay(e); err != nil {
+		for some := range slices.Chunk(entries, prefetchBatches) {
+			if err := rc.replayEntries(g, some); err != nil {
 				return err
 			}
-			g.writes.KeepStamp(e.Position)
 		}
 		g.commitAt(cursor.Position() - 1)
 	}
+}
+
+// replayEntries adds a few entries to a group. It parses them all first, so that what they need can be prefetched.
+func (rc *recovery) replayEntries(g *group, entries []wal.Entry) error {
+	arrivals := rc.arrivals[:0]
+	for _, e := range entries {
+		if e.Lost {
+			return fmt.Errorf("entry %d is in neither the log nor the store: %w", e.Position, disk.ErrDamaged)
+		} else if e.Hole() {
+			continue
+		}
+		arrivals = arrivals[:len(arrivals)+1]
+		a := &arrivals[len(arrivals)-1]
+		if a.Reset(); a.Parse(e.Batch) != nil {
+			return fmt.Errorf("entry %d is malformed: %w", e.Position, disk.ErrDamaged)
+		}
+	}
+	(&delivery{r: rc.r}).prefetch(arrivals, &Source{})
+	for _, e := range entries {
+		if !e.Hole() {
+			if err := g.replay(e, arrivals[0].Batch); err != nil {
+				return err
+			}
+			arrivals = arrivals[1:]
+		}
+		g.writes.KeepStamp(e.Position)
+	}
+	return nil
 }
 
 // keepHouse does the replica's background work until it closes or fails.
