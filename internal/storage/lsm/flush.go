@@ -30,7 +30,7 @@ func (t *Tree) Freeze(metadata []byte) Flush {
 	return t.flushed + Flush(len(t.frozen))
 }
 
-// Await waits until f is durable. Flushes do not rest meanwhile.
+// Await waits until f is durable. Flushes hurry meanwhile.
 func (t *Tree) Await(ctx context.Context, f Flush) error {
 	t.awaited.Add(1)
 	defer t.awaited.Add(-1)

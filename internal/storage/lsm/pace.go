@@ -64,15 +64,18 @@ func (o *Options) ifShared(rest time.Duration) time.Duration {
 }
 
 // flushRest gives a flush most of the time that the next memtable should take to fill,
-// and hurries it if that fills sooner.
+// and hurries it if that fills sooner. One that is awaited, as for a snapshot, still leaves half
+// of a shared core to the edits that come meanwhile.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.chains)), t.opts.ifShared(restMin)}
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()
-		switch {
-		case t.awaited.Load() > 0 || len(t.frozen) > 1:
+		switch hurried := t.awaited.Load() > 0 || len(t.frozen) > 1; {
+		case hurried && (t.active.bytes == 0 || t.memtablesBytes() > 2*t.opts.MemtableBytes):
 			return 0
+		case hurried:
+			return t.opts.ifShared(budget.Slice)
 		case t.active.bytes > t.opts.MemtableBytes*7/8:
 			return t.opts.ifShared(restMin)
 		}

@@ -223,11 +223,16 @@ func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	eased = t.installed.Next()
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
+}
+
+// memtablesBytes needs mu.
+func (t *Tree) memtablesBytes() int64 {
 	held := t.active.bytes
 	for _, m := range t.frozen {
 		held += m.bytes
 	}
-	return eased, len(t.frozen) > 0 && held > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
+	return held
 }
 
 // Metadata returns the checkpoint metadata of the last flush or ingest that is durable.
