@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -360,20 +361,26 @@ func (c *Conflicts) step(kind *sweeps) (more bool) {
 	if s == nil {
 		return false
 	}
-	keys, next, err := c.search(s.from, checked)
+	found, next, err := c.search(s.from, checked)
+	var doubtful []string
 	if err == nil { // what is listed there may have been resolved
-		found := len(keys)
 		err = c.table().Each(store.Range{From: s.from, To: next}, func(key string) bool {
-			if len(keys) > found+stepRecordsMax {
+			if found[key] {
+				delete(found, key)
+			} else if len(doubtful) < stepRecordsMax {
+				doubtful = append(doubtful, key)
+			} else {
 				next = key
-				return false
 			}
-			keys = append(keys, key)
-			return true
+			return next != key
 		})
 	}
-	if slices.Sort(keys); err == nil {
-		err = c.check(slices.Compact(keys))
+	if err == nil {
+		maps.DeleteFunc(found, func(key string, _ bool) bool { return next != "" && key >= next })
+		if len(c.r.store.Holes()) > 0 { // the search may have seen remnants, and the list has gaps
+			doubtful, found = slices.AppendSeq(doubtful, maps.Keys(found)), nil
+		}
+		err = errors.Join(c.list(found), c.check(doubtful))
 	}
 	if err != nil {
 		return false
@@ -401,7 +408,8 @@ func (c *Conflicts) step(kind *sweeps) (more bool) {
 
 // search returns the next keys that have a conflict, and where it stopped unless that is the end.
 // Only a new version makes a conflict, so it passes over the records that have none.
-func (c *Conflicts) search(from string, checked causal.Clock) (keys []string, next string, err error) {
+func (c *Conflicts) search(from string, checked causal.Clock) (keys map[string]bool, next string, err error) {
+	keys = map[string]bool{}
 	records, worked := c.r.store.Remnants(from), c.work()
 	isNew := func(v causal.Version) bool { return !checked.Covers(v.Dot) }
 	for read, tired := 1, false; records.Valid() && err == nil; records.Next() {
@@ -415,7 +423,7 @@ func (c *Conflicts) search(from string, checked causal.Clock) (keys []string, ne
 		if suspect {
 			var has bool
 			if has, err = c.conflicted(records.Key(), record); has {
-				keys = append(keys, records.Key())
+				keys[records.Key()] = true
 			}
 		}
 		if read++; suspect || read%256 == 0 {
