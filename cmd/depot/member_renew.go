@@ -1,24 +1,26 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
 )
 
 type memberRenewCmd struct {
 	Names    []string      `arg:"" optional:"" name:"name" help:"The members."`
-	All      bool          `help:"Every member that has a folder in --cluster."`
+	All      bool          `help:"Every member that has a folder in --cluster, apart from those that the member at --url lists as removed."`
 	Lifetime time.Duration `placeholder:"DURATION" help:"How long the certificates last, if not as long as the first."`
 	Host     []string      `help:"Another name or IP address by which clients reach the member."`
-	JSON     bool          `help:"Print JSON, one object a line."`
-	authorityDir
+	remote
 }
 
 func (*memberRenewCmd) Help() string {
-	return help("Rewrites DIR/NAME/identity/member.crt, with no network. Copy that one file, which is not secret, over "+
+	return help("Rewrites DIR/NAME/identity/member.crt, and needs no network. Copy that one file, which is not secret, over "+
 		"the old one on the member's machine. The member picks it up with no restart.",
 		"depot member renew d001 d002 --cluster ./hollin",
 		"depot member renew --all --cluster ./hollin --lifetime 365d",
@@ -34,7 +36,7 @@ func (c *memberRenewCmd) Validate() error {
 	return nil
 }
 
-func (c *memberRenewCmd) Run(t *terminal) error {
+func (c *memberRenewCmd) Run(ctx context.Context, t *terminal) error {
 	authority, err := c.load()
 	if err != nil {
 		return err
@@ -43,6 +45,7 @@ func (c *memberRenewCmd) Run(t *terminal) error {
 		if c.Names, err = identity.Issued(c.Cluster); err != nil {
 			return err
 		}
+		c.Names = slices.DeleteFunc(c.Names, c.removed(ctx, t))
 	}
 	if c.Lifetime == 0 {
 		c.Lifetime = identity.Lifetime
@@ -60,4 +63,25 @@ func (c *memberRenewCmd) Run(t *terminal) error {
 		}
 	}
 	return nil
+}
+
+// removed returns the test of whether a folder is a removed member's. Certificates that have run out can
+// put every member out of reach, so without an answer it takes none to be.
+func (c *memberRenewCmd) removed(ctx context.Context, t *terminal) func(name string) bool {
+	var members []client.Member
+	depot, err := c.ProvideClient()
+	if err == nil {
+		members, err = depot.Members(ctx)
+	}
+	if err != nil {
+		t.notef("Removed members are renewed too, since none could be asked which they are: %v", err)
+	}
+	return func(name string) bool {
+		id, err := identity.Load(c.member(name).identity()) // a name may have been given again
+		gone := err == nil && slices.ContainsFunc(members, func(m client.Member) bool { return m.State == "removed" && m.ID == uint32(id.Self().ID) })
+		if gone {
+			t.notef("left out %s, which has been removed", name)
+		}
+		return gone
+	}
 }
