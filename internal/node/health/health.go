@@ -183,7 +183,7 @@ func departing(f Facts) *Condition {
 			"stop the node; to bring the depot back, add it as a new member"}
 	case f.Leaving:
 		return &Condition{"member_leaving", Info, "this member is being removed", "it takes no more writes",
-			"keep it running until it says member_removed"}
+			"keep it running, and in reach of half of the others, until it says member_removed"}
 	}
 	return nil
 }
@@ -265,6 +265,9 @@ func retention(f Facts) *Condition {
 		"the cluster's applies here too", "give every member the same --retention"}
 }
 
+// longAbsence is longer than links usually drop for. Before that, a forced removal would only strand a depot's edits.
+const longAbsence = 6 * time.Hour
+
 func holding(f Facts) *Condition {
 	if len(f.Holding) == 0 || f.Isolated {
 		return nil
@@ -274,10 +277,14 @@ func holding(f Facts) *Condition {
 		severity = Warning
 	}
 	longest := f.Holding[0]
+	action := "nothing yet, since members catch up by themselves"
+	if f.HeldFor >= min(longAbsence, f.Retention/2) {
+		action = fmt.Sprintf("bring %[1]s back; only if it is gone for good: depot member remove %[1]s --force", longest)
+	}
 	return &Condition{"trimming_waits", severity,
 		fmt.Sprintf("trimming is waiting for %s; %s has held it back for %s", List(f.Holding), longest, rough(f.HeldFor)),
 		fmt.Sprintf("tombstones and own edits are kept meanwhile; %s expires in %s and will then need a full resync", longest, rough(f.Retention-f.HeldFor)),
-		fmt.Sprintf("if %[1]s is gone for good: depot member remove %[1]s --force", longest)}
+		action}
 }
 
 func expired(f Facts) *Condition {

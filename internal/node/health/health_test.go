@@ -68,3 +68,11 @@ func TestWaitingForManyMembersFitsInASentence(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortAbsenceIsNoCauseToSuggestAForcedRemoval(t *testing.T) {
+	for _, held := range []time.Duration{0, time.Hour} {
+		if c := judge(func(f *Facts) { f.Holding, f.HeldFor = []string{"d204"}, held })[0]; strings.Contains(c.Action, "remove") {
+			t.Errorf("after %v: %s", held, c.Action)
+		}
+	}
+}
