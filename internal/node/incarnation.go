@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -22,6 +23,7 @@ type incarnation struct {
 	editRecovery editRecovery
 	upkeep       upkeep
 	trainer      *replica.Trainer // while this member is the one to train dictionaries
+	stopped      causal.Dot       // the edit by which this member has said that it is leaving, if it has
 	closed       atomic.Bool
 }
 

@@ -157,7 +157,10 @@ func (n *Node) drain(ctx context.Context, current *incarnation) {
 		return
 	}
 	err := current.replica.StopWrites(ctx)
-	if err == nil {
+	if err == nil && current.stopped.Counter == 0 {
+		err = sayStopped(ctx, current, self, members.Attempt(self))
+	}
+	if err == nil && knownToHalf(current) {
 		// It may hold the only copy of what an earlier leaver handed over.
 		edits := current.replica.ClockOf(func(m causal.MemberID) bool { return members.Leaving(m) || members.Removed(m) })
 		err = current.replica.Membership().Declare(ctx, roster.Fact{Drained: self, Attempt: members.Attempt(self), Edits: edits.Append(nil)})
@@ -165,4 +168,25 @@ func (n *Node) drain(ctx context.Context, current *incarnation) {
 	if err != nil {
 		n.opts.Logger.Debug("cannot name this member's last edits yet", "error", err) // each round tries again
 	}
+}
+
+func sayStopped(ctx context.Context, current *incarnation, self causal.MemberID, attempt uint64) error {
+	r := current.replica
+	err := r.Membership().Declare(ctx, roster.Fact{Stopped: self, Attempt: attempt})
+	if origin := r.Origin(); err == nil {
+		current.stopped = causal.Dot{Origin: origin, Counter: r.Clock()[origin]}
+	}
+	return err
+}
+
+// knownToHalf reports whether half of the other members hold this one's word that it is leaving. A disk that takes this one's
+// place must wait for a majority of them (R16), so it learns that too, and takes no write that the drain would leave out.
+func knownToHalf(current *incarnation) bool {
+	others := 0
+	for _, p := range current.gossip.View().Peers {
+		if !p.Expired {
+			others++
+		}
+	}
+	return current.stopped.Counter > 0 && 2*(current.gossip.Copies(current.stopped)-1) >= others
 }

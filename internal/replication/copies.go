@@ -51,6 +51,9 @@ func (g *Gossip) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) i
 	}
 }
 
+// Copies is AwaitCopies with no wait. A later call has the answers to what this one asks.
+func (g *Gossip) Copies(edit causal.Dot) int { return g.countCopies(edit, true) }
+
 // countCopies can also ask the neighbours that have yet to say.
 func (g *Gossip) countCopies(edit causal.Dot, ask bool) int {
 	stable := g.Replica.Origins().With(g.Replica.Watermark()).Covers(edit)

@@ -39,6 +39,8 @@ type Fact struct {
 	Drained  causal.MemberID `json:"drained,omitempty"`
 	Removed  causal.MemberID `json:"removed,omitempty"`
 	Revoked  string          `json:"revoked,omitempty"`
+	// Stopped is a leaving member's own word that it takes no more writes. It says no more than Leaving, but reports tell the member who holds it.
+	Stopped causal.MemberID `json:"stopped,omitempty"`
 	// Owing is a member that was drained and removed, and has since said that it holds more Edits.
 	Owing causal.MemberID `json:"owing,omitempty"`
 	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
@@ -60,6 +62,8 @@ func (f Fact) Record() (key string, value []byte) {
 		key = fmt.Sprint("moved/", f.Moved.ID, "/", f.Moved.Number)
 	case f.Leaving != 0:
 		key = fmt.Sprint("leaving/", f.Leaving)
+	case f.Stopped != 0:
+		key = fmt.Sprint("stopped/", f.Stopped)
 	case f.Drained != 0:
 		key = fmt.Sprint("drained/", f.Drained)
 	case f.Removed != 0 && f.Edits != nil: // it must never overwrite a forced one
@@ -125,7 +129,7 @@ func New(founders []Member, values [][]byte) *Roster {
 
 // learn must be given the facts in the order of their attempts.
 func (r *Roster) learn(f Fact) {
-	switch id := cmp.Or(f.Leaving, f.Drained, f.Removed, f.Owing); {
+	switch id := cmp.Or(f.Leaving, f.Stopped, f.Drained, f.Removed, f.Owing); {
 	case f.Admitted != nil:
 		r.all[f.Admitted.ID] = *f.Admitted
 	case f.Moved != nil:
@@ -142,7 +146,7 @@ func (d departure) after(f Fact) departure {
 		d = departure{attempt: f.Attempt, leaving: true, removed: d.forced, forced: d.forced}
 	}
 	switch {
-	case f.Leaving != 0:
+	case f.Leaving != 0 || f.Stopped != 0:
 		d.leaving = true
 	case f.Drained != 0:
 		d.drained = f.editsAnd(d.drained)

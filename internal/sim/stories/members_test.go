@@ -598,3 +598,47 @@ func TestFinishingAReopenedRemovalSparesANewMemberOfTheSameName(t *testing.T) {
 		check(c, members.Forced(leaving.ID) && !members.Removed(heir.ID), "the members are %v", members.Members())
 	})
 }
+
+// Only the member that was asked has heard that it is leaving. A majority that has not can refill its disk, and it then takes writes.
+func TestALeaverThatLosesItsDiskTakesNoWriteThatItsRemovalWouldStrand(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+		a, leaving, unaware := c.Members[0], c.Members[1], c.Members[2:]
+		c.Converge()
+		c.Partition(a, leaving)
+		for range 20 {
+			remove(c, a, leaving, false)()
+			c.Rounds(1)
+		}
+		leaving.Wipe()
+		c.Heal()
+		c.Partition(a)
+		leaving.Start()
+		c.Await("the refill", sim.ConvergeRounds, leaving.Node().Ready)
+		c.Partition(leaving)
+		leaving.Put(wagon, "taken in ignorance", nil)
+		check(c, !remove(c, a, leaving, false)(), "it has been removed, with a write that only it holds")
+
+		c.Heal()
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+		leaving.Wipe()
+		settle(c, append([]*sim.Member{a}, unaware...)...)
+		a.Want(wagon, "taken in ignorance")
+	})
+}
+
+// Some depot is always away.
+func TestHalfOfTheOthersAreEnoughForADrainThatNoRefillForgets(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+		a, leaving, aware := abc(c)
+		c.Converge()
+		c.Partition(a, leaving, aware)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+		leaving.Wipe()
+		c.Heal()
+		c.Partition(a, aware)
+		leaving.Start()
+		staysSilent(c, sim.ConvergeRounds, leaving)
+	})
+}
