@@ -279,6 +279,7 @@ func refilledInIgnorance(c *sim.Cluster, removedFirst bool) (a, unaware, leaving
 	a, unaware, leaving = abc(c)
 	c.Converge()
 	c.Partition(unaware)
+	c.Await("its links to close", sim.ConvergeRounds, func() bool { return has(unaware, "no_peers") }) // or they would hold the news, and bring it once mended
 	remove(c, a, leaving, false)()
 	c.Await("it to drain", 10, func() bool { _, drained := a.Node().Replica().Roster().Drained(leaving.ID); return drained })
 	if removedFirst {
@@ -288,6 +289,7 @@ func refilledInIgnorance(c *sim.Cluster, removedFirst bool) (a, unaware, leaving
 	c.Partition(a)
 	c.Net.Mend(unaware, leaving)
 	refillAndOverride(c, leaving, unaware)
+	check(c, !unaware.Node().Leaving(leaving.Name), "the news has reached %s", unaware)
 	c.Partition(leaving)
 	c.Rounds(5)
 	leaving.Put(wagon, "taken after the drain", nil)
