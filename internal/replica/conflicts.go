@@ -124,14 +124,14 @@ func (c *Conflicts) expect(oldToo bool) {
 	c.suspects.wake.Send()
 }
 
-// A shortlist is the only keys that a scan need visit. A nil one stands for every key.
+// A shortlist is the only keys that a scan need visit.
 type shortlist struct {
 	keys    []string
 	through string // is set if there are more beyond it
 }
 
-// shortlist returns the keys of a range that may have a conflict. It leaves the range to a
-// plain scan if that has a hole to report, or if the index is behind and one page covers the store.
+// shortlist returns the keys of a range that may have a conflict. It returns nil, and leaves the
+// range to a plain scan, if that has a hole to report, or if the index is behind and one page covers the store.
 func (c *Conflicts) shortlist(keys store.Range) (*shortlist, error) {
 	s := c.r.store
 	c.mu.Lock()
@@ -152,18 +152,6 @@ func (c *Conflicts) shortlist(keys store.Range) (*shortlist, error) {
 		return &shortlist{found[:candidatesMax], found[candidatesMax-1]}, err
 	}
 	return &shortlist{keys: found}, err
-}
-
-// seek moves a walk forward to the next key on the list, and reports whether it stands at a record.
-func (l *shortlist) seek(records *store.Records) bool {
-	if l != nil && records.Valid() {
-		passed, _ := slices.BinarySearch(l.keys, records.Key())
-		if l.keys = l.keys[passed:]; len(l.keys) == 0 {
-			return false
-		}
-		records.SkipTo(l.keys[0])
-	}
-	return records.Valid()
 }
 
 // tend keeps the index until the replica stops. After an error it tries again in the next round.
@@ -474,8 +462,8 @@ func (c *Conflicts) load() {
 			kind.sweep = &sweep{clock: causal.ReadClock(r), began: time.UnixMilli(int64(r.Uint())), from: string(r.Bytes())}
 		}
 	}
-	if r.Done() != nil {
-		c.urgent, c.routine = sweeps{owed: owed}, sweeps{owed: owed}
+	if r.Done() != nil { // nothing suggests that the whole store is urgent
+		c.urgent, c.routine = sweeps{}, sweeps{owed: owed}
 	} else if owed {
 		c.exactAt = exactAt
 	}

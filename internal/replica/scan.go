@@ -53,7 +53,7 @@ func (p Page) Memory() (bytes int) {
 	return bytes
 }
 
-// Scan returns keys that have a value, in order, as they were at one moment.
+// Scan returns keys that have a value, in order. They are as they were at one moment, unless the index of conflicts chose them.
 func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session, err error) {
 	session, err = r.reader.view(ctx, func() (position uint64, err error) {
 		page.Close()
@@ -67,66 +67,116 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 	return page, session, err
 }
 
-func (rd *reader) scan(ctx context.Context, q Query) (page Page, position uint64, err error) {
-	from, siblingsMin := max(firstKey(q.Prefix), q.After+"\x00"), 1
+func (rd *reader) scan(ctx context.Context, q Query) (_ Page, position uint64, err error) {
+	p := pageMaker{rd: rd, q: q, copies: storedItems{values: &rd.r.values}}
+	from := max(firstKey(q.Prefix), q.After+"\x00")
 	var listed *shortlist
 	if q.ConflictsOnly {
-		siblingsMin = 2
 		if listed, err = rd.r.conflicts.shortlist(store.Range{From: from, To: q.Prefix + "\xff"}); err != nil {
 			return Page{}, 0, err
 		}
 	}
-	records := rd.r.store.Records(from)
-	position = rd.r.log.Head()
-	copies := storedItems{values: &rd.r.values}
-	if q.Stored {
-		page.Items = make([]Item, 0, min(q.Limit, pageRecordsMax))
+	if listed != nil {
+		position, err = p.lookUp(ctx, listed)
+	} else {
+		position, err = p.walk(ctx, from)
 	}
-	var last string
-	for bytes, passed := 0, 0; listed.seek(records); records.Next() {
-		key := records.Key()
-		if !strings.HasPrefix(key, q.Prefix) {
-			break
-		}
-		if len(page.Items) >= max(q.Limit, 1) || bytes >= pageBytesMax || passed >= pageRecordsMax {
-			page.Next = last
-			break
-		}
-		record := records.Peek()
-		if whole, narrow := record.Narrow(); !narrow || len(whole.Siblings()) >= siblingsMin {
-			var item Item
-			wideBytes, _ := record.Size()
-			if q.Stored && narrow && !document.IsKey(key) {
-				item, err = copies.item(key, whole)
-			} else {
-				item, err = rd.item(ctx, key, records.Record(), reading{siblingsMin: siblingsMin, stored: q.Stored})
-			}
-			if err != nil {
-				break
-			}
-			if item.Exists() && (item.Conflicted() || !q.ConflictsOnly) { // a document's patches may agree
-				page.Items = append(page.Items, item)
-			}
-			if q.ConflictsOnly { // a record that many depots are editing takes long to merge, and may show little
-				bytes += int(wideBytes) + patchBytes(whole)
-			}
-			if bytes += item.Memory(); item.Rest != nil {
-				bytes = pageBytesMax
-			}
-		}
-		last, passed = key, passed+1
-	}
-	if listed != nil && len(listed.keys) == 0 && listed.through != "" {
-		page.Next = max(last, listed.through)
-	}
-	err = errors.Join(err, records.Close())
 	switch hole, met := store.HoleMet(err); {
 	case met && hole.From > q.Prefix && !strings.HasPrefix(hole.From, q.Prefix):
 		err = nil // it lies beyond the prefix
-	case last != "" && (met || errors.As(err, new(Undecodable))):
-		page.Next, err = last, nil // the next page meets it, unless it has been repaired by then
+	case p.last != "" && (met || errors.As(err, new(Undecodable))):
+		p.page.Next, err = p.last, nil // the next page meets it, unless it has been repaired by then
 	}
-	return page, position, err
+	return p.page, position, err
+}
+
+// A pageMaker makes one page.
+type pageMaker struct {
+	rd     *reader
+	q      Query
+	page   Page
+	copies storedItems
+
+	last          string // the last key that it has been through
+	bytes, passed int
+}
+
+// walk goes through the records from a key on. It returns how far the log must be synced to show them.
+func (p *pageMaker) walk(ctx context.Context, from string) (position uint64, err error) {
+	records := p.rd.r.store.Records(from)
+	position = p.rd.r.log.Head()
+	if p.q.Stored {
+		p.page.Items = make([]Item, 0, min(p.q.Limit, pageRecordsMax))
+	}
+	for ; records.Valid(); records.Next() {
+		key := records.Key()
+		if !strings.HasPrefix(key, p.q.Prefix) || p.ends() {
+			break
+		} else if err = p.add(ctx, key, records.Peek(), records.Record); err != nil {
+			break
+		}
+	}
+	return position, errors.Join(err, records.Close())
+}
+
+// lookUp is walk for a shortlist. It reads each record by itself, which is several times as quick as seeking to it.
+func (p *pageMaker) lookUp(ctx context.Context, listed *shortlist) (position uint64, err error) {
+	r := p.rd.r
+	for _, key := range listed.keys {
+		if p.ends() {
+			return r.log.Head(), nil
+		}
+		record, err := r.store.Read(key)
+		if err == nil {
+			err = p.add(ctx, key, record, func() store.Record { return record })
+		}
+		if err != nil {
+			return r.log.Head(), err
+		}
+	}
+	p.page.Next = listed.through
+	return r.log.Head(), nil
+}
+
+// ends reports whether the page has no room for another record, and if so says where the next begins.
+func (p *pageMaker) ends() bool {
+	full := len(p.page.Items) >= max(p.q.Limit, 1) || p.bytes >= pageBytesMax || p.passed >= pageRecordsMax
+	if full {
+		p.page.Next = p.last
+	}
+	return full
+}
+
+// add puts a record on the page if it belongs there. It calls take if it needs one that lasts, as it always does of a wide one.
+func (p *pageMaker) add(ctx context.Context, key string, record store.Record, take func() store.Record) (err error) {
+	how := reading{siblingsMin: 1, stored: p.q.Stored}
+	whole, narrow := record.Narrow()
+	if p.q.ConflictsOnly { // a record that many depots are editing takes long to merge, and may show little
+		wideBytes, _ := record.Size()
+		how.siblingsMin, p.bytes = 2, p.bytes+int(wideBytes)
+		if len(whole.Versions) > 1 {
+			p.bytes += patchBytes(whole)
+		}
+	}
+	var item Item
+	switch {
+	case narrow && len(whole.Siblings()) < how.siblingsMin:
+	case narrow && p.q.Stored && !document.IsKey(key):
+		item, err = p.copies.item(key, whole)
+	default:
+		item, err = p.rd.item(ctx, key, take(), how)
+	}
+	if err != nil {
+		return err
+	}
+	if item.Exists() && (item.Conflicted() || !p.q.ConflictsOnly) { // a document's patches may agree
+		p.page.Items = append(p.page.Items, item)
+	}
+	if p.bytes += item.Memory(); item.Rest != nil {
+		p.bytes = pageBytesMax
+	}
+	p.last, p.passed = key, p.passed+1
+	return nil
 }
 
 // storedItems copies narrow records out of a walk, for a Stored query. They share their
