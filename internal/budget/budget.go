@@ -36,6 +36,8 @@ const (
 	intakeLeast = 0.75
 	// roomyCores is enough that a task can have one to itself.
 	roomyCores = 3
+	// Live work is gathered once less than gatherBelow of the cores is spare, for up to gatherMax.
+	gatherBelow, gatherMax = 0.5, 15 * time.Millisecond
 )
 
 // A Budget holds an allowance for each priority. The zero value holds nothing back
@@ -46,6 +48,7 @@ type Budget struct {
 
 	mu         sync.Mutex
 	allowances [len(floors)]allowance
+	gather     time.Duration
 }
 
 // An allowance is the share of a core that the tasks of one priority have between them.
@@ -77,7 +80,19 @@ func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
 		below += min(float64(a.spent)/float64(since), 1) // slices overlap when they wait for the core
 		a.withheld, a.spent = 1-below-(idle-idleKept)/(1-idleKept), 0
 	}
+	b.gather = time.Duration(float64(gatherMax) * max(0, 1-spare/gatherBelow))
 	return spare
+}
+
+// Gather returns how far apart to keep live work whose cost does not grow with its size, such as
+// syncs. On a core that is nearly full, the queue that this avoids is longer than the wait. b may be nil.
+func (b *Budget) Gather() time.Duration {
+	if b == nil {
+		return 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.gather
 }
 
 // Charge counts some work against a priority, and returns how long its task must now rest.

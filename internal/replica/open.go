@@ -202,6 +202,7 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 		Memory:    min(r.opts.Memory*logMemoryPercent/100, r.opts.LogLimit),
 		First:     stored + 1,
 		VoidAt:    renamed,
+		Budget:    r.opts.Budget,
 		Stored:    rc.stored,
 		Spare:     r.unsent.spare,
 		OnFailure: r.fail,

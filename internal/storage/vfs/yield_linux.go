@@ -4,7 +4,9 @@ package vfs
 
 import (
 	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,16 +23,39 @@ func entersyscallblock()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 
-// blockingCall must not grow the stack between its first line and its last.
+// blockingCall must not grow the stack between its first line and its last. It sets
+// *ended to one more than the error's number before it has a processor again.
 //
 //go:nosplit
 //go:noinline
 //go:norace
-func blockingCall(trap, fd, a, b, c uintptr) syscall.Errno {
+func blockingCall(trap, fd, a, b, c uintptr, ended *uint32) syscall.Errno {
 	entersyscallblock()
 	_, _, errno := syscall.RawSyscall6(trap, fd, a, b, c, 0, 0)
+	*ended = uint32(errno) + 1
 	exitsyscall()
 	return errno
+}
+
+// promptCall is blockingCall for a call that clients wait for. Go puts a goroutine that
+// returns from a call at the back of a queue which it seldom looks at, but one whose timer
+// is due at the front. On a full core that made a sync of 2 ms seem to take 50 to 200. So
+// another goroutine makes the call, and this one looks for its end. See journal/a-full-core.md.
+func promptCall(trap, fd uintptr) syscall.Errno {
+	const lookEvery = 3 * time.Millisecond
+	var ended uint32
+	back := make(chan struct{})
+	go func() {
+		blockingCall(trap, fd, 0, 0, 0, &ended)
+		close(back)
+	}()
+	for atomic.LoadUint32(&ended) == 0 {
+		select {
+		case <-back:
+		case <-time.After(lookEvery):
+		}
+	}
+	return syscall.Errno(atomic.LoadUint32(&ended) - 1)
 }
 
 // blockingRead is blockingCall for pread.
@@ -67,7 +92,7 @@ func (f osFile) SyncData() error { return f.sync("fdatasync", unix.SYS_FDATASYNC
 
 func (f osFile) sync(name string, trap uintptr) error {
 	for {
-		switch errno := blockingCall(trap, f.Fd(), 0, 0, 0); errno {
+		switch errno := promptCall(trap, f.Fd()); errno {
 		case 0:
 			return nil
 		case unix.EINTR: // a signal, and no verdict on the data
@@ -79,7 +104,7 @@ func (f osFile) sync(name string, trap uintptr) error {
 
 func (f osFile) StartSync(length int64) error {
 	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
-	switch errno := blockingCall(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), flags); errno {
+	switch errno := blockingCall(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), flags, new(uint32)); errno {
 	case 0, unix.ENOSYS, unix.EINTR:
 		return nil
 	default: // the kernel reports a failed write once, so this must not be dropped

@@ -57,3 +57,14 @@ func TestASyncLeavesItsThreadAsItFoundIt(t *testing.T) {
 		t.Errorf("it was scheduled by %+v, and now by %+v: %v", before, after, err)
 	}
 }
+
+func TestASyncThatFailsSaysWhy(t *testing.T) {
+	f, err := vfs.Default.Open("/dev/null") // which cannot be synced
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if err := f.SyncData(); !errors.Is(err, unix.EINVAL) {
+		t.Errorf("got %v, want %v", err, unix.EINVAL)
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -78,6 +79,8 @@ type Options struct {
 	// Spare, if set, is asked before the limit forces out own edits. It is given the last
 	// of them and the log's size. While it says yes they stay, and the limit bounds only the window.
 	Spare func(last causal.Clock, logBytes int64) bool
+	// Budget, if set, spaces syncs out while the processor is short.
+	Budget *budget.Budget
 	// OnFailure is told when the log stops taking entries.
 	OnFailure func(error)
 }

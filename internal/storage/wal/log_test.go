@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -233,4 +234,33 @@ func TestASyncThatCanWaitKeepsItsGapOrSharesAWritersSync(t *testing.T) {
 			t.Error("it waited although a writer had synced")
 		}
 	})
+}
+
+func TestSyncsAreSpacedOutOnlyWhenOthersEditsFillTheCore(t *testing.T) {
+	for _, c := range []struct {
+		story  string
+		idle   float64
+		others uint64
+		spaced bool
+	}{
+		{"a full core, and a stream of edits", 0, 50, true},
+		{"a stream of edits, with time to spare", 0.6, 50, false},
+		{"a core that one writer fills", 0, 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			opts := options(disktest.New(), 1<<30)
+			opts.Budget = new(budget.Budget)
+			opts.Budget.Review(c.idle, time.Second)
+			l, began := open(t, opts), time.Now()
+			for i := range uint64(10) {
+				for j := range c.others {
+					l.Append(entry(other, i*c.others+j+1))
+				}
+				add(t, l, own, i+1, i+1)
+			}
+			if took := time.Since(began); (took > 0) != c.spaced {
+				t.Errorf("%s: ten syncs took %v", c.story, took)
+			}
+		})
+	}
 }

@@ -63,21 +63,28 @@ func (l *Log) wantSync(position uint64) (ended <-chan struct{}, err error) {
 	return l.nextSync.Next(), nil
 }
 
-// writeAndGather lets more callers gather for the next sync, if there were many
-// for this one. A sync costs as much CPU as several writes, and a lone writer
-// never waits.
+// writeAndGather writes, and then lets more callers gather for the next sync, since one costs
+// as much CPU as several writes. It waits briefly if there were many for this one, and longer if
+// other members' edits are filling the core. A lone writer on a quiet member never waits.
 func (l *Log) writeAndGather() error {
-	const crowd, gather = 3, 2 * time.Millisecond
+	const crowd, crowdWait, streamEntries = 3, 2 * time.Millisecond, 8
 	l.mu.Lock()
-	callers := l.syncCallers
+	callers, entries := l.syncCallers, l.head-l.synced
 	l.syncCallers = 0
 	l.mu.Unlock()
 	began := time.Now()
-	err := l.write()
-	if callers >= crowd && err == nil {
-		time.Sleep(gather - time.Since(began))
+	if err := l.write(); err != nil {
+		return err
 	}
-	return err
+	var wait time.Duration
+	if callers >= crowd {
+		wait = crowdWait
+	}
+	if callers > 0 && entries >= uint64(streamEntries*callers) {
+		wait = max(wait, l.opts.Budget.Gather())
+	}
+	time.Sleep(wait - time.Since(began))
+	return nil
 }
 
 // write puts the unwritten entries in the window, and syncs it if anyone waits.

@@ -1,0 +1,50 @@
+# Serve a sync first, and sync less often, on a core that is nearly full
+
+2027-01-05. In force.
+
+**The problem.** [On 300 real members](hollin-for-version-1.md) p99 was 557 ms, and we blamed slow disks. That was wrong. We ran 120 one-core members on 40 machines, with 25,000 edits a second,
+16 neighbours and 208 edits a second at each depot. Each member logged every sync, hold of the write lock and late timer of over 30 ms.
+Nearly every slow edit was late at one member only, and the same six of the 120 were the last for half of them. Their cores were 92 to 97% full, with the depot's load, the network's tunnel, the disk's interrupts and the host.
+There a sync seemed to take 50 to 200 ms, where the others' took 2.
+
+The cause is Go's scheduler. A goroutine that returns from a blocking call joins the global queue, which a busy processor looks at once in 61 turns.
+A goroutine whose timer is due runs next. So flushes and lingers, which sleep, came before the sync that every client was waiting for. A save or a watch waits for two syncs, or more if the log rolls.
+
+## The trial
+
+Machines differ too much for one run to be compared with another. So all members changed variant together every 6 s, within one run. Each row has about 640 sampled edits, so its p99 is rough.
+
+| edit-to-everywhere, ms | p50 | p90 | p97 | p99 | a member's CPU |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 284 | 417 | 497 | 590 | 44.9% |
+| `GOMAXPROCS=2` on the one core | 301 | 648 | 818 | 1,113 | 47.4 |
+| `GOMAXPROCS=4` | 278 | 453 | 515 | 561 | 48.1 |
+| a linger of 30 ms, not 20 | 217 | 323 | 413 | 509 | 43.1 |
+| syncs at least 10 ms apart | 248 | 359 | 418 | 485 | 43.7 |
+| a timer looks for the sync's end | 231 | 359 | 469 | 510 | 45.5 |
+| **both of those** | **209** | **276** | **331** | **367** | 43.0 |
+| both, and a watch does not yield | 208 | 295 | 355 | 401 | 42.8 |
+
+A second run had cheaper edits, and its hosts were calmer. No core was over 87% full.
+
+| | p50 | p90 | p97 | p99 | CPU |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 190 | 271 | 337 | 383 | 39.5% |
+| **both** | **172** | **223** | **269** | **307** | 37.7 |
+| both, with 5 ms | 179 | 262 | 325 | 417 | 39.2 |
+| both, with a linger of 30 ms | 193 | 244 | 299 | 358 | 35.7 |
+| both, and a background task yields after each rest | 176 | 256 | 370 | 440 | 37.7 |
+
+The variants were switches in a trial build, and were not committed.
+
+## The choice
+
+Both. The thread that syncs sets a flag before it asks for its processor back, and the log's writer looks at that every 3 ms (`vfs.promptCall`).
+
+Spacing the syncs took a save's median from 4 or 5 ms to 10 or 11, so a member pays it only when it must. The gap grows from nothing, with half of the core spare, to 15 ms with none (`Budget.Gather`).
+It applies only while most of what is synced comes from others. Otherwise one client that writes in a loop would fill the core, and be slowed for it.
+
+## Left
+
+- The write lock is sometimes held for 30 to 160 ms, most often in a member's first minute, and with a few page faults. We take that to be the host finding memory for a huge page.
+- Neither change helps a core that is over full.
