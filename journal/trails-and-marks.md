@@ -58,5 +58,4 @@ That shows that there is a horizon, and not that ours is the furthest. Two bytes
 
 ## Still open
 
-- A replica keeps one pending removal for each dot. If carried contexts name both branches' edits under one dot before the fork is mended, it forgets the earlier, and that value can stay as a sibling at some replicas until the key is next written. Nothing is lost.
 - A member that follows another's rename does not ask which sums have ended. That matters only for a counter that the first renamer's part of the branch had not touched.
