@@ -95,7 +95,10 @@ func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
 		}
 	}
 	g.slots = append(g.slots, g.r.touched.slot(e.Key))
-	g.roster = g.roster || roster.Reserved(e.Key)
+	if roster.Reserved(e.Key) {
+		g.roster = true
+		g.r.damage.heedLoss(g.writes, dot, e.Key, effect.Change.Adds)
+	}
 }
 
 // replay adds an entry that is already in the log, and whose batch is b.

@@ -33,26 +33,6 @@ func (p *Repair) Backdate(ctx context.Context) error {
 	return nil
 }
 
-// concede readies the holes of a range for the acceptance of their loss, and must come before their remnants are used.
-// The result may bring back a version whose removal this store still knows of. Every member must take that result
-// as it is, so no repair there may be backdated again, even after a crash.
-func (d *Damage) concede(ctx context.Context, keys store.Range) error {
-	r := d.r
-	if err := r.lock.Lock(ctx); err != nil {
-		return err
-	}
-	for _, own := range store.Union(ownHoles(r.store)) {
-		if conceded, overlaps := own.Within(keys); overlaps {
-			r.store.Unlayer(conceded, nil)
-		}
-	}
-	r.lock.Unlock()
-	if err := r.membership.restate(ctx, keys); err != nil {
-		return err
-	}
-	return d.Save(ctx)
-}
-
 // recall adds what was removed between that flush and the beginning to what the repair remembers.
 func (p *Repair) recall() error {
 	if p.back == nil {

@@ -68,7 +68,7 @@ type IncomingProgress struct {
 	Complete      bool
 	Chunks        int
 	PendingChunks []int // those that have some of the sender's pending removals
-	// Holes are the sender's, and Unread this replica's own. The incoming delta removes nothing in the first, and
+	// Holes are the sender's and any accepted losses, and Unread this replica's own. The incoming delta removes nothing in the first, and
 	// too little in the second, so all are holes here once it has been installed (R14).
 	Holes, Unread []store.Hole
 }
@@ -265,6 +265,9 @@ func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cov
 		carrier, _ := offered.Carrier(v.Dot)
 		if v.Tombstone {
 			s.enqueue(carrier, d.Key)
+		}
+		if keys, declared := lossIn(d.Key, v); declared && len(s.Ask.Clock) > 0 { // an empty replica has nothing from before it
+			s.Holes = withHole(s.Holes, store.Hole{Range: keys})
 		}
 		// No clock will say when a retired origin's version came, so a backdated repair of an older table must
 		// be able to find its removal. That would cancel out with the add, unless the add comes with one of its own.

@@ -75,8 +75,8 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 		return c, err
 	}
 	if ask.Remnants {
-		ctx = r.ctx // a flush may take longer than edits are waited for
-		if err := d.concede(ctx, ask.Range); err != nil {
+		ctx = r.ctx // reading the log may have taken longer than edits are waited for
+		if err := r.membership.restate(ctx, ask.Range); err != nil {
 			return c, err
 		}
 	}

@@ -52,11 +52,6 @@ type Repair struct {
 // With remnants, it makes do with what is left of the records.
 func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants bool) (*Repair, error) {
 	r := d.r
-	if remnants {
-		if err := d.concede(ctx, keys); err != nil {
-			return nil, err
-		}
-	}
 	if err := r.lock.Lock(ctx); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // restful keeps a depot from compacting its tables for want of anything else to do.
@@ -208,12 +209,13 @@ func TestEveryMemberTakesTheResultOfAnAcceptedLossAsItIs(t *testing.T) {
 			}
 			knowing.rot("in the older table")
 			forgetful.rot("in the newer table")
-			must(t, knowing.Damage().ReplayLog()) // as after a long wait for a good copy; the first time, that flushes
 			accepter, other := forgetful, knowing
 			if crash == "the member that accepts" {
 				accepter, other = other, accepter
 			}
 
+			must(t, accepter.Damage().Concede(accepter.ctx, accepter.Damage().Ranges()[0]))
+			other.replay(accepter)
 			p, err := accepter.Damage().BeginRepair(accepter.ctx, accepter.Damage().Ranges()[0], true)
 			must(t, err)
 			p.Ask.BytesMax = RangeBytesMax
@@ -257,4 +259,14 @@ func TestDamageLeavesNoTombstoneOfARetiredOriginInTheQueue(t *testing.T) {
 			t.Errorf("%d tombstones wait for a watermark that will never come", d.Tombstones())
 		}
 	})
+}
+
+func TestOneDiskFromBeforeAnAcceptedLossIsNoGoodCopyForAnother(t *testing.T) {
+	accepter, old, other := newDepot(t, 1, restful), newDepot(t, 2), newDepot(t, 3)
+	accepter.put(wagon, "lost", nil)
+	must(t, accepter.Damage().Concede(accepter.ctx, store.Range{From: "wagon"}))
+	old.replay(accepter)
+	other.replay(accepter)
+	_, err := other.Damage().Copy(other.ctx, RangeAsk{Range: old.Damage().Ranges()[0], Clock: old.Clock()})
+	wantError(t, "asking for a copy", err, ErrNoGoodCopy)
 }

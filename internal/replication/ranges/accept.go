@@ -77,10 +77,15 @@ func (a *acceptance) attempt(ctx context.Context) error {
 		}
 	}
 	ranges := a.damage.Ranges()
-	if len(ranges) > 0 && len(unasked) > 0 {
+	if len(ranges) == 0 {
+		return nil
+	} else if len(unasked) > 0 {
 		return a.noAnswer(unasked)
 	}
-	if err := a.damage.ReplayLog(); err != nil {
+	if err := errors.Join(a.damage.ReplayLog(), a.damage.Concede(ctx, ranges...)); err != nil {
+		return err
+	}
+	if err := a.level(ctx, others); err != nil {
 		return err
 	}
 	for _, keys := range ranges {

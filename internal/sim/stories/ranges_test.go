@@ -36,7 +36,6 @@ func TestAGoodCopyIsUsedAtOnceAndOnlyTheNextWaitsForTheRate(t *testing.T) {
 
 // loseEverywhere damages much the same keys on every disk.
 func loseEverywhere(c *sim.Cluster) {
-	stock(c)
 	for _, m := range c.Members {
 		c.Partition(m)
 		rotBetween(c, m, 20, 80)
@@ -49,6 +48,7 @@ func TestALossOfManyBlocksIsAcceptedInFewParts(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a := c.Members[0]
+		stock(c)
 		loseEverywhere(c)
 		before := a.Status().Damage
 		_, err := a.Node().AcceptLoss(c.T.Context())
@@ -62,6 +62,7 @@ func TestAConnectionThatIsResetDoesNotStopALossFromBeingAccepted(t *testing.T) {
 	for after := 5 * time.Millisecond; after < 300*time.Millisecond; after += 50 * time.Millisecond {
 		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 			a, b := c.Members[0], c.Members[1]
+			stock(c)
 			loseEverywhere(c)
 			time.AfterFunc(after, func() { c.Net.Reset(a, b) })
 			lost, err := a.Node().AcceptLoss(c.T.Context())
@@ -97,4 +98,31 @@ func TestAnAcceptedLossUndoesNoRevocation(t *testing.T) {
 			check(c, m.Node().Revoked("stolen") && m.Node().Revoked("mislaid"), "%s would let a thief in", m)
 		}
 	})
+}
+
+// They have the writes that were lost, under clocks that say nothing of that.
+func TestDisksFromBeforeAnAcceptedLossTakeItsResult(t *testing.T) {
+	t.Parallel()
+	for how, keep := range map[string]time.Duration{"by a replay": time.Hour, "by a state delta": 0} {
+		t.Run(how, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, KeepChanges: keep}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				stock(c)
+				images := []sim.Image{c.Members[1].Disk.Image().Copied(), c.Members[2].Disk.Image().Copied()}
+				loseEverywhere(c)
+				_, err := a.Node().AcceptLoss(c.T.Context())
+				c.Must(err)
+				c.Await("the others to copy the result", 10, every(c.Members, sound))
+				settle(c)
+				c.Rounds(10)
+				left := len(a.Items())
+				for i, m := range c.Members[1:] {
+					m.RollBack(images[i])
+					m.Start()
+				}
+				c.Await("the members to be level", sim.ConvergeRounds, func() bool { return c.Level() })
+				wantRepaired(c, left)
+			})
+		})
+	}
 }
