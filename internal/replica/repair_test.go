@@ -270,3 +270,23 @@ func TestOneDiskFromBeforeAnAcceptedLossIsNoGoodCopyForAnother(t *testing.T) {
 	_, err := other.Damage().Copy(other.ctx, RangeAsk{Range: old.Damage().Ranges()[0], Clock: old.Clock()})
 	wantError(t, "asking for a copy", err, ErrNoGoodCopy)
 }
+
+// Its clock covers the value that has come back, so a state delta alone would never give it that.
+func TestADiskFromBeforeAnAcceptedLossGetsWhatThatBroughtBack(t *testing.T) {
+	accepter, old := newDepot(t, 1, restful), newDepot(t, 2)
+	accepter.put(wagon, "replaced", nil)
+	must(t, accepter.store.Flush(accepter.ctx))
+	accepter.put(wagon, "the lost overwrite", accepter.get(wagon).Context)
+	old.replay(accepter)
+	accepter.rot("the lost overwrite")
+	must(t, accepter.Damage().Concede(accepter.ctx, accepter.Damage().Ranges()...))
+	p, err := accepter.Damage().BeginRepair(accepter.ctx, accepter.Damage().Ranges()[0], true)
+	must(t, errors.Join(err, p.Install(accepter.ctx)))
+	p.End()
+	accepter.want(wagon, "replaced")
+
+	if old.transfer(accepter); len(old.Damage().Ranges()) > 0 {
+		must(t, old.repairBackdated(accepter))
+	}
+	wantSame(t, old, accepter)
+}

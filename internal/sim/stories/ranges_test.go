@@ -103,18 +103,16 @@ func TestAnAcceptedLossUndoesNoRevocation(t *testing.T) {
 // They have the writes that were lost, under clocks that say nothing of that.
 func TestDisksFromBeforeAnAcceptedLossTakeItsResult(t *testing.T) {
 	t.Parallel()
-	for how, keep := range map[string]time.Duration{"by a replay": time.Hour, "by a state delta": 0} {
-		t.Run(how, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 3, KeepChanges: keep}, func(c *sim.Cluster) {
+	for when, rounds := range map[string]int{"at once": 0, "after trimming": 20} {
+		t.Run(when, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a := c.Members[0]
 				stock(c)
 				images := []sim.Image{c.Members[1].Disk.Image().Copied(), c.Members[2].Disk.Image().Copied()}
 				loseEverywhere(c)
 				_, err := a.Node().AcceptLoss(c.T.Context())
 				c.Must(err)
-				c.Await("the others to copy the result", 10, every(c.Members, sound))
-				settle(c)
-				c.Rounds(10)
+				c.Sleep(time.Duration(rounds) * c.Config.Round)
 				left := len(a.Items())
 				for i, m := range c.Members[1:] {
 					m.RollBack(images[i])

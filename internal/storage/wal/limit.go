@@ -129,6 +129,7 @@ func (l *Log) Relieve() error {
 		if err := l.dropKept(oldest); err != nil {
 			return fmt.Errorf("drop old log entries: %w", err)
 		}
+		l.progressed.Send() // Reserve may be waiting for an empty log
 	}
 }
 

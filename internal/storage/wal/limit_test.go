@@ -124,3 +124,25 @@ func TestAnEntryLargerThanTheLimitGetsTheLogToItself(t *testing.T) {
 		t.Errorf("%d bytes are left beside it", l.Size())
 	}
 }
+
+func TestRelievingTheLogWakesWhoeverWaitsForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var short atomic.Bool
+		opts := options(disktest.New(), LimitMin)
+		opts.Spare = func(causal.Clock, int64) bool { return !short.Load() }
+		l := open(t, opts)
+		add(t, l, own, 1, 400)
+		synctest.Wait()
+		short.Store(true)
+		progressed := l.Progressed()
+		must(t, l.Relieve())
+		select {
+		case <-progressed:
+		default:
+			t.Error("a Reserve would go on waiting")
+		}
+		if l.Size() > LimitMin {
+			t.Errorf("the log still takes %d bytes", l.Size())
+		}
+	})
+}
