@@ -7,8 +7,9 @@ import (
 	"depotledger.example/depot/internal/prefetch"
 )
 
-// marksMax is twenty seconds of edits at full load.
-const marksMax = 1 << 19
+// marksMax is eighty seconds of edits at full load. Origins overwrite each other's slots at random, so
+// even recent edits are missed in proportion to its size, and a miss costs as much as fifty edits.
+const marksMax = 1 << 21
 
 // marks keeps a removal from taking another edit than it meant, which was made under the same dot (R15). Edits are
 // applied without reading their records, so it reads one only where there is cause for doubt. It needs the write lock.
