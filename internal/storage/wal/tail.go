@@ -39,11 +39,14 @@ func (t *tail) from(position uint64) []Entry {
 
 // allFrom is from, with every later entry.
 func (t *tail) allFrom(position uint64) []Entry {
-	entries := t.from(position)
-	for more := entries; len(more) > 0; entries = append(entries, more...) {
-		more = t.from(position + uint64(len(entries)))
+	parts := make([][]Entry, 0, 16)
+	for part := t.from(position); len(part) > 0; part = t.from(position) {
+		parts, position = append(parts, part), position+uint64(len(part))
 	}
-	return entries
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return slices.Concat(parts...)
 }
 
 func newestFirst(chunks [][]Entry) iter.Seq[*Entry] {
