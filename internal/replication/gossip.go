@@ -154,7 +154,11 @@ func (g *Gossip) change(alter func()) {
 		g.carryOut(g.core.Ready())
 	}
 	if phase := g.core.Phase(); phase != before {
-		g.Logger.Debug("the phase has changed", "from", before, "to", phase)
+		level := slog.LevelDebug
+		if before == protocol.CatchingUp || phase == protocol.CatchingUp {
+			level = slog.LevelInfo
+		}
+		g.Logger.Log(g.ctx, level, "the phase has changed", "from", before, "to", phase)
 	}
 }
 
