@@ -47,6 +47,27 @@ The member was level in 24.9 s. Its one-core sender gave about 100,000 records a
 but a larger store has more tables to merge. The sender's saves were no slower than before the cut, which says little, since the machine was busier then.
 In three earlier runs the load fell to a third of its rate. Two were stopped, and the other took 40 s for a third of the records.
 
+## What real members showed
+
+Among [300 of them](hollin-for-version-1.md), one took 323 s to come back from a cut of 302 s. We first thought that a replay had been abandoned part-way. It had never begun.
+An edit takes 152 bytes of log, so that run's `--log-limit 1GiB` held 274 s. The member's state delta was 859 MB, where 722 MB was 305 s of edits, so its 65 s of "replay" had brought nothing.
+By our reading of the code, three sources had each read their whole log for the few origins whose part of the gap they still had. A source now stops once it knows that it has under a sixteenth of the gap.
+The default limit holds 37 minutes, and we did not make the log leaner.
+
+On those machines the receiver's core is the limit: it had no idle time, and took in 45,000 to 80,000 edits a second. After a kill, [the start](quick-restart.md) cost as much again.
+So we profiled one that replayed one to five million edits from four sources, with no live load.
+
+| | of its processor time | |
+| --- | --- | --- |
+| Parking | 15% | A third or more of the edits wait for another share. Each was parsed again, and copied twice. Only the bytes are now kept. |
+| Looking up marks in the trails | 6% | The cache is four times the size, which left 1%. |
+| Gathering unwritten log entries | 2 to 5% | They are now copied once. |
+
+With the first of those, and prefetching in delivery, an edit went from 5.6 µs to 3.8 to 4.3. A later run with the second gave 5.2, on a machine with 170 threads waiting. The rest is what a live edit costs too.
+
+**After a split,** 100 members were identical in 4.5 to 5.2 rounds, so what slows 600 on one machine is the work of each. Half of that was the conflict index's sweep, which is newer than the runs of 12 to 14 rounds.
+Most of the sweep's time went in reading again each record that it had just seen, and it no longer does. This has not been run with 600.
+
 ## What is left
 
 - **The busiest depot's backlog** leaves once for each neighbour. With 16 of them, the 90,000 edits of five minutes are 105 MB, which is 11 s at the default `--repair-rate`, where the target is 10. A depot that makes under 200 edits a second is not affected.
