@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -25,17 +26,7 @@ var revertFaults = []func(*planner, time.Duration){
 // Reverting returns a schedule of a seed in which a machine goes back to a snapshot of its memory, and uses its dots twice (R15).
 func Reverting(seed uint64) *Schedule {
 	p := planner{Rand: rand.New(rand.NewPCG(seed, 15))}
-	p.Schedule = &Schedule{
-		Seed: seed,
-		Config: sim.Config{
-			Members: oneOf(p.Rand, 2, 3, 3, 4, 5), Round: time.Second, Retention: oneOf(p.Rand, 12*time.Second, 168*time.Hour, 168*time.Hour),
-			LogLimit: []int64{wal.LimitMin, 64 << 20}[seed%2], Memory: 1 << 20,
-			KeepChanges: oneOf(p.Rand, 0, time.Hour, time.Hour), RetireAfter: oneOf(p.Rand, 0, 2), SampleBytes: oneOf(p.Rand, 0, 4<<10),
-		},
-		Load:    Load{Pause: 80 * time.Millisecond, Keys: oneOf(p.Rand, 4, 16, 40), Words: oneOf(p.Rand, 0, 60)},
-		Length:  p.between(35*time.Second, 50*time.Second),
-		reverts: true,
-	}
+	p.planReverts(seed)
 	w, taken := p.notFirst(), p.between(time.Second, 10*time.Second)
 	at, lasting := taken+p.between(time.Second, 20*time.Second), p.lasting()
 	p.add(taken, func(s *play) { s.reverts.snapshot(s.depots[w]) }, "take a snapshot of the memory of %s", w)
@@ -60,6 +51,65 @@ func Reverting(seed uint64) *Schedule {
 	return p.Schedule
 }
 
+// Rejoining is Reverting with some members that neither life reaches, until all the links come back at once.
+// Those meet holders of both branches while they hold neither, so that no new link has a fork to find.
+func Rejoining(seed uint64) *Schedule {
+	p := planner{Rand: rand.New(rand.NewPCG(seed, 16))}
+	p.planReverts(seed)
+	p.Config.Members = 4 + p.IntN(4)
+	taken := p.between(time.Second, 10*time.Second)
+	at := taken + p.between(6*time.Second, 12*time.Second)
+	healed := at + p.between(2*time.Second, 12*time.Second)
+	const w, first, second = 1, 0, 1 // the machine, and the sides of its lives; each later side is reached by neither
+	p.add(taken, func(s *play) { s.reverts.snapshot(s.depots[w]) }, "take a snapshot of the memory of %s", who(w))
+	sides := []int{first, second}
+	for range p.Config.Members - len(sides) {
+		sides = append(sides, p.IntN(4))
+	}
+	for a := range who(p.Config.Members) {
+		for b := range a {
+			other := a + b - w
+			switch {
+			case a != w && b != w && sides[a] == sides[b]:
+			case a != w && b != w || sides[other] > second:
+				p.cutFor(taken, healed-taken, a, b)
+			case sides[other] == first:
+				p.cutFor(at, healed-at, a, b)
+			default:
+				p.cutFor(taken, at-taken, a, b)
+			}
+		}
+	}
+	p.add(at, func(s *play) { s.reverts.revert(s.depots[w]) }, "revert %s to its snapshot", who(w))
+	if p.IntN(2) == 0 { // a third life, which may begin while the first two are being mended
+		again := p.between(at+time.Second, healed+5*time.Second)
+		for other := range who(p.Config.Members) {
+			if other != w {
+				p.cutFor(again, p.between(time.Second, 8*time.Second), w, other)
+			}
+		}
+		p.add(again, func(s *play) { s.reverts.revert(s.depots[w]) }, "revert %s to its snapshot again", who(w))
+	}
+	for range p.IntN(4) {
+		oneOf(p.Rand, revertFaults...)(&p, p.between(at, healed+3*time.Second))
+	}
+	return p.Schedule
+}
+
+func (p *planner) planReverts(seed uint64) {
+	p.Schedule = &Schedule{
+		Seed: seed,
+		Config: sim.Config{
+			Members: oneOf(p.Rand, 2, 3, 3, 4, 5), Round: time.Second, Retention: oneOf(p.Rand, 12*time.Second, 168*time.Hour, 168*time.Hour),
+			LogLimit: []int64{wal.LimitMin, 64 << 20}[seed%2], Memory: 1 << 20,
+			KeepChanges: oneOf(p.Rand, 0, time.Hour, time.Hour), RetireAfter: oneOf(p.Rand, 0, 2), SampleBytes: oneOf(p.Rand, 0, 4<<10),
+		},
+		Load:    Load{Pause: 80 * time.Millisecond, Keys: oneOf(p.Rand, 4, 16, 40), Words: oneOf(p.Rand, 0, 60)},
+		Length:  p.between(35*time.Second, 50*time.Second),
+		reverts: true,
+	}
+}
+
 const counterKey = document.Prefix + "counter"
 
 // reverts is the clients and the audit of a Reverting schedule. The play's lock guards it.
@@ -68,8 +118,10 @@ type reverts struct {
 	ledger    oracle.Ledger
 	sightings map[string][]sighting
 	taken     *sim.Snapshot
-	since     []*oracle.Write // at the machine that will be reverted
-	machine   *depot
+	// since has the writes at the machine that will be reverted, each with its origin's head just after it.
+	since    map[*oracle.Write][]causal.Head
+	machine  *depot
+	reverted bool // at least once
 }
 
 // A sighting is a context, and the values that came with it.
@@ -82,7 +134,7 @@ func (r *reverts) snapshot(d *depot) {
 	if d.Up() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.taken, r.machine = new(d.Snapshot()), d
+		r.taken, r.machine, r.since = new(d.Snapshot()), d, map[*oracle.Write][]causal.Head{}
 	}
 }
 
@@ -92,19 +144,27 @@ func (r *reverts) revert(d *depot) {
 		return
 	}
 	d.cutPower(0, 0)
-	elsewhere := causal.Clock{}
+	elsewhere := map[*oracle.Write]bool{}
+	r.mu.Lock()
+	since := maps.Clone(r.since)
+	r.mu.Unlock()
 	for _, m := range r.Up() {
 		ctx, cancel := r.patience()
 		peer := m.Node().Replica()
 		clock, _ := peer.DurableClock(ctx)
 		clock, _ = peer.Origins().Whole(clock)
-		elsewhere.Join(clock)
+		for w, heads := range since {
+			same, _, _ := peer.Branches().Compare(heads, false) // after a first revert, the peer's edit under that dot may be another
+			elsewhere[w] = elsewhere[w] || clock.Covers(w.Dot) && (!r.reverted || len(same) > 0)
+		}
 		cancel()
 	}
 	r.mu.Lock()
-	for _, w := range r.since {
-		w.Sure = w.Sure && elsewhere.Covers(w.Dot)
+	for w := range r.since {
+		w.Sure = w.Sure && elsewhere[w]
 	}
+	clear(r.since)
+	r.reverted = true
 	d.disks, d.origins = d.disks+1, d.origins[:0]
 	r.mu.Unlock()
 	d.Revert(*r.taken)
@@ -178,7 +238,7 @@ func (r *reverts) write(v visit, w *oracle.Write, op replica.Op) {
 		r.ledger.Writes = slices.DeleteFunc(r.ledger.Writes, func(other *oracle.Write) bool { return other == w })
 	default:
 		if w.Sure, w.Dot = true, results[0].Dot; v.depot == r.machine {
-			r.since = append(r.since, w)
+			r.since[w] = v.node.Replica().Branches().Heads(causal.Clock{w.Dot.Origin: 1})
 		}
 	}
 }

@@ -64,6 +64,10 @@ func TestSchedulesOfRevertedMachines(t *testing.T) {
 	playMany(t, schedule.Reverting, (*schedules+3)/4, schedule.Fork, schedule.StateDelta, schedule.FullResync)
 }
 
+func TestSchedulesOfRejoinedBranches(t *testing.T) {
+	playMany(t, schedule.Rejoining, (*schedules+7)/8, schedule.Fork, schedule.StateDelta)
+}
+
 // In the first no log was left to show the fork. In the second a branch came between a meeting and its state delta.
 // In the third a member took an edit over one branch while it held the other.
 func TestRevertsThatOnceFailed(t *testing.T) {
