@@ -30,3 +30,14 @@ A carried context's removal then waited for ever for another branch. This was wh
 Its rapid seeds 18376622067450490755 and 11983324419274340567 failed 30 and 26 times in 30, and now never do. A cache needs no such copy, so it is gone.
 
 **A refusal does not end the link,** though the protocol's guide said that it did. It is better so. The gap is repaired, in the end by a state delta, which compares digests. A mark that is merely wrong then costs that, and not a link that flaps for good.
+
+## Schedules that look for this
+
+That seed was one in tens of thousands, so `TestSchedulesOfRejoinedBranches` aims at its shape: some members are reached by neither life, and then all links come back at once. With the old bug put back, one of 500 failed.
+Half of them also have a third life. Of 5,000 fresh seeds, seven failed. Six were the new schedule's own fault: it took a write for saved because a peer had the branch that its machine held at the end, which after a rename is another.
+
+The seventh, 3001218, ended with replicas that differed. A member installed a renamed branch, and then delivered the same edits under their old name, from a spool that was filled before their holder renamed them.
+A pending removal that meant the *other* branch met those, and was forgotten, since the new name was there already and so nothing more was expected. Both halves were wrong:
+
+- A replica that has a branch under both names can remove a version under one and keep it under the other. It now refuses the second name, however that comes.
+- That one branch has come under a new name does not mean that the removal's has. It now stays pending unless its mark fits one of them.

@@ -20,6 +20,7 @@ import (
 type Branches struct {
 	r       *Replica
 	digests map[causal.Origin]causal.Digest // at the history's clock; needs the write lock
+	forks   causal.Forks                    // as in the store; needs the write lock
 	renamed bool                            // just before it was opened
 	local   *Source
 
@@ -30,6 +31,9 @@ type Branches struct {
 
 // Branches returns what the replica knows of which edits its dots stand for.
 func (r *Replica) Branches() *Branches { return &r.branches }
+
+// take is for when the store's have changed by more than a batch. It needs the write lock.
+func (b *Branches) take(stored causal.Branches) { b.digests, b.forks = stored.Digests, stored.Forks }
 
 // NewSource returns a source of batches, and keeps the clock up to which the two are known to hold the same branches.
 // An empty one will do, at the cost of a few reads of the store for each origin.
@@ -114,13 +118,39 @@ func (b *Branches) agree(offer Offer) error {
 	for _, d := range offer.Clock.Entries() {
 		heads = append(heads, causal.Head{Dot: d, Digest: offer.Branches.Digests[d.Origin]})
 	}
+	for _, f := range offer.Branches.Forks {
+		if held, err := b.HoldsRenamed(f); held || err != nil {
+			return errors.Join(fmt.Errorf("this member has yet to rename its branch of %s", f.Origin), err)
+		}
+	}
 	for _, t := range offer.Trails {
+		for _, f := range b.forks {
+			if end, _ := t.Reaching(f.Witness.Counter); t.Origin == f.Origin && f.Witness.Judge(end) == causal.Common {
+				return fmt.Errorf("the sender has yet to rename its branch of %s", f.Origin)
+			}
+		}
 		own := causal.Head{Dot: causal.Dot{Origin: t.Origin, Counter: b.r.history.Clock[t.Origin]}, Digest: b.digests[t.Origin]}
 		if end, found := t.Reaching(own.Counter); found && own.Judge(end) == causal.Parted {
 			return fmt.Errorf("the sender holds another branch of %s", t.Origin)
 		}
 	}
 	return b.share(heads)
+}
+
+// HoldsRenamed reports whether the replica has the branch that a fork renames, under its old name. It must
+// never have that and the new name too, or an edit could remove a version under one and leave it under the other.
+func (b *Branches) HoldsRenamed(f causal.Fork) (bool, error) {
+	same, _, err := b.Compare([]causal.Head{f.Witness}, false)
+	return len(same) > 0, err
+}
+
+// admits reports whether a Ready batch goes on with the branch that is held here, and
+// is not of one that is known to have been renamed. It needs the write lock.
+func (b *Branches) admits(batch causal.Batch) bool {
+	prior := b.digests[batch.First.Origin]
+	return prior.Admits(batch) && !slices.ContainsFunc(b.forks, func(f causal.Fork) bool {
+		return batch.Last() == f.Witness.Dot && f.Witness.Judge(causal.Head{Dot: batch.Last(), Digest: prior.Then(batch, hashOf(batch))}) == causal.Common
+	})
 }
 
 // share returns an error if any of a sender's heads is of another branch than this replica holds.

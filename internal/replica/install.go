@@ -132,7 +132,7 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r := t.r
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
-	r.branches.digests = r.store.Progress().Branches.Digests
+	r.branches.take(r.store.Progress().Branches)
 	r.membership.rosterEdits.Add(1)
 	r.mu.Lock()
 	r.clock.join(offer.Clock)

@@ -134,7 +134,7 @@ func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
 // under a new name. It then stays pending, or a state delta from here would pass its edit on without it.
 func (m *marks) awaitsBranch(p causal.Pending) bool {
 	for _, f := range m.r.branches.Forks() {
-		if p.Dot.Origin == f.As || f.Doubles(p.Dot) && m.r.history.Covers(f.Dot(p.Dot)) {
+		if p.Dot.Origin == f.As || f.Doubles(p.Dot) && m.r.history.Covers(f.Dot(p.Dot)) && m.made(f.Dot(p.Dot)).Judge(p.Mark) != causal.Parted {
 			return false
 		}
 	}

@@ -165,7 +165,8 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	r.origins.r = r
 	r.origins.retiring.Store(&progress.Retiring)
 	r.history.Cover = causal.Cover{Clock: progress.Clock, Copies: progress.Copies, Retired: &r.origins}
-	r.branches.digests, r.branches.renamed = progress.Branches.Digests, progress.Renamed > 0 && progress.Renamed == progress.Position
+	r.branches.take(progress.Branches)
+	r.branches.renamed = progress.Renamed > 0 && progress.Renamed == progress.Position
 	r.clock.reset(r.history.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)

@@ -100,9 +100,9 @@ func (m *meeting) hearHello() error {
 		return codec.ErrMalformed
 	}
 	for _, f := range m.peer.forks {
-		if same, _, err := m.branches.Compare([]causal.Head{f.Witness}, false); err != nil {
+		if held, err := m.branches.HoldsRenamed(f); err != nil {
 			return err
-		} else if len(same) > 0 {
+		} else if held {
 			return m.branches.GiveUp(replica.Forked{Fork: f})
 		}
 	}

@@ -76,6 +76,11 @@ func TestRevertsThatOnceFailed(t *testing.T) {
 	}
 }
 
+// A member installed a renamed branch, and then took it under its old name from its spool.
+func TestARejoiningThatOnceFailed(t *testing.T) {
+	play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(3001218))
+}
+
 // In both, three attempts at one table met a write that went astray, and the member stopped.
 func TestABurstOfStrayWritesStopsNoMember(t *testing.T) {
 	for _, seed := range []uint64{1003067, 1079212} {

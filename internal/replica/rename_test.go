@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+var doubled = causal.Dot{Origin: causal.NewOrigin(9, 1), Counter: 1}
+
+// life returns the one edit of a branch, which was made at some time.
+func life(time int64, value string) []byte {
+	return causal.Batch{First: doubled, Time: time, Edits: []causal.Edit{{Key: wagon, Value: []byte(value)}}}.Append(nil)
+}
+
+// renamedHolder returns a member that has renamed a branch of one edit.
+func renamedHolder(t *testing.T, branch []byte) *depot {
+	d := newDepot(t, 1)
+	d.deliver(branch)
+	head := d.Branches().Heads(causal.Clock{doubled.Origin: 1})[0]
+	must(t, d.log.Sync(d.ctx, d.log.Head()))
+	d.stop()
+	must(t, Rename(d.opts, Forked{Fork: causal.NewFork(causal.Head{}, head, head)}))
+	return d.on(d.files)
+}
+
+// An edit would otherwise remove a version under one name, and leave it under the other.
+func TestNoReplicaTakesABranchUnderBothItsNames(t *testing.T) {
+	t.Parallel()
+	branch := life(100, "x")
+	renamed, unrenamed := renamedHolder(t, branch), newDepot(t, 2)
+	unrenamed.deliver(branch)
+	transfer := func(d, sender *depot) error {
+		incoming, parts := d.ask(sender)
+		for _, p := range parts {
+			must(t, incoming.Add(p))
+		}
+		return incoming.Install(d.ctx)
+	}
+	for name, both := range map[string]func(*depot) error{
+		"the old name from a spool": func(d *depot) error {
+			d.transfer(renamed)
+			_, err := d.Deliver(d.ctx, [][]byte{branch})
+			return err
+		},
+		"the old name by a state delta": func(d *depot) error { d.transfer(renamed); return transfer(d, unrenamed) },
+		"the new name by a state delta": func(d *depot) error { d.deliver(branch); return transfer(d, renamed) },
+	} {
+		d := newDepot(t, 3)
+		if both(d) == nil {
+			t.Errorf("it took %s", name)
+		}
+		d.want(wagon, "x")
+	}
+}
+
+func TestARemovalThatMeantNeitherKnownBranchWaitsForAThird(t *testing.T) {
+	t.Parallel()
+	third, d := newDepot(t, 2), newDepot(t, 3)
+	third.deliver(life(300, "third"))
+	d.put(wagon, "tablet", third.get(wagon).Context)
+	d.transfer(renamedHolder(t, life(100, "first")))
+	d.deliver(life(200, "second"))
+	if d.want(wagon, "first", "second", "tablet"); d.PendingRemovals() != 1 {
+		t.Error("the removal was forgotten")
+	}
+}
