@@ -24,7 +24,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep pending removals on the disk, an entry for each](pending-removals-on-disk.md) | 2027-01-05 | In force |
 | [Stream the records that do not fit in memory](wide-records.md) | 2027-01-05 | In force |
 | [Store a document as its patches](document-layout.md) | 2027-01-05 | In force |
-| [Keep a counter as a running sum for each origin](counters.md) | 2027-01-05 | In force |
+| [Keep a counter as a running sum for each origin, and fold those by generations](counters.md) | 2027-01-05 | In force |
 | [Keep an index of conflicts, so that finding them is no scan](conflict-index.md) | 2027-01-05 | In force |
 
 ## Spreading edits

@@ -1,41 +1,74 @@
-# Keep a counter as a running sum for each origin
+# Keep a counter as a running sum for each origin, and fold those by generations
 
 2027-01-05. In force.
 
 **The problem.** In a trial at a single depot, 200 concurrent decrements of a stock of 1,000, each a read and a write, left 949. An increment must count exactly once everywhere,
 and a stocktake must replace the increments that it had seen and no others.
 
-## The choice
+## Running sums
 
 | option | outcome |
 | --- | --- |
-| Keep each increment as a part | It is exact, but grows with every increment for as long as nobody sets the field. Not built |
+| Keep each increment as a part | It is exact, but grows with every increment for as long as the watermark stalls. Not built |
 | A running sum for each origin, which a set cuts | A sum of 5, set to 100 while its origin adds 1, gives 106: the new sum brings the 5 back |
 | **Running sums, and an offset for each sum that a set has seen** | That case gives 101 (R22, R23) |
 
-An origin's first increment is an ordinary part, so a counter that each depot touches once needs no offsets. Totals are added without a limit on their size, and so never wrap.
+Totals are added without a limit on their size, and so never wrap.
 
-## A quiet counter is not folded
+## Folding
 
-The plan was to fold stable sums, so that a quiet counter would be one number. That has not been done. A reader sees one number, but the record keeps up to two versions for each origin.
+At first that was all. Each restart is a new origin, so a counter grew without bound: 600 origins took 49 kB, and a context 22 kB. A set left 11 kB of offsets.
 
-A context works however old it is. A set with an old context must subtract exactly the increments that it saw, and two concurrent sets must not subtract the same ones twice.
-After a fold, nothing says which origins' amounts are in the total, or whether an earlier set had already taken them out. And stability is not enough to fold by:
-an expired member comes back with edits that are concurrent with stable ones. A fold needs a way to refuse old contexts, and a rule for those edits. Until it has both, a large counter is better than a wrong one.
+| option | outcome |
+| --- | --- |
+| Each replica folds by itself, in a compaction | A state delta removes what its sender covers and no longer holds (R7), and a local total has no dot to be sent under. Not built |
+| A member's next run takes over its sum | That bounds a counter by the members, which is still 600 entries. Two runs from one backup would take the same sum twice. Not built |
+| A fold is a set to the value that was read | Every stocktake that was read before it would conflict with it, and a delete would not delete. Not built |
+| Refuse a context from before a fold | A context is promised to work however old it is. Not built |
+| Fold what is stable | An expired depot goes on with its sum, and nothing says how much of that is in the total. Not built |
+| **Seal a generation, call the roll, and fold it whole** | R27 and R28 |
 
-After four increments from each origin, before any compression:
+Three things make it exact. A fold has whole generations and counts replaced increments too, so it is the same whoever makes it, and needs no leader. A context carries amounts,
+each with its generation, so one comparison says whether an old offset is in a fold, and whether a later set has replaced that fold. And nothing is folded until every member, expired or not, has closed its sums.
 
-| origins | versions | record | context | then set to a value: record | context |
-| --- | --- | --- | --- | --- | --- |
-| 6 | 12 | 494 B | 223 B | 123 B | 16 B |
-| 600 | 1,200 | 49 kB | 22 kB | 11 kB | 16 B |
+The price is that an origin no longer ends a series, and a first increment is a sum like any other. So a removed counter leaves its generation and its offsets behind, where a small one used to vanish.
+In return, a rename no longer asks the other branch which sums it has ended, and that message is gone.
 
-Each restart of a depot is a new origin. So a counter that every depot changes grows by about 80 bytes for each restart, until it is set. What a set leaves is an offset
-for each origin, and only that origin can drop it.
+After four increments from each of 1,200 origins that had not heard of each other, before any compression:
+
+| | record | context |
+| --- | --- | --- |
+| unfolded | 54,003 B | 32,402 B |
+| folded | 44 B | 39 B |
+| then set, with the context from before the fold | 25,273 B | 54 B |
+| folded again | 120 B | 54 B |
+
+Twelve real members were each started five times, and added four increments in each run. A signed context had 2,664 characters before this change. Now it has 2,184 until the fold, which came 12 s after the last write, and 74 after it.
+A set with a context from before the fold gave the right total at all twelve.
+
+## What no design can do
+
+**Forget which sums a partial set saw.** Let *n* depots each add 1, and let a set see some subset *B* of them. Later a second set comes, whose old context saw only depot *i*'s increment.
+It must lower the total exactly if *i* is not in *B*. So the record tells all 2ⁿ subsets apart, and has *n* bits. Here the offsets of such a set stay until a later set has seen the whole generation.
+
+**Count a sum that goes on after it was folded.** Two depots have added 5 and 3, and the fold is 8. One of them goes back to a snapshot of its memory, adds more, and sends a sum of 9. The total is 12 if it was the first, and 14 if
+it was the second. Either the fold keeps an amount for each origin, or the sum keeps every amount that it has ever had. A fork's correction can supply the amount from the trails. Without one the field is a conflict.
+
+## What went wrong on the way
+
+- The first fold showed a conflict for every late sum, and a schedule of reverted machines failed on its ninth seed. So a series now says when it began, which proves most late ones to be outside the fold, and a correction places the rest.
+- A seal whose origin had been retired was taken as unanimous, though it was only stable. One schedule in 300 then folded without an expired member, and showed the conflict. Retired origins now count only if they had left the clock before the roll call.
+- A set's offsets were cut by the next fold, but their bytes stayed for as long as the value that was set. Collapsing now drops them.
+
+## Still open
+
+- A late sum is a conflict if the counter has been set since the fold, even where its share could be worked out.
+- Nothing is folded while a member is expired, until it returns or is removed.
+- A member forgets at a restart which counters it meant to fold. They are noticed again when they are next read or changed.
 
 ## The storm
 
-`depot-lab bench storm --documents` has 600 members increment one counter 200 times a second. It was run twice, on 32 cores that other benchmarks were using too, with a load average of 700 to 900.
+`depot-lab bench storm --documents` has 600 members increment one counter 200 times a second. It was run twice before counters were folded, on 32 cores that other benchmarks were using too, with a load average of 700 to 900.
 So its latencies say nothing of counters, and it should be run again on a quiet machine.
 
 | seed | other load | outcome |

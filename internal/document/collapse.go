@@ -43,12 +43,12 @@ func (v *version) unsettled(stable causal.Clock) bool {
 }
 
 // described reports whether only a description has removed p. A sum that an offset has replaced
-// is not the same: it must stay until the edit that removes the offset can cut it everywhere.
+// is not the same: it must stay until an edit cuts it, or nothing would show that a fold has missed it (R28).
 func (p *part) described() bool { return p.dead && !p.cut && p.seenByDot() }
 
 // wasteful reports whether most of v is values that have been replaced.
 func (v *version) wasteful() bool {
-	waste := 0
+	waste := seenBytes * v.spare()
 	for i := range v.parts {
 		if v.parts[i].dead {
 			waste += max(len(v.parts[i].text)-1, 0)
@@ -57,7 +57,18 @@ func (v *version) wasteful() bool {
 	return waste >= max(wasteBytesMin, len(v.Value)/2)
 }
 
-// shrunk returns v's value with 0 for each that has been replaced, so that the parts keep their numbers.
+// spare counts the offsets at the end of v that have been cut, but for one, which shows that its dot does not say all (R23).
+func (v *version) spare() (n int) {
+	for _, p := range slices.Backward(v.parts) {
+		if !p.cut || p.kind != kindOffset && p.kind != kindFoldOffset {
+			break
+		}
+		n++
+	}
+	return max(n-1, 0)
+}
+
+// shrunk returns v's value with 0 for each that has been replaced, so that the parts keep their numbers, and without its spare offsets.
 func (v *version) shrunk() (b []byte) {
 	from := 0
 	for _, p := range v.parts {
@@ -65,5 +76,7 @@ func (v *version) shrunk() (b []byte) {
 			b, from = append(append(b, v.Value[from:p.end-len(p.text)]...), '0'), p.end
 		}
 	}
-	return append(b, v.Value[from:]...)
+	spare := v.spare()
+	left := version{parts: v.parts[:len(v.parts)-spare], dropped: v.dropped + spare}
+	return left.respelled(append(b, v.Value[from:]...))
 }

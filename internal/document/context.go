@@ -52,61 +52,69 @@ func (d *Document) Context(stable causal.Clock) causal.Context {
 	return ctx
 }
 
-// noteOf returns what a context says of a version beside its dot: those of its running sums
-// that were seen. It is empty only if the dot says all, so that the version may be removed whole.
+// noteOf returns what a context says of a version beside its dot: whether it only counts, and those of its
+// sums and folds that were seen. It is empty only if the dot says all, so that the version may be removed whole.
 func noteOf(parts []part, seen func(*part) bool, room int) string {
 	var note []byte
 	for i := range parts {
 		if p := &parts[i]; !p.seenByDot() {
 			if note == nil {
-				note = []byte{0}
+				note = codec.AppendBool(nil, !slices.ContainsFunc(parts, func(p part) bool { return p.seenByDot() && !p.dead }))
 			}
-			if p.kind == kindSum && !p.cut && seen(p) && len(note) < room/2 {
-				if p.restored {
-					note = p.sum.appendApart(note, apartMark+p.path)
-				} else {
-					note = p.sum.append(codec.AppendBytes(note, p.path))
-				}
+			if (p.kind == kindSum || p.kind == kindFold) && !p.cut && seen(p) && len(note) < room/2 {
+				note = p.append(note)
 			}
 		}
 	}
 	return string(note)
 }
 
-// sums yields the path and the sum of each that s has noted.
-func sums(s causal.Seen) func(func(string, sum) bool) {
-	return func(yield func(string, sum) bool) {
+// OnlyCounts reports whether all that a reader saw of a version was part of a counter, so that a fold may remove it unnoticed.
+func OnlyCounts(s causal.Seen) bool { return s.Note != "" && s.Note[0] != 0 }
+
+// noted yields each sum and fold that s has a note of.
+func noted(s causal.Seen) func(func(part) bool) {
+	return func(yield func(part) bool) {
 		if s.Note == "" {
 			return
 		}
 		for r := codec.NewReader([]byte(s.Note[1:])); r.More(); {
-			path, apart := strings.CutPrefix(string(r.Bytes()), apartMark)
-			last := s.Dot
-			if apart {
-				last = causal.ReadDot(r)
-			}
-			if noted := readSum(r, last); r.Failed() || !yield(path, noted) {
+			if p := readPart(r, s.Dot); r.Failed() || !yield(p) {
 				return
 			}
 		}
 	}
 }
 
+// HasFold reports whether a context has seen a folded counter.
+func HasFold(ctx causal.Context) bool { return len(sightOf(ctx).folds) > 0 }
+
 // A sight is a context, arranged for looking things up.
 type sight struct {
-	dots map[causal.Dot]bool // ancestors too
-	sums latest
+	dots  map[causal.Dot]bool // ancestors too
+	sums  latest
+	folds []seenFold
+}
+
+type seenFold struct {
+	path string
+	fold fold
+	by   causal.Dot
 }
 
 func sightOf(ctx causal.Context) sight {
-	seen := sight{make(map[causal.Dot]bool, len(ctx)), latest{}}
+	seen := sight{dots: make(map[causal.Dot]bool, len(ctx)), sums: latest{}}
 	for _, s := range ctx {
 		seen.dots[s.Dot] = true
 		for _, a := range s.Ancestors {
 			seen.dots[a.Dot] = true
 		}
-		for path, noted := range sums(s) {
-			seen.sums.raise(path, noted)
+		for p := range noted(s) {
+			if p.kind == kindFold {
+				seen.folds = append(seen.folds, seenFold{p.path, *p.fold, s.Dot})
+			} else {
+				seen.sums.raise(p.path, p.sum)
+			}
 		}
 	}
 	return seen
@@ -126,22 +134,18 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 	// A sum that holds increments which the writer never saw is not the writer's to replace.
 	ownOnly := func(p *part) bool { return !d.inherited[p.path] }
 	ctx := causal.Context{{Dot: d.Dot, Tombstone: mine.Tombstone, Note: noteOf(mine.parts, ownOnly, contextBytesMax)}}
-	live := latest{}
-	for p := range d.doc.parts {
-		if p.kind == kindSum && !p.dead && (p.of != mine || !ownOnly(p)) {
-			live.raise(p.path, p.sum)
-		}
-	}
 	passedOn := sightOf(ctx).sums
 	var gone causal.Context
 	room := causal.AncestorsMax
 	for _, s := range d.Context {
 		needed, ended := kept[s.Dot], false
-		for path, noted := range sums(s) {
-			_, continues := live[series{path, noted.first}]
-			last := d.seen.sums[series{path, noted.first}] == noted
-			needed = needed || last && continues
-			ended = ended || last && !d.scope.covers(path) && !passedOn.covers(path, noted)
+		for p := range noted(s) {
+			if d.scope.covers(p.path) || p.kind == kindSum && (d.seen.sums[series{p.path, p.sum.first}] != p.sum || passedOn.covers(p.path, p.sum)) {
+				continue
+			}
+			// A writer who only increments would otherwise keep a sum of its own from every generation.
+			_, incremented := d.inherited[p.path]
+			needed, ended = needed || d.doc.counterAt(p.path).counts(p, incremented), true
 		}
 		// A sum that another edit has replaced here may still count elsewhere, and an ancestor cannot name it.
 		if ended = ended && !needed && room > 0; ended {

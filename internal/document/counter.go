@@ -1,12 +1,12 @@
 package document
 
 import (
-	"encoding/binary"
+	"cmp"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 )
 
 // A sum is the total of one origin's increments of one field, from a first to a last (R22).
@@ -14,27 +14,14 @@ import (
 type sum struct {
 	first, last causal.Dot
 	amount      int64
+	generation  uint64 // of the counter, when the series began (R27)
+	began       uint32 // that moment, in Unix seconds at the origin; it can only show that a fold lacks the series (R28)
 }
 
-// append leaves out the last dot, which readSum is given.
-func (s sum) append(b []byte) []byte {
-	return binary.AppendVarint(codec.AppendUint(b, s.last.Counter-s.first.Counter), s.amount)
-}
+func second(milliseconds int64) uint32 { return uint32(milliseconds / 1000) }
 
-func readSum(r *codec.Reader, last causal.Dot) sum {
-	back, amount := r.Uint(), r.Uint()
-	if back >= last.Counter {
-		r.Fail()
-	}
-	return sum{causal.Dot{Origin: last.Origin, Counter: last.Counter - back}, last, int64(amount>>1) ^ -int64(amount&1)}
-}
-
-// apartMark begins the stored path of a sum that is not of the version which holds it, and so spells out its last dot (R15).
-const apartMark = "+"
-
-func (s sum) appendApart(b []byte, path string) []byte {
-	return s.append(s.last.Append(codec.AppendBytes(b, path)))
-}
+// steps is above zero, and grows with each increment of the series, whatever the amounts.
+func (s sum) steps() uint64 { return s.last.Counter - s.first.Counter + 1 }
 
 // A series is a field's path, and the first dot of some of its sums.
 type series struct {
@@ -56,42 +43,143 @@ func (l latest) covers(path string, s sum) bool {
 	return l[series{path, s.first}].last.Counter >= s.last.Counter
 }
 
-// increments returns the total of a field's increments that no set has replaced, and
-// the newest of them, or nil. It marks as dead each sum that has nothing left to add.
-func increments(parts []*part) (total *big.Int, newest *part) {
-	var sums, offsets latest
+// A counter is all that increments, and the writes that replace them, have left at one path.
+type counter struct {
+	entries            []entry // in the order of their first dots
+	seals              []*part
+	folds, foldOffsets []*part
+	// open is the generation that new series join. Those before horizon are in a fold, here or elsewhere.
+	open, horizon uint64
+	// folded is the latest fold, and replaced the latest that a write has replaced. Either may be zero.
+	folded, replaced fold
+
+	// What they come to.
+	total    big.Int
+	newest   *part // nil if every increment has been replaced
+	cleared  bool  // all those before the horizon have been
+	doubtful bool  // the total cannot be known (R28)
+}
+
+// An entry is what a counter has of one series.
+type entry struct {
+	parts       []*part
+	sum, offset *part // the latest of each; one may be nil
+	// An entry of a folded generation that came after the fold may be known to be missing from
+	// it, and so be late. Or it may be known to be in it, and have come only with a correction (R28).
+	late, corrected bool
+}
+
+// whole returns the series as far as it is known here.
+func (e entry) whole() sum {
+	if e.live() || e.offset == nil {
+		return e.sum.sum
+	}
+	return e.offset.sum
+}
+
+func (e entry) generation() uint64 { return e.parts[0].sum.generation }
+
+// live reports whether some of the series has not been replaced.
+func (e entry) live() bool {
+	return !e.corrected && (e.offset == nil || e.sum != nil && e.sum.sum.last.Counter > e.offset.sum.last.Counter)
+}
+
+// counterOf returns the counter among a node's parts, or nil. It marks as dead each sum that has nothing left to add.
+func counterOf(parts []*part) (c *counter) {
+	var summed []*part
 	for _, p := range parts {
-		if !p.dead && !p.seenByDot() {
-			if sums == nil {
-				sums, offsets = latest{}, latest{}
-			}
-			if p.kind == kindOffset {
-				offsets.raise(p.path, p.sum)
-			} else {
-				sums.raise(p.path, p.sum) // a lost edit can leave two of one series
-			}
+		if p.cut || p.seenByDot() {
+			continue
+		} else if c == nil {
+			c = &counter{}
+		}
+		switch c.open = max(c.open, p.generation()); p.kind {
+		case kindSeal:
+			c.seals = append(c.seals, p)
+		case kindFold:
+			c.folds, c.folded = append(c.folds, p), later(c.folded, *p.fold)
+		case kindFoldOffset:
+			c.foldOffsets, c.replaced = append(c.foldOffsets, p), later(c.replaced, *p.fold)
+		default:
+			summed = append(summed, p)
 		}
 	}
-	for _, p := range parts {
-		add, subtract := p.amount, int64(0)
-		if p.kind == kindSum {
-			key := series{p.path, p.sum.first}
-			p.dead = p.dead || offsets.covers(p.path, p.sum) || sums[key] != p.sum
-			add, subtract = p.sum.amount, offsets[key].amount
+	if c != nil {
+		c.entries, c.horizon = entriesOf(summed), max(c.folded.before, c.replaced.before)
+		c.settle()
+	}
+	return c
+}
+
+func entriesOf(parts []*part) (entries []entry) {
+	slices.SortStableFunc(parts, func(a, b *part) int {
+		return cmp.Or(a.sum.first.Compare(b.sum.first), cmp.Compare(a.sum.last.Counter, b.sum.last.Counter))
+	})
+	var e entry
+	from := 0
+	for i, p := range parts {
+		if p.kind == kindOffset {
+			e.offset = p
+		} else {
+			e.sum = p // a lost edit can leave two of one series, and several replicas may have restored one (R15)
 		}
-		if p.dead || p.kind != kindSum && p.kind != kindIncrement {
+		if i+1 == len(parts) || parts[i+1].sum.first != p.sum.first {
+			e.parts, from = parts[from:i+1], i+1
+			entries, e = append(entries, e), entry{}
+		}
+	}
+	return entries
+}
+
+func (c *counter) settle() {
+	c.placeLate()
+	c.cleared = c.allFoldedIsReplaced()
+	for _, e := range c.entries {
+		live := e.live() && !(c.cleared && e.generation() < c.horizon)
+		for _, p := range e.parts {
+			p.dead = p.kind == kindSum && !(live && p == e.sum)
+		}
+		if !live {
 			continue
 		}
-		if p.kind == kindSum {
-			delete(sums, series{p.path, p.sum.first}) // several replicas may have restored it (R15)
+		c.total.Add(&c.total, big.NewInt(e.sum.sum.amount)) // many sums of 64 bits need more
+		if c.newest = newer(c.newest, e.sum); e.offset != nil {
+			c.total.Sub(&c.total, big.NewInt(e.offset.sum.amount))
 		}
-		if total == nil {
-			total = new(big.Int) // many sums of 64 bits need more
-		}
-		total.Add(total, big.NewInt(add)).Sub(total, big.NewInt(subtract))
-		newest = newer(newest, p)
 	}
-	return total, newest
+	if !c.cleared {
+		c.addFolded()
+	}
+}
+
+// entry returns what c has of a series, which may be nothing. c may be nil.
+func (c *counter) entry(first causal.Dot) *entry {
+	if c != nil {
+		if i, found := slices.BinarySearchFunc(c.entries, first, func(e entry, first causal.Dot) int { return e.parts[0].sum.first.Compare(first) }); found {
+			return &c.entries[i]
+		}
+	}
+	return &entry{}
+}
+
+// counts reports whether a sum or a fold that a context has seen may still count here, perhaps leaving out sums that have been folded. c may be nil.
+func (c *counter) counts(seen part, unfoldedOnly bool) bool {
+	if c == nil {
+		return false
+	} else if seen.kind == kindFold {
+		return !holds(c.foldOffsets, *seen.fold) && seen.fold.before >= c.replaced.before
+	} else if e := c.entry(seen.sum.first); e.sum != nil && e.live() {
+		return true
+	}
+	return !unfoldedOnly && seen.sum.generation >= c.replaced.before && seen.sum.generation < c.folded.before
+}
+
+// counterAt returns the counter at a path, or nil.
+func (d *Document) counterAt(path string) *counter {
+	if n := d.nodes[path]; n != nil {
+		return n.counter
+	}
+	return nil
 }
 
 // checkIncrement passes an increment that leaves each of a field's values within 64 bits,
@@ -108,7 +196,10 @@ func (n *node) checkIncrement(f field) error {
 		if _, ok := integer(v.JSON); !ok && !v.counted {
 			return fmt.Errorf("%q holds another kind of value: %w", f.path, ErrNotACounter)
 		}
-		before, _ := new(big.Int).SetString(string(v.JSON), 10)
+		before, known := new(big.Int).SetString(string(v.JSON), 10)
+		if !known {
+			continue
+		}
 		if after := new(big.Int).Add(before, big.NewInt(f.amount)); !after.IsInt64() && after.CmpAbs(before) > 0 {
 			return fmt.Errorf("%w: adding %d to %q would overflow 64 bits", ErrBadPatch, f.amount, f.path)
 		}
@@ -116,22 +207,29 @@ func (n *node) checkIncrement(f field) error {
 	return nil
 }
 
-// increment makes p, a part of the edit being drafted, take up its origin's sum for the field.
-// An origin's first increment stands alone, and so can be replaced without an offset. Its second begins a series.
+// increment makes p, a part of the edit being drafted, take up its origin's series in the open generation, or begin one (R22).
 func (d *draft) increment(p *part) {
-	var own *part
-	for _, held := range d.doc.nodes[p.path].allParts() {
-		if held.of.Dot.Origin == d.Dot.Origin && !held.dead && (held.kind == kindSum || held.kind == kindIncrement && (own == nil || own.kind != kindSum)) {
-			own = held // they are in dot order, so this ends at the latest
-		}
-	}
-	if own == nil {
+	p.kind, p.sum = kindSum, sum{first: d.Dot, last: d.Dot, amount: p.amount}
+	c := d.doc.counterAt(p.path)
+	if c == nil {
 		return
 	}
-	p.kind, p.sum = kindSum, sum{first: d.Dot, last: d.Dot, amount: p.amount}
-	if total := own.sum.amount + p.amount; own.kind == kindSum && (total < own.sum.amount) == (p.amount < 0) {
-		p.sum.first, p.sum.amount = own.sum.first, total
-		d.spent[own], d.inherited[p.path] = true, !d.seen.sums.covers(p.path, own.sum)
+	p.sum.generation, d.inherited[p.path] = c.open, false
+	for _, e := range slices.Backward(c.entries) {
+		own := e.whole()
+		if own.first.Origin != d.Dot.Origin || own.generation != c.open {
+			continue
+		}
+		if total := own.amount + p.amount; (total < own.amount) == (p.amount < 0) {
+			p.sum.first, p.sum.amount, p.sum.began = own.first, total, own.began
+			d.inherited[p.path] = e.live() && !d.seen.sums.covers(p.path, own)
+			d.continued = appendContinued(d.continued, p.path, own)
+			for _, held := range e.parts {
+				d.spent[held] = held.kind == kindSum
+				d.needed[held.of] = true
+			}
+		}
+		return
 	}
 }
 
@@ -142,32 +240,14 @@ func (d *draft) offsets() (offsets []part) {
 		if !d.scope.covers(key.path) {
 			continue
 		}
-		seen, open := d.seen.sums[key], key.first.Origin != d.Dot.Origin
-		for _, held := range d.doc.nodes[key.path].allParts() {
-			if !held.seenByDot() && held.sum.first == key.first {
-				d.spent[held] = d.spent[held] || d.seen.sums.covers(key.path, held.sum)
-				open = open || held.kind == kindSum && !d.spent[held]
-			}
+		seen, c := d.seen.sums[key], d.doc.counterAt(key.path)
+		// A sealed generation may be being folded, and the record must go on showing which of its sums the fold has missed (R28).
+		sealed := c != nil && seen.generation < c.open
+		for _, held := range c.entry(key.first).parts {
+			d.spent[held] = d.seen.sums.covers(key.path, held.sum) && (!sealed || held.kind == kindOffset && !held.loose)
+			d.needed[held.of] = true
 		}
-		if open { // or else the series is this origin's own, and ends here
-			offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen})
-		}
+		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, loose: !sealed || !d.Cover.Covers(seen.last)})
 	}
-	return offsets
-}
-
-// endSeries spends the offsets of this origin's series that have been replaced whole. Only
-// the origin can know that it has not added to one, and it never will once it has seen the offset.
-func (d *draft) endSeries() {
-	live := latest{}
-	for p := range d.doc.parts {
-		if p.kind == kindSum && !p.dead {
-			live.raise(p.path, p.sum)
-		}
-	}
-	for p := range d.doc.parts {
-		if _, continues := live[series{p.path, p.sum.first}]; !continues && !p.seenByDot() && p.sum.first.Origin == d.Dot.Origin {
-			d.spent[p] = true
-		}
-	}
+	return append(offsets, d.foldOffsets()...)
 }

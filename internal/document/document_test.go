@@ -256,3 +256,40 @@ func TestAnOffsetOutlivesItsWritersOtherPatches(t *testing.T) {
 	york.take(leeds)
 	york.shows(`{"n":101,"other":1}`)
 }
+
+// Every depot has had two runs, and none has seen another's increments.
+func TestACounterThatSixHundredDepotsHaveChangedIsFoldedSmall(t *testing.T) {
+	d := newDepot(t, 1000)
+	d.now = 1.8e12
+	for i := range 1200 {
+		other := newDepot(t, causal.MemberID(1+i/2))
+		other.Origin, other.now = causal.NewOrigin(other.Origin.Member(), uint64(i)), d.now
+		for range 4 {
+			other.write(`{"n":{"$inc":1}}`, nil)
+		}
+		d.take(other)
+	}
+	sizes := func(when string) int {
+		d.Trim(d.Depot)
+		d.collapse()
+		t.Logf("%s, the record takes %d bytes and a context %d", when, d.storedBytes(), len(d.read().Append(nil)))
+		return max(d.storedBytes(), len(d.read().Append(nil)))
+	}
+	fold := func() {
+		for range 2 {
+			d.fold(d.Covers)
+		}
+	}
+	old := d.read()
+	sizes("at first")
+	fold()
+	if d.shows(`{"n":4800}`); sizes("folded") > 100 {
+		t.Error("that is too much")
+	}
+	d.write(`{"n":7}`, old)
+	sizes("set with a context from before")
+	fold()
+	if d.shows(`{"n":7}`); sizes("folded again") > 200 {
+		t.Error("that is too much")
+	}
+}

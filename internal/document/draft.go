@@ -31,8 +31,19 @@ type draft struct {
 	seen  sight
 	// spent has the parts to cut for other reasons than that the patch overwrites them.
 	spent map[*part]bool
-	// inherited has the paths at which the edit's sum includes increments that its context had not seen.
+	// needed has the versions that the edit must wait for (R3), even if it cuts nothing from them.
+	needed map[*version]bool
+	// continued is the edit's Sums: where each series that it goes on with had stood.
+	continued []byte
+	// inherited says of each counter that the edit adds to whether its sum includes increments that the context had not seen.
 	inherited map[string]bool
+}
+
+func newDraft(d *Document, w Write, fields []field) *draft {
+	return &draft{
+		Write: w, doc: d, scope: scopeOf(fields), seen: sightOf(w.Context),
+		spent: map[*part]bool{}, needed: map[*version]bool{}, inherited: map[string]bool{},
+	}
 }
 
 // Prepare drafts the edit that a write makes, without its key and with its value not yet encoded.
@@ -48,7 +59,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 		return Drafted{}, err
 	}
 	w.Context = w.Context.Without(d.record.Mistaken)
-	dr := &draft{Write: w, doc: d, scope: scopeOf(fields), seen: sightOf(w.Context), spent: map[*part]bool{}, inherited: map[string]bool{}}
+	dr := newDraft(d, w, fields)
 	drafted := Drafted{Work: d.memory + len(text), textBytes: len(text), inherited: dr.inherited}
 	for _, f := range fields {
 		if err := dr.check(f); err != nil {
@@ -90,7 +101,6 @@ func (d *draft) check(f field) error {
 // version returns the version that the edit adds.
 func (d *draft) version(text []byte, fields []field) *version {
 	v := &version{Version: causal.Version{Dot: d.Dot}}
-	d.endSeries()
 	for _, f := range fields {
 		p := part{field: f}
 		switch f.kind {
@@ -128,7 +138,7 @@ func (d *draft) thinMarkers(path string) {
 
 func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	before, memory, contested := d.doc.size(), d.doc.memory, d.doc.Conflicted()
-	kept, sums := map[causal.Dot]bool{}, d.sumsBefore(mine)
+	kept := map[causal.Dot]bool{}
 	replaces, err := d.cutAbsent(d.cutHeld(kept), kept)
 	if err != nil {
 		return causal.Edit{}, nil, err
@@ -144,7 +154,7 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	case d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
 		err = fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
 	}
-	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Sums: sums, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept), err
+	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Sums: d.continued, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept), err
 }
 
 // current reports whether the context has seen all there is here, and so also whatever has cut what it saw.
@@ -156,8 +166,11 @@ func (d *draft) current() bool {
 func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 	current := d.current()
 	for _, v := range d.doc.versions {
-		wanted := false
-		cut, _ := causal.CutParts(len(v.parts), func(i int) bool {
+		wanted := d.needed[v]
+		cut, _ := causal.CutParts(len(v.parts)+v.dropped, func(i int) bool {
+			if i >= len(v.parts) { // elsewhere, the edit that cut it may be still to come
+				return false
+			}
 			p := &v.parts[i]
 			chosen := d.spent[p] || p.seenByDot() && d.seen.dots[v.Dot] && d.scope.covers(p.path)
 			if chosen {

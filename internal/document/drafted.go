@@ -15,7 +15,7 @@ type Drafted struct {
 	written   causal.Context
 	dot       causal.Dot
 	parts     int
-	counters  map[int]part // its running sums and offsets, by their numbers
+	counters  map[int]part // the parts of its counters, by their numbers
 	textBytes int
 	inherited map[string]bool
 }
@@ -33,6 +33,9 @@ func (d *Drafted) keepCounters(mine *version) {
 	}
 }
 
+// Counts reports whether the edit adds to a counter or replaces one, and so may leave that worth folding.
+func (d Drafted) Counts() bool { return len(d.counters) > 0 }
+
 // Size returns about how many bytes the edit and its answer take. They spell out whole
 // paths, and so can be a hundred times as long as the patch.
 func (d Drafted) Size() int {
@@ -49,17 +52,17 @@ func (d Drafted) Size() int {
 	return size
 }
 
-// As returns the edit as it is made under a dot, and the context for the writer.
-// Of all that was drafted only its own running sums depend on that.
-func (d Drafted) As(dot causal.Dot) (causal.Edit, causal.Context) {
-	if dot == d.dot {
+// As returns the edit as it is made under a dot and at a time, and the context for the writer.
+// Of all that was drafted only its own running sums depend on those.
+func (d Drafted) As(dot causal.Dot, time int64) (causal.Edit, causal.Context) {
+	if dot == d.dot && !d.Counts() {
 		return d.edit, d.written
 	}
 	parts := make([]part, d.parts)
 	for i, p := range d.counters {
 		if s := &p.sum; p.kind == kindSum {
 			if s.last = dot; s.first == d.dot {
-				s.first = dot
+				s.first, s.began = dot, second(time)
 			}
 		}
 		parts[i] = p

@@ -8,6 +8,6 @@ func (d *Document) Draft(w Write) (causal.Edit, causal.Context, error) {
 	if err != nil {
 		return causal.Edit{}, nil, err
 	}
-	e, written := drafted.As(w.Dot)
+	e, written := drafted.As(w.Dot, 0)
 	return e, written, nil
 }

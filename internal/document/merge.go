@@ -38,8 +38,9 @@ type node struct {
 	children []*node
 
 	// What the live parts come to.
-	values []Value // which differ
-	object *part   // the newest that shows the field to be an object, if any does
+	values  []Value  // which differ
+	object  *part    // the newest that shows the field to be an object, if any does
+	counter *counter // nil unless the field has ever been incremented
 
 	// Most nodes need no more room than this for their parts and values.
 	onePart  [1]*part
@@ -131,17 +132,6 @@ func (d *Document) node(path string) *node {
 	return n
 }
 
-// parts yields every part that has not been cut.
-func (d *Document) parts(yield func(*part) bool) {
-	for _, v := range d.versions {
-		for i := range v.parts {
-			if !v.parts[i].cut && !yield(&v.parts[i]) {
-				return
-			}
-		}
-	}
-}
-
 // allParts is n.parts, for a node that may be nil.
 func (n *node) allParts() []*part {
 	if n == nil {
@@ -157,7 +147,10 @@ func (n *node) settle() (newest *part) {
 	for _, child := range n.children {
 		n.object = newer(n.object, child.settle())
 	}
-	total, lastIncrement := increments(n.parts)
+	var lastIncrement *part
+	if n.counter = counterOf(n.parts); n.counter != nil {
+		lastIncrement = n.counter.newest
+	}
 	distinct := distinctValues{values: n.oneValue[:0]}
 	counted := false
 	for _, p := range n.parts {
@@ -167,17 +160,20 @@ func (n *node) settle() (newest *part) {
 			n.object = newer(n.object, p)
 		} else if p.kind == kindValue {
 			v := Value{JSON: p.text, From: p.of.source()}
-			if total != nil {
+			if lastIncrement != nil {
 				if base, ok := integer(p.text); ok {
-					v.JSON, v.counted, counted = new(big.Int).Add(big.NewInt(base), total).Append(nil, 10), true, true
+					v.JSON, v.counted, counted = new(big.Int).Add(big.NewInt(base), &n.counter.total).Append(nil, 10), true, true
 				}
 			}
 			distinct.add(v)
 			newest = newer(newest, p)
 		}
 	}
-	if total != nil && !counted {
-		distinct.add(Value{JSON: total.Append(nil, 10), From: lastIncrement.of.source(), counted: true})
+	if lastIncrement != nil && !counted {
+		distinct.add(Value{JSON: n.counter.total.Append(nil, 10), From: lastIncrement.of.source(), counted: true})
+	}
+	if lastIncrement != nil && n.counter.doubtful { // no patch can write a null, so this is always a conflict (R28)
+		distinct.add(Value{JSON: []byte("null"), From: lastIncrement.of.source(), counted: true})
 	}
 	n.values = distinct.values
 	return newer(newer(newest, lastIncrement), n.object)

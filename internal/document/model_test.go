@@ -21,11 +21,12 @@ type fataler interface{ Fatalf(string, ...any) }
 // A depot holds one document, whose values are stored as they are.
 type depot struct {
 	*causaltest.Depot
-	t fataler
+	t   fataler
+	now int64 // by its own clock, which may be wrong
 }
 
 func newDepot(t fataler, member causal.MemberID) *depot {
-	return &depot{causaltest.NewDepot(member), t}
+	return &depot{causaltest.NewDepot(member), t, 0}
 }
 
 func (d *depot) merge() *document.Document {
@@ -49,12 +50,13 @@ func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written c
 			return b, nil, err
 		}
 	}
-	e, written, err := d.merge().Draft(w)
+	drafted, err := d.merge().Prepare(w)
 	if err != nil {
 		return b, nil, err
 	}
+	e, written := drafted.As(w.Dot, d.now)
 	e.Key = key
-	if b, err = causal.ParseBatch(causal.Batch{First: w.Dot, Edits: []causal.Edit{e}}.Append(nil)); err != nil {
+	if b, err = causal.ParseBatch(causal.Batch{First: w.Dot, Time: d.now, Edits: []causal.Edit{e}}.Append(nil)); err != nil {
 		return b, nil, err
 	}
 	effect := d.Deliver(b, 0)
@@ -69,12 +71,35 @@ func (d *depot) collapse() {
 	d.Records[key] = d.merge().Collapse(d.Watermark, func(value []byte) []byte { return value })
 }
 
+// fold makes the edit that seals or folds the document's counters, if they are ready for one.
+func (d *depot) fold(unanimous func(causal.Dot) bool) (b causal.Batch, made bool) {
+	f, ready := d.merge().Fold(d.Cover, unanimous)
+	if !ready {
+		return b, false
+	}
+	f.Edit.Key = key
+	b, err := causal.ParseBatch(causal.Batch{First: d.NextDot(), Edits: []causal.Edit{f.Edit}}.Append(nil))
+	if err != nil {
+		d.t.Fatalf("fold: %v", err)
+	}
+	d.Apply(b)
+	return b, true
+}
+
+// reached counts the checks of a document that had a fold.
+type reached struct{ sure, doubted int }
+
 // A world is some depots, and clients who carry contexts of any age between them.
 type world struct {
 	depots  []*depot
 	batches causaltest.Model
 	history documenttest.History
 	copies  bool
+	// hasty depots fold without waiting for each other, which is worse than any fault makes them.
+	hasty, wiped bool
+	foldings     []causal.Dot
+	reached      *reached
+	checked      map[*depot]uint64
 }
 
 func (w *world) depot(t *rapid.T) *depot { return rapid.SampledFrom(w.depots).Draw(t, "depot") }
@@ -86,6 +111,7 @@ func (w *world) Read(t *rapid.T) {
 
 func (w *world) Write(t *rapid.T) {
 	d := w.depot(t)
+	d.now = 1000 * int64(len(w.batches)+rapid.IntRange(0, 9).Draw(t, "skew"))
 	w.history.Write(t, d.read(), d.Covers, func(patch string, ctx causal.Context) (causal.Context, error) {
 		b, written, err := d.try(patch, ctx)
 		if err == nil {
@@ -111,6 +137,37 @@ func (w *world) Deliver(t *rapid.T) {
 	}
 }
 
+// Spread brings every depot up to date.
+func (w *world) Spread(t *rapid.T) {
+	if !w.history.Counting {
+		t.Skip()
+	}
+	for _, d := range w.depots {
+		w.catchUp(d)
+	}
+}
+
+func (w *world) catchUp(d *depot) {
+	for _, b := range w.batches {
+		if d.Readiness(b) == causal.Ready {
+			d.Apply(b)
+		}
+	}
+}
+
+func (w *world) Fold(t *rapid.T) {
+	d := w.depot(t)
+	if w.history.Counting && !w.hasty {
+		w.catchUp(d)
+	}
+	b, made := d.fold(func(dot causal.Dot) bool {
+		return w.hasty || !slices.ContainsFunc(w.depots, func(other *depot) bool { return !other.Covers(dot) || !d.Clock.CoversAll(other.Clock) })
+	})
+	if made {
+		w.batches, w.foldings = append(w.batches, b), append(w.foldings, b.First)
+	}
+}
+
 func (w *world) Copy(t *rapid.T) {
 	if !w.copies {
 		t.Skip()
@@ -129,8 +186,8 @@ func (w *world) Trim(t *rapid.T) {
 // Restart takes a fresh origin, perhaps on an empty disk.
 func (w *world) Restart(t *rapid.T) {
 	d := w.depot(t)
-	if rapid.IntRange(0, 3).Draw(t, "wiped") == 3 {
-		*d = *newDepot(t, d.Origin.Member())
+	if rapid.IntRange(0, 3).Draw(t, "wiped") == 3 && (w.hasty || !w.history.Counting) {
+		*d, w.wiped = *newDepot(t, d.Origin.Member()), true
 	} else if rapid.IntRange(0, 1).Draw(t, "restarted") == 0 {
 		return
 	}
@@ -150,37 +207,67 @@ func (w *world) replayed(t *rapid.T, d *depot) *depot {
 
 func (w *world) Check(t *rapid.T) {
 	for i, d := range w.depots {
+		if w.checked[d] == d.Clock.Total() && w.history.Counting { // those histories are long
+			continue
+		}
+		w.checked[d] = d.Clock.Total()
 		if got, want := d.merge().View(), w.replayed(t, d).merge().View(); !reflect.DeepEqual(got, want) {
 			t.Fatalf("depot %d shows %.200q, and the same edits replayed give %.200q", i, documenttest.Facts(got), documenttest.Facts(want))
 		}
 		if err := w.history.Judge(d.merge().View(), d.Covers); err != nil && !(w.copies && w.history.Increments) {
 			t.Fatalf("depot %d: %v", i, err)
 		}
+		awaitsFold := slices.ContainsFunc(w.foldings, func(dot causal.Dot) bool { return !d.Covers(dot) })
+		if doubted := documenttest.Doubted(documenttest.Facts(d.merge().View())); doubted == nil {
+			if document.HasFold(d.read()) {
+				w.reached.sure++
+			}
+		} else if w.reached.doubted++; !w.hasty && !w.wiped && !w.copies && !awaitsFold {
+			t.Fatalf("depot %d does not know the total of %q, though nothing has gone wrong", i, doubted)
+		}
 	}
+}
+
+// play has depots and clients do anything in any order, and then delivers every edit.
+func (w world) play(t *rapid.T) {
+	w.checked = map[*depot]uint64{}
+	for member := range rapid.IntRange(2, 4).Draw(t, "depots") {
+		w.depots = append(w.depots, newDepot(t, causal.MemberID(member+1)))
+	}
+	t.Repeat(rapid.StateMachineActions(&w))
+	if w.history.Counting { // a fold takes many steps, and so does what can go wrong after one
+		for range 3 {
+			t.Repeat(rapid.StateMachineActions(&w))
+		}
+	}
+	for _, d := range w.depots {
+		if w.catchUp(d); slices.ContainsFunc(w.batches, func(b causal.Batch) bool { return !d.Clock.Covers(b.First) }) {
+			t.Fatal("an edit waits for one that was made after it")
+		}
+	}
+	clear(w.checked)
+	w.Check(t)
 }
 
 func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
 	for i := range 8 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
-			rapid.Check(t, func(t *rapid.T) {
-				w := &world{copies: i%4 < 2, history: documenttest.History{Increments: i%4 > 0}}
-				for member := range rapid.IntRange(2, 4).Draw(t, "depots") {
-					w.depots = append(w.depots, newDepot(t, causal.MemberID(member+1)))
-				}
-				t.Repeat(rapid.StateMachineActions(w))
-				for _, d := range w.depots {
-					for _, b := range w.batches {
-						if d.Readiness(b) == causal.Ready {
-							d.Apply(b)
-						}
-					}
-					if slices.ContainsFunc(w.batches, func(b causal.Batch) bool { return !d.Clock.Covers(b.First) }) {
-						t.Fatal("an edit waits for one that was made after it")
-					}
-				}
-				w.Check(t)
-			})
+			rapid.Check(t, world{copies: i%4 < 2, history: documenttest.History{Increments: i%4 > 0}, reached: &reached{}}.play)
+		})
+	}
+}
+
+// Depots that wait for each other always come to the model's total. Hasty ones may show a conflict, and never another number.
+func TestFoldedCountersShowWhatTheSlowModelDoes(t *testing.T) {
+	for i := range 4 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			w := world{hasty: i%2 == 1, history: documenttest.History{Increments: true, Counting: true}, reached: &reached{}}
+			if rapid.Check(t, w.play); w.reached.sure == 0 || w.hasty && w.reached.doubted == 0 {
+				t.Errorf("too little was folded: %+v", *w.reached)
+			}
+			t.Logf("%+v", *w.reached)
 		})
 	}
 }

@@ -16,10 +16,15 @@ type kind uint8
 
 const (
 	kindValue     kind = iota // anything but an object or null
-	kindIncrement             // {"$inc": n}
 	kindMarker                // an object with no part inside, which shows that the object exists
-	kindSum                   // an increment that its origin's next may take up (R22)
-	kindOffset                // how much of a sum has been replaced (R23)
+	kindIncrement             // {"$inc": n}, which leaves a sum
+
+	// These make up a counter.
+	kindSum        // an increment that its origin's next may take up (R22)
+	kindOffset     // how much of a sum has been replaced (R23)
+	kindSeal       // the end of a generation (R27)
+	kindFold       // the total of the earlier generations
+	kindFoldOffset // a fold that has been replaced
 
 	// These leave no part.
 	kindObject

@@ -7,7 +7,7 @@ import (
 )
 
 // A Source says which patch last wrote a field that has one value, or that is an empty object.
-// Equal values are put down to one of their writers, and a counter to its latest increment.
+// Equal values are put down to one of their writers, and a counter to its latest increment, or to its fold if that has them all.
 type Source struct {
 	Path    string // a JSON Pointer
 	From    causal.Version
@@ -28,8 +28,8 @@ func (n *node) appendSources(sources []Source) []Source {
 	case n.path == "" || len(sources) > before:
 	case len(n.values) == 1:
 		source := Source{n.path, n.values[0].From, n.values[0].counted}
-		if _, last := increments(n.parts); source.Counter && last != nil {
-			source.From = last.of.source()
+		if source.Counter {
+			source.From = n.counter.newest.of.source()
 		}
 		sources = append(sources, source)
 	default:

@@ -1,7 +1,9 @@
 package document
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
@@ -12,25 +14,36 @@ import (
 // the patch's fields, and its offsets follow those.
 type part struct {
 	field
-	of  *version
-	sum sum // of a running sum, or an offset
+	of   *version
+	sum  sum   // of a running sum, or an offset
+	fold *fold // of a fold or its offset; a seal's has only the generation that it opens
 	// cut says that an edit has removed the part by its number. A part that
 	// has been replaced in any way, by a description or an offset too, is dead.
 	cut, dead bool
 	restored  bool // it is a sum that two branches share, and no increment of this patch (R15)
+	loose     bool // it is an offset, and may be the only sign of increments that a fold lacks (R28)
+}
+
+func (p *part) generation() uint64 {
+	if p.fold != nil {
+		return p.fold.before
+	}
+	return p.sum.generation
 }
 
 // A version is a patch as a record holds it: its text, and then whatever its
 // replica added to keep counters exact.
 //
-//	patch                                   a JSON object, or null for a delete
-//	count, (part's number, sum)...          its increments that are running sums
-//	(path, origin, last counter, sum)...    its offsets, and restored sums
+//	patch                            a JSON object, or null for a delete
+//	count, (part's number, sum)...   its increments, but for the first of a series in generation 0
+//	(kind, path, sum or fold)...     the parts that are in no field of the patch
+//	0, count                         if any after those have been dropped
 //
 // A patch that has neither is only its text.
 type version struct {
 	causal.Version // with the value decoded
 	parts          []part
+	dropped        int // how many more it had, which were cut and have been collapsed away
 }
 
 // ErrUnparsable says that a stored version is no patch. No sound replica makes one.
@@ -51,8 +64,12 @@ func parseVersion(v causal.Version) (*version, error) {
 	}
 	parsed := &version{Version: v, parts: make([]part, 0, len(parser.fields)-1)}
 	for _, f := range parser.fields {
+		p := part{field: f, of: parsed}
+		if f.kind == kindIncrement {
+			p.kind, p.sum = kindSum, sum{first: v.Dot, last: v.Dot, amount: f.amount, began: second(v.Time)}
+		}
 		if f.isPart() {
-			parsed.parts = append(parsed.parts, part{field: f, of: parsed})
+			parsed.parts = append(parsed.parts, p)
 		}
 	}
 	if err := parsed.readCounters(codec.NewReader(rest)); err != nil {
@@ -71,51 +88,129 @@ func (v *version) readCounters(r *codec.Reader) error {
 	if !r.More() {
 		return nil
 	}
-	for range r.Count(3) {
+	for range r.Count(4) {
 		number, s := r.Uint(), readSum(r, v.Dot)
-		if number >= uint64(len(v.parts)) || v.parts[number].kind != kindIncrement {
+		if number >= uint64(len(v.parts)) || v.parts[number].kind != kindSum {
 			return codec.ErrMalformed
 		}
-		v.parts[number].kind, v.parts[number].sum = kindSum, s
+		v.parts[number].sum = s
 	}
 	for r.More() {
-		path, restored := strings.CutPrefix(string(r.Bytes()), apartMark)
-		if !validPath(path) {
-			return codec.ErrMalformed
+		if r.Rest()[0] == 0 {
+			r.Uint()
+			v.dropped = int(min(r.Uint(), BytesMax))
+			break
 		}
-		p := part{field: field{path: path, kind: kindOffset}, of: v, sum: readSum(r, causal.ReadDot(r)), restored: restored}
-		if restored {
-			p.kind = kindSum
-		}
+		p := readPart(r, v.Dot)
+		p.of, p.restored = v, p.kind == kindSum
 		v.parts = append(v.parts, p)
 	}
 	return r.Done()
+}
+
+// appendCounters appends what follows the text of a patch that has these parts.
+func appendCounters(b []byte, parts []part) []byte {
+	var sums, others []byte
+	count := 0
+	for i, p := range parts {
+		switch {
+		case p.seenByDot():
+		case p.kind != kindSum || p.restored:
+			others = p.append(others)
+		case p.sum.steps() > 1 || p.sum.generation > 0:
+			sums, count = p.sum.append(codec.AppendUint(sums, i)), count+1
+		}
+	}
+	if len(sums)+len(others) == 0 {
+		return b
+	}
+	return append(append(codec.AppendUint(b, count), sums...), others...)
+}
+
+// respelled returns a value that has a version's text, and then its parts as they now are.
+func (v *version) respelled(value []byte) []byte {
+	_, counters, _ := parsePatch(value) // as parseVersion has done
+	b := appendCounters(slices.Clip(value[:len(value)-len(counters)]), v.parts)
+	if v.dropped > 0 {
+		b = codec.AppendUint(append(b, 0), v.dropped)
+	}
+	return b
+}
+
+// seenByDot reports whether a context that has the part's dot has seen the part. A sum may
+// hold more than a context saw, or be folded before the context is used, so that takes a note (R23).
+func (p *part) seenByDot() bool { return p.kind < kindSum }
+
+// append spells out a part of a counter, in a version or a note. An increment's own sum leaves out its last dot, which is its version's.
+func (p *part) append(b []byte) []byte {
+	k := p.kind
+	if k == kindSum && !p.restored {
+		k = kindIncrement
+	}
+	if p.loose {
+		k |= kindLoose
+	}
+	switch b = codec.AppendBytes(codec.AppendUint(b, k), p.path); {
+	case k == kindIncrement:
+		return p.sum.append(b)
+	case p.fold == nil:
+		return p.sum.append(p.sum.last.Append(b))
+	case k == kindSeal:
+		return codec.AppendUint(b, p.fold.before)
+	}
+	b = codec.AppendUint(codec.AppendBytes(codec.AppendUint(b, p.fold.before), p.fold.amount), p.fold.steps)
+	b = codec.AppendUint(binary.BigEndian.AppendUint32(b, p.fold.check), p.fold.began)
+	return codec.AppendUint(codec.AppendUint(b, p.fold.lateFrom), p.fold.lateBefore)
+}
+
+// kindLoose is added to the stored kind of a part that is loose.
+const kindLoose kind = 1 << 6
+
+// readPart reads what part.append wrote, in the version with that dot.
+func readPart(r *codec.Reader, dot causal.Dot) (p part) {
+	k := kind(r.Uint())
+	p.kind, p.loose, p.path = k&^kindLoose, k&kindLoose != 0, string(r.Bytes())
+	switch p.kind {
+	case kindIncrement:
+		p.kind, p.sum = kindSum, readSum(r, dot)
+	case kindSum, kindOffset:
+		p.sum = readSum(r, causal.ReadDot(r))
+	case kindSeal:
+		p.fold = &fold{before: r.Uint()}
+	case kindFold, kindFoldOffset:
+		p.fold = readFold(r)
+	default:
+		r.Fail()
+	}
+	if !validPath(p.path) {
+		r.Fail()
+	}
+	return p
 }
 
 func validPath(path string) bool {
 	return strings.HasPrefix(path, "/") && len(path) <= PathBytesMax && strings.Count(path, "/") <= DepthMax
 }
 
-// appendCounters appends what follows the text of a patch that has these parts.
-func appendCounters(b []byte, parts []part) []byte {
-	var sums, offsets []byte
-	count := 0
-	for i, p := range parts {
-		switch {
-		case p.restored:
-			offsets = p.sum.appendApart(offsets, apartMark+p.path)
-		case p.kind == kindSum:
-			sums, count = p.sum.append(codec.AppendUint(sums, i)), count+1
-		case p.kind == kindOffset:
-			offsets = p.sum.appendApart(offsets, p.path)
-		}
-	}
-	if len(sums)+len(offsets) == 0 {
-		return b
-	}
-	return append(append(codec.AppendUint(b, count), sums...), offsets...)
+// append leaves out the last dot, which readSum is given.
+func (s sum) append(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendUint(b, s.last.Counter-s.first.Counter), s.amount)
+	return codec.AppendUint(codec.AppendUint(b, s.generation), s.began)
 }
 
-// seenByDot reports whether a context that has the part's dot has seen the part.
-// A running sum may hold more than a context saw, so that takes a note (R23).
-func (p *part) seenByDot() bool { return p.kind != kindSum && p.kind != kindOffset }
+func readSum(r *codec.Reader, last causal.Dot) sum {
+	back := r.Uint()
+	if back >= last.Counter {
+		r.Fail()
+	}
+	return sum{causal.Dot{Origin: last.Origin, Counter: last.Counter - back}, last, r.Int(), r.Uint(), uint32(r.Uint())}
+}
+
+func readFold(r *codec.Reader) *fold {
+	const digitsMax = 40 // of 128 bits
+	f := &fold{r.Uint(), string(r.Bytes()), r.Uint(), uint32(r.Narrow(4)), uint32(r.Uint()), r.Uint(), r.Uint()}
+	if f.before == 0 || len(f.amount) > digitsMax || f.total() == nil {
+		r.Fail()
+	}
+	return f
+}

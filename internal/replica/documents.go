@@ -126,6 +126,9 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 		if doc.Collapsible(stable) {
 			d.r.trimmer.collapseSoon(key)
 		}
+		if doc.Foldable() {
+			d.r.Folds.notice(key, causal.Dot{})
+		}
 		if small && how.at != nil {
 			d.read.keep(key, doc, *how.at)
 		}
@@ -201,7 +204,7 @@ func (d documents) prepareSmall(op Op, record *store.Record, origin causal.Origi
 
 // draft makes e the edit of a patch or a delete, and returns the writer's context. It needs the write lock.
 // e comes with the patch's envelope, which serves unless a counter adds to the patch.
-func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc *encoder, cost *draftCost) (written causal.Context, err error) {
+func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, time int64, held shape, enc *encoder, cost *draftCost) (written causal.Context, err error) {
 	p := held.patch
 	if p == nil {
 		if cost.lockedWork > lockedWorkMax {
@@ -219,12 +222,15 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, held shape, enc 
 	} else if p.origin != dot.Origin {
 		return nil, errRecordChanged
 	}
-	drafted, written := p.As(dot)
+	drafted, written := p.As(dot, time)
 	if err := cost.add(p.Drafted); err != nil {
 		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 	}
 	if len(drafted.Value) > document.BytesMax { // its sums are a little longer than they were drafted
 		return nil, document.ErrTooLarge
+	}
+	if p.Counts() {
+		d.r.Folds.notice(op.Key, dot)
 	}
 	e.Contested, e.Sums = drafted.Contested, drafted.Sums
 	if e.Tombstone, e.Replaces = drafted.Tombstone, d.r.marks.vet(drafted.Replaces); len(drafted.Value) != len(op.Value) {

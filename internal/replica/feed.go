@@ -157,7 +157,9 @@ func (p *pager) add(e *wal.Entry) {
 		value, err := p.values.Decode(b.Edits[i].Value)
 		version := causal.Version{Dot: b.Original(i), Time: b.Time, Author: b.Author, Tombstone: b.Edits[i].Tombstone, Value: value}
 		if document.IsKey(key) && err == nil && !version.Tombstone {
-			version.Value, err = document.PatchOf(value)
+			if version.Value, err = document.PatchOf(value); version.Value == nil && document.IsFolding(version.Dot, value) {
+				continue
+			}
 			version.Tombstone = err == nil && version.Value == nil // a delete that offsets a counter is kept as a value (R23)
 		}
 		p.Edits, p.Memory = append(p.Edits, FeedEdit{key, version, err != nil}), p.Memory+siblingBytes+len(key)+len(value)

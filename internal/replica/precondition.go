@@ -7,12 +7,13 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
 )
 
 // ErrPreconditionFailed says that a conditional write was not made.
 var ErrPreconditionFailed = errors.New("this replica holds something else than the write expects")
 
-// A Tag names what an item shows. It changes with any edit that a reader could notice, and not with trimming.
+// A Tag names what an item shows. It changes with any edit that a reader could notice, and not with trimming or folding.
 type Tag [16]byte
 
 // Tag returns the item's tag. An item that is absent has none, nor has one that was read only in part.
@@ -23,9 +24,12 @@ func (i Item) Tag() (_ Tag, ok bool) {
 	shown := codec.AppendBytes(make([]byte, 0, 512), i.Document.JSON)
 	for _, c := range i.Document.Conflicts { // a patch that only removes leaves no dot behind
 		shown = codec.AppendUint(codec.AppendBytes(shown, c.Path), len(c.Values))
+		for _, v := range c.Values {
+			shown = codec.AppendBytes(shown, v.JSON)
+		}
 	}
 	for _, seen := range i.Context {
-		if !seen.Tombstone {
+		if !seen.Tombstone && !document.OnlyCounts(seen) {
 			shown = seen.Mark.Append(seen.Dot.Append(shown)) // a dot may have been used twice (R15)
 		}
 	}

@@ -18,11 +18,7 @@ import (
 
 // Forked is the failure of a replica that holds a branch which must be renamed (R15).
 // Its owner closes it, calls Rename, and opens it again.
-type Forked struct {
-	causal.Fork
-	// Endings is what a holder of the other branch has said by Branches.Endings, if one has.
-	Endings []byte
-}
+type Forked struct{ causal.Fork }
 
 func (f Forked) Error() string {
 	return fmt.Sprintf("origin %s used its dots after %d twice, and the edits that this member holds under them become %s's", f.Origin, f.Common, f.As)
@@ -69,7 +65,7 @@ func Rename(opts Options, forked Forked) (err error) {
 		return err
 	}
 	n := renamer{r: r, fork: f, counters: map[uint64]*document.Branch{}, made: causal.Dot{Origin: DrawOrigin(opts.Member)}}
-	err = n.learnCounters(forked.Endings)
+	err = n.learnCounters()
 	records := r.store.Remnants("")
 	for ; records.Valid() && err == nil; records.Next() {
 		err = n.record(records.Key(), records.Peek(), table)
@@ -109,49 +105,21 @@ func (b *Branches) eachSums(after causal.Dot, visit func(key uint64, sums []byte
 			return false
 		}
 		for _, note := range t.Heads() {
-			readSums(note, visit)
+			for r := codec.NewReader(note); r.More(); {
+				visit(r.Fixed(), r.Bytes())
+			}
 		}
 		after.Counter = t.Last
 		return true
 	})
 }
 
-func readSums(note []byte, visit func(key uint64, sums []byte)) {
-	for r := codec.NewReader(note); r.More(); {
-		visit(r.Fixed(), r.Bytes())
-	}
-}
-
-// Endings returns, for a peer that is to rename its branch, which of the running sums from before a fork this replica's has ended.
-func (b *Branches) Endings(common causal.Dot) (note []byte, err error) {
-	if err := b.r.enter(); err != nil {
-		return nil, err
-	}
-	defer b.r.leave()
-	shared := document.NewBranch(causal.Fork{Origin: common.Origin, Common: common.Counter})
-	err = b.eachSums(common, func(key uint64, sums []byte) {
-		if len(note) < endingsBytesMax && shared.LearnOther(sums) {
-			note = codec.AppendBytes(codec.AppendFixed(note, key), sums)
-		}
-	})
-	return note, err
-}
-
-// endingsBytesMax is passed by one edit's sums at most. It is room for half a million counters.
-const endingsBytesMax = 12 << 20
-
-func (n *renamer) learnCounters(endings []byte) error {
-	err := n.r.branches.eachSums(causal.Dot{Origin: n.fork.Origin, Counter: n.fork.Common}, func(key uint64, sums []byte) {
+func (n *renamer) learnCounters() error {
+	return n.r.branches.eachSums(causal.Dot{Origin: n.fork.Origin, Counter: n.fork.Common}, func(key uint64, sums []byte) {
 		if branch := cmp.Or(n.counters[key], document.NewBranch(n.fork)); branch.Learn(sums) {
 			n.counters[key] = branch
 		}
 	})
-	readSums(endings, func(key uint64, sums []byte) {
-		if branch := n.counters[key]; branch != nil {
-			branch.LearnOther(sums)
-		}
-	})
-	return err
 }
 
 // record queues tombstones under their new dots at once. A start drops whichever entries the clock does not cover.

@@ -196,18 +196,23 @@ func (w *writer) fullForWrite() bool {
 	return r.volume.Full()
 }
 
+// stamp gives a batch this origin's next dots, and the time.
+func (w *writer) stamp(b *causal.Batch) {
+	now := time.Now()
+	b.First, b.Time = w.nextDot(now), max(0, now.UnixMilli())
+	b.Follows = w.r.branches.digests[b.First.Origin].Link()
+}
+
 // draft makes a request's encoded batch this origin's next edits, and fills in their idempotency record.
 func (w *writer) draft(b *causal.Batch, enc *encoder, req Request, held []shape, idempotency *idempotencyRecord) error {
 	r := w.r
-	now := time.Now()
 	r.branches.heed(req.Ops)
-	b.First, b.Time = w.nextDot(now), max(0, now.UnixMilli())
-	b.Follows = r.branches.digests[b.First.Origin].Link()
+	w.stamp(b)
 	var cost draftCost
 	for i, op := range req.Ops {
 		e := &b.Edits[i]
 		if document.IsKey(op.Key) {
-			written, err := r.documents.draft(e, op, b.Dot(i), held[i], enc, &cost)
+			written, err := r.documents.draft(e, op, b.Dot(i), b.Time, held[i], enc, &cost)
 			if err != nil {
 				return err
 			}

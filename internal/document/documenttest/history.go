@@ -18,6 +18,8 @@ type History struct {
 	// Increments lets patches have them. A running sum that comes as a copy (R12) brings
 	// increments that no clock covers, so the model cannot judge a history that has both.
 	Increments bool
+	// Counting makes nearly every write one of a counter.
+	Counting bool
 
 	model    Model
 	builtOn  []Sight // for each write, all that its replica or its client had
@@ -45,7 +47,10 @@ func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot)
 	w := Write{Saw: choices[choice].sight}
 	if choice == 1 || rapid.IntRange(0, 7).Draw(t, "deletes") < 7 {
 		mark := fmt.Sprint(len(h.model), strings.Repeat("x", 1200*(len(h.model)%5/4))) // some are worth collapsing away
-		w.Patch = Patch(func(n int) int { return int(rapid.Uint32().Draw(t, "choice") % uint32(n)) }, mark, h.Increments)
+		draw := func(n int) int { return int(rapid.Uint32().Draw(t, "choice") % uint32(n)) }
+		if w.Patch = Patch(draw, mark, h.Increments); h.Counting {
+			w.Patch = CounterPatch(draw)
+		}
 	}
 	builtOn := h.model.Sight(func(dot causal.Dot) bool { return has(dot) || w.Saw[dot] })
 	written, err := accept(w.Patch, choices[choice].Context)
@@ -77,7 +82,7 @@ func (h *History) Judge(v document.View, has func(causal.Dot) bool) error {
 			}
 		}
 	}
-	if want := h.model.Facts(has); !slices.Equal(got, want) {
+	if want := h.model.Facts(has); !Agree(got, want) {
 		return fmt.Errorf("it shows %.40q, want %.40q", got, want)
 	}
 	return nil

@@ -1,6 +1,6 @@
 // Package documenttest is the slow model that tests hold documents to. It keeps every
 // write for ever, with all that its client had seen, and works each answer out from the
-// rules in docs/documents.md. It knows nothing of cuts, running sums or offsets.
+// rules in docs/documents.md. It knows nothing of cuts, running sums, offsets or folds.
 package documenttest
 
 import (
@@ -169,6 +169,27 @@ func Facts(v document.View) (facts []string) {
 		panic(fmt.Sprintf("%s has the wrong conflicts for %q", v.JSON, facts))
 	}
 	return facts
+}
+
+// Doubted returns the paths of the counters whose totals are shown as unknown, by a conflict with null.
+func Doubted(facts []string) (paths []string) {
+	for _, fact := range facts {
+		if path, value, _ := strings.Cut(fact, " "); value == "" {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// Agree reports whether what is shown is what is wanted, apart from counters that are [Doubted] and the objects around those.
+func Agree(shown, want []string) bool {
+	doubted := Doubted(shown)
+	excused := func(fact string) bool {
+		path, value, _ := strings.Cut(fact, " ")
+		_, number := new(big.Int).SetString(value, 10)
+		return slices.ContainsFunc(doubted, func(d string) bool { return d == path && (number || value == "") || within(d, path) && value == "{}" })
+	}
+	return slices.Equal(slices.DeleteFunc(slices.Clone(shown), excused), slices.DeleteFunc(slices.Clone(want), excused))
 }
 
 // Missing returns the values that facts lack, of those that the given writes made, unless they or any that they saw replaced them.

@@ -33,3 +33,16 @@ func Patch(draw func(int) int, mark string, increments bool) string {
 	}
 	return object(0)
 }
+
+// CounterPatch makes up a patch that adds to a counter, or now and then sets or removes it.
+func CounterPatch(draw func(int) int) string {
+	switch draw(12) {
+	case 11:
+		return `{"n":null}`
+	case 10:
+		return fmt.Sprintf(`{"n":%d}`, 1000*draw(2))
+	case 9:
+		return `{"a":{"n":{"$inc":1}},"b":1}`
+	}
+	return fmt.Sprintf(`{"n":{"$inc":%d}}`, 1<<draw(8)-2)
+}

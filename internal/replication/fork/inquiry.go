@@ -125,33 +125,7 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 	return nil
 }
 
-// giveUp first asks the peer what the rename must know of the other branch.
-func (m *meeting) giveUp(f causal.Fork) (err error) {
-	forked := replica.Forked{Fork: f}
-	if f.Common > 0 {
-		if err := m.conn.Send(wire.KindEndings, causal.Dot{Origin: f.Origin, Counter: f.Common}.Append(nil)); err != nil {
-			return err
-		}
-		if forked.Endings, err = wire.Expect(m.conn, wire.KindEndings, wire.FrameBytesMax); err != nil {
-			return err
-		}
-		forked.Endings = slices.Clone(forked.Endings) // it outlives the connection
-	}
-	return m.branches.GiveUp(forked)
-}
-
-func (m *meeting) tellEndings(r *codec.Reader) error {
-	common := causal.ReadDot(r)
-	if err := r.Done(); err != nil {
-		return err
-	}
-	stop := wire.KeepOpen(m.ctx, m.conn, pingEvery)
-	endings, err := m.branches.Endings(common)
-	if stop(); err != nil {
-		return err
-	}
-	return m.conn.Send(wire.KindEndings, endings)
-}
+func (m *meeting) giveUp(f causal.Fork) error { return m.branches.GiveUp(replica.Forked{Fork: f}) }
 
 // ask has the peer judge those of the steps that its clock covers.
 func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {

@@ -155,8 +155,6 @@ func (m *meeting) listen() error {
 			return r.Done()
 		case kind == wire.KindSteps:
 			err = m.answer(r)
-		case kind == wire.KindEndings:
-			err = m.tellEndings(r)
 		default:
 			err = wire.Unexpected(kind)
 		}

@@ -24,7 +24,7 @@ type Poll struct {
 // may have lain at a neighbour for any time.
 const freshFrom = 2
 
-// A ballot is one member's part in a poll.
+// A ballot is one member's part in a poll, or in a roll call.
 type ballot struct {
 	heard int // reports since the wait began
 	// first is the earliest fresh report that could vouch. Under load no clock covers the latest.
@@ -35,6 +35,25 @@ type ballot struct {
 func (b *ballot) hear(s statement) {
 	if b.heard++; b.heard >= freshFrom && b.first == nil && !s.claims.waiting {
 		b.first = &s
+	}
+}
+
+// count reports whether a fresh report has been covered. The latest counts too, since the first may name edits that have since been lost with a disk.
+func (b *ballot) count(latest statement, covers func(statement) bool) bool {
+	b.covered = b.covered || b.first != nil && (covers(*b.first) || !latest.claims.waiting && covers(latest))
+	return b.covered
+}
+
+// coverer returns the test of whether clock has all that a report claims.
+func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
+	total := clock.Total() + t.retiredEdits
+	return func(s statement) bool {
+		for d := range t.origins.dots(s.clock) {
+			if !clock.Covers(d) {
+				return false
+			}
+		}
+		return total >= s.claims.delivered // its clock leaves out what is stable, or held back for a lease
 	}
 }
 
@@ -50,19 +69,10 @@ func (t *Tracker) noteWaiting(waiting bool) {
 
 // Poll returns the state of the poll. No report counts unless the last Round said Waiting.
 func (t *Tracker) Poll(clock causal.Clock) Poll {
-	p, total := Poll{Others: len(t.members)}, clock.Total()+t.retiredEdits
-	covers := func(s statement) bool {
-		for d := range t.origins.dots(s.clock) {
-			if !clock.Covers(d) {
-				return false
-			}
-		}
-		return total >= s.claims.delivered // its clock leaves out what is stable, or held back for a lease
-	}
+	p, covers := Poll{Others: len(t.members)}, t.coverer(clock)
 	for id, m := range t.members {
 		b := &m.ballot
-		// The latest counts too, since the first may name edits that have since been lost with a disk.
-		b.covered = b.covered || b.first != nil && (covers(*b.first) || !m.claims.waiting && covers(m.statement))
+		b.count(m.statement, covers)
 		switch {
 		case b.heard >= freshFrom && m.claims.waiting:
 			p.Waiting++

@@ -46,7 +46,6 @@ const (
 	KindHeads       // each origin's digest, in full at a link's start and a few each round (R15)
 	KindSteps       // some of an origin's history, and what the peer finds of it
 	KindTurn        // the end of one end's questions
-	KindEndings     // a fork's last common dot, or the running sums that have ended since
 	KindRange       // a request for damaged records, and its reply
 )
 

@@ -28,7 +28,8 @@ type Oracle struct {
 	// sights holds what each context of a document has seen.
 	sights map[sighting]documenttest.Sight
 	// ExactDocuments counts the reads of patched documents that were held to one answer.
-	ExactDocuments int
+	// ExactFolds counts those of them that had a folded counter.
+	ExactDocuments, ExactFolds int
 }
 
 type edit struct {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,14 @@ import (
 func Documents(seed uint64) *Schedule {
 	kinds := []func(uint64) *Schedule{Random, Random, SlowTransfers, Rotting, Dictionaries, Aging}
 	s := kinds[seed%uint64(len(kinds))](seed)
-	s.Load.Documents = true
+	s.Load.Documents, s.Config.HoldFolds = true, true
+	return s
+}
+
+// Counters returns one of Documents in which nearly every patch is of a counter, so that those are often folded (R27).
+func Counters(seed uint64) *Schedule {
+	s := Documents(seed)
+	s.Load.Counters, s.Load.Keys = true, min(s.Load.Keys, 8)
 	return s
 }
 
@@ -30,7 +38,30 @@ func (p *play) asPatch(op *replica.Op) {
 	if op.Blind = op.Context == nil; !op.Delete {
 		noise := op.Value[:min(len(op.Value), 8+p.schedule.Load.Noise/2)]
 		op.Value = []byte(documenttest.Patch(p.rand.IntN, fmt.Sprintf("%x", noise), true))
+		if p.schedule.Load.Counters {
+			op.Value = []byte(documenttest.CounterPatch(p.rand.IntN))
+		}
 	}
+}
+
+// startFolding has a member seal and fold its counters. That takes dots, and so the place of a write.
+func (p *play) startFolding(d *depot) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n, up := d.Running()
+	if !up || d.writing || !n.Ready() {
+		return
+	}
+	d.writing = true
+	p.calls.Go(func() {
+		folds := &n.Replica().Folds
+		before := folds.Made.Load()
+		_ = folds.Step(context.Background()) // any fault may stop it
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		d.writing = false
+		p.reached[Folding] += int(folds.Made.Load() - before)
+	})
 }
 
 // offer gives clients a context to use.

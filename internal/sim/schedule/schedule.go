@@ -40,7 +40,8 @@ type Load struct {
 	// Wide, unless it is zero, is the most noise in every third value. Half the writes then carry no context.
 	Wide int
 	// Documents makes three keys in four those of documents.
-	Documents bool
+	// Counters makes nearly all their patches those of counters.
+	Documents, Counters bool
 }
 
 type event struct {

@@ -88,8 +88,12 @@ func TestABurstOfStrayWritesStopsNoMember(t *testing.T) {
 	}
 }
 
+func TestSchedulesOfCounters(t *testing.T) {
+	playMany(t, schedule.Counters, (*schedules+3)/4, schedule.Folding, schedule.ExactFold, schedule.StateDelta, schedule.FullResync)
+}
+
 func TestSchedulesOfDocuments(t *testing.T) {
-	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
+	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.Folding, schedule.ExactFold, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
 }
 
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {

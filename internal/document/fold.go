@@ -1,0 +1,272 @@
+package document
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A fold is the total of all a counter's increments in the generations before one, whether or not
+// they have been replaced (R27). Whoever folds the same generations comes to the same.
+type fold struct {
+	before uint64
+	amount string // in decimal, since it may pass 64 bits
+	steps  uint64 // those of its sums, which show whether offsets have replaced them all
+	check  uint32 // a hash of their last dots
+	began  uint32 // the latest at which any of their series did
+	// Some sums of the generations from lateFrom on came late, and no fold of fewer than lateBefore had them all.
+	lateFrom, lateBefore uint64
+}
+
+func (f fold) total() *big.Int {
+	total, _ := new(big.Int).SetString(cmp.Or(f.amount, "0"), 10) // readFold has checked it
+	return total
+}
+
+// later returns the fold of more generations, or a.
+func later(a, b fold) fold {
+	if b.before > a.before {
+		return b
+	}
+	return a
+}
+
+// next returns the fold of one more generation, as far as that is known here.
+func (c *counter) next() fold {
+	f, total := c.folded, c.folded.total()
+	for _, e := range c.entries {
+		s := e.whole()
+		if s.generation != f.before && !e.late {
+			continue
+		}
+		total.Add(total, big.NewInt(s.amount))
+		f.steps, f.check, f.began = f.steps+s.steps(), f.check+uint32(xxhash.Sum64(s.last.Append(nil))), max(f.began, s.began)
+		if e.late && f.lateBefore <= c.replaced.before {
+			f.lateFrom, f.lateBefore = s.generation, f.before+1
+		} else if e.late {
+			f.lateFrom, f.lateBefore = min(f.lateFrom, s.generation), f.before+1
+		}
+	}
+	f.before, f.amount = f.before+1, total.String()
+	return f
+}
+
+func holds(parts []*part, f fold) bool {
+	return slices.ContainsFunc(parts, func(p *part) bool { return *p.fold == f })
+}
+
+// allFoldedIsReplaced reports whether writes have replaced every increment before the horizon.
+func (c *counter) allFoldedIsReplaced() bool {
+	if c.replaced.before > c.folded.before && c.replaced == c.next() && !c.missed(0, c.folded.before) {
+		return true // a carried context has seen the very fold that is on its way here
+	}
+	return !slices.ContainsFunc(c.folds, func(p *part) bool { return !holds(c.foldOffsets, *p.fold) }) &&
+		!slices.ContainsFunc(c.entries, func(e entry) bool { return e.generation() < c.horizon && e.live() })
+}
+
+// placeLate finds the sums that came after their generation was folded, and whose share in the fold is known all the same (R28).
+// It is nothing if the series began later than any in the fold. Of a series that has forked, the fold has just one branch.
+func (c *counter) placeLate() {
+	for i := range c.entries {
+		e := &c.entries[i]
+		if g := e.generation(); g < c.replaced.before || g >= c.folded.before {
+			continue
+		}
+		at := slices.IndexFunc(e.parts, func(p *part) bool { return p.restored })
+		if e.parts[0].sum.began > c.folded.began {
+			e.late = true
+		} else if at >= 0 {
+			switch renamed := c.entry(e.parts[at].renamed()); {
+			case renamed.sum != nil && e.onlyCorrected():
+				renamed.late, e.corrected = true, true
+			case renamed.offset != nil && renamed.onlyCorrected() && renamed.offset.loose:
+				e.late, renamed.corrected = true, true
+			}
+		}
+	}
+}
+
+// onlyCorrected reports whether nothing but corrections has come for e since its generation was folded.
+func (e entry) onlyCorrected() bool {
+	return !slices.ContainsFunc(e.parts, func(p *part) bool { return (p.kind == kindSum || p.loose) && !p.of.corrects() })
+}
+
+// missed reports whether the latest fold may lack increments of the generations before another, or have only part of a
+// series (R28). A fold cuts all that it has counted, so any sign of those is such. Offsets matter only from one generation on.
+func (c *counter) missed(from, before uint64) bool {
+	for _, e := range c.entries {
+		unknown := slices.ContainsFunc(e.parts, func(p *part) bool { return p.kind == kindSum || p.loose })
+		if g := e.generation(); g < before && !e.late && !e.corrected && (e.live() || g >= from && unknown) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.folds, func(p *part) bool { return *p.fold != c.folded })
+}
+
+// addFolded adds the latest fold to the total, less what has been replaced of it: an earlier fold, and sums of the generations since.
+func (c *counter) addFolded() {
+	left, steps := c.folded.total(), c.folded.steps-c.replaced.steps
+	left.Sub(left, c.replaced.total())
+	for _, e := range c.entries {
+		if g := e.generation(); e.offset != nil && !e.late && g >= c.replaced.before && g < c.folded.before {
+			left.Sub(left, big.NewInt(e.offset.sum.amount))
+			steps -= e.offset.sum.steps()
+		}
+	}
+	if c.replaced.before < c.folded.before {
+		c.total.Add(&c.total, left)
+	}
+	unsure := func(p *part) bool { return p.fold.before == c.replaced.before && (*p.fold != c.replaced || p.loose) }
+	c.doubtful = c.missed(c.replaced.before, c.horizon) || c.replaced.before >= c.folded.before ||
+		c.folded.lateFrom < c.replaced.before && c.replaced.before < c.folded.lateBefore ||
+		slices.ContainsFunc(c.foldOffsets, unsure) || steps > c.folded.steps || steps == 0 && left.Sign() != 0
+	if c.newest == nil && (steps != 0 || c.doubtful) {
+		c.newest = slices.Concat(c.folds, c.foldOffsets)[0]
+	}
+}
+
+// foldOffsets returns the parts that record which folds the edit replaces. It cuts none of those, since the next fold goes on from them.
+func (d *draft) foldOffsets() (offsets []part) {
+	for _, seen := range d.seen.folds {
+		if !d.scope.covers(seen.path) {
+			continue
+		}
+		if c := d.doc.counterAt(seen.path); c != nil {
+			for _, held := range c.folds {
+				d.needed[held.of] = true
+			}
+			for _, held := range c.foldOffsets {
+				stale := held.fold.before < seen.fold.before && !holds(c.folds, *held.fold)
+				d.spent[held] = d.spent[held] || stale || *held.fold == seen.fold
+			}
+		}
+		offsets = append(offsets, part{field: field{path: seen.path, kind: kindFoldOffset}, fold: &seen.fold, loose: !d.Cover.Covers(seen.by)})
+	}
+	return offsets
+}
+
+// savingMin is the fewest parts that a fold must save, since it takes two edits.
+const savingMin = 3
+
+// foldThrough returns what would be left of the generations before another if they were folded, and the parts that would go.
+// Of the fold itself it is right only about the next.
+func (c *counter) foldThrough(path string, before uint64) (left []part, spent []*part) {
+	next, replaced, live := c.next(), c.replaced, !c.cleared
+	if c.cleared {
+		replaced = c.folded
+	}
+	for _, e := range c.entries {
+		if g := e.generation(); g < before {
+			live, spent = live || g >= c.horizon && e.live(), append(spent, e.parts...)
+			if e.offset != nil && g >= replaced.before {
+				left = append(left, part{field: field{path: path, kind: kindOffset}, sum: e.offset.sum})
+			}
+		}
+	}
+	if !live || !c.cleared && c.newest == nil { // so one offset can stand for them all
+		left, replaced = nil, next
+	}
+	if left = append(left, part{field: field{path: path, kind: kindFold}, fold: &next}); replaced.before > 0 {
+		left = append(left, part{field: field{path: path, kind: kindFoldOffset}, fold: &replaced})
+	}
+	for _, p := range slices.Concat(c.seals, c.folds, c.foldOffsets) {
+		if p.fold.before <= before {
+			spent = append(spent, p)
+		}
+	}
+	return left, spent
+}
+
+// sealed returns the seals of the generation that is next to be folded.
+func (c *counter) sealed() []*part {
+	return slices.DeleteFunc(slices.Clone(c.seals), func(p *part) bool { return p.fold.before != c.folded.before+1 })
+}
+
+// foldable reports whether c is sealed, or is worth sealing. c may be nil.
+func (c *counter) foldable() bool {
+	if c == nil || c.doubtful || len(c.seals) == 0 && len(c.entries)+len(c.folds)+len(c.foldOffsets) <= savingMin {
+		return false
+	}
+	left, spent := c.foldThrough("", c.open+1)
+	return len(c.sealed()) > 0 || len(spent)-len(left) >= savingMin
+}
+
+// Foldable reports whether some counter is being folded, or should be.
+func (d *Document) Foldable() bool {
+	for _, n := range d.nodes {
+		if n.counter.foldable() {
+			return !d.partial
+		}
+	}
+	return false
+}
+
+// A Folding is an edit that seals or folds a document's counters, and changes nothing that it shows (R27).
+type Folding struct {
+	Edit causal.Edit // without its key, and with its value not yet encoded
+	// Stage rises with each seal and each fold of the document.
+	Stage uint64
+	// Turns lists the members that should make it, each if those before it do not. Any member may.
+	Turns []causal.MemberID
+}
+
+// Fold drafts the next step for each counter that is ready for one, and reports whether any is. unanimous has only edits
+// that every member has, and the record has all that any member had made before it had those. Afterwards d is of no further use.
+func (d *Document) Fold(cover causal.Cover, unanimous func(causal.Dot) bool) (f Folding, ready bool) {
+	dr := newDraft(d, Write{Cover: cover}, nil)
+	everywhere := func(p *part) bool { return unanimous(p.of.Dot) }
+	var parts []part
+	room := BytesMax / 2
+	for _, path := range slices.Sorted(maps.Keys(d.nodes)) {
+		c := d.nodes[path].counter
+		if d.partial || !c.foldable() {
+			continue
+		}
+		seals := c.sealed()
+		left, spent := c.foldThrough(path, c.folded.before+1)
+		by := slices.Concat(seals, spent, d.nodes[path].parts)
+		if f.Stage += 2*c.folded.before + uint64(min(len(seals), 1)); len(seals) == 0 {
+			left, spent = []part{{field: field{path: path, kind: kindSeal}, fold: &fold{before: c.folded.before + 1}}}, nil
+		} else if !slices.ContainsFunc(seals, everywhere) || slices.ContainsFunc(spent, func(p *part) bool { return p.kind == kindSum && !everywhere(p) }) {
+			continue
+		}
+		size := len(appendCounters(nil, left))
+		if size > room {
+			continue
+		}
+		parts, room = append(parts, left...), room-size
+		for _, p := range spent {
+			dr.spent[p] = true
+		}
+		for _, p := range c.folds { // so whoever has a seal has the fold before it, and will not make that again
+			dr.needed[p.of] = true
+		}
+		f.Turns = appendMembers(f.Turns, by)
+	}
+	f.Edit = causal.Edit{Value: appendCounters([]byte("null"), parts), Replaces: dr.cutHeld(map[causal.Dot]bool{}), Contested: d.Conflicted()}
+	slices.SortFunc(f.Edit.Replaces, func(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) })
+	return f, len(parts) > 0
+}
+
+// turnsMax is as many members as are worth waiting for.
+const turnsMax = 8
+
+func appendMembers(members []causal.MemberID, parts []*part) []causal.MemberID {
+	for _, p := range parts {
+		if m := p.of.Dot.Origin.Member(); len(members) < turnsMax && !slices.Contains(members, m) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// IsFolding reports whether a decoded value with that dot is that of a Folding, and so no client's edit.
+func IsFolding(dot causal.Dot, value []byte) bool {
+	v, err := parseVersion(causal.Version{Dot: dot, Value: value})
+	return err == nil && slices.ContainsFunc(v.parts, func(p part) bool { return p.kind == kindSeal || p.kind == kindFold })
+}
