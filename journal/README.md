@@ -98,6 +98,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [A member that knows it may be wrong does not answer](who-may-answer.md) | 2027-01-05 | In force |
 | [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | In force |
 | [Keep unsent edits in the log, past its limit](spare-unsent-edits.md) | 2027-01-05 | In force |
+| [Declare an accepted loss in a record](accepted-losses.md) | 2027-01-05 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
 | [Stamp each table, so that one cannot pass for another](table-stamps.md) | 2027-01-04 | In force |

@@ -17,6 +17,6 @@ Someone who had not seen the code followed the README, the tutorial, both client
 
 Import leaves a counter, and does not set it, because it promises to replace nothing. It costs one more read for each existing document that the file would change.
 
-**Left as it is:** accepting a loss repairs a few keys at a time. With over half of a 15 MiB store overwritten on all three members, on a busy machine, it took 85 s for one range of 35,000 keys.
+**Left as it is:** accepting a loss repairs a few keys at a time. With over half of a 15 MiB store overwritten on all three members, on a busy machine, it took 85 s for one range of 35,000 keys. That has [since been cured](accepted-losses.md#the-time-that-it-takes).
 
 **Not followed:** the packages, systemd and Docker steps; an upgrade to a second release; a machine resumed from a snapshot of its memory; `removal_incomplete`; `log_damaged`; and two replicas that really differ.

@@ -13,9 +13,9 @@ All 13 families were played at `a1aba96` on 100 machines, from seed 1,000,000. O
 | --- | --- | --- |
 | 19 | A member stopped with `disk_failed`. Three attempts at one table had each met a write that went astray. | **Fixed.** A flush or compaction now tries 16 times. Seventeen of the seeds were played five times each: each failed before, and none after. Another passed ten plays after it, and the last one's seed was cut from its log. |
 | 1 | After a machine was reverted, two replicas differed with equal clocks. | **Open,** and not traced. It fails 18 plays of 20. |
-| 1 | A value could not be decoded, with a rotting disk. | **Open,** and not traced. It fails 1 play of 10. |
-| 3 | A loss could not be accepted, since a member did not answer. | **Open.** They fail most plays. |
-| 3 | Trimming did not catch up in 40 rounds. In the one that we read, it waited for a member that had been admitted and never started. | **Open.** That wait is right, so the test may be at fault. |
+| 1 | A value could not be decoded, with a rotting disk. | It failed 1 play of 10. [Since fixed](accepted-losses.md#the-other-seeds). |
+| 3 | A loss could not be accepted, since a member did not answer. | They failed most plays. [Since fixed](accepted-losses.md#the-other-seeds). |
+| 3 | Trimming did not catch up in 40 rounds. In the one that we read, it waited for a member that had been admitted and never started. | [Since traced](accepted-losses.md#the-other-seeds): that one was the test's fault, and the other two are fixed. |
 | 1 | A write was answered with the dot after the one that the oracle had predicted. Its member had just met a removed one, and probably wrote that into the roster first. | **Open.** The test was not changed. |
 
 [The promises](../docs/promises.md#checks-that-fail-today) list the open seeds. The whole run was not repeated after the fix.
@@ -23,7 +23,7 @@ All 13 families were played at `a1aba96` on 100 machines, from seed 1,000,000. O
 ## The mutations
 
 All 178 were tried, at `4e97dfb` or `a1aba96`, whose products are the same. **165 were caught, 2 were not, and 11 are not shown to be:** those are credited to seed 56 of the rotting disks, which sometimes fails with nothing broken.
-The tests were also run four times with nothing broken. Two passed, one failed on that seed, and one failed `TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes`, which did so again in several hundred more runs, with a pending removal too many. Seed 56 failed 3 plays of about 96 before the fix above, once with replicas that differed, and none of 96 after it, which is too few to say that it is cured.
+The tests were also run four times with nothing broken. Two passed, one failed on that seed, and one failed `TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes`, which did so again in several hundred more runs, with a pending removal too many. Seed 56 failed 3 plays of about 96 before the fix above, once with replicas that differed, and none of 96 after it, which is too few to say that it is cured. It was not: [it had two causes](accepted-losses.md).
 
 Each of those 13 now names a test that must catch it. Nine were already caught by one. "R18 few" needed data that changes in every sample, since a training that gains nothing rests anyway. "R26 listed keys" needed a document, since a plain record with one value is passed over earlier.
 "R23 ending a series" was caught only by a random model, and "R18 second copy" only by a panic. With its mutation each test failed all of 10 or 20 runs.

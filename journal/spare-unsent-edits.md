@@ -22,3 +22,15 @@ Whenever it failed, one block stranded all of a depot's unsent edits until an op
 At the default of 8 GiB nothing changes until a depot has some 5 GiB of its own edits unsent. The log takes at most half of the room that is left beside a second store, and gives it up at once if the disk fills.
 
 On a short disk all is as before: backdating first, and then the operator. The simulation's disks count as short unless a test says otherwise, so its small logs still send own edits by state delta. A third of the schedules spare them.
+
+## A log that waited for its own room
+
+`TestUnsentEditsPassTheLogLimitOnlyWhileTheDiskHasRoom` failed now and then under the race detector. The goroutine that drops segments also waits for flushes and copies own edits. If the disk filled just then,
+it waited for room that only it could make, and the log gave up nothing. Housekeeping now drops such segments too, each round, which needs no write. The unchanged test then passed 240 plays of 240 under the race detector.
+The first version of that did not wake a write that was waiting for an empty log. One schedule of wide records in 300 found that, as a member whose clock stood still.
+
+## Keeping them on a short disk
+
+**Not done.** We tried letting unsent edits yield only when the disk is nearly full, and never while the store has a hole. An expired member then could not get back: it must resync before its edits may leave,
+and the resync needs the room that they take. With a disk that was just large enough, the resync made them yield half way through their replay. So the room for a second store stays reserved.
+The cure is to let a refused member hand over its edits before it resyncs, which is a change to the protocol.

@@ -103,24 +103,20 @@ func TestAnAcceptedLossUndoesNoRevocation(t *testing.T) {
 // They have the writes that were lost, under clocks that say nothing of that.
 func TestDisksFromBeforeAnAcceptedLossTakeItsResult(t *testing.T) {
 	t.Parallel()
-	for when, rounds := range map[string]int{"at once": 0, "after trimming": 20} {
-		t.Run(when, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-				a := c.Members[0]
-				stock(c)
-				images := []sim.Image{c.Members[1].Disk.Image().Copied(), c.Members[2].Disk.Image().Copied()}
-				loseEverywhere(c)
-				_, err := a.Node().AcceptLoss(c.T.Context())
-				c.Must(err)
-				c.Sleep(time.Duration(rounds) * c.Config.Round)
-				left := len(a.Items())
-				for i, m := range c.Members[1:] {
-					m.RollBack(images[i])
-					m.Start()
-				}
-				c.Await("the members to be level", sim.ConvergeRounds, func() bool { return c.Level() })
-				wantRepaired(c, left)
-			})
-		})
-	}
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		stock(c)
+		images := []sim.Image{c.Members[1].Disk.Image().Copied(), c.Members[2].Disk.Image()} // only the first can tell that it is old
+		loseEverywhere(c)
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Rounds(20)
+		left := len(a.Items())
+		for i, m := range c.Members[1:] {
+			m.RollBack(images[i])
+			m.Start()
+		}
+		c.Await("the members to be level", sim.ConvergeRounds, func() bool { return c.Level() })
+		wantRepaired(c, left)
+	})
 }

@@ -1,0 +1,42 @@
+# Declare an accepted loss in a record
+
+2027-01-05. In force.
+
+**The problem.** Seed 56 of the rotting disks sometimes ended with two replicas that differed under equal clocks. With several copies running at once, about one failure in four was of that kind.
+
+Both members had a hole over one key. One had lost an overwrite. The other had lost only an older table, so its newer tables still said that the old value had been removed. Accepting the loss joined their remnants, and the old value came back, as it may.
+The second member then repaired its hole from that result, by a [backdated repair](range-repair.md), which applied the removal again.
+
+The cause is wider than backdating. **Accepting a loss changes records by no edit, so no clock tells a copy from before it from one after.** Once we had said that, a story of ten lines showed a second case that no schedule plays:
+a disk that was restored from before the loss kept the lost writes, and differed from the rest for good.
+
+| option | outcome |
+| --- | --- |
+| remnants carry the removals that their member knows of | Not built. Fewer values would come back, but agreement would rest on two computations giving one answer. |
+| ignore the backdating when the peer has all the asker's edits | Not built. Under load it seldom has. |
+| a member that gives its remnants stops backdating, durably (`cd79ba1`) | It cured seed 56, at a flush for each part at each member. It does nothing for an old disk. |
+| **a permanent record names the range, and whoever gets it has a hole there** | Chosen. One rule covers both cases, and the log makes it durable. |
+
+The hole remembers that it has cost nothing up to the clock before the record, so a member's remnants count for as much as they did. But it is no good copy for anyone who has the record, so two old disks cannot repair each other.
+A restored disk therefore gives up writes that may exist nowhere else but in its backup. That is what the operator accepted, and importing from the backup brings them back.
+
+**Still open,** by reading and not by any test: a disk from before a loss would miss the record if that was itself in a hole of the member that it catches up from, or was lost in a later accepted loss.
+
+## The other seeds
+
+| seeds | cause | cure |
+| --- | --- | --- |
+| `RottingDisks` 56, not repaired in 15 rounds | A good copy waited eight seconds for the repair rate before it was installed. A state delta overtook it, and the second copy waited as long. | A copy is installed at once, and the next request waits. |
+| `RottingDisks` 1018199 | One of two links between the same members was closed while a call waited on it, and accepting the loss gave up. | It makes three attempts. |
+| `RottingWideRecords` 1071061, 1073113 | A backdated repair of a wide record must be begun again without backdating. That was reported as a member that had not answered. | It is begun again at once. |
+| `Dictionaries` 1009124 | A dictionary's record and its file were both damaged. Its member still had it in memory, and never wrote it again. | The file is written from memory. |
+| `Dictionaries` 1056074 | Damage uncovered an old entry of the trimming queue, whose origin had been retired. No watermark would reach it. | Making the queue again drops such entries. |
+| `Documents` 1060197 | The roster's second copy stood in only while the records were damaged. Accepting their loss **undid a removal,** and would have undone a revocation. | Each member first writes those facts again. |
+| `RottingDisks` 1054133 | The test's fault. An admission had timed out and yet was on the disk. The test read a roster from before it, and so never started the new member. | It reads the current roster. |
+
+After these cures seed 56 passed 400 plays of 400, and each of the others 30 to 150 of as many.
+
+## The time that it takes
+
+[Accepting a loss of 35,000 keys once took 85 s](following-the-guides.md), since each damaged block was a part of its own, with a call and a sync at every member. Adjacent blocks are now one part: a story that took 70 parts takes at most two.
+With three real members on a busy machine, and over half of each 15 MB store overwritten, the loss of about 35,000 keys was accepted in 0.54 s, in one run. The program from before gave up on the same task after 11 s, for want of an answer.
