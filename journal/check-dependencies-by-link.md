@@ -25,6 +25,14 @@ Branches never join again, so one dependency that agrees proves all the earlier 
 An old dependency is below it and costs one look in a map. A recent one is in the table in memory, which is now only a cache. The rest are read from the trails, and each such read raises the clock.
 A local write asks only the cache about its context. It asked the trails too at first, but that is a walk of the tree under the write lock, and the worst that comes of a miss is a state delta for the members that refuse the write.
 
+**Wrong guess.** We expected few reads of the trails. But those entries that the table lost at once were the very ones that links asked for, and in the profile of a member that was collapsing under 50,000 edits a second the reads took 12%.
+Each origin now has a list of its own latest marks, at two bytes each where a slot took eight. Three replicas of each kind were given 3 million edits, of 288 origins by 16 links, over 2 million keys chosen evenly. In the second half of that, on a shared machine:
+
+| | reads of the trails | µs an edit |
+| --- | --- | --- |
+| one table | 3,853, 3,072, 2,997 | 3.4, 3.1, 3.7 |
+| a list for each origin | 0, 0, 0 | 2.8, 3.5, 2.9 |
+
 **A second bug went with it.** A state delta used to copy its trails into that table. An origin that goes on after it was retired has no digest, and the copy took that for a time of zero.
 A carried context's removal then waited for ever for another branch. This was why `TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes` failed once in several hundred runs.
 Its rapid seeds 18376622067450490755 and 11983324419274340567 failed 30 and 26 times in 30, and now never do. A cache needs no such copy, so it is gone.

@@ -4,69 +4,68 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/prefetch"
 )
 
-// marksMax is eighty seconds of edits at full load. Origins overwrite each other's slots at random, so
-// even recent edits are missed in proportion to its size, and a miss costs as much as fifty edits.
+// marksMax is over a minute of edits at full load, in 4 MiB.
 const marksMax = 1 << 21
 
 // marks keeps a removal from taking another edit than it meant, which was made under the same dot (R15). Edits are
 // applied without reading their records, so it reads one only where there is cause for doubt. It needs the write lock.
 type marks struct {
 	r *Replica
-	// recent is a cache in front of the trails. A slot has a hash of a dot, and the bits of its time that a digest has too.
-	// The hash is long because a false match makes a write spare a version that it had seen.
-	recent []uint64
+	// recent is a cache in front of the trails, in which each origin has an equal share of the room.
+	recent map[causal.Origin]*recentMarks
+	room   int
+}
+
+// recentMarks are those of an origin's latest edits, in order.
+type recentMarks struct {
+	first uint64 // counter
+	marks []causal.Mark
 }
 
 func newMarks(r *Replica) marks {
-	return marks{r, make([]uint64, min(max(r.opts.Memory>>8, 1), marksMax))}
-}
-
-const (
-	timeBits = 1<<12 - 1
-	inUse    = 1 << 63 // so that no dot matches an empty slot
-)
-
-// slot returns a dot's place, and what that holds if it was made at some time. An origin's dots lie side by side.
-func (m *marks) slot(d causal.Dot, time int64) (*uint64, uint64) {
-	const odd = 0x9e3779b97f4a7c15
-	start := uint64(d.Origin) * odd
-	return &m.recent[uint32(start>>32+d.Counter)%uint32(len(m.recent))], inUse | (start+d.Counter)*odd&^timeBits | uint64(time&timeBits)
-}
-
-func (m *marks) prefetch(d causal.Dot) {
-	slot, _ := m.slot(d, 0)
-	prefetch.Of(slot)
+	return marks{r, map[causal.Origin]*recentMarks{}, int(min(r.opts.Memory>>6, marksMax))}
 }
 
 // note takes in a batch that is being delivered.
 func (m *marks) note(d causal.Dot, edits int, time int64) {
-	for range min(edits, len(m.recent)) {
-		slot, value := m.slot(d, time)
-		*slot, d.Counter = value, d.Counter+1
+	o := m.recent[d.Origin]
+	if o == nil || o.first+uint64(len(o.marks)) != d.Counter { // a state delta has brought those between
+		o = &recentMarks{first: d.Counter}
+		m.recent[d.Origin] = o
+	}
+	if kept := len(o.marks) / 2; len(o.marks)*len(m.recent) > m.room {
+		o.first, o.marks = d.Counter-uint64(kept), append(make([]causal.Mark, 0, m.room/len(m.recent)+1), o.marks[len(o.marks)-kept:]...)
+	}
+	for range edits {
+		o.marks = append(o.marks, causal.MarkOf(time))
 	}
 }
 
-// cached returns what the cache has of when an edit was made.
-func (m *marks) cached(d causal.Dot) causal.Link {
-	if slot, named := m.slot(d, 0); *slot&^timeBits == named {
-		return causal.LinkTo(int64(*slot & timeBits))
+// cached returns the mark of a recent edit, and zero for any other.
+func (m *marks) cached(d causal.Dot) causal.Mark {
+	if o := m.recent[d.Origin]; o != nil && d.Counter-o.first < uint64(len(o.marks)) {
+		return o.marks[d.Counter-o.first]
 	}
 	return 0
 }
 
-// made returns what is known of when a delivered edit was made. It reads the store unless the edit is recent.
-func (m *marks) made(d causal.Dot) causal.Link {
-	if made := m.cached(d); made != 0 {
-		return made
+// judge says whether the edit that was delivered here under a dot has some mark. It reads the store unless the edit is recent.
+func (m *marks) judge(d causal.Dot, mark causal.Mark) causal.Finding {
+	switch cached := m.cached(d); {
+	case mark == 0:
+		return causal.Unknown
+	case cached == mark:
+		return causal.Common
+	case cached != 0:
+		return causal.Parted
 	}
 	if b, found := m.inGroup(d); found {
-		return causal.LinkTo(b.Time)
+		return causal.LinkTo(b.Time).Judge(mark)
 	}
 	end, _ := m.r.store.Trails.Reaching(d)
-	return end.Digest.Link()
+	return end.Digest.Link().Judge(mark)
 }
 
 // inGroup returns the batch that has a dot, if it is of the latest group, which the store may not have yet.
@@ -83,7 +82,7 @@ func (m *marks) inGroup(d causal.Dot) (causal.Batch, bool) {
 // vet takes the recent versions of another branch out of what a local edit replaces, or the
 // replicas that hold this branch would refuse it. Their links have proved the older dots, and do not look at those.
 func (m *marks) vet(replaces []causal.Replaced) []causal.Replaced {
-	return slices.DeleteFunc(replaces, func(p causal.Replaced) bool { return m.cached(p.Dot).Judge(p.Mark) == causal.Parted })
+	return slices.DeleteFunc(replaces, func(p causal.Replaced) bool { return p.Mark.Differs(m.cached(p.Dot)) })
 }
 
 // astray reports whether a batch was made over another branch than this replica holds, and so lacks a dependency that
@@ -91,10 +90,10 @@ func (m *marks) vet(replaces []causal.Replaced) []causal.Replaced {
 func (m *marks) astray(b causal.Batch, from *Source) bool {
 	for i := range b.Edits {
 		for _, p := range b.Edits[i].Replaces {
-			if p.Unseen || p.Mark == 0 || from.common.Covers(p.Dot) || m.r.history.Clock[p.Dot.Origin] == 0 {
+			if p.Unseen || from.common.Covers(p.Dot) || m.r.history.Clock[p.Dot.Origin] == 0 {
 				continue
 			}
-			switch m.made(p.Dot).Judge(p.Mark) {
+			switch m.judge(p.Dot, p.Mark) {
 			case causal.Parted:
 				return true
 			case causal.Common:
@@ -134,14 +133,14 @@ func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
 // under a new name. It then stays pending, or a state delta from here would pass its edit on without it.
 func (m *marks) awaitsBranch(p causal.Pending) bool {
 	for _, f := range m.r.branches.Forks() {
-		if p.Dot.Origin == f.As || f.Doubles(p.Dot) && m.r.history.Covers(f.Dot(p.Dot)) && m.made(f.Dot(p.Dot)).Judge(p.Mark) != causal.Parted {
+		if p.Dot.Origin == f.As || f.Doubles(p.Dot) && m.r.history.Covers(f.Dot(p.Dot)) && m.judge(f.Dot(p.Dot), p.Mark) != causal.Parted {
 			return false
 		}
 	}
 	if held := m.held(p.Key, p.Dot); held != 0 {
 		return p.Mark.Differs(held)
 	}
-	return p.Mark != 0 && m.made(p.Dot).Judge(p.Mark) == causal.Parted
+	return m.judge(p.Dot, p.Mark) == causal.Parted
 }
 
 // find returns the dot that a version has here, unless the record holds another edit in its place.

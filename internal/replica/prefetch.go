@@ -1,6 +1,9 @@
 package replica
 
-import "depotledger.example/depot/internal/prefetch"
+import (
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
+)
 
 // prefetchBatches is how many are looked at ahead. What is fetched for many more would not stay until its turn.
 const prefetchBatches = 64
@@ -15,20 +18,16 @@ func (d *delivery) prefetch(arrivals []arrival, from *Source) (sum uint64) {
 	r := d.r
 	for i := range arrivals {
 		a := &arrivals[i]
-		r.marks.prefetch(a.First)
 		for j := range a.Edits[:min(len(a.Edits), prefetchBatches)] {
 			e := &a.Edits[j]
 			bucket, _ := r.conflicts.suspects.recent.bucket(e.Key)
 			prefetch.Of(bucket)
 			prefetch.Of(r.touched.slot(e.Key))
-			for _, p := range e.Replaces {
-				r.marks.prefetch(p.Dot)
-			}
 		}
 	}
 	for i := range arrivals {
 		o := arrivals[i].First.Origin
-		sum += r.history.Clock[o] + r.clock.all[o] + uint64(r.branches.digests[o])
+		sum += r.history.Clock[o] + r.clock.all[o] + uint64(r.branches.digests[o]) + uint64(r.marks.cached(causal.Dot{Origin: o, Counter: arrivals[i].First.Counter - 1}))
 		for _, p := range arrivals[i].Edits[0].Replaces {
 			sum += r.history.Clock[p.Dot.Origin] + from.common[p.Dot.Origin]
 		}

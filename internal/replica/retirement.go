@@ -228,6 +228,7 @@ func (o *Origins) move(ready causal.Clock) error {
 			delete(r.history.Clock, origin)
 			delete(stable, origin)
 			delete(r.branches.digests, origin)
+			delete(r.marks.recent, origin)
 		}
 	}
 	o.retiring.Store(&retiring)
