@@ -66,10 +66,15 @@ So we profiled one that replayed one to five million edits from four sources, wi
 With the first of those, and prefetching in delivery, an edit went from 5.6 µs to 3.8 to 4.3. A later run with the second gave 5.2, on a machine with 170 threads waiting. The rest is what a live edit costs too.
 
 **After a split,** 100 members were identical in 4.5 to 5.2 rounds, so what slows 600 on one machine is the work of each. Half of that was the conflict index's sweep, which is newer than the runs of 12 to 14 rounds.
-Most of the sweep's time went in reading again each record that it had just seen, and it no longer does. This has not been run with 600.
+Most of the sweep's time went in reading again each record that it had just seen, and it no longer does: the sweep fell from 51% of a member's work to 24%, and one run took 3.3 rounds. This has not been run with 600.
+
+**The sender's saves** were 4.2 times slower in `outage`. By our reading that is the flush for its snapshot, which took the whole core. An awaited flush now leaves half of a shared core while edits come.
+We could not show the gain: on a full machine the old code gave 1.7 and 1.1 times, and the new 1.6 and 1.3, where the normal p99 was 86 to 3,204 ms.
 
 ## What is left
 
 - **The busiest depot's backlog** leaves once for each neighbour. With 16 of them, the 90,000 edits of five minutes are 105 MB, which is 11 s at the default `--repair-rate`, where the target is 10. A depot that makes under 200 edits a second is not affected.
+- **A new link to a member that is behind** makes its neighbour look up one trail for each origin, each by a new walk of the tree and with no rest. That was 5% of the work of a split's heal with 100 origins, and grows with their number.
+- **A state delta still has one sender,** which on a full core gives it a fifth of the time, waits for the disk included. One whose core was shared took 51 s to pass over 10 million records.
 - **The return to the live lanes** brought 8,000 to 26,000 edits twice, and 140,000 once on a starved core. Each new subscription sends again what was on its way.
 - A backlog is spread over six rounds on purpose, so the aim of 3 s for offline edits is missed.

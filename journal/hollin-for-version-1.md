@@ -48,7 +48,7 @@ The failed edits are somewhat more than the killed members' share. We did not li
 - **The tail is the saves on slow machines.** At 25,000 the worst member's saves had a p99 of 485 ms, where the median member's had about 65. Hosts stole up to 38% of a core for a minute. The p99 of each 24 s was 312 to 582 ms before the long cut ended,
   and 602 to 788 in four of the last five. We did not find why it rose then. The model had predicted 300 ms for 600 members, and so is too kind to slow disks and cores.
 - **A catch-up is quick at the median, and the target is for the worst.** The three members of the 300 s cut were level after 99, 118 and 323 s. The slowest began by replay. After 65 s, just after a tenth of the members were killed,
-  it asked for a state delta instead, and that one sender took 219 s for 859 MB. Another's had taken 78 s for 722 MB. The logs do not say whether the replay ended for the kill, or because a log of 1 GiB no longer held the gap.
+  it asked for a state delta instead, and that one sender took 219 s for 859 MB. Another's had taken 78 s for 722 MB. We [later found](catching-up.md#what-real-members-showed) that a log of 1 GiB did not hold the gap.
   A state delta has one sender, and gets only what that core can spare. Dividing it among several, as [a replay is](catching-up.md), has not been tried.
 - **The slowest return from a 90 s cut,** 81 s, was on the machine whose final check was also the slowest.
 

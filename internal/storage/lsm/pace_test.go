@@ -124,6 +124,21 @@ func TestAFlushIsSpreadOverTimeUnlessItIsAwaited(t *testing.T) {
 	}
 }
 
+func TestAnAwaitedFlushSharesItsCoreWithEditsThatCome(t *testing.T) {
+	opts := options(vfstest.NewMem())
+	opts.MemtableBytes, opts.Budget = 64<<20, &budget.Budget{Cores: 1}
+	s := newSubject(t, opts, 1)
+	s.awaited.Add(1)
+	rest := s.flushRest(newMemtable(&opts, 0))
+	if d := rest(0); d != 0 {
+		t.Errorf("with nothing else to do it rests for %s", d)
+	}
+	s.Apply([]sstable.Entry{{Key: key(0), Value: []byte("x")}})
+	if d := rest(0); d != budget.Slice {
+		t.Errorf("while edits come it rests for %s", d)
+	}
+}
+
 // A member whose core is always full must not fill its disk, nor stop taking edits.
 func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
 	const keys, perFlush, flushTime, foldTime = 10_000, 500, 50 * time.Millisecond, 10 * time.Microsecond
