@@ -86,8 +86,8 @@ func TestALogThatCanGiveLittleOfAGapIsNotSearchedToItsEnd(t *testing.T) {
 		other.Put(wagon, "x", nil)
 		c.Converge()
 		a.Put(wagon, "y", a.Get(wagon).Context)
-		for range edits / batchEdits {
-			writeEmpty(a, "", batchEdits)
+		for i := range edits / batchEdits {
+			writeEmpty(a, fmt.Sprint(i), batchEdits)
 		}
 		c.Converge()
 		b.Put(wagon, "z", nil)
