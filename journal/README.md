@@ -127,6 +127,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Ask for huge pages under the heap](huge-pages.md) | 2027-01-04 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |
+| [Overlap an edit's cache misses, in a third try at its CPU](overlap-cache-misses.md) | 2027-01-05 | In force |
 | [Serve a sync first, and sync less often, on a core that is nearly full](a-full-core.md) | 2027-01-05 | In force |
 | [Hand the processor on before a sync](yield-before-syncing.md) | 2027-01-04 | In force |
 | [A watch takes at once all that it is behind by](watch-takes-its-whole-lag.md) | 2027-01-04 | In force |
