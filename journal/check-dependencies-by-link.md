@@ -49,3 +49,5 @@ A pending removal that meant the *other* branch met those, and was forgotten, si
 
 - A replica that has a branch under both names can remove a version under one and keep it under the other. It now refuses the second name, however that comes.
 - That one branch has come under a new name does not mean that the removal's has. It now stays pending unless its mark fits one of them.
+
+Once counters were folded, nine of 4,000 more seeds showed a counter as a conflict between its right total and `null`. Three lives had gone on with one sum, and a fold knew only one renamed branch to be late. It now places them all.

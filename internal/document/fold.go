@@ -77,17 +77,41 @@ func (c *counter) placeLate() {
 		if g := e.generation(); g < c.replaced.before || g >= c.folded.before {
 			continue
 		}
-		at := slices.IndexFunc(e.parts, func(p *part) bool { return p.restored })
 		if e.parts[0].sum.began > c.folded.began {
 			e.late = true
-		} else if at >= 0 {
-			switch renamed := c.entry(e.parts[at].renamed()); {
-			case renamed.sum != nil && e.onlyCorrected():
-				renamed.late, e.corrected = true, true
-			case renamed.offset != nil && renamed.onlyCorrected() && renamed.offset.loose:
-				e.late, renamed.corrected = true, true
-			}
+		} else {
+			c.placeBranches(e)
 		}
+	}
+}
+
+// placeBranches is for a series that may have forked, once or more. The branch that is in the
+// fold is the one for which only corrections have come since, and the others are late.
+func (c *counter) placeBranches(original *entry) {
+	var folded *entry
+	var late []*entry
+	for _, p := range original.parts {
+		if !p.restored {
+			continue
+		}
+		switch renamed := c.entry(p.renamed()); {
+		case renamed == folded: // several replicas have renamed it
+		case renamed.offset != nil && renamed.onlyCorrected() && renamed.offset.loose && folded == nil:
+			folded = renamed
+		case renamed.sum != nil:
+			late = append(late, renamed)
+		}
+	}
+	if folded != nil {
+		late = append(late, original)
+	} else if len(late) > 0 && original.onlyCorrected() {
+		folded = original
+	} else {
+		return
+	}
+	folded.corrected = true
+	for _, e := range late {
+		e.late = true
 	}
 }
 

@@ -81,6 +81,12 @@ func TestARejoiningThatOnceFailed(t *testing.T) {
 	play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(3001218))
 }
 
+func TestAFoldedCounterStaysCertainThoughThreeLivesGoOnWithItsSum(t *testing.T) {
+	for range 4 { // its course depends a little on the origins that are drawn
+		play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(4000461))
+	}
+}
+
 // In both, three attempts at one table met a write that went astray, and the member stopped.
 func TestABurstOfStrayWritesStopsNoMember(t *testing.T) {
 	for _, seed := range []uint64{1003067, 1079212} {
