@@ -20,7 +20,19 @@ a disk that was restored from before the loss kept the lost writes, and differed
 The hole remembers that it has cost nothing up to the clock before the record, so a member's remnants count for as much as they did. But it is no good copy for anyone who has the record, so two old disks cannot repair each other.
 A restored disk therefore gives up writes that may exist nowhere else but in its backup. That is what the operator accepted, and importing from the backup brings them back.
 
-**Still open,** by reading and not by any test: a disk from before a loss would miss the record if that was itself in a hole of the member that it catches up from, or was lost in a later accepted loss.
+## When the record is itself damaged
+
+At first a state delta told of a loss only by bringing its record. An old disk then missed it if that record was in a hole at the sender, or had been lost in a later loss, and differed from the rest for good.
+`TestAnOldDiskHearsOfAnAcceptedLossWhoseRecordIsDamaged` showed both. Our first story did not: its old disk took a full resync, which removes the lost writes anyway. It takes a value that the loss has brought back, or a plain state delta.
+
+| option | why not |
+| --- | --- |
+| a sender's hole over the record makes all the asker's records a hole | one block would cost a whole store, and a later loss would still erase the record |
+| a repair heeds the records that it brings | until then the old disk passes for a good copy, and a later loss would still erase the record |
+| a loss is a fact of the roster, whose second copy is written again before a loss | that copy lags the records, and writing the fact again would declare the loss again |
+| **the store lists its losses beside its clock, and an offer carries the list** | chosen: it is in the manifest, where there are no holes, and changes in one step with the clock |
+
+Nothing reads the record from the store now. The list is never trimmed: it takes two keys and a dot for each range that an operator has ever given up.
 
 ## The other seeds
 

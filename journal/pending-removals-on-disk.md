@@ -40,4 +40,6 @@ These are from `TestManyDepotsThatPatchAVersionThatHasNotArrivedCostOnlyDisk`, o
 | its arrival by a state delta | 173 MB, 0.3 s | under 1 MB, 0.4 s |
 
 The arrival reads all that has waited, once, under the write lock: 3 ms for each megabyte here. A start and an install pass over the table of dots, which has no cuts.
+**That is not bounded.** With 600 depots that had each described a megabyte, the arrival took 0.7 s in one run, after 6.3 s to take their edits in. Over half of it was copying, so tuning would give a factor and no bound.
+A bound needs the reading done outside the lock, on each of three ways in: a link, the parking and a state delta. The version cannot be shown before its cuts, which would bring back removed fields.
 Applying the log again to a damaged range does not narrow descriptions, and nor is a version's that cannot be decoded.

@@ -34,3 +34,11 @@ The first version of that did not wake a write that was waiting for an empty log
 **Not done.** We tried letting unsent edits yield only when the disk is nearly full, and never while the store has a hole. An expired member then could not get back: it must resync before its edits may leave,
 and the resync needs the room that they take. With a disk that was just large enough, the resync made them yield half way through their replay. So the room for a second store stays reserved.
 The cure is to let a refused member hand over its edits before it resyncs, which is a change to the protocol.
+
+Nor can the sound keys go ahead in a state delta. A clock has no gaps, so the peer would have to cover the lost edits too, and could not say which keys those had touched. It would have to take the hole, which is the first option above.
+
+### What it costs meanwhile
+
+It needs three things at once: a disk so short that unsent edits have left the log, damage to a table that may hold one of them, and so no good copy. Then all that depot's unsent edits wait, and so do its later ones.
+It goes on serving them, and taking other members' edits. Nothing drops them, but they have one copy until the loss is accepted, and a member that is away puts that off until it returns or is removed.
+`TestOneBitCostsACutOffDepotOnlyABlockOfTheEditsThatLeftItsLog` shows that every edit outside the damaged block then reaches every member.

@@ -266,9 +266,6 @@ func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cov
 		if v.Tombstone {
 			s.enqueue(carrier, d.Key)
 		}
-		if keys, declared := lossIn(d.Key, v); declared && len(s.Ask.Clock) > 0 { // an empty replica has nothing from before it
-			s.Holes = withHole(s.Holes, store.Hole{Range: keys})
-		}
 		// No clock will say when a retired origin's version came, so a backdated repair of an older table must
 		// be able to find its removal. That would cancel out with the add, unless the add comes with one of its own.
 		if s.Offer.Clock[carrier.Origin] == 0 && len(own.Clock) > 0 {
@@ -287,6 +284,11 @@ func (s *IncomingDelta) enqueue(d causal.Dot, key string) {
 func (s *IncomingDelta) openChunk() (err error) {
 	if s.table != nil {
 		return nil
+	}
+	if s.Chunks == 0 && len(s.Ask.Clock) > 0 { // an empty replica has nothing from before any loss
+		for _, loss := range s.Offer.Losses.Without(s.r.store.Progress().Losses) {
+			s.Holes = withHole(s.Holes, store.Hole{Range: loss.Keys})
+		}
 	}
 	s.held, s.joining = s.r.store.Remnants(keyAfter(s.Through)), false
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.

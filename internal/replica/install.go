@@ -103,7 +103,7 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	r.installs.Add(1)
 	r.conflicts.expect(false)
 	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
-	progress.Branches, progress.Trails = s.Offer.Branches, s.Offer.Trails
+	progress.Branches, progress.Trails, progress.Losses = s.Offer.Branches, s.Offer.Trails, s.Offer.Losses
 	progress.Stamp = causal.Digest(xxhash.Sum64String(s.Offer.Clock.Digest()))
 	exact.Join(r.history.Clock)
 	var holes []store.Hole

@@ -10,11 +10,12 @@ import (
 )
 
 // An accepted loss changes records by no edit, so clocks cannot tell a copy from before it from one after (R14).
-// It therefore begins with a permanent record that names its range, and whoever gets that record has a hole there.
+// It therefore begins with an edit that names its range, and whoever hears of that has a hole there.
 // Such a hole cannot be backdated, so every member takes the result as it is: even one that still knows of a
 // removal that the result has undone, and even a disk from before the loss that comes back years later.
+// A state delta tells of losses in its Offer, since their records may themselves be damaged.
 
-// lossKey is the reserved key of those records. Each loss is one sibling.
+// lossKey is the reserved key of those edits. Each loss is one sibling.
 const lossKey = roster.Prefix + "~loss"
 
 // Concede begins to accept the loss of some ranges. Every member must have its edits before any gives its remnants.
@@ -30,24 +31,16 @@ func (d *Damage) Concede(ctx context.Context, ranges ...store.Range) error {
 	return err
 }
 
-// lossIn returns the range that a version declares lost, if it does.
-func lossIn(key string, v causal.Version) (keys store.Range, declared bool) {
-	if key != lossKey {
-		return keys, false
-	}
-	r := codec.NewReader(v.Value)
-	keys = store.ReadRange(r)
-	return keys, r.Done() == nil
-}
-
 // heedLoss makes the hole for an edit that is being applied, if that declares a loss. It needs the write lock.
 func (d *Damage) heedLoss(writes *store.Batch, dot causal.Dot, key string, added []causal.Version) {
-	for _, v := range added {
-		if keys, declared := lossIn(key, v); declared {
-			exact, _ := d.r.origins.Whole(d.r.history.Clock) // or the replica has failed
-			delete(exact, dot.Origin)                        // so it is no good copy for anyone who has the edit
-			writes.Doubt(store.Hole{Range: keys, Exact: exact})
-			d.changed.Send()
-		}
+	if key != lossKey || len(added) == 0 {
+		return
+	}
+	r := codec.NewReader(added[0].Value)
+	if keys := store.ReadRange(r); r.Done() == nil {
+		exact, _ := d.r.origins.Whole(d.r.history.Clock) // or the replica has failed
+		delete(exact, dot.Origin)                        // so it is no good copy for anyone who has the edit
+		writes.Concede(store.Loss{Keys: keys, Declared: added[0].Dot}, exact)
+		d.changed.Send()
 	}
 }

@@ -279,14 +279,73 @@ func TestADiskFromBeforeAnAcceptedLossGetsWhatThatBroughtBack(t *testing.T) {
 	accepter.put(wagon, "the lost overwrite", accepter.get(wagon).Context)
 	old.replay(accepter)
 	accepter.rot("the lost overwrite")
-	must(t, accepter.Damage().Concede(accepter.ctx, accepter.Damage().Ranges()...))
-	p, err := accepter.Damage().BeginRepair(accepter.ctx, accepter.Damage().Ranges()[0], true)
-	must(t, errors.Join(err, p.Install(accepter.ctx)))
-	p.End()
+	accepter.acceptLoss()
 	accepter.want(wagon, "replaced")
 
 	if old.transfer(accepter); len(old.Damage().Ranges()) > 0 {
 		must(t, old.repairBackdated(accepter))
 	}
 	wantSame(t, old, accepter)
+}
+
+func TestAnAcceptedLossMakesItsHoleOnlyOnce(t *testing.T) {
+	accepter, other := newDepot(t, 1, restful), newDepot(t, 2)
+	must(t, accepter.Damage().Concede(accepter.ctx, store.Range{From: "wagon\xc3"}))
+	other.replay(accepter)
+	p, err := accepter.Damage().BeginRepair(accepter.ctx, accepter.Damage().Ranges()[0], true)
+	must(t, errors.Join(err, p.Install(accepter.ctx)))
+	p.End()
+	must(t, errors.Join(other.repairBackdated(accepter), other.Damage().Save(other.ctx)))
+
+	other = other.crash()
+	accepter.put(wagon, "later", nil)
+	if other.transfer(accepter); len(other.Damage().Ranges()) > 0 {
+		t.Errorf("it refuses %q again", other.Damage().Ranges())
+	}
+}
+
+// acceptLoss accepts the loss of the first damaged range, with nobody else's remnants.
+func (d *depot) acceptLoss() {
+	d.t.Helper()
+	must(d.t, d.Damage().Concede(d.ctx, d.Damage().Ranges()[0]))
+	p, err := d.Damage().BeginRepair(d.ctx, d.Damage().Ranges()[0], true)
+	must(d.t, err)
+	defer p.End()
+	must(d.t, p.Install(d.ctx))
+}
+
+func TestAnOldDiskHearsOfAnAcceptedLossWhoseRecordIsDamaged(t *testing.T) {
+	for _, fate := range []string{"in a hole at its sender", "lost in a later loss"} {
+		t.Run(fate, func(t *testing.T) {
+			accepter, sender, old := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3)
+			accepter.put(wagon, "replaced", nil)
+			must(t, accepter.store.Flush(accepter.ctx))
+			accepter.put(wagon, "the lost overwrite", accepter.get(wagon).Context)
+			old.replay(accepter)
+			accepter.rot("the lost overwrite")
+			accepter.acceptLoss()
+			for i := range 100 { // so that the damage to its record spares the wagon
+				accepter.put(fmt.Sprint("axle/", i), strings.Repeat("x", 100), nil)
+			}
+			sender.transfer(accepter) // so that no log has the record
+			sender = sender.crash()
+
+			sender.rot("~loss")
+			sender.want(wagon, "replaced")
+			good := accepter
+			if fate == "lost in a later loss" {
+				sender.acceptLoss()
+				good = sender
+			}
+			incoming, err := old.Transfers().BeginIncoming(old.ctx, sender.opts.Member, false)
+			must(t, err)
+			incoming.Ask.TakesHoles = true // as it does while it is syncing
+			sender.Damage().Invite()
+			old.finish(old.borrow(incoming, sender))
+			for len(old.Damage().Ranges()) > 0 {
+				must(t, old.repairBackdated(good))
+			}
+			old.want(wagon, "replaced")
+		})
+	}
 }

@@ -35,6 +35,7 @@ type Offer struct {
 	Clock     causal.Clock
 	Copies    causal.Copies
 	Branches  causal.Branches
+	Losses    store.Losses
 	Trails    []causal.Trail // of the edits that the asker lacks (R15)
 	Watermark causal.Clock
 	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
@@ -176,6 +177,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 		Clock:     s.Clock,
 		Copies:    s.Copies,
 		Branches:  s.Branches,
+		Losses:    s.Losses,
 		Watermark: s.Watermark,
 		Retired:   s.retired,
 		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark) || !ask.Clock.CoversAll(s.retired),

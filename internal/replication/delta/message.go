@@ -25,7 +25,7 @@ func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 
 func appendOffer(b []byte, o replica.Offer) []byte {
 	b = o.Watermark.Append(o.Copies.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot))))
-	b = codec.AppendBytes(codec.AppendList(b, o.Trails, causal.Trail.Append), o.Roster)
+	b = codec.AppendBytes(codec.AppendList(o.Losses.Append(b), o.Trails, causal.Trail.Append), o.Roster)
 	return codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Branches.Append(o.Retired.Append(b), o.Clock), o.Full), o.Records), o.Bytes)
 }
 
@@ -33,7 +33,7 @@ func parseOffer(payload []byte) (replica.Offer, error) {
 	r := codec.NewReader(payload)
 	o := replica.Offer{
 		Snapshot: string(r.Bytes()), Clock: causal.ReadClock(r), Copies: causal.ReadCopies(r), Watermark: causal.ReadClock(r),
-		Trails: codec.ReadList(r, 16, causal.ReadTrail), Roster: append([]byte(nil), r.Bytes()...), Retired: causal.ReadClock(r),
+		Losses: store.ReadLosses(r), Trails: codec.ReadList(r, 16, causal.ReadTrail), Roster: append([]byte(nil), r.Bytes()...), Retired: causal.ReadClock(r),
 	}
 	o.Branches, o.Full, o.Records, o.Bytes = causal.ReadBranches(r, o.Clock), r.Bool(), r.Uint(), int64(r.Uint()&(1<<63-1))
 	if o.Snapshot == "" || !o.Clock.CoversAll(o.Watermark) {

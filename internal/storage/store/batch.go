@@ -18,6 +18,7 @@ type Batch struct {
 	stamps    []stampAt
 	copies    causal.Copies
 	retiring  []causal.Dot
+	losses    Losses
 	swept     causal.Clock
 	retired   *retiredChange
 	store     *Store
@@ -116,6 +117,7 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 		s.retired.take(b.retired)
 		s.progress.sweep(b.swept, b.retired.sum)
 	}
+	s.progress.Losses = s.progress.Losses.with(b.losses)
 	s.heads.add(b.heads)
 	b.keepStamps(position)
 	s.position.Store(max(position, s.progress.Position))

@@ -156,9 +156,6 @@ func (b *Batch) Mend(r Range, known Holes) error {
 	return err
 }
 
-// Doubt makes a hole at once, which is durable no later than the batch.
-func (b *Batch) Doubt(h Hole) { b.store.tree.AddHole(h.inTree(), nil) }
-
 // MendQueue ends the known holes in the trimming queue, once every tombstone has been queued again.
 func (s *Store) MendQueue(known Holes) error {
 	_, err := s.tree.Mend(afterRecords, sides[1:], nil, known)

@@ -101,6 +101,7 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 	}
 	return s.ingest(ctx, tables, added, retired, func(raised *Progress) {
 		raised.Stamp += p.Stamp
+		raised.Losses = raised.Losses.with(p.Losses)
 		raised.Branches.Join(raised.Clock, p.Branches, p.Clock)
 		raised.Clock.Join(p.Clock)
 		raised.raise(p.Position, p.Watermark.Entries(), retiring.Entries(), p.Copies)

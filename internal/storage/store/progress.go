@@ -17,6 +17,7 @@ type Progress struct {
 	// Retiring has the origins that have been retired, and have yet to leave the clock (R17).
 	Retiring causal.Clock
 	Branches causal.Branches
+	Losses   Losses
 	// Trails is set only for an Ingest.
 	Trails  []causal.Trail
 	Renamed uint64        // the position at which a branch was last renamed (R15)
@@ -40,7 +41,7 @@ func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot, copi
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
 	b = p.Retiring.Append(p.Copies.Append(p.Watermark.Append(p.Clock.Append(b))))
-	b = p.Stamp.Append(codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed))
+	b = p.Losses.Append(p.Stamp.Append(codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed)))
 	b = codec.AppendUint(codec.AppendUint(b, p.swept), p.retired.Edits)
 	return codec.AppendFixed(codec.AppendFixed(b, p.retired.Hash[0]), p.retired.Hash[1])
 }
@@ -56,7 +57,7 @@ func parseProgress(metadata []byte) (Progress, error) {
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Copies: causal.ReadCopies(r)}
 	p.Retiring, p.Branches, p.Renamed, p.Stamp = causal.ReadClock(r), causal.ReadBranches(r, p.Clock), r.Uint(), causal.ReadDigest(r)
-	p.swept, p.retired = r.Uint(), causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
+	p.Losses, p.swept, p.retired = ReadLosses(r), r.Uint(), causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
 	return p, damaged("clock", r.Done())
 }
 
