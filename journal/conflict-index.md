@@ -22,18 +22,38 @@ None of the losers was built. Each fell to an argument.
 Guess for speed, and sweep for truth (R26). The list is a table in the store, so it has no limit and takes no memory of its own, and a backup includes it.
 A page reads each listed record afresh, so a wrong entry costs a read and never gives a wrong answer.
 
-A member with few edits reads the record of every one. A busy member reads those of three kinds of edit:
-
-- one that its origin has flagged, because the record had a conflict there before or after. That covers old contexts, writes with none, and resolutions, and takes a bit that was spare;
-- one whose key had another edit made within 4 s, which a table of 512 KiB remembers;
-- one that arrives over 5 s after it was made, as a returning depot's do.
-
+A member with few edits reads the record of every one. A busy member reads those that it [suspects](../docs/protocol.md#finding-conflicts), by a flag that takes a spare bit of the edit, and by a table of 1 MiB.
 The waiting keys have a 128th of the memory budget. Whatever is passed over, for any reason, leaves a sweep owed. So a bad guess costs only time, and `conflicts_lag_seconds` says how much.
 
-Nothing suggests the conflict between a prompt edit and an older one that its origin lacked, as when a depot writes while it is catching up. The other depots find that by their next sweep.
+## What the first version missed
 
+| what went wrong | why | now |
+| --- | --- | --- |
+| A depot that wrote while it was catching up made conflicts that only a routine sweep found: up to 30 hours, for documents | Its edits arrive promptly, long after those that it lacks | It knows that it is behind, and flags them |
+| So did one that wrote before a returning depot's edit had reached it | The table went by when edits were made | It goes by when they arrived, and keeps a late one for a minute |
+| The count moved only every 20 to 35 s | Every look read all 1,000 hot documents, and then rested 200 times as long | Only keys that are suspected again and again wait for that. The rest are read each round |
+| After a state delta or a flood, an urgent sweep waited for the routine one, and then merged all that had changed since | They shared one clock | Each kind has its own, and the urgent one goes first |
+| A page of documents took 0.3 s of processor | Seven tenths of that was seeking, through every sorted run of the memtable | It reads each key by itself, and ends after 4 MiB of patches |
+
+**This is still a guess.** A depot that goes without an edit for over 4 s, and does not know that it is behind, makes a conflict that waits for a routine sweep. Two ways to be exact were not built.
+A summary of each key's edits, to compare with one that the edit carries, needs some 100 MB at 40 million records, and must survive restarts and state deltas. An announcement by the origin needs a new kind of replicated message.
+
+Resting 4 times as long as an urgent step, and not 10, was tried: in an overloaded run the index then took a third of the member's processor time, and it was put back.
 
 ## Measured
+
+`depot-lab bench depot --members 6 --rate 12500 --own-rate 150 --settle 0 --warmup 60s --duration 2m`, with 40 million records, while a first page was asked for over HTTP every 8 s.
+Others were using the machine's 32 cores.
+
+| | load average | first pages | the index's share of the member's processor time |
+| --- | --- | --- | --- |
+| values | 31 to 49 | 2 to 85 ms | 5% |
+| documents | 40 to 120 | 5 to 552 ms | 9% |
+| documents, in a run that the machine could not carry | 115 to 220 | 40 ms to **1.8 s; 3 of 21 were over a second** | 11% |
+
+Reading a document to digest it took about 12 µs on that machine, and a sweep does most of that work. If all 40 million had been patched, a routine sweep at a busy member would take about half a day. That is worked out, and was not run.
+
+### The first version
 
 All of it is from single runs on a machine of 32 cores that others were using, with a load average of 130 to 350 and the stores in memory. Processor times mean more there than waits do.
 The stores are those of `depot-lab bench depot` with four members and 40 million records, after two minutes of values or a minute and a half of documents at 25,000 edits a second.
@@ -48,11 +68,10 @@ The stores are those of `depot-lab bench depot` with four members and 40 million
 | a first page over HTTP, at a member with one processor that was making digests or taking the load | 0.02 to 0.8 s | 0.13 to 3.2 s under load, and up to 5.5 s just after a restart |
 | a whole sweep, in processor time | 10 s | 26 s |
 
-The documents' pages over HTTP miss the target of a second. How much of that is the overloaded machine is not known. Under that load the count was brought up to date only every 20 to 35 s, since the index rests in proportion to the time that its reads seem to take.
+The documents' pages over HTTP missed the target of a second. How much of that is the overloaded machine is not known. Under that load the count was brought up to date only every 20 to 35 s, since the index rested in proportion to the time that its reads seemed to take.
 
 So a routine sweep of 40 million values takes about 17 minutes at a busy member, and an urgent one about two. With no idle processor at all, one took over five minutes at a member with no edits.
-Only about 600,000 of those documents had been patched, and each cost some 27 µs to merge. **If all 40 million have been patched since the last sweep, that comes to 18 minutes of processor time: 30 hours for a routine sweep, and 3 for an urgent one.**
-That is worked out, and was not run. It bounds only the conflicts that nothing suggests.
+Only about 600,000 of those documents had been patched, and each cost some 27 µs to merge.
 
 ## A wrong guess
 

@@ -33,6 +33,28 @@ trimming, repair and backups carry documents as they do values. A replica that l
 - A context has a dot for each live patch, where a plain value's has one for each sibling.
 - Whether a record has a conflict is known only by merging it, which makes [a sweep for conflicts](conflict-index.md) dearer than for values.
 
+## Making the merge cheap
+
+Merging was a fifth of a member's processor time. Three things were done, and a fourth was not.
+
+- **The JSON library checks a patch whole,** and a small scanner then finds its fields. With nodes allocated together, `BenchmarkRead` went from 17 µs and 170 allocations to 7 µs and 23. The scanner agreed with the parser before it on 850,000 fuzzed inputs.
+- **A read hands its merge to the patch that follows at once,** through a table of 16. A crew that thinks for a minute first gains nothing.
+- **A digest makes no contexts.**
+- **A digest of the stored patches** would be ten times as quick, as it is for values. But replicas collapse patches when they like, and whether a record shows a document is known only by decoding it.
+
+Half of what is left is decoding, mostly of hot documents, which keep a patch for each depot that has incremented their counter.
+
+These are single runs with 40 million records, at half the standard rate and before compaction had settled, on 32 cores that others were using:
+`depot-lab bench depot --members 6 --rate 12500 --own-rate 150 --settle 0 --warmup 60s --duration 2m`, with and without `--documents`.
+
+| | edits a second | µs an edit | data folder | wire bytes an edit | the final check |
+| --- | --- | --- | --- | --- | --- |
+| values | 12,506 | 26.0 | 3.87 GiB | 77.7 | 113 s |
+| documents, overloaded | 11,013 | 19.0 | 3.65 GiB | 52.1 | 758 s |
+| documents, stopped before the check, with the time taken from the kernel | 12,470 | 23.6 | 3.75 GiB | | |
+
+Documents are not cheaper: a member on a fuller machine wakes less often, and that outweighs the difference. In the last run's profile merging was 12% of the member's time.
+
 ## How it is checked
 
 A slow model keeps every patch and all that each had seen. The merge is held to it in `internal/document`, and real replicas are held to it in the fault schedules, of which a sixth have rotting disks.
