@@ -293,3 +293,39 @@ func TestACounterThatSixHundredDepotsHaveChangedIsFoldedSmall(t *testing.T) {
 		t.Error("that is too much")
 	}
 }
+
+// crowdAndFold has four runs of d add an amount each, and folds those.
+func (d *depot) crowdAndFold(amount int) (before causal.Context) {
+	for range 4 {
+		d.Origin++
+		d.write(fmt.Sprintf(`{"n":{"$inc":%d}}`, amount), nil)
+	}
+	before = d.read()
+	for range 2 {
+		if _, made := d.fold(d.Covers); !made {
+			d.t.Fatalf("it is not sealed and folded")
+		}
+	}
+	return before
+}
+
+func TestAnOldContextSubtractsNothingThatWasInAReplacedFold(t *testing.T) {
+	d := newDepot(t, 1)
+	old := d.crowdAndFold(1)
+	d.write(`{"n":100}`, d.read())
+	d.crowdAndFold(10)
+	d.write(`{"n":100}`, old)
+	d.shows(`{"n":140}`)
+}
+
+// Leeds's clock does not show that its increment is missing from the fold, and its set has cut that.
+func TestAnIncrementThatAFoldMayLackIsNotQuietlyTakenOffIt(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	york.crowdAndFold(10)
+	leeds.write(`{"n":{"$inc":1}}`, nil)
+	leeds.write(`{"n":100}`, leeds.read())
+	york.take(leeds)
+	if v := york.merge().View(); len(v.Conflicts) != 1 {
+		t.Errorf("it shows %s", v.JSON)
+	}
+}
