@@ -93,6 +93,13 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 	for _, h := range b.Heads(asked) {
 		own[h.Origin] = h
 	}
+	var passed []causal.Dot
+	for _, h := range heads {
+		if end, found := own[h.Origin]; !quick && (!found || end.Counter > h.Counter) {
+			passed = append(passed, h.Dot)
+		}
+	}
+	ends := b.r.store.Trails.ReachingEach(passed)
 	for _, h := range heads {
 		end, found := own[h.Origin]
 		if found && end.Counter < h.Counter {
@@ -100,7 +107,7 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 		} else if end.Counter != h.Counter && quick {
 			end, found = b.r.store.Trails.Recent(h.Origin).Reaching(h.Counter)
 		} else if end.Counter != h.Counter {
-			end, found = b.r.store.Trails.Reaching(h.Dot)
+			end, found = ends[h.Dot]
 		}
 		if finding := h.Judge(end); found && finding == causal.Common {
 			same = append(same, h)

@@ -3,11 +3,14 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -108,11 +111,54 @@ func (t *Trails) Reaching(d causal.Dot) (end causal.Head, found bool) {
 	return end, found
 }
 
+// ReachingEach is Reaching for many dots, which may be one for every origin. It leaves out those that no trail has.
+// It walks each era at most once, from the latest, where nearly all are, and takes turns with live work.
+func (t *Trails) ReachingEach(dots []causal.Dot) map[causal.Dot]causal.Head {
+	var task budget.Task
+	ends := make(map[causal.Dot]causal.Head, len(dots))
+	has := func(trail causal.Trail, d causal.Dot) bool {
+		end, found := trail.Reaching(d.Counter)
+		if found {
+			ends[d] = end
+		}
+		task.Yield(context.Background())
+		return found
+	}
+	// The open trails come first, since a flush may move them into the tree.
+	dots = slices.DeleteFunc(slices.SortedFunc(slices.Values(dots), causal.Dot.Compare), func(d causal.Dot) bool { return has(t.Recent(d.Origin), d) })
+	for era := t.era() + 1; era > t.firstEra() && len(dots) > 0; era-- {
+		var trail causal.Trail
+		w := t.s.lenientWalk()
+		dots = slices.DeleteFunc(dots, func(d causal.Dot) bool {
+			if trail.Origin != d.Origin || trail.Last < d.Counter { // the walk cannot go back to the one that it stands at
+				trail = firstTrail(w, era-1, d)
+			}
+			return has(trail, d)
+		})
+		_ = w.Close() // what cannot be read is missing
+	}
+	return ends
+}
+
+// firstTrail moves a walk to an era's first trail that reaches a dot or goes beyond it. It is empty if there is none.
+func firstTrail(w *lsm.Walk, era uint64, d causal.Dot) causal.Trail {
+	for seekTrails(w, era, d); w.Valid(); w.Next() {
+		if trail, ok := parseTrail(w.Value()); ok {
+			return trail
+		}
+	}
+	return causal.Trail{}
+}
+
+func seekTrails(w *lsm.Walk, era uint64, d causal.Dot) {
+	w.Seek(trailKey(era, d), trailKey(era, causal.Dot{Origin: d.Origin + 1}))
+}
+
 // stored is From for those in the tree, each with its era.
 func (t *Trails) stored(d causal.Dot, visit func(era uint64, _ causal.Trail) bool) error {
 	w := t.s.lenientWalk()
 	for era := t.firstEra(); era <= t.era(); era++ {
-		for w.Seek(trailKey(era, d), trailKey(era, causal.Dot{Origin: d.Origin + 1})); w.Valid(); w.Next() {
+		for seekTrails(w, era, d); w.Valid(); w.Next() {
 			if trail, ok := parseTrail(w.Value()); ok && !visit(era, trail) {
 				return w.Close()
 			}
@@ -130,6 +176,7 @@ func parseTrail(value []byte) (causal.Trail, bool) {
 // Between returns a snapshot's trails for a state delta from one clock to another. If those
 // take more than so many bytes, each origin has an equal share, for the end of its gap.
 func (t *Trails) Between(from, to causal.Clock, bytesMax int) (trails []causal.Trail, err error) {
+	var task budget.Task
 	gap := to.Beyond(from)
 	for i, o := range gap.Origins() {
 		share := uint64(max(bytesMax, 0)/(len(gap)-i)) / causal.TrailBatchBytes
@@ -138,6 +185,7 @@ func (t *Trails) Between(from, to causal.Clock, bytesMax int) (trails []causal.T
 			if _, trail = trail.Split(start - 1); trail.Last > trail.After { // it begins with the asker's head, to be compared
 				trails, bytesMax = append(trails, trail), bytesMax-len(trail.Batches)
 			}
+			task.Yield(context.Background())
 			return bytesMax > 0
 		}))
 	}
