@@ -45,6 +45,8 @@ const (
 type Budget struct {
 	// Cores is how much processor the process may use. Zero means what Go uses.
 	Cores float64
+	// Used is the Machine's. Without it, a task's waits for the disk count as work.
+	Used func() time.Duration
 
 	mu         sync.Mutex
 	allowances [len(floors)]allowance
@@ -64,6 +66,13 @@ func (b *Budget) Shared() bool {
 		return runtime.GOMAXPROCS(0) < roomyCores
 	}
 	return b.Cores < roomyCores
+}
+
+func (b *Budget) used() (_ time.Duration, known bool) {
+	if b == nil || b.Used == nil {
+		return 0, false
+	}
+	return b.Used(), true
 }
 
 // Review is told what share of the cores stood idle in the time since the last. Each

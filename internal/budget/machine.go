@@ -6,6 +6,7 @@ import (
 	"math"
 	"path"
 	"strings"
+	"time"
 )
 
 // A Machine is the processor that a process has. The zero value is one that is always idle.
@@ -13,6 +14,8 @@ type Machine struct {
 	Cores float64
 	// Idle, if not nil, returns the share of the cores that has stood idle since its last call.
 	Idle func() float64
+	// Used, if not nil, returns how much processor time the process has had.
+	Used func() time.Duration
 }
 
 // controlGroups returns the folders of this process's control group and of those above it.

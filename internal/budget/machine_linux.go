@@ -16,11 +16,11 @@ import (
 // members may share the machine, and none could help the others by giving way.
 func ThisMachine() Machine {
 	cores := min(float64(runtime.NumCPU()), quota(os.DirFS("/")))
-	used, idle := perSecond(usedSeconds), func() float64 { return cores }
+	used, idle := perSecond(func() float64 { return usedTime().Seconds() }), func() float64 { return cores }
 	if runtime.NumCPU() < roomyCores && idleSeconds() > 0 {
 		idle = perSecond(idleSeconds)
 	}
-	return Machine{Cores: cores, Idle: func() float64 { return min(cores-used(), idle()) / cores }}
+	return Machine{Cores: cores, Used: usedTime, Idle: func() float64 { return min(cores-used(), idle()) / cores }}
 }
 
 // perSecond returns a function that says how fast a count has risen since its last call.
@@ -33,10 +33,10 @@ func perSecond(count func() float64) func() float64 {
 	}
 }
 
-func usedSeconds() float64 {
+func usedTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // idleSeconds sums over this process's cores. It is zero where the kernel does not say.

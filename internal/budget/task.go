@@ -18,7 +18,9 @@ type Task struct {
 	Budget   *Budget
 	Priority Priority
 
+	// When the slice began, by the clock and by the process's use of the processor. Both leave out its Waits.
 	resumed time.Time
+	used    time.Duration
 }
 
 // Yield is called between a task's steps. After each slice it rests for as long as
@@ -28,6 +30,12 @@ func (t *Task) Yield(ctx context.Context) {
 		return
 	}
 	worked := time.Since(t.resumed)
+	if used, known := t.Budget.used(); known { // what the whole process did not use was a wait, as for the disk
+		if worked = min(worked, used-t.used); worked < Slice {
+			t.resumed = time.Now().Add(-worked) // the slice goes on, since even the shortest rest takes a millisecond
+			return
+		}
+	}
 	rest := t.Budget.Charge(t.Priority, worked)
 	if t.Budget.Shared() {
 		rest = max(rest, min(worked, 4*Slice))
@@ -38,7 +46,7 @@ func (t *Task) Yield(ctx context.Context) {
 // Due reports whether the task has worked for a slice.
 func (t *Task) Due() bool {
 	if t.resumed.IsZero() {
-		t.resumed = time.Now()
+		t.resume()
 	}
 	return time.Since(t.resumed) >= Slice
 }
@@ -49,13 +57,22 @@ func (t *Task) Rest(ctx context.Context, d time.Duration) {
 		runtime.Gosched()
 	}
 	signal.Sleep(ctx, d)
+	t.resume()
+}
+
+func (t *Task) resume() {
 	t.resumed = time.Now()
+	t.used, _ = t.Budget.used()
 }
 
 // Wait calls wait, and does not count the time that it takes as work.
 func (t *Task) Wait(wait func() error) error {
 	t.Due()
 	began := time.Now()
-	defer func() { t.resumed = t.resumed.Add(time.Since(began)) }()
+	before, _ := t.Budget.used()
+	defer func() {
+		after, _ := t.Budget.used()
+		t.resumed, t.used = t.resumed.Add(time.Since(began)), t.used+after-before
+	}()
 	return wait()
 }

@@ -63,7 +63,7 @@ func Start(opts Options) (*Node, error) {
 		return nil, err
 	}
 	opts = opts.withDefaults()
-	n := &Node{budget: budget.Budget{Cores: opts.Cores}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
+	n := &Node{budget: budget.Budget{Cores: opts.Cores, Used: opts.Used}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
 	n.folder.opts = &n.opts
 	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,
