@@ -61,4 +61,3 @@ That shows that there is a horizon, and not that ours is the furthest. Two bytes
 - Marks are 16 bits, and the trails have 12 of those. A longer mark would add bytes to every edit that replaces anything, since a context's ancestors get theirs from there.
 - Trails are not repaired, and a state delta brings at most 16 MiB of them. All of them would be up to 750 MB, so they would have to be streamed with the records, or fetched from a neighbour afterwards.
   One member that has the trail is enough, if the holder of the shorter branch links with it before it takes a state delta.
-- A member that follows another's rename does not ask which sums have ended. That matters only for a counter that the first renamer's part of the branch had not touched.
