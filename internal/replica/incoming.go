@@ -32,7 +32,8 @@ var ErrNoRoom = errors.New("the transfer would not fit on this disk")
 // One goroutine at a time may use it.
 type IncomingDelta struct {
 	IncomingState
-	r *Replica
+	r       *Replica
+	origins []causal.Origin // of the Offer's clock, in order
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
 	table      *store.Table
@@ -176,7 +177,7 @@ func (s *IncomingDelta) Add(part Part) error {
 		s.pending, s.chunkBytes = append(s.pending, p), s.chunkBytes+p.Size()
 	}
 	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies(), Retired: s.Ask.Clock}
-	err := part.Deltas.Each(s.Offer.Clock.Origins(), func(d causal.Delta) error {
+	err := part.Deltas.Each(s.origins, func(d causal.Delta) error {
 		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
 			return codec.ErrMalformed
 		}
@@ -290,7 +291,7 @@ func (s *IncomingDelta) openChunk() (err error) {
 			s.Holes = withHole(s.Holes, store.Hole{Range: loss.Keys})
 		}
 	}
-	s.held, s.joining = s.r.store.Remnants(keyAfter(s.Through)), false
+	s.held, s.joining, s.origins = s.r.store.Remnants(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
 		return s.r.explain(err)
