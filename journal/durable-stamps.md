@@ -22,3 +22,13 @@ The ring of 2 MiB is gone, and so is a reading of the time at each append.
 which is more than the request. So the last minute of commits is cached, in 1 MiB.
 
 A stamp that has expired with its trail, or was damaged, contradicts nothing.
+
+## Sessions that stood still
+
+One of 219,000 schedules at `f9489c7`, seed 3153497 of the rotting disks, had a member answer a pinned client from before what it had seen. We suspected the stamps, and were wrong.
+A member that starts on a full disk cannot record its new incarnation, so its sessions name the end of the one before, until a flush succeeds. But it took edits as soon as there was room.
+Here the flush hung for eight seconds, the client read those edits under the old session, and the disk was then rolled back to a copy that held that session too.
+
+Such a member now takes no edit that a client could read until the flush is done, and writes wait for it. It still takes a revocation.
+To let the old incarnation's sessions move on instead, we would have had to record its end a second time, and a crash between the two records would have disowned them.
+`TestAfterAStartOnAFullDiskNoEditIsShownUnderAnOldSession`

@@ -97,6 +97,9 @@ func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
 	if err != nil {
 		return Tally{}, err
 	}
+	if err := r.reader.awaitIncarnation(ctx); err != nil || r.reader.frozen() {
+		return Tally{}, cmp.Or(err, ErrDiskFull)
+	}
 	if err := r.lock.Lock(ctx); err != nil {
 		return Tally{}, err
 	}

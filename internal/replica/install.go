@@ -47,7 +47,7 @@ func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 		}
 	}
 	// Most of the flush that the ingest needs is done before anyone has to wait.
-	if err := r.store.Flush(r.ctx); err != nil {
+	if err := r.reader.flushIncarnation(); err != nil {
 		return err
 	}
 	if err := r.lock.Lock(ctx); err != nil {

@@ -106,17 +106,18 @@ func (rc *recovery) recover() error {
 	if _, err := r.membership.CurrentRoster(r.ctx); err != nil { // before the flush, which then holds its copy
 		return err
 	}
-	if err := rc.beginIncarnation(); err != nil {
+	if err := rc.discardInstalled(); err != nil { // first, since an install's position must be one that sessions can name
 		return err
 	}
-	if err := rc.discardInstalled(); err != nil {
+	if err := rc.beginIncarnation(); err != nil {
 		return err
 	}
 	return r.transfers.dequeueUninstalled()
 }
 
 // beginIncarnation records the incarnation in the store, which sessions rely on. On a full disk it
-// does not wait for that, and they go on naming the incarnation before.
+// does not wait for that, and they go on naming the end of the incarnation before. An older copy of
+// the disk holds that moment too, so until then the replica takes nothing that a client could read.
 func (rc *recovery) beginIncarnation() error {
 	r := rc.r
 	head := r.log.Head()
@@ -132,11 +133,7 @@ func (rc *recovery) beginIncarnation() error {
 		return context.Cause(ctx)
 	}
 	r.reader.earlierIncarnation.Store(&Session{Origin: previous, Position: head, Began: r.opts.Began})
-	r.users.Go(func() {
-		if r.store.Flush(r.ctx) == nil {
-			r.reader.earlierIncarnation.Store(nil)
-		}
-	})
+	r.users.Go(func() { _ = r.reader.flushIncarnation() }) // it fails only when the replica has stopped
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -32,6 +33,34 @@ func (rd *reader) sessionAt(position uint64) Session {
 		return rd.moved(*end, min(position, end.Position))
 	}
 	return rd.moved(Session{Origin: rd.r.incarnation, Began: rd.r.opts.Began}, position)
+}
+
+// frozen reports whether sessions cannot move on, because the store has yet to record this incarnation. They never freeze again.
+func (rd *reader) frozen() bool { return rd.earlierIncarnation.Load() != nil }
+
+// flushIncarnation flushes the store, after which sessions name this incarnation.
+func (rd *reader) flushIncarnation() error {
+	err := rd.r.store.Flush(rd.r.ctx)
+	if err == nil {
+		rd.earlierIncarnation.Store(nil)
+	}
+	rd.r.progressed.Send()
+	return err
+}
+
+// awaitIncarnation waits while sessions are frozen, unless the disk is still too full for that to end.
+func (rd *reader) awaitIncarnation(ctx context.Context) error {
+	if !rd.frozen() {
+		return nil
+	}
+	r := rd.r
+	roomy, cancel := r.volume.UnlessFull(ctx)
+	defer cancel()
+	err := r.progressed.Until(roomy, func() (bool, error) { return !rd.frozen(), r.ctx.Err() })
+	if err == nil || disk.NoSpace(context.Cause(roomy)) {
+		return nil
+	}
+	return r.explain(err)
 }
 
 // moved returns s at another position. A session must never have one position and another's stamp.

@@ -96,7 +96,10 @@ func (w *writer) accept(ctx context.Context, req Request) (*idempotencyRecord, u
 		return nil, 0, err
 	}
 	defer r.leave()
-	var err error
+	err := r.reader.awaitIncarnation(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
 	if req.Ops, err = r.branches.resolve(req.Ops); err != nil {
 		return nil, 0, r.explain(err)
 	}
@@ -157,6 +160,8 @@ func (w *writer) refusal(key string) error {
 	switch {
 	case w.leaving && !roster.Reserved(key):
 		return ErrLeaving
+	case w.r.reader.frozen() && !roster.Reserved(key):
+		return ErrDiskFull
 	// The roster may use the reserve, so that whoever filled the disk can be shut out.
 	case w.fullForWrite() && (!roster.Reserved(key) || w.r.volume.Spent()):
 		return ErrDiskFull

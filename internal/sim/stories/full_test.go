@@ -2,7 +2,9 @@ package stories
 
 import (
 	"testing"
+	"time"
 
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
@@ -62,6 +64,48 @@ func TestAStartOnAFullDiskServesReadsAndKeepsSessions(t *testing.T) {
 				c.Heal()
 				c.Converge()
 				b.Want("taken", "x")
+			})
+		})
+	}
+}
+
+// Until its store has recorded the new incarnation, such a member gives out sessions that an older copy of its disk holds too.
+func TestAfterAStartOnAFullDiskNoEditIsShownUnderAnOldSession(t *testing.T) {
+	t.Parallel()
+	for name, at := range map[string]int{"a client's edit": 0, "a peer's edit": 1} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				a.Put("before", "x", nil)
+				c.Converge()
+				a.PowerCut()
+				a.Disk.SetCapacity(1)
+				a.Start()
+				old := a.Disk.Image()
+
+				release := a.Disk.HangSyncs(".sst")
+				a.Disk.SetCapacity(sim.Roomy)
+				c.Await("it to find the room", 5, func() bool { return !has(a, "disk_full") })
+				written := make(chan error, 1)
+				go func() {
+					_, err := tryWrite(c, c.Members[at], wagon)
+					written <- err
+				}()
+				time.AfterFunc(5*c.Config.Round, release)
+				var session replica.Session
+				c.Await("it to show the edit", 15, func() bool {
+					item, now, err := a.Node().Get(c.T.Context(), session, wagon)
+					c.Must(err)
+					session = now
+					return len(item.Siblings) > 0
+				})
+				c.Must(<-written)
+
+				a.RollBack(old)
+				c.Partition(a)
+				a.Start()
+				_, err := tryRead(c, a, session)
+				wantError(c, "the pinned client's read", err, node.ErrSyncing)
 			})
 		})
 	}
