@@ -71,10 +71,37 @@ Most of the sweep's time went in reading again each record that it had just seen
 **The sender's saves** were 4.2 times slower in `outage`. By our reading that is the flush for its snapshot, which took the whole core. An awaited flush now leaves half of a shared core while edits come.
 We could not show the gain: on a full machine the old code gave 1.7 and 1.1 times, and the new 1.6 and 1.3, where the normal p99 was 86 to 3,204 ms.
 
+## What a return costs the neighbours
+
+**Comparing heads.** A new link to a member that is behind made its neighbour look up one trail for each origin, each by a new walk of the tree and with no rest. Since `3be8cf1` the dots are sorted,
+each era is walked once, from the latest, and the work is done in slices. Gathering the trails for a state delta's offer rests too.
+
+| 600 origins | before | after |
+| --- | --- | --- |
+| `BenchmarkTrailsOfAMemberThatIsBehind`, in memory | 44 ms and 46 MB of garbage | 3.0 ms and 2.4 MB |
+| the real sender's processor time in `outage`, for the link and the transfer, one run each | 370 ms | 36 ms |
+
+**Waits for the disk** were charged to a task as work, so one with a cold page cache rested while its core was idle. A thread's processor time would not do: a goroutine often comes back from a read on another thread.
+Since `a1e96a4` a slice counts for no more than the whole process used during it. Only shortening the rests gained nothing (4,300 to 5,700 direct reads of 16 KiB a second, against 4,700 to 4,800), probably because the shortest sleep takes a millisecond.
+So the slice goes on until it has had its millisecond of work, which took 5,400 to 5,600 reads to 6,400 to 8,300. That was a loop on one core. No real sender was timed with a cold cache.
+
+**`outage` at a twentieth of its size** was run three more times, on a machine with 60 to 200 threads waiting. The load fell behind in all three, so the times say nothing of the code.
+
+| code | members | edits that failed | caught up | the sender's save p99, and its normal |
+| --- | --- | --- | --- | --- |
+| before those changes | 4 | 2,350,063 | 51 s | 2.6 times 931 ms |
+| with both; the machine also seems to have been suspended | 6 | 383,349 | 70 s | 19 times 637 ms |
+| `a7a6426` | 6 | 566,615 | 56 s | 0.78 times 11,334 ms |
+
+The profiles say more. In the six seconds of the second run in which parts flowed freely, the pass took 10 to 18% of the sender's core, and staging 11 to 20% of the receiver's. Neither core was two thirds full.
+So at this size the limit is probably the link and `--repair-rate`, and not the processor. The one waste that stood out was sorting the offer's origins for each part, 8% of staging, which `a7a6426` ended.
+The first part came 3 to 8 s after the link. That is for the meeting, the snapshot's flush and the offer, which hardly grow with the store, so twenty times a small run overstates a full one by a minute or more.
+
 ## What is left
 
 - **The busiest depot's backlog** leaves once for each neighbour. With 16 of them, the 90,000 edits of five minutes are 105 MB, which is 11 s at the default `--repair-rate`, where the target is 10. A depot that makes under 200 edits a second is not affected.
-- **A new link to a member that is behind** makes its neighbour look up one trail for each origin, each by a new walk of the tree and with no rest. That was 5% of the work of a split's heal with 100 origins, and grows with their number.
-- **A state delta still has one sender,** which on a full core gives it a fifth of the time, waits for the disk included. One whose core was shared took 51 s to pass over 10 million records.
+- **A new link still walks the tree once for each origin that the peer has and this member has retired,** with no rest. That has not been measured.
+- **`outage` has not been shown to meet either must** at full size.
+- **A state delta still has one sender,** which on a full core gives it a fifth of the time, and there its waits for the disk still count, since live work fills them. One whose core was shared took 51 s to pass over 10 million records.
 - **The return to the live lanes** brought 8,000 to 26,000 edits twice, and 140,000 once on a starved core. Each new subscription sends again what was on its way.
 - A backlog is spread over six rounds on purpose, so the aim of 3 s for offline edits is missed.
