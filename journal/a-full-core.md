@@ -44,7 +44,23 @@ Both. The thread that syncs sets a flag before it asks for its processor back, a
 Spacing the syncs took a save's median from 4 or 5 ms to 10 or 11, so a member pays it only when it must. The gap grows from nothing, with half of the core spare, to 15 ms with none (`Budget.Gather`).
 It applies only while most of what is synced comes from others. Otherwise one client that writes in a loop would fill the core, and be slowed for it.
 
+## Background work leaves more idle
+
+With 40 million records, the tail came back once compaction began, after about seven minutes. Compaction and the index of conflicts took all but 15% of each core, so that every member was nearly full,
+and a flush, a collection or the host then filled it. They now leave 28% and 33%. A repair still leaves 15%, and compaction still takes up to half of the core as it falls behind.
+
+This run had 120 members on 30 machines of four cores, for 640 s, and changed variant every 12 s.
+
+| | edits | p50 | p90 | p97 | p99 | CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| the whole run: as it was | 6,457 | 176 | 234 | 292 | 360 | 40.2% |
+| **more idle** | 6,360 | 173 | 221 | 263 | 311 | 38.6 |
+| its last 200 s: as it was | 1,946 | 194 | 272 | 354 | 439 | 45.8 |
+| **more idle** | 2,126 | 180 | 235 | 285 | 342 | 42.0 |
+
+**This overstates the gain,** since the first variant also did the work that the second had put off. Over hours a busy member must compact as much as it takes in, and will do so with more L0 tables. That was not measured.
+
 ## Left
 
 - The write lock is sometimes held for 30 to 160 ms, most often in a member's first minute, and with a few page faults. We take that to be the host finding memory for a huge page.
-- Neither change helps a core that is over full.
+- None of this helps a core that is over full.

@@ -25,9 +25,11 @@ const (
 // them, however full it is.
 var floors = [...]float64{Repair: 0.2, Compaction: 0.03, Scrubbing: 0.01}
 
+// idleKept is the share of the cores that the tasks of each priority leave idle. With less than a repair
+// leaves, live work queues. The others can wait, and so leave room for bursts too. See journal/a-full-core.md.
+var idleKept = [...]float64{Repair: 0.15, Compaction: 0.28, Scrubbing: 0.33}
+
 const (
-	// idleKept is the share of the cores that tasks leave idle. With less, live work begins to queue.
-	idleKept = 0.15
 	// chargeMax bounds what one slice is charged. A longer one was waiting for something.
 	chargeMax = 20 * Slice
 	// restMax bounds a rest, however many tasks share an allowance.
@@ -87,7 +89,7 @@ func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
 		a := &b.allowances[p]
 		spare = min(idle+below, 1)
 		below += min(float64(a.spent)/float64(since), 1) // slices overlap when they wait for the core
-		a.withheld, a.spent = 1-below-(idle-idleKept)/(1-idleKept), 0
+		a.withheld, a.spent = 1-below-(idle-idleKept[p])/(1-idleKept[p]), 0
 	}
 	b.gather = time.Duration(float64(gatherMax) * max(0, 1-spare/gatherBelow))
 	return spare

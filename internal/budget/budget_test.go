@@ -48,10 +48,10 @@ func TestTasksTakeWhatLiveWorkLeaves(t *testing.T) {
 		repair, compaction float64
 	}{
 		{"a quiet core holds nothing back", 0, 0, 0, 0.5},
-		{"compaction leaves some idle", 0.6, 0, 0, 0.25},
+		{"compaction leaves some idle", 0.6, 0, 0, 0.12},
 		{"repair goes first", 0.6, 1, 0.25, 0.03},
 		{"repairs share one allowance", 0.6, 3, 0.25, 0.03},
-		{"compaction has what repair cannot use", 0.2, 1, 0.5, 0.15},
+		{"compaction has what repair cannot use", 0.1, 1, 0.5, 0.12},
 		{"a full core stops neither", 1, 2, 0.2, 0.03},
 	} {
 		synctest.Test(t, func(t *testing.T) {
