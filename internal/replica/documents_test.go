@@ -104,3 +104,35 @@ func TestAPatchDoesNotUseAMergeThatAnEditHasOvertaken(t *testing.T) {
 	_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: worldDocument, Value: []byte(`{"a":2}`), Blind: true}}})
 	wantError(t, "a patch with no context", err, document.ErrContextRequired)
 }
+
+// An edit asks for a collapse before it is in the store, and the trimmer may wake at once.
+func TestACollapseIsNotSpoiledByTheEditThatAskedForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, other := newDepot(t, 1), newDepot(t, 2)
+		photo := make([]byte, 50_000)
+		var seen causal.Context
+		const patches = 24
+		for i := range patches {
+			rand.Read(photo)
+			seen = writer.patch(fmt.Sprintf(`{"log":{"%d":1},"photo":"%x"}`, i, photo), seen)
+			encoded := writer.lastBatch()
+			b, err := causal.ParseBatch(encoded)
+			must(t, err)
+			must(t, other.lock.Lock(other.ctx))
+			g := other.newGroup()
+			g.add(b, encoded, nil)
+			synctest.Wait()
+			g.commit()
+			other.lock.Unlock()
+			synctest.Wait()
+		}
+		stored, err := other.store.Read(worldDocument)
+		must(t, err)
+		defer stored.Close()
+		record, err := stored.Whole()
+		must(t, err)
+		if bytes := patchBytes(record); bytes > patches/2*100_000 {
+			t.Errorf("a document of 100 kB takes %d bytes", bytes)
+		}
+	})
+}

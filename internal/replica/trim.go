@@ -185,6 +185,9 @@ func (t *trimmer) dequeueBeyondClock(stranded func(causal.Dot) bool) error {
 // unless that is a document which has much to lose.
 func (t *trimmer) collapse(key string) error {
 	r := t.r
+	if r.lock.Barrier(r.ctx) != nil { // the edit that asked for this may not be in the store yet, and would spoil it
+		return nil // the replica has stopped
+	}
 	at := r.touched.moment()
 	record, err := r.store.Read(key)
 	if err != nil {
