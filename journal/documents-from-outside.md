@@ -40,3 +40,21 @@ Five later runs with `--flips` failed.
 | Seed 12 once more: two fields showed a value beside its replacement | Another crew had replaced the value at the client's depot. The client's next patch made it an ancestor, and the one after left it out, though other replicas lacked that crew's edit | Fixed in the store: a patch whose context is not current cuts up to 16 such ancestors. `TestAPatchCutsAnAncestorThatAnEditWhichItHasNotSeenRemovedHere`. Cutting every ancestor would lengthen nearly every patch |
 | Seed 12, the run after that: a feed listed the removal of a set's element before the element | The checker took it that a member has all that the context of its answer to a patch names. That context had been carried from another depot, and the member rightly did not wait (R4) | The checker now follows the context back to the answer that showed the element. The same record then passes, and the run before still fails |
 | Seed 1804: every member ended with a hole, and none had a good copy | Not traced, but at the time sound members took on their senders' holes | They no longer do (R14), and the same seed then passed |
+
+## Two more that the last check found
+
+**A replaced value was shown beside its successor** (`depot-lab check --seed 8001`). A client removed a field with a patch that also wrote another, and set the field again at a second depot.
+A patch whose context has seen all that its replica holds cuts only what is left, and trusts that it thereby waits for whatever removed the rest. But a null leaves nothing to cut, so a third depot could deliver the new value without the null.
+
+| option | why, or why not |
+| --- | --- |
+| always cut the ancestors again | up to 16 copies of the patch's paths in every edit |
+| wait for every version in the context | more bytes and more waiting for every read and patch, which is the usual case |
+| wait for versions whose nulls fit the patch | a later patch may have removed that version, or its tombstone |
+| **wait for the writer's own patches since its read** | chosen: a flag in the context, and at most one dot for each depot that the writer has used. A read's context costs what it did |
+
+We reasoned about these costs, and did not measure them. The slow model and the oracle had allowed any extra value at a replica that lacked an earlier edit. Now neither allows a string that the replacing client had been shown
+or had written, among a document's first 17 writes, which is about the outside check's limit. With the fix taken out, 1 of 200 schedules of documents fails; 8,000 histories of the slow model still missed it, so named tests hold the rule.
+
+**A tag changed with no write.** It hashed the dots in the context, and so that of a patch which descriptions had emptied, until each replica collapsed it away. It now hashes the patches that still have a value or a marker.
+Those are part of the view, which the slow model's test compares with that of a replica that never collapses.

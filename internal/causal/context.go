@@ -20,6 +20,8 @@ type Seen struct {
 	Ancestors []Marked
 	// Note is what else a document's reader saw in it. The kernel only carries it.
 	Note string
+	// Own says that a document's client wrote this version, and has not read since. The kernel only carries that too.
+	Own bool
 }
 
 // Values counts the versions that are not tombstones.
@@ -55,7 +57,11 @@ func (c Context) Append(b []byte) []byte {
 	b = slices.Grow(b, dots*usualDotBytes) // a hot record's has hundreds
 	b = codec.AppendUint(b, len(c))
 	for _, s := range c {
-		b = appendMarked(appendFlags(s.Mark.Append(s.Dot.Append(b)), tombstoneFlag(s.Tombstone), s.Note), s.Ancestors)
+		flags := tombstoneFlag(s.Tombstone)
+		if s.Own {
+			flags |= flagOwn
+		}
+		b = appendMarked(appendFlags(s.Mark.Append(s.Dot.Append(b)), flags, s.Note), s.Ancestors)
 	}
 	return b
 }
@@ -76,7 +82,7 @@ func ReadContext(r *codec.Reader) (c Context) {
 	for range count {
 		dot, mark := ReadDot(r), ReadMark(r)
 		flags, note := readFlags(r)
-		c = append(c, Seen{Dot: dot, Mark: mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Ancestors: p.readMarked(r)})
+		c = append(c, Seen{Dot: dot, Mark: mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Own: flags&flagOwn != 0, Ancestors: p.readMarked(r)})
 	}
 	return c
 }

@@ -108,6 +108,7 @@ const (
 	flagTombstone
 	flagInherited
 	flagCut // and a cut follows, or a context's note
+	flagOwn
 )
 
 func tombstoneFlag(tombstone bool) byte {

@@ -52,14 +52,14 @@ func (d *Document) Context(stable causal.Clock) causal.Context {
 	return ctx
 }
 
-// noteOf returns what a context says of a version beside its dot: whether it only counts, and those of its
+// noteOf returns what a context says of a version beside its dot: a byte that says that it has counters, and those of its
 // sums and folds that were seen. It is empty only if the dot says all, so that the version may be removed whole.
 func noteOf(parts []part, seen func(*part) bool, room int) string {
 	var note []byte
 	for i := range parts {
 		if p := &parts[i]; !p.seenByDot() {
 			if note == nil {
-				note = codec.AppendBool(nil, !slices.ContainsFunc(parts, func(p part) bool { return p.seenByDot() && !p.dead }))
+				note = []byte{0}
 			}
 			if (p.kind == kindSum || p.kind == kindFold) && !p.cut && seen(p) && len(note) < room/2 {
 				note = p.append(note)
@@ -68,9 +68,6 @@ func noteOf(parts []part, seen func(*part) bool, room int) string {
 	}
 	return string(note)
 }
-
-// OnlyCounts reports whether all that a reader saw of a version was part of a counter, so that a fold may remove it unnoticed.
-func OnlyCounts(s causal.Seen) bool { return s.Note != "" && s.Note[0] != 0 }
 
 // noted yields each sum and fold that s has a note of.
 func noted(s causal.Seen) func(func(part) bool) {
@@ -133,7 +130,7 @@ func (s sight) series() []series {
 func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context {
 	// A sum that holds increments which the writer never saw is not the writer's to replace.
 	ownOnly := func(p *part) bool { return !d.inherited[p.path] }
-	ctx := causal.Context{{Dot: d.Dot, Tombstone: mine.Tombstone, Note: noteOf(mine.parts, ownOnly, contextBytesMax)}}
+	ctx := causal.Context{{Dot: d.Dot, Tombstone: mine.Tombstone, Own: true, Note: noteOf(mine.parts, ownOnly, contextBytesMax)}}
 	passedOn := sightOf(ctx).sums
 	var gone causal.Context
 	room := causal.AncestorsMax
@@ -154,7 +151,9 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 		// Whoever reads the edit here takes its ancestors as seen, so they must have been delivered.
 		// The writer has seen the others too, and keeps them under the version that named them.
 		delivered := slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Marked) bool { return !d.Cover.Delivered(a.Dot) })
-		if needed || ended || len(delivered) < len(s.Ancestors) {
+		// A tombstone that this edit has overtaken is kept too, so that a later one can wait for it.
+		overtaken := s.Tombstone && s.Own && !d.Cover.Delivered(s.Dot)
+		if needed || ended || overtaken || len(delivered) < len(s.Ancestors) {
 			ctx = append(ctx, s)
 		}
 		if !needed {

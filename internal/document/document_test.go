@@ -14,6 +14,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/document/documenttest"
 )
 
 // write makes a patch that must be accepted, and returns the writer's context.
@@ -327,5 +328,52 @@ func TestAnIncrementThatAFoldMayLackIsNotQuietlyTakenOffIt(t *testing.T) {
 	york.take(leeds)
 	if v := york.merge().View(); len(v.Conflicts) != 1 {
 		t.Errorf("it shows %s", v.JSON)
+	}
+}
+
+// A tablet removes a status, and sets it again at Crewe. York has the old one, and nothing that was written at Leeds since.
+func TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue(t *testing.T) {
+	const old = `{"status":"old"}`
+	for name, patches := range map[string][]string{
+		"a null beside another field":  {old, `{"status":null,"note":"x"}`},
+		"the rest of its patch stays":  {`{"status":"old","axles":4}`, `{"status":null,"note":"x"}`},
+		"a delete of a counter too":    {`{"status":"old","n":{"$inc":1}}`, ""},
+		"the null's tombstone is gone": {old, `{"status":null}`, `{"note":"x"}`},
+		"the null's patch is gone":     {old, `{"status":null,"note":"x"}`, `{"note":"y"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			leeds, crewe, york := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+			leeds.write(patches[0], nil)
+			york.take(leeds)
+			ctx := leeds.read()
+			for _, patch := range patches[1:] {
+				ctx = leeds.write(patch, ctx)
+			}
+			crewe.take(leeds)
+			york.getsNoConflictFrom(crewe, `{"status":"new"}`, ctx)
+		})
+	}
+}
+
+// Derby replaces the tombstone without having had it, so waiting for Derby's patch is not enough.
+func TestAPatchWaitsForItsWritersNullThatAnEarlierPatchOvertook(t *testing.T) {
+	leeds, crewe, york, derby := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3), newDepot(t, 4)
+	leeds.write(`{"status":"old"}`, nil)
+	derby.take(leeds)
+	ctx := derby.write(`{"note":"x"}`, leeds.write(`{"status":null}`, leeds.read()))
+	york.take(derby)
+	crewe.take(leeds, derby)
+	york.getsNoConflictFrom(crewe, `{"status":"new"}`, ctx)
+}
+
+// getsNoConflictFrom has another depot make a patch, which d delivers unless it must wait.
+func (d *depot) getsNoConflictFrom(other *depot, patch string, ctx causal.Context) {
+	ctx, _ = causal.ParseContext(ctx.Append(nil))
+	b, _, err := other.try(patch, ctx)
+	if err == nil && d.Readiness(b) == causal.Ready {
+		d.Apply(b)
+	}
+	if v := d.merge().View(); err != nil || len(v.Conflicts) > 0 {
+		d.t.Fatalf("it shows %q (%v)", documenttest.Facts(v), err)
 	}
 }

@@ -162,9 +162,28 @@ func (d *draft) current() bool {
 	return !slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
 }
 
+// followOwn makes the edit wait for its writer's earlier patches, by way of the last at each origin (R21). One of those may have
+// removed a value that this edit overwrites, and left nothing in its place to cut. A context that is not current cuts that value again.
+func (d *draft) followOwn() {
+	last := causal.Clock{}
+	for _, s := range d.Context {
+		if s.Own && d.doc.record.Holds(s.Dot) {
+			last.Raise(s.Dot)
+		}
+	}
+	for _, v := range d.doc.versions {
+		if last[v.Dot.Origin] == v.Dot.Counter {
+			d.needed[v] = true
+		}
+	}
+}
+
 // cutHeld cuts by number from the versions that were read, and notes those that are kept (R21).
 func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 	current := d.current()
+	if current {
+		d.followOwn()
+	}
 	for _, v := range d.doc.versions {
 		wanted := d.needed[v]
 		cut, _ := causal.CutParts(len(v.parts)+v.dropped, func(i int) bool {

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // A View is a document as a reader sees it.
@@ -13,6 +15,8 @@ type View struct {
 	// their paths. It is nil if there is no document.
 	JSON      []byte
 	Conflicts []Conflict // in the same order, an object's before those inside it
+	// Patches are those that still have a value or a marker, in dot order. No fold or collapse changes them.
+	Patches []causal.Marked
 	// Sources is nil unless the reader asked for it.
 	Sources []Source
 	// Partial says that the document is too large to read at once, and that some patches are left out.
@@ -32,6 +36,11 @@ func (d *Document) View() View {
 		v.JSON = root.appendObject(make([]byte, 0, 256))
 		v.Conflicts = root.appendConflicts(nil)
 	}
+	for _, patch := range d.versions {
+		if slices.ContainsFunc(patch.parts, func(p part) bool { return p.seenByDot() && !p.dead }) {
+			v.Patches = append(v.Patches, causal.Marked{Dot: patch.Dot, Mark: causal.MarkOf(patch.Time)})
+		}
+	}
 	return v
 }
 
@@ -44,7 +53,7 @@ func (n *node) holdsConflict() bool {
 
 // Size returns about how much memory v holds.
 func (v View) Size() int {
-	size := len(v.JSON)
+	size := len(v.JSON) + seenBytes*len(v.Patches)
 	for _, source := range v.Sources {
 		size += partBytes + len(source.Path)
 	}

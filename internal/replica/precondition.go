@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
 )
@@ -13,7 +14,7 @@ import (
 // ErrPreconditionFailed says that a conditional write was not made.
 var ErrPreconditionFailed = errors.New("this replica holds something else than the write expects")
 
-// A Tag names what an item shows. It changes with any edit that a reader could notice, and not with trimming or folding.
+// A Tag names what an item shows. It changes with any edit that a reader could notice, and not with trimming, folding or collapsing.
 type Tag [16]byte
 
 // Tag returns the item's tag. An item that is absent has none, nor has one that was read only in part.
@@ -28,10 +29,16 @@ func (i Item) Tag() (_ Tag, ok bool) {
 			shown = codec.AppendBytes(shown, v.JSON)
 		}
 	}
-	for _, seen := range i.Context {
-		if !seen.Tombstone && !document.OnlyCounts(seen) {
-			shown = seen.Mark.Append(seen.Dot.Append(shown)) // a dot may have been used twice (R15)
+	versions := i.Document.Patches // a document's context also names patches that show nothing
+	if !document.IsKey(i.Key) {
+		for _, seen := range i.Context {
+			if !seen.Tombstone {
+				versions = append(versions, causal.Marked{Dot: seen.Dot, Mark: seen.Mark})
+			}
 		}
+	}
+	for _, seen := range versions {
+		shown = seen.Mark.Append(seen.Dot.Append(shown)) // a dot may have been used twice (R15)
 	}
 	sum := sha256.Sum256(shown)
 	return Tag(sum[:len(Tag{})]), true

@@ -28,11 +28,12 @@ type History struct {
 
 type held struct {
 	causal.Context
-	sight Sight
+	sight, read Sight
 }
 
 func (h *History) read(ctx causal.Context, has func(causal.Dot) bool) held {
-	return held{append(causal.Context{}, ctx...), h.model.Sight(has)} // only a blind write has a nil one
+	sight := h.model.Sight(has)
+	return held{append(causal.Context{}, ctx...), sight, sight} // only a blind write has a nil one
 }
 
 // Offer gives clients the context of a read that has just been made.
@@ -44,7 +45,7 @@ func (h *History) Offer(ctx causal.Context, has func(causal.Dot) bool) {
 func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot) bool, accept func(patch string, ctx causal.Context) (causal.Context, error)) {
 	choices := append([]held{h.read(current, has), {}}, h.contexts...) // small draws are likelier
 	choice := rapid.IntRange(0, len(choices)-1).Draw(t, "context")
-	w := Write{Saw: choices[choice].sight}
+	w := Write{Saw: choices[choice].sight, Read: choices[choice].read}
 	if choice == 1 || rapid.IntRange(0, 7).Draw(t, "deletes") < 7 {
 		mark := fmt.Sprint(len(h.model), strings.Repeat("x", 1200*(len(h.model)%5/4))) // some are worth collapsing away
 		draw := func(n int) int { return int(rapid.Uint32().Draw(t, "choice") % uint32(n)) }
@@ -63,7 +64,7 @@ func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot)
 	t.Logf("%s with %v: %.200s", w.Dot, w.Saw, w.Patch)
 	h.model, h.builtOn = append(h.model, w), append(h.builtOn, builtOn)
 	if choice == 0 || !w.Increments() { // otherwise it may not have seen its own increment
-		h.contexts = slices.Insert(h.contexts, 0, held{written, w.Saw.With(w.Dot)})
+		h.contexts = slices.Insert(h.contexts, 0, held{written, w.Saw.With(w.Dot), w.Read})
 	}
 }
 
@@ -77,9 +78,12 @@ func (h *History) Judge(v document.View, has func(causal.Dot) bool) error {
 	}
 	for i, w := range h.model {
 		for cause := range h.builtOn[i] {
-			if had[w.Dot] && !had[cause] {
-				return nil
+			if !had[w.Dot] || had[cause] {
+				continue
+			} else if lingering := h.model.Lingering(has, got); lingering != nil {
+				return fmt.Errorf("it shows %.40q, though it has a write that replaced that", lingering)
 			}
+			return nil
 		}
 	}
 	if want := h.model.Facts(has); !Agree(got, want) {

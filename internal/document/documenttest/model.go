@@ -30,6 +30,8 @@ type Write struct {
 	Dot   causal.Dot
 	Patch string // empty for a delete
 	Saw   Sight
+	// Read is the part of Saw that came from a read. The rest is the client's own writes since.
+	Read Sight
 }
 
 // A Model is every write of one document.
@@ -46,6 +48,11 @@ type leaf struct {
 
 // within reports whether path is inside another.
 func within(path, other string) bool { return strings.HasPrefix(path, other+"/") }
+
+// covers reports whether l replaces another leaf, if it has seen that.
+func (l leaf) covers(other leaf) bool {
+	return l.increment == "" && (other.path == l.path || !l.object && within(other.path, l.path))
+}
 
 func (w Write) leaves() (leaves []leaf) {
 	var walk func(path string, text json.RawMessage)
@@ -95,7 +102,7 @@ func (m Model) live(has func(causal.Dot) bool) (live []leaf) {
 	for _, w := range had {
 		for _, by := range w.leaves() {
 			live = slices.DeleteFunc(live, func(l leaf) bool {
-				return w.Saw[l.by] && by.increment == "" && (l.path == by.path || !by.object && within(l.path, by.path))
+				return w.Saw[l.by] && by.covers(l)
 			})
 		}
 	}
@@ -212,4 +219,40 @@ func (m Model) Missing(has func(causal.Dot) bool, facts []string) (missing []str
 		}
 	}
 	return missing
+}
+
+// Lingering returns the strings that facts have, though one of the given writes replaced them and its client had been
+// shown them or had written them. No missing edit excuses that, until there are more writes than a context has ancestors.
+func (m Model) Lingering(has func(causal.Dot) bool, facts []string) (lingering []string) {
+	replaced := map[leaf]bool{}
+	for _, w := range m[:min(len(m), causal.AncestorsMax+1)] {
+		if !has(w.Dot) {
+			continue
+		}
+		known := m.live(func(d causal.Dot) bool { return w.Read[d] })
+		for _, own := range m {
+			if w.Saw[own.Dot] && !w.Read[own.Dot] {
+				known = append(known, own.leaves()...)
+			}
+		}
+		for _, by := range w.leaves() {
+			for _, l := range known {
+				replaced[l] = replaced[l] || by.covers(l)
+			}
+		}
+	}
+	allowed := map[string]bool{}
+	for _, w := range m {
+		for _, l := range w.leaves() {
+			if has(w.Dot) && !replaced[l] {
+				allowed[l.path+" "+l.value] = true
+			}
+		}
+	}
+	for _, fact := range facts {
+		if !allowed[fact] && strings.HasSuffix(fact, `"`) {
+			lingering = append(lingering, fact)
+		}
+	}
+	return lingering
 }

@@ -13,6 +13,9 @@ import (
 // A sighting is a document's key and one of its contexts, encoded.
 type sighting struct{ key, context string }
 
+// A sight is all that a context has seen, and the part of that which came from a read.
+type sight struct{ saw, read documenttest.Sight }
+
 func sightingOf(key string, ctx causal.Context) sighting {
 	return sighting{key, string(ctx.Append(nil))}
 }
@@ -20,21 +23,22 @@ func sightingOf(key string, ctx causal.Context) sighting {
 // Knows reports whether the oracle can judge a write that is made with a context. It cannot tell what that
 // of a document has seen if edits arrived during the read, or if it came from a write that increments.
 func (o *Oracle) Knows(key string, ctx causal.Context) bool {
-	return !document.IsKey(key) || o.sights[sightingOf(key, ctx)] != nil
+	return !document.IsKey(key) || o.sights[sightingOf(key, ctx)].saw != nil
 }
 
-func (o *Oracle) noteSight(key string, ctx causal.Context, sight documenttest.Sight) {
+func (o *Oracle) noteSight(key string, ctx causal.Context, seen sight) {
 	if !o.Knows(key, ctx) {
-		o.sights[sightingOf(key, ctx)] = sight
+		o.sights[sightingOf(key, ctx)] = seen
 	}
 }
 
 func (e *edit) write() documenttest.Write {
-	return documenttest.Write{Dot: e.dot, Patch: string(e.Value), Saw: e.saw}
+	return documenttest.Write{Dot: e.dot, Patch: string(e.Value), Saw: e.saw, Read: e.read}
 }
 
 // checkDocument holds a document to the slow model. The check is exact if the replica has every
-// edit on which those that it has were built. Until then it may show more, but never less.
+// edit on which those that it has were built. Until then it may show more, but never less,
+// and nothing that was replaced by a client who knew of it.
 func (o *Oracle) checkDocument(key string, item replica.Item, m Moment) error {
 	var model documenttest.Model
 	exact := true
@@ -47,13 +51,17 @@ func (o *Oracle) checkDocument(key string, item replica.Item, m Moment) error {
 		return nil
 	}
 	if item.Key != "" {
-		o.noteSight(key, item.Context, had)
+		o.noteSight(key, item.Context, sight{had, had})
 	}
 	got := documenttest.Facts(item.Document)
 	if missing := model.Missing(m.After.Covers, got); missing != nil {
 		return fmt.Errorf("it has lost %.40q, which it delivered and nothing replaced", missing)
 	}
-	if want := model.Facts(m.After.Covers); exact && !slices.Equal(got, want) {
+	if !exact {
+		if lingering := model.Lingering(m.After.Covers, got); lingering != nil {
+			return fmt.Errorf("it shows %.40q, though it has delivered a write that replaced that", lingering)
+		}
+	} else if want := model.Facts(m.After.Covers); !slices.Equal(got, want) {
 		return fmt.Errorf("it shows %.40q, and its edits make %.40q", got, want)
 	}
 	if exact && len(had) > 1 {

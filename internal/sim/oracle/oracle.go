@@ -15,7 +15,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/document/documenttest"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -26,7 +25,7 @@ type Oracle struct {
 	// good holds, for each key whose loss has been accepted, how far each good copy went.
 	good map[string][]causal.Clock
 	// sights holds what each context of a document has seen.
-	sights map[sighting]documenttest.Sight
+	sights map[sighting]sight
 	// ExactDocuments counts the reads of patched documents that were held to one answer.
 	// ExactFolds counts those of them that had a folded counter.
 	ExactDocuments, ExactFolds int
@@ -38,7 +37,7 @@ type edit struct {
 	batch *Batch
 	// replaces is all that its context names: versions, and their ancestors.
 	replaces []causal.Dot
-	saw      documenttest.Sight // if it is of a document
+	sight    // if it is of a document
 }
 
 // A Batch is the edits of one request.
@@ -52,7 +51,7 @@ type Batch struct {
 
 // New returns an oracle that knows of no edit.
 func New() *Oracle {
-	return &Oracle{edits: map[causal.Dot]*edit{}, byKey: map[string][]*edit{}, good: map[string][]causal.Clock{}, sights: map[sighting]documenttest.Sight{}}
+	return &Oracle{edits: map[causal.Dot]*edit{}, byKey: map[string][]*edit{}, good: map[string][]causal.Clock{}, sights: map[sighting]sight{}}
 }
 
 // Expect notes that ops are about to be given the dots from first on.
@@ -65,7 +64,7 @@ func (o *Oracle) Expect(first causal.Dot, ops []replica.Op) (*Batch, error) {
 		}
 		e := &edit{Op: op, dot: b.Last, batch: b}
 		if len(op.Context) > 0 {
-			e.saw = o.sights[sightingOf(op.Key, op.Context)]
+			e.sight = o.sights[sightingOf(op.Key, op.Context)]
 		}
 		for _, seen := range op.Context {
 			e.replaces = append(append(e.replaces, seen.Dot), dotsOf(seen.Ancestors)...)
@@ -280,7 +279,7 @@ func (o *Oracle) CheckResults(b *Batch, results []replica.Result) error {
 		r := results[i]
 		if document.IsKey(e.Key) && r.Dot == e.dot {
 			if !e.write().Increments() {
-				o.noteSight(e.Key, r.Context, e.saw.With(e.dot))
+				o.noteSight(e.Key, r.Context, sight{e.saw.With(e.dot), e.read})
 			}
 			continue
 		}

@@ -3,6 +3,7 @@ package stories
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -172,5 +173,30 @@ func TestATotalThatCannotBeKnownIsAConflictUntilItIsSet(t *testing.T) {
 		c.Converge()
 		awaitFold(c, 1)
 		wantEverywhere(c, padStock, `{"pads":1320}`)
+	})
+}
+
+// The second patch overtakes the first, and so can only describe what it replaces. The first stays in the record until it is collapsed.
+func TestATagOutlastsTheCollapseOfAPatchThatHasNothingLeft(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, d := abc(c)
+		c.Partition(a)
+		a.Patch(padStock, `{"pads":1}`, nil)
+		b.Patch(padStock, `{"pads":2}`, a.Doc(padStock).Context)
+		c.Heal()
+		c.Converge()
+		before := d.Doc(padStock)
+		check(c, len(before.Context) == 2, "the first patch has gone too soon")
+		for range 60 {
+			time.Sleep(time.Second)
+			d.Doc(padStock)
+		}
+		check(c, len(d.Doc(padStock).Context) == 1, "the first patch has not been collapsed away")
+		want, _ := before.Tag()
+		for _, m := range c.Members {
+			got, _ := m.Doc(padStock).Tag()
+			check(c, got == want, "the tag has changed with no write")
+		}
 	})
 }
