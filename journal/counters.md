@@ -58,11 +58,13 @@ it was the second. Either the fold keeps an amount for each origin, or the sum k
 
 - The first fold showed a conflict for every late sum, and a schedule of reverted machines failed on its ninth seed. So a series now says when it began, which proves most late ones to be outside the fold, and a correction places the rest.
 - A seal whose origin had been retired was taken as unanimous, though it was only stable. One schedule in 300 then folded without an expired member, and showed the conflict. Retired origins now count only if they had left the clock before the roll call.
+- A generation alone was taken to say whether a replaced fold had a sum. So a depot that was started on an old disk, and added to a counter which had been folded and then set, made a conflict of the right total and `null`.
+  One schedule in 219,000 met that (`Counters`, seed 3145025), and again in 9 of 50 replays. Now every question of whether a fold has a series asks when that began too, and 50 of 50 replays pass.
 - A set's offsets were cut by the next fold, but their bytes stayed for as long as the value that was set. Collapsing now drops them.
 
 ## Still open
 
-- A late sum is a conflict if the counter has been set since the fold, even where its share could be worked out.
+- A series that forks after it was folded is a conflict if the counter has been set since the fold, even where its share could be worked out. The next fold would have to say which branch the replaced one had.
 - Nothing is folded while a member is expired, until it returns or is removed.
 - A member forgets at a restart which counters it meant to fold. They are noticed again when they are next read or changed.
 

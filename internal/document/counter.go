@@ -56,7 +56,7 @@ type counter struct {
 	// What they come to.
 	total    big.Int
 	newest   *part // nil if every increment has been replaced
-	cleared  bool  // all those before the horizon have been
+	cleared  bool  // all those before the horizon have been, but for late ones
 	doubtful bool  // the total cannot be known (R28)
 }
 
@@ -135,7 +135,7 @@ func (c *counter) settle() {
 	c.placeLate()
 	c.cleared = c.allFoldedIsReplaced()
 	for _, e := range c.entries {
-		live := e.live() && !(c.cleared && e.generation() < c.horizon)
+		live := e.live() && (e.late || !c.cleared || e.generation() >= c.horizon)
 		for _, p := range e.parts {
 			p.dead = p.kind == kindSum && !(live && p == e.sum)
 		}
@@ -171,7 +171,7 @@ func (c *counter) counts(seen part, unfoldedOnly bool) bool {
 	} else if e := c.entry(seen.sum.first); e.sum != nil && e.live() {
 		return true
 	}
-	return !unfoldedOnly && seen.sum.generation >= c.replaced.before && seen.sum.generation < c.folded.before
+	return !unfoldedOnly && !c.replaced.spans(seen.sum) && seen.sum.generation < c.folded.before
 }
 
 // counterAt returns the counter at a path, or nil.

@@ -377,3 +377,22 @@ func (d *depot) getsNoConflictFrom(other *depot, patch string, ctx causal.Contex
 		d.t.Fatalf("it shows %q (%v)", documenttest.Facts(v), err)
 	}
 }
+
+// Leeds has gone back to a disk from before the fold, and York has set the counter since that.
+func TestALateIncrementCountsThoughTheFoldThatLacksItHasBeenReplaced(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	york.crowdAndFold(10)
+	york.write(`{"n":100}`, york.read())
+	leeds.now = 60_000
+	leeds.write(`{"n":{"$inc":2}}`, nil)
+	york.take(leeds)
+	york.shows(`{"n":102}`)
+
+	stocktake := york.crowdAndFold(1000)
+	york.shows(`{"n":4102}`)
+	york.write(`{"n":{"$inc":1}}`, nil)
+	york.write(`{"n":7}`, stocktake)
+	york.shows(`{"n":8}`)
+	york.crowdAndFold(10)
+	york.shows(`{"n":48}`)
+}

@@ -19,7 +19,7 @@ type fold struct {
 	steps  uint64 // those of its sums, which show whether offsets have replaced them all
 	check  uint32 // a hash of their last dots
 	began  uint32 // the latest at which any of their series did
-	// Some sums of the generations from lateFrom on came late, and no fold of fewer than lateBefore had them all.
+	// Some branches of series of the generations from lateFrom on came late, and no fold of fewer than lateBefore had them all.
 	lateFrom, lateBefore uint64
 }
 
@@ -27,6 +27,10 @@ func (f fold) total() *big.Int {
 	total, _ := new(big.Int).SetString(cmp.Or(f.amount, "0"), 10) // readFold has checked it
 	return total
 }
+
+// spans reports whether f may have the series of s. One of its generations that began later
+// than all those in it came late, and is in a later fold if in any (R28).
+func (f fold) spans(s sum) bool { return s.generation < f.before && s.began <= f.began }
 
 // later returns the fold of more generations, or a.
 func later(a, b fold) fold {
@@ -39,6 +43,7 @@ func later(a, b fold) fold {
 // next returns the fold of one more generation, as far as that is known here.
 func (c *counter) next() fold {
 	f, total := c.folded, c.folded.total()
+	f.began = max(f.began, c.allReplaced().began)
 	for _, e := range c.entries {
 		s := e.whole()
 		if s.generation != f.before && !e.late {
@@ -46,9 +51,9 @@ func (c *counter) next() fold {
 		}
 		total.Add(total, big.NewInt(s.amount))
 		f.steps, f.check, f.began = f.steps+s.steps(), f.check+uint32(xxhash.Sum64(s.last.Append(nil))), max(f.began, s.began)
-		if e.late && f.lateBefore <= c.replaced.before {
+		if branch := e.late && c.folded.spans(s); branch && f.lateBefore <= c.replaced.before {
 			f.lateFrom, f.lateBefore = s.generation, f.before+1
-		} else if e.late {
+		} else if branch {
 			f.lateFrom, f.lateBefore = min(f.lateFrom, s.generation), f.before+1
 		}
 	}
@@ -56,30 +61,39 @@ func (c *counter) next() fold {
 	return f
 }
 
+// allReplaced returns the latest fold that has been replaced, made to span the series of any others too. That is no change unless folds have differed.
+func (c *counter) allReplaced() fold {
+	f := c.replaced
+	for _, p := range c.foldOffsets {
+		f.began = max(f.began, p.fold.began)
+	}
+	return f
+}
+
 func holds(parts []*part, f fold) bool {
 	return slices.ContainsFunc(parts, func(p *part) bool { return *p.fold == f })
 }
 
-// allFoldedIsReplaced reports whether writes have replaced every increment before the horizon.
+// allFoldedIsReplaced reports whether writes have replaced every increment before the horizon, but for late ones.
 func (c *counter) allFoldedIsReplaced() bool {
-	if c.replaced.before > c.folded.before && c.replaced == c.next() && !c.missed(0, c.folded.before) {
+	if c.replaced.before > c.folded.before && c.replaced == c.next() && !c.missed(fold{}, c.folded.before) {
 		return true // a carried context has seen the very fold that is on its way here
 	}
 	return !slices.ContainsFunc(c.folds, func(p *part) bool { return !holds(c.foldOffsets, *p.fold) }) &&
-		!slices.ContainsFunc(c.entries, func(e entry) bool { return e.generation() < c.horizon && e.live() })
+		!slices.ContainsFunc(c.entries, func(e entry) bool { return e.generation() < c.horizon && !e.late && e.live() })
 }
 
 // placeLate finds the sums that came after their generation was folded, and whose share in the fold is known all the same (R28).
 // It is nothing if the series began later than any in the fold. Of a series that has forked, the fold has just one branch.
 func (c *counter) placeLate() {
+	replaced := c.allReplaced()
 	for i := range c.entries {
 		e := &c.entries[i]
-		if g := e.generation(); g < c.replaced.before || g >= c.folded.before {
+		if s := e.whole(); s.generation >= c.folded.before || replaced.spans(s) {
 			continue
-		}
-		if e.parts[0].sum.began > c.folded.began {
+		} else if !c.folded.spans(s) {
 			e.late = true
-		} else {
+		} else if s.generation >= replaced.before {
 			c.placeBranches(e)
 		}
 	}
@@ -121,23 +135,23 @@ func (e entry) onlyCorrected() bool {
 }
 
 // missed reports whether the latest fold may lack increments of the generations before another, or have only part of a
-// series (R28). A fold cuts all that it has counted, so any sign of those is such. Offsets matter only from one generation on.
-func (c *counter) missed(from, before uint64) bool {
+// series (R28). A fold cuts all that it has counted, so any sign of those is such. Offsets do not matter if a replaced fold spans them.
+func (c *counter) missed(replaced fold, before uint64) bool {
 	for _, e := range c.entries {
 		unknown := slices.ContainsFunc(e.parts, func(p *part) bool { return p.kind == kindSum || p.loose })
-		if g := e.generation(); g < before && !e.late && !e.corrected && (e.live() || g >= from && unknown) {
+		if e.generation() < before && !e.late && !e.corrected && (e.live() || !replaced.spans(e.whole()) && unknown) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(c.folds, func(p *part) bool { return *p.fold != c.folded })
 }
 
-// addFolded adds the latest fold to the total, less what has been replaced of it: an earlier fold, and sums of the generations since.
+// addFolded adds the latest fold to the total, less what has been replaced of it: an earlier fold, and sums that it lacked.
 func (c *counter) addFolded() {
 	left, steps := c.folded.total(), c.folded.steps-c.replaced.steps
 	left.Sub(left, c.replaced.total())
 	for _, e := range c.entries {
-		if g := e.generation(); e.offset != nil && !e.late && g >= c.replaced.before && g < c.folded.before {
+		if e.offset != nil && !e.late && !c.replaced.spans(e.whole()) && e.generation() < c.folded.before {
 			left.Sub(left, big.NewInt(e.offset.sum.amount))
 			steps -= e.offset.sum.steps()
 		}
@@ -146,7 +160,7 @@ func (c *counter) addFolded() {
 		c.total.Add(&c.total, left)
 	}
 	unsure := func(p *part) bool { return p.fold.before == c.replaced.before && (*p.fold != c.replaced || p.loose) }
-	c.doubtful = c.missed(c.replaced.before, c.horizon) || c.replaced.before >= c.folded.before ||
+	c.doubtful = c.missed(c.replaced, c.horizon) || c.replaced.before >= c.folded.before || c.replaced != c.allReplaced() ||
 		c.folded.lateFrom < c.replaced.before && c.replaced.before < c.folded.lateBefore ||
 		slices.ContainsFunc(c.foldOffsets, unsure) || steps > c.folded.steps || steps == 0 && left.Sign() != 0
 	if c.newest == nil && (steps != 0 || c.doubtful) {
@@ -165,7 +179,7 @@ func (d *draft) foldOffsets() (offsets []part) {
 				d.needed[held.of] = true
 			}
 			for _, held := range c.foldOffsets {
-				stale := held.fold.before < seen.fold.before && !holds(c.folds, *held.fold)
+				stale := held.fold.before < seen.fold.before && held.fold.began <= seen.fold.began && !holds(c.folds, *held.fold)
 				d.spent[held] = d.spent[held] || stale || *held.fold == seen.fold
 			}
 		}
@@ -183,11 +197,12 @@ func (c *counter) foldThrough(path string, before uint64) (left []part, spent []
 	next, replaced, live := c.next(), c.replaced, !c.cleared
 	if c.cleared {
 		replaced = c.folded
+		replaced.began = c.allReplaced().began
 	}
 	for _, e := range c.entries {
 		if g := e.generation(); g < before {
-			live, spent = live || g >= c.horizon && e.live(), append(spent, e.parts...)
-			if e.offset != nil && g >= replaced.before {
+			live, spent = live || (g >= c.horizon || e.late) && e.live(), append(spent, e.parts...)
+			if e.offset != nil && !replaced.spans(e.whole()) {
 				left = append(left, part{field: field{path: path, kind: kindOffset}, sum: e.offset.sum})
 			}
 		}
