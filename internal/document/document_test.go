@@ -335,11 +335,11 @@ func TestAnIncrementThatAFoldMayLackIsNotQuietlyTakenOffIt(t *testing.T) {
 func TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue(t *testing.T) {
 	const old = `{"status":"old"}`
 	for name, patches := range map[string][]string{
-		"a null beside another field":  {old, `{"status":null,"note":"x"}`},
-		"the rest of its patch stays":  {`{"status":"old","axles":4}`, `{"status":null,"note":"x"}`},
-		"a delete of a counter too":    {`{"status":"old","n":{"$inc":1}}`, ""},
-		"the null's tombstone is gone": {old, `{"status":null}`, `{"note":"x"}`},
-		"the null's patch is gone":     {old, `{"status":null,"note":"x"}`, `{"note":"y"}`},
+		"a null beside another field": {old, `{"status":null,"note":"x"}`},
+		"the rest of its patch stays": {`{"status":"old","axles":4}`, `{"status":null,"note":"x"}`},
+		"a delete of a counter too":   {`{"status":"old","n":{"$inc":1}}`, ""},
+		"the tombstone is gone":       {old, "", `{"note":"x"}`},
+		"the null's patch is gone":    {old, `{"status":null,"note":"x"}`, `{"note":"y"}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			leeds, crewe, york := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
@@ -356,11 +356,11 @@ func TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue(t *testing.
 }
 
 // Derby replaces the tombstone without having had it, so waiting for Derby's patch is not enough.
-func TestAPatchWaitsForItsWritersNullThatAnEarlierPatchOvertook(t *testing.T) {
+func TestAPatchWaitsForItsWritersDeleteThatAnEarlierPatchOvertook(t *testing.T) {
 	leeds, crewe, york, derby := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3), newDepot(t, 4)
 	leeds.write(`{"status":"old"}`, nil)
 	derby.take(leeds)
-	ctx := derby.write(`{"note":"x"}`, leeds.write(`{"status":null}`, leeds.read()))
+	ctx := derby.write(`{"note":"x"}`, leeds.write("", leeds.read()))
 	york.take(derby)
 	crewe.take(leeds, derby)
 	york.getsNoConflictFrom(crewe, `{"status":"new"}`, ctx)
