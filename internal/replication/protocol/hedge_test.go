@@ -62,6 +62,33 @@ func TestASilentLinkIsHedgedOnlyUntilItSpeaksAgain(t *testing.T) {
 	}
 }
 
+func TestOnlyALongSilenceChangesARouteWhileEditsQueueAllAround(t *testing.T) {
+	for _, c := range []struct {
+		around, near Load
+		silence      time.Duration
+		want         causal.MemberID
+	}{
+		{0, 0, time.Second, far},
+		{0, Saturated - 1, 0, far},
+		{Saturated, 0, time.Second, near},
+		{Saturated, Saturated - 1, 0, near},
+		{Saturated, 0, 4 * time.Second, far},
+	} {
+		r := relayed(t)
+		for _, peer := range []causal.MemberID{4, 5} {
+			r.connect(peer, Status{Busy: true, Load: c.around}, nil)
+		}
+		r.pass(r.Round / looksPerRound)
+		r.peers[near] = Status{Busy: true, Load: c.near}
+		r.hear(near, Message{})
+		r.at = r.at.Add(r.Round / looksPerRound)
+		r.silence(c.silence)
+		if route, _ := r.routes.To(origin); route.Via != c.want {
+			t.Errorf("%+v: the route is by %d", c, route.Via)
+		}
+	}
+}
+
 func (r *rig) fillCores() {
 	for range 12 {
 		r.step(Round{Round: stability.Round{Clock: causal.Clock{}}, Spare: 0})

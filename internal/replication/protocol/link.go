@@ -27,6 +27,7 @@ type link struct {
 	quiet     bool // it has missed its heartbeats
 	delay     queueDelay
 	slowUntil time.Time
+	avoided   bool // as a relay, because its peer is overloaded
 	batches   int  // in the live lane, this second
 	steady    bool // it had so many in the last that it is never silent by chance
 	hedged    bool // what it carries is being taken from others, until its silence ends
@@ -125,11 +126,17 @@ func (c *Core) applied(l *link, e Applied) {
 	}
 }
 
-// judgeLink finds out whether a link is dead or slow. If edits are queueing here or all
-// around, one link's delay says nothing about it.
+// judgeLink finds out whether a link is dead or slow. If edits are queueing here or all around,
+// one link's delay or short silence says nothing about it, so the last judgement stands. Each
+// change of route would have a neighbour read its log again, and send what is already on its way.
 func (c *Core) judgeLink(l *link) {
-	l.quiet = l.silence > max(5*c.heartbeat(l.status)/2, c.QuietAfter)
-	if l.delay.latest > c.SlowAfter && !c.load.patient() {
+	tolerated, slow := max(5*c.heartbeat(l.status)/2, c.QuietAfter), l.delay.latest > c.SlowAfter
+	if c.load.patient() {
+		if slow = l.slow(c.now); !l.quiet {
+			tolerated = max(tolerated, c.Stall)
+		}
+	}
+	if l.quiet = l.silence > tolerated; slow {
 		l.slowUntil = c.now.Add(c.Calm)
 	}
 	c.priceLink(l)
@@ -143,9 +150,12 @@ func (c *Core) priceLink(l *link) {
 	if l.quiet || l.slow(c.now) {
 		cost.Link = c.Detour
 	}
+	if !c.load.patient() {
+		l.avoided = l.status.Load >= c.Overloaded
+	}
 	if l.status.Phase != Live {
 		cost.Relay = Unreachable
-	} else if l.status.Load >= c.Overloaded {
+	} else if l.avoided {
 		cost.Relay = c.Detour
 	}
 	if c.dialer.stranger(l.peer) && c.now.Sub(l.opened) <= c.BridgeTrial {

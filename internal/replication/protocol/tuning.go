@@ -47,7 +47,7 @@ type Tuning struct {
 	// that any healthy route wins, and a troubled one still beats none.
 	Detour int
 	// A link is late if its messages queue for LateAfter, and slow at SlowAfter. It is
-	// quiet if it misses its heartbeats, and for QuietAfter at least.
+	// quiet if it misses its heartbeats, and for QuietAfter at least, or Stall while edits queue all around.
 	LateAfter, SlowAfter, QuietAfter time.Duration
 	// Calm is how long trouble is remembered, so that routes do not flap.
 	Calm time.Duration
