@@ -10,8 +10,11 @@ import (
 	"depotledger.example/depot/internal/lab/load"
 )
 
+// foldedContextMax is room for a few entries, where a counter that is not folded has one for each writer.
+const foldedContextMax = 256
+
 // addCounter checks the counter that a storm of documents has incremented, and gives
-// its context's size then and once it is stable. The replicas are known to be equal.
+// its context's size then and once it is folded. The replicas are known to be equal.
 func (r *rig) addCounter(ctx context.Context, o outcome) error {
 	var counted, inDoubt, writers int64
 	for _, result := range o.Results {
@@ -37,5 +40,15 @@ func (r *rig) addCounter(ctx context.Context, o outcome) error {
 	o.Add("counter_increments", float64(counted), "")
 	o.Add("counter_writers", float64(writers), "")
 	o.Add("counter_context", float64(len(doc.Context)), "bytes")
+
+	r.say("waiting for the counter to be folded")
+	for len(doc.Context) > foldedContextMax && time.Since(began) < r.Patience {
+		time.Sleep(r.Round)
+		if doc, err = read(); err != nil {
+			return err
+		}
+	}
+	o.Add("counter_context_folded", float64(len(doc.Context)), "bytes").Targets(foldedContextMax, 0)
+	o.Add("counter_folded_after", time.Since(began).Seconds(), "s")
 	return nil
 }
