@@ -177,7 +177,7 @@ func (c *Client) shouldRetry(ctx context.Context, err error) bool {
 		return false
 	}
 	problem, answered := asType[*Error](err)
-	return !answered || problem.Status >= 500
+	return !answered || problem.Status >= 500 && problem.Code != ErrUndecodable // which only a write can cure
 }
 
 // mayHaveLanded reports whether a write that failed with err could have been made.

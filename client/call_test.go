@@ -138,6 +138,13 @@ func TestNoRetryMakesOneBareAttempt(t *testing.T) {
 	}
 }
 
+func TestAValueThatCannotBeDecodedIsNotAskedForAgain(t *testing.T) {
+	c, _ := play(t, client.Options{}, refuse(500, client.ErrUndecodable), answer("s1", "{}"))
+	if _, err := c.Get(context.Background(), "k"); !errors.Is(err, client.ErrUndecodable) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestTheSessionIsCarriedUntilItIsDropped(t *testing.T) {
 	c, s := play(t, client.Options{}, answer("s1", "{}"), answer("s2", "{}"), refuse(409, client.ErrSessionLost))
 	c.Get(context.Background(), "k")
