@@ -60,6 +60,9 @@ it was the second. Either the fold keeps an amount for each origin, or the sum k
 - A seal whose origin had been retired was taken as unanimous, though it was only stable. One schedule in 300 then folded without an expired member, and showed the conflict. Retired origins now count only if they had left the clock before the roll call.
 - A generation alone was taken to say whether a replaced fold had a sum. So a depot that was started on an old disk, and added to a counter which had been folded and then set, made a conflict of the right total and `null`.
   One schedule in 219,000 met that (`Counters`, seed 3145025), and again in 9 of 50 replays. Now every question of whether a fold has a series asks when that began too, and 50 of 50 replays pass.
+- A context can bring a depot the offset of a sum that only a lost disk has. The fold counted the sum from that offset, and then dropped it. When the disk was put back the sum looked new, and was shown a second time, beside `null`
+  (`Counters`, seed 7500017, in 22 of 30 replays). Like the two before it, this came of a fold's forgetting something about a series that could still arrive. The rule is that a fold forgets only what it can cut: it keeps an offset whose sum it lacks.
+  The slow model had missed it because it let a depot lose only edits that the others would get anyway. Now its depots mislay edits until after a fold, and it fails without the fix within a few cases.
 - A set's offsets were cut by the next fold, but their bytes stayed for as long as the value that was set. Collapsing now drops them.
 
 ## Still open

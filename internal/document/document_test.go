@@ -331,6 +331,28 @@ func TestAnIncrementThatAFoldMayLackIsNotQuietlyTakenOffIt(t *testing.T) {
 	}
 }
 
+// A tablet reads at Leeds, whose disk is then lost with its last increment, and sets the counter at York. Much later that disk is put back.
+func TestAReplacedIncrementStaysReplacedThoughItArrivesAfterItsFold(t *testing.T) {
+	for _, sets := range []int{0, 1, 2} {
+		york, leeds := newDepot(t, 1), newDepot(t, 2)
+		leeds.write(`{"n":{"$inc":300}}`, nil)
+		york.take(leeds)
+		leeds.write(`{"n":{"$inc":21}}`, nil)
+		york.write(`{"n":1000}`, leeds.read())
+		york.crowdAndFold(1)
+		york.crowdAndFold(1)
+		for range sets {
+			york.write(`{"n":1004}`, york.read())
+			york.crowdAndFold(1)
+		}
+		york.shows(`{"n":1008}`)
+		york.take(leeds)
+		york.shows(`{"n":1008}`)
+		york.crowdAndFold(1)
+		york.shows(`{"n":1012}`)
+	}
+}
+
 // A tablet removes a status, and sets it again at Crewe. York has the old one, and nothing that was written at Leeds since.
 func TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue(t *testing.T) {
 	const old = `{"status":"old"}`

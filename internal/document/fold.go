@@ -134,11 +134,29 @@ func (e entry) onlyCorrected() bool {
 	return !slices.ContainsFunc(e.parts, func(p *part) bool { return (p.kind == kindSum || p.loose) && !p.of.corrects() })
 }
 
+// awaited returns how far a fold has taken e's series from an offset alone, by the counter of a dot, or zero.
+// The fold could not cut that sum, so it has left a loose offset by which to know it if it ever comes (R28).
+func (e entry) awaited() (last uint64) {
+	for _, p := range e.parts {
+		if p.loose && p.of.folding {
+			last = p.sum.last.Counter
+		}
+	}
+	return last
+}
+
+// stillAwaited reports whether a fold's loose offset has yet to meet its sum.
+func (e entry) stillAwaited() bool {
+	last := e.awaited()
+	return last > 0 && (e.sum == nil || e.sum.sum.last.Counter < last)
+}
+
 // missed reports whether the latest fold may lack increments of the generations before another, or have only part of a
 // series (R28). A fold cuts all that it has counted, so any sign of those is such. Offsets do not matter if a replaced fold spans them.
 func (c *counter) missed(replaced fold, before uint64) bool {
 	for _, e := range c.entries {
-		unknown := slices.ContainsFunc(e.parts, func(p *part) bool { return p.kind == kindSum || p.loose })
+		counted := e.awaited()
+		unknown := slices.ContainsFunc(e.parts, func(p *part) bool { return (p.kind == kindSum || p.loose) && p.sum.last.Counter > counted })
 		if e.generation() < before && !e.late && !e.corrected && (e.live() || !replaced.spans(e.whole()) && unknown) {
 			return true
 		}
@@ -192,8 +210,8 @@ func (d *draft) foldOffsets() (offsets []part) {
 const savingMin = 3
 
 // foldThrough returns what would be left of the generations before another if they were folded, and the parts that would go.
-// Of the fold itself it is right only about the next.
-func (c *counter) foldThrough(path string, before uint64) (left []part, spent []*part) {
+// Of the fold itself it is right only about the next. An offset stays for as long as its sum has not been delivered.
+func (c *counter) foldThrough(path string, before uint64, delivered func(causal.Dot) bool) (left []part, spent []*part) {
 	next, replaced, live := c.next(), c.replaced, !c.cleared
 	if c.cleared {
 		replaced = c.folded
@@ -202,13 +220,17 @@ func (c *counter) foldThrough(path string, before uint64) (left []part, spent []
 	for _, e := range c.entries {
 		if g := e.generation(); g < before {
 			live, spent = live || (g >= c.horizon || e.late) && e.live(), append(spent, e.parts...)
-			if e.offset != nil && !replaced.spans(e.whole()) {
-				left = append(left, part{field: field{path: path, kind: kindOffset}, sum: e.offset.sum})
+			if e.offset == nil {
+				continue
+			}
+			offset := part{field: field{path: path, kind: kindOffset}, sum: e.offset.sum}
+			if offset.loose = e.stillAwaited() || !delivered(offset.sum.last); offset.loose || !replaced.spans(e.whole()) {
+				left = append(left, offset)
 			}
 		}
 	}
 	if !live || !c.cleared && c.newest == nil { // so one offset can stand for them all
-		left, replaced = nil, next
+		left, replaced = slices.DeleteFunc(left, func(p part) bool { return !p.loose }), next
 	}
 	if left = append(left, part{field: field{path: path, kind: kindFold}, fold: &next}); replaced.before > 0 {
 		left = append(left, part{field: field{path: path, kind: kindFoldOffset}, fold: &replaced})
@@ -231,7 +253,7 @@ func (c *counter) foldable() bool {
 	if c == nil || c.doubtful || len(c.seals) == 0 && len(c.entries)+len(c.folds)+len(c.foldOffsets) <= savingMin {
 		return false
 	}
-	left, spent := c.foldThrough("", c.open+1)
+	left, spent := c.foldThrough("", c.open+1, func(causal.Dot) bool { return true })
 	return len(c.sealed()) > 0 || len(spent)-len(left) >= savingMin
 }
 
@@ -267,7 +289,7 @@ func (d *Document) Fold(cover causal.Cover, unanimous func(causal.Dot) bool) (f 
 			continue
 		}
 		seals := c.sealed()
-		left, spent := c.foldThrough(path, c.folded.before+1)
+		left, spent := c.foldThrough(path, c.folded.before+1, cover.Covers)
 		by := slices.Concat(seals, spent, d.nodes[path].parts)
 		if f.Stage += 2*c.folded.before + uint64(min(len(seals), 1)); len(seals) == 0 {
 			left, spent = []part{{field: field{path: path, kind: kindSeal}, fold: &fold{before: c.folded.before + 1}}}, nil
@@ -307,5 +329,5 @@ func appendMembers(members []causal.MemberID, parts []*part) []causal.MemberID {
 // IsFolding reports whether a decoded value with that dot is that of a Folding, and so no client's edit.
 func IsFolding(dot causal.Dot, value []byte) bool {
 	v, err := parseVersion(causal.Version{Dot: dot, Value: value})
-	return err == nil && slices.ContainsFunc(v.parts, func(p part) bool { return p.kind == kindSeal || p.kind == kindFold })
+	return err == nil && v.folding
 }

@@ -97,9 +97,13 @@ type world struct {
 	copies  bool
 	// hasty depots fold without waiting for each other, which is worse than any fault makes them.
 	hasty, wiped bool
-	foldings     []causal.Dot
-	reached      *reached
-	checked      map[*depot]uint64
+	// careless depots mislay any edits, and others only increments that have been replaced.
+	careless bool
+	mislaid  causaltest.Model
+	restarts uint64
+	foldings []causal.Dot
+	reached  *reached
+	checked  map[*depot]uint64
 }
 
 func (w *world) depot(t *rapid.T) *depot { return rapid.SampledFrom(w.depots).Draw(t, "depot") }
@@ -112,13 +116,48 @@ func (w *world) Read(t *rapid.T) {
 func (w *world) Write(t *rapid.T) {
 	d := w.depot(t)
 	d.now = 1000 * int64(len(w.batches)+rapid.IntRange(0, 9).Draw(t, "skew"))
-	w.history.Write(t, d.read(), d.Covers, func(patch string, ctx causal.Context) (causal.Context, error) {
+	w.history.Write(t, d.read(), d.Covers, d.writeTo(&w.batches))
+}
+
+func (d *depot) writeTo(batches *causaltest.Model) documenttest.Accept {
+	return func(patch string, ctx causal.Context) (causal.Context, error) {
 		b, written, err := d.try(patch, ctx)
 		if err == nil {
-			w.batches = append(w.batches, b)
+			*batches = append(*batches, b)
 		}
 		return written, err
-	})
+	}
+}
+
+// Mislay has a depot make edits that it sends to nobody, and then start again on a disk from before those.
+// Either they are increments that a client replaces at once, which leaves no room for doubt, or they are anything.
+func (w *world) Mislay(t *rapid.T) {
+	if !w.history.Counting || len(w.mislaid) > 0 {
+		t.Skip()
+	}
+	d := w.depot(t)
+	disk := newDepot(t, d.Origin.Member())
+	disk.take(d)
+	disk.Origin, disk.now = d.Origin, 1000*int64(len(w.batches))
+	w.restart(d)
+	for range rapid.IntRange(1, 2).Draw(t, "edits") {
+		if w.wiped = w.wiped || w.careless; w.careless {
+			w.history.Write(t, disk.read(), disk.Covers, disk.writeTo(&w.mislaid))
+		} else {
+			w.history.Carry(t, `{"n":{"$inc":512}}`, disk.read(), disk.Covers, disk.Covers, disk.writeTo(&w.mislaid))
+		}
+	}
+	if w.history.Offer(disk.read(), disk.Covers); !w.careless {
+		patch := rapid.SampledFrom([]string{`{"n":1000}`, `{"n":null}`, ""}).Draw(t, "patch")
+		w.history.Carry(t, patch, disk.read(), disk.Covers, d.Covers, d.writeTo(&w.batches))
+	}
+}
+
+// Find puts back the disk that has the mislaid edits, which takes longer than a fold.
+func (w *world) Find(t *rapid.T) {
+	if len(w.mislaid) > 0 && rapid.IntRange(0, 7).Draw(t, "found") == 7 {
+		w.batches, w.mislaid = append(w.batches, w.mislaid...), nil
+	}
 }
 
 // WriteMore makes writes twice as likely.
@@ -191,7 +230,12 @@ func (w *world) Restart(t *rapid.T) {
 	} else if rapid.IntRange(0, 1).Draw(t, "restarted") == 0 {
 		return
 	}
-	d.Origin = causal.NewOrigin(d.Origin.Member(), uint64(len(w.batches))+1)
+	w.restart(d)
+}
+
+func (w *world) restart(d *depot) {
+	w.restarts++
+	d.Origin = causal.NewOrigin(d.Origin.Member(), w.restarts+1)
 }
 
 // replayed returns a depot that was sent the edits that d has had, and never trimmed.
@@ -240,6 +284,7 @@ func (w world) play(t *rapid.T) {
 			t.Repeat(rapid.StateMachineActions(&w))
 		}
 	}
+	w.batches = append(w.batches, w.mislaid...)
 	for _, d := range w.depots {
 		if w.catchUp(d); slices.ContainsFunc(w.batches, func(b causal.Batch) bool { return !d.Clock.Covers(b.First) }) {
 			t.Fatal("an edit waits for one that was made after it")
@@ -258,12 +303,12 @@ func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
 	}
 }
 
-// Depots that wait for each other always come to the model's total. Hasty ones may show a conflict, and never another number.
+// Depots that wait for each other always come to the model's total. Hasty or careless ones may show a conflict, and never another number.
 func TestFoldedCountersShowWhatTheSlowModelDoes(t *testing.T) {
-	for i := range 4 {
+	for i := range 6 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
-			w := world{hasty: i%2 == 1, history: documenttest.History{Increments: true, Counting: true}, reached: &reached{}}
+			w := world{hasty: i%3 == 2, careless: i%3 > 0, history: documenttest.History{Increments: true, Counting: true}, reached: &reached{}}
 			if rapid.Check(t, w.play); w.reached.sure == 0 || w.hasty && w.reached.doubted == 0 {
 				t.Errorf("too little was folded: %+v", *w.reached)
 			}

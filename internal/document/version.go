@@ -43,7 +43,8 @@ func (p *part) generation() uint64 {
 type version struct {
 	causal.Version // with the value decoded
 	parts          []part
-	dropped        int // how many more it had, which were cut and have been collapsed away
+	dropped        int  // how many more it had, which were cut and have been collapsed away
+	folding        bool // it seals or folds counters
 }
 
 // ErrUnparsable says that a stored version is no patch. No sound replica makes one.
@@ -103,7 +104,7 @@ func (v *version) readCounters(r *codec.Reader) error {
 		}
 		p := readPart(r, v.Dot)
 		p.of, p.restored = v, p.kind == kindSum
-		v.parts = append(v.parts, p)
+		v.parts, v.folding = append(v.parts, p), v.folding || p.kind == kindSeal || p.kind == kindFold
 	}
 	return r.Done()
 }

@@ -26,6 +26,9 @@ type History struct {
 	contexts []held  // the newest first
 }
 
+// Accept makes a patch at a replica or, if that is empty, a delete. It returns the writer's context.
+type Accept func(patch string, ctx causal.Context) (causal.Context, error)
+
 type held struct {
 	causal.Context
 	sight, read Sight
@@ -42,7 +45,7 @@ func (h *History) Offer(ctx causal.Context, has func(causal.Dot) bool) {
 }
 
 // Write has a replica, whose read would give the context current, make a patch or, if that is empty, a delete.
-func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot) bool, accept func(patch string, ctx causal.Context) (causal.Context, error)) {
+func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot) bool, accept Accept) {
 	choices := append([]held{h.read(current, has), {}}, h.contexts...) // small draws are likelier
 	choice := rapid.IntRange(0, len(choices)-1).Draw(t, "context")
 	w := Write{Saw: choices[choice].sight, Read: choices[choice].read}
@@ -53,8 +56,18 @@ func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot)
 			w.Patch = CounterPatch(draw)
 		}
 	}
+	h.make(t, w, choices[choice].Context, choice == 0, has, accept)
+}
+
+// Carry has a replica make a given patch, with the context of a read at one that has had the edits in saw.
+func (h *History) Carry(t *rapid.T, patch string, ctx causal.Context, saw, has func(causal.Dot) bool, accept Accept) {
+	read := h.read(ctx, saw)
+	h.make(t, Write{Patch: patch, Saw: read.sight, Read: read.read}, read.Context, false, has, accept)
+}
+
+func (h *History) make(t *rapid.T, w Write, ctx causal.Context, current bool, has func(causal.Dot) bool, accept Accept) {
 	builtOn := h.model.Sight(func(dot causal.Dot) bool { return has(dot) || w.Saw[dot] })
-	written, err := accept(w.Patch, choices[choice].Context)
+	written, err := accept(w.Patch, ctx)
 	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) {
 		return
 	} else if err != nil {
@@ -63,7 +76,7 @@ func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot)
 	w.Dot = written[0].Dot
 	t.Logf("%s with %v: %.200s", w.Dot, w.Saw, w.Patch)
 	h.model, h.builtOn = append(h.model, w), append(h.builtOn, builtOn)
-	if choice == 0 || !w.Increments() { // otherwise it may not have seen its own increment
+	if current || !w.Increments() { // otherwise it may not have seen its own increment
 		h.contexts = slices.Insert(h.contexts, 0, held{written, w.Saw.With(w.Dot), w.Read})
 	}
 }
