@@ -67,6 +67,9 @@ it was the second. Either the fold keeps an amount for each origin, or the sum k
 
 ## Still open
 
+- A depot adds to a counter while it is cut off, is backed up, and loses its disk. The counter is folded, and then the backup is put back. Nothing says how much of that sum the fold has, so the field is a conflict.
+  `Counters` seed 8105243 shows 151 and `null` for 131. It was the one failure in about 750 schedules that were picked, one in 250, for having a cut, a backup, a lost disk and a restore in that order.
+  The restored disk's trails say where the series stood before each edit, so a correction like a fork's could supply the amount. That is not built.
 - A series that forks after it was folded is a conflict if the counter has been set since the fold, even where its share could be worked out. The next fold would have to say which branch the replaced one had.
 - Nothing is folded while a member is expired, until it returns or is removed.
 - A member forgets at a restart which counters it meant to fold. They are noticed again when they are next read or changed.
