@@ -94,6 +94,12 @@ func (c Cut) With(other Cut) (_ Cut, all bool) {
 	return joinCut(stay, append(c.Descriptions(), other.Descriptions()...)), false
 }
 
+// includes reports whether c takes all that other does.
+func (c Cut) includes(other Cut) bool {
+	both, _ := c.With(other)
+	return both == c
+}
+
 func joinCut(stay Cut, descriptions []string) Cut {
 	if len(descriptions) == 0 {
 		return stay

@@ -54,19 +54,19 @@ func (b Batch) Redo(i int) Change {
 	return h.Deliver(b, i).Change
 }
 
-// To returns the change that makes r into next. It takes no value from r. It removes
-// each dot that it adds, since a dot may be added only once and r may not show all that is stored.
+// To returns the change that makes r into next. It takes no value from r, and needs one of next only for a version
+// that is new or has regained a part. It removes each dot that it adds, since a dot may be added only once and r may not show all that is stored.
 func (r Record) To(next Record) (c Change) {
 	for _, v := range r.Versions {
-		if i, kept := findVersion(next.Versions, v.Dot); !kept {
+		if !next.Holds(v.Dot) {
 			c.Removes = append(c.Removes, v.Dot)
-		} else if cut := next.Versions[i].Cut; cut != v.Cut {
-			c.Cuts = append(c.Cuts, Removal{Dot: v.Dot, Cut: cut})
 		}
 	}
 	for _, v := range next.Versions {
-		if _, held := findVersion(r.Versions, v.Dot); !held {
+		if i, held := findVersion(r.Versions, v.Dot); !held || !v.Cut.includes(r.Versions[i].Cut) {
 			c.Adds, c.Removes = append(c.Adds, v), append(c.Removes, v.Dot)
+		} else if v.Cut != r.Versions[i].Cut {
+			c.Cuts = append(c.Cuts, Removal{Dot: v.Dot, Cut: v.Cut})
 		}
 	}
 	slices.SortFunc(c.Removes, Dot.Compare)

@@ -186,6 +186,7 @@ func (p *Repair) Install(ctx context.Context) error {
 	p.watermark.Meet(r.history.Clock)
 	b.RaiseWatermark(p.watermark) // the peer has trimmed by it
 	r.conflicts.expect(true)
+	r.damage.mended.Store(&causal.Dot{Origin: r.Origin(), Counter: r.history.Last(r.Origin())})
 	if err := b.Mend(p.Ask.Range, p.known); err != nil {
 		return err
 	}
@@ -260,6 +261,8 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 	var exact causal.Cover
 	if p.Ask.Remnants {
 		exact = p.r.damage.exactIn(p.Ask.Range, p.known)
+	} else if p.back == nil { // the peer knows of every cut that was made here before, unless an accepted loss has undone it
+		left.Versions = slices.DeleteFunc(slices.Clone(left.Versions), func(v causal.Version) bool { return sent.Holds(v.Dot) })
 	}
 	record := causal.Remnant{Record: left, Exact: exact}.Join(causal.Remnant{Record: sent, Exact: p.exact})
 	if p.back != nil {
