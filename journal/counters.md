@@ -64,12 +64,17 @@ it was the second. Either the fold keeps an amount for each origin, or the sum k
   (`Counters`, seed 7500017, in 22 of 30 replays). Like the two before it, this came of a fold's forgetting something about a series that could still arrive. The rule is that a fold forgets only what it can cut: it keeps an offset whose sum it lacks.
   The slow model had missed it because it let a depot lose only edits that the others would get anyway. Now its depots mislay edits until after a fold, and it fails without the fix within a few cases.
 - A set's offsets were cut by the next fold, but their bytes stayed for as long as the value that was set. Collapsing now drops them.
+- An offset took the clock's word that its sum was in the record. After an accepted loss it may not be, and a fold that met such a set came out one increment short, with no conflict. The independent check found that on real members.
+  An origin that went on with a sum from what was left did the same with no fold at all. Now a loss ends the series in its range, and a set replaces only what is left, or is a conflict where a fold hides that.
+  Doubting every offset of a folded sum in the range would have needed no clock, but would have made conflicts there for ever.
 
 ## Still open
 
 - A depot adds to a counter while it is cut off, is backed up, and loses its disk. The counter is folded, and then the backup is put back. Nothing says how much of that sum the fold has, so the field is a conflict.
   `Counters` seed 8105243 shows 151 and `null` for 131. It was the one failure in about 750 schedules that were picked, one in 250, for having a cut, a backup, a lost disk and a restore in that order.
   The restored disk's trails say where the series stood before each edit, so a correction like a fork's could supply the amount. That is not built.
+- Only the member that makes a set allows for a loss. So a lost increment can still be taken off a fold by a disk from before the loss, if that has the generation sealed and takes the set before it hears of the loss.
+  So can one whose origin's clock was over a minute ahead of the accepting member's. A fold would have to name the losses that it came after, and an offset those that its context did.
 - A series that forks after it was folded is a conflict if the counter has been set since the fold, even where its share could be worked out. The next fold would have to say which branch the replaced one had.
 - Nothing is folded while a member is expired, until it returns or is removed.
 - A member forgets at a restart which counters it meant to fold. They are noticed again when they are next read or changed.

@@ -220,7 +220,7 @@ func (d *draft) increment(p *part) {
 		if own.first.Origin != d.Dot.Origin || own.generation != c.open {
 			continue
 		}
-		if total := own.amount + p.amount; (total < own.amount) == (p.amount < 0) {
+		if total := own.amount + p.amount; (total < own.amount) == (p.amount < 0) && !d.Loss.ends(own) {
 			p.sum.first, p.sum.amount, p.sum.began = own.first, total, own.began
 			d.inherited[p.path] = e.live() && !d.seen.sums.covers(p.path, own)
 			d.continued = appendContinued(d.continued, p.path, own)
@@ -240,14 +240,18 @@ func (d *draft) offsets() (offsets []part) {
 		if !d.scope.covers(key.path) {
 			continue
 		}
-		seen, c := d.seen.sums[key], d.doc.counterAt(key.path)
+		c := d.doc.counterAt(key.path)
+		seen, known := d.surviving(c, d.seen.sums[key])
+		if seen == (sum{}) {
+			continue
+		}
 		// A sealed generation may be being folded, and the record must go on showing which of its sums the fold has missed (R28).
 		sealed := c != nil && seen.generation < c.open
 		for _, held := range c.entry(key.first).parts {
 			d.spent[held] = d.seen.sums.covers(key.path, held.sum) && (!sealed || held.kind == kindOffset && !held.loose)
 			d.needed[held.of] = true
 		}
-		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, loose: !sealed || !d.Cover.Covers(seen.last)})
+		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, loose: !sealed || !known || !d.Cover.Covers(seen.last)})
 	}
 	return append(offsets, d.foldOffsets()...)
 }

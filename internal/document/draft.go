@@ -20,7 +20,8 @@ type Write struct {
 
 	Dot       causal.Dot // that the edit will have
 	Cover     causal.Cover
-	ValuesMax int // that a field may have before another is refused
+	ValuesMax int   // that a field may have before another is refused
+	Loss      *Loss // nil unless one has been accepted over its key
 }
 
 // A draft is a write on its way to being an edit.

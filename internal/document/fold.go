@@ -189,10 +189,12 @@ func (c *counter) addFolded() {
 // foldOffsets returns the parts that record which folds the edit replaces. It cuts none of those, since the next fold goes on from them.
 func (d *draft) foldOffsets() (offsets []part) {
 	for _, seen := range d.seen.folds {
-		if !d.scope.covers(seen.path) {
+		c := d.doc.counterAt(seen.path)
+		gone, unsure := d.foldFate(c, seen)
+		if gone || !d.scope.covers(seen.path) {
 			continue
 		}
-		if c := d.doc.counterAt(seen.path); c != nil {
+		if c != nil {
 			for _, held := range c.folds {
 				d.needed[held.of] = true
 			}
@@ -201,7 +203,7 @@ func (d *draft) foldOffsets() (offsets []part) {
 				d.spent[held] = d.spent[held] || stale || *held.fold == seen.fold
 			}
 		}
-		offsets = append(offsets, part{field: field{path: seen.path, kind: kindFoldOffset}, fold: &seen.fold, loose: !d.Cover.Covers(seen.by)})
+		offsets = append(offsets, part{field: field{path: seen.path, kind: kindFoldOffset}, fold: &seen.fold, loose: unsure || !d.Cover.Covers(seen.by)})
 	}
 	return offsets
 }

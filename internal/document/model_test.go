@@ -21,12 +21,13 @@ type fataler interface{ Fatalf(string, ...any) }
 // A depot holds one document, whose values are stored as they are.
 type depot struct {
 	*causaltest.Depot
-	t   fataler
-	now int64 // by its own clock, which may be wrong
+	t    fataler
+	now  int64 // by its own clock, which may be wrong
+	loss *document.Loss
 }
 
 func newDepot(t fataler, member causal.MemberID) *depot {
-	return &depot{causaltest.NewDepot(member), t, 0}
+	return &depot{causaltest.NewDepot(member), t, 0, nil}
 }
 
 func (d *depot) merge() *document.Document {
@@ -44,7 +45,7 @@ func (d *depot) read() causal.Context {
 
 // try makes a patch, or a delete if that is empty.
 func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written causal.Context, err error) {
-	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024}
+	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024, Loss: d.loss}
 	if patch != "" {
 		if w.Patch, err = document.CheckPatch([]byte(patch)); err != nil {
 			return b, nil, err

@@ -175,7 +175,7 @@ func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, 
 	p := &preparedPatch{origin: origin}
 	p.Drafted, p.refusal = doc.Prepare(document.Write{
 		Patch: op.Value, Context: op.Context, Blind: op.Blind, Dot: causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
-		Cover: cover, ValuesMax: d.r.opts.MaxSiblings,
+		Cover: cover, ValuesMax: d.r.opts.MaxSiblings, Loss: d.r.damage.lossOver(op.Key),
 	})
 	return p
 }

@@ -287,7 +287,7 @@ func (s *IncomingDelta) openChunk() (err error) {
 		return nil
 	}
 	if s.Chunks == 0 && len(s.Ask.Clock) > 0 { // an empty replica has nothing from before any loss
-		for _, loss := range s.Offer.Losses.Without(s.r.store.Progress().Losses) {
+		for _, loss := range s.Offer.Losses.Without(s.r.store.Losses()) {
 			s.Holes = withHole(s.Holes, store.Hole{Range: loss.Keys})
 		}
 	}

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"math"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -43,4 +47,32 @@ func (d *Damage) heedLoss(writes *store.Batch, dot causal.Dot, key string, added
 		writes.Concede(store.Loss{Keys: keys, Declared: added[0].Dot}, exact)
 		d.changed.Send()
 	}
+}
+
+// lossOver returns what a patch must know of the losses that have been accepted over its key, or nil if there are none.
+func (d *Damage) lossOver(key string) *document.Loss {
+	if !slices.ContainsFunc(d.r.store.Losses(), func(l store.Loss) bool { return l.Keys.Holds(key) }) {
+		return nil
+	}
+	loss := &document.Loss{Time: d.lastDeclared(key)}
+	if own := d.mended.Load(); own != nil {
+		loss.Own = *own
+	}
+	return loss
+}
+
+// lastDeclared returns the time of the latest loss over a key. If damage has taken its record, it may have been at any time.
+func (d *Damage) lastDeclared(key string) (at int64) {
+	stored, err := d.r.store.Read(lossKey)
+	if err != nil {
+		return math.MaxInt64
+	}
+	defer stored.Close()
+	declared, _ := stored.Narrow()
+	for _, v := range declared.Versions {
+		if store.ReadRange(codec.NewReader(v.Value)).Holds(key) {
+			at = max(at, v.Time)
+		}
+	}
+	return cmp.Or(at, math.MaxInt64)
 }

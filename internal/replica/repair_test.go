@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -286,6 +287,53 @@ func TestADiskFromBeforeAnAcceptedLossGetsWhatThatBroughtBack(t *testing.T) {
 		must(t, old.repairBackdated(accepter))
 	}
 	wantSame(t, old, accepter)
+}
+
+func TestADiskFromBeforeAnAcceptedLossGetsTheFieldThatThatBroughtBack(t *testing.T) {
+	for name, others := range map[string]int{"narrow": 0, "wide": 24} {
+		t.Run(name, func(t *testing.T) {
+			accepter, old := newDepot(t, 1, restful), newDepot(t, 2)
+			for i := range others {
+				photo := make([]byte, 20_000)
+				rand.Read(photo)
+				accepter.patch(fmt.Sprintf(`{"%d":"%x"}`, i, photo), nil)
+			}
+			seen := accepter.patch(`{"a":1,"b":1}`, nil)
+			must(t, accepter.store.Flush(accepter.ctx))
+			accepter.patch(`{"a":"lost"}`, seen)
+			old.replay(accepter)
+			accepter.loseSinceFlush()
+
+			old.transfer(accepter)
+			must(t, old.repairBackdated(accepter))
+			if got, want := old.get(worldDocument).Document.JSON, accepter.get(worldDocument).Document.JSON; !bytes.Equal(got, want) || !bytes.Contains(got, []byte(`"a":1`)) {
+				t.Errorf("the old disk ends in %s, and the other in %s", got[max(len(got)-20, 0):], want[max(len(want)-20, 0):])
+			}
+		})
+	}
+}
+
+// loseSinceFlush damages the table with the edits of worldDocument since the last flush, and accepts that.
+func (d *depot) loseSinceFlush() {
+	d.t.Helper()
+	d.write(Op{Key: worldDocument + "+", Value: []byte(`{"spoilt":1}`)})
+	d.rot("spoilt")
+	d.acceptLoss()
+}
+
+// The origin goes on after the loss from the 1 that is left, so the stocktake has seen none of the 100.
+func TestASetFromBeforeAnAcceptedLossTakesOffNoIncrementThatWasLost(t *testing.T) {
+	d := newDepot(t, 1, restful)
+	d.patch(`{"n":{"$inc":1}}`, nil)
+	must(t, d.store.Flush(d.ctx))
+	d.patch(`{"n":{"$inc":10}}`, nil)
+	stocktake := d.get(worldDocument).Context
+	d.loseSinceFlush()
+	d.patch(`{"n":{"$inc":100}}`, nil)
+	d.patch(`{"n":5000}`, stocktake)
+	if got := d.get(worldDocument).Document.JSON; string(got) != `{"n":5100}` {
+		t.Errorf("it shows %s", got)
+	}
 }
 
 func TestAnAcceptedLossMakesItsHoleOnlyOnce(t *testing.T) {

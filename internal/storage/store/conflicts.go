@@ -31,7 +31,7 @@ func (t ConflictTable) Has(key string) (bool, error) {
 
 // Each visits the listed keys of a range in order, until visit returns false.
 func (t ConflictTable) Each(keys Range, visit func(key string) bool) error {
-	it, end := t.store.lenientWalk(), []byte{tableConflicts + 1}
+	it, end := lenientWalk(t.store.tree), []byte{tableConflicts + 1}
 	if keys.To != "" {
 		end = conflictKey(keys.To)
 	}

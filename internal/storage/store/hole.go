@@ -137,8 +137,8 @@ func HoleMet(err error) (Range, bool) {
 	return Range{}, false
 }
 
-func (s *Store) lenientWalk() *lsm.Walk {
-	w := s.tree.Walk()
+func lenientWalk(tree *lsm.Tree) *lsm.Walk {
+	w := tree.Walk()
 	w.Lenient = true
 	return w
 }

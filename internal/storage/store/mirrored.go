@@ -165,7 +165,7 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 
 // leftOf returns what can be read of the keys between two, without their side, and the tree's holes.
 func (m *mirrored) leftOf(from, to []byte) (map[string][]byte, []lsm.Hole, error) {
-	left, w := map[string][]byte{}, m.s.lenientWalk()
+	left, w := map[string][]byte{}, lenientWalk(m.s.tree)
 	for w.Seek(from, to); w.Valid(); w.Next() {
 		left[string(w.Key()[1:])] = bytes.Clone(w.Value())
 	}

@@ -112,6 +112,13 @@ func (s *Store) Progress() Progress {
 	return p
 }
 
+// Losses returns that part of the progress.
+func (s *Store) Losses() Losses {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress.Losses
+}
+
 // Copies returns that part of the progress.
 func (s *Store) Copies() causal.Copies {
 	s.mu.Lock()

@@ -78,7 +78,7 @@ type Records struct {
 func (s *Store) Records(from string) *Records { return s.walk(s.tree.Walk(), from) }
 
 // Remnants is Records, but goes on through holes with what is left of their records.
-func (s *Store) Remnants(from string) *Records { return s.walk(s.lenientWalk(), from) }
+func (s *Store) Remnants(from string) *Records { return s.walk(lenientWalk(s.tree), from) }
 
 func (s *Store) walk(it *lsm.Walk, from string) *Records {
 	w := &Records{store: s, it: it}
@@ -178,7 +178,7 @@ type Queued struct {
 // Queue returns up to limit entries whose dots are covered by upTo and not by
 // after, in dot order.
 func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
-	it := s.lenientWalk()
+	it := lenientWalk(s.tree)
 	var queued []Queued
 	for _, last := range upTo.Beyond(after).Dots() {
 		first, end := last, last
@@ -195,7 +195,7 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 
 // QueuedBeyond visits the queued dots that clock does not cover, and seeks past the rest.
 func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) error {
-	it, end := s.lenientWalk(), []byte{tableQueue + 1}
+	it, end := lenientWalk(s.tree), []byte{tableQueue + 1}
 	for ok := it.Seek([]byte{tableQueue}, end); ok; {
 		if d := parseDotKey(it.Key()); clock.Covers(d) {
 			d.Counter = clock[d.Origin] + 1
@@ -214,7 +214,7 @@ func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) e
 func (s *Store) QueueLength() (n int, err error) {
 	const stepEntries = 256
 	var task budget.Task
-	it := s.lenientWalk()
+	it := lenientWalk(s.tree)
 	for it.Seek([]byte{tableQueue}, []byte{tableQueue + 1}); it.Valid(); it.Next() {
 		if n++; n%stepEntries == 0 {
 			task.Yield(context.Background())

@@ -128,7 +128,7 @@ func (t *Trails) ReachingEach(dots []causal.Dot) map[causal.Dot]causal.Head {
 	dots = slices.DeleteFunc(slices.SortedFunc(slices.Values(dots), causal.Dot.Compare), func(d causal.Dot) bool { return has(t.Recent(d.Origin), d) })
 	for era := t.era() + 1; era > t.firstEra() && len(dots) > 0; era-- {
 		var trail causal.Trail
-		w := t.s.lenientWalk()
+		w := lenientWalk(t.s.tree)
 		dots = slices.DeleteFunc(dots, func(d causal.Dot) bool {
 			if trail.Origin != d.Origin || trail.Last < d.Counter { // the walk cannot go back to the one that it stands at
 				trail = firstTrail(w, era-1, d)
@@ -156,7 +156,7 @@ func seekTrails(w *lsm.Walk, era uint64, d causal.Dot) {
 
 // stored is From for those in the tree, each with its era.
 func (t *Trails) stored(d causal.Dot, visit func(era uint64, _ causal.Trail) bool) error {
-	w := t.s.lenientWalk()
+	w := lenientWalk(t.s.tree)
 	for era := t.firstEra(); era <= t.era(); era++ {
 		for seekTrails(w, era, d); w.Valid(); w.Next() {
 			if trail, ok := parseTrail(w.Value()); ok && !visit(era, trail) {
