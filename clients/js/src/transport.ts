@@ -28,7 +28,7 @@ const retryForMaxMs = 300_000;
 const streamSilenceMs = 45_000;
 
 export function worthRetrying(error: unknown): error is DepotError {
-  return error instanceof DepotError && (error.code === "unreachable" || error.status >= 500);
+  return error instanceof DepotError && (error.code === "unreachable" || (error.status >= 500 && error.code !== "undecodable"));
 }
 
 /** Returns a wait with jitter, so that clients refused together do not return together. */

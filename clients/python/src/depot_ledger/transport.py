@@ -33,7 +33,7 @@ def backoff(failures: int, error: DepotError) -> float:
 
 
 def worth_retrying(error: DepotError) -> bool:
-    return error.code == "unreachable" or error.status >= 500
+    return error.code == "unreachable" or (error.status >= 500 and error.code != "undecodable")
 
 
 def _may_have_landed(error: DepotError) -> bool:
