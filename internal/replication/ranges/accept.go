@@ -33,7 +33,7 @@ var ErrUnasked = errors.New("not every member has said that it has no good copy"
 // Every member must answer. One that was passed over might have a good copy, and would
 // then differ from the rest for good, with an equal clock.
 func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err error) {
-	a := acceptance{Repairer: r, began: time.Now()}
+	a := acceptance{Repairer: r}
 	err = r.exclusively(ctx, func(ctx context.Context) error {
 		for attempts := 1; ; attempts++ {
 			if err := a.attempt(ctx); err == nil || attempts == attemptsMax || !signal.Sleep(ctx, r.Round) {
@@ -45,13 +45,15 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 	for _, keys := range lost {
 		r.Logger.Warn("accepted that some records may have been lost", "from", keys.From, "to", keys.To)
 	}
+	if err != nil && len(lost) > 0 { // the next call will list only the rest
+		err = fmt.Errorf("%w. The loss has already been accepted in some of the keys from %q up to %q, so check those too", err, lost[0].From, lost[len(lost)-1].To)
+	}
 	return lost, err
 }
 
 // An acceptance is one call of AcceptLoss.
 type acceptance struct {
 	*Repairer
-	began time.Time
 	ended []store.Hole // the parts that are served again
 }
 
@@ -104,7 +106,7 @@ func (a *acceptance) attempt(ctx context.Context) error {
 // level gets this member's edits to every other, since a copy is of use only beside those. Some may be able
 // to leave only with the holes, which sound members are invited to take once all are known to be in reach (R14).
 func (a *acceptance) level(ctx context.Context, others []causal.MemberID) error {
-	clock := a.Replica.Clock()
+	clock, began := a.Replica.Clock(), time.Now()
 	for invited := false; ; invited = true {
 		a.damage.Invite()
 		_, behind, silent := a.poll(ctx, others, appendReach(nil, clock, invited))
@@ -113,7 +115,7 @@ func (a *acceptance) level(ctx context.Context, others []causal.MemberID) error 
 			return a.noAnswer(silent)
 		case len(behind) == 0:
 			return nil
-		case time.Since(a.began) > levelRounds*a.Round || !signal.Sleep(ctx, a.Round/2):
+		case time.Since(began) > levelRounds*a.Round || !signal.Sleep(ctx, a.Round/2):
 			return fmt.Errorf("%w: this member's edits are still on their way to %s", ErrUnasked, a.names(behind))
 		}
 	}

@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +73,31 @@ func TestAConnectionThatIsResetDoesNotStopALossFromBeingAccepted(t *testing.T) {
 			c.Converge()
 		})
 	}
+}
+
+func TestAnAcceptanceThatFailsPartWayNamesTheKeysThatItGaveUp(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		stock(c)
+		c.Partition(a)
+		for _, m := range c.Members {
+			for from := int64(10); from < 80; from += 20 {
+				rotBetween(c, m, from, from+8)
+			}
+		}
+		c.Heal()
+		c.Await("it to say that there is no good copy", 30, func() bool { return has(a, "no_good_copy") })
+		first := a.Node().Damaged()[0]
+		go func() {
+			for c.T.Context().Err() == nil && a.Node().Damaged()[0] == first {
+				time.Sleep(time.Millisecond)
+			}
+			c.Partition(a)
+		}()
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		check(c, err != nil && strings.Contains(err.Error(), strconv.Quote(first.From)), "it gave up %q, and said: %v", first, err)
+	})
 }
 
 func TestAnAcceptedLossUndoesNoRevocation(t *testing.T) {
