@@ -361,6 +361,7 @@ func TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue(t *testing.
 		"the rest of its patch stays": {`{"status":"old","axles":4}`, `{"status":null,"note":"x"}`},
 		"a delete of a counter too":   {`{"status":"old","n":{"$inc":1}}`, ""},
 		"the tombstone is gone":       {old, "", `{"note":"x"}`},
+		"the lone null is gone":       {old, `{"status":null}`, `{"note":"x"}`},
 		"the null's patch is gone":    {old, `{"status":null,"note":"x"}`, `{"note":"y"}`},
 	} {
 		t.Run(name, func(t *testing.T) {

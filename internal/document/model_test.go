@@ -102,7 +102,7 @@ type world struct {
 	careless bool
 	mislaid  causaltest.Model
 	restarts uint64
-	foldings []causal.Dot
+	folded   bool // or sealed, by any depot
 	reached  *reached
 	checked  map[*depot]uint64
 }
@@ -156,7 +156,9 @@ func (w *world) Mislay(t *rapid.T) {
 
 // Find puts back the disk that has the mislaid edits, which takes longer than a fold.
 func (w *world) Find(t *rapid.T) {
-	if len(w.mislaid) > 0 && rapid.IntRange(0, 7).Draw(t, "found") == 7 {
+	if len(w.mislaid) == 0 {
+		t.Skip()
+	} else if rapid.IntRange(0, 7).Draw(t, "found") == 7 {
 		w.batches, w.mislaid = append(w.batches, w.mislaid...), nil
 	}
 }
@@ -204,7 +206,9 @@ func (w *world) Fold(t *rapid.T) {
 		return w.hasty || !slices.ContainsFunc(w.depots, func(other *depot) bool { return !other.Covers(dot) || !d.Clock.CoversAll(other.Clock) })
 	})
 	if made {
-		w.batches, w.foldings = append(w.batches, b), append(w.foldings, b.First)
+		w.batches, w.folded = append(w.batches, b), true
+	} else if !w.history.Counting {
+		t.Skip() // or it would take the place of a step that does something
 	}
 }
 
@@ -251,6 +255,7 @@ func (w *world) replayed(t *rapid.T, d *depot) *depot {
 }
 
 func (w *world) Check(t *rapid.T) {
+	w.history.MayDoubt = w.folded && (w.hasty || w.wiped || w.copies)
 	for i, d := range w.depots {
 		if w.checked[d] == d.Clock.Total() && w.history.Counting { // those histories are long
 			continue
@@ -262,12 +267,11 @@ func (w *world) Check(t *rapid.T) {
 		if err := w.history.Judge(d.merge().View(), d.Covers); err != nil && !(w.copies && w.history.Increments) {
 			t.Fatalf("depot %d: %v", i, err)
 		}
-		awaitsFold := slices.ContainsFunc(w.foldings, func(dot causal.Dot) bool { return !d.Covers(dot) })
 		if doubted := documenttest.Doubted(documenttest.Facts(d.merge().View())); doubted == nil {
 			if document.HasFold(d.read()) {
 				w.reached.sure++
 			}
-		} else if w.reached.doubted++; !w.hasty && !w.wiped && !w.copies && !awaitsFold {
+		} else if w.reached.doubted++; !w.history.MayDoubt {
 			t.Fatalf("depot %d does not know the total of %q, though nothing has gone wrong", i, doubted)
 		}
 	}

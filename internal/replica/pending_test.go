@@ -77,6 +77,21 @@ func TestManyDepotsThatPatchAVersionThatHasNotArrivedCostOnlyDisk(t *testing.T) 
 	}
 }
 
+// These come from a client, so the replica describes the paths itself.
+func TestLargePatchesOfAVersionThatHasNotArrivedLeaveTheDocumentUsable(t *testing.T) {
+	d, away := newDepot(t, 1), newDepot(t, 2)
+	carried := away.patch(`{"a":1}`, nil)
+	for i := range 10 {
+		d.write(Op{Key: worldDocument, Value: sprawl(500*i, 500, "null"), Context: carried})
+	}
+	d.patch(`{"b":1}`, d.get(worldDocument).Context)
+	d.replay(away)
+	if got := string(d.get(worldDocument).Document.JSON); !strings.HasPrefix(got, `{"a":1,"b":1`) {
+		t.Errorf("the document is %.200s", got)
+	}
+	d.wantCutsSmall()
+}
+
 func (d *depot) wantCutsSmall() {
 	d.t.Helper()
 	stored, err := d.store.Read(worldDocument)

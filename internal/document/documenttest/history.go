@@ -20,6 +20,8 @@ type History struct {
 	Increments bool
 	// Counting makes nearly every write one of a counter.
 	Counting bool
+	// MayDoubt lets a counter be a conflict with null (R28), which only a fold that has missed a sum explains.
+	MayDoubt bool
 
 	model    Model
 	builtOn  []Sight // for each write, all that its replica or its client had
@@ -99,7 +101,7 @@ func (h *History) Judge(v document.View, has func(causal.Dot) bool) error {
 			return nil
 		}
 	}
-	if want := h.model.Facts(has); !Agree(got, want) {
+	if want := h.model.Facts(has); !slices.Equal(got, want) && !(h.MayDoubt && h.model.agreesButForDoubts(got, want)) {
 		return fmt.Errorf("it shows %.40q, want %.40q", got, want)
 	}
 	return nil

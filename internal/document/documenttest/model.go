@@ -188,9 +188,15 @@ func Doubted(facts []string) (paths []string) {
 	return paths
 }
 
-// Agree reports whether what is shown is what is wanted, apart from counters that are [Doubted] and the objects around those.
-func Agree(shown, want []string) bool {
-	doubted := Doubted(shown)
+// agreesButForDoubts reports whether what is shown is what is wanted, apart from counters that are [Doubted] and the objects around those.
+func (m Model) agreesButForDoubts(shown, want []string) bool {
+	counters := map[string]bool{}
+	for _, w := range m {
+		for _, l := range w.leaves() {
+			counters[l.path] = counters[l.path] || l.increment != ""
+		}
+	}
+	doubted := slices.DeleteFunc(Doubted(shown), func(path string) bool { return !counters[path] })
 	excused := func(fact string) bool {
 		path, value, _ := strings.Cut(fact, " ")
 		_, number := new(big.Int).SetString(value, 10)

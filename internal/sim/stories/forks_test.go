@@ -569,25 +569,62 @@ func TestAnEditThatWasMadeOverOneBranchIsNotAppliedToTheOther(t *testing.T) {
 // The tablet's context is of a life that was lost, so no fork will ever be found to explain a refusal.
 func TestAWriteWithTheContextOfAnotherBranchSpreadsAsAnyOther(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, other := abc(c)
-		a.Put("common", "x", nil)
-		settle(c)
-		snapshot := a.Snapshot()
-		isolate(c, a)
-		seen, seenDoc := a.Put(wagon, "lost", nil), a.Patch(wagon, `{"by":"lost"}`, nil)
-		a.Revert(snapshot)
-		fill(a, 0, 2)
-		c.Heal()
-		for !b.Clock().Covers(seenDoc[0].Dot) { // and not so long that the links compare these digests
-			c.Sleep(time.Millisecond)
-		}
-		b.Put(wagon, "tablet", seen)
-		b.Patch(wagon, `{"by":"tablet"}`, seenDoc)
-		c.Sleep(c.Config.Round / 4)
-		other.Want(wagon, "tablet")
-		other.WantDoc(wagon, `{"by":"tablet"}`)
-	})
+	for _, restarted := range []bool{false, true} { // which empties the marks in memory
+		t.Run(fmt.Sprint("restarted: ", restarted), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				a.Put("common", "x", nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				isolate(c, a)
+				seen, seenDoc := a.Put(wagon, "lost", nil), a.Patch(wagon, `{"by":"lost"}`, nil)
+				a.Revert(snapshot)
+				fill(a, 0, 2)
+				if c.Heal(); restarted {
+					forgetLogs(c, b)
+					settle(c)
+				}
+				for !b.Clock().Covers(seenDoc[0].Dot) { // and not so long that the links compare these digests
+					c.Sleep(time.Millisecond)
+				}
+				for _, by := range []string{"tablet", "tablet again"} { // the second context has the lost version as an ancestor
+					seen, seenDoc = b.Put(wagon, by, seen), b.Patch(wagon, fmt.Sprintf(`{"by":%q}`, by), seenDoc)
+					c.Sleep(c.Config.Round / 4)
+					other.Want(wagon, by)
+					other.WantDoc(wagon, fmt.Sprintf(`{"by":%q}`, by))
+				}
+			})
+		})
+	}
+}
+
+// The second write names the lost version only as an ancestor, and the next life has given its dot to the same key.
+func TestAnAncestorFromALostLifeRemovesNothingThatTheNextWrote(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted: ", restarted), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				a.Put("common", "x", nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				isolate(c, a)
+				seen := a.Put(wagon, "lost", nil)
+				c.Rounds(1)
+				a.Revert(snapshot)
+				next := a.Put(wagon, "next life", nil)
+				check(c, next[0].Dot == seen[0].Dot, "the dot was not used twice")
+				if mend(c); restarted {
+					forgetLogs(c, b)
+				}
+				b.Put(wagon, "tablet again", b.Put(wagon, "tablet", seen))
+				c.Converge()
+				other.Want(wagon, "next life", "tablet again")
+			})
+		})
+	}
 }
 
 // The late member links with both sides while it holds neither branch, so neither link has a fork to find.

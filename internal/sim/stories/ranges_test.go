@@ -130,20 +130,37 @@ func TestAnAcceptedLossUndoesNoRevocation(t *testing.T) {
 // They have the writes that were lost, under clocks that say nothing of that.
 func TestDisksFromBeforeAnAcceptedLossTakeItsResult(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		stock(c)
-		images := []sim.Image{c.Members[1].Disk.Image().Copied(), c.Members[2].Disk.Image()} // only the first can tell that it is old
-		loseEverywhere(c)
-		_, err := a.Node().AcceptLoss(c.T.Context())
-		c.Must(err)
-		c.Rounds(20)
-		left := len(a.Items())
-		for i, m := range c.Members[1:] {
-			m.RollBack(images[i])
-			m.Start()
-		}
-		c.Await("the members to be level", sim.ConvergeRounds, func() bool { return c.Level() })
-		wantRepaired(c, left)
-	})
+	for name, story := range map[string]struct {
+		keep     time.Duration
+		rounds   int
+		bothKnow bool // that they are old; otherwise only the first can tell
+	}{
+		"at once":                   {0, 0, true},
+		"after trimming":            {0, 20, true},
+		"while the log has it all":  {time.Hour, 20, true},
+		"one does not know its age": {0, 20, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, KeepChanges: story.keep}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				stock(c)
+				images := []sim.Image{c.Members[1].Disk.Image().Copied(), c.Members[2].Disk.Image()}
+				if story.bothKnow {
+					images[1] = images[1].Copied()
+				}
+				loseEverywhere(c)
+				_, err := a.Node().AcceptLoss(c.T.Context())
+				c.Must(err)
+				c.Sleep(time.Duration(story.rounds) * c.Config.Round)
+				left := len(a.Items())
+				for i, m := range c.Members[1:] {
+					m.RollBack(images[i])
+					m.Start()
+				}
+				c.Await("the members to be level", sim.ConvergeRounds, func() bool { return c.Level() })
+				wantRepaired(c, left)
+			})
+		})
+	}
 }

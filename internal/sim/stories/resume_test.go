@@ -121,9 +121,10 @@ func TestATwinLeftRunningAddsNoOriginButItsOwn(t *testing.T) {
 func TestAResumedMemberRefusesASessionOfItsOtherLifeThoughItsLogIsAsLong(t *testing.T) {
 	t.Parallel()
 	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){
-		"as it runs":        func(*sim.Cluster, *sim.Member) {},
-		"after a restart":   func(c *sim.Cluster, a *sim.Member) { c.Must(a.Stop()); a.Start() },
-		"after a power cut": func(_ *sim.Cluster, a *sim.Member) { a.PowerCut(); a.Start() },
+		"at once":           func(*sim.Cluster, *sim.Member) {},
+		"as it runs":        func(_ *sim.Cluster, a *sim.Member) { fill(a, 10, 300) },
+		"after a restart":   func(c *sim.Cluster, a *sim.Member) { c.Must(a.Stop()); a.Start(); fill(a, 10, 300) },
+		"after a power cut": func(_ *sim.Cluster, a *sim.Member) { a.PowerCut(); a.Start(); fill(a, 10, 300) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -140,7 +141,6 @@ func TestAResumedMemberRefusesASessionOfItsOtherLifeThoughItsLogIsAsLong(t *test
 				}
 				check(c, own.Position > lost.Position, "its log is not as long")
 				befall(c, a)
-				fill(a, 10, 300)
 				_, err := tryRead(c, a, own)
 				c.Must(err)
 				_, err = tryRead(c, a, lost)
