@@ -80,6 +80,23 @@ func TestSiblingsThatAnAcceptedLossBroughtBackCanBeReplacedAgain(t *testing.T) {
 	d.want(wagon, "merged again")
 }
 
+func TestARepairBringsBackNothingThatWasReplacedSinceItBegan(t *testing.T) {
+	d, peer := newDepot(t, 1, restful), newDepot(t, 2)
+	old := d.put(wagon, "in the damaged table", nil)
+	peer.replay(d)
+	d.rot("in the damaged table")
+	p, err := d.Damage().BeginRepair(d.ctx, d.Damage().Ranges()[0], false)
+	must(t, err)
+	defer p.End()
+	p.Ask.BytesMax = RangeBytesMax
+	good, err := peer.Damage().Copy(d.ctx, p.Ask)
+	must(t, err)
+	peer.put(wagon, "meanwhile", old)
+	d.replay(peer)
+	must(t, errors.Join(p.Add(good), p.Install(d.ctx)))
+	d.want(wagon, "meanwhile")
+}
+
 func TestASecondRepairKeepsWhatTheFirstPutBack(t *testing.T) {
 	held, resume := context.WithCancel(t.Context()) // a compaction follows the repair, and would replace the table that is to rot next
 	d, peer := newDepot(t, 1, restful, func(o *Options) { o.BeforeCompaction = func() { <-held.Done() } }), newDepot(t, 2)

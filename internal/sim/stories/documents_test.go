@@ -138,22 +138,27 @@ func TestATabletCarriesItsContextToADepotThatLacksTheDocument(t *testing.T) {
 }
 
 func TestAPatchsContextKeepsWhatItsReplicaNeverHad(t *testing.T) {
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		york, crewe, leeds := abc(c)
-		c.Partition(crewe)
-		york.Patch(wagon, `{"status":"old"}`, nil)
-		c.Sleep(time.Minute)
-		leeds.WantDoc(wagon, `{"status":"old"}`)
-		c.Partition(york)
-		// A tablet goes round the three depots, and never reads again.
-		seen := york.Delete(document.Prefix+wagon, york.Doc(wagon).Context)
-		seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
-		leeds.Patch(wagon, `{"status":"new"}`, seen)
-		leeds.WantDoc(wagon, `{"status":"new"}`)
-		c.Heal()
-		settle(c)
-		wantEverywhere(c, wagon, `{"pads":"new","status":"new"}`)
-	})
+	for _, own := range []bool{true, false} { // a writer's own delete is kept by another rule too
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			york, crewe, leeds := abc(c)
+			c.Partition(crewe)
+			york.Patch(wagon, `{"status":"old"}`, nil)
+			c.Sleep(time.Minute)
+			leeds.WantDoc(wagon, `{"status":"old"}`)
+			c.Partition(york)
+			// A tablet goes round the three depots, and never reads again.
+			seen := york.Delete(document.Prefix+wagon, york.Doc(wagon).Context)
+			if !own {
+				seen = york.Doc(wagon).Context
+			}
+			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
+			leeds.Patch(wagon, `{"status":"new"}`, seen)
+			leeds.WantDoc(wagon, `{"status":"new"}`)
+			c.Heal()
+			settle(c)
+			wantEverywhere(c, wagon, `{"pads":"new","status":"new"}`)
+		})
+	}
 }
 
 func TestAStocktakeReplacesASumThatWasGoneWhereItsContextPassed(t *testing.T) {
