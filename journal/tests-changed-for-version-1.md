@@ -91,3 +91,50 @@ Left:
 - The excuse for a founder does not ask whether it was restarted, since only lost disks and flipped bits excuse anything in a record. So a founder that turned to `syncing` for no reason, before its first edit, would pass.
 - `go test ./...` still runs real processes beside the simulations, so on a small machine it can miss the bound where `scripts/test` does not.
 - The test that holds back compactions knows them by a name in their stack. If that name changes, its race will come back.
+
+## The third review
+
+A third reviewer, who wrote none of the changes, read those from `7539535` to `39dcbf0`, and `b5f7d99`. The review went commit by commit too, since a test that is added and then cut back leaves no trace in the sum.
+The outside check did not change. No limit of a schedule or a story changed, and no seed was taken out.
+
+### Weakened, and restored
+
+All of these pass. Only the excuses in the first row, and the 300 writes, had been declared.
+
+| test | what had been lost | now |
+| --- | --- | --- |
+| the judge of both models of documents (`696480c`) | it excused a `null` in any field. The model of real replicas, which folds nothing, **passed with every counter shown as unknown.** The other excused a depot that merely lacked a fold, which R28 does not, and a wipe or a copy even with no fold | it is exact, except for a counter after a fold and a fault. The mutation "R28 no fold" holds it to that. Over 5,000 histories of careful depots needed no excuse |
+| the same (`696480c`, `15d88fc`) | steps that had nothing to fold or to find took the place of others | they are skipped |
+| `TestAPatchsContextKeepsWhatItsReplicaNeverHad` | it was not changed, but a new rule (`f523c82`) kept its tombstone for another reason, so its mutation passed | it has a case in which the delete is not the writer's own, and its mutation names it |
+| `TestAWriteWithTheContextOfAnotherBranchSpreadsAsAnyOther` (`c30f5fa`) | the restart went, in the commit after which a write asks only the marks in memory | it runs with and without, and writes again with the context that came back |
+| `TestDisksFromBeforeAnAcceptedLossTakeItsResult` (`f42e907`, `0b1f45b`) | each new case took the place of the last, so disks no longer came back at once, or while the log was kept | it has four cases |
+| `TestAResumedMemberRefusesASessionOfItsOtherLifeThoughItsLogIsAsLong` (`1317b10`) | every case made 300 more writes first, so the session was never tried at once | that is a case again |
+| `TestPatchesOfAVersionThatHasNotArrivedDoNotPileUpInMemory` (`1a274be`) | its successor bounds the whole heap, but makes its edits by hand. So no client sent such patches, or used the document afterwards | `TestLargePatchesOfAVersionThatHasNotArrivedLeaveTheDocumentUsable` |
+| `TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue` (`d0635bf`) | a delete took the place of a lone `null` | it has both |
+
+### Justified, or as strict
+
+| change | why |
+| --- | --- |
+| a write's ancestors may name another branch's version (`8dbc504`) | the old demand fails, and restated a mechanism: an ancestor has a mark. `TestAnAncestorFromALostLifeRemovesNothingThatTheNextWrote` now demands what it stood for |
+| the oracle moves a write past an `owing/` record (`67afde9`) | the prediction was wrong. It moves only past those that the log shows, and the dots must still be exact |
+| the schedules read the current roster before they start members | a member reads it in each round anyway. More members are held to the audit |
+| a second revert spares only writes whose head a peer has been through (`4bc221d`) | the first revert's rule and the older schedules' draws are the same |
+| `refilledInIgnorance` waits for the cut links to close (`6636f04`) | its stories need a peer that has heard nothing, which it now checks. Their demands are the same |
+| one step in eight of the schedules of documents is a fold (`696480c`) | those have an eighth fewer requests, and the schedules of counters add half as many again. Their oracle allows no `null` |
+| the test of the log's ring of stamps is gone | so is the ring. Its successor tries every position, through crashes |
+| a compaction leaves one more entry; the damaged table is the records'; compaction's share is 0.12; a hook holds compactions | they follow the code |
+| three mutations are gone: "R6 other pending keys", "R15 ended sums" and "R23 ending a series" | so are their mechanisms |
+| 40 older mutations were respelled, or now name a test | each was run, with 40 schedules of a kind in place of 300, and 38 were caught. One of the others is above. "R13 meanwhile" had only ever been caught by a lucky seed, and now has a test |
+
+### Crowded members have fewer neighbours
+
+`b5f7d99` **lightened the large benchmarks after they had failed,** with 8 neighbours and a longer linger. It touches no test and not the outside check, and the lab and the guides say that it is done.
+But the overload was not all the machine's: routes kept changing and added to it, which came to light only when `storm` was run with the defaults again (`f887070`).
+It stays, since 600 members on 32 cores have a twentieth of a core each. Such a run is no evidence about the real overlay, and [the guide](../docs/lab.md) now says how to ask for that.
+
+### Left
+
+- The small model of depots now keeps its own pending removals, and ignores their marks. Only the tests of real replicas reach the product's.
+- The schedules of reverted machines check the number in their counter, and do not ask whether it is in conflict.
+- Most mutations that did not change were not run, and a new rule can hide any of them as it hid one here.
