@@ -94,7 +94,7 @@ Left:
 
 ## The third review
 
-A third reviewer, who wrote none of the changes, read those from `7539535` to `39dcbf0`, and `b5f7d99`. The review went commit by commit too, since a test that is added and then cut back leaves no trace in the sum.
+A third reviewer, who wrote none of the changes, read those from `7539535` to `943b254`, and `b5f7d99`. The review went commit by commit too, since a test that is added and then cut back leaves no trace in the sum.
 The outside check did not change. No limit of a schedule or a story changed, and no seed was taken out.
 
 ### Weakened, and restored
@@ -111,6 +111,7 @@ All of these pass. Only the excuses in the first row, and the 300 writes, had be
 | `TestAResumedMemberRefusesASessionOfItsOtherLifeThoughItsLogIsAsLong` (`1317b10`) | every case made 300 more writes first, so the session was never tried at once | that is a case again |
 | `TestPatchesOfAVersionThatHasNotArrivedDoNotPileUpInMemory` (`1a274be`) | its successor bounds the whole heap, but makes its edits by hand. So no client sent such patches, or used the document afterwards | `TestLargePatchesOfAVersionThatHasNotArrivedLeaveTheDocumentUsable` |
 | `TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue` (`d0635bf`) | a delete took the place of a lone `null` | it has both |
+| the mutation "R28 loose offsets" (`943b254`) | it was respelled to a like line of another function, where its test did not catch it | it breaks the rule that it names, and is caught |
 
 ### Justified, or as strict
 
@@ -137,4 +138,4 @@ It stays, since 600 members on 32 cores have a twentieth of a core each. Such a 
 
 - The small model of depots now keeps its own pending removals, and ignores their marks. Only the tests of real replicas reach the product's.
 - The schedules of reverted machines check the number in their counter, and do not ask whether it is in conflict.
-- Most mutations that did not change were not run, and a new rule can hide any of them as it hid one here.
+- Of the mutations that did not change, only those of folding and nine others of documents and forks were run. All were caught, but a new rule can hide any of the rest, as one did here.
