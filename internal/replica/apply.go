@@ -152,6 +152,7 @@ func (g *group) publish() {
 
 func (g *group) apply(position uint64) {
 	r := g.r
+	r.feed.showing.Store(position)
 	for _, slot := range g.slots {
 		slot.Store(position) // before a reader can see the change
 	}

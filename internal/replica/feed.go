@@ -32,6 +32,8 @@ type Feed struct {
 	r      *Replica
 	readAt atomic.Pointer[time.Time]
 	marks  []mark // oldest first; only housekeeping uses them
+	// showing is the last position that a read may have shown. It is ahead of Replica.applied while a group is applied.
+	showing atomic.Uint64
 }
 
 // A mark says that the log had come no further than a position at some time.
@@ -82,6 +84,9 @@ func (f *Feed) Read(ctx context.Context, q FeedQuery) (page FeedPage, session Se
 		if held, err := f.r.Holds(q.After.Session); err != nil || !held {
 			return FeedPage{}, Session{}, cmp.Or(err, ErrPositionGone)
 		}
+	}
+	if err := awaitApplied(ctx, f.r, f.showing.Load()); err != nil { // so that the last page lacks nothing that a client has read
+		return FeedPage{}, Session{}, f.r.explain(err)
 	}
 	gone, end := false, f.r.applied.Load()
 	session, err = f.r.reader.view(ctx, func() (position uint64, err error) {

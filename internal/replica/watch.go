@@ -98,7 +98,7 @@ func (w *Watcher) advance(ctx context.Context) error {
 	if w.r.applied.Load() <= w.done {
 		signal.Sleep(ctx, watchPause)
 	}
-	if err := w.awaitApplied(ctx, w.done+1); err != nil {
+	if err := awaitApplied(ctx, w.r, w.done+1); err != nil {
 		return err
 	}
 	runtime.Gosched() // links are read together, and one sync can serve for all that they brought
@@ -140,12 +140,12 @@ func (w *Watcher) note(entries []wal.Entry, seen map[string]bool) {
 	}
 }
 
-func (w *Watcher) awaitApplied(ctx context.Context, position uint64) error {
+func awaitApplied(ctx context.Context, r *Replica, position uint64) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return w.r.progressed.Until(ctx, func() (bool, error) {
-		return w.r.applied.Load() >= position, context.Cause(w.r.ctx)
+	return r.progressed.Until(ctx, func() (bool, error) {
+		return r.applied.Load() >= position, context.Cause(r.ctx)
 	})
 }
 
@@ -155,7 +155,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	if w.reset {
 		end = max(end, w.r.applied.Load())
 	}
-	if err := w.awaitApplied(ctx, end); err != nil {
+	if err := awaitApplied(ctx, w.r, end); err != nil {
 		return nil, err
 	}
 	if _, err := w.r.reader.view(ctx, func() (uint64, error) { return end, nil }); err != nil {
