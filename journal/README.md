@@ -198,7 +198,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Measure edit-to-everywhere from outside, by watches](measuring-from-outside.md) | 2027-01-04 | In force |
 | [Time the system on real machines of one core](real-machines.md) | 2027-01-04 | In force |
 | [Let the lab run 600 real members, and report back-to-current](six-hundred-members.md) | 2027-01-05 | In force |
-| [Time version 1 on 300 real members, since 600 could not be had](hollin-for-version-1.md) | 2027-01-05 | In force |
+| [Time version 1 on 60, 300 and 600 real members](hollin-for-version-1.md) | 2027-01-05 | In force |
 | [Measure one depot among stand-ins, in place of `rate` and `deep`](stand-ins.md) | 2027-01-05 | In force |
 | [Measure against CouchDB, in a way that anyone can repeat](against-couchdb.md) | 2027-01-05 | In force |
 | [Time later versions against the first that worked](first-baseline.md) | 2027-01-04 | Replaced by [the baseline among stand-ins](stand-ins.md#the-baseline) |
