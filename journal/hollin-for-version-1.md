@@ -96,16 +96,16 @@ Sixteen members were cut off at a time for much of the first run, and eight for 
 
 **The median is better than `00cc468`'s, and the tail is worse.** Of the 399 edits that took over 412 ms, 365 were late at only a few members. To the last replica but one, p99 was 370 ms, and to the median replica 176. We read six of the worst spells:
 
-- Two were a returning depot's offline edits, which with their duplicates raised a slow member's intake by 70% or more for some seconds. In the 75 s after a cut, a return or a kill, p99 was 907 ms. In the other 625 s it was 449.
-- Three were hosts that stole 15 to 30% of a core. Two of those members went on relaying with under 10% idle. Our guess is that compaction's share counted as spare, though it was behind and would not have given way.
+- Two were a returning depot's offline edits, which with their duplicates doubled a slow member's intake for some seconds. In the 79 s after a cut, a return or a kill, p99 was 907 ms. In the other 621 s it was 449.
+- Three were hosts that stole 10 to 30% of a core. Two of those members went on relaying with under 10% idle. Our guess is that compaction's share counted as spare, though it was behind and would not have given way.
 - One was the busiest depot, on a core that was 90 to 100% full.
 
 We cannot say how much of the 100 ms against `00cc468` is the hosts, since the old code was not run on these.
 
-**At 50,000 the cluster no longer collapses, but its busiest depots do not fit.** One made 580 edits a second. From about 200 s on, its crews queued for up to ten seconds, and some gave up. Before the cut ended, the p99 of each 12 s was 546 to 1,092 ms, so the target is missed without that depot too.
+**At 50,000 the cluster no longer collapses, but its busiest depots do not fit.** One made 580 edits a second. From about 200 s on, its crews queued for up to ten seconds, and some gave up. But even in the first two minutes the p99 of each 12 s was 546 to 1,092 ms.
 
 Three designs have now missed these targets: [more neighbours and encoding once](tuning-by-simulation.md), [fewer wake-ups](fewer-wakeups.md), and [a fairer share of a full core](a-full-core.md). What stands in the way is about 1 ms of a core for each of a depot's own edits,
-with its load generator's half, and that the last of 600 replicas is always on a bad host. Next we would stop counting late compaction as spare, and send a group's offline edits only once.
+of which the load generator takes two fifths, and that the last of 600 replicas is always on a bad host. Next we would stop counting late compaction as spare, and send a group's offline edits only once.
 
 ## Wrong guesses
 
