@@ -32,6 +32,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Make every decision of replication in a pure state machine](protocol-core.md) | 2027-01-05 | In force |
+| [Keep routes still while edits queue all around](still-routes.md) | 2027-01-05 | In force |
 | [Give each job of a large type a type of its own](small-types.md) | 2027-01-05 | In force |
 | [Drop no feature to make the product smaller](where-the-lines-went.md) | 2027-01-05 | In force |
 | [Link members by hashed rings, and route by distance vectors](overlay.md) | 2027-01-04 | In force |

@@ -3,13 +3,94 @@
 2027-01-05. In force.
 
 These are the benchmarks that fit on one machine: 32 EPYC cores of a shared host, with nothing else running unless it says so. *Old* is `174ae7b`, which has the protocol and store of `00cc468`.
-There were 70 minutes for them all, so **every run is shorter than the standard, and many were made fewer than three times.** Every run is listed. None that reached its final check lost an edit.
+*New* is `a28e78f`. After it came only fixes to counters, to accepted losses, to the feed and to clients' retries. There were 50 minutes for them all, so **every run is shorter than the standard, and several were made fewer than three times.**
+Every run is listed, in the order of seeds 1, 2 and 3. None that reached its final check lost an edit. [Runs of earlier commits](#earlier-commits) follow.
 
-## `wide`, `storm` and `split`
+## `wide`, `storm`, `split` and `small`
+
+The folders are in `/dev/shm`. The new members have 8 neighbours and a linger of 200 ms, which the lab gives to more than twelve members a core. **So these test numbers of members, and not the overlay that a real cluster has.**
+[With that overlay](still-routes.md) 600 members overload the machine. The lab had a patch that printed how the members converged.
+
+| `depot-lab bench` | must | old | new | |
+| --- | --- | --- | --- | --- |
+| `wide --warmup 5s --duration 12s --idle 10s`: MiB | 80 | 57 | 61; 65; 66 | met |
+| idle, kB/s | 5 | 2.0 | 1.8; 2.1; 1.8 | met |
+| everywhere p99, ms | | 724 | 1,000; 1,007; 1,045 | |
+| `wide --members 1000 --rate 500 --warmup 6s --duration 15s`: MiB | 80 | not run | 68; 67; 69 | met |
+| with `--idle 8s`, once: kB/s | 5 | | **5.6** | **missed** |
+| everywhere p99, ms | | | 1,232; 1,083; 1,140 | |
+| `split --warmup 5s --duration 35s --log-limit 1MiB`: rounds | 20 | 10.4 | 16.7; 14.0; 14.6 | met |
+| `storm`, at its full length, twice: siblings in a read, by thirds | level off | not run | 42, 47, 49; 43, 46, 49 | nearly level |
+| the most siblings; rate times latency | | | 85 and 80; 165 and 164 | |
+| other keys' p99, over normal | 2 | | 1.15; 1.22 | met |
+| the resolved record, once | as one author's | | 196 bytes, with a context of 43, after 62 s | met |
+| `storm --documents --duration 24s`: the total | exact | | 2,380 increments by 540 members; a read takes 3.4 ms | met |
+| its context, at first and after 271 s | folded | | 26.2 and **22.4 kB** | **not shown** |
+| `small`, beside `wide`: MiB at the start | 90; aim 40 | 156; 156; 167 | 29; 32; 32 | met, with the aim |
+| after its load | | 199; 199; 201 | 63; 48; 47 | |
+
+- **Idle traffic at 1,000 members** was counted from 8 s after the check, and the standard rests for 20. That may be too soon for the last reports, but we did not run it again. An earlier commit sent 1.8 kB/s after 10 s.
+- **Siblings** still rose by 5 and 6% in the last third of 30 s, at under a third of rate times latency.
+- **A counter** takes about ten minutes to fold among 600 members, and we waited for four and a half, with other benchmarks beside it. A first run was stopped after 145 s of that wait, and so printed no figures.
+- At `c514e79`, with one member profiled, `split` took 15.3 rounds and 1,000 members took 79 MiB.
+
+## `aged`
+
+`aged --idle 6s --warmup 3s --duration 10s`. All four ran at once, on eight cores each. Every figure must be within 1.1 times a new cluster's, and the new code **met** that.
+
+| | idle CPU, % of a core | idle traffic | resident | CPU under load | everywhere p99 | save p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| new | 0.17 in each, against 0; 0.17; 0.17 | 1.00 in each | 0.99; 1.00; 1.00 | 0.89; 0.87; 0.89 | 1.00; 1.00; 1.01 | 0.90; 0.93; 0.93 |
+| old, once | 58.7, against 0.17 | 1.00 | 5.1 | 9.9 | 19 | 102 |
+
+## `depot`
+
+`depot --records 5000000 --memory 256MiB --settle 0 --warmup 25s --duration 20s`, alternately. That is an eighth of the records, and too short for compaction to settle.
+
+| once | must | old | new |
+| --- | --- | --- | --- |
+| µs an edit | 0.6 times | 19.9 | 18.1. **0.91 times: missed** |
+| wire bytes; written bytes an edit | 130; 450 | 109; 351 | 77; 346 |
+| save p99 over a bare fsync's; read p99, ms | 20; 20 | 21.1; 13.3 | 9.0; 6.1 |
+| resident, MiB; data folder, GiB; ready after SIGKILL, s | | 277; 1.05; 0.7 | 268; 0.68; 0.7 |
+| everywhere p50; p99, ms | | 92; 117 | 76; 88 |
+
+**At 40 million records,** `depot --seed 1 --members 4 --settle 0 --warmup 150s --duration 30s` ran with and without `--documents`, both at once, on 16 cores each. **That was a mistake, and neither run counts.**
+
+- With plain values the lab's side could not keep up: 17,963 edits failed, and edit-to-everywhere was 10 s at the median. Nothing acknowledged was lost. The real member took 15.3 µs, 80 wire bytes and 299 written bytes an edit,
+  658 MiB of memory and 4.3 GiB of disk. Its save p99 was 11.0 ms over a bare fsync's, its read p99 was 10.9 ms, and it was ready 2.1 s after SIGKILL.
+- With documents there are **no figures.** We stopped it when its final check had run for 425 s, and had read 31 million records.
+
+So the figures that stand for this size are [an earlier commit's](#depot-with-40-million-records), and for documents [those of a busy machine](document-layout.md#making-the-merge-cheap).
+
+**Other values,** in wire bytes an edit: `depot --members 4 --no-pin --records 200000 --memory 256MiB --settle 0 --warmup 10s --duration 6s`, old and new at once, beside an idle cluster of 600.
+The real JSON is the 41,653 shapes of 100 to 600 bytes in botocore 1.43.11.
+
+| `--values` | raw | must | old | new | |
+| --- | --- | --- | --- | --- | --- |
+| real JSON | 351 to 354 | 1.5 times the old, and raw + 40 | 124; 124; 124 | 85; 86; 85 | met |
+| `random` | 271 | the same | 254; 256; 256 | 270; 271; 286 | met |
+
+## `outage`
+
+`outage --every-record --members 7 --records 2000000 --memory 256MiB --log-limit 64MiB --warmup 10s --duration 15s --after 45s`, once, and not with the old code. **That is a twentieth of the records.**
+
+| | must | |
+| --- | --- | --- |
+| caught up, after 109 s and 2.7 million edits | 600 s at full size | 33.4 s. Twenty times that is **668 s: not shown, and probably missed** |
+| the sender's save p99, over its normal 16 ms | 2 | **3.05: missed** |
+| bytes over the compressed size missed; the sender's CPU | | 1.22; 66% |
+| its own offline edits leave after | | 0.4 rounds |
+
+## Earlier commits
+
+These were made some hours before, in 70 minutes. Here *new* is whichever commit is named.
+
+### `wide`, `storm` and `split`
 
 New is `1b6eb7f`, and all have `--dir /dev/shm`.
 
-### With the members' defaults, 600 no longer fit on 32 cores
+#### With the members' defaults, 600 no longer fit on 32 cores
 
 `wide --warmup 8s --duration 20s --idle 10s`, with seeds 1, 2 and 3, alternately. A `small` ran beside each.
 
@@ -33,9 +114,9 @@ The old code had 8 neighbours, and stretched its linger to 150 ms when it was st
 | `storm --documents --duration 24s`, 150 ms | the total was exact; p99 6,529 ms |
 | `split`, as below, 150 ms | **33.5 rounds** |
 
-So 16 neighbours are quiet when idle, unless the cluster has just been overloaded. We did not find what is sent then, nor why that `storm` did not recover.
+So 16 neighbours are quiet when idle, unless the cluster has just been overloaded. We did not find what is sent then. [A later `storm`](still-routes.md) did recover, and showed why that is slow.
 
-### With 8 neighbours and a linger of 200 ms
+#### With 8 neighbours and a linger of 200 ms
 
 The lab now passes these when there are more than twelve members to a core. **Such a run tests numbers of members, and not the overlay that a real cluster has.**
 
@@ -55,7 +136,7 @@ The lab now passes these when there are more than twelve members to a core. **Su
 
 The old code's `storm` and `split` were not run again. [Earlier](results-before-version-1.md), at their full length, they had 26 to 33 siblings, and took 12 to 14 rounds.
 
-## `small` and `aged`
+### `small` and `aged`
 
 | `small`, beside the first `wide` runs | must | old | new, `1b6eb7f` |
 | --- | --- | --- | --- |
@@ -68,7 +149,7 @@ The old code's `storm` and `split` were not run again. [Earlier](results-before-
 | --- | --- | --- | --- | --- | --- | --- |
 | must 1.1 | 0.17% of a core, against 0.17 and 0 | 1.00; 1.00 | 0.94; 1.01 | 0.99; 1.00 | 1.06; 1.00 | **1.23**; 0.95 |
 
-## `depot`, with 40 million records
+### `depot`, with 40 million records
 
 `depot --seed 1 --settle 0 --warmup 290s --duration 30s`, once, at `5c1e9d1`. That is 5 minutes of load where the standard is 18, so **the folder had not reached its full size, and compaction may not have settled.**
 
@@ -86,7 +167,7 @@ The old code's `storm` and `split` were not run again. [Earlier](results-before-
 
 Its final check took 343 s. **Documents were not run at this size:** their check would take about 20 minutes, and a run could have 15.
 
-## `depot`, old against new
+### `depot`, old against new
 
 `depot --records 5000000 --memory 256MiB --duration 25s`, after 60 s of load, with seeds 1, 2 and 3, alternately. New is `4e97dfb`. The host took time from the first old run.
 
@@ -104,7 +185,7 @@ Its final check took 343 s. **Documents were not run at this size:** their check
 | everywhere p99, ms | | 104; 101; 207 | 86; 84; 91 |
 | cores busy, with the stand-ins | | 19 | 22 |
 
-## Documents against plain values
+### Documents against plain values
 
 `depot --seed 1 --records 2000000 --memory 256MiB --warmup 25s --duration 20s`, once with `--documents` and once without, at `cb853a8`.
 [Three earlier pairs](encode-once.md), which were smaller and overloaded, gave 1.56 times the CPU.
@@ -119,7 +200,7 @@ Its final check took 343 s. **Documents were not run at this size:** their check
 | resident, MiB; ready after SIGKILL, s | | 278; 0.7 | 276; 1.0 | |
 | everywhere p99, ms | | 91 | 147 | |
 
-## `outage`
+### `outage`
 
 `outage --every-record --members 7 --records 2000000 --memory 256MiB --log-limit 64MiB --warmup 10s --duration 15s --after 70s`, once, at `5c1e9d1`. **That is a twentieth of the records.**
 It had 22 cores, and ran beside `aged` and the final check of `depot`, whose stand-ins could use the sender's core.
@@ -131,7 +212,7 @@ It had 22 cores, and ran beside `aged` and the final check of `depot`, whose sta
 | bytes over the compressed size missed | | 1.21 |
 | its own offline edits everywhere | | 6.5 s |
 
-## The main job, against the first version that worked
+### The main job, against the first version that worked
 
 `wide --members 16 --records 200000 --memory 256MiB --rate 5000 --sample 250 --away 0 --idle 0 --warmup 3s --duration 10s`, on disk, with seeds 1, 2 and 3, alternately. Each version ran under its own lab.
 
