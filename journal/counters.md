@@ -73,6 +73,9 @@ it was the second. Either the fold keeps an amount for each origin, or the sum k
 - A depot adds to a counter while it is cut off, is backed up, and loses its disk. The counter is folded, and then the backup is put back. Nothing says how much of that sum the fold has, so the field is a conflict.
   `Counters` seed 8105243 shows 151 and `null` for 131. It was the one failure in about 750 schedules that were picked, one in 250, for having a cut, a backup, a lost disk and a restore in that order.
   The restored disk's trails say where the series stood before each edit, so a correction like a fork's could supply the amount. That is not built.
+- A snapshot of memory does the same if there is no fork. The machine loses power just after the snapshot, and starts again as a new origin. The counter is folded. Then the snapshot is resumed, and goes on with its old sum.
+  No peer holds a dot that it uses again, so nothing is renamed and no correction says what the fold has. `RevertedMachines` seed 6116028 shows 464 and `null` for 455, and 6063058 shows 557 and `null` for 538:
+  the folds had 9 and 19 of those sums. The day's changes to folding were suspected, but both seeds fail in 10 of 10 replays at f9489c7 too. The same correction should cure it.
 - Only the member that makes a set allows for a loss. So a lost increment can still be taken off a fold by a disk from before the loss, if that has the generation sealed and takes the set before it hears of the loss.
   So can one whose origin's clock was over a minute ahead of the accepting member's. A fold would have to name the losses that it came after, and an offset those that its context did.
 - A series that forks after it was folded is a conflict if the counter has been set since the fold, even where its share could be worked out. The next fold would have to say which branch the replaced one had.
