@@ -154,6 +154,13 @@ func TestARosterRecordIsNotTakenForAWriteInFlight(t *testing.T) {
 	}
 }
 
+// In these seeds a leaver's log may drop the records of its drain before the client whose dot they took has its refusal.
+func TestARosterRecordIsKnownAfterTheLogHasDroppedIt(t *testing.T) {
+	for _, seed := range []uint64{6058055, 6008038} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfWideRecords", schedule.WideRecords(seed)) })
+	}
+}
+
 // In this seed a member records that a removed one is owed, between a client's write being expected and being made.
 func TestARosterRecordOnlyPostponesAWriteInFlight(t *testing.T) {
 	play(t, "TestRandomSchedules", schedule.Random(1029278))

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -128,7 +129,7 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	after, unknown := v.node.Replica().Clock(), errors.Is(err, replica.ErrOutcomeUnknown)
 	next := batch.First
-	for v.dismissed && after.Covers(next) && roster.Reserved(keyOf(v.node.Replica(), next)) {
+	for v.dismissed && after.Covers(next) && ofRoster(v.node.Replica(), next) {
 		next.Counter++
 	}
 	made := after.Covers(next)
@@ -161,7 +162,7 @@ func (p *play) noteDisplaced() {
 		if e == nil {
 			continue
 		}
-		if p.postpone(e); d.dismissed && roster.Reserved(keyOf(e.at, e.First)) {
+		if p.postpone(e); d.dismissed && ofRoster(e.at, e.First) {
 			p.oracle.Withdraw(e.Batch)
 		}
 	}
@@ -172,6 +173,23 @@ func (p *play) postpone(e *expected) {
 	for strings.HasPrefix(keyOf(e.at, e.First), roster.Prefix+"owing/") {
 		p.oracle.Postpone(e.Batch)
 	}
+}
+
+// ofRoster reports whether a leaving member can show that its edit d is a roster record. A small log may
+// have dropped d before a client has its refusal, but the records of the member's drain still bear their dots.
+func ofRoster(r *replica.Replica, d causal.Dot) bool {
+	if key := keyOf(r, d); key != "" || !r.Clock().Covers(d) {
+		return roster.Reserved(key)
+	}
+	noWait, cancel := context.WithCancel(context.Background()) // the caller holds the play's lock
+	cancel()
+	self := d.Origin.Member()
+	return slices.ContainsFunc([]roster.Fact{{Stopped: self}, {Drained: self}}, func(f roster.Fact) bool {
+		key, _ := f.Record()
+		item, _, _ := r.Get(noWait, key) // one that fails shows nothing
+		defer item.Close()
+		return slices.ContainsFunc(item.Siblings, func(v causal.Version) bool { return v.Dot == d })
+	})
 }
 
 // keyOf returns the key of the batch that begins with d, if the log has it.
