@@ -27,7 +27,9 @@ func (p rangePeers) Linked() (linked []causal.MemberID) {
 
 func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request []byte) ([]byte, error) {
 	conn, hangUp, err := p.g.call(ctx, peer, wire.KindRange, request)
-	if err != nil {
+	if errors.Is(err, transport.ErrNoCallBack) {
+		return nil, ranges.ErrUncallable
+	} else if err != nil {
 		return nil, err
 	}
 	defer hangUp()

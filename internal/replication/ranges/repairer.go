@@ -38,6 +38,9 @@ const (
 // ErrRemoved says that a peer will not answer, because it has been removed.
 var ErrRemoved = errors.New("it has been removed from the cluster")
 
+// ErrUncallable says that a peer has a link to this member, but that no new connection can be made either way.
+var ErrUncallable = errors.New("it cannot be called, and did not call back")
+
 // Peers is what a Repairer needs of the network.
 type Peers interface {
 	// Linked returns the members that have a live link to this one.
@@ -129,23 +132,25 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 		r.strangers++
 		peers = append(peers, strangers[r.strangers%len(strangers)])
 	}
-	damaged, behind := 0, 0
+	damaged, behind, uncallable := 0, 0, 0
 	for i, peer := range peers {
 		failure := r.repairFrom(ctx, peer)
 		if errors.Is(failure, replica.ErrNoGoodCopy) && i < linked {
 			damaged++
 		} else if errors.Is(failure, errNotNow) && i < linked {
 			behind++
+		} else if errors.Is(failure, ErrUncallable) && i < linked {
+			uncallable++ // it is no more in reach than if it had no link
 		}
 		err = errors.Join(err, failure)
 	}
-	lacking := damaged+behind == linked && (linked > 0 || len(others) == 0)
+	lacking := damaged+behind+uncallable == linked && (linked > uncallable || len(others) == 0)
 	if !lacking {
 		r.lackingSince = time.Time{}
 	} else if r.lackingSince.IsZero() {
 		r.lackingSince = time.Now()
 	}
-	r.stuck.Store(lacking && (behind == 0 || time.Since(r.lackingSince) > behindRounds*r.Round))
+	r.stuck.Store(lacking && (behind+uncallable == 0 || time.Since(r.lackingSince) > behindRounds*r.Round))
 	if lacking && time.Since(r.lackingSince) > patienceRounds*r.Round {
 		err = errors.Join(err, r.damage.ReplayLog())
 	}

@@ -16,9 +16,11 @@ const callBacksMax = 32
 var (
 	errNoAddress   = errors.New("its admission has not arrived, so its address is unknown")
 	errNoLink      = errors.New("there is no link on which to ask it to call back")
-	errNoCallBack  = errors.New("it did not call back")
 	errLinkHasGone = errors.New("its link ended before it called back")
 )
+
+// ErrNoCallBack says that a member was asked over its link to call back, and did not in time.
+var ErrNoCallBack = errors.New("it did not call back")
 
 // A Connector makes connections to members, even to those that can only call out, as
 // from behind NAT. Such a member is asked over its link to call back, and that connection
@@ -128,7 +130,7 @@ func (c *Connector) awaitCallBack(ctx context.Context, from causal.MemberID) (*C
 	if l == nil {
 		return nil, errNoLink
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, c.endpoint.AnswerTimeout, errNoCallBack)
+	ctx, cancel := context.WithTimeoutCause(ctx, c.endpoint.AnswerTimeout, ErrNoCallBack)
 	defer cancel()
 	c.await(l, 1)
 	defer c.await(l, -1)

@@ -164,3 +164,26 @@ func TestDisksFromBeforeAnAcceptedLossTakeItsResult(t *testing.T) {
 		})
 	}
 }
+
+// A link can outlive the means to make it, as when a firewall is closed to new connections. Nothing can be asked over it.
+func TestANeighbourThatCannotBeCalledDoesNotHideThatThereIsNoGoodCopy(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		_, damaged, neighbour := abc(c)
+		settle(c)
+		c.Partition(damaged)
+		fill(damaged, 0, stocked)
+		c.Rounds(5)
+		rotAt(damaged, 50)
+		c.Heal()
+		c.Await("its links", 10, func() bool { return damaged.Status().Neighbours == 2 })
+		c.Net.SetUncallable(damaged, true)
+		c.Net.SetUncallable(neighbour, true)
+		c.Await("it to say that there is no good copy", 40, func() bool { return has(damaged, "no_good_copy") })
+		check(c, damaged.Status().Neighbours == 2, "the link has gone")
+		_, err := damaged.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("the others to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+		c.Converge()
+	})
+}
