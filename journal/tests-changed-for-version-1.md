@@ -112,6 +112,7 @@ All of these pass. Only the excuses in the first row, and the 300 writes, had be
 | `TestPatchesOfAVersionThatHasNotArrivedDoNotPileUpInMemory` (`1a274be`) | its successor bounds the whole heap, but makes its edits by hand. So no client sent such patches, or used the document afterwards | `TestLargePatchesOfAVersionThatHasNotArrivedLeaveTheDocumentUsable` |
 | `TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue` (`d0635bf`) | a delete took the place of a lone `null` | it has both |
 | the mutation "R28 loose offsets" (`943b254`) | it was respelled to a like line of another function, where its test did not catch it | it breaks the rule that it names, and is caught |
+| the mutation "R13 missed removals" (found later, at `90195d6`) | it named no test, and none caught it any more. What hid it was not traced. The rule is still needed: without it a repair brings back a replaced value | `TestABackdatedRepairBringsBackNothingThatAStateDeltaReplacedInTheHole`, which failed in 20 runs of 20 with it |
 
 ### Justified, or as strict
 
@@ -119,6 +120,7 @@ All of these pass. Only the excuses in the first row, and the 300 writes, had be
 | --- | --- |
 | a write's ancestors may name another branch's version (`8dbc504`) | the old demand fails, and restated a mechanism: an ancestor has a mark. `TestAnAncestorFromALostLifeRemovesNothingThatTheNextWrote` now demands what it stood for |
 | the oracle moves a write past an `owing/` record (`67afde9`) | the prediction was wrong. It moves only past those that the log shows, and the dots must still be exact |
+| the oracle knows a leaver's roster record after the log has dropped it (`b901c6a`) | the old check took that dot for a refused client's, as in seed 6008038. It excuses only a dot that the leaver's stored `stopped/` or `drained/` record bears, which no client's write can, and a read that fails excuses nothing |
 | the schedules read the current roster before they start members | a member reads it in each round anyway. More members are held to the audit |
 | a second revert spares only writes whose head a peer has been through (`4bc221d`) | the first revert's rule and the older schedules' draws are the same |
 | `refilledInIgnorance` waits for the cut links to close (`6636f04`) | its stories need a peer that has heard nothing, which it now checks. Their demands are the same |

@@ -138,6 +138,31 @@ func TestAHoleIsNotRepairedFromAnotherBranch(t *testing.T) {
 	d.want(wagon, "before the snapshot", "only here")
 }
 
+// The state delta could not read the old value, and so left no record that it has been replaced.
+func TestABackdatedRepairBringsBackNothingThatAStateDeltaReplacedInTheHole(t *testing.T) {
+	d, behind, sender := newDepot(t, 1, restful), newDepot(t, 2), newDepot(t, 3)
+	old := d.put(wagon, "in the damaged table", nil)
+	behind.replay(d)
+	sender.replay(d)
+	sender.put(wagon, "new", old)
+	d.rot("in the damaged table")
+	d.transfer(sender)
+
+	p, err := d.Damage().BeginRepair(d.ctx, d.Damage().Ranges()[0], false)
+	must(t, err)
+	defer p.End()
+	if must(t, p.Backdate(d.ctx)); p.back == nil {
+		t.Fatal("the repair is not backdated")
+	}
+	p.Ask.BytesMax = RangeBytesMax
+	if !behind.Clock().CoversAll(p.Ask.Clock) { // it catches up only if the ask makes it wait
+		behind.replay(sender)
+	}
+	c, err := behind.Damage().Copy(d.ctx, p.Ask)
+	must(t, errors.Join(err, p.Add(c), p.Install(d.ctx)))
+	d.want(wagon, "new")
+}
+
 // retiredPut returns the only edit of some origin, and then its retirement.
 func retiredPut(value string) [][]byte {
 	only := causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: 1}
