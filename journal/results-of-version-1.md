@@ -3,7 +3,7 @@
 2027-01-05. In force.
 
 These are the benchmarks that fit on one machine: 32 EPYC cores of a shared host, with nothing else running unless it says so. *Old* is `174ae7b`, which has the protocol and store of `00cc468`.
-*New* is `a28e78f`. After it came only fixes to counters, to accepted losses, to the feed and to clients' retries. There were 50 minutes for them all, so **every run is shorter than the standard, and several were made fewer than three times.**
+*New* is `a28e78f`. After it came only fixes of defects. There were 50 minutes for them all, so **every run is shorter than the standard, and several were made fewer than three times.**
 Every run is listed, in the order of seeds 1, 2 and 3. None that reached its final check lost an edit. [Runs of earlier commits](#earlier-commits) follow.
 
 ## `wide`, `storm`, `split` and `small`
@@ -31,7 +31,7 @@ The folders are in `/dev/shm`. The new members have 8 neighbours and a linger of
 
 - **Idle traffic at 1,000 members** was counted from 8 s after the check, and the standard rests for 20. That may be too soon for the last reports, but we did not run it again. An earlier commit sent 1.8 kB/s after 10 s.
 - **Siblings** still rose by 5 and 6% in the last third of 30 s, at under a third of rate times latency.
-- **A counter** takes about ten minutes to fold among 600 members, and we waited for four and a half, with other benchmarks beside it. A first run was stopped after 145 s of that wait, and so printed no figures.
+- **A counter** takes about ten minutes to fold among 600 members, and we waited for four and a half, with other benchmarks beside it. A first run was stopped after 145 s of that wait, and so printed no figures. With 100 members, on a busy machine, 800 increments by 95 were folded in 90 s: the context fell from 5,154 bytes to 79, and the total stayed exact.
 - At `c514e79`, with one member profiled, `split` took 15.3 rounds and 1,000 members took 79 MiB.
 
 ## `aged`
@@ -47,13 +47,19 @@ The folders are in `/dev/shm`. The new members have 8 neighbours and a linger of
 
 `depot --records 5000000 --memory 256MiB --settle 0 --warmup 25s --duration 20s`, alternately. That is an eighth of the records, and too short for compaction to settle.
 
-| once | must | old | new |
-| --- | --- | --- | --- |
-| µs an edit | 0.6 times | 19.9 | 18.1. **0.91 times: missed** |
-| wire bytes; written bytes an edit | 130; 450 | 109; 351 | 77; 346 |
-| save p99 over a bare fsync's; read p99, ms | 20; 20 | 21.1; 13.3 | 9.0; 6.1 |
-| resident, MiB; data folder, GiB; ready after SIGKILL, s | | 277; 1.05; 0.7 | 268; 0.68; 0.7 |
-| everywhere p50; p99, ms | | 92; 117 | 76; 88 |
+| | must | old | new | |
+| --- | --- | --- | --- | --- |
+| µs an edit | 0.6 times | 19.9; 20.2; 19.8 | 18.1; 18.7; 17.6 | **0.91 times: missed** |
+| wire bytes an edit | 130; aim 115 | 109 in each | 77; 77; 78 | met, with the aim |
+| save p99 over a bare fsync's, ms | 20 | 21.1; 11.0; 10.4 | 9.0; 11.0; 8.8 | met |
+| read p99, ms | 20 | 13.3; 7.5; 7.2 | 6.1; 6.0; 5.5 | met |
+| bytes written an edit | 450 | 351; 358; 355 | 346; 346; 348 | met |
+| resident, MiB | | 277 in each | 268; 271; 271 | |
+| data folder, GiB | | 1.05 in each | 0.68 in each | |
+| ready after SIGKILL, s | | 0.7; 0.5; 0.6 | 0.7; 0.7; 0.8 | |
+| everywhere p99, ms | | 117; 103; 103 | 88; 96; 84 | |
+
+[Three earlier pairs](overlap-cache-misses.md), with a longer warm-up, gave 0.85 times.
 
 **At 40 million records,** `depot --seed 1 --members 4 --settle 0 --warmup 150s --duration 30s` ran with and without `--documents`, both at once, on 16 cores each. **That was a mistake, and neither run counts.**
 
