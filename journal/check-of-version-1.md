@@ -6,6 +6,8 @@ Someone who wrote none of the code listed the promises again from the guides, co
 Conditional writes, copies, the feed and authors had no checker, and no client of the check used them. Each now has one, with doctored histories that make it fail.
 They have clients of their own, so the older clients and each seed's faults are as they were. The first run that read the feed found a bug.
 
+The check was [repeated after the last changes](#the-check-repeated), and found six more defects.
+
 ## What is promised, and what judges it
 
 | promise | guide | checker |
@@ -95,3 +97,86 @@ No disk was filled in these runs, and they are not held to the bound on rounds.
    Another seed had shown the same, and `c23e692` had fixed it minutes after this build.
 5. **A feed listed the removal of a set's element before its addition,** once in each of two runs. The element had been read at one member, and the context carried to another, which lacked it, and passed on by a patch there.
    The check took any member that returns a context to have all that it names, which a patch does not promise. The checker was wrong, and since `7e8b96c` follows a context back to its read. Both records then kept every promise.
+
+## The check repeated
+
+Counters are now folded, pending removals are on the disk, and an accepted loss is a record. So the promises were listed again, by someone who wrote none of that code, and checked again.
+`90195d6` is the product as it was frozen. **Every run of it kept every promise.** The first table stands, and these promises are added to it:
+
+| promise | guide | judged by |
+| --- | --- | --- |
+| A fold changes no total, and contexts and `ETag`s from before it still work | documents | the counter client |
+| A total is exact, or conflicts with `null`, which takes a lost disk or an accepted loss | documents | the counter client |
+| A member can be added or removed under load, and a drained removal loses nothing | runbook | the counter client |
+| Accepting a loss harms only the ranges that it lists, or after a failed attempt those that were listed as damaged | runbook | the loss client |
+| Afterwards all replicas are equal, even one whose disk is from before the loss | protocol | the loss client |
+
+Both clients were written for this check, use only the API, and are not in the repository. The **counter client** keeps 240 counters and values alive through a whole run, with contexts of any age.
+Each write to a counter is a different power of three, so a total says which have counted. The **loss client** does the same among thousands of records, and zeroes nearly a third of most tables at every member.
+It then accepts the loss, often while a member is killed, and often puts back one disk from before it.
+
+### On one machine
+
+Columns are as above. Each run shared 10 cores with up to six others, on a machine whose load average was 8 to 260. Seeds 8001 and 8006 were run again only on code with a fix.
+
+| commit | seed | flags | operations | faults | rounds | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c514e79` | 8001\* | 2 min, `--members 6 --phase 15s --flips --uncallable 1` | 250,178 | 37, 25, 4, 8, 38 | 0 | **`updates` and `conditions` broken** (6) |
+| `d3cd9d0` | 8002\* | 3 min, `--phase 15s --members 6 --flips --upgrade --uncallable 1` | 306,706 | 107, 37, 4, 15, 49 | 7 | all kept |
+| `f523c82` | 8003\* | 3 min, `--phase 10s --members 4 --flips` | 469,863 | 42, 28, 2, 7, 28 | 4 | all kept |
+| `f887070` | 8004\* | 4 min, `--phase 15s --members 6 --link-mbit 10 --uncallable 2` | 472,115 | 60, 47, 11, 41, 0 | 42 | all kept |
+| `a28e78f` | 8005 | 4 min, `--phase 15s --members 8 --flips --upgrade --uncallable 2` | 309,194 | 148, 58, 7, 27, 53 | 9 | all kept |
+| `1db1d2b` | 8006\* | 4 min, `--phase 10s --members 5 --flips --rate 1500 --log-limit 128KiB` | 725,087 | 70, 39, 4, 16, 48 | 12 | **`feed` broken** (11) |
+| `943b254` | 8001\* | 2 min, `--members 6 --phase 15s --flips --uncallable 1` | 261,307 | 37, 25, 4, 8, 36 | 4 | all kept |
+| `943b254` | 8101 | 3 min, `--members 8 --phase 15s --flips --upgrade --uncallable 2` | 332,204 | 129, 44, 4, 20, 68 | 7 | all kept |
+| `943b254` | 8102\* | 4 min, `--phase 10s --members 5 --flips --rate 1500 --log-limit 128KiB` | 852,504 | 89, 44, 4, 14, 54 | 4 | all kept |
+| `943b254` | 8103\* | 3 min, `--members 6 --phase 15s --link-mbit 10 --flips` | 362,478 | 52, 34, 4, 14, 47 | 31 | all kept |
+| `943b254` | 8104\* | 3 min, `--phase 10s --members 3 --upgrade` | 406,042 | 65, 25, 4, 15, 0 | 3 | all kept |
+| `90195d6` | 8001\* | 2 min, `--members 6 --phase 15s --flips --uncallable 1` | 239,239 | 36, 25, 4, 8, 36 | 5 | all kept |
+| `90195d6` | 8006\* | 4 min, `--phase 10s --members 5 --flips --rate 1500 --log-limit 128KiB` | 732,268 | 71, 39, 4, 16, 50 | 16 | all kept |
+| `90195d6` | 8301 | 3 min, `--members 8 --phase 15s --flips --upgrade --uncallable 2` | 271,568 | 113, 44, 5, 19, 50 | 7 | all kept |
+| `90195d6` | 8302\* | 3 min, `--members 6 --phase 15s --link-mbit 10 --flips` | 368,204 | 66, 37, 4, 14, 44 | 20 | all kept |
+| `90195d6` | 8303\* | 3 min, `--phase 10s --members 3 --upgrade` | 339,238 | 57, 23, 5, 15, 0 | 6 | all kept |
+| `90195d6` | 8304\* | 3 min, `--phase 12s --members 4 --flips --rate 2000` | 551,399 | 37, 26, 3, 11, 24 | 9 | all kept |
+
+| client | commit | runs | operations | faults | verdict |
+| --- | --- | --- | --- | --- | --- |
+| counter | `c514e79` | 7 | 822,520 | kills, cuts, pauses, lost disks, flips, 27 members added and 27 removed | **a tag was refused in 5** (7) |
+| counter | `f887070`, `1db1d2b`, `943b254` | 8 | 1,223,313 | the same, with 51 added and 48 removed | all kept |
+| counter | `90195d6` | 2 | 237,316 | 9 kills, 13 cuts, 14 pauses, 13 lost disks, 18 flips, 17 added and 17 removed | all kept |
+| loss | `c514e79` to `39dcbf0` | 15 | 1,482,266 | damage at every member 62 times | **12 failed** (8, 9, 10); of the other three, only one lost anything |
+| loss | `943b254` | 3 | 670,649 | that 35 times, 15 kills during an acceptance, 17 old disks | all kept |
+| loss | `90195d6` | 2 | 275,087 | that 16 times, 5 kills during an acceptance, 6 old disks | all kept |
+
+### With real power cuts
+
+Ten members on five two-core machines and the clients on a sixth, with 10 ms round trips, 1% loss and `--memory 2MiB`. The counter client drove five more members on the same machines, and its 130,684 operations kept every promise too.
+Each run cut the power of all five twice, one after another in about 3 s. One of those came while each machine was cut off from the rest.
+
+| commit | seed | settings | operations | other faults | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `943b254` | 8201 | 200 s, a log of 1 MiB, a retention of 15 s | 414,071 | 7 power cuts of one; 3 partitions; a pause; a slow disk; a wiped disk, named afterwards with `--destroyed` | all kept; 20 expiries, 3 full resyncs |
+| `90195d6` | 8202 | 200 s, a log of 16 KiB, a retention of 60 s | 261,780 | 7 power cuts of one; 3 partitions; a pause | all kept; 640 partial state deltas |
+| `90195d6` | 8203 | 160 s, a log of 1 MiB, a retention of 15 s | 344,882 | 4 power cuts of one; 2 partitions; a slow disk; a wiped disk, named beforehand | all kept; 20 expiries, 3 full resyncs |
+
+A file that was never synced came back empty from 46 of the 48 cuts, and the other two were on the slow disks. Seed 8202 took 31 rounds to agree once its load had stopped, since with so small a log
+its members were still trading state deltas. These runs are not held to the bound, and that one would have missed it.
+
+### What it found
+
+6. **A field showed a value beside the one that had replaced it.** A patch removed the value, and another member used that patch's context to write a new one. A third member got the second patch without the first. Fixed in `f523c82`: a patch waits for its writer's earlier ones.
+7. **An `ETag` changed with no write,** so `If-Match` got 412. The tag covered a patch that had no field left, and which was later dropped. Fixed in `f523c82`.
+8. **Replicas differed under equal clocks after an accepted loss.** The loss had brought back a replaced field. A disk from before it repaired the range, but kept its own note that the field was gone. Fixed in `c4dc85b`.
+9. **A counter showed a total that no set of writes gives.** An accepted loss took an increment, a write with an older context replaced it, and the next fold took it off a second time. Since `39dcbf0` such a counter is right or conflicts with `null`,
+   but for [one known defect](../docs/promises.md#known-defects). That conflict is common: the two runs of `90195d6` met it 945 times, in 16 very large losses.
+10. **An acceptance that failed part way did not say what it had given up,** and the next listed only the rest. In one run hundreds of documents were gone from ranges that the command never named. Since `58172c7` its error names them.
+    A member that is killed can say nothing, so the runbook now says to keep the list of damaged ranges.
+11. **A page of the feed said that there was no more, and lacked an edit that a read had shown** 9 ms earlier. The edit came in the next page. A write became readable just before the feed's end moved. Fixed in `90195d6`.
+
+The loss client was changed to follow the guides after 9 and 10: it allows `null` in a range that has been given up, and after a failed attempt it counts the ranges that were listed as damaged. So it demands less than it did, and nobody else has reviewed that.
+
+### Not covered
+
+- All that is listed above as not judged from outside, but for adding and removing members and accepting a loss. So no backup, full disk, forced removal, jump of a clock or snapshot of memory, and none of the known defects was aimed at.
+- Folds were seldom seen on the real machines, where the faults left little quiet. No loss was accepted there, and no run had more than ten members.
+- The loss client keeps no sessions, watches or feed. It holds its load while an old disk returns, and so cannot meet the fourth known defect.
