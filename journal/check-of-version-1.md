@@ -101,7 +101,8 @@ No disk was filled in these runs, and they are not held to the bound on rounds.
 ## The check repeated
 
 Counters are now folded, pending removals are on the disk, and an accepted loss is a record. So the promises were listed again, by someone who wrote none of that code, and checked again.
-`90195d6` is the product as it was frozen. **Every run of it kept every promise.** The first table stands, and these promises are added to it:
+`90195d6` is the product as it was frozen, and `d5b5dd9` adds one later fix, to range repair, which was checked on one machine only. **Every run of those two kept every promise.**
+The first table stands, and these promises are added to it:
 
 | promise | guide | judged by |
 | --- | --- | --- |
@@ -138,15 +139,20 @@ Columns are as above. Each run shared 10 cores with up to six others, on a machi
 | `90195d6` | 8302\* | 3 min, `--members 6 --phase 15s --link-mbit 10 --flips` | 368,204 | 66, 37, 4, 14, 44 | 20 | all kept |
 | `90195d6` | 8303\* | 3 min, `--phase 10s --members 3 --upgrade` | 339,238 | 57, 23, 5, 15, 0 | 6 | all kept |
 | `90195d6` | 8304\* | 3 min, `--phase 12s --members 4 --flips --rate 2000` | 551,399 | 37, 26, 3, 11, 24 | 9 | all kept |
+| `d5b5dd9` | 8001\* | 2 min, `--members 6 --phase 15s --flips --uncallable 1` | 215,867 | 36, 25, 4, 8, 31 | 5 | all kept |
+| `d5b5dd9` | 8401\* | 2 min, `--members 6 --phase 15s --flips --upgrade --uncallable 2` | 197,877 | 76, 25, 3, 8, 33 | 5 | all kept |
+| `d5b5dd9` | 8402 | 2 min, `--members 4 --phase 12s --flips --uncallable 2` | 221,349 | 21, 16, 2, 6, 17 | 11 | all kept |
 
 | client | commit | runs | operations | faults | verdict |
 | --- | --- | --- | --- | --- | --- |
 | counter | `c514e79` | 7 | 822,520 | kills, cuts, pauses, lost disks, flips, 27 members added and 27 removed | **a tag was refused in 5** (7) |
 | counter | `f887070`, `1db1d2b`, `943b254` | 8 | 1,223,313 | the same, with 51 added and 48 removed | all kept |
 | counter | `90195d6` | 2 | 237,316 | 9 kills, 13 cuts, 14 pauses, 13 lost disks, 18 flips, 17 added and 17 removed | all kept |
+| counter | `d5b5dd9` | 1 | 79,725 | 3 kills, 8 cuts, 3 pauses, 8 lost disks, 2 added and 2 removed | all kept |
 | loss | `c514e79` to `39dcbf0` | 15 | 1,482,266 | damage at every member 62 times | **12 failed** (8, 9, 10); of the other three, only one lost anything |
 | loss | `943b254` | 3 | 670,649 | that 35 times, 15 kills during an acceptance, 17 old disks | all kept |
 | loss | `90195d6` | 2 | 275,087 | that 16 times, 5 kills during an acceptance, 6 old disks | all kept |
+| loss | `d5b5dd9` | 2 | 211,558 | that 8 times, 6 kills during an acceptance, 3 old disks | all kept |
 
 ### With real power cuts
 
@@ -179,4 +185,4 @@ The loss client was changed to follow the guides after 9 and 10: it allows `null
 
 - All that is listed above as not judged from outside, but for adding and removing members and accepting a loss. So no backup, full disk, forced removal, jump of a clock or snapshot of memory, and none of the known defects was aimed at.
 - Folds were seldom seen on the real machines, where the faults left little quiet. No loss was accepted there, and no run had more than ten members.
-- The loss client keeps no sessions, watches or feed. It holds its load while an old disk returns, and so cannot meet the fourth known defect.
+- The loss client keeps no sessions, watches or feed, and all its members can be called. It holds its load while an old disk returns, and so cannot meet the fourth known defect.
