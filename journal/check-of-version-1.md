@@ -186,3 +186,12 @@ The loss client was changed to follow the guides after 9 and 10: it allows `null
 - All that is listed above as not judged from outside, but for adding and removing members and accepting a loss. So no backup, full disk, forced removal, jump of a clock or snapshot of memory, and none of the known defects was aimed at.
 - Folds were seldom seen on the real machines, where the faults left little quiet. No loss was accepted there, and no run had more than ten members.
 - The loss client keeps no sessions, watches or feed, and all its members can be called. It holds its load while an old disk returns, and so cannot meet the fourth known defect.
+
+## The two excuses were not approved
+
+A second reader reviewed the changes to the client that checks accepted losses, and **refused both.** So its passes do not show all that it first demanded.
+
+- It allows `null` in a lost range for ever, and checks no number beside it. In three runs, 122 of 588 first conflicts followed no context from before the loss. It should allow one only at the loss, or after such a write.
+- After any failed acceptance it excuses every range that had been listed as damaged, even if none was given up. The store records its losses, so the product could list them all, and the demand could be restored.
+
+A wrong number shown alone, and a loss outside those ranges, are still caught. Both shortfalls are [known defects](../docs/promises.md#known-defects).
