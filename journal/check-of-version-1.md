@@ -179,7 +179,7 @@ its members were still trading state deltas. These runs are not held to the boun
     A member that is killed can say nothing, so the runbook now says to keep the list of damaged ranges.
 11. **A page of the feed said that there was no more, and lacked an edit that a read had shown** 9 ms earlier. The edit came in the next page. A write became readable just before the feed's end moved. Fixed in `90195d6`.
 
-The loss client was changed to follow the guides after 9 and 10: it allows `null` in a range that has been given up, and after a failed attempt it counts the ranges that were listed as damaged. So it demands less than it did, and nobody else has reviewed that.
+The loss client was changed to follow the guides after 9 and 10: it allows `null` in a range that has been given up, and after a failed attempt it counts the ranges that were listed as damaged. So it demands less than it did, and [its review](#the-two-excuses-were-not-approved) refused that.
 
 ### Not covered
 
