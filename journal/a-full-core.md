@@ -4,10 +4,10 @@
 
 **The problem.** [On 300 real members](hollin-for-version-1.md) p99 was 557 ms, and we blamed slow disks. That was wrong. We ran 120 one-core members on 40 machines, with 25,000 edits a second,
 16 neighbours and 208 edits a second at each depot. Each member logged every sync, hold of the write lock and late timer of over 30 ms.
-Nearly every slow edit was late at one member only, and the same six of the 120 were the last for half of them. Their cores were 92 to 97% full, with the depot's load, the network's tunnel, the disk's interrupts and the host.
-There a sync seemed to take 50 to 200 ms, where the others' took 2.
+Nearly every slow edit was late at one member only, and the same six of the 120 were the last for half of them. The fullest cores of the run were 92 to 98% full, with the depot's load, the network's tunnel, the disk's interrupts and the host.
+At those members a sync often seemed to take 50 to 200 ms, where the median member's whole save took 4.
 
-The cause is Go's scheduler. A goroutine that returns from a blocking call joins the global queue, which a busy processor looks at once in 61 turns.
+We put that down to Go's scheduler, from its design and the trial below; we did not trace a stall. A goroutine that returns from a blocking call joins the global queue, which a busy processor looks at once in 61 turns.
 A goroutine whose timer is due runs next. So flushes and lingers, which sleep, came before the sync that every client was waiting for. A save or a watch waits for two syncs, or more if the log rolls.
 
 ## The trial
@@ -35,7 +35,7 @@ A second run had cheaper edits, and its hosts were calmer. No core was over 87% 
 | both, with a linger of 30 ms | 193 | 244 | 299 | 358 | 35.7 |
 | both, and a background task yields after each rest | 176 | 256 | 370 | 440 | 37.7 |
 
-The variants were switches in a trial build, and were not committed.
+The variants were switches in a trial build, and were not committed. They had a fixed gap. The rule that was kept, below, was not timed against it, and its numbers are chosen and not tuned.
 
 ## The choice
 
@@ -63,4 +63,5 @@ This run had 120 members on 30 machines of four cores, for 640 s, and changed va
 ## Left
 
 - The write lock is sometimes held for 30 to 160 ms, most often in a member's first minute, and with a few page faults. We take that to be the host finding memory for a huge page.
+- Finished syncs are looked for by a timer, which leans on how Go schedules today.
 - None of this helps a core that is over full.

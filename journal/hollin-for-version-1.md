@@ -45,7 +45,7 @@ The failed edits are somewhat more than the killed members' share. We did not li
 
 ## What stood in the way at 300
 
-Two of these guesses were wrong. The saves were slow for [Go's scheduler](a-full-core.md), not the disks. And the member that took 323 s [never had a useful replay](catching-up.md), since no log of 1 GiB held its gap.
+Two of these guesses were wrong. The saves were slow on [cores that were nearly full](a-full-core.md), and sped up with no change to the disks. And the member that took 323 s [never had a useful replay](catching-up.md), since no log of 1 GiB held its gap.
 
 - **The tail is the saves on slow machines.** At 25,000 the worst member's saves had a p99 of 485 ms, where the median member's had about 65. Hosts stole up to 38% of a core for a minute. The p99 of each 24 s was 312 to 582 ms before the long cut ended,
   and 602 to 788 in four of the last five. We did not find why it rose then. The model had predicted 300 ms for 600 members, and so is too kind to slow disks and cores.

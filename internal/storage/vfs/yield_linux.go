@@ -39,7 +39,7 @@ func blockingCall(trap, fd, a, b, c uintptr, ended *uint32) syscall.Errno {
 
 // promptCall is blockingCall for a call that clients wait for. Go puts a goroutine that
 // returns from a call at the back of a queue which it seldom looks at, but one whose timer
-// is due at the front. On a full core that made a sync of 2 ms seem to take 50 to 200. So
+// is due at the front. On a full core that made a sync seem to take 50 to 200 ms. So
 // another goroutine makes the call, and this one looks for its end. See journal/a-full-core.md.
 func promptCall(trap, fd uintptr) syscall.Errno {
 	const lookEvery = 3 * time.Millisecond
