@@ -9,7 +9,7 @@ import (
 )
 
 // entryHead is a journal entry's title, its date, and the first words of its status.
-var entryHead = regexp.MustCompile(`\A# (.+)\n\n(\S+)\. (?:(In force)[.,]|(Replaced by) \[.+\]\(.+\)|(Withdrawn): \S)`)
+var entryHead = regexp.MustCompile(`\A# (.+)\n\n(\S+)\. (?:(In force|Fixed|Open)[.,]|(Replaced by) \[.+\]\(.+\)|(Withdrawn): \S)`)
 
 func TestEveryJournalEntryHasADateAStatusAndALineInTheIndex(t *testing.T) {
 	index := string(read(t, "../journal/README.md"))

@@ -3,7 +3,6 @@ package internal
 
 import (
 	"bytes"
-	"fmt"
 	"go/build"
 	"io/fs"
 	"os"
@@ -151,20 +150,6 @@ func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
 
 // impure matches what the allowed imports could still be misused for.
 var impure = regexp.MustCompile(`\btime\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|New\w+)\(|[^.\w]rand\.(N|Int\w*|Uint\w*|Float\w+|Shuffle|Perm)\(|\bfmt\.(Print|Scan)|(?m)^\s*go \w`)
-
-func TestThePromisesCiteOnlyTestsThatExist(t *testing.T) {
-	var sources []byte
-	for _, p := range packages(t) {
-		for _, file := range slices.Concat(p.TestGoFiles, p.XTestGoFiles) {
-			sources = append(sources, read(t, p.Dir, file)...)
-		}
-	}
-	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAll(read(t, "../docs/promises.md"), -1) {
-		if !bytes.Contains(sources, fmt.Appendf(nil, "func %s(", name)) {
-			t.Errorf("there is no %s", name)
-		}
-	}
-}
 
 func read(t *testing.T, path ...string) []byte {
 	data, err := os.ReadFile(filepath.Join(path...))

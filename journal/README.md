@@ -206,3 +206,11 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Advise two cores, after the miss on 300 machines](advise-two-cores.md) | 2027-01-04 | Replaced by [the run of 600 members](six-hundred-members.md) |
 | [Report every run, with its misses: the results before version 1](results-before-version-1.md) | 2027-01-05 | Replaced by [the run of 600 members](six-hundred-members.md) and [the benchmarks among stand-ins](stand-ins.md) |
 | [Report every run, with its misses: version 1 on one machine](results-of-version-1.md) | 2027-01-05 | In force |
+
+## Bugs
+
+Each entry is one bug of release 1.0, or of a fix since: how it showed, what caused it, how it was fixed, and which test shows it. The letter and number are only its name, and are not a rule of the protocol.
+Its status is `Fixed` or `Open`.
+
+| bug | date | status |
+| --- | --- | --- |

@@ -1,0 +1,58 @@
+package internal
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	testName        = regexp.MustCompile(`\bTest[A-Z]\w+`)
+	expectedFailure = regexp.MustCompile(`(?s)\A(Test\w+)\(.*bugtest\.ExpectFailure\(`)
+)
+
+// testSources returns the text of every test.
+func testSources(t *testing.T) (sources []byte) {
+	for _, p := range packages(t) {
+		for _, file := range slices.Concat(p.TestGoFiles, p.XTestGoFiles) {
+			sources = append(sources, read(t, p.Dir, file)...)
+		}
+	}
+	return sources
+}
+
+func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
+	sources := testSources(t)
+	bugs, _ := filepath.Glob("../journal/bug-*.md")
+	for _, file := range append(bugs, "../docs/promises.md", "../README.md") {
+		for _, name := range testName.FindAll(read(t, file), -1) {
+			if !bytes.Contains(sources, fmt.Appendf(nil, "func %s(", name)) {
+				t.Errorf("%s cites %s, which does not exist", strings.TrimPrefix(file, "../"), name)
+			}
+		}
+	}
+}
+
+func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+	_, issues, _ := strings.Cut(string(read(t, "../README.md")), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	listed := testName.FindAllString(issues, -1)
+	var expected []string
+	for function := range strings.SplitSeq(string(testSources(t)), "\nfunc ") {
+		if match := expectedFailure.FindStringSubmatch(function); match != nil {
+			expected = append(expected, match[1])
+			if !slices.Contains(listed, match[1]) {
+				t.Errorf("%s is expected to fail, and is not among the README's known issues", match[1])
+			}
+		}
+	}
+	for _, name := range listed {
+		if !slices.Contains(expected, name) {
+			t.Errorf("the README's known issues list %s, which is not expected to fail", name)
+		}
+	}
+}
