@@ -18,8 +18,11 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// First is the format of release 1.0.
-const First = 1
+// The formats of the releases so far. docs/protocol.md says how they differ.
+const (
+	First  = 1 // release 1.0
+	Second = 2 // release 1.1
+)
 
 // A Range is the formats that a program reads and can write.
 type Range struct{ Oldest, Newest int }

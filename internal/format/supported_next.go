@@ -4,7 +4,7 @@ package format
 
 // Supported has one more format in the build that stands in for the next release, in tests of
 // upgrades. That format differs in every stored value, and in every byte between members.
-var Supported = Range{Oldest: First, Newest: First + 1}
+var Supported = Range{Oldest: First, Newest: Second + 1}
 
 // ReleaseSuffix marks the version of a program that is not a release.
 const ReleaseSuffix = ".next"

@@ -25,14 +25,14 @@ const (
 )
 
 // Found makes the data folder of a founder, whose first start is ready at once.
-func Found(dataDir string) error { return FoundOn(vfs.Default, dataDir) }
+func Found(dataDir string) error { return FoundOn(vfs.Default, dataDir, format.Supported.Newest) }
 
-// FoundOn is Found on any file system.
-func FoundOn(files vfs.FS, dataDir string) error {
+// FoundOn is Found on any file system, and in any format.
+func FoundOn(files vfs.FS, dataDir string, inUse int) error {
 	if err := disk.MakeDir(files, dataDir); err != nil {
 		return err
 	}
-	if err := markFormat(files, dataDir, format.Supported.Newest); err != nil {
+	if err := markFormat(files, dataDir, inUse); err != nil {
 		return err
 	}
 	return nodestate.New(files, dataDir, nodestate.State{}).Save()

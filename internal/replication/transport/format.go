@@ -4,5 +4,5 @@ package transport
 
 import "io"
 
-// inFormat returns the stream that frames are sent on. This release has only one format.
+// inFormat returns the stream that frames are sent on. It is the same in both of this release's formats.
 func inFormat(_ int, secured io.ReadWriter) io.ReadWriter { return secured }

@@ -11,7 +11,7 @@ import (
 
 // inFormat returns the stream that frames are sent on. The test build's new format inverts every byte.
 func inFormat(agreed int, secured io.ReadWriter) io.ReadWriter {
-	if agreed > format.First {
+	if agreed > format.Second {
 		return inverted{secured}
 	}
 	return secured

@@ -42,7 +42,7 @@ func using(inUse int, members ...*sim.Member) func() bool {
 
 func TestAMemberCanGoBackUntilTheUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 12}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Formats: older, Members: 12}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		l := load{c: c}
 		install(c, newer, c.Members[1:]...)
@@ -66,7 +66,7 @@ func TestAMemberCanGoBackUntilTheUpgradeIsFinalized(t *testing.T) {
 
 func TestAnUpgradeWaitsForAMemberThatWentBackWhileItWasAway(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Formats: older, Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, b, away := abc(c)
 		install(c, newer, c.Members...)
 		c.Partition(away)
@@ -93,7 +93,7 @@ func TestAnUpgradeWaitsForAMemberThatWentBackWhileItWasAway(t *testing.T) {
 
 func TestAnUpgradeWaitsForAMemberAdmittedOutOfSight(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Formats: older, Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		install(c, newer, c.Members...)
 		c.Partition(b)
@@ -113,7 +113,7 @@ func TestAnUpgradeWaitsForAMemberAdmittedOutOfSight(t *testing.T) {
 
 func TestAnOlderReleaseIsCutOffOnceTheFormatHasRisenAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Formats: older, Members: 3}, func(c *sim.Cluster) {
 		a, b, late := abc(c)
 		c.Must(late.Stop())
 		beforeThePin := late.Disk.Image()
@@ -144,7 +144,7 @@ func TestAnOlderReleaseIsCutOffOnceTheFormatHasRisenAndLosesNothing(t *testing.T
 
 func TestLinksOfTheEarlierFormatEndBeforeTheNewOneIsUsed(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Formats: older, Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
 		install(c, newer, a, b)
 		// Nobody has admitted the stranger yet, so it is not waited for.
@@ -160,13 +160,12 @@ func TestLinksOfTheEarlierFormatEndBeforeTheNewOneIsUsed(t *testing.T) {
 
 func TestAnEmptyDiskLearnsTheFormatBeforeItIsFilled(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Formats: older, Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		install(c, newer, c.Members...)
 		c.Must(finalize(a))
 		c.Await("the new format", sim.ConvergeRounds, using(2, c.Members...))
 		a.Put(wagon, "x", nil)
-		backup := a.Backup()
 
 		b.Wipe()
 		c.Must(tryInstall(b, newest))
@@ -174,16 +173,26 @@ func TestAnEmptyDiskLearnsTheFormatBeforeItIsFilled(t *testing.T) {
 		check(c, using(2, b)(), "it has a link, and not the format")
 		c.Converge()
 		wantError(c, "an older release", tryInstall(b, older), format.ErrUnreadable)
-		if format.Supported == older {
-			b.Wipe()
-			wantError(c, "restoring with it", node.RestoreOn(b.Disk.FS(), sim.DataDir, b.Options.Identity, bytes.NewReader(backup)), format.ErrUnreadable)
-		}
+	})
+}
+
+func TestABackupOfALaterFormatIsRefused(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		later := format.Range{Oldest: format.Supported.Newest, Newest: format.Supported.Newest + 1}
+		install(c, later, a, b)
+		c.Must(finalize(a))
+		c.Await("the new format", sim.ConvergeRounds, using(later.Newest, a, b))
+		a.Put(wagon, "x", nil)
+		b.Wipe()
+		wantError(c, "restoring it", node.RestoreOn(b.Disk.FS(), sim.DataDir, b.Options.Identity, bytes.NewReader(a.Backup())), format.ErrUnreadable)
 	})
 }
 
 func TestAReleaseTooFarAheadIsRefusedAndMovesNobody(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Formats: older, Members: 3}, func(c *sim.Cluster) {
 		a, b, last := abc(c)
 		install(c, newer, a, b)
 		b.Put(wagon, "x", nil)

@@ -14,7 +14,7 @@ const tagNext = 0xfc
 
 // inFormat puts the envelope at b[start:] into the format in use.
 func (c *Codec) inFormat(b []byte, start int) []byte {
-	if c.Format != nil && c.Format() > format.First {
+	if c.Format != nil && c.Format() > format.Second {
 		return slices.Insert(b, start, tagNext)
 	}
 	return b
