@@ -214,3 +214,11 @@ Its status is `Fixed` or `Open`.
 
 | bug | date | status |
 | --- | --- | --- |
+| [A1: Reads pinned their request lines in memory](bug-a1-reads-pin-request-lines.md) | 2027-01-05 | Fixed |
+| [A5: No budget counted the contexts of documents](bug-a5-contexts-outside-the-budget.md) | 2027-01-05 | Fixed |
+| [A6: A revoked token kept every connection](bug-a6-revoked-token-keeps-connections.md) | 2027-01-05 | Fixed |
+| [A15: A token that expired during a slow body still wrote](bug-a15-expired-token-writes.md) | 2027-01-05 | Fixed |
+| [A13: Requests for ranges took a member past its memory](bug-a13-ranges-of-the-console.md) | 2027-01-05 | Fixed |
+| [A10 S6: Idle connections used up the descriptors](bug-a10-descriptors.md) | 2027-01-05 | Fixed |
+| [A4: Watches of documents stopped for good](bug-a4-watches-never-report.md) | 2027-01-05 | Fixed |
+| [P5: The feed listed puts with no value, and moved on](bug-p5-feed-drops-values.md) | 2027-01-05 | Fixed |

@@ -76,6 +76,9 @@ func (a *answer) write() {
 // spill writes the buffer out if it is full, and reports whether to go on.
 func (a *answer) spill() bool {
 	if len(a.buf) >= freeBytes {
+		if err := a.authenticate(); err != nil { // a slow reader may take hours
+			a.abort(err)
+		}
 		a.write()
 		runtime.Gosched() // or each long answer would keep a member's one core for ten milliseconds
 	}
@@ -141,9 +144,6 @@ func (a *answer) item(it replica.Item, most int) {
 	a.raw(`,"siblings":[`)
 	n := 0
 	for v, err := range it.All() {
-		if it.Rest != nil && err == nil { // it may take hours
-			err = a.authenticate()
-		}
 		if err != nil {
 			a.abort(err)
 		}

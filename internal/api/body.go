@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json"
+
+	"depotledger.example/depot/internal/api/admission"
 )
 
 // discardBytesMax is how much of a refused body is read and thrown away.
@@ -40,13 +42,13 @@ func (c *call) readBody(most int) ([]byte, error) {
 		}
 		n, err := c.r.Body.Read(body[len(body):cap(body)])
 		body = body[:len(body)+n]
-		switch {
+		c.bodyRead = err == io.EOF
+		switch refused := c.authenticate(); { // a slow body can take half an hour
 		case len(body) > most:
 			return nil, bodyTooLarge(most)
-		case err == io.EOF:
-			if c.bodyRead = true; c.node.Revoked(c.grant.ID) { // a slow body can take half an hour
-				return nil, errRevoked
-			}
+		case refused != nil:
+			return nil, refused
+		case c.bodyRead:
 			return body, nil
 		case err != nil:
 			return nil, badRequest.with("the body was cut short, or came too slowly")
@@ -61,7 +63,11 @@ func bodyTooLarge(most int) error { return tooLarge.with("the body is over %d by
 func (c *call) discardBody() {
 	c.release()
 	http.NewResponseController(c.w).Flush()
-	io.CopyN(io.Discard, c.r.Body, discardBytesMax)
+	for left := discardBytesMax; left > 0 && c.authenticate() == nil; left -= admission.Piece {
+		if _, err := io.CopyN(io.Discard, c.r.Body, admission.Piece); err != nil {
+			return
+		}
+	}
 }
 
 func (c *call) readJSON(most int, into any) error {

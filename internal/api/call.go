@@ -57,21 +57,30 @@ func (c *call) recycle() {
 
 var errRevoked = unauthenticated.with("the token has been revoked")
 
+// authenticate checks the call's token. A call that may be long does so again at each step.
 func (c *call) authenticate() error {
+	grant, err := c.verify()
+	if err == nil {
+		c.grant = grant
+		admission.MarkAuthenticated(c.r)
+	}
+	return err
+}
+
+// verify returns the grant of the call's token, if that is good now.
+func (c *call) verify() (*token.Grant, error) {
 	scheme, text, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return unauthenticated.with("send the header Authorization: Bearer TOKEN")
+		return nil, unauthenticated.with("send the header Authorization: Bearer TOKEN")
 	}
 	grant, err := c.tokens.Verify(text, time.Now())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if c.node.Revoked(grant.ID) {
-		return errRevoked
+		return nil, errRevoked
 	}
-	c.grant = grant
-	admission.MarkAuthenticated(c.r)
-	return nil
+	return grant, nil
 }
 
 // hold makes sure that the call has n bytes of the budget, and leaves some spare. A call

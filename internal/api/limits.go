@@ -48,10 +48,10 @@ type limits struct {
 }
 
 // limitsFor gives the API a quarter of the node's memory, and never less than
-// the largest batch needs.
+// the largest batch needs. It leaves half of the process's descriptors to the store and the peers.
 func limitsFor(memory int64) limits {
 	bytes := max(cmp.Or(memory, 1<<30)/4, (bodyCopies+1)*batchBytesMax)
-	connections := max(bytes/(64<<10), 1024)
+	connections := min(max(bytes/(64<<10), 1024), admission.ConnectionsWithin(descriptorLimit()/2))
 	return limits{
 		bytes:        bytes,
 		reads:        bytes / valueBytesMax,

@@ -42,11 +42,11 @@ func meddled(t *testing.T, beforeWrite func() error) *depot {
 }
 
 // dial sends a request by hand, so that it can stop part way or go unread.
-func (d *depot) dial(call string, length int, body string) net.Conn {
+func (d *depot) dial(call string, length int, body string, headerLines ...string) net.Conn {
 	conn, err := net.Dial("tcp", d.address)
 	d.must(err)
 	d.t.Cleanup(func() { conn.Close() })
-	_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", call, d.token, length, body)
+	_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s", call, d.token, length, strings.Join(headerLines, ""), body)
 	d.must(err)
 	return conn
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"net/url"
 	"strconv"
+	"strings"
 )
 
 // A query reads a request's parameters, and keeps the first error.
@@ -22,7 +23,7 @@ func (q *query) fail(err error) {
 func (q *query) key(name string) string {
 	text := q.values.Get(name)
 	q.fail(checkSpelling(name, text))
-	return text
+	return strings.Clone(text) // or it would keep the whole request line
 }
 
 func (q *query) flag(name string) bool {

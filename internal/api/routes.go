@@ -28,6 +28,8 @@ const (
 	keyPath    = "/v1/kv/"
 	docPath    = "/v1/docs/"
 	memberPath = "/v1/members/"
+
+	revocationsPath = "/v1/revocations"
 )
 
 var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHeader}
@@ -50,8 +52,8 @@ var routes = []route{
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},
 	{method: "PATCH", path: memberPath, right: token.Admin, handle: admin(adminCall.setAddress)},
 	{method: "DELETE", path: memberPath, right: token.Admin, handle: admin(adminCall.removeMember), query: terms{"force"}},
-	{method: "GET", path: "/v1/revocations", right: token.Admin, handle: admin(adminCall.revocations)},
-	{method: "POST", path: "/v1/revocations", right: token.Admin, handle: admin(adminCall.revoke)},
+	{method: "GET", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revocations)},
+	{method: "POST", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revoke)},
 	{method: "POST", path: "/v1/finalize", right: token.Admin, handle: admin(adminCall.finalize)},
 	{method: "GET", path: "/v1/backup", right: token.Admin, handle: admin(adminCall.backup)},
 	{method: "POST", path: "/v1/scrub", right: token.Admin, handle: admin(adminCall.scrub)},
@@ -89,7 +91,8 @@ func (c *call) dispatch() error {
 	path := c.r.URL.Path
 	if admission.OverLimit(c.r) {
 		c.w.Header().Set("Connection", "close")
-		if path != "/healthz" { // a busy node must not be restarted as dead
+		// A busy node must not be restarted as dead, and the operator must get in to revoke whoever keeps it busy.
+		if path != "/healthz" && !c.operatorRevokes() {
 			return overloaded.with("too many connections")
 		}
 	}
@@ -127,10 +130,15 @@ func (c *call) dispatch() error {
 	return err
 }
 
+func (c *call) operatorRevokes() bool {
+	grant, err := c.verify()
+	return c.r.URL.Path == revocationsPath && err == nil && grant.Allows(token.Admin)
+}
+
 func (c *call) match(path string) (*route, error) {
 	for _, parent := range [...]string{keyPath, docPath, memberPath} {
 		if rest, ok := strings.CutPrefix(path, parent); ok {
-			path, c.subject = parent, rest
+			path, c.subject = parent, strings.Clone(rest) // a cache that keeps the key must not keep the whole request line
 		}
 	}
 	candidates := c.routes[path]

@@ -86,12 +86,17 @@ func (s *stream) follow(watcher *replica.Watcher) {
 	}
 }
 
-// nextChanges returns none if there were none for a while.
-func nextChanges(ctx context.Context, watcher *replica.Watcher) ([]replica.Change, error) {
+// nextChanges returns none if there were none for a while, or the replica was too busy to read them.
+func nextChanges(ctx context.Context, watcher *replica.Watcher) (changes []replica.Change, err error) {
 	brief, cancel := context.WithTimeout(ctx, recheckEvery)
 	defer cancel()
-	changes, err := watcher.Next(brief)
-	if errors.Is(err, context.DeadlineExceeded) {
+	if err = watcher.Await(brief); err == nil {
+		patient, cancel := context.WithTimeout(ctx, nodePatience)
+		defer cancel()
+		changes, err = watcher.Next(patient)
+	}
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, replica.ErrOverloaded) {
+		<-brief.Done()
 		err = nil
 	}
 	return changes, cmp.Or(err, ctx.Err())

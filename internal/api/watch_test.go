@@ -7,11 +7,13 @@ import (
 	"io"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -181,6 +183,33 @@ func TestAQuietWatchCarriesACommentEveryFifteenSeconds(t *testing.T) {
 		New(c.Member("a").Node(), d.id, d.opts).ServeHTTP(answer, request)
 		if got := strings.Count(answer.Body.String(), "\n\n:"); got != 3 {
 			c.T.Errorf("%d comments came in 50 s:\n%s", got, answer.Body)
+		}
+	})
+}
+
+func TestAWatchReportsThoughEachReadTakesOverASecond(t *testing.T) {
+	d := found(t)
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Member("a")
+		a.Put("before", "x", nil)
+		a.Disk.Slow(3 * time.Second)
+		ctx, hangUp := context.WithTimeout(c.T.Context(), time.Minute)
+		defer hangUp()
+		var writers sync.WaitGroup
+		for range 2 { // so that the key always has an edit that waits for its sync
+			writers.Go(func() {
+				for ctx.Err() == nil {
+					a.Node().Write(ctx, replica.Session{}, replica.Request{Ops: []replica.Op{{Key: "busy", Value: []byte("x")}}})
+				}
+			})
+			c.Sleep(time.Second)
+		}
+		request, answer := httptest.NewRequestWithContext(ctx, "GET", "/v1/watch", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+d.token)
+		New(a.Node(), d.id, d.opts).ServeHTTP(answer, request)
+		writers.Wait()
+		if got := strings.Count(answer.Body.String(), "event: change"); got < 3 {
+			c.T.Errorf("%d changes came in a minute:\n%.500s", got, answer.Body)
 		}
 	})
 }

@@ -70,7 +70,7 @@ func (c writeCall) writeOne(op replica.Op) error {
 	return nil
 }
 
-// write makes checked ops, and returns the status to answer with. Once it has succeeded, nothing may refuse the call.
+// write makes checked ops, and returns the status to answer with. Once they are made, no error may say that they were not.
 func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int, err error) {
 	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.r.Header.Get(idempotencyHeader)}
 	after, sessionErr := c.session()
@@ -84,7 +84,10 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 	if request.IdempotencyKey != "" {
 		request.Fingerprint = fingerprint(request)
 	}
-	if results, err = c.save(after, request); err != nil || copies == 0 {
+	if results, err = c.save(after, request); err != nil {
+		return nil, 0, err
+	}
+	if err := c.holdResults(results); err != nil || copies == 0 {
 		return results, http.StatusOK, err
 	}
 	return results, c.awaitCopies(results[len(results)-1].Dot, copies), nil
@@ -95,9 +98,24 @@ func (c writeCall) save(after replica.Session, request replica.Request) ([]repli
 		return nil, overloaded.with("too many writes are in progress")
 	}
 	defer c.writes.Leave(1)
+	if err := c.authenticate(); err != nil { // it may have waited for its turn
+		return nil, err
+	}
 	results, at, err := c.node.Write(c.deadlines.next(), after, request)
 	c.setSession(at)
 	return results, err
+}
+
+// holdResults charges for the contexts of a write, which can be far larger than its body, and which a slow client would keep in memory.
+func (c writeCall) holdResults(results []replica.Result) error {
+	bytes := 0
+	for _, r := range results {
+		bytes += r.Context.Memory()
+	}
+	if bytes > freeBytes && c.hold(bytes, 0) != nil {
+		return outcomeUnknown.with("the write was made, and there is no room for its answer; retry with the same Idempotency-Key")
+	}
+	return nil
 }
 
 // fingerprint hashes what a request means. A retry may spell its JSON another

@@ -34,6 +34,15 @@ func (c Context) Values() (n int) {
 	return n
 }
 
+// Memory estimates what c holds. A document's notes can be many times the size of the document.
+func (c Context) Memory() (bytes int) {
+	const seenBytes, ancestorBytes = 80, 24
+	for _, s := range c {
+		bytes += seenBytes + ancestorBytes*len(s.Ancestors) + len(s.Note)
+	}
+	return bytes
+}
+
 // Without returns c less the versions and ancestors that are chosen, and leaves c as it is.
 func (c Context) Without(chosen func(Marked) bool) Context {
 	itself := func(s Seen) bool { return chosen(Marked{s.Dot, s.Mark}) }

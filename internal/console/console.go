@@ -60,5 +60,6 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	}
 	header.Set("Cache-Control", "no-cache") // so that an upgrade never mixes old files with new
 	header.Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(content)))
+	r.Header.Del("Range") // a stranger could ask for thousands, and leave the answer unread
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
 }

@@ -66,3 +66,11 @@ func TestAFileIsSentAgainOnlyIfItDiffers(t *testing.T) {
 		t.Errorf("another file gave %d, want 200", got)
 	}
 }
+
+func TestAFileIsNeverSentInRanges(t *testing.T) {
+	request, answer := httptest.NewRequest("GET", "/console/app.js", nil), httptest.NewRecorder()
+	request.Header.Set("Range", "bytes=-1"+strings.Repeat(",-1", 1000))
+	if console.Handler().ServeHTTP(answer, request); answer.Code != http.StatusOK {
+		t.Errorf("it answered %d, with %d bytes", answer.Code, answer.Body.Len())
+	}
+}

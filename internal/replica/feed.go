@@ -62,7 +62,7 @@ type FeedQuery struct {
 type FeedEdit struct {
 	Key string
 	causal.Version
-	// Unreadable says that the value would not decode, and is left out.
+	// Unreadable says that the value can never be decoded, and is left out.
 	Unreadable bool
 }
 
@@ -125,7 +125,11 @@ func (f *Feed) read(q FeedQuery) (FeedPage, error) {
 		for i := 0; i < len(entries) && entries[i].Position <= end && !p.full(); i++ {
 			switch e := &entries[i]; {
 			case !e.Hole():
-				p.add(e)
+				if err := p.add(e); err != nil && len(p.Edits) > 0 {
+					return p.FeedPage, nil // and the next call meets it
+				} else if err != nil {
+					return FeedPage{}, err
+				}
 			case len(p.Edits) > 0:
 				return p.FeedPage, nil // and the next call is refused
 			case q.After != FeedPosition{}:
@@ -147,8 +151,9 @@ type pager struct {
 
 func (p *pager) full() bool { return len(p.Edits) >= p.Limit || p.Memory >= feedBytesMax }
 
-// add adds the wanted edits of an entry, as far as there is room.
-func (p *pager) add(e *wal.Entry) {
+// add adds the wanted edits of an entry, as far as there is room. It stops before one whose value
+// cannot be decoded now, but may be later, as when its dictionary is being repaired.
+func (p *pager) add(e *wal.Entry) error {
 	b, _ := causal.ParseBatch(e.Batch) // it was parsed on its way in
 	if p.Next.Position != e.Position {
 		p.Next.Position, p.Next.Unread = e.Position, len(b.Edits)
@@ -160,6 +165,9 @@ func (p *pager) add(e *wal.Entry) {
 			continue
 		}
 		value, err := p.values.Decode(b.Edits[i].Value)
+		if err != nil && !neverDecodes(err) {
+			return err
+		}
 		version := causal.Version{Dot: b.Original(i), Time: b.Time, Author: b.Author, Tombstone: b.Edits[i].Tombstone, Value: value}
 		if document.IsKey(key) && err == nil && !version.Tombstone {
 			if version.Value, err = document.PatchOf(value); version.Value == nil && document.IsFolding(version.Dot, value) {
@@ -169,6 +177,7 @@ func (p *pager) add(e *wal.Entry) {
 		}
 		p.Edits, p.Memory = append(p.Edits, FeedEdit{key, version, err != nil}), p.Memory+siblingBytes+len(key)+len(value)
 	}
+	return nil
 }
 
 // keepAfter returns the position after which the log should keep even stable edits.

@@ -110,7 +110,7 @@ func (i Item) Close() {
 
 // Memory estimates what an item holds until it has been sent.
 func (i Item) Memory() int {
-	size := len(i.Key) + i.Document.Size() + siblingBytes*(len(i.Context)+len(i.Siblings))/2
+	size := len(i.Key) + i.Document.Size() + i.Context.Memory() + siblingBytes*len(i.Siblings)/2
 	for _, v := range i.Siblings {
 		size += len(v.Value)
 	}

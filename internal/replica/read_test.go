@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -303,4 +304,25 @@ func TestAReadAfterTheCloseIsToldOfTheDamage(t *testing.T) {
 	_, _, err := d.Get(t.Context(), "key")
 	wantError(t, "a read", err, disk.ErrDamaged)
 	wantError(t, "a read", err, ErrClosed)
+}
+
+func TestAWatchKeepsWhatItHasReadWhenTheNextKeyMustWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		watcher, _, err := d.Watch(d.ctx, document.Prefix, Session{})
+		must(t, err)
+		small, large := document.Prefix+"a", document.Prefix+"b"
+		d.write(Op{Key: small, Value: []byte(`{"n":1}`), Blind: true}, Op{Key: large, Value: fmt.Appendf(nil, `{"n":"%040000d"}`, 1), Blind: true})
+		next := func(want string) {
+			ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+			defer cancel()
+			if changes, err := watcher.Next(ctx); err != nil || len(changes) != 1 || changes[0].Item.Key != want {
+				t.Errorf("the watch gave %d changes, want %q: %v", len(changes), want, err)
+			}
+		}
+		d.documents.large.Lock() // as another's merge would
+		next(small)
+		d.documents.large.Unlock()
+		next(large)
+	})
 }

@@ -55,10 +55,15 @@ func (u Undecodable) Unwrap() error { return envelope.ErrUndecodable }
 // of returns the value of one of a key's versions.
 func (v *values) of(key string, version causal.Version) ([]byte, error) {
 	value, err := v.Decode(version.Value)
-	if errors.Is(err, envelope.ErrUndecodable) {
+	if neverDecodes(err) {
 		err = undecodable(key, version)
 	}
 	return value, err
+}
+
+// neverDecodes reports whether an error from Decode is one that no repair will end.
+func neverDecodes(err error) bool {
+	return errors.Is(err, envelope.ErrUndecodable) && !errors.Is(err, ErrDamaged)
 }
 
 // stored returns a version's envelope. It fails as a read would if the replica lacks the dictionary for that.

@@ -21,6 +21,8 @@ const (
 	watchPause = 2 * time.Millisecond
 	// watchBytesMax bounds what one call to Next returns.
 	watchBytesMax = 1 << 20
+	// watchReadTime is how long one call to Next goes on to further keys.
+	watchReadTime = 100 * time.Millisecond
 	// A watcher that is behind looks this far ahead at a time: some milliseconds' work.
 	watchEntriesMax, watchKeysMax = 16 << 10, 1 << 10
 )
@@ -77,12 +79,21 @@ func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watc
 	return w, r.reader.sessionAt(w.done), nil
 }
 
-// Next waits for changes. It can be called again after ctx's error.
-func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
+// Await waits until there are changes. An error from ctx loses no work.
+func (w *Watcher) Await(ctx context.Context) error {
 	for !w.reset && len(w.keys) == 0 {
 		if err := w.advance(ctx); err != nil {
-			return nil, err
+			return err
 		}
+	}
+	return nil
+}
+
+// Next waits for changes, and reads them. It can be called again after ctx's error, or ErrOverloaded.
+// But it then begins its reads again, so ctx must allow for the read of one key and a sync.
+func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
+	if err := w.Await(ctx); err != nil {
+		return nil, err
 	}
 	changes, err := w.take(ctx)
 	if err != nil && ctx.Err() != nil {
@@ -184,10 +195,14 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 
 // read returns the first of the changed keys, and how far the log must be synced to show them.
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
-	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
+	began := time.Now()
+	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax && (len(changes) == 0 || time.Since(began) < watchReadTime); {
 		item, touched, err := w.r.reader.readItem(ctx, w.keys[len(changes)])
 		skipped := errors.As(err, new(Undecodable))
 		if err != nil && !skipped {
+			if len(changes) > 0 {
+				break // the next call meets it
+			}
 			return nil, 0, err
 		}
 		changes = append(changes, Change{Item: item, Reset: skipped, At: w.r.reader.sessionAt(w.done)})

@@ -39,8 +39,8 @@ type conn struct {
 	overLimit     bool
 	place         *list.Element // nil once it is closed
 	busy          bool          // from a request's headers until its answer is sent
-	authenticated bool          // set only by the connection's goroutine
-	quietSince    time.Time     // for a stranger, when it connected
+	authenticated bool          // its latest request showed a good token; set only by the connection's goroutine
+	quietSince    time.Time     // when it connected, or last finished a request that had a good token
 }
 
 func newConn(l *listener, raw net.Conn) *conn {

@@ -9,14 +9,14 @@ import (
 type connKey struct{}
 
 // OverLimit reports whether the request came on a connection beyond the limit.
-// The handler should refuse it and close the connection.
+// The handler should close the connection, and refuse all but the operator.
 func OverLimit(r *http.Request) bool {
 	c, ok := r.Context().Value(connKey{}).(*conn)
 	return ok && c.overLimit
 }
 
-// MarkAuthenticated says that the request's sender is known. Until then its connection is a
-// stranger's, which a newcomer may displace even while it is busy.
+// MarkAuthenticated says that the request's sender is known. Until then, in each request, its connection
+// is a stranger's, which a newcomer may displace even while it is busy.
 func MarkAuthenticated(r *http.Request) {
 	if c, ok := r.Context().Value(connKey{}).(*conn); ok && !c.authenticated {
 		c.listener.mu.Lock()

@@ -90,7 +90,9 @@ func (l *listener) setQuiet(c *conn, quiet bool) {
 		l.evict(c)
 		return
 	}
-	if c.busy = !quiet; quiet && c.authenticated {
+	if c.busy = !quiet; c.busy {
+		c.authenticated = false // the last request's token says nothing of this one
+	} else if c.authenticated {
 		c.quietSince = time.Now()
 		l.conns.MoveToBack(c.place)
 	}

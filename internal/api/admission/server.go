@@ -37,6 +37,9 @@ type Server struct {
 	Logger          *slog.Logger
 }
 
+// ConnectionsWithin returns the most Connections that take no more than so many descriptors.
+func ConnectionsWithin(descriptors int64) int64 { return descriptors * 4 / 5 }
+
 // Serve serves ln until ctx ends, and closes it. It returns nil after a clean stop.
 func (s Server) Serve(ctx context.Context, ln net.Listener) error {
 	running, stop := context.WithCancel(ctx)
@@ -69,6 +72,9 @@ func (s Server) serve(w http.ResponseWriter, r *http.Request) {
 	c := r.Context().Value(connKey{}).(*conn)
 	if c.socket.open.Err() != nil { // it was displaced, or the server is stopping
 		panic(http.ErrAbortHandler)
+	}
+	if len(r.Method)+len(r.RequestURI) > strangerHeaderBytes { // net/http keeps a connection's last request line while it is idle
+		w.Header().Set("Connection", "close")
 	}
 	s.Handler.ServeHTTP(w, paced(r, c.socket))
 }

@@ -139,6 +139,14 @@ func (v *visitor) status() int {
 	return resp.StatusCode
 }
 
+// keepAsking follows each answer with a stranger's request.
+func (v *visitor) keepAsking() {
+	for v.status() == 200 {
+		time.Sleep(quietEnough / 3)
+		io.WriteString(v, request("/?stranger", 0))
+	}
+}
+
 func (v *visitor) wasRead() bool {
 	synctest.Wait()
 	select {
@@ -273,16 +281,10 @@ func TestSilentConnectionsGiveWayToANewcomer(t *testing.T) {
 
 func TestStrangersGiveWayToANewcomerWhateverTheyDo(t *testing.T) {
 	for name, occupy := range map[string]func(*site){
-		"withhold a body": func(s *site) { s.send("GET /?stranger HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n") },
-		"take no answer":  func(s *site) { s.send(request("/large?stranger", 0)) },
-		"keep asking": func(s *site) {
-			go func(v *visitor) {
-				for v.status() == 200 {
-					time.Sleep(quietEnough / 3)
-					io.WriteString(v, request("/?stranger", 0))
-				}
-			}(s.send(request("/?stranger", 0)))
-		},
+		"withhold a body":                        func(s *site) { s.send("GET /?stranger HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n") },
+		"take no answer":                         func(s *site) { s.send(request("/large?stranger", 0)) },
+		"keep asking":                            func(s *site) { go s.send(request("/?stranger", 0)).keepAsking() },
+		"keep asking, having once shown a token": func(s *site) { go s.send(request("/", 0)).keepAsking() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			withSite(t, func(t *testing.T, s *site) {

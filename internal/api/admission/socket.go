@@ -11,7 +11,7 @@ const (
 	// usualHeaderBytes is what a connection may send before its request is
 	// understood: a token, and a context of a few hundred siblings.
 	usualHeaderBytes = 24 << 10
-	// strangerHeaderBytes is the same, with a TLS handshake, for one that has yet to show a token.
+	// strangerHeaderBytes is the same, with a TLS handshake, for one whose last request showed no token.
 	// Reading it takes net/http several times as much, and every connection may be a stranger's.
 	strangerHeaderBytes = 12 << 10
 )

@@ -1,0 +1,13 @@
+# A10 S6: Idle connections used up the descriptors
+
+2027-01-05. Fixed.
+
+**How it showed.** Strangers connected and said nothing. The next flush could open no file, and the member said `disk_failed` until it was restarted.
+
+**Cause.** The limit on connections followed `--memory` alone, and any error of a flush was taken for a failed disk.
+
+**Fix.** Clients get at most half of the process's descriptors.
+
+**Test.** `TestClientsGetOnlyHalfOfTheDescriptors`.
+
+**Cost.** Under a low limit on open files a member serves fewer connections: 409 with 1,024 files.

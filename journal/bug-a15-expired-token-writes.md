@@ -1,0 +1,11 @@
+# A15: A token that expired during a slow body still wrote
+
+2027-01-05. Fixed.
+
+**How it showed.** Ops that were sent three seconds after their token had expired were made.
+
+**Cause.** After the body, only the revocation was checked again.
+
+**Fix.** The whole check is repeated as the body comes, and once the write has had its turn.
+
+**Test.** `TestAWriteIsRefusedIfItsTokenExpiredWhileItsBodyCame`.

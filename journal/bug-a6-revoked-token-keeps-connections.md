@@ -1,0 +1,11 @@
+# A6: A revoked token kept every connection
+
+2027-01-05. Fixed.
+
+**How it showed.** A token was shown once on each of 1,024 connections, which then asked only for `/healthz`. Crews and the operator got `overloaded`, after the revocation too.
+
+**Cause.** A connection that had shown a token counted as authenticated for life. Nor did a slow body or a long page look at its token again.
+
+**Fix.** The mark lasts for one request. A body and an answer check the token at each piece. A connection beyond the limit may still revoke, with the admin right.
+
+**Tests.** `TestStrangersGiveWayToANewcomerWhateverTheyDo`, `TestASlowBodyEndsWithItsToken` and `TestTheOperatorCanRevokeATokenThatKeepsEveryConnectionBusy`.
