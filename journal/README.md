@@ -222,3 +222,7 @@ Its status is `Fixed` or `Open`.
 | [A10 S6: Idle connections used up the descriptors](bug-a10-descriptors.md) | 2027-01-05 | Fixed |
 | [A4: Watches of documents stopped for good](bug-a4-watches-never-report.md) | 2027-01-05 | Fixed |
 | [P5: The feed listed puts with no value, and moved on](bug-p5-feed-drops-values.md) | 2027-01-05 | Fixed |
+| [C1: A resumed full resync brought a deleted record back](bug-c1-resumed-resync.md) | 2027-01-05 | Fixed |
+| [C2: A full resync removed a sibling that nobody had replaced](bug-c2-key-before-split-record.md) | 2027-01-05 | Fixed |
+| [O2: A restore resumed the old store's transfer](bug-o2-transfer-of-another-store.md) | 2027-01-05 | Fixed |
+| [T2: One document with large cuts made every state delta fail](bug-t2-large-cuts.md) | 2027-01-05 | Fixed |

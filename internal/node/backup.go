@@ -111,6 +111,11 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	if err := file.Save(); err != nil {
 		return err
 	}
+	for _, name := range []string{replica.IncomingDir, replica.SnapshotsDir} { // of the store that was moved away
+		if err := disk.RemoveAll(files, files.PathJoin(dataDir, name)); err != nil {
+			return err
+		}
+	}
 	if err = unpack(files, storeDir, archive); err == nil {
 		err = readThrough(files, storeDir)
 	}

@@ -56,12 +56,15 @@ type IncomingTerms struct {
 	Sender causal.MemberID
 	Ask    Ask
 	Offer  Offer
+	// AcceptedAt is a moment of the store that asked.
+	AcceptedAt Session
 	// Abandoned says that the replica failed with the incoming delta complete. Only a start can tell whether it was installed.
 	Abandoned bool
 }
 
 // IncomingProgress is how much has been staged.
 type IncomingProgress struct {
+	StagedAt      Session      // no earlier than any record that the chunks were worked out against
 	Through       string       // the last key staged
 	Split         store.Queued // the next key and its last dot staged, if only some have been (R19)
 	SplitBytes    int          // of that key so far
@@ -120,7 +123,7 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	if _, err := s.r.DurableClock(ctx); err != nil {
 		return err
 	}
-	s.Offer = offer
+	s.Offer, s.AcceptedAt = offer, s.r.reader.session()
 	if !offer.Full {
 		listed, fit, err := s.r.pending.keysToList(offer.cover())
 		if err != nil {
@@ -210,9 +213,10 @@ func (s *IncomingDelta) Add(part Part) error {
 }
 
 // passOver handles the keys that the sender skipped. In a full resync it has
-// none of them, and each counts as sent empty.
+// none of them, and each counts as sent empty. Those before a split record were handled with its first piece.
+// One that has appeared since is an own write, or a tombstone whose trimming a restart undid, and may stay.
 func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover) error {
-	for s.Offer.Full && s.held.Valid() && skipped(s.held.Key()) {
+	for s.Offer.Full && s.Split.Key == "" && s.held.Valid() && skipped(s.held.Key()) {
 		if err := s.join(causal.Delta{Key: s.held.Key()}, own); err != nil {
 			return err
 		}
@@ -323,7 +327,7 @@ func (s *IncomingDelta) closeChunk() error {
 	if err != nil {
 		return err
 	}
-	s.Chunks++
+	s.Chunks, s.StagedAt = s.Chunks+1, s.r.reader.session()
 	return disk.Save(s.r.volume, s.r.path(IncomingDir, progressFile), s.IncomingProgress)
 }
 
@@ -390,4 +394,26 @@ func (rc *recovery) recoverIncoming() error {
 	}
 	r.transfers.incoming.Store(s)
 	return nil
+}
+
+// discardForeign drops an incoming delta that was not staged against this store as it now is (R9). A restore, or
+// folders that are moved by hand, can put another store beside it, or an earlier or later state of the same.
+func (rc *recovery) discardForeign() error {
+	r := rc.r
+	s := r.transfers.incoming.Load()
+	if s == nil {
+		return nil
+	}
+	holds := func(at Session) bool {
+		held, _ := r.Holds(at) // if damage hides the answer, beginning again costs only time
+		return held
+	}
+	ours := holds(s.AcceptedAt) && (s.Chunks == 0 || holds(s.StagedAt))
+	for origin, counter := range r.history.Clock {
+		ours = ours && (origin.Member() == r.opts.Member || counter <= s.Ask.Clock[origin]) // R8
+	}
+	if ours {
+		return nil
+	}
+	return s.Discard()
 }

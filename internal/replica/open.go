@@ -112,6 +112,9 @@ func (rc *recovery) recover() error {
 	if err := rc.beginIncarnation(); err != nil {
 		return err
 	}
+	if err := rc.discardForeign(); err != nil { // only now does the store know where the last incarnation ended
+		return err
+	}
 	return r.transfers.dequeueUninstalled()
 }
 

@@ -34,6 +34,8 @@ type pass struct {
 	told   map[store.Range]bool
 	// pendingFrom is the first key whose pending removals have not been sent.
 	pendingFrom string
+	// begun is the last key that has been sent in pieces. With its first the asker is done with all earlier keys, and may resume after any.
+	begun string
 }
 
 // pass closes records.
@@ -115,6 +117,7 @@ func (p *pass) add(key string, record store.Record) error {
 			p.part.Sent++
 			return nil
 		}
+		p.begun = key
 		if err := p.flush(); err != nil {
 			return err
 		}
@@ -146,11 +149,11 @@ func (p *pass) flush() error {
 	return err
 }
 
-// addPending gives the part the pending removals of the keys that it ends. If they are many, the first go ahead in parts of their own.
+// addPending gives the part the pending removals of the keys that it ends or passes. If they are many, the first go ahead in parts of their own.
 func (p *pass) addPending() error {
 	keys := store.Range{From: p.pendingFrom}
 	if !p.part.Last {
-		if keys.To = keyAfter(p.part.Through); keys.To <= keys.From {
+		if keys.To = max(keyAfter(p.part.Through), p.begun); keys.To <= keys.From {
 			return nil
 		}
 	}

@@ -55,7 +55,7 @@ func (o *Offer) cover() causal.Cover {
 // including Through, and perhaps the start of the next. The last part covers all the rest.
 type Part struct {
 	Deltas causal.Columns // which name origins by the Offer's clock
-	// Pending has some of the sender's pending removals. Each comes no later than its key.
+	// Pending has some of the sender's pending removals. Each comes no later than its key, or the first piece of any later one.
 	Pending []causal.Pending
 	// Holes are where the sender could not read (R14). Each comes no later than the first key in it.
 	Holes   []store.Range

@@ -125,7 +125,7 @@ type Limit struct {
 // AllValues is for a Limit.
 func AllValues(causal.Dot) bool { return true }
 
-// headBytes is about what a version takes in memory, apart from its value.
+// headBytes is about what a version takes in memory, apart from its value and its cut.
 const headBytes = 160
 
 // Page takes versions up to a limit.
@@ -136,7 +136,7 @@ func (c *Cursor) Page(l Limit) (page causal.Record) {
 	narrow, n := c.rest, 0
 	for size := 0; c.Before(l.Through) && (l.Versions == 0 || n < l.Versions) && (l.Bytes == 0 || size < l.Bytes); n++ {
 		v, ok := c.Take(l.Values != nil && l.Values(c.Head().Dot))
-		if size += headBytes + len(v.Value); ok && c.reader != nil {
+		if size += headBytes + len(v.Value) + len(v.Cut); ok && c.reader != nil {
 			page.Versions = append(page.Versions, v)
 		}
 	}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// putPieces gives a key some siblings, each of which fills a part.
+func (d *depot) putPieces(key string, siblings int) {
+	photo := make([]byte, partBytesMax)
+	for range siblings {
+		_, _ = rand.NewChaCha8([32]byte{}).Read(photo)
+		d.put(key, string(photo), nil)
+	}
+}
+
+var errCut = errors.New("the link is cut")
+
+// resyncFor takes some parts of a full resync over one connection, from where the last left off. It reports whether that is installed.
+func (d *depot) resyncFor(sender *depot, parts int) bool {
+	d.t.Helper()
+	incoming := d.Transfers().Incoming()
+	fresh := incoming == nil
+	if fresh {
+		var err error
+		incoming, err = d.Transfers().BeginIncoming(d.ctx, sender.opts.Member, true)
+		must(d.t, errors.Join(err, sender.Transfers().DropSnapshot("kept"), sender.Transfers().TakeSnapshot(d.ctx, "kept")))
+	}
+	snapshot, err := sender.Transfers().OpenSnapshot("kept")
+	must(d.t, err)
+	defer snapshot.Close()
+	if fresh {
+		must(d.t, incoming.Accept(d.ctx, snapshot.Offer(incoming.Ask)))
+	}
+	ask := incoming.Ask
+	ask.Split = incoming.Split
+	err = snapshot.Send(ask, true, incoming.Through, func(p Part) error {
+		if parts--; parts < 0 {
+			return errCut
+		}
+		return incoming.Add(p)
+	})
+	if errors.Is(err, errCut) {
+		must(d.t, incoming.Pause())
+		return false
+	}
+	must(d.t, errors.Join(err, incoming.Install(d.ctx)))
+	return true
+}
+
+func TestAResyncThatIsCutWithinARecordBringsThePendingRemovalsBeforeIt(t *testing.T) {
+	asker, sender := newDepot(t, 1), newDepot(t, 2)
+	sender.write(Op{Key: wagon, Delete: true, Context: asker.put(wagon, "deleted", nil)})
+	sender.stabilise()
+	queued, err := sender.store.Queue(nil, sender.Watermark(), 1)
+	must(t, err)
+	sender.trimmer.dropTombstones(queued)
+	sender.putPieces(wagon+"/photos", 3)
+	for !asker.resyncFor(sender, 1) {
+	}
+	asker.want(wagon)
+}
+
+func TestAKeyThatAppearsBeforeASplitRecordCostsItNoSibling(t *testing.T) {
+	asker, sender := newDepot(t, 1), newDepot(t, 2)
+	sender.put("m", "nobody replaced this", nil)
+	asker.replay(sender)
+	sender.putPieces("m", 3)
+	if asker.resyncFor(sender, 1); asker.Transfers().Incoming().Split.Key != "m" {
+		t.Fatal("the record is not split")
+	}
+	asker.put("l", "made meanwhile", nil)
+	for !asker.resyncFor(sender, 1) {
+	}
+	if asker.want("l", "made meanwhile"); len(asker.get("m").Siblings) != 4 {
+		t.Errorf("%d siblings of 4 are left", len(asker.get("m").Siblings))
+	}
+}
+
+// stageOn copies the incoming delta to another disk.
+func (d *depot) stageOn(files *disktest.Disk) {
+	names, err := d.files.List(d.path(IncomingDir))
+	must(d.t, errors.Join(err, disk.MakeDir(files, d.path(IncomingDir))))
+	for _, name := range names {
+		path := d.path(IncomingDir, name)
+		data, err := disk.ReadFile(d.files, path)
+		must(d.t, err)
+		must(d.t, disk.Replace(files, path, func(w io.Writer) error { _, err := w.Write(data); return err }))
+	}
+}
+
+func TestAnIncomingDeltaIsResumedOnlyOnTheStoreThatAskedForIt(t *testing.T) {
+	asker, sender, other := newDepot(t, 1), newDepot(t, 2), newDepot(t, 1)
+	sender.put("deleted", "old", nil)
+	other.replay(sender)
+	other.put("own", "x", nil)
+	stores := map[string]*disktest.Disk{"another": other.files.Crash(0, 0), "an earlier": asker.files.Crash(0, 0)}
+	sender.delete("deleted")
+	sender.putPieces("photos", 6)
+	asker.put("own", "x", nil)
+	asker.resyncFor(sender, 1)
+	stores["a slightly earlier"] = asker.files.Crash(0, 0)
+	asker.put("own", "y", nil)
+	asker.resyncFor(sender, 2)
+
+	later := asker.on(asker.files.Crash(0, 0))
+	if later.Transfers().Incoming() == nil {
+		t.Fatal("its own store does not resume it")
+	}
+	must(t, later.Transfers().Incoming().Discard())
+	later.deliver(sender.batches(1)[0])
+	later.want("deleted", "old")
+	stores["a later"] = later.files.Crash(0, 0)
+
+	for name, files := range stores {
+		asker.stageOn(files)
+		d := asker.on(files)
+		if d.Transfers().Incoming() != nil {
+			t.Errorf("%s store resumes it", name)
+		}
+		for !d.resyncFor(sender, 10) {
+		}
+		d.want("deleted")
+	}
+}
+
+// Each version is a few kilobytes, and its cut describes a hundred times as much.
+func TestLargeCutsMakeNoLargePartOfAStateDeltaOrARepair(t *testing.T) {
+	const versions, fields, bytesMax = 8, 200, 4 * partBytesMax
+	writer, sender := newDepot(t, 1), newDepot(t, 2)
+	var carried []causal.Context
+	for i := range versions {
+		patch := sprawl(i*fields, fields, "1")
+		carried = append(carried, writer.patch(fmt.Sprintf(`{"kept%d":1,%s`, i, patch[1:]), nil))
+	}
+	for i, seen := range carried {
+		sender.patch(string(sprawl(i*fields, fields, "null")), seen)
+	}
+	sender.replay(writer)
+
+	asker, all := newDepot(t, 3), 0
+	_, parts := asker.ask(sender)
+	for _, p := range parts {
+		if all += p.Deltas.Size(); p.Deltas.Size() > bytesMax {
+			t.Errorf("a part of %d bytes", p.Deltas.Size())
+		}
+	}
+	if asker.finish(parts); all < 2*bytesMax || !bytes.Equal(asker.get(worldDocument).Document.JSON, sender.get(worldDocument).Document.JSON) {
+		t.Errorf("%d bytes were sent, and the document is %.100s", all, asker.get(worldDocument).Document.JSON)
+	}
+	copied, err := sender.damage.Copy(sender.ctx, RangeAsk{Range: store.Range{From: worldDocument}, BytesMax: partBytesMax})
+	if must(t, err); copied.Records.Size() > bytesMax {
+		t.Errorf("a repair's part of %d bytes", copied.Records.Size())
+	}
+}
