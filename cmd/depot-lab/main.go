@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,6 +17,7 @@ import (
 type commands struct {
 	Bench    benchCmd    `cmd:"" help:"Run a standard benchmark on this machine."`
 	Check    checkCmd    `cmd:"" help:"Put real members under load and faults, and check each promise."`
+	Record   recordCmd   `cmd:"" help:"Record real members under faults of disks and operators too, and judge them by the list of promises."`
 	Field    fieldCmd    `cmd:"" help:"Run several members on each of many machines."`
 	Report   reportCmd   `cmd:"" help:"Check the results of a run across machines, and print its figures."`
 	Simulate simulateCmd `cmd:"" help:"Predict how fast edits spread, with real protocol cores on modelled machines."`
@@ -24,11 +26,18 @@ type commands struct {
 	Load     loadCmd     `cmd:"" help:"Be one depot's crews and observer, in a run across machines."`
 }
 
+// exitStatus is the error of a child process that has already said what went wrong.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	stop()
-	if err != nil {
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		os.Exit(int(status))
+	} else if err != nil {
 		fmt.Fprintln(os.Stderr, "depot-lab:", err)
 		os.Exit(1)
 	}

@@ -19,25 +19,27 @@ const (
 	blockAttempts = 20
 )
 
-// block is a run of addresses in 127/8. A listener on its first address tells
+// Block is a run of addresses in 127/8. A listener on its first address tells
 // other clusters that it is taken.
-type block struct {
+type Block struct {
 	second, third byte
 	claim         net.Listener
 }
 
-func reserveBlock() (b *block, err error) {
+// ReserveBlock takes a block that no other cluster has.
+func ReserveBlock() (b *Block, err error) {
 	for range blockAttempts {
-		b = &block{second: byte(2 + rand.IntN(250)), third: byte(rand.IntN(16) * blockSize / 256)}
-		if b.claim, err = net.Listen("tcp", netip.AddrPortFrom(b.ip(0), apiPort).String()); err == nil {
+		b = &Block{second: byte(2 + rand.IntN(250)), third: byte(rand.IntN(16) * blockSize / 256)}
+		if b.claim, err = net.Listen("tcp", netip.AddrPortFrom(b.IP(0), apiPort).String()); err == nil {
 			return b, nil
 		}
 	}
 	return nil, fmt.Errorf("reserve loopback addresses: %w", err)
 }
 
-func (b *block) ip(i int) netip.Addr {
+// IP returns the address of member i, from 1.
+func (b *Block) IP(i int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, b.second, b.third + byte(i/256), byte(i)})
 }
 
-func (b *block) release() { b.claim.Close() }
+func (b *Block) release() { b.claim.Close() }

@@ -39,7 +39,7 @@ type Cluster struct {
 	Network *shaper.Network // knows members by their Index
 
 	config Config
-	block  *block
+	block  *Block
 
 	mu      sync.Mutex
 	members []*Member
@@ -50,7 +50,7 @@ func Found(ctx context.Context, config Config) (*Cluster, error) {
 	if config.Members < 1 {
 		return nil, errors.New("a cluster needs at least one member")
 	}
-	block, err := reserveBlock()
+	block, err := ReserveBlock()
 	if err != nil {
 		return nil, err
 	}

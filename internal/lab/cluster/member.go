@@ -50,7 +50,7 @@ func NewMember(binary, dir string, api, peerListen netip.AddrPort) *Member {
 	return &Member{Name: filepath.Base(dir), Dir: dir, URL: "http://" + api.String(), PeerListen: peerListen, binary: binary, listen: api}
 }
 
-func newMember(config Config, b *block, index int) (*Member, error) {
+func newMember(config Config, b *Block, index int) (*Member, error) {
 	if index >= blockSize-1 {
 		return nil, fmt.Errorf("one machine has addresses for %d members at most", blockSize-1)
 	}
@@ -58,7 +58,7 @@ func newMember(config Config, b *block, index int) (*Member, error) {
 	if index < len(config.Names) {
 		name = config.Names[index]
 	}
-	at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(b.ip(index+1), port) }
+	at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(b.IP(index+1), port) }
 	m := NewMember(config.Binary, filepath.Join(config.Dir, name), at(apiPort), at(declaredPort))
 	m.Index, m.Address, m.Pprof = index, at(declaredPort), at(pprofPort)
 	m.Flags, m.Env = slices.Clone(config.Flags), slices.Clone(config.Env)

@@ -1,0 +1,108 @@
+package fault
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+	"depotledger.example/depot/internal/lab/recorder/rig"
+)
+
+func flipAt(path string, offset int64) bool {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	b := make([]byte, 1)
+	if _, err := f.ReadAt(b, offset); err != nil {
+		return false
+	}
+	b[0] ^= 4
+	_, err = f.WriteAt(b, offset)
+	return err == nil && f.Sync() == nil
+}
+
+// flipAny flips a bit in one of the files that match.
+func (h *hand) flipAny(pattern string) string {
+	files, _ := filepath.Glob(pattern)
+	for _, i := range h.rng.Perm(len(files)) {
+		if info, err := os.Stat(files[i]); err == nil && info.Size() > 0 && flipAt(files[i], h.rng.Int64N(info.Size())) {
+			return filepath.Base(files[i])
+		}
+	}
+	return ""
+}
+
+// flipTag damages each block of records that holds a key with this tag.
+func flipTag(m *rig.Member, tag string) (flipped int) {
+	files, _ := filepath.Glob(filepath.Join(m.Data(), "store", "*.sst"))
+	for _, file := range files {
+		table, _ := os.ReadFile(file)
+		// A table begins with a few lengths and its first key. Those of records begin with "r".
+		if at := bytes.Index(table, []byte(tag)); at >= 0 && bytes.IndexByte(table[2:7], 'r') >= 0 && flipAt(file, int64(at)) {
+			flipped++
+		}
+	}
+	return flipped
+}
+
+func (h *hand) damaged(what string, m *rig.Member, start int64, text string) {
+	e := &record.Entry{Kind: record.KindDamage, What: what, Start: start, Text: text}
+	if m != nil {
+		e.Member = m.Name
+	}
+	h.c.Record.Add(e)
+	h.EverDamaged.Store(true)
+	h.Flipped.Store(true)
+	h.c.Say("%s %s %s", what, e.Member, text)
+}
+
+func loseDictionary(m *rig.Member) int {
+	files, _ := filepath.Glob(filepath.Join(m.Data(), "dictionaries", "*"))
+	for _, file := range files {
+		os.Remove(file)
+	}
+	return flipTag(m, "~dictionary/")
+}
+
+func flip(h *hand, m *rig.Member) {
+	// One flip for each store, and only at a minority, so that all has a good copy.
+	if !h.first("flip"+m.Name) || !h.first("flip") && !h.first("flip again") {
+		return
+	}
+	start := h.c.Record.Now()
+	if h.oneIn(4) {
+		defer h.note("kill", m, "to lose its dictionary")()
+		h.c.Kill(m)
+		h.damaged("flip", m, start, fmt.Sprint("dictionary, in tables: ", loseDictionary(m)))
+		h.c.Start(m)
+		return
+	}
+	h.damaged("flip", m, start, h.flipAny(filepath.Join(m.Data(), "store", "*.sst")))
+	if h.oneIn(2) {
+		h.c.Call(m.Process.Load(), "POST", "/v1/scrub", nil, nil)
+	}
+}
+
+func logFlip(h *hand, m *rig.Member) {
+	if !h.mayDestroy(m) {
+		return
+	}
+	defer h.note("logflip", m, "")()
+	if h.oneIn(2) {
+		defer h.isolate(m)()
+		h.sleep(200, 1000)
+	}
+	h.c.Kill(m)
+	if h.oneIn(3) {
+		store := filepath.Join(m.Data(), "store")
+		h.damaged("logflip", m, 0, h.flipAny(filepath.Join(store, "MANIFEST"))+" "+h.flipAny(filepath.Join(store, "MANIFEST.copy")))
+	} else {
+		h.damaged("logflip", m, 0, h.flipAny(filepath.Join(m.Data(), "log", "*", "*.log")))
+	}
+	h.c.NewLife(m, "logflip", 0)
+	h.c.Start(m)
+}

@@ -1,0 +1,105 @@
+// Package fault is what the recorder does to the members, and to their disks and links.
+package fault
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/internal/lab/recorder/rig"
+)
+
+// A Kind is one kind of episode. It leaves its members running and linked.
+type Kind struct {
+	name, disk, about string
+	everyone          bool // it takes all members at once
+	do                func(h *hand, m *rig.Member)
+}
+
+var kinds = []Kind{
+	{"kill", "", "SIGKILL, and a start a while later", false, kill},
+	{"restart", "", "SIGTERM, and a start a while later", false, restart},
+	{"pause", "", "SIGSTOP and SIGCONT", false, pause},
+	{"cut", "", "one or two members are cut off, silently or with resets", false, cut},
+	{"killall", "", "SIGKILL of every member at once", true, killAll},
+	{"expire", "", "a retention of 3 s, and absences longer than that", false, expire},
+	{"wipe", "", "an empty disk, at times only once the status shows no unsent edits", false, wipe},
+	{"restore", "", "depot backup, and depot restore of one of any age at any member", false, restore},
+	{"strand", "", "a cut-off member is backed up and wiped; the backup is restored a phase later", false, strand},
+	{"minority", "", "two members are cut off, and one is wiped and returns before the other", true, minority},
+	{"copy", "", "an older copy of the data folder is put back", false, copyBack},
+	{"rollback", "ext4", "an older image of the disk is put back, block by block", false, rollback},
+	{"flip", "", "a flipped bit in one member's table, or its dictionary lost", false, flip},
+	{"logflip", "", "a flipped bit in a killed member's log, or in both its manifests; it counts as a lost disk", false, logFlip},
+	{"loss", "", "the same keys are damaged on every disk, and the loss is accepted", true, loss},
+	{"losskill", "", "the same, and the accepting member is killed part way", true, lossKill},
+	{"dictionary", "", "every member loses the dictionary's file and record", true, dictionary},
+	{"full", "tmpfs", "a full disk, at times across a restart", false, full},
+	{"shortdisk", "tmpfs", "a cut-off member that is short of disk has a table of unsent edits damaged", true, shortDisk},
+	{"power", "ext4", "a power cut, which drops all that was not synced", false, power},
+	{"powerall", "ext4", "a power cut at every member at once", true, powerAll},
+	{"eio", "ext4", "a disk fails under a running member, which is then started again", false, eio},
+	{"join", "", "a member is added", false, join},
+	{"remove", "", "a member is drained and removed, and its disk thrown away", false, remove},
+}
+
+// A Set is the kinds of fault in a run.
+type Set []Kind
+
+// Has reports whether a kind is in the set.
+func (s Set) Has(name string) bool {
+	return slices.ContainsFunc(s, func(f Kind) bool { return f.name == name })
+}
+
+// Disk is the kind of disk that the faults need.
+func (s Set) Disk() string {
+	for _, kind := range []string{"ext4", "tmpfs"} {
+		if slices.ContainsFunc(s, func(f Kind) bool { return f.disk == kind }) {
+			return kind
+		}
+	}
+	return "dir"
+}
+
+// String gives the names, as Named takes them.
+func (s Set) String() string {
+	var names []string
+	for _, f := range s {
+		names = append(names, f.name)
+	}
+	return cmp.Or(strings.Join(names, ","), "none")
+}
+
+// Describe lists every kind of fault, one a line.
+func Describe() string {
+	var text strings.Builder
+	for _, f := range kinds {
+		fmt.Fprintf(&text, "  %-11s %s\n", f.name, f.about)
+	}
+	return text.String()
+}
+
+// Named reads a list of kinds and groups, with commas.
+func Named(list string) (Set, error) {
+	groups := map[string]string{
+		"plain": "kill,restart,pause,cut",
+		"known": "strand,loss,losskill,dictionary,shortdisk",
+	}
+	var chosen Set
+	for _, name := range strings.Split(list, ",") {
+		i := slices.IndexFunc(kinds, func(f Kind) bool { return f.name == name })
+		switch {
+		case i >= 0:
+			chosen = append(chosen, kinds[i])
+		case name == "all":
+			chosen = append(chosen, kinds...)
+		case groups[name] != "":
+			group, _ := Named(groups[name])
+			chosen = append(chosen, group...)
+		case name != "none":
+			return nil, fmt.Errorf("no fault is called %q", name)
+		}
+	}
+	return chosen, nil
+}

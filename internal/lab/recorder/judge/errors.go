@@ -1,0 +1,64 @@
+package judge
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+// checkError demands a fault that explains each error.
+func (j *Judge) checkError(e *record.Entry) {
+	from, _ := j.phaseOf(e.Start)
+	life := j.lives[e.Life]
+	promise, excuse, fine := "D20", "", false
+	switch e.Code {
+	case "no_answer", "overloaded", "too_many_siblings", "not_a_counter":
+		fine = true
+	case "timeout":
+		promise = "B16"
+	case "syncing":
+		promise = "B13 D31 D32"
+		fine = life.born.End > from || from == 0 || life.born.What == "rollback" ||
+			life.last != nil && j.happened(e, "", from, "restore", "copy", "rollback") || // a backup has edits that its last disk made
+			j.entries[0].What == "short-retention" || e.SessionLife != 0 && e.SessionLife != e.Life ||
+			j.happened(e, e.Member, e.Start, "eio")
+	case "session_lost":
+		promise, fine = "B6 D13 D31", e.SessionLife != e.Life || j.happened(e, e.Member, e.Start, "eio")
+		excuse = excuseIf(j.happened(e, e.Member, 0, record.KindDamage), "W12")
+	case "damaged":
+		promise = "B3 D31 D35"
+		fine = j.happened(e, "", from, record.KindDamage) || j.happened(e, "", 0, record.KindDamage) && j.happened(e, "", from, record.KindLife) ||
+			j.happened(e, e.Member, e.Start, "eio")
+	case "disk_full":
+		promise, fine = "B13 D38", j.happened(e, e.Member, from, "full", "shortdisk")
+	case "disk_failed":
+		promise, fine = "B13 D38", j.happened(e, e.Member, e.Start, "eio")
+	case "internal":
+		fine = j.happened(e, e.Member, e.Start, "eio", "restart")
+	case "outcome_unknown":
+		fine = j.happened(e, e.Member, e.Start, "eio", "restart") || j.happened(e, e.Member, from, "full", "shortdisk") || j.mayHaveForgotten(e)
+	case "member_removed":
+		promise, fine = "B13 D46", j.happened(e, e.Member, 0, "remove")
+	case "undecodable":
+		// While the damage is being dealt with, an error is not a wrong answer. At a survey it is for good.
+		promise, excuse = "B3 B19 D36 D39", excuseIf(j.happened(e, "", 0, "dictionary"), "W7")
+		fine = e.Survey == 0 && excuse != ""
+	case "bad_context":
+		promise = "D3"
+	}
+	if !fine {
+		j.fail(promise, "error-"+e.Code, excuse, e.Member, "nothing that was done to the member allows this answer", e)
+	}
+}
+
+// mayHaveForgotten says whether a call is a retry at a member whose record of the write may have been damaged.
+func (j *Judge) mayHaveForgotten(e *record.Entry) bool {
+	if e.Kind != record.KindWrite {
+		return false
+	}
+	first := j.writes[e.Write].first
+	from, _ := j.phaseOf(first.Start)
+	return first != e && slices.ContainsFunc(j.events, func(d *record.Entry) bool {
+		return d.Kind == record.KindDamage && (d.Member == "" || d.Member == e.Member) && d.End >= from && d.Start <= e.End
+	})
+}

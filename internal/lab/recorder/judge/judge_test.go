@@ -1,0 +1,350 @@
+package judge
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+// Each story is named after the rule that its doctored telling must break.
+var stories = map[string]func(s *story){
+	"lost-acked": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.get("b", "k=") // it need not have arrived
+		s.get("a", or(s, "k=x", "k="))
+	},
+	"lost-shown": func(s *story) { // a write removes a sibling that it had not seen
+		s.write("b", put("k", "x", nil))
+		seen := s.get("a", "k=x")
+		s.write("b", put("k", "y", nil))
+		s.get("a", "k=x,y")
+		s.write("a", put("k", "z", seen))
+		s.get("a", or(s, "k=y,z", "k=z"))
+	},
+	"lost-shown/chain": func(s *story) { // a value goes, and what overwrote it has not come
+		s.write("b", put("k", "x", nil))
+		y := s.write("b", put("k", "y", s.get("a", "k=x")))
+		s.write("b", put("k", "z", y))
+		s.get("a", or(s, "k=z", "k="))
+	},
+	"lost-batch": func(s *story) {
+		s.write("a", put("j", "x", nil), put("k", "y", nil))
+		s.get("b", "j=x")
+		s.get("b", or(s, "k=y", "k="))
+	},
+	"lost-batch/one-page": func(s *story) {
+		s.write("a", put("j", "x", nil), put("k", "y", nil))
+		s.scan("b", or(s, []string{"j=x", "k=y"}, []string{"j=x"})...)
+	},
+	"lost-acked-at-survey": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.disk(or(s, "a", "b"), "wipe", 0)
+		s.survey()
+	},
+	"lost-shown-at-survey": func(s *story) { // its own disk is gone, but another had it
+		s.write("a", put("k", "x", nil))
+		s.get("b", or(s, "k=", "k=x"))
+		s.disk("a", "wipe", 0)
+		s.survey()
+	},
+	"lost-acked-at-survey/drained": func(s *story) {
+		s.write("c", put("k", "x", nil))
+		s.event(record.KindFault, "removed", "c")
+		delete(s.lives, "c")
+		s.survey(or(s, []string{"k=x"}, nil)...)
+	},
+	"lost-copies-at-survey": func(s *story) {
+		s.write("a", put("k", "x", nil)).Copies = or(s, 1, 2)
+		s.disk("a", "wipe", 0)
+		s.survey()
+	},
+	"too-many-copies": func(s *story) {
+		s.write("a", put("k", "x", nil)).Copies = or(s, 2, 3)
+		s.get("c", "k=")
+	},
+	"lost-sent-at-survey": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.event(record.KindSent, "", "a")
+		s.disk("a", "wipe", 0)
+		s.survey(or(s, []string{"k=x"}, nil)...)
+	},
+	"lost-acked-in-session": func(s *story) {
+		s.session = 1
+		s.write("a", put("k", "x", nil))
+		s.disk("a", "wipe", 0)
+		s.session = or(s, 2, 1)
+		s.get("a", "k=")
+	},
+	"lost-acked-at-new-disk": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.survey("k=x")
+		s.disk("b", "wipe", 0)
+		s.get("b", or(s, "k=x", "k="))
+	},
+	"lost-acked-from-backup": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		backup := s.event(record.KindBackup, "restore", "a")
+		s.disk("a", "wipe", 0)
+		s.survey()
+		s.disk("b", "restore", backup.ID)
+		s.get("b", or(s, "k=x", "k="))
+	},
+	"not-caught-up": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.get("b", or(s, "k=", "k=x"))
+		s.disk("a", "wipe", 0)
+		s.get("a", "k=")
+	},
+	"overwritten-shown": func(s *story) {
+		s.write("a", put("k", "y", s.write("a", put("k", "x", nil))))
+		s.get("b", "k=x")
+		s.get("b", or(s, "k=y", "k=x,y"))
+	},
+	"overwritten-shown/field": func(s *story) {
+		s.write("a", set("f", "x", nil))
+		s.write("b", set("f", "y", s.field("a", "f", "x")))
+		s.field("b", "f", or(s, []string{"y"}, []string{"x", "y"})...)
+	},
+	"overwritten-shown-at-survey": func(s *story) { // a resurrection
+		s.write("b", del("k", s.write("a", put("k", "x", nil))))
+		s.survey(or(s, nil, []string{"k=x"})...)
+	},
+	"came-back": func(s *story) {
+		s.write("a", del("k", s.write("b", put("k", "x", nil))))
+		s.get("b", "k=")
+		s.get("b", or(s, "k=", "k=x"))
+	},
+	"never-written": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.get("b", or(s, "k=x", "k=?x"))
+	},
+	"refused-write-shown": func(s *story) {
+		e := s.write("a", put("k", "x", nil))
+		e.Status, e.Code = or(s, 0, 503), or(s, "no_answer", "overloaded")
+		s.get("a", "k=x")
+	},
+	"two-dots": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.get("b", "k=x").Items[0].Dots[0] = or(s, "dot-x", "another")
+	},
+	"dot-used-twice": func(s *story) {
+		s.write("a", put("j", "x", nil))
+		s.write("a", put("k", "y", nil)).Dots[0] = or(s, "dot-y", "dot-x")
+	},
+	"retry-wrote-again": func(s *story) {
+		again := *s.write("a", put("k", "x", nil))
+		again.Dots = []string{or(s, "dot-x", "another")}
+		s.log(&again)
+	},
+	"page-out-of-order": func(s *story) {
+		s.write("a", put("j", "x", nil), put("k", "y", nil))
+		s.scan("a", or(s, []string{"j=x", "k=y"}, []string{"k=y", "j=x"})...)
+	},
+	"counted-twice": func(s *story) {
+		s.write("a", inc("1"))
+		s.write("b", inc("4"))
+		s.field("a", "n", or(s, "5", "9"))
+	},
+	"lost-acked/increment": func(s *story) { // a set takes an increment that it had not seen
+		s.write("b", inc("1"))
+		seen := s.field("b", "n", "1")
+		s.write("a", inc("4"))
+		s.write("b", set("n", "16", seen))
+		s.field("a", "n", or(s, "20", "16"))
+	},
+	"taken-off": func(s *story) {
+		s.write("a", inc("1"))
+		s.write("b", set("n", "4", s.field("a", "n", "1")))
+		s.field("b", "n", or(s, "4", "3"))
+	},
+	"null": func(s *story) {
+		s.write("a", inc("1"))
+		s.field("a", "n", or(s, []string{"1"}, []string{"1", "null"})...)
+	},
+	"null-for-a-while": func(s *story) {
+		s.write("a", inc("1"))
+		s.write("b", set("n", "4", s.field("a", "n", "1")))
+		s.field("b", "n", or(s, []string{"4"}, []string{"4", "null"})...)
+	},
+	"null-after-old-disk": func(s *story) {
+		s.write("a", inc("1"))
+		s.disk("b", "restore", s.event(record.KindBackup, "restore", "a").ID)
+		s.field("a", "n", or(s, []string{"1"}, []string{"1", "null"})...)
+	},
+	"null-after-loss": func(s *story) {
+		if !s.bad {
+			s.write("a", inc("1"))
+		}
+		s.event(record.KindDamage, "loss", "")
+		s.accept(200, "\x01", "\x02")
+		s.write("a", inc("4"))
+		s.field("a", "n", "4", "null")
+	},
+	"loss-not-listed": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.event(record.KindDamage, "loss", "")
+		s.accept(0, "j", "l")
+		s.accept(200, or(s, "j", "y"), "z")
+		s.survey()
+	},
+	"lost-acked-at-survey/outside-the-loss": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.event(record.KindDamage, "loss", "")
+		s.accept(200, or(s, "j", "y"), "z")
+		s.survey()
+	},
+	"lost-acked-at-survey/after-the-damage": func(s *story) {
+		s.event(record.KindDamage, "loss", "")
+		s.accept(200, "j", "z")
+		s.write("a", put("k", "x", nil))
+		s.survey(or(s, []string{"k=x"}, nil)...)
+	},
+	"sound-removal-undone": func(s *story) {
+		s.event(record.KindDamage, "loss", "")
+		s.write("b", del("k", s.write("a", put("k", "x", nil))))
+		s.accept(200, "j", "z")
+		s.survey(or(s, nil, []string{"k=x"})...)
+	},
+	"lost-acked-at-survey/at-a-sound-member": func(s *story) {
+		s.write(or(s, "a", "b"), put("k", "x", nil))
+		s.event(record.KindDamage, "shortdisk", "a")
+		s.accept(200, "j", "z")
+		s.survey()
+	},
+	"came-back/after-a-loss": func(s *story) { // what a loss took stays gone
+		s.write("a", put("k", "x", nil))
+		s.event(record.KindDamage, "loss", "")
+		s.accept(200, "j", "z")
+		s.survey()
+		s.get("b", or(s, "k=", "k=x"))
+	},
+	"replicas-differ": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.write("b", put("k", "y", nil))
+		_, pages := s.survey("k=x,y")
+		pages[2].Items[0] = value(or(s, "k=x,y", "k=y,x"))
+	},
+	"slow-agreement": func(s *story) {
+		survey, _ := s.survey()
+		survey.Rounds = or(s, 20, 101)
+	},
+	"watch-missed": func(s *story) {
+		s.write("a", put("k", "y", s.write("a", put("k", "x", nil))))
+		s.survey("k=y")
+		s.log(&record.Entry{Kind: record.KindMirror, Member: "b", Survey: s.surveys, Items: []record.Item{value(or(s, "k=y", "k=x"))}})
+	},
+	"feed-missed": func(s *story) {
+		since := s.clock
+		s.write("a", put("l/1", "x", nil))
+		s.survey("l/1=x")
+		s.log(&record.Entry{Kind: record.KindFeed, Member: "b", Survey: s.surveys, Listed: or(s, []string{"x"}, nil)}).Start = since
+	},
+	"feed-without-value": func(s *story) {
+		since := s.clock
+		s.write("a", put("l/1", "x", nil))
+		s.survey("l/1=x")
+		s.log(&record.Entry{Kind: record.KindFeed, Member: "b", Survey: s.surveys, Listed: []string{or(s, "x", "l/1")}}).Start = since
+	},
+	"error-syncing": func(s *story) {
+		s.disk(or(s, "a", "b"), "wipe", 0)
+		s.refuse("a", 503, "syncing")
+	},
+	"error-session_lost": func(s *story) {
+		old := s.lives["a"]
+		s.disk(or(s, "a", "b"), "wipe", 0)
+		s.refuse("a", 409, "session_lost").SessionLife = old
+	},
+	"error-undecodable": func(s *story) {
+		s.event(record.KindDamage, "dictionary", "")
+		s.refuse("a", 500, "undecodable").Survey = or(s, 0, 2)
+	},
+	"error-damaged":        explained("damaged", record.KindDamage, "flip"),
+	"error-disk_full":      explained("disk_full", record.KindFault, "full"),
+	"error-disk_failed":    explained("disk_failed", record.KindFault, "eio"),
+	"error-internal":       explained("internal", record.KindFault, "eio"),
+	"error-member_removed": explained("member_removed", record.KindFault, "remove"),
+	"error-timeout":        func(s *story) { s.refuse("a", 0, or(s, "no_answer", "timeout")) },
+	"error-bad_context":    func(s *story) { s.refuse("a", 400, or(s, "too_many_siblings", "bad_context")) },
+	"error-outcome_unknown": func(s *story) { // only damage at that member explains it
+		retry := *s.write("a", put("k", "x", nil))
+		s.event(record.KindDamage, "flip", or(s, "a", "b"))
+		retry.Status, retry.Code = 500, "outcome_unknown"
+		s.log(&retry)
+	},
+	"error-outcome_unknown/first-attempt": func(s *story) {
+		s.event(record.KindDamage, "flip", "a")
+		e := s.write("a", put("k", "x", nil))
+		e.Status, e.Code = or(s, 0, 500), or(s, "no_answer", "outcome_unknown")
+	},
+	"died": func(s *story) {
+		s.log(&record.Entry{Kind: or(s, record.KindFault, record.KindProblem), What: "died", Member: "a", Promise: "B16"})
+	},
+}
+
+func TestEachRuleFailsOnADoctoredRecordAndPassesAnHonestOne(t *testing.T) {
+	for name, tell := range stories {
+		t.Run(name, func(t *testing.T) {
+			rule, _, _ := strings.Cut(name, "/")
+			honest, doctored := newStory(false), newStory(true)
+			tell(honest)
+			tell(doctored)
+			var out strings.Builder
+			if !Check(honest.entries).Print(&out, nil) {
+				t.Errorf("the honest record failed:\n%s", &out)
+			}
+			path := filepath.Join(t.TempDir(), "record")
+			if err := record.Save(path, doctored.entries); err != nil {
+				t.Fatal(err)
+			}
+			entries, err := record.Load(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			out.Reset()
+			j := Check(entries)
+			if j.Print(&out, nil) || !slices.ContainsFunc(j.Failures, func(f Failure) bool { return f.Rule == rule && f.Promise != "" }) {
+				t.Errorf("the doctored record did not break %s:\n%s", rule, &out)
+			}
+		})
+	}
+}
+
+func TestEveryRuleThatTheJudgeNamesHasAStory(t *testing.T) {
+	files, _ := filepath.Glob("*.go")
+	var source []byte
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		source = append(source, text...)
+	}
+	for _, found := range regexp.MustCompile(`j\.fail\("[^"]+", "([a-z-]+)"`).FindAllSubmatch(source, -1) {
+		if stories[string(found[1])] == nil {
+			t.Errorf("no story breaks %s", found[1])
+		}
+	}
+}
+
+func TestOverlappingCallsOweEachOtherNothing(t *testing.T) {
+	s := newStory(false)
+	write := s.write("a", put("k", "x", nil))
+	write.End = s.get("a", "k=").End + 1
+	if j := Check(s.entries); len(j.Failures) > 0 {
+		t.Error(j.Failures[0].Text)
+	}
+}
+
+func TestAnExcusedWeakeningIsReportedAndDoesNotFail(t *testing.T) {
+	s := newStory(true)
+	stories["not-caught-up"](s)
+	var out strings.Builder
+	if !Check(s.entries).Print(&out, []string{"W11"}) || !strings.Contains(out.String(), "excused B17") {
+		t.Error(out.String())
+	}
+}

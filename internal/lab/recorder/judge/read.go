@@ -1,0 +1,180 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+// covered gives the keys that a read speaks for.
+func (j *Judge) covered(e *record.Entry) []string {
+	prefix := record.StoreKey(e.Docs, e.Key)
+	if !e.Scan {
+		return []string{prefix}
+	}
+	least := max(prefix, record.StoreKey(e.Docs, e.After)+"\x00")
+	if !e.Docs {
+		least = max(least, "\x02") // above every document
+	}
+	from := sort.SearchStrings(j.keys, least)
+	to := from
+	for to < len(j.keys) && strings.HasPrefix(j.keys[to], prefix) && (e.Until == "" || j.keys[to] <= record.StoreKey(e.Docs, e.Until)) {
+		to++
+	}
+	return j.keys[from:to]
+}
+
+// checkRead judges a read, and returns what to do when it has ended.
+func (j *Judge) checkRead(e *record.Entry) func() {
+	shown, last := map[string]showing{}, ""
+	for _, it := range e.Items {
+		key := record.StoreKey(e.Docs, it.Key)
+		if e.Scan && (it.Key <= max(last, e.After) || !strings.HasPrefix(it.Key, e.Key) || e.Until != "" && it.Key > e.Until) {
+			j.fail("D9", "page-out-of-order", "", it.Key, fmt.Sprintf("%q is out of order or out of range", it.Key), e)
+		}
+		shown[key], last = j.decode(key, it, e), it.Key
+	}
+	life := j.lives[e.Life]
+	// What this very answer implies: the rest of each batch that it shows, and that their removals are done.
+	own := newScope()
+	for _, s := range shown {
+		for v := range s.versions {
+			if !life.facts.applied[v.write] && !j.cluster.applied[v.write] {
+				j.apply(own, v.write, "batch", e)
+			}
+		}
+	}
+	scopes := append(j.scopes(e), j.cluster, own)
+	var gone []*version
+	for _, key := range j.covered(e) {
+		s := shown[key]
+		gone = j.checkRecord(key, s, e, scopes, gone)
+		j.checkCopies(key, s, e)
+		if life.last != nil {
+			j.checkCaughtUp(life, key, s, e)
+		}
+	}
+	if from, _ := j.phaseOf(e.Start); life.born.End > from && e.Survey == 0 && j.happened(e, "", from, "rollback") {
+		gone = nil // a disk that answers from the past may lack what it will later have
+	}
+	return func() { j.learn(e, shown, gone) }
+}
+
+// checkRecord holds one record of a read to what each scope knows, of which the last is the read's own.
+// It adds to gone the versions that are rightly absent.
+func (j *Judge) checkRecord(key string, s showing, e *record.Entry, scopes []*knowledge, gone []*version) []*version {
+	j.Counts["check records judged"]++
+	isDead := func(v *version) bool {
+		return slices.ContainsFunc(scopes[:len(scopes)-1], func(scope *knowledge) bool { _, dead := scope.look(key).dead[v]; return dead })
+	}
+	for _, scope := range scopes {
+		facts := scope.look(key)
+		for v, f := range facts.present {
+			if s.versions[v] || slices.Contains(s.unread, v.field) || isDead(v) || slices.Contains(gone, v) && !e.Scan {
+				continue
+			}
+			if accounted := j.accounted(v, s, e.End, map[*version]bool{}); accounted && (!v.revived || e.Survey != 0) || !accounted && j.missing(v, f, e) {
+				gone = append(gone, v)
+			}
+		}
+		for v := range s.versions {
+			if f, dead := facts.dead[v]; dead {
+				j.returned(v, f, e)
+			}
+		}
+	}
+	return gone
+}
+
+// learn adds what a read showed, and what it lacked, to what is known of its disk and its session.
+func (j *Judge) learn(e *record.Entry, shown map[string]showing, gone []*version) {
+	for _, scope := range j.scopes(e) {
+		for _, v := range gone {
+			scope.lacks(v, fact{why: "gone", evidence: e})
+		}
+		for _, s := range shown {
+			for v := range s.versions {
+				if _, settled := j.cluster.look(v.key).present[v]; !settled || e.Survey != 0 && j.cluster.look(v.key).present[v].why == "batch" {
+					scope.has(v, fact{why: "shown", evidence: e})
+					j.hold(v, e)
+				}
+				if !j.cluster.applied[v.write] {
+					j.apply(scope, v.write, "batch", e)
+				}
+			}
+		}
+	}
+}
+
+// blame gives the promises that a read breaks if its disk is new, or the fact came from another.
+func (j *Judge) blame(promise, rule string, v *version, f fact, e *record.Entry) (string, string, string) {
+	excuse := f.excuse
+	from, _ := j.phaseOf(e.Start)
+	born := j.lives[e.Life].born
+	switch {
+	case e.Session != 0 && e.Session == f.evidence.Session:
+		promise += map[bool]string{true: " B6", false: " B7"}[f.why == "acked"]
+		if f.evidence.Life != e.Life {
+			return promise + " D13", rule + "-in-session", excuse
+		}
+	case e.Survey != 0 && f.route != "":
+		promise, rule, excuse = promise+" B2 B19", rule+"-at-survey", ""
+	case f.route == "backup":
+		promise, rule = promise+" B19 D34", rule+"-from-backup"
+	case f.route == "survey" && born.End > from:
+		promise, rule = "B17 D33", rule+"-at-new-disk"
+		excuse = excuseIf(j.happened(e, "", from, "rollback"), "W10")
+	}
+	if record.IsCounter(v.field) {
+		promise += " D26 D27"
+	}
+	return promise, rule, excuse
+}
+
+// missing reports a version that nothing accounts for, and says whether it is to be thought gone from now on.
+func (j *Judge) missing(v *version, f fact, e *record.Entry) bool {
+	if j.duringLoss(v.write, v, f, e, "lost") {
+		return true
+	}
+	promise, rule, excuse := j.blame(map[string]string{"acked": "B1 B3", "shown": "B3 B4 D12", "batch": "D8", "copies": "D15", "sent": "D52"}[f.why], "lost-"+f.why, v, f, e)
+	j.fail(promise, rule, excuse, v.key+v.field, fmt.Sprintf("%s is missing, and no write that saw it explains that", v), v.write.first, f.evidence, e)
+	return false
+}
+
+func (j *Judge) returned(v *version, f fact, e *record.Entry) {
+	if j.duringLoss(cmp.Or(f.cause, v.write), v, f, e, "back") {
+		return
+	}
+	promise, rule, text, cause := "B7 B10", "came-back", "%s is shown again after it had gone", (*record.Entry)(nil)
+	if f.cause != nil {
+		promise, rule, text, cause = "B5 B10", "overwritten-shown", "%s is shown beside or after a write that removed it", f.cause.first
+	}
+	promise, rule, excuse := j.blame(promise, rule, v, f, e)
+	if cause != nil && slices.ContainsFunc(j.losses, func(l *acceptedLoss) bool {
+		return (l.damaged < cause.Start || l.member != "") && cause.Start < l.until && l.from < e.End && l.covers(v.key)
+	}) {
+		promise, rule, excuse = "B5 B10 B19", "sound-removal-undone", "W3"
+		text += ", which was in no damaged block"
+	}
+	j.fail(promise, rule, excuse, v.key+v.field, fmt.Sprintf(text, v), v.write.first, cause, f.evidence, e)
+}
+
+// checkCaughtUp holds a new disk to what the member's last one had, if another disk has had that all along.
+func (j *Judge) checkCaughtUp(life *diskLife, key string, s showing, e *record.Entry) {
+	for v, f := range life.last.facts.look(key).present {
+		if s.versions[v] || slices.Contains(s.unread, v.field) || j.lossOf(v.write, key, e.End) != nil {
+			continue
+		}
+		for number, since := range v.held {
+			if holder := j.lives[number]; since < life.born.End && holder.died > e.End && !j.accounted(v, s, e.End, map[*version]bool{}) {
+				from, _ := j.phaseOf(e.Start)
+				excuse := cmp.Or(excuseIf(j.happened(e, "", from, "rollback"), "W10"), "W11")
+				j.fail("B17 B7", "not-caught-up", excuse, key, fmt.Sprintf("%s is missing at %s's new disk (%s), though its old one had it and %s still has", v, e.Member, life.born.What, holder.born.Member), f.evidence, life.born, e)
+			}
+		}
+	}
+}

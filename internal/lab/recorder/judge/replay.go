@@ -1,0 +1,100 @@
+package judge
+
+import (
+	"slices"
+	"sort"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+// replay goes through the record in order of time. A call is held to what was known when it began, and adds to that when it ends.
+func (j *Judge) replay() {
+	type step struct {
+		at  int64
+		end bool
+		e   *record.Entry
+	}
+	var steps []step
+	for _, e := range j.entries {
+		if e.Code == "" {
+			steps = append(steps, step{e.Start, false, e}, step{e.End, true, e})
+		}
+	}
+	sort.SliceStable(steps, func(a, b int) bool { return steps[a].at < steps[b].at })
+	learned := map[*record.Entry]func(){}
+	for _, s := range steps {
+		switch e := s.e; {
+		case e.Kind == record.KindRead && !s.end:
+			learned[e] = j.checkRead(e)
+		case e.Kind == record.KindRead:
+			learned[e]()
+			delete(learned, e)
+		case e.Kind == record.KindWrite && s.end:
+			for _, scope := range j.scopes(e) {
+				j.apply(scope, j.writes[e.Write], "acked", e)
+			}
+			for _, v := range j.writes[e.Write].versions {
+				if e.Copies > 1 {
+					j.Counts["check counts of copies"]++
+					claim := &copiesClaim{v, e, map[int]*record.Entry{}}
+					j.claims[v.key] = append(j.claims[v.key], claim)
+					j.checkClaim(claim)
+				}
+			}
+		case e.Kind == record.KindBackup && !s.end:
+			j.backups[e.ID] = newScope()
+			j.backups[e.ID].take(j.lives[e.Life].facts, "backup", nil)
+		case e.Kind == record.KindLife && s.end && e.From != 0:
+			// A disk from before an accepted loss gives up its copy of those keys.
+			taken := j.entry(e.From).End
+			j.lives[e.Life].facts.take(j.backups[e.From], "backup", func(v *version, _ fact) bool {
+				return !slices.ContainsFunc(j.losses, func(l *acceptedLoss) bool { return l.until > taken && l.from < e.End && l.covers(v.key) })
+			})
+		case e.Kind == record.KindSurvey && !s.end:
+			j.owe(e)
+		case e.Kind == record.KindSurvey:
+			j.settle(e)
+		}
+	}
+}
+
+func (j *Judge) scopes(e *record.Entry) []*knowledge {
+	if session := j.sessions[e.Session]; session != nil {
+		return []*knowledge{j.lives[e.Life].facts, session}
+	}
+	return []*knowledge{j.lives[e.Life].facts}
+}
+
+// apply notes that a disk has a write: all its versions, and all its removals.
+func (j *Judge) apply(scope *knowledge, w *write, why string, e *record.Entry) {
+	if scope.applied[w] {
+		return
+	}
+	scope.applied[w] = true
+	lost := func(key string) bool {
+		l := j.lossOf(w, key, e.End)
+		return l != nil && (why != "acked" || e.Start > l.damaged)
+	}
+	for _, v := range w.versions {
+		if !lost(v.key) {
+			scope.has(v, fact{why: why, evidence: e})
+			if why == "acked" {
+				j.hold(v, e)
+			}
+		}
+	}
+	for _, s := range w.removes {
+		if !s.doubtful && !lost(s.key) {
+			scope.lacks(s.version, fact{why: why, evidence: e, cause: w, excuse: excuseIf(s.inherited, "W13")})
+		}
+	}
+}
+
+func (j *Judge) hold(v *version, e *record.Entry) {
+	if v.held == nil {
+		v.held = map[int]int64{}
+	}
+	if _, known := v.held[e.Life]; !known {
+		v.held[e.Life] = e.End
+	}
+}

@@ -1,0 +1,156 @@
+package judge
+
+import (
+	"strconv"
+	"strings"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+// A story is a record of three members, in which each call ends before the next begins.
+type story struct {
+	entries []*record.Entry
+	clock   int64
+	lives   map[string]int
+	writes  int
+	surveys int
+	session int
+	bad     bool
+}
+
+func newStory(bad bool) *story {
+	s := &story{lives: map[string]int{}, bad: bad}
+	s.log(&record.Entry{Kind: record.KindHeader})
+	for _, m := range []string{"a", "b", "c"} {
+		s.disk(m, "found", 0)
+	}
+	s.survey()
+	return s
+}
+
+// or gives what an honest store would, or what the doctored record has.
+func or[T any](s *story, honest, doctored T) T {
+	if s.bad {
+		return doctored
+	}
+	return honest
+}
+
+func (s *story) log(e *record.Entry) *record.Entry {
+	s.clock += 10
+	e.Start, e.End = s.clock, s.clock+5
+	if e.Life == 0 {
+		e.Life = s.lives[e.Member]
+	}
+	s.entries = append(s.entries, e)
+	e.ID = len(s.entries)
+	return e
+}
+
+func (s *story) disk(m, why string, from int) {
+	s.lives[m] = len(s.entries) + 1
+	s.log(&record.Entry{Kind: record.KindLife, Member: m, What: why, From: from})
+}
+
+func (s *story) write(m string, ops ...record.Op) *record.Entry {
+	s.writes++
+	e := &record.Entry{Kind: record.KindWrite, Member: m, Write: s.writes, Ops: ops, Status: 200, Session: s.session}
+	for _, op := range ops {
+		e.Dots = append(e.Dots, "dot-"+op.Set[""]+or(&story{bad: op.Set[""] == ""}, "", strconv.Itoa(s.writes)))
+	}
+	return s.log(e)
+}
+
+func put(key, name string, context *record.Entry) record.Op {
+	return record.Op{Key: key, Set: map[string]string{"": name}, Context: idOf(context)}
+}
+
+func del(key string, context *record.Entry) record.Op {
+	return record.Op{Key: key, Remove: []string{""}, Context: context.ID}
+}
+
+func inc(amount string) record.Op {
+	return record.Op{Docs: true, Key: "c", Inc: map[string]string{"n": amount}}
+}
+
+func set(field, name string, context *record.Entry) record.Op {
+	return record.Op{Docs: true, Key: "c", Set: map[string]string{field: name}, Context: idOf(context)}
+}
+
+func idOf(e *record.Entry) int {
+	if e == nil {
+		return 0
+	}
+	return e.ID
+}
+
+// value makes an item from "key=name,name".
+func value(text string) record.Item {
+	key, list, _ := strings.Cut(text, "=")
+	it := record.Item{Key: key, Fields: map[string][]string{}}
+	for _, name := range strings.FieldsFunc(list, func(r rune) bool { return r == ',' }) {
+		it.Fields[""], it.Dots = append(it.Fields[""], name), append(it.Dots, "dot-"+name)
+	}
+	return it
+}
+
+func (s *story) get(m, text string) *record.Entry {
+	it := value(text)
+	return s.log(&record.Entry{Kind: record.KindRead, Member: m, Key: it.Key, Items: []record.Item{it}, Status: 200, Session: s.session})
+}
+
+func (s *story) field(m, field string, values ...string) *record.Entry {
+	return s.log(&record.Entry{Kind: record.KindRead, Member: m, Docs: true, Key: "c", Items: []record.Item{{Key: "c", Fields: map[string][]string{field: values}}}, Status: 200})
+}
+
+func (s *story) scan(m string, texts ...string) *record.Entry {
+	e := &record.Entry{Kind: record.KindRead, Member: m, Scan: true, Status: 200}
+	for _, text := range texts {
+		e.Items = append(e.Items, value(text))
+	}
+	return s.log(e)
+}
+
+func (s *story) survey(texts ...string) (survey *record.Entry, pages []*record.Entry) {
+	s.surveys++
+	start := s.clock + 7
+	survey = &record.Entry{Kind: record.KindSurvey, Survey: s.surveys}
+	for _, m := range []string{"a", "b", "c"} {
+		if s.lives[m] != 0 {
+			page := s.scan(m, texts...)
+			page.Survey = s.surveys
+			survey.Lives, pages = append(survey.Lives, s.lives[m]), append(pages, page)
+		}
+	}
+	s.log(survey).Start = start
+	return survey, pages
+}
+
+func (s *story) event(kind, what, m string) *record.Entry {
+	return s.log(&record.Entry{Kind: kind, What: what, Member: m})
+}
+
+func (s *story) accept(status int, from, to string) {
+	e := s.log(&record.Entry{Kind: record.KindAccept, Member: "a", Status: status, Ranges: []record.Range{{From: from, To: to}}})
+	if status == 0 {
+		e.Code = "no_answer"
+	}
+}
+
+func (s *story) refuse(m string, status int, code string) *record.Entry {
+	return s.log(&record.Entry{Kind: record.KindRead, Member: m, Key: "k", Status: status, Code: code})
+}
+
+// explained tells of an error, with the fault that explains it or without.
+func explained(code string, kind, what string) func(*story) {
+	return func(s *story) {
+		var fault *record.Entry
+		if !s.bad {
+			fault = s.event(kind, what, "a")
+		}
+		e := s.refuse("a", 503, code)
+		if fault != nil {
+			fault.End = e.End
+		}
+	}
+}

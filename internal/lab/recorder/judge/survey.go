@@ -1,0 +1,129 @@
+package judge
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+// owe makes the whole cluster owe what any surviving disk has.
+func (j *Judge) owe(survey *record.Entry) {
+	from, _ := j.phaseOf(survey.Start)
+	destroyed := 0
+	for number, life := range j.lives {
+		if slices.Contains(survey.Lives, number) {
+			j.cluster.take(life.facts, "survey", nil)
+		} else if life.died > from {
+			destroyed++
+		}
+	}
+	owed := newScope()
+	for _, e := range j.entries {
+		if e.End < from || e.End > survey.Start {
+			continue
+		}
+		switch {
+		case e.What == "removed": // it was drained
+			j.cluster.take(j.lives[e.Life].facts, "survey", func(_ *version, f fact) bool { return f.why == "acked" && f.route == "" })
+		case e.Kind == record.KindWrite && e.Copies > destroyed && destroyed > 0:
+			j.Counts["check writes owed by their copies"]++
+			j.apply(owed, j.writes[e.Write], "copies", e)
+		case e.Kind == record.KindSent && destroyed == 1:
+			for _, w := range j.writes {
+				if w.acked != nil && w.acked.Life == e.Life && w.acked.Start > from && w.acked.End < e.Start {
+					j.Counts["check writes owed since none was unsent"]++
+					j.apply(owed, w, "sent", e)
+				}
+			}
+		}
+	}
+	j.cluster.take(owed, "survey", nil)
+}
+
+// settle makes what a survey found the truth for every later read.
+func (j *Judge) settle(survey *record.Entry) {
+	for _, number := range survey.Lives {
+		j.cluster.take(j.lives[number].facts, "survey", nil)
+		maps.Copy(j.cluster.applied, j.lives[number].facts.applied)
+	}
+	for _, life := range j.lives {
+		life.facts = newScope()
+	}
+	clear(j.claims)
+	for _, l := range j.losses {
+		if l.until == survey.End {
+			j.acceptLoss(l, survey)
+		}
+	}
+}
+
+// compare holds the members of each survey to each other, and their watches and feeds to them.
+func (j *Judge) compare() {
+	type id struct{ survey, life int }
+	pages := map[id][]*record.Entry{}
+	for _, e := range j.entries {
+		if e.Kind == record.KindRead && e.Survey != 0 {
+			pages[id{e.Survey, e.Life}] = append(pages[id{e.Survey, e.Life}], e)
+		}
+	}
+	for _, s := range j.surveys {
+		j.Counts["check surveys"]++
+		if s.What != "operated" {
+			j.Counts["check most rounds to agree"] = max(j.Counts["check most rounds to agree"], s.Rounds)
+			if s.Rounds > 20 {
+				j.Counts["check surveys that took over 20 rounds"]++
+			}
+			if s.Rounds > 100 {
+				j.fail("B9 D40", "slow-agreement", "W15", strconv.Itoa(s.ID), fmt.Sprintf("agreeing took %d rounds, five times the bound", s.Rounds), s)
+			}
+		}
+		for _, docs := range []bool{false, true} {
+			first := record.Spell(pages[id{s.Survey, s.Lives[0]}], docs, "")
+			for _, life := range s.Lives[1:] {
+				if d := record.Differ(first, record.Spell(pages[id{s.Survey, life}], docs, "")); d != "" {
+					j.fail("B8 D19", "replicas-differ", "", fmt.Sprint(s.ID, docs), fmt.Sprintf("%s and %s have equal clocks, but %s", j.lives[s.Lives[0]].born.Member, j.lives[life].born.Member, d), s)
+				}
+			}
+		}
+	}
+	for _, e := range j.entries {
+		survey := pages[id{e.Survey, e.Life}]
+		switch e.Kind {
+		case record.KindMirror:
+			j.Counts["check mirrors"]++
+			if d := record.Differ(record.Spell(survey, e.Docs, e.Key), record.Spell([]*record.Entry{e}, e.Docs, e.Key)); d != "" {
+				j.fail("D17", "watch-missed", "", e.Member, fmt.Sprintf("at survey %d of %s, %s in the watcher's mirror", e.Survey, e.Member, d), e)
+			}
+		case record.KindFeed:
+			j.checkFeed(e, survey)
+		}
+	}
+}
+
+// checkFeed demands that a feed listed each entry in a survey that was written after its position was taken.
+func (j *Judge) checkFeed(e *record.Entry, survey []*record.Entry) {
+	listed := map[string]bool{}
+	for _, name := range e.Listed {
+		listed[name] = true
+	}
+	for _, page := range survey {
+		for _, it := range page.Items {
+			if page.Docs || !strings.HasPrefix(it.Key, "l/") {
+				continue
+			}
+			for v := range j.decode(it.Key, it, nil).versions {
+				if v.write.any.Start > e.Start {
+					if j.Counts["check edits owed by a feed"]++; !listed[v.name] && listed[it.Key] {
+						j.fail("D18 D39", "feed-without-value", excuseIf(j.happened(e, "", 0, "dictionary"), "W7"), e.Member, fmt.Sprintf("%s's feed gave the put of %s with no value, and went on", e.Member, v), e, v.write.first, page)
+					} else if !listed[v.name] {
+						j.fail("D18", "feed-missed", "", e.Member, fmt.Sprintf("%s's feed left out %s, and did not say position_gone", e.Member, v), e, v.write.first, page)
+					}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package recorder
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/lab/recorder/fault"
+	"depotledger.example/depot/internal/lab/recorder/record"
+	"depotledger.example/depot/internal/lab/recorder/rig"
+	"depotledger.example/depot/internal/lab/recorder/workload"
+)
+
+// quiet waits 35 rounds, and notes the edits that the members make by themselves meanwhile.
+func (r *run) quiet() {
+	m := r.c.Staying()[0]
+	before := r.c.Status(m)
+	time.Sleep(35 * rig.Round)
+	if after := r.c.Status(m); before != nil && after != nil && after.Edits > before.Edits {
+		r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "(quiet spell with edits)", Text: fmt.Sprint(after.Edits-before.Edits, " edits")})
+	}
+}
+
+// phase runs the clients and the hands. Each member has three pinned clients, and there are two roaming ones for each.
+func (r *run) phase(ph *fault.Phase) {
+	var active []*workload.Client
+	for _, m := range r.c.Members() {
+		for i := range 5 {
+			name, home := fmt.Sprintf("pinned-%s-%d", m.Name, i), m
+			if i >= 3 {
+				name, home = fmt.Sprintf("roaming-%s-%d", m.Name[1:], i), nil
+			}
+			if r.clients[name] == nil {
+				r.clients[name] = r.load.NewClient(name, r.opt.Seed, home)
+			}
+			active = append(active, r.clients[name])
+		}
+	}
+	var healed atomic.Bool
+	go func() {
+		defer healed.Store(true)
+		r.faults.Inflict(ph, r.opt.Seed, r.opt.Hands, time.Now().Add(r.opt.Phase))
+	}()
+	gap := float64(time.Second) * float64(len(active)) / float64(r.opt.Rate)
+	rig.Each(len(active), func(i int) {
+		cl := active[i]
+		for cl.Stopped = healed.Load; !healed.Load(); time.Sleep(time.Duration(cl.Rng.ExpFloat64() * gap)) {
+			cl.Step()
+		}
+	})
+}

@@ -1,0 +1,107 @@
+// Package record is what the recorder writes down: every call, fault and survey. It judges nothing.
+package record
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Seconds spells a time of the record.
+func Seconds(t int64) string { return fmt.Sprintf("%.3fs", float64(t)/1e6) }
+
+// IsCounter reports whether a field is one that the clients increment.
+func IsCounter(field string) bool { return strings.HasPrefix(field, "n") }
+
+// Kinds of entry.
+const (
+	KindHeader  = "header"
+	KindRead    = "read"    // a get, or one page of a scan
+	KindWrite   = "write"   // one attempt at a write
+	KindFault   = "fault"   // something that was done to a member, from Start to End
+	KindLife    = "life"    // a member has a new disk: founded, joined, wiped, restored and so on
+	KindBackup  = "backup"  // a copy of a disk that a later life may start from
+	KindSent    = "sent"    // a member's status said that it had no unsent edits
+	KindDamage  = "damage"  // files were damaged in a way that may leave no good copy
+	KindAccept  = "accept"  // an attempt to accept a loss, and the ranges that it listed
+	KindSurvey  = "survey"  // every key at every member, once all was healed and quiet
+	KindMirror  = "mirror"  // what a watcher held at a survey
+	KindFeed    = "feed"    // what a feed listed, from a position taken at Start until a survey
+	KindProblem = "problem" // a broken promise that is seen directly, such as a crash
+)
+
+// An Entry is one line of the record. Times are microseconds from the start.
+type Entry struct {
+	ID     int    `json:"id"`
+	Kind   string `json:"kind"`
+	Start  int64  `json:"start"`
+	End    int64  `json:"end"`
+	Member string `json:"member,omitempty"`
+	Life   int    `json:"life,omitempty"` // names one disk of one member
+	What   string `json:"what,omitempty"` // the kind of fault, life or problem
+	Text   string `json:"text,omitempty"`
+
+	Client      string `json:"client,omitempty"`
+	Session     int    `json:"session,omitempty"`      // the session that the call was part of
+	SessionLife int    `json:"session_life,omitempty"` // the life that gave the header which was sent
+	Status      int    `json:"status,omitempty"`       // 0 if there was no answer
+	Code        string `json:"code,omitempty"`
+
+	// Reads. A page speaks for every key under Key that is above After and up to Until.
+	Docs   bool   `json:"docs,omitempty"`
+	Key    string `json:"key,omitempty"`
+	Scan   bool   `json:"scan,omitempty"`
+	After  string `json:"after,omitempty"`
+	Until  string `json:"until,omitempty"`
+	Items  []Item `json:"items,omitempty"`
+	Survey int    `json:"survey,omitempty"`
+
+	// Writes. Attempts at one write share its number.
+	Write  int      `json:"write,omitempty"`
+	Ops    []Op     `json:"ops,omitempty"`
+	Dots   []string `json:"dots,omitempty"`
+	Copies int      `json:"copies,omitempty"`
+
+	From    int      `json:"from,omitempty"` // the backup that a life starts from
+	Ranges  []Range  `json:"ranges,omitempty"`
+	Lives   []int    `json:"lives,omitempty"`  // those that a survey read
+	Rounds  int      `json:"rounds,omitempty"` // from the healing until they agreed
+	Listed  []string `json:"listed,omitempty"` // values in a feed, or the key of an entry that had none
+	Promise string   `json:"promise,omitempty"`
+	Excuse  string   `json:"excuse,omitempty"`
+	Calls   []int    `json:"calls,omitempty"`
+}
+
+// An Item is a record as a read showed it. A plain value has the one field "".
+// A value is the name of the write that made it, a counter's total, or "null".
+type Item struct {
+	Key    string              `json:"key"`
+	Fields map[string][]string `json:"fields,omitempty"`
+	Dots   []string            `json:"dots,omitempty"`
+}
+
+// An Op is a write to one record. A delete is Remove of the path "".
+type Op struct {
+	Docs    bool              `json:"docs,omitempty"`
+	Key     string            `json:"key"`
+	Set     map[string]string `json:"set,omitempty"`
+	Inc     map[string]string `json:"inc,omitempty"`
+	Remove  []string          `json:"remove,omitempty"`
+	Context int               `json:"context,omitempty"` // the entry whose answer gave the context
+}
+
+// A Range is of keys as the damage calls spell them. An empty To has no end.
+type Range struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// Has reports whether a key is in the range.
+func (r Range) Has(key string) bool { return key >= r.From && (r.To == "" || key < r.To) }
+
+// StoreKey spells a key as the damage calls do.
+func StoreKey(docs bool, key string) string {
+	if docs {
+		return "\x01" + key
+	}
+	return key
+}

@@ -1,0 +1,158 @@
+// Package recorder runs real members under load and faults, and records what their clients
+// send and get back. It knows only the guides and the public API. See docs/recorder.md.
+package recorder
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"depotledger.example/depot/internal/lab/recorder/fault"
+	"depotledger.example/depot/internal/lab/recorder/record"
+	"depotledger.example/depot/internal/lab/recorder/rig"
+	"depotledger.example/depot/internal/lab/recorder/workload"
+)
+
+// Options describe a run.
+type Options struct {
+	Binary   string // the depot program
+	Work     string // an empty folder for the members' disks
+	Out      string // a folder for the record and the members' logs
+	Seed     uint64
+	Duration time.Duration // no phase begins after this long
+	Phase    time.Duration // the load between two surveys
+	Members  int
+	Rate     int // pieces of work a second
+	Hands    int // faults that may be under way at once
+	Faults   fault.Set
+	Keep     bool      // the members' folders are copied to Out
+	Progress io.Writer // is told of each fault
+}
+
+// RecordName is the record's file in Options.Out.
+const RecordName = "record.jsonl.gz"
+
+// A run is one cluster under test.
+type run struct {
+	opt     *Options
+	c       *rig.Cluster
+	load    *workload.Load
+	faults  *fault.Injector
+	clients map[string]*workload.Client
+	revoked string // a token that was revoked before the first survey
+	surveys int
+}
+
+// Enclose runs a program that makes a record, so that no mount or member outlives it.
+// If the faults mount file systems, it has a mount namespace of its own.
+func Enclose(ctx context.Context, faults fault.Set, out io.Writer, program string, args ...string) error {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Stdout, cmd.Stderr = out, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if faults.Disk() != "dir" {
+		if os.Geteuid() != 0 {
+			return errors.New("these faults mount file systems, and so need root")
+		}
+		cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
+	}
+	return cmd.Run()
+}
+
+// Make makes a run and saves its record. It is for a process that Enclose has started,
+// since it leaves mounts and goroutines behind, and ends the process if the rig fails.
+func Make(opt Options) ([]*record.Entry, error) {
+	rng := rand.New(rand.NewPCG(opt.Seed, 0))
+	r := begin(&opt, rng)
+	ok := r.survey(new(fault.Phase))
+	for began, n := time.Now(), 1; ok && time.Since(began) < opt.Duration; n++ {
+		ph := &fault.Phase{Number: n}
+		ph.Spare.Store(int64(1 + rng.IntN(len(r.c.Staying())-2)))
+		r.phase(ph)
+		// A second survey follows a quiet spell, in which the members trim.
+		if ok = r.survey(ph); ok && (rng.IntN(3) > 0 || opt.Faults.Has("strand")) {
+			r.quiet()
+			ok = r.survey(new(fault.Phase))
+		}
+	}
+	if ok {
+		r.checkTrimming()
+	}
+	r.end(opt.Keep || !ok)
+	entries := r.c.Record.Entries()
+	return entries, record.Save(filepath.Join(opt.Out, RecordName), entries)
+}
+
+// begin draws the settings, and founds and fills a cluster.
+func begin(opt *Options, rng *rand.Rand) *run {
+	config := rig.Config{Binary: opt.Binary, Work: opt.Work, Out: opt.Out, Founders: opt.Members, Disk: opt.Faults.Disk(), Progress: opt.Progress}
+	config.Delay = []time.Duration{0, 2 * time.Millisecond, 15 * time.Millisecond}[rng.IntN(3)]
+	logLimit, memory := []string{"16KiB", "128KiB", "4MiB"}[rng.IntN(3)], []string{"16MiB", "128MiB"}[rng.IntN(2)]
+	if opt.Faults.Has("shortdisk") || opt.Faults.Has("dictionary") { // or the log would make good the damage
+		logLimit = "16KiB"
+	}
+	config.Flags = []string{"--gossip-interval", rig.Round.String(), "--memory", memory}
+	header := &record.Entry{Kind: record.KindHeader}
+	if opt.Faults.Has("expire") {
+		config.Flags, header.What = append(config.Flags, "--retention", "3s"), "short-retention"
+	}
+	header.Text = fmt.Sprintf("seed %d, faults %s, %d members on %s, links of %v, %s --log-limit %s",
+		opt.Seed, opt.Faults, opt.Members, config.Disk, config.Delay, strings.Join(config.Flags, " "), logLimit)
+	c := rig.Found(config, header)
+	r := &run{opt: opt, c: c, load: workload.NewLoad(c), clients: map[string]*workload.Client{}}
+	r.faults = fault.NewInjector(c, r.load, opt.Faults)
+	r.prepare(logLimit)
+	return r
+}
+
+// prepare gives a new cluster a revoked token, a dictionary and some records.
+func (r *run) prepare(logLimit string) {
+	level := func() bool { _, level := r.statuses(); return level }
+	if !rig.Within(30*time.Second, level) {
+		rig.Must(fmt.Errorf("the cluster did not start%s", r.describe()))
+	}
+	r.revoke()
+	megabytes := 0
+	if r.opt.Faults.Has("shortdisk") { // a disk is short before it is full only if the store is large
+		megabytes = 48
+	}
+	r.load.NewClient("loader", r.opt.Seed, nil).Preload(megabytes)
+
+	// A member with a tiny log trains no dictionary, so the limit comes only now.
+	rig.Within(30*time.Second, level)
+	r.c.Flags = append(r.c.Flags, "--log-limit", logLimit)
+	for _, m := range r.c.Members() {
+		r.c.Stop(m)
+		r.c.Start(m)
+	}
+}
+
+// end kills the members, and may keep their folders as evidence.
+func (r *run) end(keep bool) {
+	folders := []string{filepath.Join(r.c.Admin(), "admin")}
+	for _, m := range r.c.Members() {
+		r.c.Kill(m)
+		folders = append(folders, m.Dir())
+	}
+	if keep {
+		rig.Command("cp", slices.Concat([]string{"-a"}, folders, []string{r.opt.Out})...)
+	}
+}
+
+func (r *run) revoke() {
+	var made struct{ Token, ID string }
+	out := rig.MustCommand(r.opt.Binary, "token", "create", "--name", "stolen", "--rights", "read", "--json", "--cluster", r.c.Admin())
+	rig.Must(json.NewDecoder(strings.NewReader(out)).Decode(&made))
+	_, err := r.c.CLI(r.c.Members()[0].Process.Load(), "token", "revoke", made.ID)
+	rig.Must(err)
+	r.revoked = made.Token
+}

@@ -1,0 +1,102 @@
+package rig
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+// An Answer has status 0 if there was none.
+type Answer struct {
+	Status  int
+	Header  http.Header
+	Body    []byte
+	Problem struct{ Code, Detail, Key string }
+}
+
+// Call makes one request, and never repeats it.
+func (c *Cluster) Call(p *Process, method, path string, body []byte, header map[string]string) Answer {
+	return c.CallWithin(patience, p, method, path, body, header)
+}
+
+// CallWithin is Call with another limit.
+func (c *Cluster) CallWithin(limit time.Duration, p *Process, method, path string, body []byte, header map[string]string) (a Answer) {
+	if p == nil {
+		a.Problem.Code = "no_answer"
+		return a
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, p.url+path, bytes.NewReader(body))
+	Must(err)
+	req.Header["authorization"] = []string{"Bearer " + c.token}
+	for name, value := range header {
+		// In lower case, since net/http silently repeats a request that it sees has an Idempotency-Key.
+		req.Header[strings.ToLower(name)] = []string{value}
+	}
+	resp, err := c.http.Do(req)
+	if err == nil {
+		defer resp.Body.Close()
+		a.Body, err = io.ReadAll(resp.Body)
+	}
+	if err != nil {
+		a.Problem.Code = "no_answer"
+		if ctx.Err() != nil {
+			a.Problem.Code = "timeout"
+		}
+		return a
+	}
+	a.Status, a.Header = resp.StatusCode, resp.Header
+	if strings.Contains(resp.Header.Get("Content-Type"), "problem") {
+		json.Unmarshal(a.Body, &a.Problem)
+	}
+	return a
+}
+
+// Stream opens a response that has no end, such as a watch. It resumes from an event's id, if there is one.
+func (c *Cluster) Stream(p *Process, path, id string) (*http.Response, error) {
+	req, err := http.NewRequest("GET", p.url+path, nil)
+	Must(err)
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	if id != "" {
+		req.Header.Set("Last-Event-ID", id)
+	}
+	return c.http.Do(req)
+}
+
+// Status is the part of /v1/status that is used.
+type Status struct {
+	State        string
+	ClockDigest  string  `json:"clock_digest"`
+	Rounds       int     `json:"gossip_rounds"`
+	Edits        int     `json:"edits_total"`
+	Unsent       int     `json:"unsent_edits"`
+	Tombstones   int     `json:"tombstones"`
+	FullResyncs  int     `json:"full_resyncs"`
+	ConflictsLag float64 `json:"conflicts_lag_seconds"`
+	Expired      []string
+	WaitingFor   []string `json:"waiting_for"`
+	Damage       struct{ Ranges int }
+	Scrub        struct{ Running bool }
+	Conditions   []struct{ Code, Problem string }
+}
+
+// Says reports whether the status has a condition.
+func (s *Status) Says(code string) bool {
+	return s != nil && slices.ContainsFunc(s.Conditions, func(c struct{ Code, Problem string }) bool { return c.Code == code })
+}
+
+// Status is nil if the member gives none.
+func (c *Cluster) Status(m *Member) *Status {
+	a := c.CallWithin(2*time.Second, m.Process.Load(), "GET", "/v1/status", nil, nil)
+	s := new(Status)
+	if a.Status != 200 || json.Unmarshal(a.Body, s) != nil {
+		return nil
+	}
+	return s
+}

@@ -1,0 +1,119 @@
+package rig
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+// A Network is a proxy at each member's declared address, so that links can be cut.
+type Network struct {
+	mu    sync.Mutex
+	cuts  map[*cut]bool
+	names map[string]string // by IP
+}
+
+func newNetwork() *Network { return &Network{cuts: map[*cut]bool{}, names: map[string]string{}} }
+
+// A cut parts some members from the rest. A silent one holds bytes until it heals; any other resets.
+type cut struct {
+	side   map[string]bool
+	silent bool
+}
+
+// Cut parts some members from the rest.
+func (n *Network) Cut(silent bool, names ...string) (heal func()) {
+	c := &cut{side: map[string]bool{}, silent: silent}
+	for _, name := range names {
+		c.side[name] = true
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cuts[c] = true
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.cuts, c)
+	}
+}
+
+func (n *Network) between(a, b string) (held, reset bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for c := range n.cuts {
+		if c.side[a] != c.side[b] {
+			held, reset = held || c.silent, reset || !c.silent
+		}
+	}
+	return
+}
+
+// wait returns true once bytes may pass, and false if the link is to be reset.
+func (n *Network) wait(a, b string) bool {
+	for {
+		held, reset := n.between(a, b)
+		if reset || !held {
+			return !reset
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// serve carries the calls to a member.
+func (n *Network) serve(m *Member, delay time.Duration) error {
+	n.mu.Lock()
+	n.names[m.ip] = m.Name
+	n.mu.Unlock()
+	l, err := net.Listen("tcp4", m.Address())
+	if err != nil {
+		return err
+	}
+	go func() {
+		for {
+			c, err := l.Accept()
+			if err != nil {
+				return
+			}
+			go n.carry(c, m.Name, m.ip+behindPort, delay)
+		}
+	}()
+	return nil
+}
+
+func (n *Network) carry(in net.Conn, callee, inner string, delay time.Duration) {
+	defer in.Close()
+	caller := n.owner(in)
+	if caller == "" || !n.wait(caller, callee) {
+		return
+	}
+	out, err := net.DialTimeout("tcp4", inner, time.Second)
+	if err != nil {
+		return
+	}
+	defer out.Close()
+	done := make(chan bool, 2)
+	pump := func(to, from net.Conn) {
+		defer func() { done <- true }()
+		buf := make([]byte, 64<<10)
+		for {
+			size, err := from.Read(buf)
+			time.Sleep(delay)
+			if !n.wait(caller, callee) {
+				return
+			}
+			if _, werr := to.Write(buf[:size]); err != nil || werr != nil {
+				return
+			}
+		}
+	}
+	go pump(in, out)
+	go pump(out, in)
+	<-done
+}
+
+// owner names the member that made a call, which comes from that member's IP.
+func (n *Network) owner(c net.Conn) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.names[c.RemoteAddr().(*net.TCPAddr).IP.String()]
+}

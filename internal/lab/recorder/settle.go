@@ -1,0 +1,187 @@
+package recorder
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"depotledger.example/depot/internal/lab/recorder/fault"
+	"depotledger.example/depot/internal/lab/recorder/record"
+	"depotledger.example/depot/internal/lab/recorder/rig"
+	"depotledger.example/depot/internal/lab/recorder/workload"
+)
+
+const settleLimit = 60 * time.Second // 600 rounds
+
+// statuses gives those of the members that are staying, and whether all are ready, sound and level.
+func (r *run) statuses() (map[*rig.Member]*rig.Status, bool) {
+	all, level, digest := map[*rig.Member]*rig.Status{}, true, ""
+	for _, m := range r.c.Staying() {
+		s := r.c.Status(m)
+		all[m] = s
+		if s != nil && digest == "" {
+			digest = s.ClockDigest
+		}
+		level = level && s != nil && s.State == "ready" && s.ClockDigest == digest && s.Damage.Ranges == 0 && !s.Scrub.Running &&
+			len(s.Expired) == 0 && !s.Says("disk_full") && !s.Says("disk_failed")
+	}
+	return all, level
+}
+
+func (r *run) describe() string {
+	var text strings.Builder
+	for _, m := range r.c.Members() {
+		if s := r.c.Status(m); s == nil {
+			fmt.Fprintf(&text, "\n      %s does not answer", m.Name)
+		} else {
+			fmt.Fprintf(&text, "\n      %s %s clock=%.6s edits=%d damaged=%d %v", m.Name, s.State, s.ClockDigest, s.Edits, s.Damage.Ranges, s.Conditions)
+		}
+	}
+	return text.String()
+}
+
+// stateOf is how one member lists another.
+func (r *run) stateOf(m, at *rig.Member) string {
+	var list struct {
+		Members []struct{ Name, State string }
+	}
+	a := r.c.CallWithin(2*time.Second, at.Process.Load(), "GET", "/v1/members", nil, nil)
+	if json.Unmarshal(a.Body, &list); a.Status != 200 {
+		return "unknown"
+	}
+	for _, listed := range list.Members {
+		if listed.Name == m.Name {
+			return listed.State
+		}
+	}
+	return ""
+}
+
+// finishMembership repeats joins and removals as the runbook says, and reports whether all are done.
+func (r *run) finishMembership(ph *fault.Phase, all map[*rig.Member]*rig.Status) bool {
+	ready := slices.DeleteFunc(r.c.Staying(), func(m *rig.Member) bool { return all[m] == nil || all[m].State != "ready" })
+	if len(ready) == 0 {
+		return false
+	}
+	done := true
+	for _, m := range r.c.Members() {
+		if m.Joined && !slices.ContainsFunc(ready, func(at *rig.Member) bool { return r.stateOf(m, at) != "" }) {
+			r.c.CLI(ready[0].Process.Load(), "member", "add", m.Name, m.Address())
+			done = false
+		}
+		if !m.Leaving.Load() {
+			continue
+		}
+		own := r.c.Status(m)
+		handedOver := own.Says("member_removed") && !strings.Contains(fmt.Sprint(own.Conditions), "may hold")
+		known := !slices.ContainsFunc(r.c.Staying(), func(at *rig.Member) bool {
+			state := r.stateOf(m, at)
+			return state != "removed" && state != "" // one that joined later does not list it at all
+		})
+		if handedOver && known {
+			r.c.Say("%s is removed, and its disk thrown away", m.Name)
+			r.c.Kill(m)
+			m.Gone.Store(true)
+			os.RemoveAll(m.Data())
+			r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "removed", Member: m.Name, Life: int(m.Life.Load())})
+			continue
+		}
+		// A finished removal is repeated only if every member asks for that.
+		if !known || !slices.ContainsFunc(ready, func(at *rig.Member) bool { return !all[at].Says("removal_incomplete") }) {
+			r.c.Call(ready[0].Process.Load(), "DELETE", "/v1/members/"+m.Name, nil, nil)
+		}
+		done = false
+	}
+	if !done {
+		ph.Operated.Store(true)
+	}
+	return done
+}
+
+// checkReach demands that a sound write at a damaged member spreads with no help from an operator.
+func (r *run) checkReach(ph *fault.Phase, m *rig.Member) {
+	cl := r.load.NewClient("probe", r.opt.Seed, nil)
+	w := cl.NewRequest()
+	key := fmt.Sprintf("z/probe/%d", w.Number)
+	w.Put(key)
+	e, _ := cl.Write(m, w)
+	if e == nil || e.Code != "" {
+		return
+	}
+	excuse := ""
+	if ph.Short.Load() {
+		excuse = "W4"
+	}
+	for _, at := range r.c.Staying() {
+		var last workload.Context
+		if !rig.Within(100*rig.Round, func() bool { last = cl.Get(at, false, key); return last.Entry == 0 || len(last.Item.Fields) > 0 }) {
+			r.c.Problem("B2 B9", excuse, "held-back", m, fmt.Sprintf("a write outside the damaged keys had not reached %s after 100 rounds with every link up", at.Name)+r.describe(), e.ID, last.Entry)
+			return
+		}
+	}
+}
+
+// settle waits until the members agree, doing what the runbook asks of an operator.
+func (r *run) settle(ph *fault.Phase) (rounds int, ok bool) {
+	var first map[*rig.Member]*rig.Status
+	var stuck time.Time
+	scrubbed := map[*rig.Process]bool{}
+	deadline := time.Now().Add(settleLimit)
+	for accepts := 0; time.Now().Before(deadline); time.Sleep(rig.Round / 2) {
+		for _, m := range r.c.Members() {
+			r.c.Start(m) // if it died
+			if p := m.Process.Load(); r.faults.EverDamaged.Load() && !scrubbed[p] {
+				scrubbed[p] = r.c.Call(p, "POST", "/v1/scrub", nil, nil).Status == 202
+			}
+		}
+		all, level := r.statuses()
+		if first == nil {
+			first = all
+		}
+		if r.finishMembership(ph, all) && level && (!r.faults.EverDamaged.Load() || !slices.ContainsFunc(r.c.Staying(), func(m *rig.Member) bool { return !scrubbed[m.Process.Load()] })) {
+			return roundsBetween(first, all), true
+		}
+		hurt := slices.DeleteFunc(r.c.Staying(), func(m *rig.Member) bool { return !all[m].Says("no_good_copy") })
+		if len(hurt) == 0 {
+			stuck = time.Time{}
+		} else if stuck.IsZero() {
+			stuck = time.Now()
+		} else if wait := time.Since(stuck); wait > 100*rig.Round || wait > 20*rig.Round && ph.MayLose.Load() {
+			m := hurt[accepts%len(hurt)]
+			if accepts == 0 {
+				r.checkNoGoodCopy(ph, m)
+			}
+			ph.Operated.Store(true)
+			r.faults.Accept(m)
+			if accepts++; accepts < 4 {
+				deadline = time.Now().Add(settleLimit)
+			}
+			stuck = time.Time{}
+		}
+	}
+	return 0, false
+}
+
+// roundsBetween counts the rounds at the slowest member.
+func roundsBetween(first, all map[*rig.Member]*rig.Status) int {
+	rounds := -1
+	for m, s := range all {
+		if was := first[m]; was != nil && s.Rounds >= was.Rounds && (rounds < 0 || s.Rounds-was.Rounds < rounds) {
+			rounds = s.Rounds - was.Rounds
+		}
+	}
+	return max(rounds, 0)
+}
+
+// checkNoGoodCopy demands a reason for a member to need an operator.
+func (r *run) checkNoGoodCopy(ph *fault.Phase, m *rig.Member) {
+	if !ph.Flipped.Load() && !ph.MayLose.Load() && !r.opt.Faults.Has("copy") && !r.opt.Faults.Has("rollback") {
+		r.c.Problem("D34 D36 B9", "", "loss-accepted-again", m, "no_good_copy for 100 rounds, though nothing has been damaged since the last survey"+r.describe())
+	} else if !ph.MayLose.Load() && !ph.Destroyed.Load() && !ph.Filled.Load() {
+		r.c.Problem("D35 B9", "", "not-repaired", m, "no_good_copy for 100 rounds, though only a minority of the disks were damaged"+r.describe())
+	}
+	r.checkReach(ph, m)
+}

@@ -1,0 +1,187 @@
+package workload
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"strconv"
+	"time"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+	"depotledger.example/depot/internal/lab/recorder/rig"
+)
+
+// A Client is pinned to its home and keeps a session, or has no home and roams without one.
+type Client struct {
+	*Load
+	name    string
+	Rng     *rand.Rand
+	home    *rig.Member
+	Stopped func() bool
+
+	session, sessionLife int
+	header               string
+	past                 []*Request // answered, and to be sent again later
+}
+
+// send makes a call, and fills in the entry apart from the answer's body.
+func (cl *Client) send(p *rig.Process, e *record.Entry, method, path string, body []byte, header map[string]string) rig.Answer {
+	e.Member, e.Life, e.Client = p.Member.Name, p.Life, cl.name
+	if cl.home == p.Member {
+		if cl.session == 0 {
+			cl.session = int(cl.sessions.Add(1))
+		}
+		e.Session = cl.session
+		if cl.header != "" {
+			header["Depot-Session"], e.SessionLife = cl.header, cl.sessionLife
+		}
+	}
+	e.Start = cl.c.Record.Now()
+	a := cl.c.Call(p, method, path, body, header)
+	e.End = cl.c.Record.Now()
+	e.Status, e.Code, e.Text = a.Status, a.Problem.Code, a.Problem.Detail
+	if cl.home == p.Member {
+		if e.Code == "session_lost" {
+			cl.session, cl.header = 0, ""
+		} else if e.Code == "" {
+			cl.header, cl.sessionLife = a.Header.Get("Depot-Session"), p.Life
+		}
+	}
+	if a.Status == 503 && a.Header.Get("Retry-After") == "" || e.Code == "" && a.Header.Get("Depot-Session") == "" {
+		cl.c.Problem("D20", "", "header", p.Member, fmt.Sprintf("%s %s: %d lacks Retry-After or Depot-Session", method, path, a.Status))
+	}
+	return a
+}
+
+// PathOf is the API's path for documents or for values.
+func PathOf(docs bool) string {
+	if docs {
+		return "/v1/docs"
+	}
+	return "/v1/kv"
+}
+
+// Get reads one record. Its result is zero after an error.
+func (cl *Client) Get(m *rig.Member, docs bool, key string) Context {
+	p := m.Process.Load()
+	if p == nil {
+		return Context{}
+	}
+	e := &record.Entry{Kind: record.KindRead, Docs: docs, Key: key}
+	a := cl.send(p, e, "GET", PathOf(docs)+"/"+url.PathEscape(key), nil, map[string]string{})
+	var w Listed
+	if e.Code == "" && Decode(a.Body, &w) != nil {
+		e.Code = "bad_answer"
+	}
+	if e.Code != "" {
+		cl.c.Record.Add(e)
+		return Context{}
+	}
+	e.Items = []record.Item{w.item()}
+	c := Context{w.Context, cl.c.Record.Add(e), e.Items[0]}
+	if key[0] != 'l' {
+		cl.remember(cl.Rng, docs, key, c)
+	}
+	return c
+}
+
+// Page reads one page, and leaves it to the caller to record. Until is where to go on.
+func (cl *Client) Page(p *rig.Process, docs bool, prefix, after string, limit int) *record.Entry {
+	e := &record.Entry{Kind: record.KindRead, Docs: docs, Scan: true, Key: prefix, After: after}
+	query := url.Values{"limit": {strconv.Itoa(limit)}}
+	if prefix != "" {
+		query.Set("prefix", prefix)
+	}
+	if after != "" {
+		query.Set("after", after)
+	}
+	a := cl.send(p, e, "GET", PathOf(docs)+"?"+query.Encode(), nil, map[string]string{})
+	var page struct {
+		Items []Listed
+		Next  string
+	}
+	if e.Code == "" && Decode(a.Body, &page) != nil {
+		e.Code = "bad_answer"
+	}
+	for _, w := range page.Items {
+		e.Items = append(e.Items, w.item())
+	}
+	e.Until = page.Next
+	if e.Code == "undecodable" {
+		e.Until = a.Problem.Key
+	}
+	return e
+}
+
+// Attempt sends a write once. It returns nil if the member is down.
+func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
+	p := r.member.Process.Load()
+	if p == nil || p.Life != r.life {
+		return nil, Context{}
+	}
+	header := map[string]string{"Idempotency-Key": fmt.Sprintf("write-%d", r.Number)}
+	if len(r.ops) == 1 && r.contexts[0] != "" {
+		header["Depot-Context"] = r.contexts[0]
+	}
+	if r.Copies > 0 {
+		header["Depot-Copies"] = strconv.Itoa(r.Copies)
+	}
+	e := &record.Entry{Kind: record.KindWrite, Write: r.Number, Ops: r.ops}
+	a := cl.send(p, e, r.method, r.path, r.body, header)
+	type result struct{ Dot, Context string }
+	var answer struct {
+		result
+		Results []result
+	}
+	if e.Code == "" {
+		if json.Unmarshal(a.Body, &answer); answer.Results == nil {
+			answer.Results = []result{answer.result}
+		}
+		for _, result := range answer.Results {
+			e.Dots = append(e.Dots, result.Dot)
+		}
+		e.Copies, _ = strconv.Atoi(a.Header.Get("Depot-Copies"))
+	}
+	id := cl.c.Record.Add(e)
+	var first Context
+	for i, result := range answer.Results {
+		// A counter is to be set only with the context of a read.
+		if op := r.ops[i]; op.Key[0] == 'v' || op.Key[0] == 'd' {
+			c := Context{text: result.Context, Entry: id}
+			cl.remember(cl.Rng, op.Docs, op.Key, c)
+			if i == 0 {
+				first = c
+			}
+		}
+	}
+	return e, first
+}
+
+// unknownsMax ends the retries of a write, since a member that may have lost its record of it says so for ten minutes.
+const unknownsMax = 10
+
+// Write retries a write in doubt at the same member, for as long as that keeps its disk.
+func (cl *Client) Write(m *rig.Member, r *Request) (last *record.Entry, c Context) {
+	r.encode()
+	r.member, r.life, r.first = m, int(m.Life.Load()), time.Now()
+	for doubt, unknowns := false, 0; ; time.Sleep(rig.Round) {
+		e, c := cl.Attempt(r)
+		if e != nil {
+			last = e
+			if e.Code == "" {
+				if cl.Rng.IntN(10) == 0 && r.Copies == 0 {
+					cl.past = append(cl.past, r)
+				}
+				return e, c
+			}
+			doubt = doubt || e.Status == 0 || e.Status == 500
+			if e.Code == "outcome_unknown" {
+				unknowns++
+			}
+		}
+		if !doubt || unknowns == unknownsMax || e != nil && e.Status/100 == 4 || int(m.Life.Load()) != r.life || cl.Stopped() || time.Since(r.first) > time.Minute {
+			return last, c
+		}
+	}
+}

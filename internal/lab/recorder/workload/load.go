@@ -1,0 +1,67 @@
+// Package workload is the recorder's clients. Every value that they write is unique,
+// and they record each call and its answer.
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+	"depotledger.example/depot/internal/lab/recorder/rig"
+)
+
+// A Context is one that a client has been given.
+type Context struct {
+	text  string
+	Entry int
+	Item  record.Item
+}
+
+// Load is what the clients share.
+type Load struct {
+	c        *rig.Cluster
+	writes   atomic.Int64
+	sessions atomic.Int64
+
+	mu        sync.Mutex
+	contexts  map[string][]Context // some of every age, for each record
+	used      map[string]int       // writes to each document of counters
+	followers map[*rig.Member]*Follower
+}
+
+// NewLoad returns a load with no clients yet.
+func NewLoad(c *rig.Cluster) *Load {
+	return &Load{c: c, contexts: map[string][]Context{}, used: map[string]int{}, followers: map[*rig.Member]*Follower{}}
+}
+
+func (l *Load) remember(rng *rand.Rand, docs bool, key string, c Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	k := record.StoreKey(docs, key)
+	if old := l.contexts[k]; len(old) < 8 {
+		l.contexts[k] = append(old, c)
+	} else if slot := rng.IntN(8); rng.IntN(1<<slot) == 0 { // later slots keep older contexts
+		old[slot] = c
+	}
+}
+
+func (l *Load) recall(rng *rand.Rand, docs bool, key string) Context {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if old := l.contexts[record.StoreKey(docs, key)]; len(old) > 0 {
+		return old[rng.IntN(len(old))]
+	}
+	return Context{}
+}
+
+// digit gives the next write to a document's counters its field and its amount.
+func (l *Load) digit(key string) (field, amount string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := l.used[key]
+	l.used[key]++
+	return fmt.Sprintf("n%d", n/digits), strconv.FormatInt(1<<(2*(n%digits)), 10)
+}

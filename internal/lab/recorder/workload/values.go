@@ -1,0 +1,87 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"strings"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+// How many records of each kind the clients share.
+const (
+	HotValues   = 120
+	HotDocs     = 60
+	CounterDocs = 40
+	digits      = 30 // writes to one counter; each adds or sets a different power of four
+)
+
+// KeyOf ends a key with a tag of its own, by which its block can be found in a table.
+func KeyOf(kind string, i int) string { return fmt.Sprintf("%s/%03d=%s%03d=", kind, i, kind, i) }
+
+// valueOf makes the text that a name stands for. It is worth a dictionary.
+func valueOf(name string) string {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	n := h.Sum64()
+	state := []string{"running", "stopped", "fit for service", "awaiting parts"}[n%4]
+	return fmt.Sprintf(`{"write":"%s","status":"%s","note":"brake pad replaced on axle %d by fitter %d at the depot","odometer_km":%d,"inspection":{"due":"2027-%02d-01","kind":"periodic maintenance"}}`,
+		name, state, n>>8%9, n>>16%999, n>>28%1000000, n>>50%12+1)
+}
+
+// nameOf is the inverse of valueOf. Other text comes back after a question mark.
+func nameOf(value string) string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(value, `{"write":"`), `"`)
+	if valueOf(name) == value {
+		return name
+	}
+	return "?" + value
+}
+
+// Listed is a record as the API gives it.
+type Listed struct {
+	Key, Context string
+	Siblings     []struct{ Dot, Value string }
+	Doc          map[string]any
+	Conflicts    []struct {
+		Path   string
+		Values []struct{ Value any }
+	}
+}
+
+// Decode reads JSON without rounding its numbers.
+func Decode(data []byte, into any) error {
+	d := json.NewDecoder(bytes.NewReader(data))
+	d.UseNumber()
+	return d.Decode(into)
+}
+
+func (w *Listed) item() record.Item {
+	it := record.Item{Key: w.Key, Fields: map[string][]string{}}
+	for _, s := range w.Siblings {
+		it.Fields[""] = append(it.Fields[""], nameOf(s.Value))
+		it.Dots = append(it.Dots, s.Dot)
+	}
+	var add func(path string, value any)
+	add = func(path string, value any) {
+		switch v := value.(type) {
+		case map[string]any:
+			for name, inner := range v {
+				add(strings.TrimPrefix(path+"/"+name, "/"), inner)
+			}
+		case nil:
+			it.Fields[path] = append(it.Fields[path], "null")
+		default:
+			it.Fields[path] = append(it.Fields[path], fmt.Sprint(v))
+		}
+	}
+	add("", w.Doc)
+	for _, c := range w.Conflicts {
+		for _, v := range c.Values {
+			add(c.Path[1:], v.Value)
+		}
+	}
+	return it
+}
