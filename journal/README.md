@@ -24,7 +24,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep pending removals on the disk, an entry for each](pending-removals-on-disk.md) | 2027-01-05 | In force |
 | [Stream the records that do not fit in memory](wide-records.md) | 2027-01-05 | In force |
 | [Store a document as its patches](document-layout.md) | 2027-01-05 | In force |
-| [Keep a counter as a running sum for each origin, and fold those by generations](counters.md) | 2027-01-05 | In force |
+| [Keep a counter as a running sum for each origin, and fold those by generations](counters.md) | 2027-01-05 | Replaced by [making no more folds](undo-folding.md) |
+| [Make no more folds of counters, and let them grow](undo-folding.md) | 2027-01-05 | In force |
 | [Keep an index of conflicts, so that finding them is no scan](conflict-index.md) | 2027-01-05 | In force |
 
 ## Spreading edits
@@ -226,3 +227,11 @@ Its status is `Fixed` or `Open`.
 | [C2: A full resync removed a sibling that nobody had replaced](bug-c2-key-before-split-record.md) | 2027-01-05 | Fixed |
 | [O2: A restore resumed the old store's transfer](bug-o2-transfer-of-another-store.md) | 2027-01-05 | Fixed |
 | [T2: One document with large cuts made every state delta fail](bug-t2-large-cuts.md) | 2027-01-05 | Fixed |
+| [D3 P11: A sum that went on after its fold counted twice](bug-d3-sum-after-its-fold.md) | 2027-01-05 | Fixed |
+| [D4: A lost increment was taken off a stocktake](bug-d4-lost-increment.md) | 2027-01-05 | Fixed |
+| [D5: The context of an increment forgot what had been read](bug-d5-forgetful-context.md) | 2027-01-05 | Fixed |
+| [D7: A loss that took no increment left a counter with no total](bug-d7-null-after-a-loss.md) | 2027-01-05 | Fixed |
+| [D8: A fold overtook a slow write](bug-d8-fold-overtakes-a-write.md) | 2027-01-05 | Fixed |
+| [O13: A folder that ran twice cost a counter its total](bug-o13-folder-runs-twice.md) | 2027-01-05 | Fixed |
+| [P12: A counter that was made after a loss conflicted with null](bug-p12-new-counter-after-a-loss.md) | 2027-01-05 | Fixed |
+| [T1: A patch after a read spun on a core](bug-t1-patch-spins.md) | 2027-01-05 | Fixed |

@@ -1,6 +1,6 @@
 # Keep a counter as a running sum for each origin, and fold those by generations
 
-2027-01-05. In force.
+2027-01-05. Replaced by [making no more folds](undo-folding.md). Running sums and offsets are as they are described here.
 
 **The problem.** In a trial at a single depot, 200 concurrent decrements of a stock of 1,000, each a read and a write, left 949. An increment must count exactly once everywhere,
 and a stocktake must replace the increments that it had seen and no others.

@@ -54,7 +54,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		"outage --kill --no-one-sender" + cast + " --duration 1s --cut 1s --after 2s": "catch_up",
 		"outage --every-record" + cast + " --duration 1s --after 2s":                  "bytes_moved_over_compressed catch_up",
 		"storm" + small:                                "siblings_max resolved_context other_keys_p99",
-		"storm --documents" + small:                    "counter_increments counter_context counter_context_folded other_keys_p99",
+		"storm --documents" + small:                    "counter_increments counter_context other_keys_p99",
 		"storm-zipf" + small:                           "other_keys_p99",
 		"split" + small:                                "back_to_current_max identical_after rounds_beyond_transfer",
 		"split-kill" + small:                           "survivors_p99_worst_round normal_again_after",

@@ -83,9 +83,6 @@ func noted(s causal.Seen) func(func(part) bool) {
 	}
 }
 
-// HasFold reports whether a context has seen a folded counter.
-func HasFold(ctx causal.Context) bool { return len(sightOf(ctx).folds) > 0 }
-
 // A sight is a context, arranged for looking things up.
 type sight struct {
 	dots  map[causal.Dot]bool // ancestors too
@@ -140,9 +137,7 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 			if d.scope.covers(p.path) || p.kind == kindSum && (d.seen.sums[series{p.path, p.sum.first}] != p.sum || passedOn.covers(p.path, p.sum)) {
 				continue
 			}
-			// A writer who only increments would otherwise keep a sum of its own from every generation.
-			_, incremented := d.inherited[p.path]
-			needed, ended = needed || d.doc.counterAt(p.path).counts(p, incremented), true
+			needed, ended = needed || d.doc.counterAt(p.path).counts(p), true
 		}
 		// A sum that another edit has replaced here may still count elsewhere, and an ancestor cannot name it.
 		if ended = ended && !needed && room > 0; ended {

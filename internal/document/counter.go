@@ -162,8 +162,8 @@ func (c *counter) entry(first causal.Dot) *entry {
 	return &entry{}
 }
 
-// counts reports whether a sum or a fold that a context has seen may still count here, perhaps leaving out sums that have been folded. c may be nil.
-func (c *counter) counts(seen part, unfoldedOnly bool) bool {
+// counts reports whether a sum or a fold that a context has seen may still count here. c may be nil.
+func (c *counter) counts(seen part) bool {
 	if c == nil {
 		return false
 	} else if seen.kind == kindFold {
@@ -171,7 +171,7 @@ func (c *counter) counts(seen part, unfoldedOnly bool) bool {
 	} else if e := c.entry(seen.sum.first); e.sum != nil && e.live() {
 		return true
 	}
-	return !unfoldedOnly && !c.replaced.spans(seen.sum) && seen.sum.generation < c.folded.before
+	return !c.replaced.spans(seen.sum) && seen.sum.generation < c.folded.before
 }
 
 // counterAt returns the counter at a path, or nil.

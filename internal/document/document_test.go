@@ -419,3 +419,48 @@ func TestALateIncrementCountsThoughTheFoldThatLacksItHasBeenReplaced(t *testing.
 	york.crowdAndFold(10)
 	york.shows(`{"n":48}`)
 }
+
+func TestAFoldChangesNothingThatATagIsMadeOf(t *testing.T) {
+	d := newDepot(t, 1)
+	d.write(`{"note":"x"}`, nil)
+	want := d.merge().View().Patches
+	if d.crowdAndFold(1); !reflect.DeepEqual(d.merge().View().Patches, want) {
+		t.Errorf("its patches are %v, want %v", d.merge().View().Patches, want)
+	}
+}
+
+// The context has more sums than a patch's keeps of those that have merely gone from the record.
+func TestTheContextOfAnIncrementKeepsWhatWasReadBeforeAFold(t *testing.T) {
+	d := newDepot(t, 1)
+	for range 20 {
+		d.Origin++
+		d.write(`{"n":{"$inc":1000}}`, nil)
+	}
+	read := d.crowdAndFold(1000)
+	d.write(`{"n":50}`, d.write(`{"n":{"$inc":-4}}`, read))
+	d.shows(`{"n":50}`)
+}
+
+// Leeds's machine is resumed twice from a snapshot, and each life goes on with the sum that York has folded.
+func TestAFoldedSumThatHasForkedCountsOnce(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	leeds.write(`{"n":{"$inc":100}}`, nil)
+	var lives []*depot
+	for range 2 {
+		life := newDepot(t, 2)
+		life.take(leeds)
+		life.Origin, lives = leeds.Origin, append(lives, life)
+	}
+	leeds.write(`{"n":{"$inc":20}}`, nil)
+	york.take(leeds)
+	york.crowdAndFold(1)
+	for i, life := range lives {
+		b, _, _ := life.try(`{"n":{"$inc":1000}}`, nil)
+		fork := causal.Fork{Origin: leeds.Origin, Common: 1, As: causal.NewOrigin(2, uint64(70+i))}
+		branch := document.NewBranch(fork)
+		branch.Learn(b.Edits[0].Sums)
+		york.Change(key, causal.Change{Adds: []causal.Version{{Dot: fork.Dot(b.First), Value: b.Edits[0].Value}}})
+		york.Change(key, causal.Change{Adds: []causal.Version{{Dot: causal.Dot{Origin: causal.NewOrigin(2, uint64(80+i)), Counter: 1}, Value: branch.Correction()}}})
+		york.shows(fmt.Sprintf(`{"n":%d}`, 1124+1000*i))
+	}
+}

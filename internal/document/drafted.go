@@ -33,7 +33,7 @@ func (d *Drafted) keepCounters(mine *version) {
 	}
 }
 
-// Counts reports whether the edit adds to a counter or replaces one, and so may leave that worth folding.
+// Counts reports whether the edit adds to a counter or replaces one.
 func (d Drafted) Counts() bool { return len(d.counters) > 0 }
 
 // Size returns about how many bytes the edit and its answer take. They spell out whole

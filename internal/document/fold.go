@@ -1,8 +1,8 @@
 package document
 
 import (
+	"bytes"
 	"cmp"
-	"maps"
 	"math/big"
 	"slices"
 
@@ -12,7 +12,7 @@ import (
 )
 
 // A fold is the total of all a counter's increments in the generations before one, whether or not
-// they have been replaced (R27). Whoever folds the same generations comes to the same.
+// they have been replaced (R27). Only release 1.0 makes them. Stores still hold those, so they are still read.
 type fold struct {
 	before uint64
 	amount string // in decimal, since it may pass 64 bits
@@ -208,128 +208,11 @@ func (d *draft) foldOffsets() (offsets []part) {
 	return offsets
 }
 
-// savingMin is the fewest parts that a fold must save, since it takes two edits.
-const savingMin = 3
-
-// foldThrough returns what would be left of the generations before another if they were folded, and the parts that would go.
-// Of the fold itself it is right only about the next. An offset stays for as long as its sum has not been delivered.
-func (c *counter) foldThrough(path string, before uint64, delivered func(causal.Dot) bool) (left []part, spent []*part) {
-	next, replaced, live := c.next(), c.replaced, !c.cleared
-	if c.cleared {
-		replaced = c.folded
-		replaced.began = c.allReplaced().began
-	}
-	for _, e := range c.entries {
-		if g := e.generation(); g < before {
-			live, spent = live || (g >= c.horizon || e.late) && e.live(), append(spent, e.parts...)
-			if e.offset == nil {
-				continue
-			}
-			offset := part{field: field{path: path, kind: kindOffset}, sum: e.offset.sum}
-			if offset.loose = e.stillAwaited() || !delivered(offset.sum.last); offset.loose || !replaced.spans(e.whole()) {
-				left = append(left, offset)
-			}
-		}
-	}
-	if !live || !c.cleared && c.newest == nil { // so one offset can stand for them all
-		left, replaced = slices.DeleteFunc(left, func(p part) bool { return !p.loose }), next
-	}
-	if left = append(left, part{field: field{path: path, kind: kindFold}, fold: &next}); replaced.before > 0 {
-		left = append(left, part{field: field{path: path, kind: kindFoldOffset}, fold: &replaced})
-	}
-	for _, p := range slices.Concat(c.seals, c.folds, c.foldOffsets) {
-		if p.fold.before <= before {
-			spent = append(spent, p)
-		}
-	}
-	return left, spent
-}
-
-// sealed returns the seals of the generation that is next to be folded.
-func (c *counter) sealed() []*part {
-	return slices.DeleteFunc(slices.Clone(c.seals), func(p *part) bool { return p.fold.before != c.folded.before+1 })
-}
-
-// foldable reports whether c is sealed, or is worth sealing. c may be nil.
-func (c *counter) foldable() bool {
-	if c == nil || c.doubtful || len(c.seals) == 0 && len(c.entries)+len(c.folds)+len(c.foldOffsets) <= savingMin {
+// IsFolding reports whether a decoded value with that dot seals or folds counters, and so is no client's edit.
+func IsFolding(dot causal.Dot, value []byte) bool {
+	if !bytes.HasPrefix(value, []byte("null")) {
 		return false
 	}
-	left, spent := c.foldThrough("", c.open+1, func(causal.Dot) bool { return true })
-	return len(c.sealed()) > 0 || len(spent)-len(left) >= savingMin
-}
-
-// Foldable reports whether some counter is being folded, or should be.
-func (d *Document) Foldable() bool {
-	for _, n := range d.nodes {
-		if n.counter.foldable() {
-			return !d.partial
-		}
-	}
-	return false
-}
-
-// A Folding is an edit that seals or folds a document's counters, and changes nothing that it shows (R27).
-type Folding struct {
-	Edit causal.Edit // without its key, and with its value not yet encoded
-	// Stage rises with each seal and each fold of the document.
-	Stage uint64
-	// Turns lists the members that should make it, each if those before it do not. Any member may.
-	Turns []causal.MemberID
-}
-
-// Fold drafts the next step for each counter that is ready for one, and reports whether any is. unanimous has only edits
-// that every member has, and the record has all that any member had made before it had those. Afterwards d is of no further use.
-func (d *Document) Fold(cover causal.Cover, unanimous func(causal.Dot) bool) (f Folding, ready bool) {
-	dr := newDraft(d, Write{Cover: cover}, nil)
-	everywhere := func(p *part) bool { return unanimous(p.of.Dot) }
-	var parts []part
-	room := BytesMax / 2
-	for _, path := range slices.Sorted(maps.Keys(d.nodes)) {
-		c := d.nodes[path].counter
-		if d.partial || !c.foldable() {
-			continue
-		}
-		seals := c.sealed()
-		left, spent := c.foldThrough(path, c.folded.before+1, cover.Covers)
-		by := slices.Concat(seals, spent, d.nodes[path].parts)
-		if f.Stage += 2*c.folded.before + uint64(min(len(seals), 1)); len(seals) == 0 {
-			left, spent = []part{{field: field{path: path, kind: kindSeal}, fold: &fold{before: c.folded.before + 1}}}, nil
-		} else if !slices.ContainsFunc(seals, everywhere) || slices.ContainsFunc(spent, func(p *part) bool { return p.kind == kindSum && !everywhere(p) }) {
-			continue
-		}
-		size := len(appendCounters(nil, left))
-		if size > room {
-			continue
-		}
-		parts, room = append(parts, left...), room-size
-		for _, p := range spent {
-			dr.spent[p] = true
-		}
-		for _, p := range c.folds { // so whoever has a seal has the fold before it, and will not make that again
-			dr.needed[p.of] = true
-		}
-		f.Turns = appendMembers(f.Turns, by)
-	}
-	f.Edit = causal.Edit{Value: appendCounters([]byte("null"), parts), Replaces: dr.cutHeld(map[causal.Dot]bool{}), Contested: d.Conflicted()}
-	slices.SortFunc(f.Edit.Replaces, func(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) })
-	return f, len(parts) > 0
-}
-
-// turnsMax is as many members as are worth waiting for.
-const turnsMax = 8
-
-func appendMembers(members []causal.MemberID, parts []*part) []causal.MemberID {
-	for _, p := range parts {
-		if m := p.of.Dot.Origin.Member(); len(members) < turnsMax && !slices.Contains(members, m) {
-			members = append(members, m)
-		}
-	}
-	return members
-}
-
-// IsFolding reports whether a decoded value with that dot is that of a Folding, and so no client's edit.
-func IsFolding(dot causal.Dot, value []byte) bool {
 	v, err := parseVersion(causal.Version{Dot: dot, Value: value})
 	return err == nil && v.folding
 }

@@ -72,14 +72,14 @@ func (d *depot) collapse() {
 	d.Records[key] = d.merge().Collapse(d.Watermark, func(value []byte) []byte { return value })
 }
 
-// fold makes the edit that seals or folds the document's counters, if they are ready for one.
+// fold makes the edit by which release 1.0 seals or folds the document's counters, if they are ready for one.
 func (d *depot) fold(unanimous func(causal.Dot) bool) (b causal.Batch, made bool) {
 	f, ready := d.merge().Fold(d.Cover, unanimous)
 	if !ready {
 		return b, false
 	}
-	f.Edit.Key = key
-	b, err := causal.ParseBatch(causal.Batch{First: d.NextDot(), Edits: []causal.Edit{f.Edit}}.Append(nil))
+	f.Key = key
+	b, err := causal.ParseBatch(causal.Batch{First: d.NextDot(), Edits: []causal.Edit{f}}.Append(nil))
 	if err != nil {
 		d.t.Fatalf("fold: %v", err)
 	}
@@ -268,7 +268,7 @@ func (w *world) Check(t *rapid.T) {
 			t.Fatalf("depot %d: %v", i, err)
 		}
 		if doubted := documenttest.Doubted(documenttest.Facts(d.merge().View())); doubted == nil {
-			if document.HasFold(d.read()) {
+			if d.merge().HasFold() {
 				w.reached.sure++
 			}
 		} else if w.reached.doubted++; !w.history.MayDoubt {

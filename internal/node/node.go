@@ -120,7 +120,6 @@ func (n *Node) keep(ctx context.Context) {
 			n.drain(ctx, current)
 			n.train(ctx, current)
 			n.retireOrigins(ctx, current)
-			foldCounters(ctx, current.replica, &n.opts)
 		}
 		if round%markerRounds == 0 {
 			n.folder.renewMarker()

@@ -43,8 +43,6 @@ type Options struct {
 	// RetireAfter is how many of this member's origins must have ended before they are retired. It
 	// is at least two, since retiring them takes a new one, or zero for the default.
 	RetireAfter int
-	// HoldFolds leaves it to a simulation to say when counters are folded, so that it can foresee the dots of writes.
-	HoldFolds bool
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	AcceptStaleData bool
 

@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-
-	"depotledger.example/depot/internal/replica"
 )
 
 // defaultRetireAfter keeps a member to a few entries in every clock, for one small edit in every few starts.
@@ -18,15 +16,5 @@ func (n *Node) retireOrigins(ctx context.Context, current *incarnation) {
 	defer cancel()
 	if err := current.replica.Origins().Retire(ctx, n.opts.RetireAfter); err != nil {
 		n.opts.Logger.Debug("cannot retire ended origins yet", "error", err) // each round tries again
-	}
-}
-
-// foldCounters makes the edits that keep counters small (R27).
-func foldCounters(ctx context.Context, r *replica.Replica, opts *Options) {
-	if opts.HoldFolds {
-		return
-	}
-	if err := r.Folds.Step(ctx); err != nil {
-		opts.Logger.Debug("cannot fold counters yet", "error", err) // each round goes on
 	}
 }

@@ -77,6 +77,7 @@ func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
 	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
 	g.r.documents.notice(dot, e)
+	g.r.documents.noticeSeal(dot, e)
 	for _, p := range effect.Pends {
 		g.r.pending.add(g.writes, p)
 	}

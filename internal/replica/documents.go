@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -29,10 +30,12 @@ type documents struct {
 	r     *Replica
 	large signal.Mutex // held while a large one is merged, after its key's lock and never with the write lock
 	read  *mergedDocuments
+	// seals counts the edits that may have sealed or folded a counter while a patch of it was being drafted (R27).
+	seals *atomic.Uint64
 }
 
 func newDocuments(r *Replica) documents {
-	return documents{r, signal.NewMutex(), &mergedDocuments{r: r}}
+	return documents{r, signal.NewMutex(), &mergedDocuments{r: r}, new(atomic.Uint64)}
 }
 
 // documentBytes returns the length of a record's patches, which for a wide one is only known to be large.
@@ -126,9 +129,6 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 		if doc.Collapsible(stable) {
 			d.r.trimmer.collapseSoon(key)
 		}
-		if doc.Foldable() {
-			d.r.Folds.notice(key, causal.Dot{})
-		}
 		if small && how.at != nil {
 			d.read.keep(key, doc, *how.at)
 		}
@@ -148,6 +148,19 @@ func (d documents) notice(dot causal.Dot, e *causal.Edit) {
 	}
 }
 
+// noticeSeal is told of every edit too. A member of release 1.0 seals and folds counters, and takes no lock of ours to do so.
+func (d documents) noticeSeal(dot causal.Dot, e *causal.Edit) {
+	if !document.IsKey(e.Key) || e.Tombstone || dot.Origin == d.r.Origin() || !d.r.wideKeys.busy(e.Key) {
+		return
+	}
+	if value, err := d.r.values.Decode(e.Value); err != nil || document.IsFolding(dot, value) {
+		d.seals.Add(1)
+	}
+}
+
+// sealings rises whenever a counter that is being drafted may have been sealed, by an edit or by a transfer.
+func (d documents) sealings() uint64 { return d.seals.Load() + d.r.installs.Load() }
+
 // collapse returns a document's record in less room, and whether that is worth storing.
 func (d documents) collapse(record causal.Record) (_ causal.Record, worthwhile bool) {
 	bytes := patchBytes(record)
@@ -166,8 +179,9 @@ func (d documents) collapse(record causal.Record) (_ causal.Record, worthwhile b
 // A preparedPatch is the draft of a write to a document, or why that is refused.
 type preparedPatch struct {
 	document.Drafted
-	origin  causal.Origin // that it must be made under
-	refusal error
+	origin   causal.Origin // that it must be made under
+	sealings uint64        // when its record was read, unless that was with the write lock
+	refusal  error
 }
 
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
@@ -192,7 +206,7 @@ func (d documents) prepareSmall(op Op, record *store.Record, origin causal.Origi
 		if read.Close(); err != nil {
 			return nil, d.r.explain(err)
 		} else if documentBytes(read) > smallDocumentBytes {
-			return nil, errRecordChanged
+			return nil, errLongDraft // the store has rewritten it as a wide one, which is no edit, so its cached shape would mislead a retry
 		}
 		record = &read
 	}
@@ -213,6 +227,8 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, time int64, held
 			return nil, err
 		}
 		cost.lockedWork += p.Work
+	} else if p.Counts() && p.sealings != d.sealings() { // its series may have ended
+		return nil, errRecordChanged
 	}
 	if err = p.refusal; errors.Is(err, document.ErrTooManyValues) {
 		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
@@ -228,9 +244,6 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, time int64, held
 	}
 	if len(drafted.Value) > document.BytesMax { // its sums are a little longer than they were drafted
 		return nil, document.ErrTooLarge
-	}
-	if p.Counts() {
-		d.r.Folds.notice(op.Key, dot)
 	}
 	e.Contested, e.Sums = drafted.Contested, drafted.Sums
 	if e.Tombstone, e.Replaces = drafted.Tombstone, d.r.marks.vet(drafted.Replaces); len(drafted.Value) != len(op.Value) {

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -135,4 +137,18 @@ func TestACollapseIsNotSpoiledByTheEditThatAskedForIt(t *testing.T) {
 			t.Errorf("a document of 100 kB takes %d bytes", bytes)
 		}
 	})
+}
+
+// Its dots take the record past what is stored whole, while its patches are still small. A read notes its shape, and a collapse then makes it wide.
+func TestAPatchIsAnsweredThoughItsRecordBecameWideAfterARead(t *testing.T) {
+	d := newDepot(t, 1, func(o *Options) { o.Memory = 256 << 20 })
+	for i := range 680 {
+		op := Op{Key: worldDocument, Value: fmt.Appendf(nil, `{"%d":{"a":1,"b":2,"c":3,"d":4,"e":5}}`, i), Context: d.get(worldDocument).Context}
+		must(t, d.trimmer.collapse(worldDocument))             // as the background may at any time
+		ctx, cancel := context.WithTimeout(d.ctx, time.Minute) // which only ends one that spins
+		_, _, err := d.Write(ctx, Request{Ops: []Op{op}})
+		if cancel(); err != nil {
+			t.Fatalf("patch %d: %v", i+1, err)
+		}
+	}
 }

@@ -38,7 +38,6 @@ func Open(opts Options) (*Replica, error) {
 	r.trimmer.init()
 	r.branches.r, r.branches.left, r.branches.local = r, causal.Clock{}, &Source{r: r, common: causal.Clock{}}
 	r.documents = newDocuments(r)
-	r.Folds.r, r.Folds.keys = r, map[string]foldWait{}
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
 	r.damage.r, r.damage.replay.running = r, signal.NewMutex()

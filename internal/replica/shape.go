@@ -151,7 +151,7 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	if err := r.lock.Lock(ctx); err != nil {
 		return shape{}, err
 	}
-	cover, origin := r.origins.With(r.history.Clock.Clone()), r.Origin()
+	cover, origin, sealings := r.origins.With(r.history.Clock.Clone()), r.Origin(), r.documents.sealings()
 	record, err := r.store.Read(op.Key)
 	if r.lock.Unlock(); err != nil {
 		return shape{}, err
@@ -159,7 +159,10 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	defer record.Close()
 	if document.IsKey(op.Key) {
 		var s shape
-		err := r.documents.merge(ctx, op, record, func(doc *document.Document) { s.patch = r.documents.prepare(op, doc, origin, cover) })
+		err := r.documents.merge(ctx, op, record, func(doc *document.Document) {
+			s.patch = r.documents.prepare(op, doc, origin, cover)
+			s.patch.sealings = sealings
+		})
 		return s, err
 	}
 	named := causal.Replacing(op.Context, causal.Record{}, causal.Cover{})

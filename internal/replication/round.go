@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -96,7 +95,6 @@ func (g *Gossip) round(spare float64) error {
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
 		}
 		g.Replica.Unsent().Sent(g.tracker.Unsent().Held)
-		g.Replica.Folds.Hear(replica.RollCall(g.tracker.RollCall()))
 		r := &g.rounds
 		if round.Watermark.CoversAll(clock) || r.clock != nil && round.Watermark.Total()+round.RetiredEdits > r.stable {
 			r.watermarkMoved = time.Now()

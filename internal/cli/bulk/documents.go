@@ -21,6 +21,9 @@ func exportDocument(encoder *json.Encoder, doc client.Document, lines *int64) er
 	patches := []any{doc.Doc}
 	for _, c := range doc.Conflicts {
 		for _, v := range c.Values {
+			if string(v.Value) == "null" { // an import would show the estimate beside it as certain
+				return fmt.Errorf("the counter %s of the document %s has no known total: set it, and export again", c.Path, doc.Key)
+			}
 			patches = append(patches, c.Patch(v.Value))
 		}
 	}

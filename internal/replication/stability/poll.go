@@ -24,7 +24,7 @@ type Poll struct {
 // may have lain at a neighbour for any time.
 const freshFrom = 2
 
-// A ballot is one member's part in a poll, or in a roll call.
+// A ballot is one member's part in a poll.
 type ballot struct {
 	heard int // reports since the wait began
 	// first is the earliest fresh report that could vouch. Under load no clock covers the latest.

@@ -36,7 +36,6 @@ type Tracker struct {
 	reviewedAt   time.Time
 	retiredEdits uint64 // as of the last round
 	unsent       Unsent
-	roll         rollCall
 	software     Software // this member's own
 	allPinned    int      // the lowest pin, at the last review
 
@@ -69,7 +68,6 @@ type member struct {
 	clearedAt time.Time
 	behind    uint64
 	ballot    ballot
-	roll      ballot
 	holdsOwn  []causal.Dot // the part of its clock that this member made
 	MemberState
 }
@@ -158,7 +156,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	}
 	m.alive = m.stamp.Beat > 0
 	m.stamp, m.heardAt, m.behind = r.Stamp, now, 0
-	if m.roll.hear(m.statement); t.waiting {
+	if t.waiting {
 		m.ballot.hear(m.statement)
 	}
 	if len(t.totals) > 0 {
@@ -253,7 +251,6 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	}
 	raised = t.minimum(r)
 	t.allPinned = t.lowestPin()
-	t.callRoll(r)
 	return raised, reported
 }
 

@@ -65,9 +65,7 @@ func (o *Oracle) checkDocument(key string, item replica.Item, m Moment) error {
 		return fmt.Errorf("it shows %.40q, and its edits make %.40q", got, want)
 	}
 	if exact && len(had) > 1 {
-		if o.ExactDocuments++; document.HasFold(item.Context) {
-			o.ExactFolds++
-		}
+		o.ExactDocuments++
 	}
 	return nil
 }

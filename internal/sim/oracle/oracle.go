@@ -27,8 +27,7 @@ type Oracle struct {
 	// sights holds what each context of a document has seen.
 	sights map[sighting]sight
 	// ExactDocuments counts the reads of patched documents that were held to one answer.
-	// ExactFolds counts those of them that had a folded counter.
-	ExactDocuments, ExactFolds int
+	ExactDocuments int
 }
 
 type edit struct {

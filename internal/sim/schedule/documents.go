@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -15,11 +14,11 @@ import (
 func Documents(seed uint64) *Schedule {
 	kinds := []func(uint64) *Schedule{Random, Random, SlowTransfers, Rotting, Dictionaries, Aging}
 	s := kinds[seed%uint64(len(kinds))](seed)
-	s.Load.Documents, s.Config.HoldFolds = true, true
+	s.Load.Documents = true
 	return s
 }
 
-// Counters returns one of Documents in which nearly every patch is of a counter, so that those are often folded (R27).
+// Counters returns one of Documents in which nearly every patch is of a counter.
 func Counters(seed uint64) *Schedule {
 	s := Documents(seed)
 	s.Load.Counters, s.Load.Keys = true, min(s.Load.Keys, 8)
@@ -42,26 +41,6 @@ func (p *play) asPatch(op *replica.Op) {
 			op.Value = []byte(documenttest.CounterPatch(p.rand.IntN))
 		}
 	}
-}
-
-// startFolding has a member seal and fold its counters. That takes dots, and so the place of a write.
-func (p *play) startFolding(d *depot) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	n, up := d.Running()
-	if !up || d.writing || !n.Ready() {
-		return
-	}
-	d.writing = true
-	p.calls.Go(func() {
-		folds := &n.Replica().Folds
-		before := folds.Made.Load()
-		_ = folds.Step(context.Background()) // any fault may stop it
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		d.writing = false
-		p.reached[Folding] += int(folds.Made.Load() - before)
-	})
 }
 
 // offer gives clients a context to use.

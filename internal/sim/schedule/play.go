@@ -58,7 +58,7 @@ func (s *Schedule) Play(t *testing.T) Tally {
 		p.misbehave()
 		p.settle()
 		p.countRepairs()
-		p.reached[ExactDocument], p.reached[ExactFold] = p.oracle.ExactDocuments, p.oracle.ExactFolds
+		p.reached[ExactDocument] = p.oracle.ExactDocuments
 	})
 	return p.reached
 }
@@ -99,8 +99,8 @@ func (p *play) misbehave() {
 		case slices.ContainsFunc(p.depots, (*depot).tend):
 		case p.reverts != nil:
 			p.reverts.request(oneOf(p.rand, p.depots...))
-		case p.Config.HoldFolds && p.rand.IntN(8) == 0:
-			p.startFolding(oneOf(p.rand, p.depots...))
+		case p.schedule.Load.Documents && p.rand.IntN(8) == 0:
+			oneOf(p.rand, p.depots...) // a pause, whose draws keep the schedules of the seeds that are on record
 		default:
 			p.request(oneOf(p.rand, p.depots...))
 		}

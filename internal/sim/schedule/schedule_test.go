@@ -81,7 +81,7 @@ func TestARejoiningThatOnceFailed(t *testing.T) {
 	play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(3001218))
 }
 
-func TestAFoldedCounterStaysCertainThoughThreeLivesGoOnWithItsSum(t *testing.T) {
+func TestACounterStaysCertainThoughThreeLivesGoOnWithItsSum(t *testing.T) {
 	for range 4 { // its course depends a little on the origins that are drawn
 		play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(4000461))
 	}
@@ -94,12 +94,20 @@ func TestABurstOfStrayWritesStopsNoMember(t *testing.T) {
 	}
 }
 
+// In each, increments came back from an old disk or an old memory, which left a folded counter with no total.
+func TestIncrementsThatComeBackLateCountOnce(t *testing.T) {
+	t.Run("8105243", func(t *testing.T) { play(t, "TestSchedulesOfCounters", schedule.Counters(8105243)) })
+	for _, seed := range []uint64{6116028, 6063058} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfRevertedMachines", schedule.Reverting(seed)) })
+	}
+}
+
 func TestSchedulesOfCounters(t *testing.T) {
-	playMany(t, schedule.Counters, (*schedules+3)/4, schedule.Folding, schedule.ExactFold, schedule.StateDelta, schedule.FullResync)
+	playMany(t, schedule.Counters, (*schedules+3)/4, schedule.ExactDocument, schedule.StateDelta, schedule.FullResync)
 }
 
 func TestSchedulesOfDocuments(t *testing.T) {
-	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.Folding, schedule.ExactFold, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
+	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
 }
 
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {

@@ -35,8 +35,6 @@ const (
 	NewDictionary Path = "runs that came to use a second dictionary"
 
 	// Only the schedules of Documents reach these.
-	Folding       Path = "edits that sealed or folded counters"
-	ExactFold     Path = "reads of folded counters that had one right answer"
 	ExactDocument Path = "reads of patched documents that had one right answer"
 
 	// Only Rotting schedules reach these.
@@ -77,7 +75,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, SweptContext, Reopened, Fork, ExactDocument, Folding, ExactFold, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, SweptContext, Reopened, Fork, ExactDocument, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

@@ -1,0 +1,326 @@
+package stories
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/envelope"
+)
+
+const padStock = "stock"
+
+func addPads(m *sim.Member, amounts ...int) {
+	for _, n := range amounts {
+		m.Patch(padStock, fmt.Sprintf(`{"pads":{"$inc":%d}}`, n), nil)
+	}
+}
+
+// crowd has each member that is up add 1 and then 2 to the pads.
+func crowd(c *sim.Cluster) {
+	for _, m := range c.Up() {
+		addPads(m, 1, 2)
+	}
+}
+
+// idle lets a minute pass in which the pads are read.
+// Release 1.0 would fold them, and so forget what each series had added.
+func idle(c *sim.Cluster) {
+	for range 60 {
+		c.Up()[0].Doc(padStock)
+		c.Rounds(1)
+	}
+}
+
+func restartAndAwait(c *sim.Cluster, m *sim.Member) {
+	restart(c, m)
+	c.Await("it to answer", 10, m.Node().Ready)
+}
+
+func TestStocktakesThatWereReadLongAgoReplaceOnlyWhatTheySaw(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, d := abc(c)
+		var read []causal.Context
+		for i, m := range c.Members {
+			addPads(m, 1<<i, 16<<i)
+			c.Converge()
+			read = append(read, m.Doc(padStock).Context)
+		}
+		addPads(a, 1000)
+		before, _ := a.Doc(padStock).Tag()
+		idle(c)
+		after, _ := a.Doc(padStock).Tag()
+		check(c, before == after, "its tag has changed with no write")
+		c.Partition(b)
+		a.Patch(padStock, `{"pads":5000}`, read[1])
+		a.WantDoc(padStock, `{"pads":6204}`)
+		b.Patch(padStock, `{"pads":5000}`, read[2]) // which must not subtract the same ones again
+		c.Heal()
+		c.Converge()
+		wantEverywhere(c, padStock, `{"pads":6136}`)
+		d.Delete(document.Prefix+padStock, d.Doc(padStock).Context)
+		c.Converge()
+		check(c, !a.Doc(padStock).Exists(), "it is still there")
+	})
+}
+
+// Leeds goes on with its sum while the others' origins come and go.
+func TestTheIncrementsOfAnExpiredDepotCountOnce(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5, Retention: shortRetention, RetireAfter: 2}, func(c *sim.Cluster) {
+		_, _, leeds := abc(c)
+		addPads(leeds, 100, 200)
+		settle(c)
+		crowd(c)
+		c.Converge()
+		c.Partition(leeds)
+		for range 3 {
+			c.Sleep(2 * shortRetention)
+			for _, m := range c.Members {
+				if m != leeds {
+					restartAndAwait(c, m)
+				}
+			}
+		}
+		addPads(leeds, 400)
+		c.Heal()
+		idle(c)
+		wantEverywhere(c, padStock, `{"pads":715}`)
+	})
+}
+
+func TestIncrementsAtAMachineThatHasGoneBackCountOnce(t *testing.T) {
+	for name, goBack := range map[string]func(*sim.Member, sim.Snapshot, sim.Image){
+		"its disk":   func(m *sim.Member, _ sim.Snapshot, disk sim.Image) { m.RollBack(disk); m.Start() },
+		"its memory": func(m *sim.Member, memory sim.Snapshot, _ sim.Image) { m.Revert(memory) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				addPads(a, 100, 200)
+				settle(c)
+				memory, disk := a.Snapshot(), a.Disk.Image()
+				crowd(c)
+				idle(c)
+				c.Partition(a)
+				goBack(a, memory, disk)
+				c.Await("it to answer", 10, a.Node().Ready)
+				addPads(a, 1000, 2000)
+				mend(c)
+				wantEverywhere(c, padStock, `{"pads":3312}`)
+				crowd(c)
+				idle(c)
+				wantEverywhere(c, padStock, `{"pads":3324}`)
+			})
+		})
+	}
+}
+
+// The machine uses no dot twice, so no fork tells of it.
+func TestASumThatGoesOnFromAnOldMemoryCountsOnce(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+		a := c.Members[4]
+		addPads(a, 100, 200)
+		settle(c)
+		snapshot := a.Snapshot()
+		for _, m := range c.Members[:4] {
+			addPads(m, 1)
+		}
+		idle(c)
+		c.Partition(a)
+		a.Revert(snapshot)
+		addPads(a, 1000)
+		mend(c)
+		wantEverywhere(c, padStock, `{"pads":1304}`)
+	})
+}
+
+func TestABackupBringsBackItsUnsentIncrementsExactly(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		addPads(a, 100)
+		settle(c)
+		c.Partition(a)
+		addPads(a, 20)
+		backup := a.Backup()
+		a.Wipe()
+		c.Heal()
+		crowd(c)
+		a.Start()
+		c.Await("it to answer", 30, a.Node().Ready)
+		crowd(c)
+		idle(c)
+		a.Restore(backup)
+		a.Start()
+		mend(c)
+		wantEverywhere(c, padStock, `{"pads":141}`)
+	})
+}
+
+// The two machines take turns here, and neither ever hears of the other. No dot is used twice.
+func TestAFolderThatRunsOnTwoMachinesCostsNoIncrement(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		c.Must(a.Stop())
+		first := a.Disk.Image()
+		a.Start()
+		c.Await("the copy to answer", 30, a.Node().Ready)
+		crowd(c)
+		settle(c)
+		c.Partition(a)
+		addPads(a, 100)
+		second := a.Snapshot()
+		a.RollBack(first)
+		c.Heal()
+		a.Start()
+		c.Await("the original to answer", 30, a.Node().Ready)
+		addPads(a, 1000)
+		idle(c)
+		a.Revert(second)
+		mend(c)
+		wantEverywhere(c, padStock, `{"pads":1112}`)
+	})
+}
+
+func TestAStocktakeWithTheContextOfAnIncrementReplacesAllThatWasReadBeforeIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(b)
+		addInRuns(c, a, slices.Repeat([]int{1000}, 24)...)
+		read := a.Doc(padStock).Context
+		c.Heal()
+		idle(c)
+		a.Patch(padStock, `{"pads":50}`, a.Patch(padStock, `{"pads":{"$inc":-4}}`, read))
+		a.WantDoc(padStock, `{"pads":50}`)
+	})
+}
+
+// addInRuns adds each amount in a run of its own.
+func addInRuns(c *sim.Cluster, m *sim.Member, amounts ...int) {
+	for _, n := range amounts {
+		restartAndAwait(c, m)
+		addPads(m, n)
+	}
+}
+
+// addFromAhead delivers an increment from a run whose wall clock is ten minutes fast.
+func addFromAhead(c *sim.Cluster, m *sim.Member, amounts ...int) {
+	for _, n := range amounts {
+		value := envelope.NewCodec(nil).Append(nil, fmt.Appendf(nil, `{"pads":{"$inc":%d}}`, n), nil)
+		b := causal.Batch{
+			First: causal.Dot{Origin: replica.DrawOrigin(m.ID), Counter: 1}, Time: time.Now().Add(10 * time.Minute).UnixMilli(),
+			Edits: []causal.Edit{{Key: document.Prefix + padStock, Value: value}},
+		}
+		_, err := m.Node().Replica().Deliver(c.T.Context(), [][]byte{b.Append(nil)})
+		c.Must(err)
+	}
+}
+
+// flushAroundPads writes documents on both sides of the pads, and returns the table that takes those and whatever else is new.
+func flushAroundPads(c *sim.Cluster, m *sim.Member, documents int) sim.File {
+	before := storeFiles(m)
+	for i := range documents {
+		m.Patch(fmt.Sprintf("%c/%d/%d", "az"[i%2], documents, i), fmt.Sprintf(`{"x":"%x"}`, incompressible(250)), nil)
+	}
+	restartAndAwait(c, m)
+	c.Rounds(20) // for the log to go
+	tables := slices.DeleteFunc(storeFiles(m), func(f sim.File) bool { return slices.Contains(before, f) })
+	return slices.MaxFunc(tables, func(a, b sim.File) int { return cmp.Compare(a.Size, b.Size) })
+}
+
+// loseTable damages a table of the only member, and accepts the loss.
+func loseTable(c *sim.Cluster, m *sim.Member, table sim.File) {
+	for at := int64(0); at < table.Size*9/10; at += sim.SectorBytes {
+		m.Disk.Flip(table.Path, at)
+	}
+	m.Node().Scrub()
+	c.Rounds(30)
+	check(c, !sound(m), "no damage was found")
+	_, err := m.Node().AcceptLoss(c.T.Context())
+	c.Must(err)
+}
+
+func TestALostIncrementIsNotTakenOffAStocktakeThatSawIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		addFromAhead(c, a, 4)
+		flushAroundPads(c, a, 2000)
+		addFromAhead(c, a, 10)
+		stocktake := a.Doc(padStock).Context
+		loseTable(c, a, flushAroundPads(c, a, 200))
+		a.WantDoc(padStock, `{"pads":4}`)
+		addFromAhead(c, a, 30, 30, 40)
+		idle(c)
+		a.Patch(padStock, `{"pads":5000}`, stocktake)
+		a.WantDoc(padStock, `{"pads":5100}`)
+	})
+}
+
+func TestALossThatTookNoIncrementLeavesTheTotal(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		addFromAhead(c, a, 1, 2, 4, 8)
+		flushAroundPads(c, a, 2000)
+		idle(c)
+		table := flushAroundPads(c, a, 200)
+		addFromAhead(c, a, 16, 32, 64, 128)
+		idle(c)
+		loseTable(c, a, table)
+		a.WantDoc(padStock, `{"pads":255}`)
+	})
+}
+
+func TestACounterThatIsMadeAfterALossCanBeSet(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		flushAroundPads(c, a, 2000)
+		loseTable(c, a, flushAroundPads(c, a, 200))
+		addInRuns(c, a, 1, 1, 1, 1, 1)
+		stocktake := a.Doc(padStock).Context
+		idle(c)
+		a.Patch(padStock, `{"pads":40}`, stocktake)
+		a.WantDoc(padStock, `{"pads":40}`)
+	})
+}
+
+// The second patch overtakes the first, and so can only describe what it replaces. The first stays in the record until it is collapsed.
+func TestATagOutlastsTheCollapseOfAPatchThatHasNothingLeft(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, d := abc(c)
+		c.Partition(a)
+		a.Patch(padStock, `{"pads":1}`, nil)
+		b.Patch(padStock, `{"pads":2}`, a.Doc(padStock).Context)
+		c.Heal()
+		c.Converge()
+		before := d.Doc(padStock)
+		check(c, len(before.Context) == 2, "the first patch has gone too soon")
+		for range 60 {
+			time.Sleep(time.Second)
+			d.Doc(padStock)
+		}
+		check(c, len(d.Doc(padStock).Context) == 1, "the first patch has not been collapsed away")
+		want, _ := before.Tag()
+		for _, m := range c.Members {
+			got, _ := m.Doc(padStock).Tag()
+			check(c, got == want, "the tag has changed with no write")
+		}
+	})
+}
