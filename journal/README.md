@@ -235,3 +235,5 @@ Its status is `Fixed` or `Open`.
 | [O13: A folder that ran twice cost a counter its total](bug-o13-folder-runs-twice.md) | 2027-01-05 | Fixed |
 | [P12: A counter that was made after a loss conflicted with null](bug-p12-new-counter-after-a-loss.md) | 2027-01-05 | Fixed |
 | [T1: A patch after a read spun on a core](bug-t1-patch-spins.md) | 2027-01-05 | Fixed |
+| [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
+| [S13: a mend during an install forgets retired origins](bug-s13-mend-during-an-install.md) | 2027-01-05 | Fixed |

@@ -70,11 +70,12 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *output) error {
 	var m merge
 	var cursor sstable.Cursor
+	holes := known.asOf(0) // one that has been mended is still in the older tables, and a crash may leave it so
 	m.start(nil, []*memView{view}, nil)
 	for _, p := range older.partitions {
 		for m.next(p.to) {
 			own := len(m.stack.values)
-			sound := len(known.open) == 0 || firstHole(known.open, only(m.key)) == nil // or it must stay a change
+			sound := len(holes) == 0 || firstHole(holes, only(m.key)) == nil // or it must stay a change
 			hot := sound && (own >= hotEntries || m.stack.summarized) && !t.opts.Long.tooLong(&m.stack)
 			if whole := m.stack.whole; hot {
 				// A long value is not worth rewriting at every flush.

@@ -232,3 +232,41 @@ func TestAPartitionThatIsSparedHoldsUpNoOthersCompaction(t *testing.T) {
 		}
 	})
 }
+
+// A whole entry above a hole says that the key owes nothing to what was lost, and a backdated repair believes it.
+func TestAFlushFromBeforeAMendLeavesTheChangesToItsKeysAsChanges(t *testing.T) {
+	files, release := disktest.New(), make(chan struct{})
+	opts := options(files)
+	opts.SeqNum = func(metadata []byte) uint64 { return uint64(len(metadata)) }
+	opts.BeforeCompaction = func() { <-release }
+	s := newSubject(t, opts, 1)
+	for n := range 900 {
+		s.Apply([]sstable.Entry{{Key: key(n), Value: []byte("the first value;")}})
+	}
+	must(t, s.Await(t.Context(), s.Freeze([]byte("."))))
+	f, err := files.OpenReadWrite(s.tables()[0])
+	must(t, err)
+	_, err = f.WriteAt([]byte("spoilt"), 100)
+	must(t, errors.Join(err, f.Close()))
+	s.scrub()
+
+	s.installing.Lock() // one flush is slow, and the next waits for it
+	s.Freeze([]byte(".."))
+	for range hotEntries {
+		s.Apply([]sstable.Entry{{Key: key(0), Value: []byte("a change;")}})
+	}
+	waiting := s.Freeze([]byte("..."))
+	s.mend()
+	s.installing.Unlock()
+	must(t, s.Await(t.Context(), waiting))
+	opts.FS, opts.ReadOnly = files.Crash(0, 1), true
+	close(release)
+
+	s.open(opts)
+	w := s.Walk()
+	defer w.Close()
+	doubt, layered := w.Doubt(key(0), key(1))
+	if w.Above(doubt); !layered || len(w.Holes()) != 1 || !w.Seek(key(0), key(1)) || w.Whole() {
+		t.Errorf("above the holes %v, the key is %q, and whole: %v", w.Holes(), w.Value(), w.Whole())
+	}
+}

@@ -110,6 +110,8 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 
 // ingest links in tables and holes, and changes the progress, in one durable step.
 func (s *Store) ingest(ctx context.Context, tables []string, added []lsm.Hole, retired *retiredChange, change func(*Progress)) error {
+	s.ingesting.Lock()
+	defer s.ingesting.Unlock()
 	// A flush that began meanwhile would be installed later, with the clock as it was before.
 	_, err := s.beginFlush(ctx, func(earlier lsm.Flush) error {
 		// An ingest could otherwise outlive, in a crash, writes that came before it.

@@ -118,6 +118,8 @@ func (m *mirrored) mend() (mended bool, err error) {
 // it keeps what is left of both. Pending removals may then be missing, so no record can be trusted.
 func (m *mirrored) mendSide(side byte, from, to []byte) error {
 	s := m.s
+	s.ingesting.Lock() // what is written here would otherwise lie above a newer value that is being ingested
+	defer s.ingesting.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	other, known := sides[0]+sides[1]-side, s.tree.Holes()

@@ -16,6 +16,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -58,6 +59,7 @@ type Store struct {
 	opts          Options
 	memtableBytes int64
 	lastFlush     chan lsm.Flush // holds one, unless a flush is being begun or tables ingested
+	ingesting     signal.Mutex   // held while the memtables must stay empty
 	retired       Retired
 	mirrored      mirrored
 	era           atomic.Uint64 // of idempotency records
@@ -75,7 +77,7 @@ const memtableBytesMin, memtableBytesFair, memtableBytesMax = 256 << 10, 64 << 2
 
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1)}
+	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1), ingesting: signal.NewMutex()}
 	s.mirrored.s, s.heads.s, s.Trails = s, s, Trails{s: s, open: map[causal.Origin]*causal.Trail{}}
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(min(opts.Memory/4, memtableBytesFair), opts.Memory/8, memtableBytesMin), memtableBytesMax)
