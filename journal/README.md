@@ -237,3 +237,10 @@ Its status is `Fixed` or `Open`.
 | [T1: A patch after a read spun on a core](bug-t1-patch-spins.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S13: a mend during an install forgets retired origins](bug-s13-mend-during-an-install.md) | 2027-01-05 | Fixed |
+| [K9: Replicas differ when both branches of a fork are renamed](bug-k9-both-branches-renamed.md) | 2027-01-05 | Fixed |
+| [C11: Deletes with carried contexts are dropped after a fork](bug-c11-removals-across-a-fork.md) | 2027-01-05 | Fixed |
+| [C6: Correcting the clock of a resumed machine loses its writes](bug-c6-corrected-clock.md) | 2027-01-05 | Fixed |
+| [C10: A fork of a retired origin restarts its holders for ever](bug-c10-retired-fork.md) | 2027-01-05 | Fixed |
+| [C12: Damage after a rename brings back a deleted value](bug-c12-damage-after-a-rename.md) | 2027-01-05 | Fixed |
+| [C4: An old disk after an accepted loss is taken for a fork](bug-c4-old-disk-after-a-loss.md) | 2027-01-05 | Fixed |
+| [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |

@@ -70,12 +70,13 @@ func (b Batch) Dot(i int) Dot { return Dot{b.First.Origin, b.First.Counter + uin
 // Last returns the dot of the last edit.
 func (b Batch) Last() Dot { return b.Dot(len(b.Edits) - 1) }
 
-// Replacing returns what a local write with context ctx replaces, at a replica
-// that has had cover, and holds the given record for the key.
-func Replacing(ctx Context, held Record, cover Cover) []Replaced {
+// Replacing returns what a local write with context ctx replaces, at a replica that has had cover, and holds the given
+// record for the key. foreign, unless it is nil, reports whether a dot that was delivered came as another edit's (R15).
+func Replacing(ctx Context, held Record, cover Cover, foreign func(Marked) bool) []Replaced {
+	lacks := func(m Marked) bool { return !cover.Delivered(m.Dot) || foreign != nil && foreign(m) }
 	var replaces []Replaced
 	for _, s := range ctx {
-		unseen := !cover.Delivered(s.Dot)
+		unseen := lacks(Marked{s.Dot, s.Mark})
 		// One that has gone from here must not leave the trimming queue, where its dot may be another key's (R15).
 		_, here := findVersion(held.Versions, s.Dot)
 		replaces = append(replaces, Replaced{Dot: s.Dot, Mark: s.Mark, Unseen: unseen, Tombstone: s.Tombstone && (unseen || here)})
@@ -83,7 +84,7 @@ func Replacing(ctx Context, held Record, cover Cover) []Replaced {
 			continue // delivering it has already removed its ancestors
 		}
 		for _, a := range s.Ancestors {
-			replaces = append(replaces, Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: !cover.Delivered(a.Dot), Inherited: true})
+			replaces = append(replaces, Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: lacks(a), Inherited: true})
 		}
 	}
 	for _, v := range held.Versions {

@@ -80,8 +80,26 @@ func (f Forks) Doubles(d Dot) bool {
 	return slices.ContainsFunc(f, func(fork Fork) bool { return fork.Doubles(d) })
 }
 
+// Names returns d, and each name that a rename may have given to an edit that was made as d.
+func (f Forks) Names(d Dot) []Dot {
+	names := []Dot{d}
+	for i := 0; i < len(names); i++ {
+		for _, fork := range f {
+			if renamed := fork.Dot(names[i]); !slices.Contains(names, renamed) {
+				names = append(names, renamed)
+			}
+		}
+	}
+	return names
+}
+
+// CoveredBy reports whether c covers d under any of its Names.
+func (f Forks) CoveredBy(c Cover, d Dot) bool {
+	return c.Covers(d) || len(f) > 0 && slices.ContainsFunc(f.Names(d), c.Covers)
+}
+
 // Resolve returns a context that names what c's reader saw, though it may have read before a fork was mended.
-// held is the key's versions. A dot that may name two edits stands for the one that has its mark, or else for none.
+// held is the key's versions. A dot that may name two edits stands for the one that has its mark. If none has, that is still to come or has gone.
 func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
 	for _, s := range c {
 		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), func(a Marked) bool { return f.Doubles(a.Dot) })
@@ -91,7 +109,7 @@ func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
 		}
 		var meant []Dot
 		for _, v := range held {
-			twin := slices.ContainsFunc(f, func(fork Fork) bool { return fork.Doubles(s.Dot) && fork.Dot(s.Dot) == v.Dot })
+			twin := slices.Contains(f.Names(s.Dot), v.Dot)
 			named := slices.ContainsFunc(c, func(other Seen) bool { return other.Dot == v.Dot })
 			if MarkOf(v.Time) == s.Mark && (v.Dot == s.Dot || twin && !named) {
 				meant = append(meant, v.Dot)
@@ -99,6 +117,8 @@ func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
 		}
 		if len(meant) == 1 {
 			s.Dot = meant[0]
+		}
+		if len(meant) <= 1 {
 			resolved = append(resolved, s)
 		}
 	}

@@ -130,7 +130,7 @@ func TestAWriteRemembersItsParentsBeforeTheirAncestors(t *testing.T) {
 		}
 		ctx = append(ctx, seen)
 	}
-	edit := causal.Edit{Key: "k", Replaces: causal.Replacing(ctx, causal.Record{}, causal.Cover{})}
+	edit := causal.Edit{Key: "k", Replaces: causal.Replacing(ctx, causal.Record{}, causal.Cover{}, nil)}
 	sent, err := causal.ParseBatch(causal.Batch{First: causal.Dot{Origin: 200, Counter: 1}, Edits: []causal.Edit{edit}}.Append(nil))
 	if err != nil {
 		t.Fatal(err)

@@ -21,7 +21,7 @@ func (d *depot) read(key string) causal.Context { return d.Records[key].Context(
 // write makes one edit, and returns it with the context that its writer gets.
 // An empty value deletes.
 func (d *depot) write(key, value string, ctx causal.Context) (causal.Batch, causal.Context) {
-	e := causal.Edit{Key: key, Value: []byte(value), Tombstone: value == "", Replaces: causal.Replacing(ctx, d.Records[key], d.Cover)}
+	e := causal.Edit{Key: key, Value: []byte(value), Tombstone: value == "", Replaces: causal.Replacing(ctx, d.Records[key], d.Cover, nil)}
 	b := causal.Batch{First: d.NextDot(), Edits: []causal.Edit{e}}
 	d.Apply(b)
 	return b, causal.Context{{Dot: b.First, Tombstone: e.Tombstone, Ancestors: ctx.Lineage()}}

@@ -66,11 +66,16 @@ func (r Record) Holds(d Dot) bool {
 	return held
 }
 
-// Mistaken reports whether r holds another edit under m's dot (R15).
-func (r Record) Mistaken(m Marked) bool {
-	i, held := findVersion(r.Versions, m.Dot)
-	return held && m.Mark.Differs(MarkOf(r.Versions[i].Time))
+// MarkOf returns the mark of the version that r holds under a dot, or zero.
+func (r Record) MarkOf(d Dot) Mark {
+	if i, held := findVersion(r.Versions, d); held {
+		return MarkOf(r.Versions[i].Time)
+	}
+	return 0
 }
+
+// Mistaken reports whether r holds another edit under m's dot (R15).
+func (r Record) Mistaken(m Marked) bool { return m.Mark.Differs(r.MarkOf(m.Dot)) }
 
 // Trim returns r without what stability has made useless: stable tombstones,
 // and the ancestors of stable values (R10).

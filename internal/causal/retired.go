@@ -83,6 +83,14 @@ func (s *Sum) Raise(d Dot, from uint64) {
 	s.Hash[1] += is[1] - was[1]
 }
 
+// Remove takes an entry out.
+func (s *Sum) Remove(d Dot) {
+	was := entryHash(d)
+	s.Edits -= d.Counter
+	s.Hash[0] -= was[0]
+	s.Hash[1] -= was[1]
+}
+
 func entryHash(d Dot) [2]uint64 {
 	if d.Counter == 0 {
 		return [2]uint64{}

@@ -25,7 +25,7 @@ type Branches struct {
 	local   *Source
 
 	mu sync.Mutex
-	// left has the last counter that this process made of each origin that it gave up on proof of a resume.
+	// left has the last counter that this process made of each origin that it gave up on a sign of a resume.
 	left causal.Clock
 }
 
@@ -95,7 +95,7 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 	}
 	var passed []causal.Dot
 	for _, h := range heads {
-		if end, found := own[h.Origin]; !quick && (!found || end.Counter > h.Counter) {
+		if end, found := own[h.Origin]; !quick && (end.Counter > h.Counter || !found && b.r.origins.Last(h.Origin) >= h.Counter) {
 			passed = append(passed, h.Dot)
 		}
 	}
@@ -183,7 +183,7 @@ func (b *Branches) Retired(o causal.Origin) causal.Head {
 	return last
 }
 
-// Renew is for proof that the process was resumed from a snapshot of its memory, and so may have used its next
+// Renew is for any sign that the process was resumed from a snapshot of its memory, and so may have used its next
 // dots already (R1). A false alarm costs an entry in the clock.
 func (b *Branches) Renew() {
 	origin := causal.Origin(b.r.origin.Swap(uint64(DrawOrigin(b.r.opts.Member))))
@@ -208,7 +208,7 @@ func (b *Branches) heed(ops []Op) {
 }
 
 // leave renews the origin if it is the present one. It returns the last counter that this process made
-// there, if it has left it on proof of a resume. It needs the write lock.
+// there, if it has left it on a sign of a resume. It needs the write lock.
 func (b *Branches) leave(origin causal.Origin) (made uint64, left bool) {
 	if origin == b.r.Origin() {
 		b.Renew()
@@ -326,29 +326,35 @@ func (b *Branches) Judge(steps []Step) ([]causal.Finding, error) {
 		return nil, err
 	}
 	defer b.r.leave()
-	origin, digests := steps[0].Origin, map[uint64]causal.Digest{}
-	own := b.Heads(causal.Clock{origin: 1})
-	if len(own) > 0 {
-		digests[own[0].Counter] = own[0].Digest
-	}
-	err := b.eachHead(steps[0].Dot, steps[len(steps)-1].Counter, func(h causal.Head) error {
-		digests[h.Counter] = h.Digest
-		return nil
-	})
-	if err != nil {
+	findings := make([]causal.Finding, len(steps))
+	if err := b.judgeByTrails(steps, findings); err != nil {
 		return nil, err
 	}
-	findings := make([]causal.Finding, len(steps))
+	own := b.Heads(causal.Clock{steps[0].Origin: 1})
 	for i, s := range steps {
-		if digest := digests[s.Counter]; digest.Differs(s.Digest) {
-			findings[i] = causal.Parted
-		} else if digest != 0 && s.Digest != 0 {
-			findings[i] = causal.Common
-		} else if s.Key != "" {
+		if len(own) > 0 && own[0].Counter == s.Counter {
+			findings[i] = s.Judge(own[0])
+		}
+		if findings[i] == causal.Unknown && s.Key != "" {
 			findings[i] = b.judgeByRecord(s)
 		}
 	}
 	return findings, nil
+}
+
+// judgeByTrails fills in the findings of the steps that a trail has. One that ends inside a batch here is of another branch.
+func (b *Branches) judgeByTrails(steps []Step, findings []causal.Finding) error {
+	i := 0
+	return b.r.store.Trails.From(steps[0].Dot, func(t causal.Trail) bool {
+		for h := range t.Heads() {
+			for ; i < len(steps) && steps[i].Counter <= h.Counter; i++ {
+				if steps[i].Counter > t.After && steps[i].Digest != 0 {
+					findings[i] = steps[i].Judge(h)
+				}
+			}
+		}
+		return i < len(steps)
+	})
 }
 
 // judgeByRecord looks for the step's edit, or for what it would have removed. This replica must cover its dot.
@@ -358,8 +364,9 @@ func (b *Branches) judgeByRecord(s Step) causal.Finding {
 		return causal.Unknown
 	}
 	defer record.Close()
+	undone := b.r.store.Losses().Hold(s.Key) // an accepted loss may have brought back what the edit removed
 	for c := record.Cursor(); c.Valid(); c.Next() {
-		if c.Head().Dot == s.Replaced {
+		if c.Head().Dot == s.Replaced && !undone {
 			return causal.Parted
 		} else if c.Head().Dot != s.Dot {
 			continue

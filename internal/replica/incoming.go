@@ -125,7 +125,7 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	}
 	s.Offer, s.AcceptedAt = offer, s.r.reader.session()
 	if !offer.Full {
-		listed, fit, err := s.r.pending.keysToList(offer.cover())
+		listed, fit, err := s.r.pending.keysToList(offer)
 		if err != nil {
 			return err
 		} else if s.Offer.Full = !fit; fit {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -51,7 +50,7 @@ func (d *Damage) heedLoss(writes *store.Batch, dot causal.Dot, key string, added
 
 // lossOver returns what a patch must know of the losses that have been accepted over its key, or nil if there are none.
 func (d *Damage) lossOver(key string) *document.Loss {
-	if !slices.ContainsFunc(d.r.store.Losses(), func(l store.Loss) bool { return l.Keys.Holds(key) }) {
+	if !d.r.store.Losses().Hold(key) {
 		return nil
 	}
 	loss := &document.Loss{Time: d.lastDeclared(key)}

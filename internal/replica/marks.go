@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -79,10 +80,23 @@ func (m *marks) inGroup(d causal.Dot) (causal.Batch, bool) {
 	return causal.Batch{}, false
 }
 
-// vet takes the recent versions of another branch out of what a local edit replaces, or the
-// replicas that hold this branch would refuse it. Their links have proved the older dots, and do not look at those.
+// foreign reports whether a dot that has been delivered came as another edit than a context saw, or may have.
+// held is the mark of the version that the record has under that dot, if it has one.
+func (m *marks) foreign(seen causal.Marked, held causal.Mark) bool {
+	if held != 0 {
+		return seen.Mark.Differs(held)
+	}
+	finding := m.judge(seen.Dot, seen.Mark)
+	return finding == causal.Parted || finding == causal.Unknown && m.r.branches.forks.Doubles(seen.Dot)
+}
+
+// vet keeps a patch from depending on the recent versions of another branch, or the replicas that
+// hold this branch would refuse it. Their links have proved the older dots, and do not look at those.
 func (m *marks) vet(replaces []causal.Replaced) []causal.Replaced {
-	return slices.DeleteFunc(replaces, func(p causal.Replaced) bool { return p.Mark.Differs(m.cached(p.Dot)) })
+	for i, p := range replaces {
+		replaces[i].Unseen = p.Unseen || p.Mark.Differs(m.cached(p.Dot))
+	}
+	return replaces
 }
 
 // astray reports whether a batch was made over another branch than this replica holds, and so lacks a dependency that
@@ -107,21 +121,19 @@ func (m *marks) astray(b causal.Batch, from *Source) bool {
 // aim points the removals of versions that e's origin did not have at those that they meant. No link vouches for these.
 // It returns those that must wait for another branch.
 func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
-	doubtful := func(p causal.Replaced) bool { return p.Unseen && p.Mark != 0 && m.r.history.Covers(p.Dot) }
 	if !slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return p.Unseen }) {
 		return nil
 	}
 	var aimed []causal.Replaced
 	for _, p := range e.Replaces {
-		found := true
-		if doubtful(p) {
-			removal := causal.Pending{Key: e.Key, Removal: causal.Removal{Dot: p.Dot, Cut: p.Cut, Mark: p.Mark}}
-			if m.awaitsBranch(removal) {
-				waiting = append(waiting, removal)
+		if p.Unseen && p.Mark != 0 && m.r.branches.forks.CoveredBy(m.r.history.Cover, p.Dot) {
+			meant, waits := m.find(e.Key, causal.Marked{Dot: p.Dot, Mark: p.Mark})
+			if waits {
+				waiting = append(waiting, causal.Pending{Key: e.Key, Removal: causal.Removal{Dot: p.Dot, Cut: p.Cut, Mark: p.Mark}})
 			}
-			p.Dot, found = m.find(e.Key, causal.Marked{Dot: p.Dot, Mark: p.Mark})
+			p.Dot = meant
 		}
-		if found {
+		if p.Dot != (causal.Dot{}) {
 			aimed = append(aimed, p)
 		}
 	}
@@ -129,28 +141,28 @@ func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
 	return waiting
 }
 
-// awaitsBranch reports whether a removal's dot has come here as another edit's, and the one that it meant may yet come
-// under a new name. It then stays pending, or a state delta from here would pass its edit on without it.
-func (m *marks) awaitsBranch(p causal.Pending) bool {
-	for _, f := range m.r.branches.Forks() {
-		if p.Dot.Origin == f.As || f.Doubles(p.Dot) && m.r.history.Covers(f.Dot(p.Dot)) && m.judge(f.Dot(p.Dot), p.Mark) != causal.Parted {
-			return false
+// find returns the dot under which a version has come here, or may have, or else zero. Its removal waits if it may yet come under
+// another name. That then stays pending under the name that it was given, or a state delta from here would pass its edit on without it.
+func (m *marks) find(key string, v causal.Marked) (meant causal.Dot, waits bool) {
+	var gone []causal.Dot
+	for _, name := range m.r.branches.forks.Names(v.Dot) {
+		if !m.r.history.Covers(name) {
+			waits = true
+		} else if held := m.held(key, name); held == 0 {
+			gone = append(gone, name)
+		} else if !v.Mark.Differs(held) {
+			return name, false
 		}
 	}
-	if held := m.held(p.Key, p.Dot); held != 0 {
-		return p.Mark.Differs(held)
-	}
-	return m.judge(p.Dot, p.Mark) == causal.Parted
-}
-
-// find returns the dot that a version has here, unless the record holds another edit in its place.
-func (m *marks) find(key string, v causal.Marked) (_ causal.Dot, found bool) {
-	for _, f := range m.r.branches.Forks() {
-		if f.Doubles(v.Dot) && v.Mark != 0 && m.held(key, f.Dot(v.Dot)) == v.Mark {
-			return f.Dot(v.Dot), true
+	for _, name := range gone {
+		switch m.judge(name, v.Mark) {
+		case causal.Common:
+			return name, false
+		case causal.Unknown:
+			meant = cmp.Or(meant, name)
 		}
 	}
-	return v.Dot, !v.Mark.Differs(m.held(key, v.Dot))
+	return meant, waits || meant == causal.Dot{}
 }
 
 // held returns the mark of a key's version, or zero if none is known.

@@ -141,7 +141,7 @@ func (p *pendingRemovals) meet(b *store.Batch, key string, change *causal.Change
 	return mistaken
 }
 
-// settle carries out pending removals whose dots are covered, apart from those that await another branch.
+// settle carries out pending removals whose dots are covered under some name, apart from those that await another branch.
 func (p *pendingRemovals) settle(b *store.Batch, due []store.Waiting) {
 	slices.SortFunc(due, func(a, b store.Waiting) int {
 		return cmp.Or(a.Dot.Compare(b.Dot), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Mark, b.Mark))
@@ -151,28 +151,30 @@ func (p *pendingRemovals) settle(b *store.Batch, due []store.Waiting) {
 		for n < len(due) && due[n].Marked == first.Marked && due[n].Key == first.Key {
 			n++
 		}
-		if !p.r.marks.awaitsBranch(causal.Pending{Key: first.Key, Removal: causal.Removal{Dot: first.Dot, Mark: first.Mark}}) {
-			p.carryOut(b, due[:n])
+		meant, waits := p.r.marks.find(first.Key, first.Marked)
+		if meant != (causal.Dot{}) {
+			p.carryOut(b, due[:n], meant)
+		}
+		if !waits {
+			for _, w := range due[:n] {
+				b.Unpend(w)
+			}
 		} else if first.Dot != counted {
+			p.await(first.Dot)
 			p.dots, counted = p.dots+1, first.Dot
 		}
 		due = due[n:]
 	}
 }
 
-// carryOut takes pending removals that all mean one version.
-func (p *pendingRemovals) carryOut(b *store.Batch, removals []store.Waiting) {
+// carryOut takes pending removals that all mean one version, and the dot that it has here.
+func (p *pendingRemovals) carryOut(b *store.Batch, removals []store.Waiting, meant causal.Dot) {
 	key := removals[0].Key
-	if meant, found := p.r.marks.find(key, removals[0].Marked); found {
-		sum := causal.RemovalSum{Dot: meant, Fits: p.r.documents.fittingStored(key, meant)}
-		for _, w := range removals {
-			p.addCut(&sum, w)
-		}
-		b.Change(key, sum.Change())
-	}
+	sum := causal.RemovalSum{Dot: meant, Fits: p.r.documents.fittingStored(key, meant)}
 	for _, w := range removals {
-		b.Unpend(w)
+		p.addCut(&sum, w)
 	}
+	b.Change(key, sum.Change())
 }
 
 // review passes over the table, at a start and after an install. It makes the filter anew, and settles the removals
@@ -183,7 +185,7 @@ func (p *pendingRemovals) review() error {
 	for last, more := (store.Waiting{}), true; more; {
 		var due []store.Waiting
 		p.check(p.r.store.Pending().Each(last, func(w store.Waiting) bool {
-			if p.r.history.Covers(w.Dot) {
+			if p.r.branches.forks.CoveredBy(p.r.history.Cover, w.Dot) {
 				due = append(due, w)
 			} else if w.Dot != last.Dot {
 				p.await(w.Dot)
@@ -205,12 +207,12 @@ const listedBytesMax = 16 << 20
 
 // keysToList returns the keys whose pending removals wait for what a state delta will bring (R6), unless they are too many.
 // Those of a dot that is lost are never among them. It needs no lock.
-func (p *pendingRemovals) keysToList(offered causal.Cover) (keys []string, fit bool, err error) {
-	own, bytes := p.r.origins.committed(), 0
+func (p *pendingRemovals) keysToList(offer Offer) (keys []string, fit bool, err error) {
+	own, offered, bytes := p.r.origins.committed(), offer.cover(), 0
 	listed := map[string]bool{}
 	err = p.r.store.Pending().Each(store.Waiting{}, func(w store.Waiting) bool {
 		// One whose dot is covered here awaits another branch, which may come under any name (R15).
-		if !listed[w.Key] && (offered.Covers(w.Dot) || own.Covers(w.Dot)) {
+		if !listed[w.Key] && (offer.Branches.Forks.CoveredBy(offered, w.Dot) || own.Covers(w.Dot)) {
 			listed[w.Key], keys, bytes = true, append(keys, w.Key), bytes+len(w.Key)+keyOverheadBytes
 		}
 		return bytes <= listedBytesMax

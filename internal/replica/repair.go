@@ -270,15 +270,21 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 	}
 	record = record.After(p.removed[key])
 	for _, removal := range p.pending {
-		if removal.Key == key && !record.Mistaken(causal.Marked{Dot: removal.Dot, Mark: removal.Mark}) {
-			record = record.After(removal.Change())
+		if removal.Key != key {
+			continue
+		}
+		for _, removal.Dot = range p.r.branches.forks.Names(removal.Dot) {
+			if !record.Mistaken(causal.Marked{Dot: removal.Dot, Mark: removal.Mark}) {
+				record = record.After(removal.Change())
+			}
 		}
 	}
 	if p.Ask.Remnants && !document.IsKey(key) { // whose ancestors may only have been cut
 		record = withoutAncestors(record)
 	}
-	record.Versions = slices.DeleteFunc(record.Versions, func(v causal.Version) bool { // retired, so no watermark will come for it
-		return v.Tombstone && p.r.origins.hasSwept(v.Dot)
+	record.Versions = slices.DeleteFunc(record.Versions, func(v causal.Version) bool {
+		// No watermark will come for a retired tombstone. Damage may uncover a version under the name that it had before a rename (R15).
+		return v.Tombstone && p.r.origins.hasSwept(v.Dot) || !p.r.history.Covers(v.Dot)
 	})
 	for _, v := range record.Versions {
 		if v.Tombstone {

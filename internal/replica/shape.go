@@ -31,10 +31,12 @@ type siblingSize struct {
 	mark  causal.Mark
 }
 
-// mistaken reports whether the record holds another edit under the dot of something seen (R15).
-func (s shape) mistaken(seen causal.Marked) bool {
-	i, held := slices.BinarySearchFunc(s.siblings, seen.Dot, func(v siblingSize, d causal.Dot) int { return v.dot.Compare(d) })
-	return held && seen.Mark.Differs(s.siblings[i].mark) || s.tombstones.Mistaken(seen)
+// markOf returns the mark of the version that the record holds under a dot, or zero.
+func (s shape) markOf(d causal.Dot) causal.Mark {
+	if i, held := slices.BinarySearchFunc(s.siblings, d, func(v siblingSize, d causal.Dot) int { return v.dot.Compare(d) }); held {
+		return s.siblings[i].mark
+	}
+	return s.tombstones.MarkOf(d)
 }
 
 // quickShape returns a record's shape, unless that would be slow. It reads no file.
@@ -70,9 +72,8 @@ func shapeOf(record store.Record, self causal.MemberID, listed func(causal.Dot) 
 	return s, c.Err()
 }
 
-func replaces(replaced []causal.Replaced, d causal.Dot) bool {
-	_, found := slices.BinarySearchFunc(replaced, d, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
-	return found
+func findReplaced(replaced []causal.Replaced, d causal.Dot) (int, bool) {
+	return slices.BinarySearchFunc(replaced, d, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
 }
 
 // errRecordChanged says that a write must begin again, because what it found before it took the write lock no longer holds.
@@ -165,8 +166,8 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 		})
 		return s, err
 	}
-	named := causal.Replacing(op.Context, causal.Record{}, causal.Cover{})
-	return shapeOf(record, r.opts.Member, func(d causal.Dot) bool { return replaces(named, d) })
+	named := causal.Replacing(op.Context, causal.Record{}, causal.Cover{}, nil)
+	return shapeOf(record, r.opts.Member, func(d causal.Dot) bool { _, found := findReplaced(named, d); return found })
 }
 
 // read returns a record's shape as far as that is quick.

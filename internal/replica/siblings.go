@@ -31,7 +31,7 @@ func (s *share) add(v siblingSize, self causal.MemberID) {
 func (s shape) split(by []causal.Replaced, self causal.MemberID) (kept, replaced share) {
 	kept = s.unlisted
 	for _, v := range s.siblings {
-		if replaces(by, v.dot) {
+		if i, found := findReplaced(by, v.dot); found && !by[i].Mark.Differs(v.mark) {
 			replaced.add(v, self)
 		} else {
 			kept.add(v, self)

@@ -66,6 +66,7 @@ const (
 // An inquiry finds where this replica's branch of an origin parts from the peer's.
 type inquiry struct {
 	stable uint64
+	proof  uint64 // a counter at which the branches are known to differ, or zero
 	// common is the last step that both are known to have, and first the one after it.
 	common, first causal.Head
 	parted        causal.Head // the first that the peer is known to lack
@@ -95,8 +96,10 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 		return nil
 	}
 	head, q := heads[0], inquiry{stable: m.replica.Watermark()[o]}
-	if s == proven && q.stable >= min(theirs, head.Counter) { // so the watermark has passed the fork, and says nothing
-		q.stable = 0
+	if s == proven {
+		if q.proof = min(theirs, head.Counter); q.stable >= q.proof { // so the watermark has passed the fork, and says nothing
+			q.stable = 0
+		}
 	}
 	var page []replica.Step
 	pinger := wire.KeepOpen(m.ctx, m.conn, pingEvery)
@@ -117,7 +120,7 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 	switch {
 	case q.parted.Counter > 0:
 		return m.giveUp(causal.NewFork(q.common, q.first, q.parted))
-	case q.first.Counter > 0 && (s == proven || s == likely && q.common.Counter < theirs):
+	case q.first.Counter > 0 && s == likely && q.common.Counter < theirs:
 		return m.giveUp(causal.NewFork(q.common, q.first, head))
 	case s == proven:
 		return errors.New("the peer finds a fork, and then finds every step common")
@@ -142,6 +145,9 @@ func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {
 		copy(findings, reply)
 	}
 	for i, s := range steps {
+		if q.proof > 0 && s.Counter >= q.proof && findings[i] == byte(causal.Unknown) { // the peer may have less than all of this batch
+			findings[i] = byte(causal.Parted)
+		}
 		q.note(s.Head, causal.Finding(findings[i]))
 	}
 	return nil

@@ -16,9 +16,7 @@ type Write struct {
 	Key, Value string // the value is empty unless it is a put
 	Amount     int64  // of an increment
 	Saw        []string
-	// Fresh says that Saw was read just before, at the same replica. Another context may leave what it saw as a sibling.
-	Fresh bool
-	Dot   causal.Dot
+	Dot        causal.Dot
 	// Sure says that it was acknowledged, and that some disk still has it.
 	Sure bool
 }
@@ -40,7 +38,7 @@ func (l *Ledger) CheckFinal(key string, shown []string) error {
 			continue
 		}
 		saw := func(later *Write) bool { return slices.Contains(later.Saw, w.Value) }
-		replaced := func(later *Write) bool { return later.Sure && later.Fresh && saw(later) }
+		replaced := func(later *Write) bool { return later.Sure && saw(later) }
 		switch at := slices.Index(shown, w.Value); {
 		case at < 0 && w.Sure && !slices.ContainsFunc(l.Writes, saw):
 			return fmt.Errorf("%s has lost %.12q, made as %s, which no writer had seen", key, w.Value, w.Dot)

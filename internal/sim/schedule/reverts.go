@@ -198,7 +198,7 @@ func (r *reverts) request(d *depot) {
 		if !op.Delete {
 			op.Value = sim.AppendProse(fmt.Appendf(nil, "%016x", dice.Uint64()), dice, 0, r.schedule.Load.Words)
 		}
-		w := &oracle.Write{Key: key, Value: string(op.Value), Saw: seen.values, Fresh: roll >= 55}
+		w := &oracle.Write{Key: key, Value: string(op.Value), Saw: seen.values}
 		r.write(v, w, op)
 	})
 }

@@ -33,11 +33,12 @@ func (s *Store) Forks() causal.Forks {
 // Rename links in a table that renames a branch in the records, and renames it in the progress,
 // in one durable step (R15). The table may also have new versions, up to the dot made. No batch may be committed meanwhile.
 func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made causal.Dot) error {
-	retired, err := s.retired.change(nil)
+	retired, last, err := s.retired.recall(f)
 	if err != nil {
 		return err
 	}
-	trailsTable := strings.TrimSuffix(table, disk.TableSuffix) + "-trails" + disk.TableSuffix
+	scratch := strings.TrimSuffix(table, disk.TableSuffix)
+	trailsTable := scratch + "-trails" + disk.TableSuffix
 	if err := s.Flush(ctx); err != nil {
 		return err
 	} else if trails, err := s.Trails.renamed(f); err != nil {
@@ -45,7 +46,14 @@ func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made ca
 	} else if err := s.Trails.stage(trailsTable, trails); err != nil {
 		return err
 	}
-	return s.ingest(ctx, []string{table, trailsTable}, nil, retired, func(p *Progress) {
+	if err := s.mirrored.stage(scratch, retired.entries()); err != nil {
+		return err
+	}
+	end, _ := s.Trails.Reaching(last)
+	return s.ingest(ctx, slices.Concat([]string{table}, Sides(scratch), []string{trailsTable}), nil, retired, func(p *Progress) {
+		if last.Counter > 0 {
+			p.unsweep(causal.Head{Dot: last, Digest: end.Digest})
+		}
 		digests := p.Branches.Digests
 		if p.Clock[f.Origin] > p.Clock[f.As] {
 			digests[f.As] = digests[f.Origin]

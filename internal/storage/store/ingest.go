@@ -83,9 +83,7 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 	if err != nil {
 		return err
 	}
-	var pages []sstable.Entry
-	retired.each(func(key, value []byte) { pages = append(pages, sstable.Entry{Key: key, Value: value}) })
-	if err := s.mirrored.stage(scratch, pages); err != nil {
+	if err := s.mirrored.stage(scratch, retired.entries()); err != nil {
 		return err
 	}
 	tables = slices.Concat(tables, Sides(scratch))

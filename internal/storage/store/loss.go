@@ -39,6 +39,11 @@ func (all Losses) Without(known Losses) Losses {
 	return slices.DeleteFunc(slices.Clone(all), func(l Loss) bool { return slices.Contains(known, l) })
 }
 
+// Hold reports whether any is over a key.
+func (all Losses) Hold(key string) bool {
+	return slices.ContainsFunc(all, func(l Loss) bool { return l.Keys.Holds(key) })
+}
+
 func (all Losses) with(others Losses) Losses { return append(slices.Clip(all), others.Without(all)...) }
 
 // Append appends their encoding to b.

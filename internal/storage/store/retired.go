@@ -11,6 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/sstable"
 )
 
 // The table of retired origins is cut into pages by the origins' random bits. A page is read when
@@ -54,7 +55,7 @@ func (p page) with(entries causal.Clock) (longer page) {
 	return longer
 }
 
-// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise.
+// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise, but for a Rename.
 type Retired struct {
 	store *Store
 	// mu keeps pages and sum in step. A lookup does without it.
@@ -191,6 +192,26 @@ func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
 	return c, nil
 }
 
+// recall works out the change that takes a fork's origin out of the table, if some of the branch is there, and returns that entry.
+func (t *Retired) recall(f causal.Fork) (_ *retiredChange, last causal.Dot, _ error) {
+	c := &retiredChange{pages: map[uint64]page{}, sum: t.sum}
+	p, err := t.page(pageOf(f.Origin))
+	if last = (causal.Dot{Origin: f.Origin, Counter: p.last(f.Origin)}); err != nil || !f.Doubles(last) {
+		return c, causal.Dot{}, err
+	}
+	others := causal.Clock{}
+	p.addTo(others)
+	delete(others, f.Origin)
+	c.pages[pageOf(f.Origin)] = page{}.with(others)
+	c.sum.Remove(last)
+	return c, last, nil
+}
+
+func (c *retiredChange) entries() (entries []sstable.Entry) {
+	c.each(func(key, value []byte) { entries = append(entries, sstable.Entry{Key: key, Value: value}) })
+	return entries
+}
+
 func (c *retiredChange) each(visit func(key, value []byte)) {
 	for _, number := range slices.Sorted(maps.Keys(c.pages)) {
 		visit(numberKey(tableRetired, number), c.pages[number])
@@ -237,4 +258,13 @@ func (p *Progress) sweep(entries causal.Clock, sum causal.Sum) {
 		}
 	}
 	p.retired = sum
+}
+
+// unsweep makes an origin that has left the table retiring again.
+func (p *Progress) unsweep(last causal.Head) {
+	if p.Clock[last.Origin] == 0 {
+		p.Clock[last.Origin], p.Branches.Digests[last.Origin] = last.Counter, last.Digest
+	}
+	p.Watermark.Raise(last.Dot)
+	p.Retiring.Raise(last.Dot)
 }
