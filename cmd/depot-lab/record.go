@@ -19,19 +19,20 @@ import (
 )
 
 type recordCmd struct {
-	Seed     uint64        `help:"Decides the settings, the faults and the clients' choices. 0 draws a new one."`
-	Faults   string        `default:"plain" help:"Kinds of fault, with commas. Also plain, known, all or none."`
-	Duration time.Duration `default:"1m" help:"No phase begins after this long."`
-	Phase    time.Duration `default:"7s" help:"The load between two surveys."`
-	Members  int           `default:"5" help:"How many members found the cluster."`
-	Hands    int           `default:"3" help:"How many faults may be under way at once."`
-	Rate     int           `default:"500" help:"Pieces of work a second. Each is one to six calls."`
-	Binary   string        `type:"existingfile" help:"The depot program. By default it is built from this module."`
-	Out      string        `type:"path" help:"A folder for the record and the logs. By default it is a new one, which is kept if the run fails."`
-	Keep     bool          `help:"Keep the record and the members' folders even if the run passes."`
-	Verbose  bool          `short:"v" help:"Print each fault."`
-	Excuse   []string      `placeholder:"W10" help:"Weakenings that are reported, but do not fail the run."`
-	Judge    string        `type:"existingfile" placeholder:"RECORD" help:"Only judge a record that was made before."`
+	Seed       uint64        `help:"Decides the settings, the faults and the clients' choices. 0 draws a new one."`
+	Faults     string        `default:"plain" help:"Kinds of fault, with commas. Also plain, known, all or none."`
+	Duration   time.Duration `default:"1m" help:"No phase begins after this long."`
+	Phase      time.Duration `default:"7s" help:"The load between two surveys."`
+	Members    int           `default:"5" help:"How many members found the cluster."`
+	Uncallable int           `help:"How many of them can only call out, as from behind NAT."`
+	Hands      int           `default:"3" help:"How many faults may be under way at once."`
+	Rate       int           `default:"500" help:"Pieces of work a second. Each is one to six calls."`
+	Binary     string        `type:"existingfile" help:"The depot program. By default it is built from this module."`
+	Out        string        `type:"path" help:"A folder for the record and the logs. By default it is a new one, which is kept if the run fails."`
+	Keep       bool          `help:"Keep the record and the members' folders even if the run passes."`
+	Verbose    bool          `short:"v" help:"Print each fault."`
+	Excuse     []string      `placeholder:"W10" help:"Weakenings that are reported, but do not fail the run."`
+	Judge      string        `type:"existingfile" placeholder:"RECORD" help:"Only judge a record that was made before."`
 
 	Work string `hidden:"" help:"Make the run in this process, with the disks in this folder."`
 }
@@ -54,6 +55,8 @@ func (c recordCmd) Run(ctx context.Context, out io.Writer) error {
 		return c.judge(entries, out)
 	case c.Members < 3 || c.Rate <= 0 || c.Hands <= 0:
 		return errors.New("--members must be at least 3, and --rate and --hands above zero")
+	case c.Uncallable < 0 || c.Uncallable >= c.Members:
+		return errors.New("--uncallable must leave a member that can be called")
 	case c.Work != "":
 		return c.record(faults, out)
 	default:
@@ -88,7 +91,7 @@ func (c recordCmd) enclose(ctx context.Context, faults fault.Set, out io.Writer)
 func (c recordCmd) record(faults fault.Set, out io.Writer) (err error) {
 	run := recorder.Options{
 		Binary: c.Binary, Work: c.Work, Out: c.Out, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), Faults: faults, Keep: c.Keep,
-		Duration: c.Duration, Phase: c.Phase, Members: c.Members, Hands: c.Hands, Rate: c.Rate, Progress: io.Discard,
+		Duration: c.Duration, Phase: c.Phase, Members: c.Members, Uncallable: c.Uncallable, Hands: c.Hands, Rate: c.Rate, Progress: io.Discard,
 	}
 	if c.Verbose {
 		run.Progress = out

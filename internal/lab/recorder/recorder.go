@@ -25,18 +25,19 @@ import (
 
 // Options describe a run.
 type Options struct {
-	Binary   string // the depot program
-	Work     string // an empty folder for the members' disks
-	Out      string // a folder for the record and the members' logs
-	Seed     uint64
-	Duration time.Duration // no phase begins after this long
-	Phase    time.Duration // the load between two surveys
-	Members  int
-	Rate     int // pieces of work a second
-	Hands    int // faults that may be under way at once
-	Faults   fault.Set
-	Keep     bool      // the members' folders are copied to Out
-	Progress io.Writer // is told of each fault
+	Binary     string // the depot program
+	Work       string // an empty folder for the members' disks
+	Out        string // a folder for the record and the members' logs
+	Seed       uint64
+	Duration   time.Duration // no phase begins after this long
+	Phase      time.Duration // the load between two surveys
+	Members    int
+	Uncallable int // how many of them can only call out
+	Rate       int // pieces of work a second
+	Hands      int // faults that may be under way at once
+	Faults     fault.Set
+	Keep       bool      // the members' folders are copied to Out
+	Progress   io.Writer // is told of each fault
 }
 
 // RecordName is the record's file in Options.Out.
@@ -94,7 +95,10 @@ func Make(opt Options) ([]*record.Entry, error) {
 
 // begin draws the settings, and founds and fills a cluster.
 func begin(opt *Options, rng *rand.Rand) *run {
-	config := rig.Config{Binary: opt.Binary, Work: opt.Work, Out: opt.Out, Founders: opt.Members, Disk: opt.Faults.Disk(), Progress: opt.Progress}
+	config := rig.Config{
+		Binary: opt.Binary, Work: opt.Work, Out: opt.Out,
+		Founders: opt.Members, Uncallable: opt.Uncallable, Disk: opt.Faults.Disk(), Progress: opt.Progress,
+	}
 	config.Delay = []time.Duration{0, 2 * time.Millisecond, 15 * time.Millisecond}[rng.IntN(3)]
 	logLimit, memory := []string{"16KiB", "128KiB", "4MiB"}[rng.IntN(3)], []string{"16MiB", "128MiB"}[rng.IntN(2)]
 	if opt.Faults.Has("shortdisk") || opt.Faults.Has("dictionary") { // or the log would make good the damage
@@ -102,11 +106,11 @@ func begin(opt *Options, rng *rand.Rand) *run {
 	}
 	config.Flags = []string{"--gossip-interval", rig.Round.String(), "--memory", memory}
 	header := &record.Entry{Kind: record.KindHeader}
-	if opt.Faults.Has("expire") {
+	if opt.Faults.Has("expire") || opt.Faults.Has("resync") {
 		config.Flags, header.What = append(config.Flags, "--retention", "3s"), "short-retention"
 	}
-	header.Text = fmt.Sprintf("seed %d, faults %s, %d members on %s, links of %v, %s --log-limit %s",
-		opt.Seed, opt.Faults, opt.Members, config.Disk, config.Delay, strings.Join(config.Flags, " "), logLimit)
+	header.Text = fmt.Sprintf("seed %d, faults %s, %d members (%d uncallable) on %s, links of %v, %s --log-limit %s",
+		opt.Seed, opt.Faults, opt.Members, opt.Uncallable, config.Disk, config.Delay, strings.Join(config.Flags, " "), logLimit)
 	c := rig.Found(config, header)
 	r := &run{opt: opt, c: c, load: workload.NewLoad(c), clients: map[string]*workload.Client{}}
 	r.faults = fault.NewInjector(c, r.load, opt.Faults)

@@ -8,7 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"depotledger.example/depot/internal/lab/recorder/record"
 	"depotledger.example/depot/internal/lab/recorder/rig"
+	"depotledger.example/depot/internal/lab/recorder/workload"
 )
 
 // fill takes all the room on a member's disk but some bytes.
@@ -137,4 +139,53 @@ func eio(h *hand, m *rig.Member) {
 	rig.Unmount(m.Mount)
 	rig.MountExt4(m.Mount)
 	h.c.Start(m)
+}
+
+// readOnly stops the disk of a member that has unsent edits, as ext4 does after an error. Reads go on.
+func readOnly(h *hand, m *rig.Member) {
+	if m.Leaving.Load() {
+		return
+	}
+	heal := h.isolate(m)
+	h.sleep(300, 1000)
+	cl := h.scripted("probe")
+	w := cl.NewRequest()
+	key := fmt.Sprintf("z/probe/%d", w.Number)
+	w.Put(key)
+	saved, _ := cl.Write(m, w)
+	defer h.note("readonly", m, "")()
+	h.c.Signal(m, syscall.SIGSTOP) // as for eio
+	h.sleep(50, 50)
+	rig.MustCommand("mount", "-o", "remount,abort", m.Mount)
+	h.c.Signal(m, syscall.SIGCONT)
+	h.sleep(200, 600)
+	heal()
+	if saved != nil && saved.Code == "" {
+		h.demandSent(cl, m, key, saved)
+	}
+	h.c.Kill(m)
+	rig.Unmount(m.Mount)
+	rig.MountExt4(m.Mount)
+	h.c.Start(m)
+}
+
+// demandSent gives a write 100 rounds to reach another member. Members that give errors prove nothing.
+func (h *hand) demandSent(cl *workload.Client, m *rig.Member, key string, saved *record.Entry) {
+	var lacking []int
+	arrived := rig.Within(100*rig.Round, func() bool {
+		lacking = nil
+		for _, o := range h.c.Staying() {
+			if o == m {
+				continue
+			} else if read := cl.Get(o, false, key); len(read.Item.Fields) > 0 {
+				return true
+			} else if read.Entry != 0 {
+				lacking = append(lacking, read.Entry)
+			}
+		}
+		return false
+	})
+	if !arrived && len(lacking) == len(h.c.Staying())-1 {
+		h.c.Problem("B2 B9", "", "stranded", m, "a write from before its disk turned read-only had reached nobody after 100 rounds with every link up", saved.ID, lacking[0])
+	}
 }

@@ -40,6 +40,12 @@ var kinds = []Kind{
 	{"power", "ext4", "a power cut, which drops all that was not synced", false, power},
 	{"powerall", "ext4", "a power cut at every member at once", true, powerAll},
 	{"eio", "ext4", "a disk fails under a running member, which is then started again", false, eio},
+	{"readonly", "ext4", "a cut-off member's disk stops taking writes, and its link comes back", true, readOnly},
+	{"readerr", "", "reads of a disk fail for a while, and the disk is then sound", false, readError},
+	{"slowdisk", "", "syncs or reads are slow for a while", false, slowDisk},
+	{"slowline", "", "a member's line carries only a few kilobytes a second for a while", false, slowLine},
+	{"resync", "", "a retention of 3 s, and a resync of large records that is interrupted five times", true, resync},
+	{"stock", "", "ten runs increment 2,000 counters in one document, and some of those are set", true, stock},
 	{"join", "", "a member is added", false, join},
 	{"remove", "", "a member is drained and removed, and its disk thrown away", false, remove},
 }

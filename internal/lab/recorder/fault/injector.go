@@ -34,7 +34,7 @@ type Injector struct {
 	load  *workload.Load
 	kinds Set
 
-	joins                       atomic.Int64
+	joins, stocks               atomic.Int64
 	EverDamaged, dictionaryLost atomic.Bool
 
 	mu      sync.Mutex
@@ -84,7 +84,7 @@ func (h *hand) strike(f Kind, m *rig.Member, until time.Time) {
 	}
 	switch {
 	case !time.Now().Before(until):
-	case f.everyone, f.name == "cut": // a cut may overlap any other fault at its member
+	case f.everyone, f.name == "cut", f.name == "slowline": // a link's fault may overlap any other fault at its member
 		f.do(h, m)
 	case m.Held.CompareAndSwap(false, true):
 		defer m.Held.Store(false)
@@ -113,4 +113,11 @@ func (in *Injector) note(what string, m *rig.Member, text string) func() {
 func (h *hand) other(m *rig.Member) *rig.Member {
 	others := slices.DeleteFunc(h.c.Staying(), func(o *rig.Member) bool { return o == m })
 	return others[h.rng.IntN(len(others))]
+}
+
+// scripted makes a client for a fault's own writes, which it attempts once.
+func (h *hand) scripted(name string) *workload.Client {
+	cl := h.load.NewClient(name, h.rng.Uint64(), nil)
+	cl.Stopped = func() bool { return true }
+	return cl
 }

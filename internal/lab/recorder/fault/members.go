@@ -16,8 +16,7 @@ func join(h *hand, asked *rig.Member) {
 	m := h.c.NewMember(int(h.joins.Add(1)) + h.c.Founders)
 	m.Joined = true
 	defer h.note("join", m, "asked at "+asked.Name)()
-	cl := h.load.NewClient("joiner", h.rng.Uint64(), nil)
-	cl.Stopped = func() bool { return true }
+	cl := h.scripted("joiner")
 	w := cl.NewRequest()
 	cl.AddEntry(w)
 	cl.Write(asked, w)
@@ -36,6 +35,9 @@ func join(h *hand, asked *rig.Member) {
 }
 
 func remove(h *hand, m *rig.Member) {
+	if h.c.Uncallable > 0 && !m.Uncallable { // the others may have no link but through it
+		return
+	}
 	if m.Leaving.Load() || m.Joined || len(h.c.Staying()) < max(4, h.c.Founders) || !h.first("remove") || !h.mayDestroy(m) {
 		return
 	}

@@ -61,6 +61,13 @@ func cut(h *hand, m *rig.Member) {
 	h.sleep(200, 3000)
 }
 
+func slowLine(h *hand, m *rig.Member) {
+	rate := 2 << 10 << h.rng.IntN(6)
+	defer h.note("slowline", m, fmt.Sprint(rate, " bytes a second"))()
+	defer h.c.Net.Slow(m.Name, rate)()
+	h.sleep(1000, 5000)
+}
+
 func killAll(h *hand, _ *rig.Member) {
 	for _, m := range h.c.Members() {
 		defer h.note("killall", m, "")()

@@ -10,6 +10,9 @@ import (
 func (j *Judge) checkError(e *record.Entry) {
 	from, _ := j.phaseOf(e.Start)
 	life := j.lives[e.Life]
+	// A disk that has failed outright explains more errors than one that only takes no writes, or fails some reads.
+	failing := j.happened(e, e.Member, e.Start, "eio")
+	stopped := failing || j.happened(e, e.Member, e.Start, "readonly", "readerr")
 	promise, excuse, fine := "D20", "", false
 	switch e.Code {
 	case "no_answer", "overloaded", "too_many_siblings", "not_a_counter":
@@ -20,23 +23,22 @@ func (j *Judge) checkError(e *record.Entry) {
 		promise = "B13 D31 D32"
 		fine = life.born.End > from || from == 0 || life.born.What == "rollback" ||
 			life.last != nil && j.happened(e, "", from, "restore", "copy", "rollback") || // a backup has edits that its last disk made
-			j.entries[0].What == "short-retention" || e.SessionLife != 0 && e.SessionLife != e.Life ||
-			j.happened(e, e.Member, e.Start, "eio")
+			j.entries[0].What == "short-retention" || e.SessionLife != 0 && e.SessionLife != e.Life || failing
 	case "session_lost":
-		promise, fine = "B6 D13 D31", e.SessionLife != e.Life || j.happened(e, e.Member, e.Start, "eio")
+		promise, fine = "B6 D13 D31", e.SessionLife != e.Life || failing
 		excuse = excuseIf(j.happened(e, e.Member, 0, record.KindDamage), "W12")
 	case "damaged":
 		promise = "B3 D31 D35"
 		fine = j.happened(e, "", from, record.KindDamage) || j.happened(e, "", 0, record.KindDamage) && j.happened(e, "", from, record.KindLife) ||
-			j.happened(e, e.Member, e.Start, "eio")
+			failing || j.happened(e, e.Member, e.Start, "readerr")
 	case "disk_full":
 		promise, fine = "B13 D38", j.happened(e, e.Member, from, "full", "shortdisk")
 	case "disk_failed":
-		promise, fine = "B13 D38", j.happened(e, e.Member, e.Start, "eio")
+		promise, fine = "B13 D38", stopped
 	case "internal":
-		fine = j.happened(e, e.Member, e.Start, "eio", "restart")
+		fine = failing || j.happened(e, e.Member, e.Start, "readerr", "restart")
 	case "outcome_unknown":
-		fine = j.happened(e, e.Member, e.Start, "eio", "restart") || j.happened(e, e.Member, from, "full", "shortdisk") || j.mayHaveForgotten(e)
+		fine = stopped || j.happened(e, e.Member, e.Start, "restart") || j.happened(e, e.Member, from, "full", "shortdisk") || j.mayHaveForgotten(e)
 	case "member_removed":
 		promise, fine = "B13 D46", j.happened(e, e.Member, 0, "remove")
 	case "undecodable":
@@ -53,7 +55,7 @@ func (j *Judge) checkError(e *record.Entry) {
 
 // mayHaveForgotten says whether a call is a retry at a member whose record of the write may have been damaged.
 func (j *Judge) mayHaveForgotten(e *record.Entry) bool {
-	if e.Kind != record.KindWrite {
+	if e.Kind != record.KindWrite || j.writes[e.Write].first == nil {
 		return false
 	}
 	first := j.writes[e.Write].first

@@ -263,13 +263,18 @@ var stories = map[string]func(s *story){
 		s.event(record.KindDamage, "dictionary", "")
 		s.refuse("a", 500, "undecodable").Survey = or(s, 0, 2)
 	},
-	"error-damaged":        explained("damaged", record.KindDamage, "flip"),
-	"error-disk_full":      explained("disk_full", record.KindFault, "full"),
-	"error-disk_failed":    explained("disk_failed", record.KindFault, "eio"),
-	"error-internal":       explained("internal", record.KindFault, "eio"),
-	"error-member_removed": explained("member_removed", record.KindFault, "remove"),
-	"error-timeout":        func(s *story) { s.refuse("a", 0, or(s, "no_answer", "timeout")) },
-	"error-bad_context":    func(s *story) { s.refuse("a", 400, or(s, "too_many_siblings", "bad_context")) },
+	"error-damaged": explained("damaged", record.KindDamage, "flip"),
+	"error-damaged/after-read-errors": func(s *story) { // a read error that has passed explains nothing
+		fault := s.event(record.KindFault, "readerr", "a")
+		fault.End = or(s, s.refuse("a", 503, "damaged").End, fault.End)
+	},
+	"error-disk_failed/read-only": explained("disk_failed", record.KindFault, "readonly"),
+	"error-disk_full":             explained("disk_full", record.KindFault, "full"),
+	"error-disk_failed":           explained("disk_failed", record.KindFault, "eio"),
+	"error-internal":              explained("internal", record.KindFault, "eio"),
+	"error-member_removed":        explained("member_removed", record.KindFault, "remove"),
+	"error-timeout":               func(s *story) { s.refuse("a", 0, or(s, "no_answer", "timeout")) },
+	"error-bad_context":           func(s *story) { s.refuse("a", 400, or(s, "too_many_siblings", "bad_context")) },
 	"error-outcome_unknown": func(s *story) { // only damage at that member explains it
 		retry := *s.write("a", put("k", "x", nil))
 		s.event(record.KindDamage, "flip", or(s, "a", "b"))

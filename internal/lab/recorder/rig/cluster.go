@@ -19,13 +19,14 @@ import (
 
 // Config describes a cluster.
 type Config struct {
-	Binary    string
-	Work, Out string // folders for the disks, and for the logs
-	Founders  int
-	Disk      string        // "dir", "tmpfs" or "ext4"
-	Flags     []string      // for depot serve
-	Delay     time.Duration // of every link, each way
-	Progress  io.Writer
+	Binary     string
+	Work, Out  string // folders for the disks, and for the logs
+	Founders   int
+	Uncallable int           // how many of the founders are behind NAT
+	Disk       string        // "dir", "tmpfs" or "ext4"
+	Flags      []string      // for depot serve
+	Delay      time.Duration // of every link, each way
+	Progress   io.Writer
 }
 
 // A Cluster is the members of one run.
@@ -99,6 +100,7 @@ func (c *Cluster) found() {
 	var founders []*Member
 	for i := 1; i <= c.Founders; i++ {
 		m := c.NewMember(i)
+		m.Uncallable = i > c.Founders-c.Uncallable
 		founders = append(founders, m)
 		fmt.Fprintf(&list, "%s %s\n", m.Name, m.Address())
 	}

@@ -37,17 +37,21 @@ type Process struct {
 	Meant  atomic.Bool // its end was asked for
 }
 
+// PID is its process id.
+func (p *Process) PID() int { return p.child.PID() }
+
 // A Member is one depot. Only the fault that holds it changes it.
 type Member struct {
-	Name, ip string
-	Mount    string // its file system, with its folder inside
-	Life     atomic.Int64
-	Process  atomic.Pointer[Process]
-	Held     atomic.Bool // by a fault
-	Leaving  atomic.Bool
-	Gone     atomic.Bool
-	Idle     atomic.Bool // its clients are told to stay away
-	Joined   bool
+	Name, ip   string
+	Mount      string // its file system, with its folder inside
+	Life       atomic.Int64
+	Process    atomic.Pointer[Process]
+	Held       atomic.Bool // by a fault
+	Leaving    atomic.Bool
+	Gone       atomic.Bool
+	Idle       atomic.Bool // its clients are told to stay away
+	Uncallable bool        // it can only call out
+	Joined     bool
 }
 
 // Dir is its folder.

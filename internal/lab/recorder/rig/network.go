@@ -11,9 +11,12 @@ type Network struct {
 	mu    sync.Mutex
 	cuts  map[*cut]bool
 	names map[string]string // by IP
+	lines map[*line]bool
 }
 
-func newNetwork() *Network { return &Network{cuts: map[*cut]bool{}, names: map[string]string{}} }
+func newNetwork() *Network {
+	return &Network{cuts: map[*cut]bool{}, names: map[string]string{}, lines: map[*line]bool{}}
+}
 
 // A cut parts some members from the rest. A silent one holds bytes until it heals; any other resets.
 type cut struct {
@@ -59,11 +62,14 @@ func (n *Network) wait(a, b string) bool {
 	}
 }
 
-// serve carries the calls to a member.
+// serve carries the calls to a member, unless it is behind NAT.
 func (n *Network) serve(m *Member, delay time.Duration) error {
 	n.mu.Lock()
 	n.names[m.ip] = m.Name
 	n.mu.Unlock()
+	if m.Uncallable {
+		return nil
+	}
 	l, err := net.Listen("tcp4", m.Address())
 	if err != nil {
 		return err
@@ -96,8 +102,9 @@ func (n *Network) carry(in net.Conn, callee, inner string, delay time.Duration) 
 		defer func() { done <- true }()
 		buf := make([]byte, 64<<10)
 		for {
-			size, err := from.Read(buf)
+			size, err := from.Read(buf[:n.burst(caller, callee, len(buf))])
 			time.Sleep(delay)
+			n.queue(caller, callee, size)
 			if !n.wait(caller, callee) {
 				return
 			}

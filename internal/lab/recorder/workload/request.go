@@ -105,3 +105,34 @@ func (r *Request) encode() {
 func (r *Request) Put(key string) {
 	r.add(record.Op{Key: key, Set: map[string]string{"": r.fresh("")}}, Context{})
 }
+
+// PutLarge is Put of a value like a photograph.
+func (r *Request) PutLarge(key string) {
+	r.add(record.Op{Key: key, Set: map[string]string{"": r.fresh(largeSuffix)}}, Context{})
+}
+
+// Delete adds the removal of what a context saw of a key.
+func (r *Request) Delete(key string, c Context) { r.add(record.Op{Key: key, Remove: []string{""}}, c) }
+
+// DeleteDocument is Delete for a document.
+func (r *Request) DeleteDocument(key string, c Context) {
+	r.add(record.Op{Docs: true, Key: key, Remove: []string{""}}, c)
+}
+
+// Increment adds an amount to some counters of a document. It must be a power of four that they have not had.
+func (r *Request) Increment(key string, fields []string, amount int64) {
+	r.add(record.Op{Docs: true, Key: key, Inc: toEach(fields, amount)}, Context{})
+}
+
+// SetCounters replaces what a context saw of some counters with such an amount.
+func (r *Request) SetCounters(key string, fields []string, amount int64, c Context) {
+	r.add(record.Op{Docs: true, Key: key, Set: toEach(fields, amount)}, c)
+}
+
+func toEach(fields []string, amount int64) map[string]string {
+	amounts := map[string]string{}
+	for _, field := range fields {
+		amounts[field] = fmt.Sprint(amount)
+	}
+	return amounts
+}

@@ -2,9 +2,12 @@ package workload
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
+	"math/rand/v2"
 	"strings"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
@@ -21,11 +24,22 @@ const (
 // KeyOf ends a key with a tag of its own, by which its block can be found in a table.
 func KeyOf(kind string, i int) string { return fmt.Sprintf("%s/%03d=%s%03d=", kind, i, kind, i) }
 
+// A value whose name has largeSuffix holds largeBytes of noise, so that a record with a few is sent in pieces.
+const (
+	largeSuffix = "large"
+	largeBytes  = 100 << 10
+)
+
 // valueOf makes the text that a name stands for. It is worth a dictionary.
 func valueOf(name string) string {
 	h := fnv.New64a()
 	h.Write([]byte(name))
 	n := h.Sum64()
+	if strings.HasSuffix(name, largeSuffix) {
+		noise := make([]byte, largeBytes)
+		rand.NewChaCha8(sha256.Sum256([]byte(name))).Read(noise)
+		return fmt.Sprintf(`{"write":"%s","photo":"%s"}`, name, base64.StdEncoding.EncodeToString(noise))
+	}
 	state := []string{"running", "stopped", "fit for service", "awaiting parts"}[n%4]
 	return fmt.Sprintf(`{"write":"%s","status":"%s","note":"brake pad replaced on axle %d by fitter %d at the depot","odometer_km":%d,"inspection":{"due":"2027-%02d-01","kind":"periodic maintenance"}}`,
 		name, state, n>>8%9, n>>16%999, n>>28%1000000, n>>50%12+1)
