@@ -23,6 +23,8 @@ const (
 	slowShare = 16
 	// A change of sender must promise to be gain times better, so little work is ever thrown away.
 	gain = 4
+	// Trying peers whose speed is unknown may cost one part in trialShare of the time that is left.
+	trialShare = 16
 )
 
 // A Sample is how far a transfer has come. All but Total only rise.
@@ -34,6 +36,14 @@ type Sample struct {
 	Done, Total uint64
 }
 
+// secondsLeft estimates the rest of a transfer from its records a second. With none to go by, it is as long again.
+func (s Sample) secondsLeft(pace float64) float64 {
+	if pace == 0 {
+		return s.Waited.Seconds()
+	}
+	return float64(s.Total-min(s.Total, s.Done)) / pace
+}
+
 // Senders remembers which senders have been left, until a transfer is installed. It is not safe for concurrent use.
 type Senders struct {
 	round time.Duration
@@ -41,6 +51,8 @@ type Senders struct {
 	// hung doubles when one sender hangs twice, since all may only be pausing for that long.
 	hung time.Duration
 	left map[causal.MemberID]float64 // with the bytes a second that each gave
+	// trials is how long the slow ones among them were waited for.
+	trials time.Duration
 }
 
 // NewSenders returns the judge of a member that expects repair to come at rate bytes a second.
@@ -59,7 +71,7 @@ func (s *Senders) Speed(peer causal.MemberID) float64 {
 // Forget gives every peer another chance.
 func (s *Senders) Forget() {
 	clear(s.left)
-	s.hung = hungRounds * s.round
+	s.hung, s.trials = hungRounds*s.round, 0
 }
 
 // A Watch follows one transfer.
@@ -80,7 +92,7 @@ func (s *Senders) Watch(sender causal.MemberID, done uint64) *Watch {
 //
 // A hung sender is left for any other. A slow one is left only for a peer that may be much faster, and only
 // if finishing would take much longer than to come this far again. The slow link may be the asker's own,
-// and then it tries each peer briefly, and stays with the last.
+// so after the first it tries another peer only if all such trials are brief beside the transfer.
 func (w *Watch) Leave(now Sample, others []causal.MemberID) bool {
 	s, waited := w.senders, now.Waited-w.last.Waited
 	if waited < windowRounds*s.round || waited.Seconds() < windowBytes/s.rate {
@@ -100,7 +112,14 @@ func (w *Watch) Leave(now Sample, others []causal.MemberID) bool {
 	} else {
 		w.idle = 0
 		early := float64(now.Total-min(now.Total, now.Done))*w.fastest > gain*float64(now.Done)*pace || now.Done == 0
-		leave = speed < s.rate/slowShare && early && slices.ContainsFunc(others, func(peer causal.MemberID) bool { return s.Speed(peer) > gain*speed })
+		mayTry := trialShare*s.trials.Seconds() <= now.secondsLeft(pace)
+		promising := func(peer causal.MemberID) bool {
+			gave, tried := s.left[peer]
+			return gave > gain*speed || !tried && mayTry
+		}
+		if leave = speed < s.rate/slowShare && early && slices.ContainsFunc(others, promising); leave {
+			s.trials += now.Waited
+		}
 	}
 	if leave {
 		s.left[w.sender] = speed

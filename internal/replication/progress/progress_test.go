@@ -86,3 +86,23 @@ func TestASenderThatOnlyPausesIsNotLeftForEver(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAskerWhoseOwnLinkIsSlowSpendsLittleOnTrials(t *testing.T) {
+	for _, left := range []uint64{records / 200, records / 20} {
+		s, lost, seconds := NewSenders(time.Second, rate), 0, int(left*recordBytes/(rate/100))
+		for sender := causal.MemberID(1); sender <= 16; sender++ {
+			w, now := s.Watch(sender, 0), Sample{Total: left}
+			for now.Done < left && !w.Leave(now, []causal.MemberID{sender + 1}) {
+				now.Waited, now.Bytes = now.Waited+time.Second, now.Bytes+rate/100
+				now.Done = now.Bytes / recordBytes
+			}
+			if now.Done >= left {
+				break
+			}
+			lost += int(now.Waited.Seconds())
+		}
+		if lost > windowRounds+seconds/trialShare {
+			t.Errorf("it threw away %d s of a transfer that takes %d", lost, seconds)
+		}
+	}
+}
