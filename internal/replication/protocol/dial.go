@@ -29,7 +29,7 @@ func (d *dialer) needless(l *link) bool {
 
 // look dials, once a round, the neighbours that have no live link. It also tries members
 // that there is no route to, since they may be reachable some other way: rarely if all is
-// well, and urgently if this member is cut off.
+// well, each round while that finds some, and urgently if this member is cut off.
 func (d *dialer) look() {
 	c, missing := d.c, 0
 	if c.now.Before(d.dueAt) {
@@ -44,41 +44,43 @@ func (d *dialer) look() {
 			c.ready.Dial = append(c.ready.Dial, n)
 		}
 	}
-	bridges := d.closeBridges(missing)
+	fresh := d.closeBridges(missing)
 	if len(c.links) > 0 {
 		d.alone = 0
 	}
 	const settleRounds = 3 // routes need a moment after a start
 	switch d.rounds++; {
-	case d.rounds <= settleRounds || bridges >= c.BridgesMax:
+	case d.rounds <= settleRounds || fresh >= c.BridgesMax:
 	case len(c.links) == 0:
 		d.alone = min(2*d.alone+1, 1+c.members/c.SearchRounds)
 		d.search(d.alone)
-	case missing > 0 || d.rounds%c.IdleSearchRounds == 0:
+	case missing > 0 || fresh > 0 || d.rounds%c.IdleSearchRounds == 0:
 		d.search(1)
 	}
 }
 
-// closeBridges closes those of this member's bridges that it can do without, and counts the rest.
-func (d *dialer) closeBridges(missing int) int {
+// closeBridges closes those of this member's bridges that it can do without, and counts those that are too fresh to tell.
+func (d *dialer) closeBridges(missing int) (fresh int) {
 	c := d.c
 	var bridges []*link
 	for _, l := range c.links {
 		if !l.dialed || !d.stranger(l.peer) {
 			continue
 		}
-		if d.needless(l) && c.now.Sub(l.opened) > c.BridgeSettle {
+		if c.now.Sub(l.opened) <= c.BridgeSettle {
+			fresh++
+		} else if d.needless(l) {
 			c.ready.Close = append(c.ready.Close, l.peer)
-		} else {
-			bridges = append(bridges, l)
+			continue
 		}
+		bridges = append(bridges, l)
 	}
 	outlived := func(l *link) bool { return c.now.Sub(l.opened) > c.BridgeLife }
 	if i := slices.IndexFunc(bridges, outlived); i >= 0 && len(bridges) > missing {
 		c.ready.Close = append(c.ready.Close, bridges[i].peer)
 		d.untried = append(d.untried, bridges[i].peer) // first to be tried, if it was needed
 	}
-	return len(bridges)
+	return fresh
 }
 
 // search dials up to tries strangers that there is no route to.

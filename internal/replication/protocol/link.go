@@ -65,8 +65,10 @@ func (c *Core) Admits(now time.Time, peer causal.MemberID, dialed bool) bool {
 		crossed := old.dialed != dialed && old.dialed == (c.Self < peer)
 		return !crossed || old.quiet || now.Sub(old.opened) >= c.Timeout
 	}
+	// No limit may shut out a member that there is no other way to. The roster bounds those.
+	_, reachable := c.routes.To(peer)
 	extra := len(c.links) - len(c.dialer.neighbours)
-	return !c.dialer.stranger(peer) || extra < c.StrangersMax && (!dialed || extra < c.BridgesMax)
+	return !c.dialer.stranger(peer) || !reachable || extra < c.StrangersMax && (!dialed || extra < c.BridgesMax)
 }
 
 // linkUp owes a new link everything.

@@ -18,6 +18,7 @@ type Tuning struct {
 	RingsPerRoot float64
 	// StrangersMax bounds the links to members that are not neighbours, which are
 	// called bridges, and BridgesMax those of them that this member makes itself.
+	// Neither holds for a member that there is no route to.
 	StrangersMax, BridgesMax int
 	// Dozens have been calling a member that comes back, and it must not become their hub.
 	// So for BridgeTrial a route by a bridge counts at least BridgeHops, and after BridgeSettle

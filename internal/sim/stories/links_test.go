@@ -171,3 +171,37 @@ func TestADepotWhoseEveryLinkIsSlowStillFinishesItsTransfer(t *testing.T) {
 		c.Await("it to be ready", 200, emptied.Node().Ready)
 	})
 }
+
+// There are more depots than the hub's neighbours and its usual bridges together.
+func TestEveryDepotThatCanReachOnlyTheHubGetsALink(t *testing.T) {
+	t.Parallel()
+	for name, star := range map[string]struct {
+		members int
+		hidden  func(all []*sim.Member) []*sim.Member
+	}{
+		"the depots call": {36, func(all []*sim.Member) []*sim.Member { return all[1:] }},
+		"the hub calls":   {20, func(all []*sim.Member) []*sim.Member { return all[:1] }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: star.members, Memory: tinyMemory}, func(c *sim.Cluster) {
+				depots := c.Members[1:]
+				for i, m := range depots {
+					for _, other := range depots[:i] {
+						c.Net.Cut(m, other)
+					}
+				}
+				behindNAT(c, star.hidden(c.Members)...)
+				for i, m := range depots {
+					c.Await("it to take writes", 5, func() bool { _, err := tryWrite(c, m, key(i)); return err == nil })
+				}
+				c.Await("every write to spread", 2*sim.ConvergeRounds, func() bool { return c.Level() })
+				c.Rounds(70) // when spare bridges are closed
+				for i, m := range depots {
+					m.Put(key(i), "later", nil)
+				}
+				c.Converge()
+			})
+		})
+	}
+}
