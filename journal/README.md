@@ -244,3 +244,7 @@ Its status is `Fixed` or `Open`.
 | [C12: Damage after a rename brings back a deleted value](bug-c12-damage-after-a-rename.md) | 2027-01-05 | Fixed |
 | [C4: An old disk after an accepted loss is taken for a fork](bug-c4-old-disk-after-a-loss.md) | 2027-01-05 | Fixed |
 | [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |
+| [R2: A depot with a slow disk or line never finished a state delta](bug-r2-slow-transfers.md) | 2027-01-05 | Fixed |
+| [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
+| [R3: With many depots behind NAT, some never got a link](bug-r3-links-behind-nat.md) | 2027-01-05 | Fixed |
+| [R7: A depot on a slow line threw away a state delta from every neighbour](bug-r7-trying-every-sender.md) | 2027-01-05 | Fixed |

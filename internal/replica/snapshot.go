@@ -47,6 +47,12 @@ type Offer struct {
 	Bytes   int64  // about how much disk the asker needs
 }
 
+// SameMoment reports whether two offers are of the same records. A sender with a full disk has no snapshot but
+// its store, which may have been trimmed between two connections, and no tombstone may go without its watermark (R10).
+func (o *Offer) SameMoment(other Offer) bool {
+	return o.Clock.Digest() == other.Clock.Digest() && o.Watermark.Digest() == other.Watermark.Digest()
+}
+
 func (o *Offer) cover() causal.Cover {
 	return causal.Cover{Clock: o.Clock, Copies: o.Copies, Retired: o.Retired}
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/vfs/vfstest"
@@ -31,6 +32,7 @@ type Disk struct {
 	serial   string // stands for the inodes, which a copy does not share
 	capacity int64
 	syncTime time.Duration
+	slowed   map[string]time.Duration // the syncs of paths that contain some text
 	traps    []*trap
 	strays   []stray
 	hangs    []*hang
@@ -70,7 +72,7 @@ type trap struct {
 }
 
 func newDisk() *Disk {
-	return &Disk{files: vfstest.NewCrashableMem(), serial: rand.Text(), capacity: Roomy, syncTime: SyncTime}
+	return &Disk{files: vfstest.NewCrashableMem(), serial: rand.Text(), capacity: Roomy, syncTime: SyncTime, slowed: map[string]time.Duration{}}
 }
 
 // FS returns the files as they are now, beneath any fault.
@@ -102,6 +104,28 @@ func (d *Disk) Slow(syncTime time.Duration) {
 	d.syncTime = syncTime
 }
 
+// SlowSyncs makes each sync of a file or folder whose path contains some text take so long.
+func (d *Disk) SlowSyncs(text string, syncTime time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.slowed[text] = syncTime
+}
+
+// timeToSync is zero for all but the edit log, unless SlowSyncs says otherwise.
+func (d *Disk) timeToSync(path string) (syncTime time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if strings.HasPrefix(path, DataDir+"/"+replica.LogDir+"/") && strings.HasSuffix(path, ".log") {
+		syncTime = d.syncTime
+	}
+	for text, slow := range d.slowed {
+		if strings.Contains(path, text) {
+			syncTime = max(syncTime, slow)
+		}
+	}
+	return syncTime
+}
+
 // SetCapacity sets how many bytes the disk holds. Past that, writes get ENOSPC.
 func (d *Disk) SetCapacity(bytes int64) {
 	d.mu.Lock()
@@ -115,6 +139,7 @@ func (d *Disk) Mend() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.capacity, d.syncTime, d.traps, d.strays, d.hangs = Roomy, SyncTime, nil, nil, nil
+	clear(d.slowed)
 	d.unhung.Send()
 }
 

@@ -2,10 +2,8 @@ package sim
 
 import (
 	"io/fs"
-	"strings"
 	"time"
 
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -93,14 +91,8 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// Only the edit log's syncs take time.
 func (f *file) Sync() error {
-	if d := f.mount.disk; strings.HasPrefix(f.path, DataDir+"/"+replica.LogDir+"/") && strings.HasSuffix(f.path, ".log") {
-		d.mu.Lock()
-		syncTime := d.syncTime
-		d.mu.Unlock()
-		time.Sleep(syncTime)
-	}
+	time.Sleep(f.mount.disk.timeToSync(f.path))
 	f.mount.awaitHangs(f.path)
 	return f.mount.do(Op{"sync", f.path}, 0, f.File.Sync)
 }

@@ -21,7 +21,7 @@ const (
 	leasesMax = 8
 	// leaseRounds is how long a snapshot waits for its asker to come back.
 	leaseRounds = 5 * stalledRoundsMax
-	// graceRounds is how long the asker's new report needs to arrive and spread.
+	// graceRounds is how long the asker's new report needs to spread.
 	graceRounds = 15
 )
 

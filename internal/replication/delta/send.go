@@ -3,6 +3,8 @@ package delta
 import (
 	"context"
 	"errors"
+	"os"
+	"time"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -34,7 +36,10 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	} else if resumed == "" && s.Replica.Damage().Withholds(ask) {
 		return wire.RefusedDamaged.Send(conn)
 	}
-	snapshot, err := s.openLeased(ctx, conn, l, resumed == "")
+	// From here on the asker judges this member by its progress, so no wait for the disk may look like a dead line.
+	stopPings := wire.KeepOpen(ctx, conn, s.Round)
+	defer stopPings()
+	snapshot, err := s.openLeased(ctx, l, resumed == "")
 	if err != nil {
 		keep = keep && ctx.Err() != nil
 		return errors.Join(err, wire.RefusedGone.Send(conn))
@@ -43,10 +48,11 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	if resumed == "" {
 		ask.Full = ask.Full || describe(conn.Peer).Expired
 	}
-	if ask.Listed, ask.Full, err = makeOffer(conn, snapshot, ask); err != nil {
+	if ask.Listed, ask.Full, err = s.makeOffer(conn, snapshot, ask, resumed == ""); err != nil {
 		return err
 	}
 	lasts, keep = s.leaseTime(), true
+	awaitDone := s.listen(conn)
 	if err := s.sendParts(ctx, conn, snapshot, ask, after); err != nil {
 		if errors.Is(err, replica.ErrDamaged) { // a later snapshot may have been repaired
 			lasts, keep = 0, false
@@ -54,11 +60,38 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 		}
 		return err
 	}
-	lasts, keep = graceRounds*s.Round, false
+	stopPings()
+	if err := awaitDone(); err != nil {
+		return err
+	}
+	keep = false // but the lease lasts until the asker's report shows the install
 	return nil
 }
 
+// bePatient hangs up on an asker that has done nothing but ping for as long as a lease would wait for it, unless it is stopped.
+func (s *Sender) bePatient(conn *transport.Conn) (stop func() bool) {
+	return time.AfterFunc(leaseRounds*s.Round, conn.Close).Stop
+}
+
+// listen takes the asker's pings while the parts are sent. The function that it returns waits until the asker has installed them.
+func (s *Sender) listen(conn *transport.Conn) (awaitDone func() error) {
+	heard := make(chan error, 1)
+	hear := func() error {
+		_, err := wire.Expect(conn, wire.KindDone, wire.FrameBytesMax)
+		return err
+	}
+	s.Go(func() { heard <- hear() })
+	return func() error {
+		defer s.bePatient(conn)()
+		if err := <-heard; !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		return hear() // an asker of release 1.0 is silent until then
+	}
+}
+
 func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) (ask replica.Ask, after string, err error) {
+	defer s.bePatient(conn)()
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return ask, "", err
 	}
@@ -74,10 +107,8 @@ func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) 
 	return parseAsk(payload)
 }
 
-// openLeased opens a lease's snapshot, first taking it if it is new. That needs
-// a flush, so the asker is pinged meanwhile.
-func (s *Sender) openLeased(ctx context.Context, conn *transport.Conn, l *lease, fresh bool) (*replica.Snapshot, error) {
-	defer wire.KeepOpen(ctx, conn, s.Round)()
+// openLeased opens a lease's snapshot, first taking it if it is new.
+func (s *Sender) openLeased(ctx context.Context, l *lease, fresh bool) (*replica.Snapshot, error) {
 	if fresh {
 		if err := s.Replica.Transfers().TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) {
 			return nil, err
@@ -87,11 +118,15 @@ func (s *Sender) openLeased(ctx context.Context, conn *transport.Conn, l *lease,
 }
 
 // makeOffer returns the asker's acceptance.
-func makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (listed []string, full bool, err error) {
+func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, fresh bool) (listed []string, full bool, err error) {
 	offer := snapshot.Offer(ask)
+	if !fresh {
+		offer.Trails = nil // the asker has them, and they could take all of each connection that a bad line allows
+	}
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
 		return nil, false, err
 	}
+	defer s.bePatient(conn)()
 	payload, err := wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
 	if err != nil {
 		return nil, false, err
@@ -100,11 +135,10 @@ func makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask
 	return listed, full || offer.Full, err
 }
 
-// sendParts returns once the asker has staged them all.
 func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, after string) error {
 	var frame []byte
 	task, ping := budget.Task{Budget: s.Budget, Priority: budget.Repair}, func() error { return conn.Send(wire.KindPing, nil) }
-	err := snapshot.Send(ask, ask.Full, after, func(part replica.Part) error {
+	return snapshot.Send(ask, ask.Full, after, func(part replica.Part) error {
 		s.Counters.RecordsRead.Add(uint64(part.Read))
 		s.Counters.RecordsSent.Add(uint64(part.Sent))
 		frame = appendPart(frame[:0], part)
@@ -119,8 +153,4 @@ func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *
 			return s.Bandwidth.Spend(ctx, int(conn.Traffic().Sent.Load()-before), ping)
 		})
 	})
-	if err == nil {
-		_, err = wire.Expect(conn, wire.KindDone, wire.FrameBytesMax)
-	}
-	return err
 }

@@ -31,7 +31,8 @@ type connError struct{ error }
 
 func (e connError) Unwrap() error { return e.error }
 
-// An inbound is a connection on which parts are about to arrive.
+// An inbound is a connection on which parts are about to arrive. It pings the sender until it is hung up,
+// since this member's disk, or the line, may take any time over what has been sent.
 type inbound struct {
 	*transport.Conn
 	hangUp func()
@@ -161,7 +162,8 @@ func (r *Receiver) callSender(ctx context.Context, peer causal.MemberID, kind by
 		hangUp()
 		return nil, err
 	}
-	return &inbound{conn, hangUp}, nil
+	stopPings := wire.KeepOpen(ctx, conn, r.Round)
+	return &inbound{conn, func() { hangUp(); stopPings() }}, nil
 }
 
 func (in *inbound) ask(ask replica.Ask, after string) (replica.Offer, error) {
@@ -181,7 +183,10 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 	spool := r.startSpool(ctx, incoming.Sender, incoming.Offer.Clock)
 	defer r.closeSpool(spool)
 
-	err := r.fillIncoming(ctx, incoming, in)
+	in, err := r.fillIncoming(ctx, incoming, in)
+	if in != nil {
+		defer in.hangUp()
+	}
 	if err == nil {
 		err = incoming.Install(ctx)
 	}
@@ -198,42 +203,49 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 	}
 	r.unfollow(incoming.Sender, true)
 	r.host.Installed(incoming.Offer.Full)
+	if in != nil {
+		// Only now, or the sender could trim past a slow install. Without it the snapshot is only kept for longer.
+		_ = in.Send(wire.KindDone, nil)
+	}
 	r.Logger.Info("installed a state delta", "from", r.name(incoming.Sender), "full", incoming.Offer.Full)
 	return r.drain(ctx, spool, incoming.Sender)
 }
 
 // fillIncoming receives parts until the incoming delta is complete, calling the sender again
-// whenever the connection is cut.
-func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) (err error) {
+// whenever the connection is cut. It returns the connection that brought the last, if there was one.
+func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) (_ *inbound, err error) {
 	for hopeful := time.Now(); !incoming.Complete; in = nil {
 		through, split := incoming.Through, incoming.Split
 		if in == nil {
 			in, err = r.resumeTransfer(ctx, incoming)
 		}
 		if in != nil {
-			err = r.receiveParts(ctx, incoming, in)
+			if err = r.receiveParts(ctx, incoming, in); err == nil {
+				return in, nil
+			}
+			in.hangUp()
 		}
 		if !errors.As(err, new(connError)) || errors.Is(err, wire.RefusedGone) {
-			return err
+			return nil, err
 		}
 		if r.senderLeft() {
-			return errTooSlow
+			return nil, errTooSlow
 		}
 		if r.Replica.Roster().Removed(incoming.Sender) {
-			return errors.New("its sender has been removed")
+			return nil, errors.New("its sender has been removed")
 		}
 		if err := incoming.Pause(); err != nil {
-			return err
+			return nil, err
 		}
 		if incoming.Through != through || incoming.Split != split || !r.host.HasLinkOtherThan(incoming.Sender) {
 			hopeful = time.Now()
 		}
 		rounds := min(stalledRoundsMin+incoming.Read/recordsPerRound, stalledRoundsMax)
 		if time.Since(hopeful) > time.Duration(rounds)*r.Round || !signal.Sleep(ctx, r.Round/2) {
-			return fmt.Errorf("no progress while other peers answer: %w", err)
+			return nil, fmt.Errorf("no progress while other peers answer: %w", err)
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 func (r *Receiver) resumeTransfer(ctx context.Context, incoming *replica.IncomingDelta) (*inbound, error) {
@@ -247,7 +259,7 @@ func (r *Receiver) resumeTransfer(ctx context.Context, incoming *replica.Incomin
 	offer, err := in.ask(ask, incoming.Through)
 	if err != nil {
 		err = connError{err}
-	} else if offer.Full != ask.Full || offer.Clock.Digest() != incoming.Offer.Clock.Digest() {
+	} else if offer.Full != ask.Full || !offer.SameMoment(incoming.Offer) {
 		err = wire.RefusedGone
 	}
 	if err != nil {
@@ -259,7 +271,6 @@ func (r *Receiver) resumeTransfer(ctx context.Context, incoming *replica.Incomin
 }
 
 func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) error {
-	defer in.hangUp()
 	kind := "state_delta"
 	if incoming.Offer.Full {
 		kind = "full_resync"
@@ -283,7 +294,6 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 		r.Counters.RecordsReceived.Add(uint64(part.Sent))
 		counted = received
 	}
-	_ = in.Send(wire.KindDone, nil) // without it the lease only lasts longer
 	return nil
 }
 

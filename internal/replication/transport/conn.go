@@ -63,6 +63,12 @@ func (c *Conn) Send(kind byte, payload []byte) error {
 	return c.Flush()
 }
 
+// Interject sends an empty frame at once, between any that another goroutine sends.
+func (c *Conn) Interject(kind byte) error {
+	_, err := c.out.Write([]byte{kind, 0})
+	return err
+}
+
 // Receive returns the next frame, whose payload the caller may keep. A frame
 // over bytesMax is an error, and memory is spent only as its bytes arrive.
 func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {

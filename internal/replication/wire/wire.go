@@ -106,12 +106,12 @@ func Unexpected(kind byte) error {
 	return fmt.Errorf("a frame of kind %d: %w", kind, codec.ErrMalformed)
 }
 
-// KeepOpen pings the peer until stop is called or ctx ends. Nothing else may be sent meanwhile.
+// KeepOpen pings the peer until stop is called or ctx ends. Other frames may be sent meanwhile.
 func KeepOpen(ctx context.Context, conn *transport.Conn, every time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pinger sync.WaitGroup
 	pinger.Go(func() {
-		for signal.Sleep(ctx, every) && conn.Send(KindPing, nil) == nil {
+		for signal.Sleep(ctx, every) && conn.Interject(KindPing) == nil {
 		}
 	})
 	return func() { cancel(); pinger.Wait() }

@@ -1,0 +1,79 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// These stories are about disks and lines that are slow, and never stop.
+
+func TestADepotWithASlowDiskFinishesItsStateDelta(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		c.Partition(away)
+		fill(a, 0, 1000)
+		c.Converge(a, b)
+		away.Disk.SlowSyncs("/"+replica.IncomingDir, 4*c.Config.Round)
+		c.Heal()
+		c.Await("its state delta", 120, func() bool { return away.Status().Repair.StateDeltas > 0 })
+		c.Converge()
+	})
+}
+
+// The offer has the trails of many edits, and its end is still in the sender's socket when the sender begins to wait.
+func TestADepotOnASlowLineFinishesItsStateDelta(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, away := c.Members[0], c.Members[1]
+		c.Partition(away)
+		var seen causal.Context
+		for range 15_000 {
+			seen = a.Put(wagon, "x", seen)
+		}
+		c.Net.Shape(a, away, 20*time.Millisecond, 8000)
+		c.Heal()
+		c.Await("it to be level", 60, func() bool { return c.Level() })
+		check(c, away.Status().Repair.StateDeltas == 1, "it needed no state delta")
+	})
+}
+
+func TestAnExpiredDepotIsNotTrimmedPastWhileItInstallsItsResync(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		c.Partition(away)
+		fill(a, 0, 10)
+		c.Rounds(90)
+		settle(c, a, b)
+		release := away.Disk.HangSyncs("/" + replica.StoreDir)
+		c.Heal()
+		l := load{c: c}
+		l.runFor(55)
+		release()
+		l.run("it to be ready", sim.ConvergeRounds, func() bool { return away.Status().FullResyncs > 0 && away.Node().Ready() })
+		l.runFor(10)
+		c.Converge()
+		check(c, away.Status().FullResyncs == 1, "it needed %d full resyncs", away.Status().FullResyncs)
+	})
+}
+
+func TestAnAskerThatOnlyPingsDoesNotHoldItsSenderForEver(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		c.Partition(away)
+		fill(a, 0, 10)
+		c.Rounds(90)
+		defer away.Disk.HangSyncs("/" + replica.IncomingDir)()
+		c.Heal()
+		c.Rounds(10)
+		a.Put(wagon, "x", nil)
+		c.Rounds(600)
+		settle(c, a, b)
+	})
+}
