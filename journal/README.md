@@ -248,3 +248,6 @@ Its status is `Fixed` or `Open`.
 | [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
 | [R3: With many depots behind NAT, some never got a link](bug-r3-links-behind-nat.md) | 2027-01-05 | Fixed |
 | [R7: A depot on a slow line threw away a state delta from every neighbour](bug-r7-trying-every-sender.md) | 2027-01-05 | Fixed |
+| [O4: The install step let in another cluster's records](bug-o4-another-clusters-folder.md) | 2027-01-05 | Fixed |
+| [O5: A new member answered from a removed member's folder](bug-o5-another-members-folder.md) | 2027-01-05 | Fixed |
+| [O6: A backup from when the founder was alone answered at once](bug-o6-sole-founders-backup.md) | 2027-01-05 | Fixed |

@@ -103,6 +103,9 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	} else if slices.Contains(names, replica.StoreDir) || slices.Contains(names, replica.LogDir) {
 		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first", dataDir)
 	}
+	if err := nameOwner(files, dataDir, id); err != nil {
+		return err
+	}
 	if err := markFormat(files, dataDir, inUse); err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (f *folder) inspect() (err error) {
 	case err != nil:
 		return err
 	}
-	if err := f.checkCluster(); err != nil {
+	if err := f.checkOwner(); err != nil {
 		return err
 	}
 	if err := f.checkMarker(); err != nil {
@@ -104,7 +104,11 @@ func (f *folder) inspect() (err error) {
 // saveNodeStateAtStart lets a folder that holds a replica start on a full disk. The next
 // start would find again all that this one has found, and each round tries again to save it.
 func (f *folder) saveNodeStateAtStart() error {
-	if err := f.nodeState.Save(); !disk.NoSpace(err) || !f.nodeState.Get().Used {
+	err := nameOwner(f.opts.FS, f.opts.Dir, f.opts.Identity)
+	if err == nil {
+		err = f.nodeState.Save()
+	}
+	if !disk.NoSpace(err) || !f.nodeState.Get().Used {
 		return err
 	}
 	f.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
@@ -117,18 +121,6 @@ func (f *folder) acceptStaleData() {
 		f.opts.Logger.Warn("answering from a disk that may be out of date, as asked", "because", cmp.Or(was.Stale, "it has not caught up"))
 		f.nodeState.Change(func(s *nodestate.State) { s.Accept(f.opts.Retention) })
 	}
-}
-
-// checkCluster refuses another cluster's folder, whose records would spread to every member.
-func (f *folder) checkCluster() error {
-	switch was, is := f.nodeState.Get().Cluster, f.opts.Identity.Cluster(); was {
-	case is:
-	case "":
-		f.nodeState.Change(func(s *nodestate.State) { s.Cluster = is })
-	default:
-		return fmt.Errorf("%s holds the data of cluster %q, and this member belongs to %q", f.opts.Dir, was, is)
-	}
-	return nil
 }
 
 // replicaFolders returns the folders that a quarantine clears.

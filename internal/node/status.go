@@ -133,8 +133,8 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
 		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unvouched: view.Unvouched, Unsent: view.Unsent.Edits, Stranded: view.Unsent.Stranded,
-		Isolated: view.Links == 0 && len(view.Peers) > 0,
-		Leaving:  members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
+		Isolated: view.Links == 0 && len(view.Peers) > 0, Alone: len(view.Peers) == 0,
+		Leaving: members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
 		Owes:  disk.Owes || !disk.Removed && !members.Forced(self), // only a refusal says what the others hold
 		Owing: members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),

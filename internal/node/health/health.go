@@ -39,6 +39,7 @@ type Facts struct {
 	DiskFull          bool
 	Stale             string // why the disk is not trusted
 	Refused, Isolated bool
+	Alone             bool // its roster names no other member
 	// Incomplete says that it must deliver some edits before it answers. Unvouched names
 	// the members that a stale disk has yet to catch up with.
 	Incomplete       bool
@@ -110,7 +111,9 @@ func syncing(f Facts) *Condition {
 	switch {
 	case f.Stale != "":
 		consequence := "the node answers 503 about keys until it has caught up with most of the other members"
-		if len(f.Unvouched) > 0 {
+		if f.Alone {
+			consequence += ", of which this disk knows none, so in a cluster of one it waits until it is told to answer"
+		} else if len(f.Unvouched) > 0 {
 			consequence += ", and it has yet to with " + List(f.Unvouched)
 		}
 		return &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + f.Stale, consequence,

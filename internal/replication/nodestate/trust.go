@@ -66,7 +66,8 @@ type Evidence struct {
 // Review ends the waits that the evidence shows to be over.
 //
 // A stale disk has forgotten what it took part in. Expiring a member takes a majority, which
-// may have included this one, so only a majority of the others is sure to know of it.
+// may have included this one, so only a majority of the others is sure to know of it. It may
+// also have forgotten members, so a roster that names no other proves nothing.
 //
 // A floor is normally just reached. But the edits in it may since have been lost with their
 // disks, so it also ends with that majority, or when every other member is waiting too.
@@ -78,7 +79,7 @@ func (s *State) Review(e Evidence) {
 	if vouched || e.Poll.Waiting == e.Poll.Others || len(e.Cover.Lacking(s.Floor)) == 0 {
 		s.Floor = nil
 	}
-	if s.Stale != "" && !e.LacksOwn && (vouched || e.Poll.Others == 0) {
+	if s.Stale != "" && !e.LacksOwn && vouched {
 		s.Stale, s.Mended = "", max(s.Mended, s.Began)
 	}
 }

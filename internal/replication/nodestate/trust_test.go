@@ -19,7 +19,7 @@ func TestWhatEndsAWait(t *testing.T) {
 		Evidence
 		whole bool
 	}{
-		"a cluster of one":                    {stale, Evidence{}, true},
+		"alone, by its own roster":            {stale, Evidence{}, false},
 		"a cluster of one, with no records":   {State{Stale: Empty, Refill: true}, Evidence{}, false},
 		"the other of two":                    {stale, Evidence{Poll: poll(1, 0, 0, 0)}, true},
 		"one of two others":                   {stale, Evidence{Poll: poll(1, 1, 0, 0)}, false},
@@ -61,7 +61,7 @@ func TestRunsAreOrderedAcrossALostDiskWhateverTheWallClockSays(t *testing.T) {
 	lost.Begin(time.Unix(2e9, 0))
 	s := State{Stale: Empty}
 	s.Begin(time.Unix(0, 0))
-	if s.Review(Evidence{}); s.Forgiven(lost.Began) || s.Forgiven(s.Began) {
+	if s.Review(Evidence{Poll: poll(1, 0, 0, 0)}); !s.Whole() || s.Forgiven(lost.Began) || s.Forgiven(s.Began) {
 		t.Errorf("too much is forgiven: %+v", s)
 	}
 	s.Forgive(lost.Began)

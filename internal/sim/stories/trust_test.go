@@ -282,12 +282,49 @@ func TestOneMembersLongRetentionStopsNoExpiry(t *testing.T) {
 	})
 }
 
+// The cluster was founded with one member, and has grown since that one's disk was saved.
+func TestAnOldDiskDoesNotBelieveThatItsMemberIsAlone(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(m *sim.Member) (lose func()){
+		"copied":   func(m *sim.Member) func() { old := m.Disk.Image(); return func() { m.RollBack(old.Copied()) } },
+		"restored": func(m *sim.Member) func() { backup := m.Backup(); return func() { m.Restore(backup) } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				seen := a.Put(wagon, "deleted", nil)
+				lose := prepare(a)
+				for range 2 {
+					c.Join(a)
+					c.Converge()
+				}
+				a.Delete(wagon, seen)
+				c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+				settle(c)
+
+				lose()
+				c.Partition(a)
+				a.Start()
+				staysSilent(c, 10, a)
+				c.Heal()
+				c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+				a.Want(wagon)
+				check(c, a.Node().Revoked("stolen"), "it takes a revoked token")
+			})
+		})
+	}
+}
+
 // By its own records it is the whole cluster, so whatever it writes would be stable at once.
 func TestASoleFounderThatForgotTheOthersDoesNotSendThemIntoAResync(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(m *sim.Member) (lose func()){
-		"emptied":  func(m *sim.Member) func() { return func() { m.Wipe(); m.Options.AcceptStaleData = true } },
-		"restored": func(m *sim.Member) func() { backup := m.Backup(); return func() { m.Restore(backup) } },
+		"emptied": func(m *sim.Member) func() { return func() { m.Wipe(); m.Options.AcceptStaleData = true } },
+		"restored": func(m *sim.Member) func() {
+			backup := m.Backup()
+			return func() { m.Restore(backup); m.Options.AcceptStaleData = true }
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -319,13 +356,15 @@ func TestASoleFounderThatForgotTheOthersDoesNotSendThemIntoAResync(t *testing.T)
 	}
 }
 
-func TestAClusterOfOneThatWasRestoredAnswersAtOnceAndTrimsAfterTheRetention(t *testing.T) {
+func TestAClusterOfOneThatWasRestoredAnswersWhenToldToAndTrimsAfterTheRetention(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention}, func(c *sim.Cluster) {
 		a := c.Members[0]
 		seen := a.Put(wagon, "x", nil)
 		a.Restore(a.Backup())
 		a.Start()
+		staysSilent(c, 5, a)
+		override(c, a)
 		c.Await("it to answer", 2, a.Node().Ready)
 		a.Delete(wagon, seen)
 		c.Sleep(shortRetention)

@@ -133,6 +133,18 @@ func (s *Store) Stored() uint64 {
 	return r.Uint()
 }
 
+// LastIncarnation returns the one that began last in a store that is not open, or zero if none has. It writes nothing.
+func LastIncarnation(opts Options) (causal.Origin, error) {
+	opts.MustExist, opts.ReadOnly = true, true
+	s, err := Open(opts)
+	if err != nil {
+		return 0, err
+	}
+	defer s.Close()
+	number, err := s.getNumber([]byte{tableOrigin})
+	return causal.Origin(number), err
+}
+
 // BeginIncarnation notes that the previous incarnation ended at position, and that origin's begins.
 // That is durable after a Flush.
 func (s *Store) BeginIncarnation(origin causal.Origin, position uint64) (previous causal.Origin, _ error) {
