@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
@@ -55,7 +56,7 @@ func (f *folder) checkOwner() error {
 	}
 	was, cluster := f.nodeState.Get(), f.opts.Identity.Cluster()
 	// A start names the cluster before it makes a replica, so this state has been copied over the replica's own.
-	overwritten := was.Cluster == "" && was.Stale == "" && f.holdsReplica()
+	overwritten := was.Cluster == "" && was.Stale == "" && f.hasServed()
 	switch {
 	case was.Cluster != "" && was.Cluster != cluster:
 		return fmt.Errorf("%s holds the data of cluster %q, and this member belongs to %q: %w", f.opts.Dir, was.Cluster, cluster, ErrForeignFolder)
@@ -73,15 +74,25 @@ func (f *folder) checkOwner() error {
 	return nil
 }
 
-func (f *folder) holdsReplica() bool {
-	return disk.Exists(f.opts.FS, f.path(replica.StoreDir)) || disk.Exists(f.opts.FS, f.path(replica.LogDir)) || len(f.quarantined(quarantinedLogPrefix)) > 0
+// hasServed reports whether any member has run on the replica here. The lab fills stores that none has.
+func (f *folder) hasServed() bool {
+	if disk.Exists(f.opts.FS, f.path(replica.LogDir)) || len(f.quarantined(quarantinedLogPrefix)) > 0 {
+		return true
+	} else if !disk.Exists(f.opts.FS, f.path(replica.StoreDir)) {
+		return false
+	}
+	last, err := f.lastIncarnation()
+	return last != 0 || err != nil
+}
+
+func (f *folder) lastIncarnation() (causal.Origin, error) {
+	return store.LastIncarnation(store.Options{FS: f.opts.FS, Dir: f.path(replica.StoreDir), Memory: f.opts.Memory})
 }
 
 // checkLastIncarnation asks the store whose it is, since release 1.0 made no owner file.
 // A store that cannot say is damaged, which opening the replica deals with.
 func (f *folder) checkLastIncarnation() error {
-	last, err := store.LastIncarnation(store.Options{FS: f.opts.FS, Dir: f.path(replica.StoreDir), Memory: f.opts.Memory})
-	if err == nil && last != 0 && last.Member() != f.opts.Identity.Self().ID {
+	if last, err := f.lastIncarnation(); err == nil && last != 0 && last.Member() != f.opts.Identity.Self().ID {
 		return fmt.Errorf("%s was last served by member %d, and this is member %d: %w", f.opts.Dir, last.Member(), f.opts.Identity.Self().ID, ErrForeignFolder)
 	}
 	return nil

@@ -14,6 +14,8 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // founders returns the identities of a new cluster of two.
@@ -92,6 +94,7 @@ func TestAFolderIsRefusedToAllButItsOwner(t *testing.T) {
 	}{
 		"another cluster's founder is installed": {stranger, machine.install},
 		"the same, over release 1.0":             {stranger, func(m machine) { m.asRelease1LeftIt(); m.install() }},
+		"the same, with only its store left":     {stranger, func(m machine) { m.asRelease1LeftIt(); m.remove(replica.LogDir); m.install() }},
 		"another cluster, with the state lost":   {stranger, func(m machine) { m.remove(nodestate.FileName) }},
 		"another founder is installed":           {neighbour, machine.install},
 		"another member":                         {neighbour, func(machine) {}},
@@ -120,6 +123,17 @@ func TestAFolderOfRelease1StillServesItsOwner(t *testing.T) {
 	if err := m.serve(neighbour, func(*node.Node) {}); !errors.Is(err, node.ErrForeignFolder) {
 		t.Errorf("another member got %v", err)
 	}
+	m.wantStale(owner, false)
+}
+
+func TestAFounderTakesAStoreThatNoMemberHasServed(t *testing.T) {
+	owner, _ := founders(t)
+	m := newMachine(t)
+	dir := filepath.Join(m.data, replica.StoreDir)
+	must(t, errors.Join(node.Found(m.data), os.Mkdir(dir, 0o700)))
+	s, err := store.Open(store.Options{FS: vfs.Default, Dir: dir})
+	must(t, err)
+	must(t, errors.Join(s.Flush(t.Context()), s.Close()))
 	m.wantStale(owner, false)
 }
 
