@@ -251,3 +251,5 @@ Its status is `Fixed` or `Open`.
 | [O4: The install step let in another cluster's records](bug-o4-another-clusters-folder.md) | 2027-01-05 | Fixed |
 | [O5: A new member answered from a removed member's folder](bug-o5-another-members-folder.md) | 2027-01-05 | Fixed |
 | [O6: A backup from when the founder was alone answered at once](bug-o6-sole-founders-backup.md) | 2027-01-05 | Fixed |
+| [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
+| [K14: A set left the increment that its own context had seen](bug-k14-context-of-an-increment.md) | 2027-01-05 | Fixed |

@@ -7,35 +7,34 @@ import (
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 )
-
-// contextBytesMax keeps a context within an HTTP header. One that leaves versions
-// out is safe: a write with it leaves those, and the next read names them.
-const contextBytesMax = 512 << 10
 
 // seenBytes is about what it takes to name a version.
 const seenBytes = 20
 
 // Context returns what a reader of d has seen: a dot for each patch that still has a part.
 func (d *Document) Context(stable causal.Clock) causal.Context {
+	ctx, times := d.wholeContext(stable)
+	// The latest sums are the likeliest to go on, and so to be gone from the record when the context is used.
+	return fit(ctx, func(i, j int) int { return cmp.Compare(times[j], times[i]) }, d.digest)
+}
+
+// wholeContext is Context at any length, with the time of each of its versions.
+func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []int64) {
 	record := causal.Record{Versions: make([]causal.Version, 0, len(d.versions))}
-	notes := make([]string, 0, len(d.versions))
+	notes, times := make([]string, 0, len(d.versions)), make([]int64, 0, len(d.versions))
 	named := make(map[causal.Dot]bool, len(d.record.Versions))
 	for _, v := range d.record.Versions {
 		named[v.Dot] = true
 	}
-	read, room := d.versions, contextBytesMax
+	read := d.versions
 	for _, v := range d.record.Versions {
 		note := ""
 		if !v.Tombstone {
 			if len(read) == 0 {
 				break
 			}
-			note, read = noteOf(read[0].parts, func(*part) bool { return true }, room), read[1:]
-		}
-		if room -= seenBytes + len(note); room < 0 {
-			break
+			note, read = noteOf(read[0].parts, func(p *part) bool { return !p.cut }), read[1:]
 		}
 		seen := causal.Version{Dot: v.Dot, Time: v.Time, Tombstone: v.Tombstone}
 		for _, a := range v.Ancestors {
@@ -43,51 +42,22 @@ func (d *Document) Context(stable causal.Clock) causal.Context {
 				seen.Ancestors, named[a.Dot] = append(seen.Ancestors, a), true
 			}
 		}
-		record.Versions, notes = append(record.Versions, seen), append(notes, note)
+		record.Versions, notes, times = append(record.Versions, seen), append(notes, note), append(times, v.Time)
 	}
 	ctx := record.Context(stable)
 	for i := range ctx {
 		ctx[i].Note = notes[i]
 	}
-	return ctx
-}
-
-// noteOf returns what a context says of a version beside its dot: a byte that says that it has counters, and those of its
-// sums and folds that were seen. It is empty only if the dot says all, so that the version may be removed whole.
-func noteOf(parts []part, seen func(*part) bool, room int) string {
-	var note []byte
-	for i := range parts {
-		if p := &parts[i]; !p.seenByDot() {
-			if note == nil {
-				note = []byte{0}
-			}
-			if (p.kind == kindSum || p.kind == kindFold) && !p.cut && seen(p) && len(note) < room/2 {
-				note = p.append(note)
-			}
-		}
-	}
-	return string(note)
-}
-
-// noted yields each sum and fold that s has a note of.
-func noted(s causal.Seen) func(func(part) bool) {
-	return func(yield func(part) bool) {
-		if s.Note == "" {
-			return
-		}
-		for r := codec.NewReader([]byte(s.Note[1:])); r.More(); {
-			if p := readPart(r, s.Dot); r.Failed() || !yield(p) {
-				return
-			}
-		}
-	}
+	return ctx, times
 }
 
 // A sight is a context, arranged for looking things up.
 type sight struct {
-	dots  map[causal.Dot]bool // ancestors too
-	sums  latest
-	folds []seenFold
+	dots map[causal.Dot]bool // ancestors too
+	sums latest
+	// shared has the sums in which the writer's own increment followed others that it had not seen.
+	shared latest
+	folds  []seenFold
 }
 
 type seenFold struct {
@@ -97,21 +67,37 @@ type seenFold struct {
 }
 
 func sightOf(ctx causal.Context) sight {
-	seen := sight{dots: make(map[causal.Dot]bool, len(ctx)), sums: latest{}}
+	seen := sight{dots: make(map[causal.Dot]bool, len(ctx)), sums: latest{}, shared: latest{}}
 	for _, s := range ctx {
 		seen.dots[s.Dot] = true
 		for _, a := range s.Ancestors {
 			seen.dots[a.Dot] = true
 		}
-		for p := range noted(s) {
+		for p, shared := range noted(s) {
 			if p.kind == kindFold {
 				seen.folds = append(seen.folds, seenFold{p.path, *p.fold, s.Dot})
+			} else if shared {
+				seen.shared.raise(p.path, p.sum)
 			} else {
 				seen.sums.raise(p.path, p.sum)
 			}
 		}
 	}
 	return seen
+}
+
+// isLatest reports whether a sum that s has seen, wholly or in part, says more of its series than the others.
+func (s sight) isLatest(p part, shared bool) bool {
+	key := series{p.path, p.sum.first}
+	if shared {
+		return s.shared[key] == p.sum && !s.sums.covers(p.path, p.sum)
+	}
+	return s.sums[key] == p.sum
+}
+
+// supersedes reports whether s says all that another context does of a sum.
+func (s sight) supersedes(p part, shared bool) bool {
+	return s.sums.covers(p.path, p.sum) || shared && s.shared.covers(p.path, p.sum)
 }
 
 // series returns those that have been seen, in a fixed order.
@@ -125,16 +111,14 @@ func (s sight) series() []series {
 // the edit's own context had. What has gone from the record becomes the edit's ancestors, of which
 // there are only so many. So a client can patch for ever without reading, and its context stays small.
 func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context {
-	// A sum that holds increments which the writer never saw is not the writer's to replace.
-	ownOnly := func(p *part) bool { return !d.inherited[p.path] }
-	ctx := causal.Context{{Dot: d.Dot, Tombstone: mine.Tombstone, Own: true, Note: noteOf(mine.parts, ownOnly, contextBytesMax)}}
-	passedOn := sightOf(ctx).sums
+	ctx := causal.Context{{Dot: d.Dot, Tombstone: mine.Tombstone, Own: true, Note: ownNote(mine.parts, d.inherited)}}
+	passedOn := sightOf(ctx)
 	var gone causal.Context
 	room := causal.AncestorsMax
 	for _, s := range d.Context {
-		needed, ended := kept[s.Dot], false
-		for p := range noted(s) {
-			if d.scope.covers(p.path) || p.kind == kindSum && (d.seen.sums[series{p.path, p.sum.first}] != p.sum || passedOn.covers(p.path, p.sum)) {
+		needed, ended := kept[s.Dot] || !spelled(s), false
+		for p, shared := range noted(s) {
+			if d.scope.covers(p.path) || p.kind == kindSum && (!d.seen.isLatest(p, shared) || passedOn.supersedes(p, shared)) {
 				continue
 			}
 			needed, ended = needed || d.doc.counterAt(p.path).counts(p), true
@@ -157,5 +141,5 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 		}
 	}
 	ctx[0].Ancestors = gone.Lineage()
-	return ctx
+	return fit(ctx, cmp.Compare, func() string { return "" })
 }

@@ -174,6 +174,12 @@ func (c *counter) counts(seen part) bool {
 	return !c.replaced.spans(seen.sum) && seen.sum.generation < c.folded.before
 }
 
+// hasReplaced reports whether a write has replaced all of a sum. c may be nil.
+func (c *counter) hasReplaced(s sum) bool {
+	offset := c.entry(s.first).offset
+	return offset != nil && offset.sum.last.Counter >= s.last.Counter
+}
+
 // counterAt returns the counter at a path, or nil.
 func (d *Document) counterAt(path string) *counter {
 	if n := d.nodes[path]; n != nil {

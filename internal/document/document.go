@@ -39,6 +39,7 @@ var (
 	ErrBadPatch        = errors.New("bad patch")
 	ErrTooLarge        = errors.New("too large")
 	ErrContextRequired = errors.New("without a context a patch may only add fields or increment")
+	ErrReadAgain       = errors.New("read the document again, and send the context that you get")
 	ErrNotACounter     = errors.New("only a 64-bit integer can be incremented")
 	ErrTooManyValues   = errors.New("the field has too many conflicting values to add another")
 )

@@ -141,8 +141,8 @@ func TestASetReplacesOnlyTheIncrementsThatItSaw(t *testing.T) {
 	// The context of an increment has not seen another client's, though one sum holds both.
 	mine := leeds.read()
 	leeds.write(`{"n":{"$inc":20}}`, nil)
-	leeds.write(`{"n":0}`, leeds.write(`{"n":{"$inc":3}}`, mine))
-	leeds.shows(`{"n":23}`)
+	leeds.mustReadAgain(`{"n":0}`, leeds.write(`{"n":{"$inc":3}}`, mine))
+	leeds.shows(`{"n":124}`)
 }
 
 func TestMergedSumsNeverWrap(t *testing.T) {

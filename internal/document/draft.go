@@ -38,6 +38,8 @@ type draft struct {
 	continued []byte
 	// inherited says of each counter that the edit adds to whether its sum includes increments that the context had not seen.
 	inherited map[string]bool
+	// sequels are those of [Drafted].
+	sequels [][]byte
 }
 
 func newDraft(d *Document, w Write, fields []field) *draft {
@@ -59,8 +61,12 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	if err != nil {
 		return Drafted{}, err
 	}
-	w.Context = w.Context.Without(d.record.Mistaken)
+	seen := d.spellOut(w.Context)
+	w.Context = seen.Without(d.record.Mistaken)
 	dr := newDraft(d, w, fields)
+	if err := dr.checkExact(seen, fields); err != nil {
+		return Drafted{}, err
+	}
 	drafted := Drafted{Work: d.memory + len(text), textBytes: len(text), inherited: dr.inherited}
 	for _, f := range fields {
 		if err := dr.check(f); err != nil {
@@ -70,6 +76,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	}
 	mine := dr.version(text, fields)
 	drafted.edit, drafted.written, err = dr.edit(mine)
+	drafted.Sequels = dr.sequels
 	drafted.keepCounters(mine)
 	return drafted, err
 }
@@ -114,7 +121,11 @@ func (d *draft) version(text []byte, fields []field) *version {
 			v.parts = append(v.parts, p)
 		}
 	}
-	v.parts = append(v.parts, d.offsets()...)
+	offsets := d.offsets()
+	if d.Patch == nil {
+		offsets, d.sequels = splitOffsets(offsets)
+	}
+	v.parts = append(v.parts, offsets...)
 	for i := range v.parts {
 		v.parts[i].of = v
 	}
@@ -122,6 +133,20 @@ func (d *draft) version(text []byte, fields []field) *version {
 		v.Value = appendCounters(slices.Clip(text), v.parts)
 	}
 	return v
+}
+
+// splitOffsets returns as many of a delete's offsets as one value has room for, and values that hold the rest.
+func splitOffsets(offsets []part) (first []part, sequels [][]byte) {
+	const room = BytesMax - len("null\x00")
+	var spelling []byte
+	size, to := 0, len(offsets)
+	for i := range slices.Backward(offsets) {
+		if spelling = offsets[i].append(spelling[:0]); size+len(spelling) > room {
+			sequels, size, to = append(sequels, appendCounters([]byte("null"), offsets[i+1:to])), 0, i+1
+		}
+		size += len(spelling)
+	}
+	return offsets[:to], sequels
 }
 
 // thinMarkers spends all but a few of the markers at a path that the context has not seen.
@@ -150,12 +175,32 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	switch after := d.doc.size(); {
 	case after.fields > max(before.fields, FieldsMax):
 		err = fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
+	case len(mine.Value) > BytesMax && len(d.seen.sums) > 0 && len(d.Patch) < BytesMax/2:
+		err = fmt.Errorf("%w: the patch replaces too many running sums; set fewer counters at once, or %s", ErrTooLarge, moveIt)
 	case after.bytes > max(before.bytes, BytesMax) || len(mine.Value) > BytesMax:
 		err = fmt.Errorf("%w: a document may have at most %d bytes", ErrTooLarge, BytesMax)
-	case d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
-		err = fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
+	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
+		err = fmt.Errorf("%w: the document is kept as too many patches; %s", ErrTooLarge, d.doc.cure())
 	}
 	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Sums: d.continued, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept), err
+}
+
+const moveIt = "write its fields to a new document, and delete this one"
+
+// cure says what to do with a document that takes too much memory. No write gives back what its counters take (R23).
+func (d *Document) cure() string {
+	memory := 0
+	for _, n := range d.nodes {
+		for _, p := range n.parts {
+			if !p.seenByDot() {
+				memory += partBytes + len(p.path)
+			}
+		}
+	}
+	if memory > BytesMax/2 {
+		return moveIt
+	}
+	return "write all its fields again in one"
 }
 
 // current reports whether the context has seen all there is here, and so also whatever has cut what it saw.

@@ -10,6 +10,9 @@ import (
 type Drafted struct {
 	// Work is about how much memory drafting it went through.
 	Work int
+	// Sequels are the values of further edits of the key, which replace nothing, and must be in the same batch.
+	// They have the offsets for which a delete has no room (R23).
+	Sequels [][]byte
 
 	edit      causal.Edit
 	written   causal.Context
@@ -40,6 +43,9 @@ func (d Drafted) Counts() bool { return len(d.counters) > 0 }
 // paths, and so can be a hundred times as long as the patch.
 func (d Drafted) Size() int {
 	size := len(d.edit.Value) + len(d.edit.Sums)
+	for _, value := range d.Sequels {
+		size += len(value)
+	}
 	for _, p := range d.edit.Replaces {
 		size += seenBytes + len(p.Cut)
 	}
@@ -71,6 +77,8 @@ func (d Drafted) As(dot causal.Dot, time int64) (causal.Edit, causal.Context) {
 		d.edit.Value = appendCounters(d.edit.Value[:d.textBytes:d.textBytes], parts)
 	}
 	written := slices.Clone(d.written)
-	written[0].Dot, written[0].Note = dot, noteOf(parts, func(p *part) bool { return !d.inherited[p.path] }, contextBytesMax)
+	if written[0].Dot = dot; spelled(written[0]) {
+		written[0].Note = ownNote(parts, d.inherited)
+	}
 	return d.edit, written
 }

@@ -65,6 +65,9 @@ func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written c
 		effect.Change.Adds[i].Ancestors = written[0].Ancestors // as the accepting replica does
 	}
 	d.Change(key, effect.Change)
+	for _, value := range drafted.Sequels {
+		d.Apply(causal.Batch{First: d.NextDot(), Time: d.now, Edits: []causal.Edit{{Key: key, Value: value}}})
+	}
 	return b, written, nil
 }
 

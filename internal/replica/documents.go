@@ -216,38 +216,41 @@ func (d documents) prepareSmall(op Op, record *store.Record, origin causal.Origi
 	return p, nil
 }
 
-// draft makes e the edit of a patch or a delete, and returns the writer's context. It needs the write lock.
+// draft makes e the edit of a patch or a delete, and returns the writer's context, and any more edits that it takes. It needs the write lock.
 // e comes with the patch's envelope, which serves unless a counter adds to the patch.
-func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, time int64, held shape, enc *encoder, cost *draftCost) (written causal.Context, err error) {
+func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, time int64, held shape, enc *encoder, cost *draftCost) (written causal.Context, sequels []causal.Edit, err error) {
 	p := held.patch
 	if p == nil {
 		if cost.lockedWork > lockedWorkMax {
-			return nil, errLongDraft
+			return nil, nil, errLongDraft
 		} else if p, err = d.prepareSmall(op, held.document, dot.Origin); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		cost.lockedWork += p.Work
 	} else if p.Counts() && p.sealings != d.sealings() { // its series may have ended
-		return nil, errRecordChanged
+		return nil, nil, errRecordChanged
 	}
 	if err = p.refusal; errors.Is(err, document.ErrTooManyValues) {
 		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
+		return nil, nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 	} else if p.origin != dot.Origin {
-		return nil, errRecordChanged
+		return nil, nil, errRecordChanged
 	}
 	drafted, written := p.As(dot, time)
 	if err := cost.add(p.Drafted); err != nil {
-		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
+		return nil, nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 	}
 	if len(drafted.Value) > document.BytesMax { // its sums are a little longer than they were drafted
-		return nil, document.ErrTooLarge
+		return nil, nil, document.ErrTooLarge
 	}
 	e.Contested, e.Sums = drafted.Contested, drafted.Sums
 	if e.Tombstone, e.Replaces = drafted.Tombstone, d.r.marks.vet(drafted.Replaces); len(drafted.Value) != len(op.Value) {
 		e.Value = enc.Append(nil, drafted.Value)
 	}
-	return written, nil
+	for _, value := range p.Sequels {
+		sequels = append(sequels, causal.Edit{Key: op.Key, Value: enc.Append(nil, value), Contested: e.Contested})
+	}
+	return written, sequels, nil
 }

@@ -152,3 +152,24 @@ func TestAPatchIsAnsweredThoughItsRecordBecameWideAfterARead(t *testing.T) {
 		}
 	}
 }
+
+// The offsets spell out whole paths, and so take more than one value may.
+func TestADeleteReplacesThousandsOfCountersUnderALongPath(t *testing.T) {
+	d, peer := newDepot(t, 1), newDepot(t, 2)
+	peer.write(Op{Key: worldDocument, Value: sprawl(0, 4000, `{"$inc":7}`)})
+	d.replay(peer)
+	req := Request{Ops: []Op{{Key: worldDocument, Delete: true, Context: d.get(worldDocument).Context}}, IdempotencyKey: "once"}
+	for range 2 {
+		if results, _, err := d.Write(d.ctx, req); err != nil || len(results) != 1 {
+			t.Fatalf("it has %d results (%v)", len(results), err)
+		}
+	}
+	if d = d.crash(); d.get(worldDocument).Exists() {
+		t.Fatal("it is still there")
+	}
+	peer.write(Op{Key: worldDocument, Value: sprawl(0, 4000, `{"$inc":1}`)})
+	peer.replay(d)
+	if got := string(peer.get(worldDocument).Document.JSON); strings.Count(got, ":1") != 4000 {
+		t.Errorf("beside an increment of each, it ends %s", got[len(got)-40:])
+	}
+}

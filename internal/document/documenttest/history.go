@@ -34,11 +34,13 @@ type Accept func(patch string, ctx causal.Context) (causal.Context, error)
 type held struct {
 	causal.Context
 	sight, read Sight
+	// shares says that it has seen an increment which may have gone into one sum with others that it has not. Only then may it be refused.
+	shares bool
 }
 
 func (h *History) read(ctx causal.Context, has func(causal.Dot) bool) held {
 	sight := h.model.Sight(has)
-	return held{append(causal.Context{}, ctx...), sight, sight} // only a blind write has a nil one
+	return held{append(causal.Context{}, ctx...), sight, sight, false} // only a blind write has a nil one
 }
 
 // Offer gives clients the context of a read that has just been made.
@@ -58,19 +60,19 @@ func (h *History) Write(t *rapid.T, current causal.Context, has func(causal.Dot)
 			w.Patch = CounterPatch(draw)
 		}
 	}
-	h.make(t, w, choices[choice].Context, choice == 0, has, accept)
+	h.make(t, w, choices[choice].Context, choices[choice].shares, choice == 0, has, accept)
 }
 
 // Carry has a replica make a given patch, with the context of a read at one that has had the edits in saw.
 func (h *History) Carry(t *rapid.T, patch string, ctx causal.Context, saw, has func(causal.Dot) bool, accept Accept) {
 	read := h.read(ctx, saw)
-	h.make(t, Write{Patch: patch, Saw: read.sight, Read: read.read}, read.Context, false, has, accept)
+	h.make(t, Write{Patch: patch, Saw: read.sight, Read: read.read}, read.Context, false, false, has, accept)
 }
 
-func (h *History) make(t *rapid.T, w Write, ctx causal.Context, current bool, has func(causal.Dot) bool, accept Accept) {
+func (h *History) make(t *rapid.T, w Write, ctx causal.Context, shares, current bool, has func(causal.Dot) bool, accept Accept) {
 	builtOn := h.model.Sight(func(dot causal.Dot) bool { return has(dot) || w.Saw[dot] })
 	written, err := accept(w.Patch, ctx)
-	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) {
+	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) || errors.Is(err, document.ErrReadAgain) && shares {
 		return
 	} else if err != nil {
 		t.Fatal(err)
@@ -78,9 +80,7 @@ func (h *History) make(t *rapid.T, w Write, ctx causal.Context, current bool, ha
 	w.Dot = written[0].Dot
 	t.Logf("%s with %v: %.200s", w.Dot, w.Saw, w.Patch)
 	h.model, h.builtOn = append(h.model, w), append(h.builtOn, builtOn)
-	if current || !w.Increments() { // otherwise it may not have seen its own increment
-		h.contexts = slices.Insert(h.contexts, 0, held{written, w.Saw.With(w.Dot), w.Read})
-	}
+	h.contexts = slices.Insert(h.contexts, 0, held{written, w.Saw.With(w.Dot), w.Read, shares || !current && w.Increments()})
 }
 
 // Judge holds what a replica shows to the model: exactly, if it has every write on which one that it has was built.

@@ -150,7 +150,7 @@ func TestABackupBringsBackItsUnsentIncrementsExactly(t *testing.T) {
 		a := c.Members[0]
 		addPads(a, 100)
 		settle(c)
-		c.Partition(a)
+		isolate(c, a)
 		addPads(a, 20)
 		backup := a.Backup()
 		a.Wipe()

@@ -60,7 +60,7 @@ func (c *client) newPatch(on basis) *patch {
 }
 
 // remove notes the removal of all at path, if the context allows. The context
-// from an increment is documented as not sure to have seen it, so it removes no counter.
+// from an increment may be refused for that, so it removes no counter.
 func (p *patch) remove(path string) bool {
 	inside := slices.DeleteFunc(slices.Clone(fields), func(f field) bool { return !f.within(path) })
 	if p.on.context == "" || p.on.incremented && slices.ContainsFunc(inside, func(f field) bool { return f.kind == counter }) {

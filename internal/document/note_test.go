@@ -1,0 +1,130 @@
+package document_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+func (d *depot) mustReadAgain(patch string, ctx causal.Context) {
+	if _, _, err := d.try(patch, ctx); !errors.Is(err, document.ErrReadAgain) {
+		d.t.Fatalf("%.100s was not told to read again: %v", patch, err)
+	}
+}
+
+// field returns one of the document's own fields, which must have no conflict.
+func (d *depot) field(name string) string {
+	v := d.merge().View()
+	if len(v.Conflicts) > 0 || v.Partial {
+		d.t.Fatalf("it has %d conflicts, and partial=%v", len(v.Conflicts), v.Partial)
+	}
+	return fmt.Sprint(decoded(d.t, v.JSON).(map[string]any)[name])
+}
+
+func (d *depot) wantField(name, want string) {
+	if got := d.field(name); got != want {
+		d.t.Fatalf("%s is %s, want %s", name, got, want)
+	}
+}
+
+func partName(i int) string { return fmt.Sprintf("brake-pad-%04d", i) }
+
+// eachPart returns a patch that gives one value to so many fields.
+func eachPart(parts int, value string) string {
+	var fields []string
+	for i := range parts {
+		fields = append(fields, fmt.Sprintf(`"%s":%s`, partName(i), value))
+	}
+	return "{" + strings.Join(fields, ",") + "}"
+}
+
+// hearFrom gives d a patch from each of so many runs, none of which has heard of another.
+func (d *depot) hearFrom(runs int, patch string) {
+	record := d.Records[key]
+	for range runs {
+		dot := causal.Dot{Origin: causal.NewOrigin(700, uint64(len(d.Clock))+1), Counter: 1}
+		record.Versions = append(record.Versions, causal.Version{Dot: dot, Time: int64(len(d.Clock)), Value: []byte(patch)})
+		d.Clock.Raise(dot)
+	}
+	d.Records[key] = record
+}
+
+func (d *depot) readShort() causal.Context {
+	ctx := d.read()
+	if size := len(ctx.Append(nil)); size > 550<<10 {
+		d.t.Fatalf("a context has %d bytes", size)
+	}
+	return ctx
+}
+
+func TestAWriteReplacesAllThatWasReadThoughItsContextHasNoRoomForTheSums(t *testing.T) {
+	d := newDepot(t, 1000)
+	d.hearFrom(40, eachPart(1000, `{"$inc":1}`))
+	d.write(`{"checked":"no"}`, nil)
+	ctx := d.readShort()
+	d.write(eachPart(1000, `{"$inc":2}`), nil) // which the read has not seen
+	ctx = d.write(`{"checked":"yes","brake-pad-0999":100}`, ctx)
+	d.wantField("checked", "yes")
+	d.wantField(partName(999), "102")
+	d.write(`{"brake-pad-0998":100}`, ctx)
+	d.wantField(partName(998), "102")
+	d.write("", d.readShort())
+	d.shows("")
+}
+
+func TestAContextWithNoRoomForItsSumsIsRefusedWhereTheyCannotBeFound(t *testing.T) {
+	york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	york.write(eachPart(1000, `{"$inc":1}`), nil)
+	york.write(`{"other":{"$inc":1}}`, nil)
+	york.hearFrom(40, eachPart(1000, `{"$inc":1}`))
+	ctx := york.readShort()
+	leeds.mustReadAgain(`{"brake-pad-0000":100}`, ctx)
+	ctx = leeds.write(`{"brake-pad-0000":{"$inc":1}}`, ctx)
+	crewe.mustReadAgain("", ctx)
+
+	york.write(eachPart(1000, `{"$inc":1}`), nil) // and so its earlier sums go
+	york.mustReadAgain(`{"brake-pad-0001":100}`, ctx)
+	york.write(`{"note":"x"}`, ctx)
+}
+
+func TestAContextWithNoRoomForItsDotsServesWhileTheDocumentIsUnchanged(t *testing.T) {
+	d := newDepot(t, 1000)
+	d.hearFrom(27_000, `{"n":{"$inc":1}}`)
+	old := d.readShort()
+	written := d.write(`{"n":{"$inc":1}}`, old)
+	d.mustReadAgain(`{"n":5}`, old)
+	d.mustReadAgain(`{"n":5}`, written)
+	d.write(`{"n":5}`, d.readShort())
+	d.shows(`{"n":5}`)
+}
+
+func TestASetWithTheContextOfAnIncrementReplacesThatOrIsRefused(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	first := york.write(`{"n":{"$inc":5}}`, nil)
+	second := york.write(`{"n":{"$inc":3}}`, nil)
+	for _, patch := range []string{`{"n":100}`, `{"n":null}`, ""} {
+		york.mustReadAgain(patch, second)
+		leeds.mustReadAgain(patch, second)
+	}
+	york.mustReadAgain(`{"n":100}`, leeds.write(`{"n":{"$inc":1}}`, york.write(`{"note":"x"}`, second)))
+	york.write(`{"n":100}`, first)
+	york.shows(`{"n":103,"note":"x"}`)
+	york.write(`{"n":200}`, york.write(`{"n":{"$inc":1}}`, york.read()))
+	york.shows(`{"n":200,"note":"x"}`)
+}
+
+func TestTheContextOfAClientThatSharesItsSumsStaysSmall(t *testing.T) {
+	d := newDepot(t, 1)
+	var ctx causal.Context
+	for range 200 {
+		d.write(`{"n":{"$inc":1}}`, nil)
+		ctx = d.write(`{"n":{"$inc":1}}`, ctx)
+	}
+	if size := len(ctx.Append(nil)); size > 600 {
+		t.Errorf("it has %d bytes", size)
+	}
+}
