@@ -253,3 +253,6 @@ Its status is `Fixed` or `Open`.
 | [O6: A backup from when the founder was alone answered at once](bug-o6-sole-founders-backup.md) | 2027-01-05 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [K14: A set left the increment that its own context had seen](bug-k14-context-of-an-increment.md) | 2027-01-05 | Fixed |
+| [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
+| [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
+| [C5: Two acceptances of one loss left replicas that differ](bug-c5-two-acceptances.md) | 2027-01-05 | Fixed |

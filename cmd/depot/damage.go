@@ -9,14 +9,14 @@ import (
 )
 
 type damageCmd struct {
-	List   damageListCmd   `cmd:"" help:"List the key ranges that are waiting for a good copy."`
+	List   damageListCmd   `cmd:"" help:"List the key ranges that are waiting for a good copy, and those that have been given up."`
 	Accept damageAcceptCmd `cmd:"" help:"Give up on a good copy, and serve what is left."`
 }
 
 type damageListCmd struct{ remote }
 
 func (*damageListCmd) Help() string {
-	return help("Keys in these ranges answer 503 damaged at this member, until it has copied them from a peer.", "depot damage list")
+	return help("Keys in the damaged ranges answer 503 damaged at this member, until it has copied them from a peer.", "depot damage list")
 }
 
 func (c *damageListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
@@ -24,7 +24,17 @@ func (c *damageListCmd) Run(ctx context.Context, t *terminal, depot *client.Clie
 	if err != nil {
 		return err
 	}
-	return printRanges(t, c.JSON, "damaged", ranges)
+	lost, err := depot.Lost(ctx)
+	if err != nil {
+		return err
+	} else if c.JSON {
+		return t.json(map[string]any{"ranges": ranges, "lost": lost})
+	}
+	printRanges(t, "damaged", ranges)
+	if len(lost) > 0 {
+		printRanges(t, "given up", lost)
+	}
+	return nil
 }
 
 type damageAcceptCmd struct {
@@ -45,14 +55,14 @@ func (c *damageAcceptCmd) Run(ctx context.Context, t *terminal, depot *client.Cl
 		return fail(exitUnavailable, "again once they are back and level, or after removing those that are gone for good", "%w", err)
 	} else if err != nil {
 		return err
+	} else if c.JSON {
+		return t.json(map[string]any{"ranges": lost})
 	}
-	return printRanges(t, c.JSON, "check", lost)
+	printRanges(t, "check", lost)
+	return nil
 }
 
-func printRanges(t *terminal, asJSON bool, label string, ranges []client.KeyRange) error {
-	if asJSON {
-		return t.json(map[string]any{"ranges": ranges})
-	}
+func printRanges(t *terminal, label string, ranges []client.KeyRange) {
 	if len(ranges) == 0 {
 		t.printf("no key is damaged\n")
 	}
@@ -63,5 +73,4 @@ func printRanges(t *terminal, asJSON bool, label string, ranges []client.KeyRang
 		}
 		t.printf("%s: from %q up to %s\n", label, r.From, end)
 	}
-	return nil
 }

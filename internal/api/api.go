@@ -39,6 +39,7 @@ type Node interface {
 	Changes(ctx context.Context, after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error)
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
+	Replica() *replica.Replica
 	Behind() (time.Duration, bool)
 	Ready() bool
 	Status() node.Status

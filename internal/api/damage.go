@@ -15,7 +15,8 @@ func (c adminCall) scrub() error {
 }
 
 func (c adminCall) listDamage() error {
-	c.sendRanges(c.node.Damaged())
+	lost := c.node.Replica().Damage().Losses().Ranges()
+	c.sendJSON(http.StatusOK, jsonType, map[string]any{"ranges": keyRanges(c.node.Damaged()), "lost": keyRanges(lost)})
 	return nil
 }
 
@@ -28,19 +29,20 @@ func (c adminCall) acceptLoss() error {
 		c.audit("accepted the loss of damaged records", "ranges", len(lost))
 	}
 	if err == nil {
-		c.sendRanges(lost)
+		c.sendJSON(http.StatusOK, jsonType, map[string]any{"ranges": keyRanges(lost)})
 	}
 	return err
 }
 
-func (c adminCall) sendRanges(ranges []store.Range) {
-	type keyRange struct {
-		From string `json:"from"`
-		To   string `json:"to"`
-	}
+type keyRange struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+func keyRanges(ranges []store.Range) []keyRange {
 	listed := make([]keyRange, len(ranges))
 	for i, r := range ranges {
 		listed[i] = keyRange(r)
 	}
-	c.sendJSON(http.StatusOK, jsonType, map[string]any{"ranges": listed})
+	return listed
 }

@@ -12,6 +12,9 @@ import (
 // ErrUnasked says that a loss cannot be accepted until every member has answered.
 var ErrUnasked = ranges.ErrUnasked
 
+// ErrRival says that another member is accepting the same loss.
+var ErrRival = ranges.ErrRival
+
 // upkeep is the search for damage and its repair, during one incarnation.
 type upkeep struct {
 	scrubber *scrub.Scrubber
@@ -56,7 +59,7 @@ func (n *Node) Scrub() { n.incarnation.Load().upkeep.scrubber.Start() }
 // Damaged returns the ranges of keys that are waiting for a good copy.
 func (n *Node) Damaged() []store.Range { return n.incarnation.Load().replica.Damage().Ranges() }
 
-// AcceptLoss serves again the ranges of which no member has a good copy, with all that is left of them, and returns those.
+// AcceptLoss serves again the ranges of which no member has a good copy, with all that is left of them, and returns all that have ever been given up.
 func (n *Node) AcceptLoss(ctx context.Context) ([]store.Range, error) {
 	u := &n.incarnation.Load().upkeep
 	ctx, cancel := context.WithCancel(ctx)

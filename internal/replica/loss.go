@@ -34,6 +34,9 @@ func (d *Damage) Concede(ctx context.Context, ranges ...store.Range) error {
 	return err
 }
 
+// Losses returns every loss that this replica has heard of.
+func (d *Damage) Losses() store.Losses { return d.r.store.Losses() }
+
 // heedLoss makes the hole for an edit that is being applied, if that declares a loss. It needs the write lock.
 func (d *Damage) heedLoss(writes *store.Batch, dot causal.Dot, key string, added []causal.Version) {
 	if key != lossKey || len(added) == 0 {

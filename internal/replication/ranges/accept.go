@@ -26,9 +26,12 @@ const (
 // ErrUnasked says that a loss cannot be accepted yet, since a member that may have a good copy has not answered.
 var ErrUnasked = errors.New("not every member has said that it has no good copy")
 
-// AcceptLoss ends the damage for which no member has a good copy, and returns those ranges.
-// Their records become the join of what every member has left of them, in its store and in
-// its log. The others then repair their own holes from here.
+// ErrRival says that another member is accepting the loss of the same keys, and that this one has given way.
+var ErrRival = errors.New("another member is accepting the same loss")
+
+// AcceptLoss ends the damage for which no member has a good copy. Those records become the join of what every
+// member has left of them, in its store and in its log. The others then repair their own holes from here.
+// It returns the keys of every loss so far, since an earlier call may have been cut short before it could.
 //
 // Every member must answer. One that was passed over might have a good copy, and would
 // then differ from the rest for good, with an equal clock.
@@ -36,16 +39,15 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 	a := acceptance{Repairer: r}
 	err = r.exclusively(ctx, func(ctx context.Context) error {
 		for attempts := 1; ; attempts++ {
-			if err := a.attempt(ctx); err == nil || attempts == attemptsMax || !signal.Sleep(ctx, r.Round) {
+			if err := a.attempt(ctx); err == nil || a.gaveWay || attempts == attemptsMax || !signal.Sleep(ctx, r.Round) {
 				return err
 			}
 		}
 	})
-	lost = store.Union(a.ended)
-	for _, keys := range lost {
+	for _, keys := range store.Union(a.ended) {
 		r.Logger.Warn("accepted that some records may have been lost", "from", keys.From, "to", keys.To)
 	}
-	if err != nil && len(lost) > 0 { // the next call will list only the rest
+	if lost = r.damage.Losses().Ranges(); err != nil && len(a.ended) > 0 {
 		err = fmt.Errorf("%w. The loss has already been accepted in some of the keys from %q up to %q, so check those too", err, lost[0].From, lost[len(lost)-1].To)
 	}
 	return lost, err
@@ -54,7 +56,8 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 // An acceptance is one call of AcceptLoss.
 type acceptance struct {
 	*Repairer
-	ended []store.Hole // the parts that are served again
+	ended   []store.Hole // the parts that are served again
+	gaveWay bool
 }
 
 // attempt goes on from wherever the last one failed.
@@ -84,16 +87,32 @@ func (a *acceptance) attempt(ctx context.Context) error {
 	} else if len(unasked) > 0 {
 		return a.noAnswer(unasked)
 	}
-	if err := errors.Join(a.damage.ReplayLog(), a.damage.Concede(ctx, ranges...)); err != nil {
+	if err := a.damage.ReplayLog(); err != nil {
+		return err
+	}
+	earlier := a.damage.Losses()
+	if err := a.damage.Concede(ctx, ranges...); err != nil {
 		return err
 	}
 	if err := a.level(ctx, others); err != nil {
 		return err
 	}
+	return a.joinRemnants(ctx, ranges, others, earlier)
+}
+
+// joinRemnants serves some ranges again, whose loss every member has heard of.
+func (a *acceptance) joinRemnants(ctx context.Context, ranges []store.Range, others []causal.MemberID, earlier store.Losses) error {
 	for _, keys := range ranges {
 		for rest, more := keys, true; more; {
-			done, err := a.repairPart(ctx, rest, true, others...)
-			if err != nil {
+			done, err := a.repairPart(ctx, rest, true, func(repair *replica.Repair) error {
+				if err := a.unrivalled(rest, earlier); err != nil {
+					return err
+				}
+				return a.fetchAndInstall(ctx, repair, others)
+			})
+			if errors.Is(err, ErrRival) {
+				return err
+			} else if err != nil {
 				return fmt.Errorf("%w: %v", ErrUnasked, err)
 			}
 			a.ended = append(a.ended, store.Hole{Range: done})
@@ -101,6 +120,20 @@ func (a *acceptance) attempt(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// unrivalled fails if another member has declared the loss of some keys since the earlier losses, because two joins may differ (R14).
+// A declaration that comes later still makes a hole, which spoils a repair that has begun. Of two rivals, the lower tries again.
+func (a *acceptance) unrivalled(keys store.Range, earlier store.Losses) (err error) {
+	self := a.Replica.Incarnation().Member()
+	for _, loss := range a.damage.Losses().Without(earlier) {
+		rival := loss.Declared.Origin.Member()
+		if _, overlaps := loss.Keys.Within(keys); overlaps && rival != self {
+			a.gaveWay = a.gaveWay || rival < self
+			err = fmt.Errorf("%w: %s", ErrRival, a.Replica.Roster().Name(rival))
+		}
+	}
+	return err
 }
 
 // level gets this member's edits to every other, since a copy is of use only beside those. Some may be able

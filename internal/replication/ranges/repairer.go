@@ -168,11 +168,12 @@ func (r *Repairer) others() (others []causal.MemberID) {
 
 // repairFrom takes all that one peer has a good copy of. It returns ErrNoGoodCopy if that leaves some damage.
 func (r *Repairer) repairFrom(ctx context.Context, peer causal.MemberID) (lacks error) {
+	step := func(repair *replica.Repair) error { return r.fetchAndInstall(ctx, repair, []causal.MemberID{peer}) }
 	for _, keys := range r.damage.Ranges() {
 		for rest, more := keys, true; more; {
-			done, err := r.repairPart(ctx, rest, false, peer)
+			done, err := r.repairPart(ctx, rest, false, step)
 			if errors.Is(err, store.ErrUnlayered) { // the next is not backdated
-				done, err = r.repairPart(ctx, rest, false, peer)
+				done, err = r.repairPart(ctx, rest, false, step)
 			}
 			if errors.Is(err, replica.ErrNoGoodCopy) {
 				lacks = err
@@ -189,8 +190,8 @@ func (r *Repairer) repairFrom(ctx context.Context, peer causal.MemberID) (lacks 
 	return lacks
 }
 
-// repairPart repairs as much of a range as one answer from each of the peers covers, and returns that.
-func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bool, peers ...causal.MemberID) (done store.Range, err error) {
+// repairPart repairs as much of a range as one round of answers covers, and returns that. A step fetches those and installs them.
+func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bool, step func(*replica.Repair) error) (done store.Range, err error) {
 	signal.Sleep(ctx, time.Until(r.nextAsk)) // before it begins, since a state delta would overtake it
 	repair, err := r.damage.BeginRepair(ctx, keys, remnants)
 	if err != nil {
@@ -202,9 +203,9 @@ func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bo
 			return done, err
 		}
 	}
-	for err = r.fetchAndInstall(ctx, repair, peers); err == nil && repair.Unfinished(); {
+	for err = step(repair); err == nil && repair.Unfinished(); {
 		if err = repair.Continue(ctx); err == nil {
-			err = r.fetchAndInstall(ctx, repair, peers)
+			err = step(repair)
 		}
 	}
 	if err != nil {

@@ -1,12 +1,20 @@
 package stories
 
 import (
+	"bytes"
+	"errors"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // rotBetween spoils every block of the largest table between two percentages of its length, and has the scrubber find that.
@@ -46,6 +54,19 @@ func loseEverywhere(c *sim.Cluster) {
 	c.Await("all to say that there is no good copy", 30, every(c.Members, func(m *sim.Member) bool { return has(m, "no_good_copy") }))
 }
 
+// loseSeveralEverywhere damages four ranges on both disks of a pair.
+func loseSeveralEverywhere(c *sim.Cluster) {
+	a := c.Members[0]
+	c.Partition(a)
+	for _, m := range c.Members {
+		for from := int64(10); from < 80; from += 20 {
+			rotBetween(c, m, from, from+8)
+		}
+	}
+	c.Heal()
+	c.Await("it to say that there is no good copy", 30, func() bool { return has(a, "no_good_copy") })
+}
+
 func TestALossOfManyBlocksIsAcceptedInFewParts(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
@@ -80,14 +101,7 @@ func TestAnAcceptanceThatFailsPartWayNamesTheKeysThatItGaveUp(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a := c.Members[0]
 		stock(c)
-		c.Partition(a)
-		for _, m := range c.Members {
-			for from := int64(10); from < 80; from += 20 {
-				rotBetween(c, m, from, from+8)
-			}
-		}
-		c.Heal()
-		c.Await("it to say that there is no good copy", 30, func() bool { return has(a, "no_good_copy") })
+		loseSeveralEverywhere(c)
 		first := a.Node().Damaged()[0]
 		go func() {
 			for c.T.Context().Err() == nil && a.Node().Damaged()[0] == first {
@@ -186,4 +200,101 @@ func TestANeighbourThatCannotBeCalledDoesNotHideThatThereIsNoGoodCopy(t *testing
 		c.Await("the others to copy the result", sim.ConvergeRounds, every(c.Members, sound))
 		c.Converge()
 	})
+}
+
+func givenUp(m *sim.Member) []store.Range { return m.Node().Replica().Damage().Losses().Ranges() }
+
+func TestTheRangesThatAKilledAcceptanceGaveUpAreListed(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		stock(c)
+		loseSeveralEverywhere(c)
+		c.Net.Shape(a, b, 150*time.Millisecond, 0)
+		first, accepting := a.Node().Damaged()[0], a.Node()
+		go func() { _, _ = accepting.AcceptLoss(c.T.Context()) }()
+		for began := time.Now(); a.Node().Damaged()[0] == first; c.Sleep(time.Millisecond) {
+			check(c, time.Since(began) < time.Minute, "the first range was not given up")
+		}
+		c.Must(a.Node().Replica().Damage().Save(c.T.Context()))
+		a.PowerCutKeeping(100)
+		a.Start()
+		c.Rounds(sim.ConvergeRounds)
+		check(c, !sound(a), "the first run had ended")
+
+		listed, err := a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("the other to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+		for i := range stocked {
+			check(c, len(a.Values(key(i))) > 0 || slices.ContainsFunc(listed, func(r store.Range) bool { return r.Holds(key(i)) }), "%s is gone, and is not in %q", key(i), listed)
+		}
+		check(c, slices.Equal(givenUp(b), listed), "the other member lists %q", givenUp(b))
+	})
+}
+
+func TestNoLossIsDeclaredByARunThatCannotReadTheLog(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		stock(c)
+		loseEverywhere(c)
+		files, window := a.Disk.FS(), sim.DataDir+"/"+replica.LogDir+"/window"
+		c.Must(files.Rename(window, window+".hidden"))
+		c.Must(disk.WriteFile(files, window, []byte("not a folder")))
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		check(c, err != nil && len(givenUp(a)) == 0, "it has declared the loss of %q: %v", givenUp(a), err)
+
+		c.Must(errors.Join(files.Remove(window), files.Rename(window+".hidden", window)))
+		_, err = a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		wantRepaired(c, stocked) // the log had them all
+	})
+}
+
+// flipText flips one bit of some text in a member's tables.
+func flipText(c *sim.Cluster, m *sim.Member, text []byte) {
+	c.T.Helper()
+	for _, f := range storeFiles(m) {
+		data, _ := disk.ReadFile(m.Disk.FS(), f.Path)
+		if at := bytes.Index(data, text); at >= 0 {
+			m.Disk.Flip(f.Path, int64(at))
+			return
+		}
+	}
+	check(c, false, "no table of %s has that text", m)
+}
+
+// The second of three values is lost, and only the member that took the third knows that this follows the first.
+func TestTwoAcceptancesOfOneLossHaveOneResult(t *testing.T) {
+	t.Parallel()
+	for _, apart := range []time.Duration{0, 30, 100, 200, 300, 400} {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			stock(c)
+			second := noise()
+			seen := a.Put(key(10), string(second), a.Get(key(10)).Context)
+			forgetLogs(c, a, b)
+			c.Rounds(10)
+			c.Net.Shape(a, b, 20*time.Millisecond, 0)
+			for third := a.Put(key(10), "third", seen); !b.Clock().Covers(third[0].Dot); {
+				c.Sleep(time.Millisecond)
+			}
+			flipText(c, a, second[:32])
+			flipText(c, b, second[:32])
+			scrub(c, a, b)
+			check(c, !sound(a) && !sound(b), "the damage was not noticed")
+
+			var operators sync.WaitGroup
+			errs := make([]error, 2)
+			for i, m := range c.Members {
+				n := m.Node()
+				operators.Go(func() { _, errs[i] = n.AcceptLoss(c.T.Context()) })
+				c.Sleep(apart * time.Millisecond)
+			}
+			operators.Wait()
+			check(c, errs[0] == nil && (errs[1] == nil || errors.Is(errs[1], node.ErrRival)), "they were told %v", errs)
+			c.Await("the damage to end", sim.ConvergeRounds, every(c.Members, sound))
+			c.Converge()
+		})
+	}
 }

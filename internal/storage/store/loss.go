@@ -44,6 +44,15 @@ func (all Losses) Hold(key string) bool {
 	return slices.ContainsFunc(all, func(l Loss) bool { return l.Keys.Holds(key) })
 }
 
+// Ranges returns their keys, as a Union.
+func (all Losses) Ranges() []Range {
+	holes := make([]Hole, len(all))
+	for i, l := range all {
+		holes[i].Range = l.Keys
+	}
+	return Union(holes)
+}
+
 func (all Losses) with(others Losses) Losses { return append(slices.Clip(all), others.Without(all)...) }
 
 // Append appends their encoding to b.
