@@ -136,6 +136,9 @@ func replicaFolders(withStore bool) []string {
 // damaged is only an old disk. A store that cannot be opened at all must be refilled from a peer.
 func (f *folder) quarantine(damage error) error {
 	f.opts.Logger.Error("stored data is damaged, so the node will sync from a peer and keep its own edits that it can still read", "error", damage)
+	if err := disk.MakeDir(f.opts.FS, f.path(replica.LogDir)); err != nil { // so that a log which is missing is named too
+		return err
+	}
 	refill := errors.As(damage, new(replica.StoreDamage))
 	f.nodeState.Change(func(s *nodestate.State) {
 		s.Stale, s.Used, s.Refill = nodestate.Damaged, false, s.Refill || refill
@@ -178,6 +181,16 @@ func (f *folder) quarantined(prefix string) []string {
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
 	slices.Sort(names)
 	return names
+}
+
+// quarantinedLogs describes the logs that have been set aside, for the replica that is about to be opened.
+func (f *folder) quarantinedLogs() replica.Quarantine {
+	state := f.nodeState.Get()
+	q := replica.Quarantine{Fresh: !state.Used, StoreLost: state.Refill}
+	for _, name := range f.quarantined(quarantinedLogPrefix) {
+		q.Logs = append(q.Logs, f.path(name))
+	}
+	return q
 }
 
 // setAside durably moves one of the replica's folders out of the way, if it exists.

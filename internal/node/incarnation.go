@@ -57,9 +57,7 @@ func (n *Node) open(acceptStale bool) error {
 		return errors.Join(fmt.Errorf("listen for peers (--peer-listen says where): %w", err), r.Close())
 	}
 	current := &incarnation{replica: r}
-	if len(n.folder.quarantined(quarantinedLogPrefix)) > 0 {
-		current.editRecovery.begin(n.folder.nodeState.Get().Stale != "")
-	}
+	current.editRecovery.begin(r, acceptStale)
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
@@ -87,7 +85,7 @@ func (n *Node) replicaOptions() replica.Options {
 	return replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Simulated: simulated, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse,
+		Simulated: simulated, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, Quarantine: n.folder.quarantinedLogs(),
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)

@@ -114,8 +114,7 @@ func (n *Node) keep(ctx context.Context) {
 			if err := n.rename(current, forked); err != nil {
 				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)
 			}
-		} else if current.gossip.Ready() {
-			n.recoverOwnEdits(ctx, current)
+		} else if n.recoverOwnEdits(ctx, current); current.gossip.Ready() {
 			n.noteDeclared(current)
 			n.drain(ctx, current)
 			n.train(ctx, current)

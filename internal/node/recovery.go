@@ -13,28 +13,34 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// recoveryRounds is how long a node puts off answering, so as to show all its own edits from the start.
+// recoveryRounds is how long the originals have to come from peers before copies are made, and the pause before a pass is made again.
 const recoveryRounds = 10
 
 // An editRecovery is the putting back of own edits from logs that were set aside.
 type editRecovery struct {
 	unfinished atomic.Bool
 	urgent     atomic.Bool  // the node does not answer yet
-	kept       atomic.Int64 // files that have been read, and may still hold the only copy of something
+	kept       atomic.Int64 // files that have been read, and may hold or have held the only copy of something
+	held       causal.Clock // the last own edits that the logs are known to have held; it never changes
 
 	// The rest belongs to the goroutine of Node.keep.
-	roundsLeft int            // of being urgent
-	blocked    []causal.Batch // each incarnation's first that the last pass left
-	failed     bool
-	remains    []*wal.Remains
+	logs        []wal.Quarantined // until no pass is left to make
+	acceptStale bool
+	begun       bool // a pass has ended
+	levelRounds int  // in which no neighbour had own edits to bring
+	pause       int  // rounds until the next pass, unless the node has caught up since the last
+	caughtUp    bool // as of the last pass
+	remains     []*wal.Remains
 }
 
-func (s *editRecovery) begin(stale bool) {
-	s.unfinished.Store(true)
-	s.urgent.Store(true)
-	if stale { // any other start answers at once
-		s.roundsLeft = recoveryRounds
+func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) {
+	s.logs, s.acceptStale, s.held = r.Quarantined(), acceptStale, causal.Clock{}
+	for _, log := range s.logs {
+		own, _ := log.LastOwn() // the first pass meets the same trouble, and reports it
+		s.held.Join(own)
 	}
+	s.unfinished.Store(len(s.logs) > 0)
+	s.urgent.Store(len(s.logs) > 0)
 }
 
 // noteDeclared remembers, apart from the store, how many members there have been.
@@ -44,59 +50,62 @@ func (n *Node) noteDeclared(current *incarnation) {
 	}
 }
 
-// recoverOwnEdits restores the own edits that no peer had. It reads the logs
-// again only when something that held an edit back has changed.
+// recoverOwnEdits restores the own edits that no peer had, in up to three passes. The first delivers those that
+// fit as they are. Copies are made of the rest once the neighbours have no original to bring, so that they leave
+// though the node still waits for others (R16). The last is made when it has caught up, and only then does it answer.
 func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	s := &current.editRecovery
-	defer n.discardRecovered(ctx, current)
-	if !s.unfinished.Load() || s.failed {
+	defer s.discard(ctx, current.replica)
+	if len(s.logs) == 0 || n.folder.nodeState.Get().Refill {
 		return
 	}
-	// An original that has spread may have been deleted since, and its copy would be shown until the delete came.
-	pass := recoveryPass{ctx: ctx, replica: current.replica, self: n.Self().ID, remake: current.gossip.NoneHoldOwn(n.folder.nodeState.Get().Declared)}
-	if s.blocked == nil || pass.remake || slices.ContainsFunc(s.blocked, pass.fits) {
-		err := n.readQuarantined(&pass)
-		if errors.Is(err, replica.ErrStaging) || errors.Is(err, replica.ErrDiskFull) || ctx.Err() != nil {
-			return // next round
-		} else if s.failed = err != nil; s.failed {
-			n.opts.Logger.Error("some recovered edits are not put back, and will be tried again at the next start", "error", err)
-		}
-		s.blocked, s.remains = pass.blocked, pass.remains
-		s.unfinished.Store(s.failed || s.blocked != nil)
+	if s.pause--; current.gossip.LevelOnOwnEdits() {
+		s.levelRounds++
 	}
-	s.roundsLeft--
-	s.urgent.Store(s.roundsLeft > 0 && s.blocked != nil && !s.failed)
+	caughtUp := current.gossip.Ready()
+	pass := recoveryPass{ctx: ctx, replica: current.replica, self: n.Self().ID, remake: caughtUp || s.levelRounds > recoveryRounds}
+	wanted := !s.begun || caughtUp || pass.remake && s.unfinished.Load()
+	if !wanted || s.pause > 0 && caughtUp == s.caughtUp {
+		return
+	}
+	remains, err := pass.run(s.logs)
+	if passing(err) || ctx.Err() != nil {
+		return // next round
+	}
+	if err = errors.Join(err, pass.refused); err != nil {
+		n.opts.Logger.Error("some recovered edits are not put back, and will be tried again", "error", err)
+	}
+	s.begun, s.caughtUp, s.pause = true, caughtUp, recoveryRounds
+	s.unfinished.Store(err != nil || pass.blocked)
+	// What even a copy cannot bring back is as good as unreadable, and is not waited for.
+	s.urgent.Store(s.urgent.Load() && !(caughtUp && (remains != nil || s.acceptStale)))
+	if caughtUp && !s.unfinished.Load() {
+		s.logs, s.remains = nil, remains
+	}
 }
 
-// readQuarantined makes one pass over the logs.
-func (n *Node) readQuarantined(s *recoveryPass) error {
-	for _, name := range n.folder.quarantined(quarantinedLogPrefix) {
-		remains, err := wal.RecoverBatches(n.opts.FS, n.folder.path(name), s.self, s.putBack)
-		if err != nil {
-			return err
-		}
-		if s.blocked == nil {
-			s.remains = append(s.remains, remains)
-		}
-	}
-	return nil
+// passing reports whether an error says only that the replica takes no edits just now.
+func passing(err error) bool {
+	return errors.Is(err, replica.ErrStaging) || errors.Is(err, replica.ErrDiskFull) || errors.Is(err, replica.ErrOverloaded)
 }
 
-// discardRecovered removes the files whose edits are all in the replica. One with edits that
-// cannot be read stays until they come from a peer, or an operator removes it.
-func (n *Node) discardRecovered(ctx context.Context, current *incarnation) {
-	s := &current.editRecovery
+// discard removes the files whose edits are all in the replica. One with edits that cannot be read stays until
+// they come from a peer, or an operator removes it. And as with the log in use, all stay while the store has
+// a hole, or is the only other place that has some of their edits (R14).
+func (s *editRecovery) discard(ctx context.Context, r *replica.Replica) {
 	if len(s.remains) == 0 {
 		return
 	}
-	clock, err := current.replica.DurableClock(ctx)
+	clock, err := r.DurableClock(ctx)
 	if err != nil {
 		return
 	}
-	kept := 0
-	s.remains = slices.DeleteFunc(s.remains, func(r *wal.Remains) bool {
-		left, err := r.Discard(clock)
-		kept += left
+	kept, here, spare := 0, r.Origins().With(clock), len(r.Damage().Ranges()) > 0 || r.Unsent().Among(s.held)
+	s.remains = slices.DeleteFunc(s.remains, func(log *wal.Remains) bool {
+		if kept += log.Needed(here); spare {
+			return false
+		}
+		left, err := log.Discard(here)
 		return left == 0 && err == nil
 	})
 	s.kept.Store(int64(kept))
@@ -108,11 +117,23 @@ type recoveryPass struct {
 	replica *replica.Replica
 	self    causal.MemberID
 	remake  bool
-	blocked []causal.Batch
-	remains []*wal.Remains // of the logs that it has finished with
+	blocked bool  // it has left some own edit for a later pass
+	refused error // why the replica would not take one
 
 	// The stretch of copies being made.
 	nextCopy, nextOriginal causal.Dot
+}
+
+// run returns what is left of the logs, unless it could not read them to their ends.
+func (s *recoveryPass) run(logs []wal.Quarantined) (all []*wal.Remains, _ error) {
+	for _, log := range logs {
+		remains, err := log.Recover(s.putBack)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, remains)
+	}
+	return all, nil
 }
 
 func (s *recoveryPass) covers(d causal.Dot) (covered bool) {
@@ -125,16 +146,10 @@ func (s *recoveryPass) readiness(b causal.Batch) (readiness causal.Readiness) {
 	return readiness
 }
 
-// fits reports whether a batch need wait no longer.
-func (s *recoveryPass) fits(b causal.Batch) bool {
-	readiness := s.readiness(b)
-	return readiness == causal.Ready || readiness == causal.Duplicate
-}
-
 // putBack delivers a batch as itself if it can. One that follows a lost edit
 // never can be (R2), so a copy is delivered in its place (R12).
 // Another member's is delivered only as itself, in case its own disk has gone too.
-func (s *recoveryPass) putBack(b causal.Batch) error {
+func (s *recoveryPass) putBack(_ wal.Entry, b causal.Batch) error {
 	if b.Retires() { // if it has not spread, it is simply made again (R17)
 		return nil
 	}
@@ -158,9 +173,7 @@ func (s *recoveryPass) putBack(b causal.Batch) error {
 	}
 	switch readiness := s.readiness(b); {
 	case readiness != causal.Ready && !remake:
-		if !slices.ContainsFunc(s.blocked, func(first causal.Batch) bool { return first.First.Origin == b.First.Origin }) {
-			s.blocked = append(s.blocked, b)
-		}
+		s.blocked = true
 		return nil
 	case readiness == causal.Early:
 		b = s.copyOf(b)
@@ -173,9 +186,16 @@ func (s *recoveryPass) putBack(b causal.Batch) error {
 	return s.deliver(b)
 }
 
+// deliver goes on past a batch that the replica refuses, so that it holds back no other.
 func (s *recoveryPass) deliver(b causal.Batch) error {
 	_, err := s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
-	return err
+	if err == nil || passing(err) || s.ctx.Err() != nil || s.replica.Failure() != nil {
+		return err
+	}
+	if b.First.Origin.Member() == s.self {
+		s.refused, s.nextOriginal = err, causal.Dot{}
+	}
+	return nil
 }
 
 // copyOf returns the copy of a batch, which may itself be one. Each unbroken

@@ -141,9 +141,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	}
 	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.quarantined(quarantinedStorePrefix)
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
-	if s := &current.editRecovery; s.unfinished.Load() && !s.urgent.Load() {
-		f.RecoveringEdits, f.MayHoldOwn = true, current.gossip.MayHoldOwn()
-	}
+	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.unfinished.Load(), current.replica.RetriesInDoubt()
 	f.LogDamaged, f.QuarantinedFiles = current.replica.Log().Damaged(), int(current.editRecovery.kept.Load())
 	if last := n.renamed.Load(); last != nil && time.Since(last.at) < renamingShown {
 		f.Forked = last.member

@@ -42,7 +42,7 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 	if idempotency != nil {
 		entry.Note = idempotency.note
 		if len(idempotency.id) > 0 {
-			g.writes.SaveIdempotencyRecord(g.r.store.IdempotencyEra(), idempotency.id, entry.Note)
+			g.writes.SaveIdempotencyRecord(g.r.store.Idempotency.Era(), idempotency.id, entry.Note)
 			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))
 		}
 	}

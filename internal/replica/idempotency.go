@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -15,6 +16,13 @@ import (
 const idempotencyLife = 10 * time.Minute
 
 const idempotencyIDBytes = 16
+
+// errRecordLost answers a key that is not known while some may have been forgotten.
+var errRecordLost = fmt.Errorf("%w: damage may have taken the record of an earlier attempt", ErrOutcomeUnknown)
+
+// RetriesInDoubt reports whether damage may have taken idempotency records that are still owed. Until they
+// would have expired, a write whose key is not known cannot be told from a retry, and so is not made.
+func (r *Replica) RetriesInDoubt() bool { return r.store.Idempotency.InDoubt() }
 
 // An idempotencyRecord keeps the answer to a local write, for a retry. It is in the write's own log entry,
 // so the two are durable together.
@@ -78,10 +86,10 @@ func (c *idempotencyRecord) first(found []*idempotencyRecord) (*idempotencyRecor
 // readIdempotencyRecord returns the idempotency record with that ID, or nil.
 func (w *writer) readIdempotencyRecord(key string) (*idempotencyRecord, error) {
 	r := w.r
-	era := r.store.IdempotencyEra()
-	data, err := r.store.IdempotencyRecord(era, []byte(key))
+	era := r.store.Idempotency.Era()
+	data, err := r.store.Idempotency.Record(era, []byte(key))
 	if data == nil && err == nil && era > 0 {
-		data, err = r.store.IdempotencyRecord(era-1, []byte(key))
+		data, err = r.store.Idempotency.Record(era-1, []byte(key))
 	}
 	if data == nil || err != nil {
 		return nil, err
@@ -96,5 +104,5 @@ func (w *writer) beginEra() {
 		return
 	}
 	defer r.lock.Unlock()
-	r.store.BeginIdempotencyEra(r.store.IdempotencyEra() + 1)
+	r.store.Idempotency.BeginEra(r.store.Idempotency.Era() + 1)
 }

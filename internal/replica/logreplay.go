@@ -35,6 +35,9 @@ func (d *Damage) ReplayLog() error {
 		return nil
 	}
 	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Repair}
+	if err := replayQuarantined(r, &task); err != nil {
+		return err
+	}
 	for cursor, done := r.log.Oldest(), false; !done; task.Yield(r.ctx) {
 		entries, err := cursor.Next()
 		if errors.Is(err, wal.ErrDropped) {
@@ -54,6 +57,33 @@ func (d *Damage) ReplayLog() error {
 	}
 	l.found = found
 	return r.store.Flush(r.ctx)
+}
+
+// replayQuarantined does the same for the logs that were set aside, whose edits are the older. Such a log may stay
+// for long, so it leaves out what is stable: the edit that removed that may have left every log. It also leaves
+// out what has not been delivered, and a forked origin's edits, whose dots may now stand for others (R15).
+func replayQuarantined(r *Replica, task *budget.Task) error {
+	stable, forks := r.origins.With(r.Watermark()), r.branches.Forks()
+	for _, old := range r.Quarantined() {
+		_, err := wal.RecoverBatches(old.FS, old.Dir, old.Member, func(b causal.Batch) error {
+			if stable.Delivered(b.Last()) || forks.Doubles(b.Last()) {
+				return nil
+			}
+			task.Yield(r.ctx)
+			if err := r.lock.Lock(r.ctx); err != nil {
+				return err
+			}
+			defer r.lock.Unlock()
+			if !r.history.Delivered(b.Last()) {
+				return nil
+			}
+			return reapply(r, []wal.Entry{{Batch: b.Append(nil)}})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ownHoles returns the holes that this disk's damage made, and not those that came with a state delta.

@@ -99,6 +99,9 @@ func (rc *recovery) recover() error {
 	if err := rc.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)
 	}
+	if err := rc.inherit(); err != nil { // before the flush below
+		return fmt.Errorf("read the log that was set aside: %w", err)
+	}
 	if err := rc.drawIncarnation(); err != nil {
 		return err
 	}

@@ -20,6 +20,16 @@ func (r *Replica) Unsent() *Unsent { return &r.unsent }
 // Sent says which of this member's edits some other disk is known to hold. It keeps the clock.
 func (u *Unsent) Sent(held causal.Clock) { u.sent.Store(&held) }
 
+// Among reports whether some of this member's edits up to last are delivered here, and are neither stable nor known to be on another disk.
+func (u *Unsent) Among(last causal.Clock) bool {
+	safe, here := u.r.Watermark().Clone(), u.r.Clock()
+	if sent := u.sent.Load(); sent != nil {
+		safe.Join(*sent)
+	}
+	here.Meet(last)
+	return !safe.CoversAll(here)
+}
+
 // spare reports whether a log of some size should keep the own edits that end at last.
 func (u *Unsent) spare(last causal.Clock, logBytes int64) bool {
 	if sent := u.sent.Load(); sent != nil && sent.CoversAll(last) {

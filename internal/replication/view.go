@@ -85,23 +85,17 @@ func (g *Gossip) View() View {
 	return v
 }
 
-// MayHoldOwn names the members that could hold edits of this one that it lacks.
-func (g *Gossip) MayHoldOwn() (names []string) {
+// LevelOnOwnEdits reports whether some neighbour has given its clock, and none holds edits of this member that it lacks.
+func (g *Gossip) LevelOnOwnEdits() (has bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, id := range g.tracker.MayHoldOwn(g.rounds.clock) {
-		names = append(names, g.roster.Name(id))
+	for p := range g.core.Peers {
+		if !g.rounds.clock.CoversAll(p.Ahead.OfMember(g.self)) {
+			return false
+		}
+		has = has || p.Ahead != nil
 	}
-	return names
-}
-
-// NoneHoldOwn reports whether every member, of at least so many ever declared, is
-// known to lack the own edits that this one lacks.
-func (g *Gossip) NoneHoldOwn(declared int) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	// A report leaves out what is stable, which only a refused member can lack.
-	return g.roster.Declared() >= declared && !g.nodeState.Refused && len(g.tracker.MayHoldOwn(g.rounds.clock)) == 0
+	return has
 }
 
 // Declared counts the members that gossip knows of, removed ones included.

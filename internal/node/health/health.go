@@ -53,9 +53,8 @@ type Facts struct {
 	Owes            bool
 	Owing, Reopened []string
 	WithoutBBR      bool
-	// RecoveringEdits says that own edits are yet to be put back. MayHoldOwn names whom that waits for.
-	RecoveringEdits bool
-	MayHoldOwn      []string
+	// RecoveringEdits says that own edits are yet to be put back, and RetriesInDoubt that idempotency records may be lost.
+	RecoveringEdits, RetriesInDoubt bool
 	// LogDamaged says that the log in use has unreadable entries. QuarantinedFiles counts the files
 	// of logs that were set aside, which may hold edits that are nowhere else.
 	LogDamaged       bool
@@ -85,7 +84,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, recoveringEdits, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -134,19 +133,24 @@ func recoveringEdits(f Facts) *Condition {
 	if !f.RecoveringEdits {
 		return nil
 	}
-	problem := "some of this member's edits are still in a log that was set aside after damage"
-	if len(f.MayHoldOwn) > 0 {
-		problem += ", until it has heard from " + List(f.MayHoldOwn)
+	return &Condition{"salvage_waits", Warning, "some of this member's edits may be only in a log that was set aside after damage",
+		"the node answers 503 about keys until it has put back all that it can read, and it cannot be drained",
+		"make sure that it can reach a peer, and that its disk has room; keep the salvage folder"}
+}
+
+func retriesInDoubt(f Facts) *Condition {
+	if !f.RetriesInDoubt {
+		return nil
 	}
-	return &Condition{"salvage_waits", Warning, problem,
-		"they are not shown, and this member cannot be drained",
-		"bring the other members within reach, or remove those that are gone for good; keep the salvage folder"}
+	return &Condition{"retries_in_doubt", Warning, "damage may have taken the records of some idempotency keys",
+		"a write with a key that this member does not know may be a retry, so it is not made, and is answered outcome_unknown",
+		"wait, for twenty minutes at most; meanwhile read the key, and write at another member or with no Idempotency-Key"}
 }
 
 func logDamage(f Facts) *Condition {
 	switch {
 	case f.QuarantinedFiles > 0:
-		return &Condition{"log_unreadable", Critical, fmt.Sprintf("%d damaged log files may hold edits that cannot be read here, and have not come from any peer", f.QuarantinedFiles),
+		return &Condition{"log_unreadable", Critical, fmt.Sprintf("%d damaged or missing log files may have held edits that cannot be read here, and have not come from any peer", f.QuarantinedFiles),
 			"acknowledged writes may be missing; the files are kept until those edits turn up",
 			"bring every member within reach; if they are, have the lost writes made again, remove the salvage folder and replace the disk"}
 	case f.LogDamaged:

@@ -44,6 +44,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"log_unreadable critical":       func(f *Facts) { f.QuarantinedFiles = 1 },
 		"dots_used_twice warning":       func(f *Facts) { f.Forked = "d204" },
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },
+		"retries_in_doubt warning":      func(f *Facts) { f.RetriesInDoubt = true },
 		"salvage_waits warning":         func(f *Facts) { f.RecoveringEdits = true },
 		"bbr_missing info":              func(f *Facts) { f.WithoutBBR = true },
 	} {

@@ -1,7 +1,6 @@
 package stability
 
 import (
-	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -287,16 +286,4 @@ func (t *Tracker) report(r Round) {
 		own.claims, own.clock, own.stamp.Since = c, clock, own.stamp.Beat
 	}
 	t.urgent = false
-}
-
-// MayHoldOwn returns the members that could hold edits of this one that clock lacks:
-// those that say so, and those not yet heard from. Expired ones are not waited for.
-func (t *Tracker) MayHoldOwn(clock causal.Clock) (members []causal.MemberID) {
-	for id, m := range t.members {
-		if !m.Expired && !(m.alive && t.authorDelivered(t.self, m.clock, clock)) {
-			members = append(members, id)
-		}
-	}
-	slices.Sort(members)
-	return members
 }

@@ -149,7 +149,7 @@ func (p *play) answered(v visit, err error) bool {
 		v.blank = false
 		return true
 	case is(replica.ErrSessionLost):
-		if v.client.disks == v.disks && !v.mayHaveForgotten() {
+		if v.client.disks == v.disks && !v.mayHaveLostSessions() {
 			p.fail("%s has lost session %v, and not its disk", v, v.client.session)
 		}
 		v.pinned = pinned{}

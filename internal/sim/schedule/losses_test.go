@@ -54,6 +54,8 @@ type written struct {
 	key, value string // which is empty for a delete
 	saw        []string
 	mayBeLost  bool
+	request    replica.Request
+	wipes      int // before it was made
 }
 
 // A view is a context that a client holds, and the values that it has seen.
@@ -112,6 +114,7 @@ func (l *losses) request(m *sim.Member) {
 		}
 		return
 	}
+	defer l.retry(ctx, m)
 	if len(l.views) > 0 && l.IntN(3) > 0 {
 		v = l.views[l.IntN(len(l.views))]
 	}
@@ -120,7 +123,14 @@ func (l *losses) request(m *sim.Member) {
 		w.value = fmt.Sprint("v", len(l.writes))
 	}
 	op := replica.Op{Key: w.key, Value: []byte(w.value), Delete: w.value == "", Context: v.context}
-	results, _, err := m.Node().Write(ctx, replica.Session{}, replica.Request{Ops: []replica.Op{op}})
+	w.request, w.wipes = replica.Request{Ops: []replica.Op{op}, IdempotencyKey: fmt.Sprint(len(l.writes))}, l.wipes
+	if m.Node().Replica().RetriesInDoubt() {
+		w.request.IdempotencyKey = ""
+	}
+	results, _, err := m.Node().Write(ctx, replica.Session{}, w.request)
+	if errors.Is(err, replica.ErrOutcomeUnknown) && m.Node().Replica().RetriesInDoubt() {
+		return // it has reopened its replica meanwhile, and made nothing
+	}
 	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] {
 		return
 	}
@@ -128,6 +138,19 @@ func (l *losses) request(m *sim.Member) {
 	w.dot = results[0].Dot
 	l.Note("%s writes %s=%q as %s, over %v", m, w.key, w.value, w.dot, w.saw)
 	l.writes, l.views = append(l.writes, w), append(l.views, view{w.key, results[0].Context, []string{w.value}})
+}
+
+// retry sends one of a member's recent writes again. It must get its first answer, or none.
+func (l *losses) retry(ctx context.Context, m *sim.Member) {
+	const back = 20
+	for _, w := range l.writes[max(0, len(l.writes)-back):] {
+		if w.at == m && w.wipes == l.wipes && w.request.IdempotencyKey != "" {
+			if results, _, err := m.Node().Write(ctx, replica.Session{}, w.request); err == nil && results[0].Dot != w.dot {
+				l.T.Fatalf("%s acknowledged %s=%q as %s, and its retry as %s", m, w.key, w.value, w.dot, results[0].Dot)
+			}
+			return
+		}
+	}
 }
 
 // judge holds a value that m shows to its first dot, and to every write that m had before.

@@ -79,8 +79,8 @@ func (d *depot) noteSpoilt(path string) {
 	}
 }
 
-// mayHaveForgotten reports whether both copies of an incarnation's end or an idempotency record may be lost. They are in different tables.
-func (d *depot) mayHaveForgotten() bool { return d.spoiltTables.Load() >= 2 }
+// mayHaveLostSessions reports whether both copies of an incarnation's end may be lost. They are in different tables.
+func (d *depot) mayHaveLostSessions() bool { return d.spoiltTables.Load() >= 2 }
 
 func (p *planner) spoil(at time.Duration, w who) {
 	text, how, spoil := p.aPath(), "flip a bit", (*sim.Disk).Flip

@@ -143,7 +143,7 @@ func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 		}
 		return
 	}
-	if w.made != nil && v.before.Covers(w.made.First) && !v.mayHaveForgotten() {
+	if w.made != nil && v.before.Covers(w.made.First) {
 		p.fail("a retry at %s made %s, beside %s", v, batch.First, w.made.First)
 	}
 	w.made, batch.MadeUnder = batch, after

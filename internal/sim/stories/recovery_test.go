@@ -82,7 +82,7 @@ func TestEditRecoveryResurrectsNothingWhoeverIsInReach(t *testing.T) {
 	})
 }
 
-func TestEditRecoveryWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
+func TestEditRecoveryDoesNotWaitForAMemberThatHoldsTheOriginalAndKeepsItsDelete(t *testing.T) {
 	t.Parallel()
 	for name, comesBack := range map[string]bool{"it comes back": true, "it is removed": false} {
 		t.Run(name, func(t *testing.T) {
@@ -102,18 +102,20 @@ func TestEditRecoveryWaitsForAMemberThatMayHoldTheOriginal(t *testing.T) {
 				c.Net.Mend(a, other)
 				c.Net.Mend(a, c.Members[3])
 				a.Start()
-				c.Await("it to answer, and say what it waits for", sim.ConvergeRounds, func() bool { return a.Node().Ready() && has(a, "salvage_waits") })
-				other.Want(wagon)
+				c.Await("its edits to leave", sim.ConvergeRounds, func() bool { return len(other.Values(wagon)) > 0 && !has(a, "salvage_waits") })
 
 				if comesBack {
 					c.Heal()
 				} else {
 					c.Await("the removal", sim.ConvergeRounds, remove(c, other, holder, true))
 				}
-				c.Await("the edit recovery to end", sim.ConvergeRounds, func() bool { return !has(a, "salvage_waits") })
-				if c.Converge(a, other); comesBack {
+				c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+				if comesBack {
+					c.Converge()
+					a.Want(wagon)
 					other.Want(wagon)
 				} else {
+					c.Converge(a, other)
 					other.Want(wagon, "x")
 				}
 			})
@@ -219,7 +221,7 @@ func TestAnOriginalThatAnExpiredMemberBringsBackTakesThePlaceOfItsCopy(t *testin
 		holder.Delete(wagon, deleted)
 		c.Net.Mend(a, other)
 		a.Start()
-		c.Await("the edit recovery", 100, func() bool { return len(other.Values("kept")) > 0 })
+		c.Await("the edit recovery, and the holder's expiry", 100, func() bool { return len(other.Values("kept")) > 0 && a.Node().Ready() })
 		other.Put("overwritten", "y", other.Get("overwritten").Context) // which saw only the copy
 
 		c.Heal()
@@ -262,7 +264,7 @@ func TestAContextThatSawTheCopyRemovesTheOriginalWhereTheCopyIsUnknown(t *testin
 		c.Partition(holder)
 		c.Net.Mend(a, other)
 		a.Start()
-		c.Await("the edit recovery", 100, func() bool { return len(other.Values("kept")) > 0 })
+		c.Await("the edit recovery, and the holder's expiry", 100, func() bool { return len(other.Values("kept")) > 0 && a.Node().Ready() })
 		c.Converge(a, other)
 		c.Rounds(1)
 		holder.Delete(wagon, other.Get(wagon).Context)
@@ -304,7 +306,7 @@ func copyBehindTheBackOf(c *sim.Cluster, holder, a, other *sim.Member) (deleted,
 	c.Partition(holder)
 	c.Net.Mend(a, other)
 	a.Start()
-	c.Await("the edit recovery", 100, func() bool { return len(other.Values("kept")) > 0 })
+	c.Await("the edit recovery, and the holder's expiry", 100, func() bool { return len(other.Values("kept")) > 0 && a.Node().Ready() })
 	c.Converge(a, other)
 	return deleted, overwritten
 }

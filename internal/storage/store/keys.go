@@ -20,6 +20,7 @@ const (
 const (
 	tableForgotten    = 'f' // -> the position up to which incarnations may be missing, after damage to both sides
 	tableEra          = 'g' // -> the current era of idempotency records
+	tableDoubt        = 'h' // -> the first era in which no idempotency record that has been lost is still owed
 	tableIdempotency  = 'i' // era, idempotency key -> idempotency record
 	tableRoster       = 'm' // -> the values of the roster's records, as last read
 	tablePendingDots  = 'n' // dot, hash -> mark and key of a pending removal

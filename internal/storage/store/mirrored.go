@@ -158,6 +158,12 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 			entries = append(entries, sstable.Entry{Key: []byte{side, tableForgotten}, Value: codec.AppendUint(nil, untilNextIncarnation), Whole: true})
 		}
 	}
+	if lostTwice(tableEra) || lostTwice(tableDoubt) || lostTwice(tableIdempotency) {
+		s.Idempotency.doubtEnds.Store(untilEraAfterNext)
+		for _, side := range sides {
+			entries = append(entries, sstable.Entry{Key: []byte{side, tableDoubt}, Value: codec.AppendUint(nil, untilEraAfterNext), Whole: true})
+		}
+	}
 	if lostTwice(tablePending) || lostTwice(tablePendingDots) {
 		s.tree.AddHole(Hole{}.inTree(), errors.New("both copies of some pending removals may be lost"))
 	}

@@ -187,27 +187,7 @@ func (b *Batch) SaveRoster(values []byte) { b.set([]byte{tableRoster}, values) }
 // Roster returns what SaveRoster last kept.
 func (s *Store) Roster() ([]byte, error) { return s.mirrored.get([]byte{tableRoster}) }
 
-// IdempotencyEra returns the era into which idempotency records are being written.
-func (s *Store) IdempotencyEra() uint64 { return s.era.Load() }
-
-// BeginIdempotencyEra starts an era, and forgets those before the previous one.
-func (s *Store) BeginIdempotencyEra(era uint64) {
-	b := s.NewBatch()
-	b.set([]byte{tableEra}, codec.AppendUint(nil, era))
-	s.era.Store(era)
-	b.Commit(0)
-}
-
 // expired lets compactions drop the idempotency records and trails that have been forgotten.
 func (s *Store) expired(key []byte) bool {
-	return s.Trails.expired(key) || len(key) > 1 && key[1] == tableIdempotency && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.era.Load()
-}
-
-func idempotencyKey(era uint64, id []byte) []byte {
-	return append(numberKey(tableIdempotency, era), id...)
-}
-
-// IdempotencyRecord returns what was saved under id in that era, or nil.
-func (s *Store) IdempotencyRecord(era uint64, id []byte) ([]byte, error) {
-	return s.mirrored.get(idempotencyKey(era, id))
+	return s.Trails.expired(key) || len(key) > 1 && key[1] == tableIdempotency && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.Idempotency.Era()
 }

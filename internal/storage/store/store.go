@@ -52,7 +52,8 @@ type Options struct {
 
 // A Store is safe for concurrent use.
 type Store struct {
-	Trails Trails
+	Trails      Trails
+	Idempotency Idempotency
 
 	tree          *lsm.Tree
 	hot           *hotRecords
@@ -62,7 +63,6 @@ type Store struct {
 	ingesting     signal.Mutex   // held while the memtables must stay empty
 	retired       Retired
 	mirrored      mirrored
-	era           atomic.Uint64 // of idempotency records
 	position      atomic.Uint64 // the progress's
 
 	mu       sync.Mutex // keeps progress in step with the memtable
@@ -79,6 +79,7 @@ const memtableBytesMin, memtableBytesFair, memtableBytesMax = 256 << 10, 64 << 2
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1), ingesting: signal.NewMutex()}
 	s.mirrored.s, s.heads.s, s.Trails = s, s, Trails{s: s, open: map[causal.Origin]*causal.Trail{}}
+	s.Idempotency.s = s
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(min(opts.Memory/4, memtableBytesFair), opts.Memory/8, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
@@ -110,8 +111,7 @@ func (s *Store) open() (err error) {
 	}
 	s.retired.store = s
 	s.retired.take(&retiredChange{sum: s.progress.retired})
-	era, err := s.getNumber([]byte{tableEra})
-	if s.era.Store(era); err != nil {
+	if err = s.Idempotency.load(); err != nil {
 		s.tree.Close()
 	}
 	return err

@@ -250,9 +250,9 @@ func TestACompactionDropsEmptyRecordsAndExpiredIdempotencyRecords(t *testing.T) 
 		b.SaveIdempotencyRecord(era, []byte{byte(era)}, []byte("receipt"))
 	}
 	b.Commit(0)
-	s.BeginIdempotencyEra(2)
+	s.Idempotency.BeginEra(2)
 	must(t, s.Compact(t.Context()))
-	if kept, _ := s.IdempotencyRecord(1, []byte{1}); kept == nil || s.Entries() != 1+2*3 {
+	if kept, _ := s.Idempotency.Record(1, []byte{1}); kept == nil || s.Entries() != 1+2*3 {
 		t.Errorf("%d entries are left, want a trail of stamps, and two copies of the era and of two idempotency records", s.Entries())
 	}
 }

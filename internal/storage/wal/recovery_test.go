@@ -303,7 +303,7 @@ func TestADamagedFileIsKeptUntilAllThatItMayHoldIsElsewhere(t *testing.T) {
 		disktest.Flip(t, c.files, segmentPaths(t, c.files)[c.segment], 700)
 		_, remains := recoveredBatches(t, c.files)
 		for counter := uint64(1); counter <= 20; counter++ {
-			left, err := remains.Discard(causal.Clock{own: counter})
+			left, err := remains.Discard(causal.Cover{Clock: causal.Clock{own: counter}})
 			if must(t, err); left > 1 || (left == 1) != (counter < c.mayGoAt) || disk.Exists(c.files, logDir) != (left == 1) {
 				t.Fatalf("%s: with %d edits elsewhere, %d files are left", c.name, counter, left)
 			}

@@ -46,7 +46,7 @@ func (m *model) forgotAttempt(op *history.Op) bool {
 		return false
 	}
 	r := m.requestOf(op)
-	return r.mayPrecede(op.Start) && m.lostBetween(op.Member, r.attempts[0].Start, op.End)
+	return r.mayPrecede(op.Start) && m.swappedBetween(op.Member, r.attempts[0].Start, op.End)
 }
 
 func wellFormed(page *history.Page, items []history.Item) bool {

@@ -80,7 +80,12 @@ func (m *model) lotOf(key string) *lot {
 // requestOf returns the request that a write op was an attempt at.
 func (m *model) requestOf(op *history.Op) *request { return m.versions[op.Writes[0].ID].request }
 
-// lostBetween reports whether the member's disk may have been swapped between start and end.
+// swappedBetween reports whether the member's disk may have been swapped between start and end.
+func (m *model) swappedBetween(member string, start, end history.Time) bool {
+	return slices.ContainsFunc(m.losses[member], func(l *history.Loss) bool { return l.Kept != history.Never && l.Overlaps(start, end) })
+}
+
+// lostBetween is swappedBetween, but counts too a flipped bit that makes the disk an old one.
 func (m *model) lostBetween(member string, start, end history.Time) bool {
 	return slices.ContainsFunc(m.losses[member], func(l *history.Loss) bool { return l.Overlaps(start, end) })
 }
@@ -94,7 +99,7 @@ func (m *model) addAttempt(op *history.Op) {
 	}
 	r := m.requestOf(op)
 	r.attempts = append(r.attempts, op)
-	r.twinned = len(r.attempts) > 1 && m.lostBetween(r.member, r.attempts[0].Start, op.End)
+	r.twinned = len(r.attempts) > 1 && m.swappedBetween(r.member, r.attempts[0].Start, op.End)
 	if r.ack == nil && op.Answered() {
 		r.ack = op
 	}

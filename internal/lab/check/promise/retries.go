@@ -38,7 +38,7 @@ func checkRetries(m *model, v *Verdict) {
 
 func (m *model) remembers(first, retry *history.Op) bool {
 	sent := m.requestOf(first).attempts[0].Start
-	return retry.End-sent < retryWindow && !m.lostBetween(first.Member, sent, retry.End)
+	return retry.End-sent < retryWindow && !m.swappedBetween(first.Member, sent, retry.End)
 }
 
 func consistent(first, retry *history.Op) bool {

@@ -1,0 +1,241 @@
+package stories
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+// unflushed is enough memory that only the log has a story's edits.
+const unflushed = 64 << 20
+
+// flipEntryWith flips a bit of the log, in the entry that holds some text.
+func flipEntryWith(c *sim.Cluster, m *sim.Member, text []byte) {
+	c.T.Helper()
+	for _, f := range m.Disk.Files("/" + replica.LogDir + "/window/") {
+		data, _ := disk.ReadFile(m.Disk.FS(), f.Path)
+		if at := bytes.Index(data, text); at >= 0 {
+			m.Disk.Flip(f.Path, int64(at))
+			return
+		}
+	}
+	c.T.Fatal("the log does not have that entry")
+}
+
+func TestRecoveredEditsLeaveAndAreNeverHiddenWhileAnotherDepotIsAway(t *testing.T) {
+	t.Parallel()
+	for name, inReach := range map[string]int{"most are in reach": 4, "one is in reach": 2} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 5, Memory: unflushed}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				fit := a.Put(wagon, "fit to run", nil)
+				settle(c)
+				away := c.Members[inReach:]
+				for _, m := range away {
+					m.PowerCut()
+				}
+				c.Partition(a)
+				fill(a, 0, 500)
+				a.Put(wagon, "cracked axle", fit)
+				a.PowerCut()
+				damageLog(c, a)
+				c.Heal()
+				a.Start()
+
+				neverHidden := func(m *sim.Member) {
+					if m == a {
+						a.Want(wagon, "cracked axle")
+					}
+				}
+				always(c, sim.ConvergeRounds, neverHidden)
+				b.Want(wagon, "cracked axle")
+				check(c, len(b.Items()) >= 491, "a peer has %d of 501 records, and the damaged block held 10", len(b.Items()))
+				for _, m := range away {
+					m.Start()
+				}
+				always(c, sim.ConvergeRounds, neverHidden)
+				c.Converge()
+			})
+		})
+	}
+}
+
+func TestAMemberThatIsToldToAnswerShowsAllThatItsDamagedLogStillHas(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Partition(a)
+		strandTwo(c, a, func() {})
+		a.Options.AcceptStaleData = true
+		a.Start()
+		c.Await("it to answer with no link", 3, a.Node().Ready)
+		a.Want("kept", "x")
+	})
+}
+
+// The two bad bits have no write in common, so each write in the table's bad block has a good copy in the log.
+func TestAWriteThatIsGoodInALogThatWasSetAsideOutlivesDamageToTheStore(t *testing.T) {
+	t.Parallel()
+	for name, roomy := range map[string]bool{"by itself": true, "on a short disk, once the loss is accepted": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, SpareUnsent: roomy}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				settle(c)
+				c.Partition(a)
+				fill(a, 0, stocked)
+				restart(c, a) // which flushes them
+				c.Rounds(3)
+				last := noise()
+				a.Write(replica.Op{Key: "the only write that is lost", Value: last})
+				c.Rounds(3)
+				rotAt(a, 50)
+				check(c, len(refusedKeys(c, a)) > 0, "the store's damage was not noticed")
+				a.PowerCut()
+				flipEntryWith(c, a, last[:32])
+				a.Start()
+				c.Heal()
+				if c.Rounds(2 * sim.ConvergeRounds); !roomy && !sound(a) {
+					_, err := a.Node().AcceptLoss(c.T.Context())
+					c.Must(err)
+				}
+				c.Await("the damage to end", sim.ConvergeRounds, every(c.Members, sound))
+				c.Converge()
+				check(c, len(b.Items()) == stocked, "%d of %d records are left", len(b.Items()), stocked)
+				c.Await("the sound files to go", 5, func() bool { return len(a.Disk.Files("salvage-0000/window")) == 1 })
+			})
+		})
+	}
+}
+
+func TestWritesThatAreLostWithAMissingLogFileAreNamed(t *testing.T) {
+	t.Parallel()
+	const written = 1000
+	missing := map[string]func(segments []sim.File) []sim.File{
+		"the newest file": func(s []sim.File) []sim.File { return s[len(s)-1:] },
+		"an earlier file": func(s []sim.File) []sim.File { return s[len(s)-2:][:1] },
+		"the oldest file": func(s []sim.File) []sim.File { return s[:1] },
+		"every file":      func(s []sim.File) []sim.File { return s },
+	}
+	for name, chosen := range missing {
+		for _, spread := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", of which a peer has a copy: ", spread), func(t *testing.T) {
+				sim.Run(t, sim.Config{Members: 3, Memory: unflushed, LogLimit: 1 << 20}, func(c *sim.Cluster) {
+					a, b, other := abc(c)
+					if c.Partition(other); !spread { // so that the log is not trimmed
+						c.Partition(a)
+					}
+					fill(a, 0, written)
+					c.Rounds(3)
+					c.Must(a.Stop())
+					segments := a.Disk.Files("/" + replica.LogDir + "/window/")
+					slices.SortFunc(segments, func(f, g sim.File) int { return strings.Compare(f.Path, g.Path) })
+					for _, f := range chosen(segments) {
+						c.Must(a.Disk.FS().Remove(f.Path))
+					}
+					a.Start()
+					c.Heal()
+					for range 2 { // the second time, the sound files have gone too
+						c.Rounds(sim.ConvergeRounds)
+						c.Converge()
+						lost := written - len(b.Items())
+						check(c, (lost == 0) == spread && has(a, "log_unreadable") != spread, "%d writes are lost, with the conditions %v", lost, a.Status().Conditions)
+						restart(c, a)
+					}
+				})
+			})
+		}
+	}
+}
+
+func keyedWrite(c *sim.Cluster, m *sim.Member, idempotencyKey string, value []byte) ([]replica.Result, error) {
+	request := replica.Request{IdempotencyKey: idempotencyKey, Ops: []replica.Op{{Key: "job/" + idempotencyKey, Value: value}}}
+	results, _, err := m.Node().Write(c.T.Context(), replica.Session{}, request)
+	return results, err
+}
+
+func TestARetryGetsItsFirstAnswerFromALogThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		fill(a, 0, 1)
+		foreign := noise()
+		b.Write(replica.Op{Key: wagon, Value: foreign})
+		c.Converge()
+		a.Get(wagon) // so that it is a block of its own
+		first, err := keyedWrite(c, a, "17", []byte("x"))
+		c.Must(err)
+		a.PowerCut()
+		flipEntryWith(c, a, foreign[:32])
+		a.Start()
+		a.PowerCut() // what it has read there must outlast that
+		a.Start()
+		c.Converge()
+
+		again, err := keyedWrite(c, a, "17", []byte("x"))
+		check(c, err == nil && again[0].Dot == first[0].Dot, "the first answer was %v, and the retry's is %v, %v", first, again, err)
+		_, err = keyedWrite(c, a, "18", []byte("x"))
+		check(c, err == nil, "no record was lost, and a new key is answered: %v", err)
+	})
+}
+
+func TestARetryWhoseRecordMayBeLostWritesNothing(t *testing.T) {
+	t.Parallel()
+	value := noise()
+	losses := map[string]func(*sim.Cluster, *sim.Member){
+		"with its block of the log": func(c *sim.Cluster, m *sim.Member) {
+			m.PowerCut()
+			flipEntryWith(c, m, value[:32])
+			m.Start()
+		},
+		"with both of its tables": func(c *sim.Cluster, m *sim.Member) {
+			restart(c, m)
+			c.Rounds(3)
+			for _, f := range m.Disk.Files(disk.TableSuffix) {
+				m.Disk.Flip(f.Path, 10)
+			}
+			scrub(c, m)
+		},
+		"with the whole store": func(c *sim.Cluster, m *sim.Member) {
+			settle(c)
+			c.Await("the log to be trimmed", sim.ConvergeRounds, func() bool { return m.Status().LogBytes == 0 })
+			m.PowerCut()
+			damageStore(c, m)
+			m.Start()
+		},
+	}
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				_, err := keyedWrite(c, a, "17", value)
+				c.Must(err)
+				c.Converge()
+				lose(c, a)
+				for range 2 {
+					c.Rounds(sim.ConvergeRounds)
+					_, err = keyedWrite(c, a, "17", value)
+					wantError(c, "the retry", err, replica.ErrOutcomeUnknown)
+					check(c, has(a, "retries_in_doubt"), "it does not say why")
+					a.PowerCut()
+					a.Start()
+				}
+				c.Converge()
+				b.Want("job/17", string(value))
+				a.Put(wagon, "with no key", nil)
+
+				c.Sleep(9 * time.Minute)
+				check(c, has(a, "retries_in_doubt"), "the doubt has ended before a record would have")
+				c.Await("the doubt to end", 12*60, func() bool { return !has(a, "retries_in_doubt") })
+				_, err = keyedWrite(c, a, "18", value)
+				c.Must(err)
+			})
+		})
+	}
+}
