@@ -256,3 +256,10 @@ Its status is `Fixed` or `Open`.
 | [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
 | [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
 | [C5: Two acceptances of one loss left replicas that differ](bug-c5-two-acceptances.md) | 2027-01-05 | Fixed |
+| [O1: A drained member said that its disk could go while it had the only copy of another's writes](bug-o1-drain-leaves-others-writes.md) | 2027-01-05 | Fixed |
+| [K7: A removed member served deleted records to revoked tokens](bug-k7-removed-member-serves.md) | 2027-01-05 | Fixed |
+| [K8: A revocation never reached a member whose disk was full](bug-k8-revocation-and-full-disk.md) | 2027-01-05 | Fixed |
+| [K12: An identity that was never declared was a member that nobody could see or remove](bug-k12-undeclared-identity.md) | 2027-01-05 | Fixed |
+| [O11: A joiner never learned who a removed founder was](bug-o11-joiner-and-removed-founders.md) | 2027-01-05 | Fixed |
+| [O12: Two removals that crossed left a cluster that could never write again](bug-o12-crossed-removals.md) | 2027-01-05 | Fixed |
+| [O10: A certificate that was renewed during a rotation stopped the next start](bug-o10-renewal-during-rotation.md) | 2027-01-05 | Fixed |

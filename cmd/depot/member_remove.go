@@ -32,7 +32,7 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal, depot *client.Cl
 	}
 	if c.Force {
 		t.notef("Any edit that %s accepted and had not passed on is stranded on its disk. "+
-			"If it still runs, depot export can read its copy.", c.Name)
+			"If it is started with --accept-stale-data, depot export can read its copy.", c.Name)
 	} else {
 		t.notef("Keep %s running until its own status says member_removed, and names no edits still to hand over.", c.Name)
 	}

@@ -21,7 +21,7 @@ type memberRenewCmd struct {
 
 func (*memberRenewCmd) Help() string {
 	return help("Rewrites DIR/NAME/identity/member.crt, and needs no network. Copy that one file, which is not secret, over "+
-		"the old one on the member's machine. The member picks it up with no restart.",
+		"the old one on the member's machine. The member picks it up with no restart. During a rotation, copy the whole identity and restart it.",
 		"depot member renew d001 d002 --cluster ./hollin",
 		"depot member renew --all --cluster ./hollin --lifetime 365d",
 		"depot member renew d001 --cluster ./hollin --host ledger.york.example")
@@ -56,9 +56,13 @@ func (c *memberRenewCmd) Run(ctx context.Context, t *terminal) error {
 			return fmt.Errorf("renew %s: %w", name, err)
 		}
 		until := time.Now().Add(c.Lifetime).UTC().Truncate(time.Second)
+		step := fmt.Sprintf("copy %s/member.crt to its machine", dir)
+		if authority.Rotating() { // the certificate is of a key that the depot may not have yet
+			step = fmt.Sprintf("a rotation is under way, so copy every file in %s to its machine, and restart it", dir)
+		}
 		if !c.JSON {
-			t.printf("renewed %s until %s: copy %s/member.crt to its machine\n", name, until.Format(time.DateOnly), dir)
-		} else if err := t.json(map[string]any{"name": name, "expires": until}); err != nil {
+			t.printf("renewed %s until %s: %s\n", name, until.Format(time.DateOnly), step)
+		} else if err := t.json(map[string]any{"name": name, "expires": until, "rotating": authority.Rotating()}); err != nil {
 			return err
 		}
 	}

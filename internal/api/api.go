@@ -42,6 +42,7 @@ type Node interface {
 	Replica() *replica.Replica
 	Behind() (time.Duration, bool)
 	Ready() bool
+	Withdrawn() bool
 	Status() node.Status
 	Members() []node.MemberStatus
 	Leaving(name string) bool

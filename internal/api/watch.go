@@ -69,7 +69,7 @@ func (s *stream) follow(watcher *replica.Watcher) {
 	ctx, cancel := admission.UntilStop(s.r)
 	defer cancel()
 	s.flush()
-	for sent := time.Now(); s.err == nil; {
+	for sent := time.Now(); s.err == nil && !s.node.Withdrawn(); {
 		changes, err := nextChanges(ctx, watcher)
 		if !s.send(changes, cmp.Or(err, s.authenticate())) {
 			return

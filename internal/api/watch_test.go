@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -212,4 +213,21 @@ func TestAWatchReportsThoughEachReadTakesOverASecond(t *testing.T) {
 			c.T.Errorf("%d changes came in a minute:\n%.500s", got, answer.Body)
 		}
 	})
+}
+
+type withdrawing struct {
+	Node
+	withdrawn atomic.Bool
+}
+
+func (n *withdrawing) Withdrawn() bool { return n.withdrawn.Load() }
+
+func TestAWatchEndsOnceItsMemberKnowsThatItIsRemoved(t *testing.T) {
+	d, n := found(t), &withdrawing{}
+	d.wrap = func(real Node) Node { n.Node = real; return n }
+	events := d.start().watch("")
+	n.withdrawn.Store(true)
+	if name, _ := events.next(); name != "" {
+		t.Errorf("it went on with %q", name)
+	}
 }

@@ -43,7 +43,7 @@ var errNoBackup = errors.New("it is cut short, or is not a backup")
 // Backup writes a tar archive of the records as they are at one moment. It checks every
 // byte that it copies, and fails with replica.ErrDamaged unless the archive can be restored.
 func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
-	r, err := n.admit(replica.Session{})
+	r, err := admitRead(n, replica.Session{})
 	if err != nil {
 		return err
 	}

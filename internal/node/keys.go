@@ -28,6 +28,15 @@ func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 	return nil, replica.ErrSessionLost
 }
 
+// admitRead is admit for a call that shows records.
+func admitRead(n *Node, after replica.Session) (*replica.Replica, error) {
+	r, err := n.admit(after)
+	if n.Withdrawn() {
+		return nil, ErrRemoved
+	}
+	return r, err
+}
+
 // syncingIfDamaged hides a failure that the node is about to mend by opening the replica again.
 func syncingIfDamaged(err error) error {
 	if reopens(err) {
@@ -38,7 +47,7 @@ func syncingIfDamaged(err error) error {
 
 // read asks the replica, if that may answer the client.
 func read[T any](n *Node, after replica.Session, ask func(*replica.Replica) (T, replica.Session, error)) (answer T, at replica.Session, err error) {
-	r, err := n.admit(after)
+	r, err := admitRead(n, after)
 	if err != nil {
 		return answer, at, err
 	}

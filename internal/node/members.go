@@ -32,15 +32,17 @@ func (n *Node) MemberName(id causal.MemberID) string {
 }
 
 // Revoked reports whether the token with that ID has been revoked.
-func (n *Node) Revoked(tokenID string) bool { return n.roster().Revoked(tokenID) }
+func (n *Node) Revoked(tokenID string) bool {
+	return n.roster().Revoked(tokenID) || n.incarnation.Load().gossip.Revoked.Has(tokenID)
+}
 
 // Revocations returns the IDs of the revoked tokens.
 func (n *Node) Revocations() []string { return n.roster().Revocations() }
 
 // Revoke makes every member refuse a token, as soon as it hears.
 func (n *Node) Revoke(ctx context.Context, tokenID string) error {
-	r, err := n.admitFact()
-	if err != nil || n.Revoked(tokenID) {
+	r, err := admitRescue(n)
+	if err != nil || n.roster().Revoked(tokenID) {
 		return err
 	}
 	return r.Membership().Declare(ctx, roster.Fact{Revoked: tokenID})
@@ -48,7 +50,7 @@ func (n *Node) Revoke(ctx context.Context, tokenID string) error {
 
 // AddMember admits a member. From then on, trimming waits for it.
 func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
-	r, err := n.admitFact()
+	r, err := admitRescue(n)
 	if err != nil {
 		return err
 	}
@@ -66,12 +68,29 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 	if err := roster.CheckAddress(m, members.Members()); err != nil {
 		return err
 	}
-	return r.Membership().Declare(ctx, roster.Fact{Admitted: &m})
+	return admitAll(ctx, r, append(members.Unrecorded(), m))
+}
+
+func admitAll(ctx context.Context, r *replica.Replica, members []roster.Member) error {
+	for _, m := range members {
+		if err := r.Membership().Declare(ctx, roster.Fact{Admitted: &m}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUndeclared admits those that have been let in on their certificates alone, so that they can be seen and removed.
+func listUndeclared(ctx context.Context, n *Node, current *incarnation) {
+	callers := current.gossip.Undeclared.Overdue(n.roster())
+	if len(callers) > 0 && !n.departing() && admitAll(ctx, current.replica, callers) == nil { // each round tries again
+		n.opts.Logger.Warn("members that nobody had added have called, and are now listed", "members", callers, "action", "remove any that you do not know, with --force")
+	}
 }
 
 // SetAddress changes where a member is called, at each other member as soon as it hears.
 func (n *Node) SetAddress(ctx context.Context, name, address string) error {
-	r, err := n.admitFact()
+	r, err := admitFact(n)
 	if err != nil {
 		return err
 	}
@@ -104,7 +123,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	case m.ID == n.Self().ID:
 		return false, ErrRemoveSelf
 	}
-	r, err := n.admitFact()
+	r, err := admitFact(n)
 	if err != nil {
 		return false, err
 	}
@@ -130,10 +149,22 @@ func (n *Node) Leaving(name string) bool {
 }
 
 // admitFact returns the replica, if this member may change the roster.
-func (n *Node) admitFact() (*replica.Replica, error) {
+func admitFact(n *Node) (*replica.Replica, error) {
 	if n.departing() {
 		return nil, ErrRemoved
 	}
+	return readyReplica(n)
+}
+
+// admitRescue is admitFact, but a leaving member may act too if none is staying. Otherwise nobody could ever write again.
+func admitRescue(n *Node) (*replica.Replica, error) {
+	if !n.removed() && n.roster().NoneStays() {
+		return readyReplica(n)
+	}
+	return admitFact(n)
+}
+
+func readyReplica(n *Node) (*replica.Replica, error) {
 	if current := n.incarnation.Load(); current.ready() {
 		return current.replica, nil
 	}
@@ -141,13 +172,18 @@ func (n *Node) admitFact() (*replica.Replica, error) {
 }
 
 // departing reports whether this member knows that it is leaving or removed.
-func (n *Node) departing() bool {
-	members, self := n.roster(), n.Self().ID
-	return members.Leaving(self) || members.Removed(self) || n.folder.nodeState.Get().Removed
+func (n *Node) departing() bool { return n.roster().Leaving(n.Self().ID) || n.removed() }
+
+func (n *Node) removed() bool {
+	return n.roster().Removed(n.Self().ID) || n.folder.nodeState.Get().Removed
 }
 
+// Withdrawn reports whether this member serves no records, since it knows that it is removed and gets no more deletes or
+// revocations (R16). The operator can accept that, to export what it holds.
+func (n *Node) Withdrawn() bool { return n.removed() && !n.opts.AcceptStaleData }
+
 // drain is the leaving member's part in its removal.
-func (n *Node) drain(ctx context.Context, current *incarnation) {
+func drain(ctx context.Context, n *Node, current *incarnation) {
 	members, self := current.replica.Roster(), n.Self().ID
 	if !members.Leaving(self) || !current.hasOwnEdits() {
 		return
@@ -161,8 +197,7 @@ func (n *Node) drain(ctx context.Context, current *incarnation) {
 		err = sayStopped(ctx, current, self, members.Attempt(self))
 	}
 	if err == nil && knownToHalf(current) {
-		// It may hold the only copy of what an earlier leaver handed over.
-		edits := current.replica.ClockOf(func(m causal.MemberID) bool { return members.Leaving(m) || members.Removed(m) })
+		edits := current.replica.Clock() // it may hold the only copy of anyone's
 		err = current.replica.Membership().Declare(ctx, roster.Fact{Drained: self, Attempt: members.Attempt(self), Edits: edits.Append(nil)})
 	}
 	if err != nil {

@@ -116,7 +116,8 @@ func (n *Node) keep(ctx context.Context) {
 			}
 		} else if n.recoverOwnEdits(ctx, current); current.gossip.Ready() {
 			n.noteDeclared(current)
-			n.drain(ctx, current)
+			listUndeclared(ctx, n, current)
+			drain(ctx, n, current)
 			n.train(ctx, current)
 			n.retireOrigins(ctx, current)
 		}

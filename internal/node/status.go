@@ -134,8 +134,8 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
 		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unvouched: view.Unvouched, Unsent: view.Unsent.Edits, Stranded: view.Unsent.Stranded,
 		Isolated: view.Links == 0 && len(view.Peers) > 0, Alone: len(view.Peers) == 0,
-		Leaving: members.Leaving(self), Removed: members.Removed(self) || disk.Removed,
-		Owes:  disk.Owes || !disk.Removed && !members.Forced(self), // only a refusal says what the others hold
+		Leaving: members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
+		Owes:  disk.Owes || (!disk.Removed || view.Links > 0) && !disk.Forced && !members.Forced(self), // only a refusal says what the others hold, and a link may bring more
 		Owing: members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),
 	}

@@ -26,7 +26,7 @@ func (n *Node) formatStatus() FormatStatus {
 // Finalize pins this member to the newest format that it reads. The others follow as they hear,
 // and the format comes into use once all have (R25). A pinned member cannot go back to an older release.
 func (n *Node) Finalize() (FormatStatus, error) {
-	if _, err := n.admitFact(); err != nil {
+	if _, err := admitFact(n); err != nil {
 		return FormatStatus{}, err
 	}
 	newest := n.format.Reads.Newest

@@ -18,7 +18,7 @@ var (
 	ErrDiskFailed          = errors.New("the disk has failed")
 	ErrOverloaded          = errors.New("the replica is too busy")
 	ErrSessionLost         = errors.New("this replica's history no longer holds the session")
-	ErrLeaving             = errors.New("this member is leaving the cluster, and takes no more writes")
+	ErrLeaving             = errors.New("this member is leaving the cluster, or has left it")
 	ErrClosed              = errors.New("the replica is closed")
 )
 

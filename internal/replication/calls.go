@@ -49,7 +49,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 		if err == nil {
 			err = g.runLink(conn, true, "")
 		} else if errors.Is(err, wire.RefusedRemoved) {
-			g.hearRemoved(conn, detail)
+			removal{g}.hearRemoved(conn, detail)
 		}
 		g.Logger.Debug("no link", "to", g.name(to), "error", err)
 	})
@@ -59,6 +59,7 @@ func (g *Gossip) acceptLink(conn *transport.Conn, address []byte) error {
 	if len(address) > addressBytesMax {
 		return codec.ErrMalformed
 	}
+	g.Undeclared.note(g.Replica.Roster(), conn, string(address))
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (g *Gossip) acceptLink(conn *transport.Conn, address []byte) error {
 // answer serves one call from a peer.
 func (g *Gossip) answer(conn *transport.Conn) {
 	if g.Replica.Roster().Removed(conn.Peer) {
-		g.turnAway(conn)
+		removal{g}.turnAway(conn)
 		return
 	}
 	defer g.track(g.ctx, conn)()
@@ -76,10 +77,11 @@ func (g *Gossip) answer(conn *transport.Conn) {
 	switch {
 	case err != nil:
 	case g.Replica.Roster().Removed(conn.Peer):
-		err = g.refuseRemoved(conn)
+		err = removal{g}.refuseRemoved(conn)
 	case g.removed() && !g.servesWhenRemoved(conn.Peer, kind):
 		err = wire.RefusedSelfRemoved.Send(conn)
 	default:
+		g.Undeclared.note(g.Replica.Roster(), conn, "")
 		err = g.serve(conn, kind, payload)
 	}
 	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "kind", kind, "error", err)

@@ -64,7 +64,9 @@ type Counters struct {
 type Gossip struct {
 	Options
 	// Greeting is over when clients may be answered, if the member is Ready.
-	Greeting *nodestate.Greeting
+	Greeting   *nodestate.Greeting
+	Revoked    Revocations
+	Undeclared Undeclared
 
 	self    causal.MemberID
 	began   time.Time

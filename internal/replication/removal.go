@@ -7,22 +7,27 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
 )
 
 const (
 	// removedCallRounds is how often a drained member that owes nothing asks whether it is still removed.
 	removedCallRounds = 8
-	// dotBytesMax is above the size of any dot.
-	dotBytesMax = 32
+	// owedBytesMax holds a clock of twenty origins for each member of the largest cluster.
+	owedBytesMax = 256 << 10
 )
+
+// A removal is both ends of a call by a member that has been removed.
+type removal struct{ *Gossip }
 
 // turnAway tells a removed member so. It may be a thief, so it gets little time and no
 // memory. Its request for a link is read, or the close could overtake the refusal.
-func (g *Gossip) turnAway(conn *transport.Conn) {
+func (g removal) turnAway(conn *transport.Conn) {
 	ctx, cancel := context.WithTimeout(g.ctx, g.Endpoint.Timeout)
 	defer cancel()
 	defer conn.CloseWith(ctx)()
@@ -31,21 +36,47 @@ func (g *Gossip) turnAway(conn *transport.Conn) {
 	if g.Replica.Roster().Forced(conn.Peer) {
 		return
 	}
-	if payload, err := wire.Expect(conn, wire.KindOwed, dotBytesMax); err == nil {
-		g.noteOwed(ctx, conn.Peer, payload)
+	payload, err := wire.Expect(conn, wire.KindOwed, owedBytesMax)
+	r := codec.NewReader(payload)
+	var held causal.Clock
+	if conn.Format >= format.Second {
+		held = causal.ReadClock(r)
+	} else if d := causal.ReadDot(r); g.Replica.Roster().Removed(d.Origin.Member()) {
+		held = causal.Clock{d.Origin: d.Counter}
+	}
+	if err != nil || r.Done() != nil {
+		return
+	}
+	owed := g.lacking(ctx, held)
+	if len(owed) > 0 && signal.Sleep(ctx, min(g.Round, g.Endpoint.Timeout)/2) { // a live edit may only have reached the caller first
+		owed = g.lacking(ctx, held)
+	}
+	if len(owed) > 0 {
+		g.noteOwed(ctx, conn.Peer, owed)
+	}
+	if conn.Format >= format.Second {
+		_ = conn.Send(wire.KindOwed, owed.Append(nil)) // with no answer, it goes on saying that it owes
 	}
 }
 
+// lacking returns the part of a clock that is not on this disk.
+func (g removal) lacking(ctx context.Context, held causal.Clock) causal.Clock {
+	clock, err := g.Replica.DurableClock(ctx)
+	if err != nil {
+		return held
+	}
+	return g.Replica.Origins().With(clock).Lacking(held)
+}
+
 // noteOwed records a removed member's word that it holds more edits. Only an operator can
-// tell it from a thief, so that opens nothing, and one record serves until an operator acts.
-func (g *Gossip) noteOwed(ctx context.Context, peer causal.MemberID, payload []byte) {
-	r := codec.NewReader(payload)
-	owed, clock := causal.ReadDot(r), g.Replica.Origins().With(g.Replica.Clock())
-	if r.Done() != nil || clock.Delivered(owed) || !g.Ready() || g.removed() {
+// tell it from a thief, so that opens nothing, and one record of one edit serves until an operator acts.
+func (g removal) noteOwed(ctx context.Context, peer causal.MemberID, edits causal.Clock) {
+	owed, clock := anyOf(edits), g.Replica.Origins().With(g.Replica.Clock())
+	if !g.Ready() || g.removed() {
 		return
 	}
 	members, err := g.Replica.Membership().CurrentRoster(ctx)
-	if err != nil || !members.Removed(peer) || !members.Removed(owed.Origin.Member()) || members.Owes(peer, clock) || members.Leaving(g.self) {
+	if err != nil || !members.Removed(peer) || members.Owes(peer, clock) || members.Leaving(g.self) {
 		return
 	}
 	fact := roster.Fact{Owing: peer, Attempt: members.Attempt(peer), Edits: causal.Clock{owed.Origin: owed.Counter}.Append(nil)}
@@ -55,7 +86,7 @@ func (g *Gossip) noteOwed(ctx context.Context, peer causal.MemberID, payload []b
 }
 
 // refuseRemoved also tells a member that was drained which edits of removed members are here.
-func (g *Gossip) refuseRemoved(conn *transport.Conn) error {
+func (g removal) refuseRemoved(conn *transport.Conn) error {
 	members := g.Replica.Roster()
 	if members.Forced(conn.Peer) {
 		return wire.RefusedRemoved.Send(conn)
@@ -63,21 +94,11 @@ func (g *Gossip) refuseRemoved(conn *transport.Conn) error {
 	return wire.RefusedRemoved.SendWith(conn, g.Replica.ClockOf(members.Removed).Append(nil))
 }
 
-// hearRemoved stops this member's writes for good, and tells the peer if it lacks some of
-// them, or some that an earlier leaver may have handed to this member alone.
-func (g *Gossip) hearRemoved(conn *transport.Conn, detail []byte) {
+// hearRemoved stops this member's writes for good, and finds out whether the peer lacks any edit that it holds.
+func (g removal) hearRemoved(conn *transport.Conn, detail []byte) {
 	forced := len(detail) == 0
-	var owed []causal.Dot
-	if !forced {
-		recoveringEdits, members := g.RecoveringEdits(), g.Replica.Roster()
-		held := g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self || members.Removed(m) })
-		if recoveringEdits { // the clock does not show those, so it names its next edit, which no peer has
-			held[g.Replica.Origin()]++
-		}
-		owed = g.Replica.Origins().With(causal.ReadClock(codec.NewReader(detail))).Lacking(held).Dots()
-	}
+	owes := !forced && (g.Replica.StopWrites(g.ctx) != nil || g.owes(conn, causal.ReadClock(codec.NewReader(detail))))
 	disk := g.NodeState.Get()
-	owes := len(owed) > 0
 	if !disk.Removed || disk.Owes != owes || forced && !disk.Forced {
 		g.NodeState.Change(func(s *nodestate.State) {
 			s.Removed, s.Forced = true, s.Forced || forced
@@ -85,11 +106,31 @@ func (g *Gossip) hearRemoved(conn *transport.Conn, detail []byte) {
 		})
 		g.saveNodeState()
 	}
+}
+
+// owes tells a peer that has refused this member what it holds, and reports whether the peer lacks any of that.
+// The refusal said what the peer has of removed members' edits, and in format 1 nothing more can be asked.
+func (g removal) owes(conn *transport.Conn, peerHas causal.Clock) bool {
+	recoveringEdits, members, asks := g.RecoveringEdits(), g.Replica.Roster(), conn.Format >= format.Second
+	held := g.Replica.ClockOf(func(m causal.MemberID) bool { return asks || m == g.self || members.Removed(m) })
+	if recoveringEdits { // the clock does not show those, so it names its next edit, which no peer has
+		held[g.Replica.Origin()]++
+	}
+	if asks {
+		err := conn.Send(wire.KindOwed, held.Append(nil))
+		lacking, answerErr := wire.Expect(conn, wire.KindOwed, owedBytesMax)
+		return err != nil || answerErr != nil || len(causal.ReadClock(codec.NewReader(lacking))) > 0
+	}
+	owed := g.Replica.Origins().With(peerHas).Lacking(held)
 	if len(owed) > 0 {
 		// The peer ignores an edit of a member that it does not know to be removed, so each call picks afresh.
-		_ = conn.Send(wire.KindOwed, owed[rand.N(len(owed))].Append(nil))
+		_ = conn.Send(wire.KindOwed, anyOf(owed).Append(nil))
 	}
+	return len(owed) > 0
 }
+
+// anyOf returns one entry of a clock that has some.
+func anyOf(edits causal.Clock) causal.Dot { return edits.Dots()[rand.N(len(edits))] }
 
 // removed reports whether this member has been told that it is out of the cluster.
 func (g *Gossip) removed() bool {

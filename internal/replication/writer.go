@@ -22,6 +22,8 @@ type writer struct {
 	clocks         causal.Abridger
 	forks          fork.Watch
 	live           *stream.Live
+	toldRevoked    map[string]bool
+	revokedAt      time.Time // when those were last reviewed
 	frame          []byte
 	linger         time.Duration
 	sentAt, pingAt time.Time
@@ -33,7 +35,7 @@ type writer struct {
 
 // write sends messages and edits as they come. An idle link sends at once, and a busy one after each linger.
 func (l *link) write(ctx context.Context) error {
-	w := &writer{link: l, turn: signal.NewMutex(), live: stream.NewLive(l.g.Replica), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
+	w := &writer{link: l, turn: signal.NewMutex(), toldRevoked: map[string]bool{}, live: stream.NewLive(l.g.Replica), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
 	close(w.served)
 	defer func() {
 		l.conn.Close()
@@ -100,6 +102,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		} else if !sends {
 			w.conn.Queue(wire.KindPing, nil)
 		}
+		w.queueRevoked(now)
 		w.queueDot(wire.KindHolds, question)
 		w.queueDot(wire.KindHeld, answer)
 		w.sentAt, err = now, w.conn.Flush()

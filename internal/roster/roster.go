@@ -46,8 +46,8 @@ type Fact struct {
 	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
 	// higher one reopens it again: earlier drains, debts and unforced removals are then void.
 	Attempt uint64 `json:"attempt,omitempty"`
-	// Edits is the encoded clock of what a Drained member hands over: all its own
-	// edits, and those that it holds of others who are leaving or have left. A removal
+	// Edits is the encoded clock of what a Drained member hands over: all that it
+	// holds, whoever made it. A removal
 	// repeats the member's own part, which is what tells it from a forced one.
 	Edits []byte `json:"edits,omitempty"`
 }
@@ -92,6 +92,7 @@ func Reserved(key string) bool { return strings.HasPrefix(key, Prefix) }
 // A Roster is the membership as one replica knows it. It never changes.
 type Roster struct {
 	all        map[causal.MemberID]Member
+	recorded   map[causal.MemberID]bool // its admission is a record, and not only in the identity
 	departures map[causal.MemberID]departure
 	revoked    map[string]bool
 	moves      map[causal.MemberID]Move // the latest of each member
@@ -108,7 +109,7 @@ type departure struct {
 // New returns the roster made by the founders and the values of the roster's
 // records. It skips values that it cannot read, which a later version may write.
 func New(founders []Member, values [][]byte) *Roster {
-	r := &Roster{all: map[causal.MemberID]Member{}, departures: map[causal.MemberID]departure{}, revoked: map[string]bool{}, moves: map[causal.MemberID]Move{}}
+	r := &Roster{all: map[causal.MemberID]Member{}, recorded: map[causal.MemberID]bool{}, departures: map[causal.MemberID]departure{}, revoked: map[string]bool{}, moves: map[causal.MemberID]Move{}}
 	for _, m := range founders {
 		r.all[m.ID] = m
 	}
@@ -131,7 +132,9 @@ func New(founders []Member, values [][]byte) *Roster {
 func (r *Roster) learn(f Fact) {
 	switch id := cmp.Or(f.Leaving, f.Stopped, f.Drained, f.Removed, f.Owing); {
 	case f.Admitted != nil:
-		r.all[f.Admitted.ID] = *f.Admitted
+		if r.recorded[f.Admitted.ID] = true; f.Admitted.Address != "" || r.all[f.Admitted.ID].Address == "" { // a caller may be listed with none
+			r.all[f.Admitted.ID] = *f.Admitted
+		}
 	case f.Moved != nil:
 		r.learnMove(*f.Moved)
 	case id != 0:
@@ -173,6 +176,16 @@ func (r *Roster) Members() []Member { return r.members }
 // All returns every member there has ever been, in ID order.
 func (r *Roster) All() []Member {
 	return slices.SortedFunc(maps.Values(r.all), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// Unrecorded returns the removed founders that no record names. A joiner's identity leaves them out too.
+func (r *Roster) Unrecorded() []Member {
+	return slices.DeleteFunc(r.All(), func(m Member) bool { return r.recorded[m.ID] || !r.Removed(m.ID) })
+}
+
+// NoneStays reports whether every member is leaving, as after removals that crossed.
+func (r *Roster) NoneStays() bool {
+	return !slices.ContainsFunc(r.members, func(m Member) bool { return !r.Leaving(m.ID) })
 }
 
 // Declared counts every member there has ever been.

@@ -26,6 +26,9 @@ import (
 // ErrNotRotating is returned for an attempt to finish a rotation that has not begun.
 var ErrNotRotating = errors.New("no rotation has begun")
 
+// Rotating reports whether a rotation has begun and not finished. A depot may then have another key than its folder here.
+func (a *Authority) Rotating() bool { return a.previous != nil }
+
 // BeginRotation takes the first step for the cluster that was founded in dir.
 func BeginRotation(dir string) error {
 	admin := filepath.Join(dir, AdminDir)

@@ -45,6 +45,7 @@ type Facts struct {
 	Incomplete       bool
 	Unvouched        []string
 	Leaving, Removed bool
+	NoneStays        bool // every member is leaving
 	// Stranded says that the Unsent edits, which no other member is known to hold, have stopped leaving.
 	Stranded bool
 	Unsent   uint64
@@ -182,12 +183,15 @@ func departing(f Facts) *Condition {
 	switch {
 	case f.Removed && f.Owes:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster, and may hold edits that it has not handed over",
-			"it takes no writes, and those edits may be nowhere else",
+			"it serves no records, and those edits may be nowhere else",
 			"keep it running and in reach of the others; if they say removal_incomplete, remove it again"}
 	case f.Removed:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster",
-			"it takes no writes, and its records are no longer kept up to date",
+			"it serves no records, since they are no longer kept up to date",
 			"stop the node; to bring the depot back, add it as a new member"}
+	case f.Leaving && f.NoneStays:
+		return &Condition{"member_leaving", Critical, "every member is being removed, this one too", "no member takes writes",
+			"add a member with depot member add, and then ask that one to finish the removals"}
 	case f.Leaving:
 		return &Condition{"member_leaving", Info, "this member is being removed", "it takes no more writes",
 			"keep it running, and in reach of half of the others, until it says member_removed"}

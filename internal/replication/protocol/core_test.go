@@ -195,7 +195,7 @@ func TestAPeerThatWithholdsItsStateDeltaIsAskedForItsLogAndEverLessOften(t *test
 			answered++
 			r.step(DeltaEnded{Sender: 2, Failed: true, Withheld: true, Speed: math.Inf(1)})
 		}
-		if r.Phase().paused() {
+		if r.Phase().Paused() {
 			paused++
 		}
 	}

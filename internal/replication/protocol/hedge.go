@@ -43,7 +43,7 @@ func (h *hedges) tick(blocked []Blocked) {
 	}
 	h.withdraw()
 	const silentMax = 2 // with more, the trouble is here
-	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.Phase().paused() {
+	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.Phase().Paused() {
 		h.awaited = nil
 		return
 	}

@@ -101,7 +101,7 @@ func (c *Core) linkDown(peer causal.MemberID) {
 func (c *Core) receive(l *link, m *Message) {
 	l.heardAt = c.now
 	l.delay.note(c.now.Sub(l.opened), m.SentAt)
-	l.woken = l.woken || l.status.Phase.paused() != m.Phase.paused()
+	l.woken = l.woken || l.status.Phase.Paused() != m.Phase.Paused()
 	l.status = m.Status
 	c.priceLink(l)
 	c.hearReports(l, m.Reports)

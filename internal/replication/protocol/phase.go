@@ -26,7 +26,8 @@ var phaseNames = [...]string{"live", "joining", "catching_up", "refused", "recei
 
 func (p Phase) String() string { return phaseNames[min(p, Halted)] }
 
-func (p Phase) paused() bool { return p > Joining }
+// Paused reports whether a member in this phase is pushed no edits.
+func (p Phase) Paused() bool { return p > Joining }
 
 // Phase returns this member's phase.
 func (c *Core) Phase() Phase {
@@ -60,7 +61,7 @@ func (c *Core) refuse(lacking causal.Clock) {
 
 // review derives the status from the state, and tells the links of any change.
 func (c *Core) review() {
-	if c.Phase().paused() || len(c.links) == 0 {
+	if c.Phase().Paused() || len(c.links) == 0 {
 		c.joining = true
 		for _, l := range c.links {
 			l.level = nil
@@ -72,7 +73,7 @@ func (c *Core) review() {
 			s.Serving++
 		}
 	}
-	if c.status.Phase.paused() && !s.Phase.paused() {
+	if c.status.Phase.Paused() && !s.Phase.Paused() {
 		for member := range c.routes.Reachable {
 			c.resubscribe(member)
 		}

@@ -131,7 +131,7 @@ func (c *Core) hearSummary(l *link, s *Summary) {
 	if first {
 		c.repair.meet(l)
 	}
-	if l.level == nil && !c.Phase().paused() {
+	if l.level == nil && !c.Phase().Paused() {
 		l.level = l.ahead.Clone()
 		c.judgeJoining()
 	}

@@ -20,7 +20,8 @@ import (
 //
 // A frame is its kind, its length and its bytes.
 type Conn struct {
-	Peer causal.MemberID
+	Peer     causal.MemberID
+	PeerName string // as its certificate says
 	// Format is that of all that is sent on it, as the handshake agreed.
 	Format int
 

@@ -105,6 +105,6 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 		return nil, err
 	}
 	conn := newConn(peer, w, inFormat(agreed, secured))
-	conn.Format = agreed
+	conn.Format, conn.PeerName = agreed, secured.ConnectionState().PeerCertificates[0].Subject.CommonName
 	return conn, nil
 }

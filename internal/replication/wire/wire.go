@@ -42,11 +42,12 @@ const (
 	KindValues
 	KindResync      // a transfer that will ask for every record
 	KindRemovedLink // a link whose caller has been told that it is removed
-	KindOwed        // its answer to being refused: one edit that it holds and the peer lacks
+	KindOwed        // its answer to being refused: edits that it holds and the peer may lack; and since format 2, those that it does lack
 	KindHeads       // each origin's digest, in full at a link's start and a few each round (R15)
 	KindSteps       // some of an origin's history, and what the peer finds of it
 	KindTurn        // the end of one end's questions
 	KindRange       // a request for damaged records, and its reply
+	KindRevoked     // the IDs of revoked tokens; since format 2
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.

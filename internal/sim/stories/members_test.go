@@ -377,7 +377,7 @@ func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testi
 					edits := a.Clock().Total()
 					c.Rounds(sim.ConvergeRounds)
 					a.Want(wagon)
-					leaving.Want("secret")
+					check(c, !stores(c, leaving, "secret"), "it has been sent a later write")
 					check(c, a.Status().Members == 2 && a.Clock().Total() <= edits+1, "its word alone has changed something")
 
 					c.Await("the second removal", sim.ConvergeRounds, remove(c, a, leaving, force))
@@ -387,7 +387,7 @@ func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testi
 					b.Want("deleted")
 					if force {
 						b.Want(wagon)
-						leaving.Want("secret")
+						check(c, !stores(c, leaving, "secret"), "it has been sent a later write")
 					} else {
 						b.Want(wagon, "taken after the drain")
 					}
@@ -395,6 +395,14 @@ func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testi
 			})
 		}
 	}
+}
+
+// stores reports whether a member's replica has a value of a key, whether or not it would serve that.
+func stores(c *sim.Cluster, m *sim.Member, key string) bool {
+	item, _, err := m.Node().Replica().Get(c.T.Context(), key)
+	c.Must(err)
+	defer item.Close()
+	return item.Exists()
 }
 
 // The edit replaces another member's, so it cannot be put back until the store has been refilled.
@@ -435,6 +443,7 @@ func TestARemovedMemberSaysThatItHoldsAnEarlierLeaversWrites(t *testing.T) {
 		staying, second, first := abc(c)
 		c.Converge()
 		c.Partition(first)
+		c.Await("its links to close", sim.ConvergeRounds, func() bool { return has(first, "no_peers") }) // or they would hold the news, and bring it once mended
 		remove(c, staying, second, false)()
 		c.Await("it to drain", 10, func() bool { _, drained := staying.Node().Replica().Roster().Drained(second.ID); return drained })
 		second.Wipe()

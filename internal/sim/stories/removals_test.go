@@ -1,0 +1,183 @@
+package stories
+
+import (
+	"io"
+	"slices"
+	"testing"
+
+	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// The author stays a member, and its disk is lost. So the leaver has the only copy, which crosses the link slowly.
+func TestADrainHandsOverTheWritesOfAMemberWhoseDiskWasLost(t *testing.T) {
+	t.Parallel()
+	for _, release := range []format.Range{older, format.Supported} {
+		sim.Run(t, sim.Config{Members: 4, RepairRate: 8 << 10, Formats: release}, func(c *sim.Cluster) {
+			staying, leaving, author := abc(c)
+			c.Converge()
+			c.Partition(leaving, author)
+			c.Await("the links to close", sim.ConvergeRounds, func() bool { return staying.Status().Neighbours == 1 })
+			for i := range 400 {
+				fill(author, i, 1)
+			}
+			c.Converge(leaving, author)
+			author.Wipe()
+			c.Await("its last link to close", sim.ConvergeRounds, func() bool { return has(leaving, "no_peers") }) // or the edits would be pushed, at full speed
+			c.Heal()
+			c.Await("the removal", 200, remove(c, staying, leaving, false))
+			c.Await("it to say that its disk may go", sim.ConvergeRounds, func() bool { return handedOver(leaving) })
+			leaving.Wipe()
+			c.Rounds(sim.ConvergeRounds)
+			check(c, len(staying.Items()) == 400, "%d records of 400 are left", len(staying.Items()))
+		})
+	}
+}
+
+func TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		staying, leaving, author := abc(c)
+		c.Converge()
+		remove(c, staying, leaving, false)()
+		c.Await("it to drain", 10, func() bool { _, drained := staying.Node().Replica().Roster().Drained(leaving.ID); return drained })
+		c.Converge()
+		c.Partition(staying)
+		c.Await("its links to close", sim.ConvergeRounds, func() bool { return has(staying, "no_peers") })
+		author.Put(wagon, "on two disks", nil)
+		c.Converge(leaving, author)
+		author.Wipe()
+		c.Await("the removal", 3, remove(c, staying, leaving, false))
+
+		c.Heal()
+		c.Await("the operator to be told", sim.ConvergeRounds, func() bool {
+			check(c, !handedOver(leaving), "it says that its disk may go")
+			return has(staying, "removal_incomplete")
+		})
+		c.Await("it to be removed again", sim.ConvergeRounds, remove(c, staying, leaving, false))
+		c.Await("it to say so", sim.ConvergeRounds, func() bool { return handedOver(leaving) })
+		staying.Want(wagon, "on two disks")
+	})
+}
+
+func TestARemovedMemberOwesNothingOfOriginsThatHaveSinceBeenRetired(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, gone := abc(c)
+		first := b.Put(wagon, "x", nil)[0].Dot.Origin
+		c.Converge()
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, false))
+		for i := 0; a.Node().Replica().Clock()[first] > 0; i++ {
+			check(c, i < 20, "the origin has not left the clock")
+			restart(c, b)
+			fill(b, i, 1)
+			c.Rounds(10)
+		}
+		for range sim.ConvergeRounds {
+			c.Rounds(1)
+			check(c, handedOver(gone) && !has(a, "removal_incomplete"), "it is taken to hold edits that the others lack")
+		}
+	})
+}
+
+func TestARemovedMemberServesNoRecordsUnlessTheOperatorAcceptsStaleOnes(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, _, gone := abc(c)
+		seen := a.Put(wagon, "fit to run", nil)
+		settle(c)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, false))
+		c.Await("it to know", sim.ConvergeRounds, func() bool { return handedOver(gone) })
+		a.Delete(wagon, seen)
+		c.Partition(gone)
+		for range 2 {
+			_, err := tryRead(c, gone, replica.Session{})
+			wantError(c, "a read", err, node.ErrRemoved)
+			_, err = changes(gone, replica.FeedQuery{})
+			wantError(c, "the feed", err, node.ErrRemoved)
+			wantError(c, "a backup", gone.Node().Backup(c.T.Context(), io.Discard), node.ErrRemoved)
+			restart(c, gone)
+		}
+		gone.Options.AcceptStaleData = true
+		restart(c, gone)
+		gone.Want(wagon, "fit to run")
+	})
+}
+
+func TestARevocationReachesAFullMemberAndThoseBehindIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, full, behind := abc(c)
+		c.Net.Cut(a, behind)
+		settle(c)
+		full.Disk.SetCapacity(full.Disk.Used())
+		fill(a, 0, 1000)
+		c.Rounds(5)
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		c.Await("the revocation", sim.ConvergeRounds, every(c.Members, func(m *sim.Member) bool { return m.Node().Revoked("stolen") }))
+		check(c, has(full, "disk_full") && len(behind.Node().Revocations()) == 0, "the record came after all")
+		check(c, !full.Node().Revoked("another"), "it refuses every token")
+	})
+}
+
+func TestAnIdentityThatWasNeverDeclaredIsListedAndCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, founders := c.Members[0], c.Members[:3]
+		a.Put(wagon, "x", nil)
+		settle(c)
+		stranger := c.Recruit()
+		stranger.Start()
+		c.Await("it to copy the records", sim.ConvergeRounds, stranger.Node().Ready)
+		c.Partition(stranger)
+		c.Await("it to be listed", 2*sim.ConvergeRounds, every(founders, func(m *sim.Member) bool {
+			return slices.ContainsFunc(m.Node().Members(), func(s node.MemberStatus) bool { return s.ID == stranger.ID && s.Name == stranger.Name })
+		}))
+		check(c, remove(c, a, stranger, true)(), "force did not remove it")
+		c.Converge(founders...)
+		a.Put("secret", "x", nil)
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		check(c, !stores(c, stranger, "secret"), "it has been sent a later write")
+	})
+}
+
+func TestAnAdmissionCanSpreadThroughTheNewMemberItself(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		c.Converge()
+		c.Net.Cut(a, b)
+		c.Join(a)
+		a.Put(wagon, "x", nil)
+		c.Converge()
+		b.Want(wagon, "x")
+	})
+}
+
+func TestAMemberIsAddedToAClusterInWhichAllAreLeaving(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		a.Put(wagon, "x", nil)
+		c.Converge()
+		c.Partition(a)
+		remove(c, a, b, false)()
+		remove(c, b, a, false)()
+		c.Heal()
+		c.Converge()
+		c.Rounds(5)
+		_, err := a.Node().RemoveMember(c.T.Context(), b.Name, true)
+		wantError(c, "a removal by a leaver", err, node.ErrRemoved)
+
+		heir := c.Join(a)
+		c.Await("the new member", sim.ConvergeRounds, heir.Node().Ready)
+		heir.Put("later", "x", nil)
+		for _, leaver := range []*sim.Member{a, b} {
+			c.Await("the removal", sim.ConvergeRounds, remove(c, heir, leaver, false))
+		}
+		heir.Want(wagon, "x")
+	})
+}
