@@ -263,3 +263,5 @@ Its status is `Fixed` or `Open`.
 | [O11: A joiner never learned who a removed founder was](bug-o11-joiner-and-removed-founders.md) | 2027-01-05 | Fixed |
 | [O12: Two removals that crossed left a cluster that could never write again](bug-o12-crossed-removals.md) | 2027-01-05 | Fixed |
 | [O10: A certificate that was renewed during a rotation stopped the next start](bug-o10-renewal-during-rotation.md) | 2027-01-05 | Fixed |
+| [D9: Increments left whole paths in the trails](bug-d9-paths-in-trails.md) | 2027-01-05 | Fixed |
+| [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Open |

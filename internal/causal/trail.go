@@ -60,6 +60,15 @@ func (t Trail) Split(at uint64) (before, beyond Trail) {
 	return before, Trail{t.Origin, before.Last, t.Last, t.Batches[min(len(before.Batches), len(t.Batches)):]}
 }
 
+// WithoutNotes returns a copy of t that has only its digests.
+func (t Trail) WithoutNotes() Trail {
+	bare := NewTrail(Dot{t.Origin, t.After})
+	for h := range t.Heads() {
+		bare.Extend(h, nil)
+	}
+	return bare
+}
+
 // A Finding is what a replica can say of a peer's Head.
 type Finding byte
 

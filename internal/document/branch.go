@@ -1,6 +1,10 @@
 package document
 
 import (
+	"iter"
+
+	"github.com/cespare/xxhash/v2"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 )
@@ -15,22 +19,54 @@ type Branch struct {
 	shared latest // each such series, as it was at the fork
 	// offsets has those of the renamed series that the record holds.
 	offsets latest
+	// paths has those of the record's counters, by their short forms.
+	paths map[string]string
 }
 
 // NewBranch returns a Branch that has learned nothing.
-func NewBranch(f causal.Fork) *Branch { return &Branch{f, latest{}, latest{}} }
+func NewBranch(f causal.Fork) *Branch { return &Branch{f, latest{}, latest{}, map[string]string{}} }
 
 // appendContinued adds to an edit's Sums the sum that it goes on from, which is of its own origin.
 func appendContinued(b []byte, path string, s sum) []byte {
 	return s.append(codec.AppendUint(codec.AppendBytes(b, path), s.last.Counter))
 }
 
-// Learn is given the Sums of the branch's edits. It reports whether the document needs a Correction.
+// continued yields each path and sum in an edit's Sums.
+func continued(sums []byte, origin causal.Origin) iter.Seq2[string, sum] {
+	return func(yield func(string, sum) bool) {
+		for r := codec.NewReader(sums); r.More(); {
+			path := string(r.Bytes())
+			if s := readSum(r, causal.Dot{Origin: origin, Counter: r.Uint()}); r.Failed() || !yield(path, s) {
+				return
+			}
+		}
+	}
+}
+
+// shortPath returns a path, or its hash if that is shorter. No path begins as a hash does.
+func shortPath(path string) string {
+	const hashBytes = 1 + 8
+	if len(path) <= hashBytes {
+		return path
+	}
+	return string(codec.AppendFixed([]byte("#"), xxhash.Sum64String(path)))
+}
+
+// ShortSums returns an edit's Sums with hashes for its long paths, which may be a hundred times as long as the patch. Release 1.0 cannot learn from those.
+func ShortSums(sums []byte) (short []byte) {
+	for path, s := range continued(sums, 0) {
+		short = appendContinued(short, shortPath(path), s)
+	}
+	return short
+}
+
+// Learn is given the Sums of the branch's edits, whole or short. It reports whether the document may need Corrections.
 func (b *Branch) Learn(sums []byte) bool {
-	for r := codec.NewReader(sums); r.More(); {
-		path := string(r.Bytes())
-		if s := readSum(r, causal.Dot{Origin: b.fork.Origin, Counter: r.Uint()}); !r.Failed() && validPath(path) && !b.fork.Doubles(s.last) {
-			b.shared.raise(path, s)
+	for path, s := range continued(sums, b.fork.Origin) {
+		if !b.fork.Doubles(s.last) {
+			if b.shared.raise(shortPath(path), s); validPath(path) {
+				b.paths[shortPath(path)] = path
+			}
 		}
 	}
 	return len(b.shared) > 0
@@ -44,7 +80,11 @@ func (b *Branch) Rename(stored causal.Version) (patch []byte) {
 	}
 	changed := false
 	for i := range v.parts {
-		if p := &v.parts[i]; p.kind == kindOffset && b.fork.Doubles(p.sum.last) {
+		p := &v.parts[i]
+		if !p.seenByDot() && len(b.shared) > 0 {
+			b.paths[shortPath(p.path)] = p.path
+		}
+		if p.kind == kindOffset && b.fork.Doubles(p.sum.last) {
 			b.offsets.raise(p.path, p.sum)
 			p.sum, changed = b.renamed(p.sum), true
 		}
@@ -60,7 +100,7 @@ func (b *Branch) renamed(s sum) sum {
 	return s
 }
 
-// corrects reports whether v is a Correction.
+// corrects reports whether v is one of the Corrections.
 func (v *version) corrects() bool { return len(v.parts) > 0 && v.parts[0].restored }
 
 // renamed returns the first dot of the renamed series, for a restored sum. Its offset is the correction's next part.
@@ -73,18 +113,29 @@ func (p *part) renamed() causal.Dot {
 	return causal.Dot{}
 }
 
-// Correction returns the value of a version to add, once every other has been renamed.
-// Any number of replicas may add one.
-func (b *Branch) Correction() []byte {
+// Corrections returns the values of the versions to add, once every other has been renamed.
+// Any number of replicas may add them.
+func (b *Branch) Corrections() (values [][]byte) {
 	var parts []part
+	size := 0
 	for _, key := range (sight{sums: b.shared}).series() {
+		path, held := b.paths[key.path]
+		if !held { // so nothing counts twice
+			continue
+		}
 		shared := b.shared[key]
 		parts = append(parts,
-			part{field: field{path: key.path, kind: kindSum}, sum: shared, restored: true},
-			part{field: field{path: key.path, kind: kindOffset}, sum: b.renamed(shared), loose: true})
-		if b.offsets.covers(key.path, shared) { // a write has since replaced it, as part of the renamed series
-			parts = append(parts, part{field: field{path: key.path, kind: kindOffset}, sum: shared, loose: true})
+			part{field: field{path: path, kind: kindSum}, sum: shared, restored: true},
+			part{field: field{path: path, kind: kindOffset}, sum: b.renamed(shared), loose: true})
+		if b.offsets.covers(path, shared) { // a write has since replaced it, as part of the renamed series
+			parts = append(parts, part{field: field{path: path, kind: kindOffset}, sum: shared, loose: true})
+		}
+		if size += 3 * (partBytes + len(path)); size > BytesMax/2 { // no value may pass BytesMax
+			values, parts, size = append(values, appendCounters([]byte("null"), parts)), nil, 0
 		}
 	}
-	return appendCounters([]byte("null"), parts)
+	if len(parts) > 0 {
+		values = append(values, appendCounters([]byte("null"), parts))
+	}
+	return values
 }

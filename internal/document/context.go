@@ -34,7 +34,10 @@ func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []
 			if len(read) == 0 {
 				break
 			}
-			note, read = noteOf(read[0].parts, func(p *part) bool { return !p.cut }), read[1:]
+			if note = noteOf(read[0].parts, func(p *part) bool { return !p.cut }); read[0].idle {
+				note = noteSpelled
+			}
+			read = read[1:]
 		}
 		seen := causal.Version{Dot: v.Dot, Time: v.Time, Tombstone: v.Tombstone}
 		for _, a := range v.Ancestors {

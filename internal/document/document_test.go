@@ -460,7 +460,7 @@ func TestAFoldedSumThatHasForkedCountsOnce(t *testing.T) {
 		branch := document.NewBranch(fork)
 		branch.Learn(b.Edits[0].Sums)
 		york.Change(key, causal.Change{Adds: []causal.Version{{Dot: fork.Dot(b.First), Value: b.Edits[0].Value}}})
-		york.Change(key, causal.Change{Adds: []causal.Version{{Dot: causal.Dot{Origin: causal.NewOrigin(2, uint64(80+i)), Counter: 1}, Value: branch.Correction()}}})
+		york.Change(key, causal.Change{Adds: []causal.Version{{Dot: causal.Dot{Origin: causal.NewOrigin(2, uint64(80+i)), Counter: 1}, Value: branch.Corrections()[0]}}})
 		york.shows(fmt.Sprintf(`{"n":%d}`, 1124+1000*i))
 	}
 }

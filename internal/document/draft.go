@@ -232,8 +232,11 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 	}
 	for _, v := range d.doc.versions {
 		wanted := d.needed[v]
+		if v.idle {
+			kept[v.Dot] = true
+		}
 		cut, _ := causal.CutParts(len(v.parts)+v.dropped, func(i int) bool {
-			if i >= len(v.parts) { // elsewhere, the edit that cut it may be still to come
+			if v.idle || i >= len(v.parts) { // elsewhere, the edit that cut it may be still to come
 				return false
 			}
 			p := &v.parts[i]

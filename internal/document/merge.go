@@ -59,10 +59,14 @@ type Value struct {
 func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_ *Document, err error) {
 	d := &Document{record: record, versions: make([]*version, 0, len(record.Versions))}
 	fields := 0
+	var idle idleOffsets
 	for _, v := range record.Versions {
 		if v.Tombstone {
 			continue
-		} else if d.partial = d.memory > MemoryMax; d.partial {
+		} else if d.memory > MemoryMax {
+			idle.shed(d)
+		}
+		if d.partial = d.memory > MemoryMax; d.partial {
 			break
 		}
 		if v.Value, err = decode(v); err != nil {
@@ -74,6 +78,7 @@ func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_
 		}
 		d.versions, d.memory, fields = append(d.versions, parsed), d.memory+parsed.memory(), max(fields, len(parsed.parts))
 	}
+	idle.restore(d)
 	fields++ // the longest patch is the best guess, and a later one may add another
 	d.nodes, d.spare = make(map[string]*node, fields+1), make([]node, fields)
 	d.nodes[""] = &node{children: make([]*node, 0, fields)}

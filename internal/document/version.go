@@ -44,6 +44,7 @@ type version struct {
 	causal.Version // with the value decoded
 	parts          []part
 	dropped        int  // how many more it had, which were cut and have been collapsed away
+	idle           bool // it has only offsets, of which parts has just those that a read needs, so none can be cut by its number
 	folding        bool // it seals or folds counters
 }
 

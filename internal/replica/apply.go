@@ -66,7 +66,7 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 	if b.IsCopy() && b.First.Counter == 1 {
 		g.writes.NoteCopies(g.r.history.Copies)
 	}
-	g.writes.RaiseClock(head, len(b.Edits), noteSums(b))
+	g.writes.RaiseClock(head, len(b.Edits), g.r.branches.noteSums(b))
 	g.entries = append(g.entries, entry)
 	g.r.pending.settle(g.writes, mistaken)
 	g.bytes += len(encoded)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,6 +207,53 @@ func TestAStocktakeWithTheContextOfAnIncrementReplacesAllThatWasReadBeforeIt(t *
 		idle(c)
 		a.Patch(padStock, `{"pads":50}`, a.Patch(padStock, `{"pads":{"$inc":-4}}`, read))
 		a.WantDoc(padStock, `{"pads":50}`)
+	})
+}
+
+// underALongPath returns a patch that adds to each of 1,000 counters, whose paths are fifty times as long as their text.
+func underALongPath(amount int) string {
+	var fields []string
+	for i := range 1000 {
+		fields = append(fields, fmt.Sprintf(`"c%d":{"$inc":%d}`, i, amount))
+	}
+	return fmt.Sprintf(`{"%s":{%s}}`, strings.Repeat("p", 1000), strings.Join(fields, ","))
+}
+
+func TestIncrementsLeaveLittleMoreInTheTrailsThanTheirOwnText(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a, patch := c.Members[0], underALongPath(1)
+		const patches = 20
+		for range patches {
+			a.Patch(padStock, patch, nil)
+		}
+		restartAndAwait(c, a)
+		var stored int64
+		for _, f := range storeFiles(a) {
+			stored += f.Size
+		}
+		check(c, stored < 3*patches*int64(len(patch)), "%d bytes of patches have left %d in the store", patches*len(patch), stored)
+	})
+}
+
+// The trails have only hashes of those paths, and the correction spells out more of them than one value can hold.
+func TestCountersUnderALongPathCountOnceThoughBothBranchesAddToThem(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Patch(padStock, underALongPath(1), nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		a.Patch(padStock, underALongPath(20), nil)
+		settle(c)
+		c.Partition(a)
+		a.Revert(snapshot)
+		a.Patch(padStock, underALongPath(300), nil)
+		mend(c)
+		for _, m := range c.Members {
+			shown := string(m.Doc(padStock).Document.JSON)
+			check(c, strings.Count(shown, ":321") == 1000, "at %s it ends %s", m, shown[len(shown)-40:])
+		}
 	})
 }
 

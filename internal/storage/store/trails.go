@@ -173,21 +173,28 @@ func parseTrail(value []byte) (causal.Trail, bool) {
 	return trail, r.Done() == nil
 }
 
-// Between returns a snapshot's trails for a state delta from one clock to another. If those
-// take more than so many bytes, each origin has an equal share, for the end of its gap.
+// Between returns a snapshot's trails for a state delta from one clock to another. If those take more than so
+// many bytes, each origin has an equal share, for the end of its gap. Digests have the first claim on that, and then the latest notes.
 func (t *Trails) Between(from, to causal.Clock, bytesMax int) (trails []causal.Trail, err error) {
 	var task budget.Task
 	gap := to.Beyond(from)
 	for i, o := range gap.Origins() {
-		share := uint64(max(bytesMax, 0)/(len(gap)-i)) / causal.TrailBatchBytes
-		start := max(from[o], gap[o]-min(gap[o], share), 1)
+		share := max(bytesMax, 0) / (len(gap) - i)
+		start := max(from[o], gap[o]-min(gap[o], uint64(share)/causal.TrailBatchBytes), 1)
+		noted, used := len(trails), 0 // the first that still has its notes
 		err = cmp.Or(err, t.From(causal.Dot{Origin: o, Counter: start}, func(trail causal.Trail) bool {
 			if _, trail = trail.Split(start - 1); trail.Last > trail.After { // it begins with the asker's head, to be compared
-				trails, bytesMax = append(trails, trail), bytesMax-len(trail.Batches)
+				trails, used = append(trails, trail), used+len(trail.Batches)
+			}
+			for ; used > share && noted < len(trails); noted++ {
+				bare := trails[noted].WithoutNotes()
+				used -= len(trails[noted].Batches) - len(bare.Batches)
+				trails[noted] = bare
 			}
 			task.Yield(context.Background())
-			return bytesMax > 0
+			return true
 		}))
+		bytesMax -= used
 	}
 	return trails, err
 }

@@ -62,6 +62,37 @@ func TestManyDotsAreFoundInTheTrailsAsEachWouldBe(t *testing.T) {
 	})
 }
 
+func TestTheTrailsOfAStateDeltaKeepToTheirBudgetAndReachTheEndOfEachGap(t *testing.T) {
+	m := newTrailMaker(t, 64<<20, 1<<20)
+	defer m.Close()
+	const origins, batches, bytesMax = 20, 10, 1 << 20
+	for i := range origins * batches {
+		o, note := causal.Origin(1+i%origins), make([]byte, 20<<10)
+		if o == origins {
+			note = make([]byte, 2*bytesMax)
+		}
+		m.position++
+		m.clock[o]++
+		b := m.NewBatch()
+		b.RaiseClock(causal.Head{Dot: causal.Dot{Origin: o, Counter: m.clock[o]}, Digest: causal.Digest(m.position)}, 1, note)
+		b.Commit(m.position)
+	}
+	trails, err := m.Trails.Between(causal.Clock{}, m.clock, bytesMax)
+	must(t, err)
+	bytes, heads, lastNotes := 0, 0, 0
+	for _, trail := range trails {
+		bytes += len(trail.Batches)
+		for h, note := range trail.Heads() {
+			if heads++; h.Counter == batches && len(note) > 0 {
+				lastNotes++
+			}
+		}
+	}
+	if bytes > bytesMax || heads != origins*batches || lastNotes != origins-1 {
+		t.Errorf("they take %d bytes, and have %d digests, and the last notes of %d origins", bytes, heads, lastNotes)
+	}
+}
+
 // BenchmarkTrailsOfAMemberThatIsBehind looks up where each of 600 origins stood half a million batches ago.
 func BenchmarkTrailsOfAMemberThatIsBehind(b *testing.B) {
 	m := newTrailMaker(b, 256<<20, 1<<20)

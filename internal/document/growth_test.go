@@ -1,0 +1,54 @@
+package document_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/document"
+)
+
+// wornOut returns a depot whose document has 1,000 counters, each of which 60 runs have changed.
+func wornOut(t *testing.T) *depot {
+	d := newDepot(t, 1000)
+	d.hearFrom(60, eachPart(1000, `{"$inc":1}`))
+	return d
+}
+
+func TestASmallDocumentTakesIncrementsHoweverManyRunsHaveChangedIt(t *testing.T) {
+	bugtest.ExpectFailure(t, "D10", "kept as too many patches", func(t *testing.T) {
+		wornOut(t).write(`{"brake-pad-0000":{"$inc":1}}`, nil)
+	})
+}
+
+func TestTheCureForADocumentOfTooManySumsWorks(t *testing.T) {
+	d := wornOut(t)
+	if _, _, err := d.try(`{"brake-pad-0000":{"$inc":1}}`, nil); !errors.Is(err, document.ErrTooLarge) || !strings.Contains(err.Error(), "to a new document, and delete this one") {
+		t.Fatalf("an increment: %v", err)
+	}
+	moved := newDepot(t, 1000)
+	moved.write(string(d.merge().View().JSON), nil)
+	moved.write(`{"brake-pad-0000":{"$inc":1}}`, nil)
+	moved.wantField(partName(0), "61")
+	d.write("", d.readShort())
+	d.shows("")
+}
+
+// The deletes' offsets come first in the record, and alone would fill a read. Leeds goes on with a sum that they have replaced.
+func TestADocumentThatManyDepotsOverfilledWithCountersIsDeletedInPieces(t *testing.T) {
+	d, leeds := newDepot(t, 1), newDepot(t, 2)
+	leeds.write(`{"n":{"$inc":20}}`, nil)
+	d.take(leeds)
+	d.hearFrom(140, eachPart(1000, `{"$inc":1}`))
+	if !d.merge().View().Partial {
+		t.Fatal("it is read whole")
+	}
+	for range 2 {
+		d.write("", d.readShort())
+	}
+	d.shows("")
+	leeds.write(`{"n":{"$inc":1}}`, nil)
+	d.take(leeds)
+	d.shows(`{"n":1}`)
+}

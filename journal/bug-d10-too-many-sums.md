@@ -1,0 +1,21 @@
+# D10: A small document of counters takes no more increments
+
+2027-01-05. Open.
+
+**How it showed.** At about 56,000 running sums a document of 22 kB answers 413 to an increment that begins another. The error said to write all its fields again, which was refused too. At 120,000, which concurrent depots can reach, it was read in part for ever.
+
+**The cause.** Each run of each depot has a sum in each counter that it changes, and a set or a delete leaves an offset in its place. Any ended run may come back from a backup with a later sum, so an exact total needs every run's amount.
+
+**What was done.** The error names a cure that works: a new document, and a delete of the old. That delete is never refused for its size. A read that is short of memory holds idle offsets in a third of the room, so a document of up to some 300,000 sums can be deleted in pieces.
+
+The growth remains. Folding bounded it, and [gave wrong totals](undo-folding.md). Dropping the offset of an ended run would count its whole sum again if its backup came back. Packing offsets in every read would put the limit off a few times, but a run could no longer go on from its offset, so each stocktake would add a sum.
+
+| running sums in one document | what happens | one counter of 600 depots that restart monthly | weekly |
+| --- | --- | --- | --- |
+| 26,000 since the last set | a set needs a document that is unchanged since its read | 43 months | 10 months |
+| about 37,000 in one patch | that set is refused; a delete is not | 5 years | 14 months |
+| about 56,000, ever | no run can begin another sum | 8 years | 22 months |
+
+**The test.** `TestASmallDocumentTakesIncrementsHoweverManyRunsHaveChangedIt` is expected to fail. `TestTheCureForADocumentOfTooManySumsWorks` and `TestADocumentThatManyDepotsOverfilledWithCountersIsDeletedInPieces` pass.
+
+**The cost.** None.
