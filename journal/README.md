@@ -265,3 +265,4 @@ Its status is `Fixed` or `Open`.
 | [O10: A certificate that was renewed during a rotation stopped the next start](bug-o10-renewal-during-rotation.md) | 2027-01-05 | Fixed |
 | [D9: Increments left whole paths in the trails](bug-d9-paths-in-trails.md) | 2027-01-05 | Fixed |
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Open |
+| [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |

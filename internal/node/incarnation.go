@@ -113,7 +113,7 @@ func (in *incarnation) ready() bool {
 // reopens reports whether a replica that has failed in this way is about to be opened again.
 func reopens(failure error) bool {
 	_, forked := errors.AsType[replica.Forked](failure)
-	return forked || errors.Is(failure, disk.ErrDamaged)
+	return forked || errors.Is(failure, disk.ErrDamaged) || errors.Is(failure, disk.ErrReadsFail)
 }
 
 // hasOwnEdits reports whether it has them all: none is still to come back, from a peer or from edit recovery.
@@ -126,6 +126,12 @@ func (n *Node) reopen(damaged *incarnation, why error) error {
 		return err
 	}
 	return n.open(false) // nobody has yet been asked about this damage
+}
+
+// retry begins another incarnation in place of one that could not go on without a read which failed. Nothing is set aside.
+func (n *Node) retry(stopped *incarnation) error {
+	_ = stopped.close() // it has failed already
+	return n.open(n.opts.AcceptStaleData)
 }
 
 // A renaming is when a branch was renamed here, and whose it was. It is a condition for renamingShown.

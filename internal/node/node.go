@@ -110,6 +110,10 @@ func (n *Node) keep(ctx context.Context) {
 			if err := n.reopen(current, failure); err != nil {
 				n.opts.Logger.Error("cannot start afresh after damage", "error", err)
 			}
+		} else if errors.Is(failure, disk.ErrReadsFail) {
+			if err := n.retry(current); err != nil {
+				n.opts.Logger.Error("cannot start again after a read has failed, and will go on trying", "error", err)
+			}
 		} else if forked, ok := errors.AsType[replica.Forked](failure); ok {
 			if err := n.rename(current, forked); err != nil {
 				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -86,7 +87,7 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 
 // passing reports whether an error says only that the replica takes no edits just now.
 func passing(err error) bool {
-	return errors.Is(err, replica.ErrStaging) || errors.Is(err, replica.ErrDiskFull) || errors.Is(err, replica.ErrOverloaded)
+	return errors.Is(err, replica.ErrStaging) || errors.Is(err, replica.ErrDiskFull) || errors.Is(err, replica.ErrOverloaded) || errors.Is(err, disk.ErrReadsFail)
 }
 
 // discard removes the files whose edits are all in the replica. One with edits that cannot be read stays until

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -91,7 +92,7 @@ func (d *Damage) Save(ctx context.Context) error {
 func (d *Damage) tend() {
 	for r := d.r; r.ctx.Err() == nil; {
 		changed := d.Changed()
-		err := errors.Join(d.recheck(), d.mendTables())
+		err := errors.Join(d.recheck(), d.reread(), d.mendTables())
 		var again <-chan time.Time
 		if err != nil || len(d.Ranges()) > 0 {
 			again = time.After(r.opts.Round)
@@ -115,6 +116,23 @@ func (d *Damage) recheck() error {
 	pass, err := d.BeginScrub()
 	for ; err == nil && !pass.Done(); task.Yield(d.r.ctx) {
 		_, err = d.Scrub(&pass)
+	}
+	if errors.Is(err, disk.ErrReadsFail) {
+		d.suspect.Store(true)
+	}
+	return err
+}
+
+// reread ends the holes whose blocks can be read after all. The conflicts among their records were passed over meanwhile.
+func (d *Damage) reread() error {
+	r := d.r
+	ctx, cancel := context.WithTimeout(r.ctx, r.opts.Round) // it may wait for a compaction, and the other repairs must not
+	defer cancel()
+	ended, err := r.store.Reread(ctx)
+	if ended {
+		err = errors.Join(err, d.requeue())
+		d.requeued()
+		d.changed.Send()
 	}
 	return err
 }

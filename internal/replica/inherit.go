@@ -18,7 +18,7 @@ type Quarantine struct {
 // Quarantined returns the logs that had been set aside when the replica was opened, the oldest first.
 func (r *Replica) Quarantined() (logs []wal.Quarantined) {
 	for _, dir := range r.opts.Quarantine.Logs {
-		logs = append(logs, wal.Quarantined{FS: r.opts.FS, Dir: dir, Member: r.opts.Member})
+		logs = append(logs, wal.Quarantined{FS: r.volume, Dir: dir, Member: r.opts.Member})
 	}
 	return logs
 }

@@ -114,7 +114,9 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock})
 	}
 	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "retired"), progress, holes...)
-	if err == nil {
+	if errors.Is(err, disk.ErrReadsFail) { // which has changed nothing
+		err = fmt.Errorf("%w: %w", store.ErrUnwritten, err)
+	} else if err == nil {
 		err = t.takeInstalled(progress)
 	}
 	if err != nil && !errors.Is(err, store.ErrUnwritten) {

@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"errors"
+	"time"
+
+	"depotledger.example/depot/internal/storage/disk"
+)
 
 // restState is what reclaim remembers from round to round.
 type restState struct {
@@ -35,7 +40,7 @@ func (t *trimmer) reclaim(rest *restState) {
 
 	if churn := changes - rest.compacted; resting && allStable && churn >= max(changesMin, r.store.Entries()/4) {
 		rest.compacted = changes
-		if err := r.store.Compact(r.ctx); err != nil {
+		if err := r.store.Compact(r.ctx); err != nil && !errors.Is(err, disk.ErrReadsFail) {
 			r.fail(err)
 		}
 	}

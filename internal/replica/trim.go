@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -100,7 +102,7 @@ func (t *trimmer) trim() {
 			rest, err = t.trimSome()
 			restUntil = time.Now().Add(rest)
 		}
-		if err != nil && !store.IsHole(err) {
+		if err != nil && !store.IsHole(err) && !errors.Is(err, disk.ErrReadsFail) {
 			t.r.fail(err)
 		}
 	}

@@ -38,7 +38,11 @@ type Disk struct {
 	hangs    []*hang
 	unhung   signal.Broadcast
 
+	readOnly bool
+
 	hasBadSectors atomic.Bool
+	failingReads  atomic.Pointer[func(path string, offset int64) bool]
+	noDescriptors atomic.Bool
 }
 
 // An Op is a change that is about to be made to a disk.
@@ -133,6 +137,28 @@ func (d *Disk) SetCapacity(bytes int64) {
 	d.capacity = bytes
 }
 
+// SetReadOnly makes every change and every sync fail, as when a file system has met an error, or ends that.
+func (d *Disk) SetReadOnly(readOnly bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readOnly = readOnly
+}
+
+// FailReads makes the chosen reads fail with an I/O error, until end or Mend. No file is changed.
+func (d *Disk) FailReads(chosen func(path string, offset int64) bool) (end func()) {
+	d.failingReads.Store(&chosen)
+	return func() { d.failingReads.CompareAndSwap(&chosen, nil) }
+}
+
+// EveryRead chooses all reads, as a disk fails them while its link is reset.
+func EveryRead(string, int64) bool { return true }
+
+// UseUpDescriptors makes it fail to open any file or folder, until end or Mend.
+func (d *Disk) UseUpDescriptors() (end func()) {
+	d.noDescriptors.Store(true)
+	return func() { d.noDescriptors.Store(false) }
+}
+
 // Mend makes the disk roomy and quick again, and disarms the faults that have
 // yet to strike. What has been damaged stays so.
 func (d *Disk) Mend() {
@@ -140,6 +166,9 @@ func (d *Disk) Mend() {
 	defer d.mu.Unlock()
 	d.capacity, d.syncTime, d.traps, d.strays, d.hangs = Roomy, SyncTime, nil, nil, nil
 	clear(d.slowed)
+	d.readOnly = false
+	d.failingReads.Store(nil)
+	d.noDescriptors.Store(false)
 	d.unhung.Send()
 }
 
@@ -212,6 +241,9 @@ func (m *mount) do(op Op, bytes int, change func() error) error {
 	d := m.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.readOnly && d.files == m.MemFS {
+		return syscall.EROFS
+	}
 	for i, t := range d.traps {
 		if d.files != m.MemFS || !t.chosen(op) {
 			continue
@@ -251,5 +283,8 @@ func (m *mount) Identify(string) (string, error) {
 
 func (m *mount) Lock(name string) (lock io.Closer, err error) {
 	err = m.do(Op{"create", name}, 0, func() error { lock, err = m.MemFS.Lock(name); return err })
+	if err == syscall.EROFS { // a lock needs no write
+		return m.MemFS.Lock(name)
+	}
 	return lock, err
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io/fs"
+	"syscall"
 	"time"
 
 	"depotledger.example/depot/internal/storage/vfs"
@@ -10,6 +11,9 @@ import (
 // Every call that changes a disk goes through mount.do.
 
 func (m *mount) open(name string, open func() (vfs.File, error)) (f vfs.File, err error) {
+	if m.disk.noDescriptors.Load() {
+		return nil, syscall.EMFILE
+	}
 	if err := m.do(Op{"create", name}, 0, func() error { f, err = open(); return err }); err != nil {
 		return nil, err
 	}
@@ -24,16 +28,15 @@ func (m *mount) OpenReadWrite(name string) (vfs.File, error) {
 	return m.open(name, func() (vfs.File, error) { return m.MemFS.OpenReadWrite(name) })
 }
 
-func (m *mount) Open(name string) (vfs.File, error) {
-	f, err := m.MemFS.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	return &file{File: f, mount: m, path: name}, nil
-}
+func (m *mount) Open(name string) (vfs.File, error) { return m.openToRead(name, m.MemFS.Open) }
 
-func (m *mount) OpenDir(name string) (vfs.File, error) {
-	f, err := m.MemFS.OpenDir(name)
+func (m *mount) OpenDir(name string) (vfs.File, error) { return m.openToRead(name, m.MemFS.OpenDir) }
+
+func (m *mount) openToRead(name string, open func(string) (vfs.File, error)) (vfs.File, error) {
+	if m.disk.noDescriptors.Load() {
+		return nil, syscall.EMFILE
+	}
+	f, err := open(name)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -18,11 +17,6 @@ import (
 
 // ErrDamaged marks stored bytes that are not the ones that were written.
 var ErrDamaged = errors.New("stored data is damaged")
-
-// Unreadable reports whether err is a disk's or a file system's way of saying that stored bytes are gone.
-func Unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EILSEQ)
-}
 
 // TempSuffix ends the name of a file that was not yet complete.
 const TempSuffix = ".tmp"
@@ -159,7 +153,8 @@ func Load(files vfs.FS, path string, state any) error {
 
 // LoadUpTo reads what SaveAs wrote, in that format or an earlier one.
 func LoadUpTo(files vfs.FS, path string, format int, state any) error {
-	data, err := ReadFile(files, path)
+	var data []byte
+	err := Insist(files, path, func() (err error) { data, err = ReadFile(files, path); return err })
 	if Unreadable(err) {
 		return fmt.Errorf("%s: %w: %w", path, ErrDamaged, err)
 	} else if err != nil {

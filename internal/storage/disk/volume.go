@@ -29,6 +29,7 @@ const (
 // A Volume is a file system on which a write that finds no space waits for
 // some. The log and the store therefore never see a half-made write, and a
 // full disk needs no recovery: callers only ask Full before taking on more.
+// An open that finds no descriptor waits likewise.
 type Volume struct {
 	vfs.FS
 	ctx       context.Context
@@ -109,8 +110,18 @@ func (v *Volume) UnlessFull(ctx context.Context) (context.Context, context.Cance
 	return ctx, func() { cancel(nil) }
 }
 
-// patiently repeats op for as long as it fails for lack of space.
-func (v *Volume) patiently(op func() error) error {
+// withDescriptor repeats op for as long as the process or the system has no descriptor for it.
+func (v *Volume) withDescriptor(op func() error) error {
+	for {
+		if err := op(); !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) || !signal.Sleep(v.ctx, roomRetry) {
+			return err
+		}
+	}
+}
+
+// patiently repeats change for as long as it fails for lack of space, or of a descriptor.
+func (v *Volume) patiently(change func() error) error {
+	op := func() error { return v.withDescriptor(change) }
 	err := op()
 	if !NoSpace(err) {
 		return err
@@ -148,6 +159,29 @@ func (v *Volume) Create(name string) (vfs.File, error) {
 // OpenReadWrite implements vfs.FS.
 func (v *Volume) OpenReadWrite(name string) (vfs.File, error) {
 	return v.open(func() (vfs.File, error) { return v.FS.OpenReadWrite(name) })
+}
+
+// Open implements vfs.FS.
+func (v *Volume) Open(name string) (f vfs.File, err error) {
+	err = v.withDescriptor(func() error { f, err = v.FS.Open(name); return err })
+	return f, err
+}
+
+// OpenDir implements vfs.FS.
+func (v *Volume) OpenDir(name string) (f vfs.File, err error) {
+	err = v.withDescriptor(func() error { f, err = v.FS.OpenDir(name); return err })
+	return f, err
+}
+
+// List implements vfs.FS.
+func (v *Volume) List(dir string) (names []string, err error) {
+	err = v.withDescriptor(func() error { names, err = v.FS.List(dir); return err })
+	return names, err
+}
+
+// RemoveAll implements vfs.FS.
+func (v *Volume) RemoveAll(name string) error {
+	return v.withDescriptor(func() error { return v.FS.RemoveAll(name) })
 }
 
 // MkdirAll implements vfs.FS.

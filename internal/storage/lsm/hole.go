@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -19,6 +20,8 @@ type Hole struct {
 	Note []byte `json:",omitempty"`
 	// Layer, unless it is zero, is above the sequence number of all that may have been lost.
 	Layer uint64 `json:",omitempty"`
+	// Awaits, if it is not nil, is the block that the disk would not read, and all that the hole lacks. See Reread.
+	Awaits *Place `json:",omitempty"`
 
 	serial int // tells it from a later hole in the same place
 }
@@ -37,8 +40,8 @@ func (e *HoleError) Error() string {
 type damage struct {
 	open   []Hole
 	mended []mendedHole
-	// lost holds the offsets of each table's blocks that are never to be read again: one that
-	// could be, later, would undo a Mend. A table that is listed is due to be rewritten.
+	// lost holds the offsets of each table's blocks that only Reread may read again: one that
+	// came back after a Mend would undo it. A table that is listed is due to be rewritten.
 	lost  map[uint64][]int64
 	found int // holes so far
 }
@@ -108,7 +111,7 @@ func (t *Tree) AddHole(h Hole, cause error) Hole {
 	t.damage.add(h)
 	h.serial = t.damage.found
 	t.mu.Unlock()
-	t.tell(cause)
+	t.opts.tell(cause)
 	return h
 }
 
@@ -131,6 +134,10 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 	if isBlock {
 		hole, offset = Hole{From: block.From, To: block.To}, block.Offset
 	}
+	var awaits *Place
+	if disk.Unreadable(cause) {
+		awaits = &Place{f.id, offset}
+	}
 	t.mu.Lock()
 	offsets := t.damage.lost[f.id]
 	if t.current.files[f.id] == nil || slices.Contains(offsets, offset) {
@@ -142,21 +149,21 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 		for _, p := range t.current.partitions {
 			for _, table := range p.tables {
 				if s := table.within(hole.span()); table.file == f && table.overlaps(hole.span()) {
-					t.damage.add(Hole{From: s.from, To: s.to, Layer: f.seqNum + 1})
+					t.damage.add(Hole{From: s.from, To: s.to, Layer: f.seqNum + 1, Awaits: awaits})
 				}
 			}
 		}
 	}
 	t.mu.Unlock()
 	t.toCompact.Send()
-	t.tell(cause)
+	t.opts.tell(cause)
 	return hole
 }
 
 // tell reports damage to the owner, if there is any.
-func (t *Tree) tell(damage error) {
-	if t.opts.OnDamage != nil && damage != nil {
-		t.opts.OnDamage(damage)
+func (o *Options) tell(damage error) {
+	if o.OnDamage != nil && damage != nil {
+		o.OnDamage(damage)
 	}
 }
 
@@ -170,8 +177,17 @@ func (t *Tree) Mend(from, to []byte, entries []sstable.Entry, known []Hole) (mem
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	mended, d := span{from, to}, t.damage.clone()
+	if d.regained(known, mended) {
+		return 0, ErrMoreDamage
+	}
+	for _, h := range d.open {
+		if h.Awaits != nil && h.span().overlaps(mended) {
+			d.abandon(*h.Awaits)
+		}
+	}
+	open := d.open
 	d.open = nil
-	for _, h := range t.damage.open {
+	for _, h := range open {
 		if !h.span().overlaps(mended) {
 			d.open = append(d.open, h)
 			continue

@@ -2,12 +2,16 @@ package lsm
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -268,5 +272,48 @@ func TestAFlushFromBeforeAMendLeavesTheChangesToItsKeysAsChanges(t *testing.T) {
 	doubt, layered := w.Doubt(key(0), key(1))
 	if w.Above(doubt); !layered || len(w.Holes()) != 1 || !w.Seek(key(0), key(1)) || w.Whole() {
 		t.Errorf("above the holes %v, the key is %q, and whole: %v", w.Holes(), w.Value(), w.Whole())
+	}
+}
+
+// A block that came back after a Mend would undo it, and one that a compaction has left out is in no table.
+func TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace(t *testing.T) {
+	for name, story := range map[string]struct {
+		meanwhile func(*subject, Hole)
+		ends      bool
+	}{
+		"a flush":      {func(s *subject, _ Hole) { s.edit(300, 900); s.flush() }, true},
+		"a compaction": {func(s *subject, _ Hole) { must(s.t, s.Compact(context.Background())) }, false},
+		"a mend of one key": {func(s *subject, h Hole) {
+			s.want[string(key(0))] = "mended"
+			_, err := s.Mend(key(0), key(1), []sstable.Entry{{Key: key(0), Value: []byte("mended"), Whole: true}}, s.Holes())
+			must(s.t, err)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := disktest.New()
+			s := newSubject(t, options(files), 1)
+			for n := range 900 {
+				s.Apply([]sstable.Entry{s.entry(n)})
+			}
+			s.flush()
+			must(t, s.Compact(t.Context()))
+			first := s.tables()[0]
+			files.Before(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == first {
+					return syscall.EIO
+				}
+				return nil
+			})
+			s.scrub()
+			files.Before(nil)
+			known := s.Holes()
+			story.meanwhile(s, known[0])
+			if ended, err := s.Reread(t.Context()); err != nil || ended != story.ends || (s.wantRightOrRefused() == 0) != story.ends {
+				t.Fatalf("Reread gave %v (%v), and left %v", ended, err, s.Holes())
+			}
+			if _, err := s.Mend(known[0].From, known[0].To, nil, known); story.ends && !errors.Is(err, ErrMoreDamage) {
+				t.Errorf("a Mend that was worked out without the block gave %v", err)
+			}
+		})
 	}
 }

@@ -91,7 +91,7 @@ func (t *Tree) readManifest() (latest manifest, both bool, err error) {
 			err = cmp.Or(err, failure)
 		case errors.Is(failure, disk.ErrDamaged):
 			err = failure
-			t.tell(failure)
+			t.opts.tell(failure)
 		default:
 			err, other = failure, failure
 		}
@@ -133,7 +133,7 @@ func (t *Tree) load() (_ *version, err error) {
 			if errors.Is(err, disk.ErrDamaged) {
 				t.damage.lost[s.Table] = nil
 				t.damage.add(Hole{From: s.From, To: s.To, Layer: less(history.seqNum, s.Age) + 1})
-				t.tell(err)
+				t.opts.tell(err)
 				err = nil
 				continue
 			} else if err != nil {

@@ -19,9 +19,11 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -134,13 +136,19 @@ func Open(opts Options) (_ *Tree, err error) {
 	return t, nil
 }
 
+// readRetry is how long a flush or a compaction rests while the disk is failing its reads.
+const readRetry = time.Second
+
 // work repeats step after each nudge, for as long as it finds something to do.
 func (t *Tree) work(nudge signal.Nudge, step func() (bool, error)) {
 	for t.ctx.Err() == nil {
 		select {
 		case <-t.ctx.Done():
 		case <-nudge:
-			if worked, err := retried(step); err != nil {
+			if worked, err := retried(step); errors.Is(err, disk.ErrReadsFail) { // which has changed nothing
+				signal.Sleep(t.ctx, readRetry)
+				nudge.Send()
+			} else if err != nil {
 				_ = t.fail(err)
 			} else if worked {
 				nudge.Send()

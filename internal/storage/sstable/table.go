@@ -20,6 +20,7 @@ type Table struct {
 	filter          filter
 	index           index
 	first           []byte
+	files           vfs.FS
 	file            vfs.File
 	path            string
 	size, dataBytes int64
@@ -31,13 +32,14 @@ type Table struct {
 // Open reads the summary of the table at path. If the table is missing or
 // is not what was written, the error wraps disk.ErrDamaged, as those of reads do.
 func Open(files vfs.FS, path string) (*Table, error) {
-	f, err := files.Open(path)
+	var f vfs.File
+	err := disk.Insist(files, path, func() (err error) { f, err = files.Open(path); return err })
 	if errors.Is(err, fs.ErrNotExist) || disk.Unreadable(err) {
 		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 	} else if err != nil {
 		return nil, err
 	}
-	t := &Table{file: f, path: path}
+	t := &Table{files: files, file: f, path: path}
 	if err := t.readSummary(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -81,7 +83,8 @@ func (t *Table) read(buf []byte, x extent) ([]byte, error) {
 		return nil, t.damagedAt(0)
 	}
 	buf = slices.Grow(buf[:0], int(x.length))[:x.length]
-	switch n, err := t.file.ReadAt(buf, x.offset); {
+	n := 0
+	switch err := disk.Insist(t.files, t.path, func() (err error) { n, err = t.file.ReadAt(buf, x.offset); return err }); {
 	case n == len(buf):
 		return buf, nil
 	case disk.Unreadable(err):

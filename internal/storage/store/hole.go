@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -161,6 +162,9 @@ func (s *Store) MendQueue(known Holes) error {
 	_, err := s.tree.Mend(afterRecords, sides[1:], nil, known)
 	return err
 }
+
+// Reread ends the holes whose blocks can be read after all, and reports whether there were any.
+func (s *Store) Reread(ctx context.Context) (ended bool, err error) { return s.tree.Reread(ctx) }
 
 // A Scrub is how far a pass that checks the whole store has come.
 type Scrub = lsm.Scrub

@@ -61,6 +61,7 @@ func (l *Later) Outdated() bool {
 // Each visits the changed records of a range, once. A whole change has replaced its record.
 func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole bool)) error {
 	h, w := Hole{Range: keys}.inTree(), l.walk
+	known := len(w.Holes())
 	for w.Seek(h.From, h.To); w.Valid(); w.Next() {
 		if long := w.Long(); long != nil {
 			long.Close()
@@ -71,6 +72,9 @@ func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole b
 			c, _ = new(causal.Parser).Change(bytes.Clone(w.Value())) // one that is malformed makes a hole when its record is read
 		}
 		visit(string(w.Key()[1:]), c, w.Whole())
+	}
+	if len(w.Holes()) > known { // the store does not note one in a table that it has since compacted away
+		return errors.Join(lsm.ErrMoreDamage, w.Err())
 	}
 	return w.Err()
 }

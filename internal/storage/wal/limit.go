@@ -2,11 +2,14 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // Reserve waits until entries of the given size can be appended within the
@@ -68,7 +71,9 @@ func (l *Log) shed() error {
 	}
 	for task := new(budget.Task); ; task.Yield(context.Background()) {
 		dropped, err := l.shedSegment()
-		if err != nil {
+		if errors.Is(err, disk.ErrReadsFail) { // the segment stays, until the next Trim
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("drop old log entries: %w", err)
 		}
 		if !dropped {
@@ -192,7 +197,7 @@ func (l *Log) keepOwn(seg segment, stable causal.Clock) error {
 	for position := seg.first; position < seg.next; task.Yield(context.Background()) {
 		entries, err := r.read(position)
 		if err != nil {
-			return err
+			return cmp.Or(l.kept.append(own), err) // keptClock has them
 		}
 		position += uint64(len(entries))
 		for _, e := range entries {

@@ -21,6 +21,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -117,10 +118,10 @@ type Log struct {
 	err                   error
 }
 
-// Exists reports whether dir holds a log.
+// Exists reports whether dir holds a log, or may: a folder that the disk cannot list just now is not missing.
 func Exists(files vfs.FS, dir string) bool {
-	segments, _ := listSegments(files, files.PathJoin(dir, windowDir))
-	return len(segments) > 0
+	segments, err := listSegments(files, files.PathJoin(dir, windowDir))
+	return len(segments) > 0 || disk.Unreadable(err)
 }
 
 // Open recovers the log in opts.Dir, or makes one. It needs no free space. A torn tail is

@@ -40,7 +40,7 @@ func (q Quarantined) NoteMissing(stored uint64) error {
 		gaps[end] = nil
 	}
 	for first, held := range gaps {
-		err = errors.Join(err, disk.Save(q.FS, q.FS.PathJoin(q.Dir, fmt.Sprintf(missingName, first)), held))
+		err = errors.Join(err, disk.Save(disk.Impatient(q.FS), q.FS.PathJoin(q.Dir, fmt.Sprintf(missingName, first)), held))
 	}
 	return err
 }

@@ -15,7 +15,9 @@ const sectorBytes = 512
 
 // A scanner finds the intact blocks of a segment file, and steps over anything else.
 type scanner struct {
-	place          // of the next block
+	place // of the next block
+	files vfs.FS
+	path  string
 	file  vfs.File // nil if it is missing, which is to be empty
 	size  int64
 	err   error // a failure that is not damage
@@ -26,7 +28,7 @@ type scanner struct {
 
 // scan opens a segment's file. The scanner must be closed.
 func scan(files vfs.FS, path string, from place) *scanner {
-	s := &scanner{place: from}
+	s := &scanner{place: from, files: files, path: path}
 	if s.file, s.err = files.Open(path); errors.Is(s.err, fs.ErrNotExist) {
 		s.err = nil
 	} else if s.err == nil {
@@ -62,9 +64,15 @@ func (s *scanner) bytes(offset int64, n int) []byte {
 // fill reads p, and puts ones in place of each sector that the disk cannot read.
 func (s *scanner) fill(p []byte, offset int64) {
 	for step := len(p); len(p) > 0 && s.err == nil; {
-		n, err := s.file.ReadAt(p[:min(step, len(p))], offset)
+		n := 0
+		err := disk.Insist(s.files, s.path, func() (err error) {
+			if n, err = s.file.ReadAt(p[:min(step, len(p))], offset); n > 0 {
+				return nil
+			}
+			return err
+		})
 		switch toSector := sectorBytes - int(offset%sectorBytes); {
-		case err == nil || n > 0:
+		case err == nil:
 		case !disk.Unreadable(err) && !errors.Is(err, io.EOF):
 			s.err = err
 		case step > toSector: // the failure may lie further on

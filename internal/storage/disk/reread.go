@@ -1,0 +1,92 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// ErrReadsFail says that the disk is failing its reads for now, as when its link is reset. Nothing is known of the bytes.
+var ErrReadsFail = errors.New("the disk is failing its reads")
+
+const (
+	// readAttempts is how often a read must fail, while others succeed, to be taken for a bad sector.
+	readAttempts = 4
+	// probedFilesMax bounds what one failed read costs a disk that is failing them all.
+	probedFilesMax = 16
+	// euclean is how ext4 and XFS report one corrupt inode. Only Linux has it.
+	euclean = syscall.Errno(117)
+)
+
+// Unreadable reports whether err is a disk's or a file system's way of saying that it cannot give some stored bytes.
+func Unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EILSEQ) ||
+		runtime.GOOS == "linux" && errors.Is(err, euclean)
+}
+
+// Insist calls read, which reads from path, until a failure can be judged. Its error is Unreadable
+// only if read has failed again and again while the disk read other bytes. If the disk reads none, it is ErrReadsFail.
+func Insist(files vfs.FS, path string, read func() error) (err error) {
+	for range readAttempts {
+		if err = read(); !Unreadable(err) {
+			break
+		} else if !readsOthers(files, path) {
+			return fmt.Errorf("%w: %s: %v", ErrReadsFail, path, err)
+		}
+	}
+	return err
+}
+
+// readsOthers reports whether the disk reads some bytes near path. Only tables vouch for a table, since a store always has several.
+func readsOthers(files vfs.FS, path string) bool {
+	p, dir := probe{files: files, left: probedFilesMax}, files.PathDir(path)
+	if v, ok := files.(*Volume); ok {
+		dir = v.dir
+	}
+	if strings.HasSuffix(path, TableSuffix) {
+		p.suffix = TableSuffix
+	}
+	return p.folder(dir)
+}
+
+// A probe looks for one byte that can be read, in a file whose name has a suffix.
+type probe struct {
+	files  vfs.FS
+	suffix string
+	left   int
+}
+
+func (p *probe) folder(dir string) bool {
+	names, _ := p.files.List(dir) // a folder that cannot be listed is no evidence
+	for _, name := range names {
+		path := p.files.PathJoin(dir, name)
+		switch info, err := p.files.Stat(path); {
+		case err != nil || p.left == 0:
+		case info.IsDir() && p.folder(path):
+			return true
+		case info.Mode().IsRegular() && info.Size() > 0 && strings.HasSuffix(name, p.suffix) && p.file(path, info.Size()):
+			return true
+		}
+	}
+	return false
+}
+
+func (p *probe) file(path string, size int64) bool {
+	p.left--
+	f, err := p.files.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	if cached, can := f.(vfs.Uncacher); can { // a page in memory says nothing of the disk
+		_ = f.SyncData() // only clean pages go; the file's writer is told of any error too
+		cached.Uncache(0, 0)
+	}
+	first, _ := f.ReadAt(make([]byte, 1), 0)
+	last, _ := f.ReadAt(make([]byte, 1), size-1)
+	return first+last > 0
+}

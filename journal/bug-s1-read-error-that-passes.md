@@ -1,0 +1,17 @@
+# S1: a read error that passes loses a block for good
+
+2027-01-05. Fixed.
+
+**How it showed.** A disk failed its reads for a moment, as when its link is reset. Each block that was tried became a hole for good. Where no peer had a copy, the only way on was to accept the loss of writes that were all on the disk.
+
+**Cause.** Any I/O error on a read was taken for lost bytes, and a lost block was never read again.
+
+**Fix.** `disk.Insist` judges a failed read of a table, a log or a state file. If the disk reads nothing else either, the error is `ErrReadsFail`, which is not damage: the request gets a 503, and background work tries again.
+A block that fails while others are read is a hole, so that a peer repairs it at once. But the hole names the block, which is read again each round, and ends if it is sound.
+
+**What is left.** A sector that stays unreadable while the rest of the disk works, and recovers later, is not taken back if by then its table has been compacted, a repair or a replay of the log has changed its keys,
+or it held the summary of a table. Those are treated as the bad sectors that they seemed to be.
+
+**Tests.** `TestReadsThatFailForAMomentCostOnlyTheirRequests`, `TestASectorThatCanBeReadAgainEndsItsHole`, `TestWritesGoOnOnceAMomentOfTroubleHasPassed`, `TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace`.
+
+**Cost.** A bad sector is read four times before it is believed, and once a round until it is repaired. A hole in the manifest has one more field, which release 1.0 ignores.
