@@ -6,7 +6,7 @@ import (
 	"net/http"
 )
 
-// Damage counts the damage to a replica's store.
+// Damage counts the damage to a replica's store and log.
 type Damage struct {
 	Found         int64 `json:"found"`  // files, blocks and records
 	Ranges        int   `json:"ranges"` // of keys that are waiting for a good copy now

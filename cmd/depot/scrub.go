@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/client"
@@ -42,6 +43,9 @@ func (c *scrubCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 		return fail(exitFailed, "depot status, and the member's log", "the scrub stopped before its end")
 	case now.Damage.Ranges > 0:
 		return fail(exitUnavailable, "depot damage list", "the keys in %s are damaged, and have not been repaired yet", count(now.Damage.Ranges, "range"))
+	case slices.ContainsFunc(now.Conditions, func(c client.Condition) bool { return c.Code == "log_damaged" }):
+		// An earlier pass may have found it, and it stays until those entries are trimmed.
+		return fail(exitFailed, "check the disk", "some entries of the log are damaged; nothing is lost, since the store holds them")
 	case c.JSON:
 		return t.json(map[string]any{"bytes": read, "found": found})
 	case found > 0:

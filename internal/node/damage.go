@@ -40,7 +40,7 @@ func (u *upkeep) close() {
 	u.workers.Wait()
 }
 
-// DamageStatus counts damage to the store. It names no key, since any token may read it.
+// DamageStatus counts damage to the store and the log. It names no key, since any token may read it.
 type DamageStatus struct {
 	Found         uint64 `json:"found"`
 	Ranges        int    `json:"ranges"`
@@ -50,7 +50,7 @@ type DamageStatus struct {
 
 func (n *Node) damageStatus(current *incarnation) DamageStatus {
 	d := current.replica.Damage()
-	return DamageStatus{Found: d.Found(), Ranges: len(d.Ranges()), RepairedParts: n.repairs.Parts.Load(), RepairBytes: n.repairs.Bytes.Load()}
+	return DamageStatus{Found: d.Found() + current.replica.Log().DamageFound(), Ranges: len(d.Ranges()), RepairedParts: n.repairs.Parts.Load(), RepairBytes: n.repairs.Bytes.Load()}
 }
 
 // Scrub starts a pass over all that is stored. Status shows when it has ended.

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
@@ -83,6 +84,16 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	if caughtUp && !s.unfinished.Load() {
 		s.logs, s.remains = nil, remains
 	}
+}
+
+// unsent counts the own edits that no other member is known to hold, with those that are still to be put back.
+func (s *editRecovery) unsent(r *replica.Replica, delivered stability.Unsent) uint64 {
+	if !s.unfinished.Load() {
+		return delivered.Edits
+	}
+	own := r.Clock().OfMember(r.Origin().Member())
+	own.Join(r.Origins().With(own).Lacking(s.held))
+	return delivered.Held.Lacks(own)
 }
 
 // passing reports whether an error says only that the replica takes no edits just now.

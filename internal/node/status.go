@@ -100,7 +100,7 @@ func (n *Node) Status() Status {
 
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
 		EditsWritten: n.written.Load(), EditsDelivered: c.Delivered.Load(), EditsDuplicate: c.Duplicates.Load(),
-		UnsentEdits: view.Unsent.Edits, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
+		UnsentEdits: facts.Unsent, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
 
 		WaitingFor: facts.Holding, Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
@@ -132,7 +132,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	f := health.Facts{
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
-		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unvouched: view.Unvouched, Unsent: view.Unsent.Edits, Stranded: view.Unsent.Stranded,
+		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unvouched: view.Unvouched, Unsent: current.editRecovery.unsent(current.replica, view.Unsent), Stranded: view.Unsent.Stranded,
 		Isolated: view.Links == 0 && len(view.Peers) > 0, Alone: len(view.Peers) == 0,
 		Leaving: members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
 		Owes:  disk.Owes || (!disk.Removed || view.Links > 0) && !disk.Forced && !members.Forced(self), // only a refusal says what the others hold, and a link may bring more

@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/wire"
 )
 
@@ -56,16 +57,20 @@ func (g *Gossip) Copies(edit causal.Dot) int { return g.countCopies(edit, true) 
 
 // countCopies can also ask the neighbours that have yet to say.
 func (g *Gossip) countCopies(edit causal.Dot, ask bool) int {
-	stable := g.Replica.Origins().With(g.Replica.Watermark()).Covers(edit)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	holders := g.tracker.Holders(edit, stable)
+	holders := g.tracker.Holders(edit)
 	for peer, l := range g.links {
 		if !holders[peer] && l.holds(edit, ask) {
 			holders[peer] = true
 		}
 	}
 	return 1 + len(holders)
+}
+
+// unsent describes the own edits that no other member is known to hold at this moment, whether or not rounds are running. It needs mu.
+func (g *Gossip) unsent() stability.Unsent {
+	return g.tracker.Unsent(g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self }), time.Now())
 }
 
 func includes(upTo, d causal.Dot) bool { return upTo.Origin == d.Origin && upTo.Counter >= d.Counter }

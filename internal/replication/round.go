@@ -94,7 +94,7 @@ func (g *Gossip) round(spare float64) error {
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
 		}
-		g.Replica.Unsent().Sent(g.tracker.Unsent().Held)
+		g.Replica.Unsent().Sent(g.unsent().Held)
 		r := &g.rounds
 		if round.Watermark.CoversAll(clock) || r.clock != nil && round.Watermark.Total()+round.RetiredEdits > r.stable {
 			r.watermarkMoved = time.Now()

@@ -66,7 +66,7 @@ func (g *Gossip) View() View {
 	v := View{
 		Links: len(g.links), Refused: g.nodeState.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
-		Unsent: g.tracker.Unsent(),
+		Unsent: g.unsent(),
 	}
 	for _, id := range g.trust.unvouched {
 		v.Unvouched = append(v.Unvouched, g.roster.Name(id))

@@ -22,13 +22,14 @@ type Memory struct {
 	Resynced  uint64                          `json:"resynced,omitempty"`
 	Members   map[causal.MemberID]MemberState `json:"members,omitempty"`
 	// Wary is how much longer this member must not believe that it is the whole cluster.
-	Wary time.Duration `json:"wary,omitempty"`
+	Wary    time.Duration `json:"wary,omitempty"`
+	Receipt Receipt       `json:"receipt,omitzero"`
 }
 
 // Memory returns what to keep. Held times are rounded down, so that it changes
 // rarely and never hastens an expiry.
 func (t *Tracker) Memory() Memory {
-	memory := Memory{BeatLimit: t.beats.limit, Resynced: t.resynced, Members: map[causal.MemberID]MemberState{}}
+	memory := Memory{BeatLimit: t.beats.limit, Resynced: t.resynced, Receipt: t.sending.receipt, Members: map[causal.MemberID]MemberState{}}
 	grain := max(t.setting/100, t.patience())
 	memory.Wary = (t.wary + grain - 1).Truncate(grain)
 	for id, m := range t.members {
@@ -42,5 +43,6 @@ func (t *Tracker) Memory() Memory {
 
 // Equal reports whether nothing has changed between two memories.
 func (m Memory) Equal(other Memory) bool {
-	return m.BeatLimit == other.BeatLimit && m.Resynced == other.Resynced && m.Wary == other.Wary && maps.Equal(m.Members, other.Members)
+	return m.BeatLimit == other.BeatLimit && m.Resynced == other.Resynced && m.Wary == other.Wary && maps.Equal(m.Members, other.Members) &&
+		m.Receipt.Member == other.Receipt.Member && maps.Equal(m.Receipt.Holds, other.Receipt.Holds)
 }

@@ -34,7 +34,7 @@ type Tracker struct {
 
 	reviewedAt   time.Time
 	retiredEdits uint64 // as of the last round
-	unsent       Unsent
+	sending      sending
 	software     Software // this member's own
 	allPinned    int      // the lowest pin, at the last review
 
@@ -62,12 +62,11 @@ type member struct {
 	countedPin int    // and its pinned format
 	uncounted  bool   // the latest report is yet to be counted
 	heardAt    time.Time
-	alive      bool // it has reported again since the first that was heard, which may have been old
 	// clearedAt is when Held was last forgiven.
 	clearedAt time.Time
 	behind    uint64
 	ballot    ballot
-	holdsOwn  []causal.Dot // the part of its clock that this member made
+	holds     holding
 	MemberState
 }
 
@@ -79,6 +78,10 @@ func NewTracker(self causal.MemberID, round, retention time.Duration, memory Mem
 	t.beats = beats{next: memory.BeatLimit, limit: memory.BeatLimit}
 	for id, state := range memory.Members {
 		t.members[id] = &member{MemberState: state}
+	}
+	if receipt := memory.Receipt; receipt.Member != 0 {
+		t.sending.receipt = receipt
+		t.members[receipt.Member] = &member{MemberState: memory.Members[receipt.Member], holds: holding{own: receipt.Holds}}
 	}
 	return t
 }
@@ -149,12 +152,13 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	before := m.claims
 	if r.Claims != nil {
 		m.claims, m.clock, m.uncounted = r.Claims.summary, heard.last, true
-		m.holdsOwn = t.ownPart(m.clock)
 	} else if r.Since != m.stamp.Since {
 		return false
 	}
-	m.alive = m.stamp.Beat > 0
 	m.stamp, m.heardAt, m.behind = r.Stamp, now, 0
+	if t.origins.watermark != nil { // from the first round on, and of a stamp alone too, since the watermark may have risen
+		m.holds = t.holdingOf(m.statement)
+	}
 	if t.waiting {
 		m.ballot.hear(m.statement)
 	}
@@ -273,7 +277,7 @@ func (t *Tracker) report(r Round) {
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,
 		waiting:   t.waiting,
-		stranded:  t.unsent.Stranded,
+		stranded:  t.sending.stranded,
 		retention: t.setting,
 		software:  t.software,
 	}

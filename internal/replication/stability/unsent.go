@@ -1,15 +1,21 @@
 package stability
 
 import (
-	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 )
 
-// strandedRounds is how long own edits may wait with none of them leaving. Some
-// member's report comes in every round, so a healthy wait is a few at any size.
-const strandedRounds = 15
+// This file says which other disks hold this member's edits. People destroy disks on its word, so it goes only by what each
+// member has said of itself. The watermark says nothing of a member that is expired, or was declared after it rose.
+
+const (
+	// strandedRounds is how long own edits may wait with none of them leaving. Some
+	// member's report comes in every round, so a healthy wait is a few at any size.
+	strandedRounds = 15
+	// receiptRounds is how often the Receipt may advance, since each change is written to the disk.
+	receiptRounds = 60
+)
 
 // Unsent describes the edits of this member that no other disk is known to hold.
 type Unsent struct {
@@ -17,51 +23,94 @@ type Unsent struct {
 	// Waited is how long it is since some last left. Stranded says that this is too long.
 	Waited   time.Duration
 	Stranded bool
-	// Held is the rest of its edits. It is never changed.
+	// Held is the rest of its edits.
 	Held causal.Clock
-
-	sent  uint64
-	since time.Time
 }
 
-// ownPart returns what a reported clock holds of this member's edits.
-func (t *Tracker) ownPart(clock packed) (own []causal.Dot) {
-	for d := range t.origins.dots(clock) {
-		if d.Origin.Member() == t.self {
-			own = append(own, d)
+// A Receipt is what one other member has reported of this one's edits. A start goes by it until that member reports again.
+type Receipt struct {
+	Member causal.MemberID `json:"member"`
+	Holds  causal.Clock    `json:"holds"`
+}
+
+// sending is what one round leaves for the next.
+type sending struct {
+	sent      uint64
+	since     time.Time // when some last left, or none was waiting
+	stranded  bool
+	receipt   Receipt
+	receiptAt time.Time
+}
+
+// A holding is what a member's report shows of this one's edits.
+type holding struct {
+	own causal.Clock // never changed in place
+	// reported says that this is no mere receipt, but a report that adds up. Its author has the retired origins too.
+	reported bool
+}
+
+// holdingOf reads a report. Its clock leaves out what is stable, and may have gained or lost some of that
+// on its way. So it is believed only if its author's own count of edits is enough for it and the watermark together.
+func (t *Tracker) holdingOf(s statement) holding {
+	stable := t.origins.watermark
+	own, total := stable.OfMember(t.self), stable.Total()+t.retiredEdits
+	for d := range t.origins.dots(s.clock) {
+		if total += d.Counter - min(d.Counter, stable[d.Origin]); d.Origin.Member() == t.self {
+			own.Raise(d)
 		}
 	}
-	return own
+	if s.claims.delivered < total {
+		return holding{}
+	}
+	return holding{own, true}
+}
+
+// Unsent describes those of this member's edits, up to own, that no other member has reported.
+func (t *Tracker) Unsent(own causal.Clock, now time.Time) Unsent {
+	u := Unsent{Held: causal.Clock{}}
+	for _, m := range t.members {
+		u.Held.Join(m.holds.own)
+	}
+	if u.Edits = u.Held.Lacks(own); u.Edits > 0 && len(t.members) > 0 && !t.sending.since.IsZero() {
+		u.Waited = now.Sub(t.sending.since)
+	}
+	u.Stranded = u.Waited > strandedRounds*t.round
+	return u
 }
 
 // reviewUnsent tells the others at once when this member's edits stop leaving, or start again.
 func (t *Tracker) reviewUnsent(r Round) {
-	own, held := r.Clock.OfMember(t.self), r.Watermark.OfMember(t.self)
-	for _, m := range t.members {
-		for _, d := range m.holdsOwn {
-			held.Raise(d)
-		}
-	}
-	u := &t.unsent
-	u.Edits, u.Held = held.Lacks(own), held
+	s, own := &t.sending, r.Clock.OfMember(t.self)
+	u := t.Unsent(own, r.Now)
 	sent := own.Total() - u.Edits
-	if u.Edits == 0 || sent > u.sent || len(t.members) == 0 || u.since.IsZero() {
-		u.since = r.Now
+	if u.Waited == 0 || sent > s.sent {
+		s.since, u.Stranded = r.Now, false
 	}
-	u.Waited = r.Now.Sub(u.since)
-	stranded := u.Waited > strandedRounds*t.round
-	u.sent, u.Stranded, t.urgent = sent, stranded, t.urgent || stranded != u.Stranded
+	s.sent, s.stranded, t.urgent = sent, u.Stranded, t.urgent || u.Stranded != s.stranded
+	t.reviewReceipt(r.Now)
 }
 
-// Unsent describes the edits that no other disk is known to hold, as of the last round.
-func (t *Tracker) Unsent() Unsent { return t.unsent }
-
-// Holders returns the other members whose reports show an edit of this one's. Reports leave out what is stable.
-func (t *Tracker) Holders(own causal.Dot, stable bool) map[causal.MemberID]bool {
-	holders := map[causal.MemberID]bool{}
-	shows := func(d causal.Dot) bool { return d.Origin == own.Origin && d.Counter >= own.Counter }
+// reviewReceipt takes the fullest now and then, and at once if the last is no longer borne out.
+func (t *Tracker) reviewReceipt(now time.Time) {
+	s := &t.sending
+	if m := t.members[s.receipt.Member]; m == nil || !m.holds.own.CoversAll(s.receipt.Holds) {
+		s.receipt = Receipt{}
+	} else if now.Sub(s.receiptAt) < receiptRounds*t.round {
+		return
+	}
 	for id, m := range t.members {
-		if !m.Expired && (stable || slices.ContainsFunc(m.holdsOwn, shows)) {
+		if m.holds.own.Total() > s.receipt.Holds.Total() {
+			s.receipt, s.receiptAt = Receipt{id, m.holds.own}, now
+		}
+	}
+}
+
+// Holders returns the other members whose reports show an edit of this one's.
+func (t *Tracker) Holders(own causal.Dot) map[causal.MemberID]bool {
+	holders := map[causal.MemberID]bool{}
+	retired := t.origins.retired != nil && own.Counter <= t.origins.retired.Last(own.Origin)
+	for id, m := range t.members {
+		if !m.Expired && m.holds.reported && (retired || m.holds.own.Covers(own)) {
 			holders[id] = true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -40,6 +41,96 @@ func TestOnlyDisksThatHoldAWriteAreCountedNeighboursOrNot(t *testing.T) {
 		c.Rounds(10)
 		copies := awaitCopies(a, a.Put(wagon, "x", nil), 20, 10*c.Config.Round)
 		check(c, copies == 18, "it knows of %d copies, with 18 in reach", copies)
+	})
+}
+
+func TestAStableWriteIsCountedOnlyOnTheDisksThatHaveIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 20}, func(c *sim.Cluster) {
+		a, wiped := c.Members[0], c.Members[19]
+		written := a.Put(wagon, "x", nil)
+		settle(c)
+		c.Rounds(5)
+		wantCopies := func(when string, want int) {
+			c.T.Helper()
+			copies := awaitCopies(a, written, 30, 5*c.Config.Round)
+			check(c, copies == want, "%s it knows of %d copies, want %d", when, copies, want)
+		}
+		wantCopies("at first", 20)
+
+		joiner := c.Join(a)
+		joiner.Wipe()
+		wantCopies("with a member that has no disk", 20)
+
+		wiped.Wipe()
+		wiped.Start()
+		wiped.Disk.HangSyncs("/" + replica.IncomingDir + "/") // so that it reports, and is not refilled
+		c.Rounds(10)
+		wantCopies("with one disk empty", 19)
+	})
+}
+
+func wantUnsent(c *sim.Cluster, m *sim.Member, when string, least, most uint64) {
+	c.T.Helper()
+	unsent := m.Status().UnsentEdits
+	check(c, least <= unsent && unsent <= most, "%s it counts %d unsent edits, want %d to %d", when, unsent, least, most)
+}
+
+func TestAWriteThatIsStableOnOneDiskIsUnsent(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		away.PowerCut()
+		c.Await("the expiry", 100, func() bool { return len(a.Status().Expired) == 1 })
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, b, false))
+		b.PowerCut()
+		a.Put(wagon, "x", nil)
+		settle(c, a)
+		wantUnsent(c, a, "with only an expired peer", 1, 100)
+		restart(c, a)
+		wantUnsent(c, a, "after a restart", 1, 100)
+	})
+}
+
+func TestUnsentEditsAreCountedAtTheMomentOfAsking(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		fill(a, 0, 100)
+		settle(c)
+		c.Rounds(61)
+		c.Partition(a)
+		restart(c, a)
+		wantUnsent(c, a, "after a restart with no link", 0, 0)
+		fill(a, 100, 300)
+		wantUnsent(c, a, "at once", 300, 300)
+
+		a.PowerCutKeeping(100)
+		damageLog(c, a)
+		a.Start()
+		wantUnsent(c, a, "with its log just set aside", 300, 300)
+		c.Rounds(sim.ConvergeRounds)
+		wantUnsent(c, a, "with its log set aside", 300, 300)
+		c.Heal()
+		c.Await("it to know that its edits have left", 2*sim.ConvergeRounds, func() bool { return a.Node().Ready() && a.Status().UnsentEdits == 0 })
+		check(c, len(c.Members[1].Items()) >= 390, "they have not")
+	})
+}
+
+func TestAFailedDiskCountsItsUnsentEdits(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, 10)
+		a.Disk.FailAt(sim.On("sync", ".log"))
+		_, err := tryWrite(c, a, wagon)
+		check(c, err != nil, "the disk has not failed")
+		c.Rounds(sim.ConvergeRounds)
+		wantUnsent(c, a, "after the failure", 10, 11)
+		check(c, a.Status().UnsentSeconds > 15, "they have waited for only %v s", a.Status().UnsentSeconds)
 	})
 }
 

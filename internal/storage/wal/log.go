@@ -91,6 +91,7 @@ type Log struct {
 	opts         Options
 	window, kept *stream // everyone's recent edits, and this member's older ones
 	witness      *witnessFile
+	damageFound  atomic.Uint64
 	flushWanted  atomic.Bool
 	sparing      atomic.Bool  // kept is outside the limit
 	keptClock    causal.Clock // owned by shed
@@ -133,7 +134,7 @@ func Open(opts Options) (*Log, error) {
 		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
 	}
 	newStream := func(name string) *stream {
-		onDamage := func() { l.flushWanted.Store(true); l.toShed.Send() }
+		onDamage := func() { l.damageFound.Add(1); l.flushWanted.Store(true); l.toShed.Send() }
 		return &stream{files: opts.FS, dir: opts.FS.PathJoin(opts.Dir, name), segmentBytes: min(opts.Limit/16, segmentBytesMax), onDamage: onDamage}
 	}
 	l.window, l.kept = newStream(windowDir), newStream(keptDir)
@@ -260,6 +261,9 @@ func (l *Log) Clock() causal.Clock {
 	c.Join(l.kept.clock())
 	return c
 }
+
+// DamageFound counts the files in which reading has come to damage since the log was opened.
+func (l *Log) DamageFound() uint64 { return l.damageFound.Load() }
 
 // Damaged reports whether the log holds entries that have been found unreadable.
 func (l *Log) Damaged() bool { return l.window.damaged() || l.kept.damaged() }
