@@ -10,7 +10,7 @@ import (
 // See journal/state-deltas-in-columns.md.
 type Columns struct {
 	Shapes  []byte // keys, counts, origins and authors
-	Numbers []byte // counters, times and lengths
+	Numbers []byte // counters, times, lengths, marks and hashes
 	Values  []byte
 }
 
@@ -64,6 +64,7 @@ func (w *ColumnWriter) Add(d Delta) {
 		}
 		w.Numbers, w.time = codec.AppendInt(w.Numbers, v.Time-w.time), v.Time
 		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
+		w.Numbers = v.Hash.append(w.Numbers)
 		w.Shapes, w.Values = codec.AppendBytes(v.appendState(w.Shapes), v.Author), append(w.Values, v.Value...)
 	}
 	w.dots(d.Shared)
@@ -79,18 +80,22 @@ func (w *ColumnWriter) removals(removals []Removal) {
 }
 
 func (w *ColumnWriter) marked(m Marked) {
-	w.dot(m.Dot)
-	w.Numbers = m.Mark.Append(w.Numbers)
+	w.origin(m.Origin)
+	w.Numbers = m.AppendCounter(w.Numbers)
 }
 
-// dot gives an origin's place in the list, from 1, or else 0 and the origin.
 func (w *ColumnWriter) dot(d Dot) {
-	if i, listed := slices.BinarySearch(w.Origins, d.Origin); listed {
+	w.origin(d.Origin)
+	w.Numbers = codec.AppendUint(w.Numbers, d.Counter)
+}
+
+// origin gives an origin's place in the list, from 1, or else 0 and the origin.
+func (w *ColumnWriter) origin(o Origin) {
+	if i, listed := slices.BinarySearch(w.Origins, o); listed {
 		w.Shapes = codec.AppendUint(w.Shapes, i+1)
 	} else {
-		w.Shapes = codec.AppendFixed(append(w.Shapes, 0), uint64(d.Origin))
+		w.Shapes = codec.AppendFixed(append(w.Shapes, 0), uint64(o))
 	}
-	w.Numbers = codec.AppendUint(w.Numbers, d.Counter)
 }
 
 func (w *ColumnWriter) dots(dots []Dot) {
@@ -152,11 +157,14 @@ func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Fa
 func (r *columnReader) version() Version {
 	v := Version{Dot: r.dot()}
 	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-		v.Ancestors = append(v.Ancestors, Marked{r.dot(), ReadMark(r.numbers)})
+		v.Ancestors = append(v.Ancestors, ReadCounter(r.numbers, r.origin()))
 	}
-	v.readState(r.shapes)
+	hashed := v.readState(r.shapes)
 	v.Author = readAuthor(r.shapes)
 	step, length := r.numbers.Int(), r.numbers.Uint()
+	if hashed {
+		v.Hash = readHash(r.numbers)
+	}
 	if r.time += step; length > uint64(len(r.values)) {
 		r.shapes.Fail()
 		return v
@@ -165,16 +173,20 @@ func (r *columnReader) version() Version {
 	return v
 }
 
-func (r *columnReader) dot() (d Dot) {
+func (r *columnReader) origin() Origin {
 	switch place := r.shapes.Uint(); {
 	case place == 0:
-		d.Origin = Origin(r.shapes.Fixed())
+		return Origin(r.shapes.Fixed())
 	case place <= uint64(len(r.origins)):
-		d.Origin = r.origins[place-1]
-	default:
-		r.shapes.Fail()
+		return r.origins[place-1]
 	}
-	if d.Counter = r.numbers.Uint(); !d.valid() {
+	r.shapes.Fail()
+	return 0
+}
+
+func (r *columnReader) dot() Dot {
+	d := Dot{r.origin(), r.numbers.Uint()}
+	if !d.valid() {
 		r.shapes.Fail()
 	}
 	return d

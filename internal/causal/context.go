@@ -58,7 +58,7 @@ func (c Context) Without(chosen func(Marked) bool) Context {
 
 // Append appends c's encoding to b.
 func (c Context) Append(b []byte) []byte {
-	const usualDotBytes = dotBytes + markBytes + 4
+	const usualDotBytes = dotBytes + hashBytes + 5
 	dots := len(c)
 	for _, s := range c {
 		dots += len(s.Ancestors)
@@ -70,7 +70,7 @@ func (c Context) Append(b []byte) []byte {
 		if s.Own {
 			flags |= flagOwn
 		}
-		b = appendMarked(appendFlags(s.Mark.Append(s.Dot.Append(b)), flags, s.Note), s.Ancestors)
+		b = appendMarked(appendFlags(Marked{s.Dot, s.Mark}.Append(b), flags, s.Note), s.Ancestors)
 	}
 	return b
 }
@@ -89,9 +89,9 @@ func ReadContext(r *codec.Reader) (c Context) {
 	var p Parser
 	c = slices.Grow(c, count)
 	for range count {
-		dot, mark := ReadDot(r), ReadMark(r)
+		m := readMarked(r)
 		flags, note := readFlags(r)
-		c = append(c, Seen{Dot: dot, Mark: mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Own: flags&flagOwn != 0, Ancestors: p.readMarked(r)})
+		c = append(c, Seen{Dot: m.Dot, Mark: m.Mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Own: flags&flagOwn != 0, Ancestors: p.readMarked(r)})
 	}
 	return c
 }

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 
@@ -9,36 +10,42 @@ import (
 
 // A Digest is a running hash of an origin's batches. Two replicas with different
 // digests at one counter hold different edits under the same dots (R15).
-// It is zero before the first batch, and wherever it is not known.
-type Digest uint32
+// It is the last batch's Hash or, in format 1, 32 bits. It is zero before the first batch, and wherever it is not known.
+type Digest uint64
 
 // Differs reports whether both are known, and are not the same.
 func (d Digest) Differs(other Digest) bool { return d != 0 && other != 0 && d != other }
 
-// Then returns the digest after a batch that has some hash. Its lowest bits are those of the batch's time.
+// IsHash reports whether d is of format 2.
+func (d Digest) IsHash() bool { return d >= hashMin }
+
+// Then returns the digest after a batch. In format 1 that is made of a hash of its edits, and its lowest bits are those of its time.
 func (d Digest) Then(b Batch, hash uint64) Digest {
-	if d == 0 && b.First.Counter > 1 {
-		return 0
+	if b.Hash != 0 || d == 0 && b.First.Counter > 1 {
+		return Digest(b.Hash)
 	}
 	const odd = 0x9e3779b97f4a7c15
 	return max(Digest((uint64(d)^hash)*odd>>32), linkKnown)&^(linkKnown-1) | Digest(b.Time&(linkKnown-1))
 }
 
-// A Link is what a batch says of the one before it, so that no replica joins the start of one branch to the
-// rest of another. It is a few bits of that batch's time, which a connection has just carried. Zero says nothing.
-type Link uint16
+// A Link is what a batch says of the one before it, so that no replica joins the start of one branch to the rest of another.
+// It is that batch's Hash or, in format 1, a few bits of its time. A connection has just carried both. Zero says nothing.
+type Link uint64
 
 const linkKnown = 1 << 12
 
-// LinkTo returns the link to a batch that was made at some time.
+// LinkTo returns the link to a batch of format 1 that was made at some time.
 func LinkTo(time int64) Link { return linkKnown | Link(time&(linkKnown-1)) }
+
+// Link returns what the next batch must say.
+func (b *Batch) Link() Link { return cmp.Or(Link(b.Hash), LinkTo(b.Time)) }
 
 // Judge says whether a version that has some mark can be of the batch that l links to.
 func (l Link) Judge(m Mark) Finding {
 	switch {
 	case l == 0 || m <= 1: // a mark of 1 may stand for 0
 		return Unknown
-	case l == LinkTo(int64(m)):
+	case m.IsHash() && l == Link(m) || !m.IsHash() && l == LinkTo(int64(m)):
 		return Common
 	}
 	return Parted
@@ -46,8 +53,8 @@ func (l Link) Judge(m Mark) Finding {
 
 // Link returns what the next batch must say.
 func (d Digest) Link() Link {
-	if d == 0 {
-		return 0
+	if d == 0 || d.IsHash() {
+		return Link(d)
 	}
 	return LinkTo(int64(d))
 }
@@ -55,11 +62,24 @@ func (d Digest) Link() Link {
 // Admits reports whether b may come next.
 func (d Digest) Admits(b Batch) bool { return d == 0 || b.Follows == 0 || b.Follows == d.Link() }
 
+// hashFollows stands in the place of a digest of format 1, none of which is so low.
+const hashFollows = 1
+
 // Append appends d's encoding to b.
-func (d Digest) Append(b []byte) []byte { return binary.BigEndian.AppendUint32(b, uint32(d)) }
+func (d Digest) Append(b []byte) []byte {
+	if d.IsHash() {
+		return Hash(d).append(binary.BigEndian.AppendUint32(b, hashFollows))
+	}
+	return binary.BigEndian.AppendUint32(b, uint32(d))
+}
 
 // ReadDigest reads what Digest.Append wrote.
-func ReadDigest(r *codec.Reader) Digest { return Digest(r.Narrow(4)) }
+func ReadDigest(r *codec.Reader) Digest {
+	if d := Digest(r.Narrow(4)); d != hashFollows {
+		return d
+	}
+	return Digest(readHash(r))
+}
 
 // A Head is the last dot of a batch, and the digest up to there.
 type Head struct {

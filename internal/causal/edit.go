@@ -48,6 +48,8 @@ type Batch struct {
 	Author []byte // who made the edits; decides nothing
 	// Follows ties it to its origin's batch before (R15).
 	Follows Link
+	// Hash is zero in format 1. It is not encoded: Parse and Seal work it out.
+	Hash Hash
 }
 
 // AuthorBytesMax bounds an author's name, which is stored with every version.
@@ -89,7 +91,7 @@ func Replacing(ctx Context, held Record, cover Cover, foreign func(Marked) bool)
 	}
 	for _, v := range held.Versions {
 		if v.Tombstone {
-			replaces = append(replaces, Replaced{Dot: v.Dot, Mark: MarkOf(v.Time), Unseen: !cover.Delivered(v.Dot), Tombstone: true})
+			replaces = append(replaces, Replaced{Dot: v.Dot, Mark: v.Mark(), Unseen: !cover.Delivered(v.Dot), Tombstone: true})
 		}
 	}
 	slices.SortStableFunc(replaces, func(a, b Replaced) int {
@@ -110,6 +112,7 @@ const (
 	flagInherited
 	flagCut // and a cut follows, or a context's note
 	flagOwn
+	flagHash // and a version's follows
 )
 
 func tombstoneFlag(tombstone bool) byte {
@@ -143,13 +146,13 @@ func (p Replaced) append(b []byte) []byte {
 	if p.Inherited {
 		flags |= flagInherited
 	}
-	return appendFlags(p.Mark.Append(p.Dot.Append(b)), flags, p.Cut)
+	return appendFlags(Marked{p.Dot, p.Mark}.Append(b), flags, p.Cut)
 }
 
 func readReplaced(r *codec.Reader) Replaced {
-	dot, mark := ReadDot(r), ReadMark(r)
+	m := readMarked(r)
 	flags, cut := readFlags(r)
-	return Replaced{Dot: dot, Mark: mark, Cut: cut, Unseen: flags&flagUnseen != 0, Tombstone: flags&flagTombstone != 0, Inherited: flags&flagInherited != 0}
+	return Replaced{Dot: m.Dot, Mark: m.Mark, Cut: cut, Unseen: flags&flagUnseen != 0, Tombstone: flags&flagTombstone != 0, Inherited: flags&flagInherited != 0}
 }
 
 const (
@@ -242,6 +245,7 @@ func (b *Batch) Parse(data []byte) error {
 	if n == 0 || !b.Last().valid() || !b.Original(n-1).valid() { // no record could hold that dot
 		r.Fail()
 	}
+	b.Seal()
 	return r.Done()
 }
 

@@ -111,7 +111,7 @@ func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
 		for _, v := range held {
 			twin := slices.Contains(f.Names(s.Dot), v.Dot)
 			named := slices.ContainsFunc(c, func(other Seen) bool { return other.Dot == v.Dot })
-			if MarkOf(v.Time) == s.Mark && (v.Dot == s.Dot || twin && !named) {
+			if v.Mark() == s.Mark && (v.Dot == s.Dot || twin && !named) {
 				meant = append(meant, v.Dot)
 			}
 		}

@@ -80,7 +80,7 @@ func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
 	effect.Retires = h.retires(e)
 	line := lineage{values: effect.parents}
 	var older []Marked
-	version := Version{Dot: dot, Time: b.Time, Author: b.Author, Tombstone: e.Tombstone, Value: e.Value}
+	version := Version{Dot: dot, Time: b.Time, Hash: b.Hash, Author: b.Author, Tombstone: e.Tombstone, Value: e.Value}
 	for _, p := range e.Replaces {
 		if p.Cut != "" && p.Unseen {
 			// No ancestor: whoever reads this version may never have seen the rest of that one.

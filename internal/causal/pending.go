@@ -13,19 +13,27 @@ type Pending struct {
 	Removal
 }
 
-// Append appends p's encoding to b.
+// Append appends p's encoding to b. No key is empty, so a zero ahead of it says that the mark is a hash.
 func (p Pending) Append(b []byte) []byte {
+	if p.Mark.IsHash() {
+		b = append(b, 0)
+	}
 	return p.Mark.Append(p.Removal.append(codec.AppendBytes(b, p.Key)))
 }
 
 // Size returns about how many bytes p's encoding takes.
-func (p Pending) Size() int { return len(p.Key) + len(p.Cut) + 2*dotBytes }
+func (p Pending) Size() int { return len(p.Key) + len(p.Cut) + 2*dotBytes + hashBytes }
 
 // ReadPendings reads a list of what Pending.Append wrote.
 func ReadPendings(r *codec.Reader) []Pending {
 	return codec.ReadList(r, dotBytes+markBytes+3, func(r *codec.Reader) Pending {
-		p := Pending{Key: string(r.Bytes()), Removal: readRemoval(r)}
-		if p.Mark = ReadMark(r); p.Key == "" {
+		key := r.Bytes()
+		isHash := len(key) == 0
+		if isHash {
+			key = r.Bytes()
+		}
+		p := Pending{Key: string(key), Removal: readRemoval(r)}
+		if p.Mark = ReadMark(r, isHash); p.Key == "" {
 			r.Fail()
 		}
 		return p

@@ -19,6 +19,7 @@ const (
 type Version struct {
 	Dot       Dot
 	Time      int64  // Unix milliseconds at the origin; decides nothing
+	Hash      Hash   // of its batch; zero in format 1
 	Author    []byte // who made the edit; decides nothing
 	Tombstone bool
 	Value     []byte
@@ -51,7 +52,7 @@ func (r Record) Context(stable Clock) Context {
 	ctx := make(Context, len(r.Versions))
 	room := contextAncestorsMax
 	for i, v := range r.Versions {
-		ctx[i] = Seen{Dot: v.Dot, Mark: MarkOf(v.Time), Tombstone: v.Tombstone}
+		ctx[i] = Seen{Dot: v.Dot, Mark: v.Mark(), Tombstone: v.Tombstone}
 		if !stable.Covers(v.Dot) {
 			ctx[i].Ancestors = v.Ancestors[max(0, len(v.Ancestors)-room):] // the parents are last
 			room -= len(ctx[i].Ancestors)
@@ -69,7 +70,7 @@ func (r Record) Holds(d Dot) bool {
 // MarkOf returns the mark of the version that r holds under a dot, or zero.
 func (r Record) MarkOf(d Dot) Mark {
 	if i, held := findVersion(r.Versions, d); held {
-		return MarkOf(r.Versions[i].Time)
+		return r.Versions[i].Mark()
 	}
 	return 0
 }
@@ -155,18 +156,23 @@ const versionBytes = dotBytes + 5
 
 func (v Version) append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), v.Time), v.Author)
-	b = v.appendState(b)
+	b = v.Hash.append(v.appendState(b))
 	return codec.AppendBytes(appendMarked(b, v.Ancestors), v.Value)
 }
 
-// appendState appends whether v is a tombstone, and its cut.
+// appendState appends whether v is a tombstone, whether it has a hash, and its cut.
 func (v Version) appendState(b []byte) []byte {
-	return appendFlags(b, tombstoneFlag(v.Tombstone), v.Cut)
+	flags := tombstoneFlag(v.Tombstone)
+	if v.Hash != 0 {
+		flags |= flagHash
+	}
+	return appendFlags(b, flags, v.Cut)
 }
 
-func (v *Version) readState(r *codec.Reader) {
+func (v *Version) readState(r *codec.Reader) (hashed bool) {
 	flags, cut := readFlags(r)
 	v.Tombstone, v.Cut = flags&flagTombstone != 0, cut
+	return flags&flagHash != 0
 }
 
 // Append appends c's encoding to b. Only a change that has cuts mentions them.
@@ -209,7 +215,9 @@ func (p *Parser) Change(data []byte) (Change, error) {
 	p.versions = slices.Grow(p.versions, count)
 	for range count {
 		v := Version{Dot: ReadDot(r), Time: int64(r.Uint()), Author: readAuthor(r)}
-		v.readState(r)
+		if v.readState(r) {
+			v.Hash = readHash(r)
+		}
 		v.Ancestors, v.Value = p.readMarked(r), r.Bytes()
 		p.versions = append(p.versions, v)
 	}
@@ -223,7 +231,7 @@ func (p *Parser) readMarked(r *codec.Reader) []Marked {
 	}
 	first := len(p.marked)
 	for range count {
-		p.marked = append(p.marked, Marked{ReadDot(r), ReadMark(r)})
+		p.marked = append(p.marked, readMarked(r))
 	}
 	return tail(p.marked, first)
 }
@@ -254,7 +262,9 @@ func OnlyAdds(data []byte) bool {
 	r := codec.NewReader(data)
 	removes, adds := r.Uint(), r.Uint()
 	_, _, _ = ReadDot(r), r.Uint(), r.Bytes()
-	readFlags(r)
+	if flags, _ := readFlags(r); flags&flagHash != 0 {
+		readHash(r)
+	}
 	ancestors, _ := r.Uint(), r.Bytes()
 	return removes == 0 && adds == 1 && ancestors == 0 && r.Done() == nil
 }

@@ -1,12 +1,13 @@
 package causal
 
 import (
+	"encoding/binary"
 	"iter"
 
 	"depotledger.example/depot/internal/codec"
 )
 
-// A Trail is an origin's digests after some consecutive batches, in about five bytes each.
+// A Trail is an origin's digests after some consecutive batches, in about nine bytes each.
 // It tells two branches apart long after every log has dropped their edits (R15).
 type Trail struct {
 	Origin Origin
@@ -16,7 +17,7 @@ type Trail struct {
 }
 
 // TrailBatchBytes is what a batch of under 64 edits takes in a trail, without a note.
-const TrailBatchBytes = 5
+const TrailBatchBytes = 2 + hashBytes
 
 // NewTrail returns an empty trail, which goes on from a dot.
 func NewTrail(after Dot) Trail {
@@ -25,8 +26,13 @@ func NewTrail(after Dot) Trail {
 
 // Extend adds the next batch, with a note of whatever else a rename would need to know of it.
 func (t *Trail) Extend(h Head, note []byte) {
-	t.Batches, t.Last = h.Digest.Append(codec.AppendUint(t.Batches, (h.Counter-t.Last)<<1|uint64(min(len(note), 1)))), h.Counter
-	if len(note) > 0 {
+	shape := (h.Counter-t.Last)<<1 | uint64(min(len(note), 1))
+	if h.Digest.IsHash() { // no shape is zero
+		t.Batches = Hash(h.Digest).append(codec.AppendUint(append(t.Batches, 0), shape))
+	} else {
+		t.Batches = binary.BigEndian.AppendUint32(codec.AppendUint(t.Batches, shape), uint32(h.Digest))
+	}
+	if t.Last = h.Counter; len(note) > 0 {
 		t.Batches = codec.AppendBytes(t.Batches, note)
 	}
 }
@@ -37,7 +43,7 @@ func (t Trail) Heads() iter.Seq2[Head, []byte] {
 		at := Dot{t.Origin, t.After}
 		for r := codec.NewReader(t.Batches); r.More(); {
 			var note []byte
-			shape, digest := r.Uint(), ReadDigest(r)
+			shape, digest := readShape(r)
 			if shape&1 != 0 {
 				note = r.Bytes()
 			}
@@ -46,6 +52,13 @@ func (t Trail) Heads() iter.Seq2[Head, []byte] {
 			}
 		}
 	}
+}
+
+func readShape(r *codec.Reader) (shape uint64, _ Digest) {
+	if shape = r.Uint(); shape != 0 {
+		return shape, Digest(r.Narrow(4))
+	}
+	return r.Uint(), Digest(readHash(r))
 }
 
 // Split parts the batches that end by a counter from the rest.

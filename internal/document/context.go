@@ -10,7 +10,7 @@ import (
 )
 
 // seenBytes is about what it takes to name a version.
-const seenBytes = 20
+const seenBytes = 26
 
 // Context returns what a reader of d has seen: a dot for each patch that still has a part.
 func (d *Document) Context(stable causal.Clock) causal.Context {
@@ -39,7 +39,7 @@ func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []
 			}
 			read = read[1:]
 		}
-		seen := causal.Version{Dot: v.Dot, Time: v.Time, Tombstone: v.Tombstone}
+		seen := causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Tombstone: v.Tombstone}
 		for _, a := range v.Ancestors {
 			if !named[a.Dot] { // most are still in the record, or another version's too
 				seen.Ancestors, named[a.Dot] = append(seen.Ancestors, a), true

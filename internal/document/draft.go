@@ -249,7 +249,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 			return chosen
 		})
 		if wanted {
-			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Mark: causal.MarkOf(v.Time), Cut: cut, Unseen: !d.Cover.Delivered(v.Dot)})
+			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Mark: v.Mark(), Cut: cut, Unseen: !d.Cover.Delivered(v.Dot)})
 		}
 		if !kept[v.Dot] {
 			d.doc.memory -= v.memory()
@@ -257,7 +257,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 	}
 	for _, v := range d.doc.record.Versions {
 		if v.Tombstone {
-			replaces, kept[v.Dot] = append(replaces, causal.Replaced{Dot: v.Dot, Mark: causal.MarkOf(v.Time), Tombstone: true, Unseen: !d.Cover.Delivered(v.Dot)}), false
+			replaces, kept[v.Dot] = append(replaces, causal.Replaced{Dot: v.Dot, Mark: v.Mark(), Tombstone: true, Unseen: !d.Cover.Delivered(v.Dot)}), false
 		}
 	}
 	return replaces

@@ -111,7 +111,7 @@ func (d *Document) place(v *version) {
 }
 
 func (v *version) source() causal.Version {
-	return causal.Version{Dot: v.Dot, Time: v.Time, Author: v.Author}
+	return causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Author: v.Author}
 }
 
 func (v *version) memory() int {

@@ -116,7 +116,7 @@ func hasShared(s causal.Seen) bool {
 func (d *Document) digest() string {
 	b := codec.AppendUint(nil, len(d.versions))
 	for _, v := range d.record.Versions {
-		b = codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), v.Time), v.Cut)
+		b = codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), uint64(v.Time)^uint64(v.Hash)), v.Cut)
 	}
 	return string(codec.AppendFixed(nil, xxhash.Sum64(b)))
 }
@@ -133,7 +133,7 @@ func (d *Document) spellOut(ctx causal.Context) causal.Context {
 	ctx = slices.Clone(ctx)
 	for i, s := range ctx {
 		at, held := slices.BinarySearchFunc(d.versions, s.Dot, func(v *version, dot causal.Dot) int { return v.Dot.Compare(dot) })
-		if held && s.Note == noteUnspelled && !s.Mark.Differs(causal.MarkOf(d.versions[at].Time)) {
+		if held && s.Note == noteUnspelled && !s.Mark.Differs(d.versions[at].Mark()) {
 			// A sum that is cut may have been seen before that. If it was not, what had cut it was.
 			ctx[i].Note = noteOf(d.versions[at].parts, func(p *part) bool { return !p.cut || p.kind != kindSum || !d.counterAt(p.path).hasReplaced(p.sum) })
 		}

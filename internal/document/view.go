@@ -38,7 +38,7 @@ func (d *Document) View() View {
 	}
 	for _, patch := range d.versions {
 		if slices.ContainsFunc(patch.parts, func(p part) bool { return p.seenByDot() && !p.dead }) {
-			v.Patches = append(v.Patches, causal.Marked{Dot: patch.Dot, Mark: causal.MarkOf(patch.Time)})
+			v.Patches = append(v.Patches, causal.Marked{Dot: patch.Dot, Mark: patch.Mark()})
 		}
 	}
 	return v

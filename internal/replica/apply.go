@@ -46,7 +46,7 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))
 		}
 	}
-	g.r.marks.note(b.First, len(b.Edits), b.Time)
+	g.r.marks.note(b.First, len(b.Edits), b.Mark())
 	var mistaken []store.Waiting // they meant other edits, made under the same dots (R15)
 	for i := range b.Edits {
 		for _, p := range g.r.marks.aim(&b.Edits[i]) {

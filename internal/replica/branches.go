@@ -61,11 +61,14 @@ func hashOf(b causal.Batch) (hash uint64) {
 	return hash
 }
 
-// extend takes in a batch that is being delivered, and returns its origin's digests before and after. It needs the write lock.
+// extend takes in a batch that is being delivered, and returns its origin's digests before and after,
+// the first as the log keeps it. It needs the write lock.
 func (b *Branches) extend(batch causal.Batch, hash uint64) (prior, after causal.Digest) {
 	prior = b.digests[batch.First.Origin]
 	after = prior.Then(batch, hash)
-	b.digests[batch.First.Origin] = after
+	if b.digests[batch.First.Origin] = after; prior.IsHash() {
+		prior = 0
+	}
 	return prior, after
 }
 
@@ -277,7 +280,7 @@ func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
 		if i := slices.IndexFunc(edit.Replaces, func(p causal.Replaced) bool { return p.Cut == "" && !p.Unseen }); i >= 0 {
 			s.Replaced = edit.Replaces[i].Dot
 		}
-		return errors.Join(step(Step{Head: headBefore(e)}), step(s))
+		return errors.Join(step(Step{Head: headBefore(batch, e.Prior)}), step(s))
 	})
 	if err != nil {
 		return err
@@ -298,8 +301,12 @@ func (b *Branches) eachHead(from causal.Dot, last uint64, visit func(causal.Head
 	return errors.Join(err, unread)
 }
 
-func headBefore(e *wal.Entry) causal.Head {
-	return causal.Head{Dot: causal.Dot{Origin: e.First.Origin, Counter: e.First.Counter - 1}, Digest: e.Prior}
+// headBefore returns where a batch's origin stood before it, given its entry's Prior.
+func headBefore(b causal.Batch, prior causal.Digest) causal.Head {
+	if b.Hash != 0 && b.First.Counter > 1 {
+		prior = causal.Digest(b.Follows)
+	}
+	return causal.Head{Dot: causal.Dot{Origin: b.First.Origin, Counter: b.First.Counter - 1}, Digest: prior}
 }
 
 // eachBatch visits the log's entries of an origin.

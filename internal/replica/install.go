@@ -104,7 +104,7 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	r.conflicts.expect(false)
 	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
 	progress.Branches, progress.Trails, progress.Losses = s.Offer.Branches, s.Offer.Trails, s.Offer.Losses
-	progress.Stamp = causal.Digest(xxhash.Sum64String(s.Offer.Clock.Digest()))
+	progress.Stamp = uint32(xxhash.Sum64String(s.Offer.Clock.Digest()))
 	exact.Join(r.history.Clock)
 	var holes []store.Hole
 	for _, h := range s.Holes {

@@ -7,7 +7,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// marksMax is over a minute of edits at full load, in 4 MiB.
+// marksMax is over a minute of edits at full load, in 16 MiB.
 const marksMax = 1 << 21
 
 // marks keeps a removal from taking another edit than it meant, which was made under the same dot (R15). Edits are
@@ -26,11 +26,11 @@ type recentMarks struct {
 }
 
 func newMarks(r *Replica) marks {
-	return marks{r, map[causal.Origin]*recentMarks{}, int(min(r.opts.Memory>>6, marksMax))}
+	return marks{r, map[causal.Origin]*recentMarks{}, int(min(r.opts.Memory>>8, marksMax))}
 }
 
 // note takes in a batch that is being delivered.
-func (m *marks) note(d causal.Dot, edits int, time int64) {
+func (m *marks) note(d causal.Dot, edits int, mark causal.Mark) {
 	o := m.recent[d.Origin]
 	if o == nil || o.first+uint64(len(o.marks)) != d.Counter { // a state delta has brought those between
 		o = &recentMarks{first: d.Counter}
@@ -40,7 +40,7 @@ func (m *marks) note(d causal.Dot, edits int, time int64) {
 		o.first, o.marks = d.Counter-uint64(kept), append(make([]causal.Mark, 0, m.room/len(m.recent)+1), o.marks[len(o.marks)-kept:]...)
 	}
 	for range edits {
-		o.marks = append(o.marks, causal.MarkOf(time))
+		o.marks = append(o.marks, mark)
 	}
 }
 
@@ -54,6 +54,7 @@ func (m *marks) cached(d causal.Dot) causal.Mark {
 
 // judge says whether the edit that was delivered here under a dot has some mark. It reads the store unless the edit is recent.
 func (m *marks) judge(d causal.Dot, mark causal.Mark) causal.Finding {
+	d, _ = m.r.history.Carrier(d) // a copy has its original's mark
 	switch cached := m.cached(d); {
 	case mark == 0:
 		return causal.Unknown
@@ -63,7 +64,7 @@ func (m *marks) judge(d causal.Dot, mark causal.Mark) causal.Finding {
 		return causal.Parted
 	}
 	if b, found := m.inGroup(d); found {
-		return causal.LinkTo(b.Time).Judge(mark)
+		return b.Link().Judge(mark)
 	}
 	end, _ := m.r.store.Trails.Reaching(d)
 	return end.Digest.Link().Judge(mark)
@@ -168,7 +169,7 @@ func (m *marks) find(key string, v causal.Marked) (meant causal.Dot, waits bool)
 // held returns the mark of a key's version, or zero if none is known.
 func (m *marks) held(key string, d causal.Dot) causal.Mark {
 	if b, found := m.inGroup(d); found && b.Edits[d.Counter-b.First.Counter].Key == key {
-		return causal.MarkOf(b.Time)
+		return b.Mark()
 	}
 	record, err := m.r.store.Read(key)
 	if err != nil {
@@ -177,7 +178,7 @@ func (m *marks) held(key string, d causal.Dot) causal.Mark {
 	defer record.Close()
 	c := record.Cursor()
 	if c.SkipThrough(causal.Dot{Origin: d.Origin, Counter: d.Counter - 1}); c.Valid() && c.Head().Dot == d {
-		return causal.MarkOf(c.Head().Time)
+		return c.Head().Mark()
 	}
 	return 0
 }

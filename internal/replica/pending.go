@@ -124,7 +124,7 @@ func (p *pendingRemovals) meet(b *store.Batch, key string, change *causal.Change
 	v, met := change.Adds[0], 0
 	sum := causal.RemovalSum{Dot: v.Dot, Fits: p.r.documents.fitting(v)}
 	p.each(v.Dot, func(w store.Waiting) bool {
-		if met++; w.Mark.Differs(causal.MarkOf(v.Time)) {
+		if met++; w.Mark.Differs(v.Mark()) {
 			mistaken = append(mistaken, w)
 			return true
 		}

@@ -38,7 +38,7 @@ func (i Item) Tag() (_ Tag, ok bool) {
 		}
 	}
 	for _, seen := range versions {
-		shown = seen.Mark.Append(seen.Dot.Append(shown)) // a dot may have been used twice (R15)
+		shown = causal.Marked{Dot: seen.Dot, Mark: seen.Mark}.Append(shown) // a dot may have been used twice (R15)
 	}
 	sum := sha256.Sum256(shown)
 	return Tag(sum[:len(Tag{})]), true

@@ -61,10 +61,10 @@ func shapeOf(record store.Record, self causal.MemberID, listed func(causal.Dot) 
 	for ; c.Valid(); c.Next() {
 		switch v := c.Head(); {
 		case v.Tombstone && len(s.tombstones.Versions) < ContextVersionsMax:
-			s.tombstones.Versions = append(s.tombstones.Versions, causal.Version{Dot: v.Dot, Time: v.Time, Tombstone: true})
+			s.tombstones.Versions = append(s.tombstones.Versions, causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Tombstone: true})
 		case v.Tombstone:
 		case listed(v.Dot):
-			s.siblings = append(s.siblings, siblingSize{v.Dot, int64(c.Length()), causal.MarkOf(v.Time)})
+			s.siblings = append(s.siblings, siblingSize{v.Dot, int64(c.Length()), v.Mark()})
 		default:
 			s.unlisted.add(siblingSize{dot: v.Dot, bytes: int64(c.Length())}, self)
 		}

@@ -46,7 +46,7 @@ type Undecodable struct {
 }
 
 func undecodable(key string, v causal.Version) error {
-	return Undecodable{key, causal.Context{{Dot: v.Dot, Mark: causal.MarkOf(v.Time)}}}
+	return Undecodable{key, causal.Context{{Dot: v.Dot, Mark: v.Mark()}}}
 }
 
 func (u Undecodable) Error() string { return fmt.Sprintf("%q: %v", u.Key, envelope.ErrUndecodable) }

@@ -62,7 +62,7 @@ func (d *Decoder) readBatch(r *codec.Reader) {
 	if flags&batchJumps != 0 {
 		s.next = r.Uint()
 	}
-	b.Follows = causal.LinkTo(s.time)
+	b.Follows = s.link()
 	s.time += r.Int()
 	if flags&batchLink != 0 {
 		b.Follows = causal.Link(r.Uint())
@@ -85,7 +85,8 @@ func (d *Decoder) readBatch(r *codec.Reader) {
 	for i := 0; i < edits && !r.Failed(); i++ {
 		d.readEdit(r, b.AddEdit())
 	}
-	s.next += uint64(edits)
+	b.Seal()
+	s.next, s.hash = s.next+uint64(edits), b.Hash
 	d.sources[number-1] = s
 }
 
@@ -124,7 +125,8 @@ func (d *Decoder) readEdit(r *codec.Reader, e *causal.Edit) {
 	for n := flags >> editFlagBits; n > 0 && !r.Failed(); n-- {
 		flags := r.Uint()
 		p := causal.Replaced{Unseen: flags&replacedUnseen != 0, Tombstone: flags&replacedTombstone != 0, Inherited: flags&replacedInherited != 0}
-		if p.Dot, p.Mark = d.readDot(r, flags>>replacedFlagBits), causal.ReadMark(r); flags&replacedCut != 0 {
+		m := causal.ReadCounter(r, d.origins[d.readOrigin(r, flags>>replacedFlagBits)-1])
+		if p.Dot, p.Mark = m.Dot, m.Mark; flags&replacedCut != 0 {
 			p.Cut = causal.Cut(r.Bytes())
 		}
 		e.Replaces = append(e.Replaces, p)

@@ -46,13 +46,13 @@ func (e *Encoder) appendHeader(frame []byte, b *causal.Batch) []byte {
 	at := len(frame)
 	frame, number := e.appendOrigin(append(frame, 0), b.First.Origin, 0, 0)
 	last := e.sources[number-1]
-	now := source{next: b.Last().Counter + 1, time: b.Time, needs: b.Needs, author: last.author}
+	now := source{next: b.Last().Counter + 1, time: b.Time, hash: b.Hash, needs: b.Needs, author: last.author}
 	if b.First.Counter != last.next {
 		frame[at] |= batchJumps
 		frame = codec.AppendUint(frame, b.First.Counter)
 	}
 	frame = codec.AppendInt(frame, b.Time-last.time)
-	if b.Follows != causal.LinkTo(last.time) {
+	if b.Follows != last.link() {
 		frame[at] |= batchLink
 		frame = codec.AppendUint(frame, uint64(b.Follows))
 	}
@@ -132,7 +132,8 @@ func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit) []byte {
 	frame = e.appendKey(codec.AppendUint(frame, uint64(len(edit.Replaces))<<editFlagBits|flags), edit.Key)
 	for _, p := range edit.Replaces {
 		flags := flag(p.Unseen, replacedUnseen) | flag(p.Tombstone, replacedTombstone) | flag(p.Inherited, replacedInherited) | flag(p.Cut != "", replacedCut)
-		if frame = p.Mark.Append(e.appendDot(frame, p.Dot, flags, replacedFlagBits)); p.Cut != "" {
+		frame, _ = e.appendOrigin(frame, p.Dot.Origin, flags, replacedFlagBits)
+		if frame = (causal.Marked{Dot: p.Dot, Mark: p.Mark}).AppendCounter(frame); p.Cut != "" {
 			frame = codec.AppendBytes(frame, p.Cut)
 		}
 	}

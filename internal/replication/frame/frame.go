@@ -54,9 +54,13 @@ const (
 type source struct {
 	next   uint64
 	time   int64
+	hash   causal.Hash
 	needs  causal.Dot
 	author int // from 1, or 0 for none
 }
+
+// link returns what the next batch is expected to follow.
+func (s source) link() causal.Link { return (&causal.Batch{Time: s.time, Hash: s.hash}).Link() }
 
 // A past is what both ends remember.
 type past struct {

@@ -36,13 +36,14 @@ func TestAnyBatchesComeOutAsTheyWentIn(t *testing.T) {
 	batch := rapid.Custom(func(t *rapid.T) causal.Batch {
 		b := rapid.Make[causal.Batch]().Draw(t, "batch")
 		optional := rapid.OneOf(rapid.Just(causal.Dot{}), dot)
-		b.Follows = rapid.SampledFrom([]causal.Link{0, causal.LinkTo(0), causal.LinkTo(7)}).Draw(t, "link")
+		b.Follows = rapid.SampledFrom([]causal.Link{0, causal.LinkTo(0), causal.LinkTo(7), causal.FirstLink(1)}).Draw(t, "link")
 		b.First, b.Of, b.Needs = dot.Draw(t, "first"), optional.Draw(t, "of"), optional.Draw(t, "needs")
 		b.Author, b.Edits = b.Author[:min(len(b.Author), 2)], append(b.Edits, causal.Edit{Value: text.Draw(t, "value")})
 		for i := range b.Edits {
 			b.Edits[i].Key = "k" + string(text.Draw(t, "key"))
 			for j := range b.Edits[i].Replaces {
 				b.Edits[i].Replaces[j].Dot = dot.Draw(t, "replaced")
+				b.Edits[i].Replaces[j].Mark = causal.Mark(rapid.OneOf(rapid.Uint64Max(1<<16-1), rapid.Uint64Range(1<<32, 1<<56-1)).Draw(t, "mark"))
 			}
 		}
 		return b
@@ -64,6 +65,22 @@ func update(origin causal.Origin, n int) causal.Batch {
 			Key: fmt.Sprintf("wagon/%08d/part/%04d", n*7919%2_000_000, n%20), Value: []byte("head and a value"),
 			Replaces: []causal.Replaced{{Dot: causal.Dot{Origin: 1 << 40, Counter: uint64(n + 1)}}},
 		}},
+	}
+}
+
+func TestALinkByHashTakesNoBytesAfterTheFirst(t *testing.T) {
+	var e, plainE Encoder
+	var d, plainD Decoder
+	follows := causal.FirstLink(1)
+	for n := range 5 {
+		b := update(1, n)
+		plain := carry(t, &plainE, &plainD, b)
+		b.Follows = follows
+		if size := carry(t, &e, &d, b); n > 0 && size != plain {
+			t.Errorf("batch %d takes %d bytes, and %d in format 1", n, size, plain)
+		}
+		b.Seal()
+		follows = b.Link()
 	}
 }
 

@@ -557,7 +557,7 @@ func TestAnEditThatWasMadeOverOneBranchIsNotAppliedToTheOther(t *testing.T) {
 						forgetLogs(c, m)
 					}
 					over := causal.Dot{Origin: replica.DrawOrigin(8), Counter: 1}
-					err := deliver(over, 300, key, "over", causal.Replaced{Dot: doubled, Mark: causal.MarkOf(200)})
+					err := deliver(over, 300, key, "over", causal.Replaced{Dot: doubled, Mark: 200})
 					check(c, err != nil && !m.Clock().Covers(over), "it was delivered")
 					m.Want(wagon, "here")
 				})

@@ -14,7 +14,7 @@ type Batch struct {
 	bytes     []byte // of the records' keys and values
 	watermark []causal.Dot
 	heads     []batchEnd
-	added     causal.Digest // to the sum that stamps are made of
+	added     uint32 // to the sum that stamps are made of
 	stamps    []stampAt
 	copies    causal.Copies
 	retiring  []causal.Dot

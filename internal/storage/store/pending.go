@@ -30,7 +30,28 @@ func WaitingOf(p causal.Pending) Waiting {
 	return Waiting{p.Key, causal.Marked{Dot: p.Dot, Mark: p.Mark}, [hashBytes]byte(hash[:])}
 }
 
-func (w Waiting) byDot() []byte { return append(dotKey(tablePendingDots, w.Dot), w.hash[:]...) }
+// byDot ends with the mark, if that is a hash. One of format 1 begins the entry's value.
+func (w Waiting) byDot() []byte {
+	key := append(dotKey(tablePendingDots, w.Dot), w.hash[:]...)
+	if w.Mark.IsHash() {
+		return w.Mark.Append(key)
+	}
+	return key
+}
+
+// parseWaiting reads an entry of the table by dots.
+func parseWaiting(key, value []byte) Waiting {
+	const dotKeyBytes = 17
+	k, v := codec.NewReader(key[dotKeyBytes:]), codec.NewReader(value)
+	w := Waiting{Marked: causal.Marked{Dot: parseDotKey(key)}, hash: [hashBytes]byte(k.Take(hashBytes))}
+	if k.More() {
+		w.Mark = causal.ReadMark(k, true)
+	} else {
+		w.Mark = causal.ReadMark(v, false)
+	}
+	w.Key = string(v.Rest())
+	return w
+}
 
 func (w Waiting) byKey() []byte {
 	return append(append(pendingBound(w.Key), 0, 0), w.byDot()[1:]...)
@@ -46,7 +67,11 @@ func pendingBound(key string) []byte {
 
 func pendingEntries(p causal.Pending, set func(key, value []byte)) Waiting {
 	w := WaitingOf(p)
-	set(w.byDot(), append(w.Mark.Append(nil), w.Key...))
+	var value []byte
+	if !w.Mark.IsHash() {
+		value = w.Mark.Append(nil)
+	}
+	set(w.byDot(), append(value, w.Key...))
 	set(w.byKey(), codec.AppendList(nil, []causal.Pending{p}, causal.Pending.Append))
 	return w
 }
@@ -81,9 +106,7 @@ func (w *Records) Pending() PendingTable {
 // If after has only a dot, they begin with that dot's.
 func (t PendingTable) Each(after Waiting, visit func(Waiting) bool) error {
 	return t.s.mirrored.between(t.walk, append(after.byDot(), 0), []byte{tablePendingDots + 1}, func(key, value []byte) bool {
-		r := codec.NewReader(value)
-		marked := causal.Marked{Dot: parseDotKey(key), Mark: causal.ReadMark(r)}
-		return visit(Waiting{string(r.Rest()), marked, [hashBytes]byte(key[len(key)-hashBytes:])})
+		return visit(parseWaiting(key, value))
 	})
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -20,8 +21,8 @@ type Progress struct {
 	Losses   Losses
 	// Trails is set only for an Ingest.
 	Trails  []causal.Trail
-	Renamed uint64        // the position at which a branch was last renamed (R15)
-	Stamp   causal.Digest // the sum that stamps are made of; an Ingest adds to it
+	Renamed uint64 // the position at which a branch was last renamed (R15)
+	Stamp   uint32 // the sum that stamps are made of; an Ingest adds to it
 
 	retired causal.Sum // of the table
 	swept   uint64     // edits that have left the clock
@@ -41,7 +42,7 @@ func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot, copi
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
 	b = p.Retiring.Append(p.Copies.Append(p.Watermark.Append(p.Clock.Append(b))))
-	b = p.Losses.Append(p.Stamp.Append(codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed)))
+	b = p.Losses.Append(binary.BigEndian.AppendUint32(codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed), p.Stamp))
 	b = codec.AppendUint(codec.AppendUint(b, p.swept), p.retired.Edits)
 	return codec.AppendFixed(codec.AppendFixed(b, p.retired.Hash[0]), p.retired.Hash[1])
 }
@@ -56,7 +57,7 @@ func parseProgress(metadata []byte) (Progress, error) {
 		return Progress{}, wrongFormat(found)
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Copies: causal.ReadCopies(r)}
-	p.Retiring, p.Branches, p.Renamed, p.Stamp = causal.ReadClock(r), causal.ReadBranches(r, p.Clock), r.Uint(), causal.ReadDigest(r)
+	p.Retiring, p.Branches, p.Renamed, p.Stamp = causal.ReadClock(r), causal.ReadBranches(r, p.Clock), r.Uint(), uint32(r.Narrow(4))
 	p.Losses, p.swept, p.retired = ReadLosses(r), r.Uint(), causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
 	return p, damaged("clock", r.Done())
 }

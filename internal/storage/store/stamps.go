@@ -22,11 +22,11 @@ const recentStampsMax = 1 << 16
 // A stampAt is the sum at a position, or in a Batch what that has added to it.
 type stampAt struct {
 	position uint64
-	sum      causal.Digest
+	sum      uint32
 }
 
 // Stamp adds the hash of an entry in the log to the stamps of its position and all later ones.
-func (b *Batch) Stamp(hash uint64) { b.added += causal.Digest(hash >> 32) }
+func (b *Batch) Stamp(hash uint64) { b.added += uint32(hash >> 32) }
 
 // KeepStamp says that the batch has so far come to a position. A replay of the log needs that
 // for each entry, since it cannot tell where the commits ended the first time.
@@ -49,7 +49,7 @@ func (b *Batch) keepStamps(position uint64) {
 }
 
 func (s stampAt) head() causal.Head {
-	return causal.Head{Dot: causal.Dot{Origin: ownLog, Counter: s.position}, Digest: s.sum}
+	return causal.Head{Dot: causal.Dot{Origin: ownLog, Counter: s.position}, Digest: causal.Digest(s.sum)}
 }
 
 // cacheStamp needs the store's mu.
@@ -66,7 +66,7 @@ func (t *Trails) recallStamp(position uint64) {
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
 	if len(t.recentStamps) == 0 {
-		t.cacheStamp(stampAt{position, end.Digest})
+		t.cacheStamp(stampAt{position, uint32(end.Digest)})
 	}
 }
 
@@ -84,7 +84,7 @@ func (t *Trails) Contradicts(position uint64, s Stamp) bool {
 	if s == 0 {
 		return false
 	}
-	given := causal.Head{Dot: causal.Dot{Origin: ownLog, Counter: position + uint64(int32(s>>32))}, Digest: causal.Digest(s)}
+	given := causal.Head{Dot: causal.Dot{Origin: ownLog, Counter: position + uint64(int32(s>>32))}, Digest: causal.Digest(uint32(s))}
 	end := t.commitReaching(given.Counter)
 	return end.Digest != 0 && given.Judge(end) == causal.Parted
 }

@@ -46,7 +46,7 @@ type Entry struct {
 	Position uint64
 	First    causal.Dot
 	Edits    int
-	Prior    causal.Digest // of its origin's edits before it (R15)
+	Prior    causal.Digest // of its origin's edits before it, unless that is a hash, which the batch has (R15)
 	Batch    []byte        // an encoded causal.Batch
 	Note     []byte        // for this replica alone; never sent
 	// Lost marks a hole that stands for an entry which the disk has damaged.
