@@ -82,7 +82,7 @@ func shortDisk(h *hand, m *rig.Member) {
 // cutPower freezes the processes first, so that none answers after its disk has gone.
 func (h *hand) cutPower(members ...*rig.Member) {
 	for _, m := range members {
-		h.c.Signal(m, syscall.SIGSTOP)
+		h.c.Freeze(m)
 	}
 	for _, m := range members {
 		rig.Unplug(m.Mount)
@@ -130,8 +130,7 @@ func eio(h *hand, m *rig.Member) {
 	defer h.note("eio", m, "")()
 	p.Meant.Store(true) // it may give up
 	// Frozen meanwhile, since ext4 may report success for a sync that its shutdown overtakes.
-	h.c.Signal(m, syscall.SIGSTOP)
-	h.sleep(50, 50)
+	h.c.Freeze(m)
 	rig.Unplug(m.Mount)
 	h.c.Signal(m, syscall.SIGCONT)
 	h.sleep(200, 1500)
@@ -154,8 +153,7 @@ func readOnly(h *hand, m *rig.Member) {
 	w.Put(key)
 	saved, _ := cl.Write(m, w)
 	defer h.note("readonly", m, "")()
-	h.c.Signal(m, syscall.SIGSTOP) // as for eio
-	h.sleep(50, 50)
+	h.c.Freeze(m) // as for eio
 	rig.MustCommand("mount", "-o", "remount,abort", m.Mount)
 	h.c.Signal(m, syscall.SIGCONT)
 	h.sleep(200, 600)

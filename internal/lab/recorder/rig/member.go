@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -108,6 +110,27 @@ func (c *Cluster) Signal(m *Member, s syscall.Signal) {
 		p.child.Signal(s)
 	}
 }
+
+// Freeze stops a member with SIGSTOP, and waits until each of its threads has stopped.
+// On a busy machine they can otherwise go on answering for a while.
+func (c *Cluster) Freeze(m *Member) {
+	if p := m.Process.Load(); p != nil {
+		p.child.Signal(syscall.SIGSTOP)
+		for end := time.Now().Add(patience); !p.frozen() && time.Now().Before(end); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func (p *Process) frozen() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.PID()))
+	return !slices.ContainsFunc(threads, func(file string) bool {
+		status, _ := os.ReadFile(file)
+		return running.Match(status)
+	})
+}
+
+var running = regexp.MustCompile(`(?m)^State:\s+[RSD]`)
 
 // Kill ends a member with SIGKILL.
 func (c *Cluster) Kill(m *Member) {
