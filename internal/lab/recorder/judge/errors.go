@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
 )
@@ -53,14 +54,18 @@ func (j *Judge) checkError(e *record.Entry) {
 	}
 }
 
-// mayHaveForgotten says whether a call is a retry at a member whose record of the write may have been damaged.
+// retryMemory is how long a member remembers a write's idempotency key.
+const retryMemory = 10 * time.Minute
+
+// mayHaveForgotten says whether a write went to a member whose records of recent writes may have been damaged.
+// That member cannot tell a first attempt from a retry. Such errors are counted, since they cost availability.
 func (j *Judge) mayHaveForgotten(e *record.Entry) bool {
-	if e.Kind != record.KindWrite || j.writes[e.Write].first == nil {
-		return false
-	}
-	first := j.writes[e.Write].first
-	from, _ := j.phaseOf(first.Start)
-	return first != e && slices.ContainsFunc(j.events, func(d *record.Entry) bool {
-		return d.Kind == record.KindDamage && (d.Member == "" || d.Member == e.Member) && d.End >= from && d.Start <= e.End
+	damaged := e.Kind == record.KindWrite && slices.ContainsFunc(j.events, func(d *record.Entry) bool {
+		return d.Kind == record.KindDamage && (d.Member == "" || d.Member == e.Member) &&
+			d.Start <= e.End && e.Start-d.End < retryMemory.Microseconds()
 	})
+	if damaged {
+		j.Counts["excused unknown outcomes at a member that was damaged"]++
+	}
+	return damaged
 }

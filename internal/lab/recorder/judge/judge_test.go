@@ -281,10 +281,11 @@ var stories = map[string]func(s *story){
 		retry.Status, retry.Code = 500, "outcome_unknown"
 		s.log(&retry)
 	},
-	"error-outcome_unknown/first-attempt": func(s *story) {
+	"error-outcome_unknown/long-after": func(s *story) {
 		s.event(record.KindDamage, "flip", "a")
+		s.clock += or(s, 0, retryMemory.Microseconds())
 		e := s.write("a", put("k", "x", nil))
-		e.Status, e.Code = or(s, 0, 500), or(s, "no_answer", "outcome_unknown")
+		e.Status, e.Code = 500, "outcome_unknown"
 	},
 	"died": func(s *story) {
 		s.log(&record.Entry{Kind: or(s, record.KindFault, record.KindProblem), What: "died", Member: "a", Promise: "B16"})

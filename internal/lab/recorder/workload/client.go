@@ -114,13 +114,17 @@ func (cl *Client) Page(p *rig.Process, docs bool, prefix, after string, limit in
 	return e
 }
 
-// Attempt sends a write once. It returns nil if the member is down.
+// Attempt sends a write once. It returns nil if the member is down, or the write may not be repeated.
 func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 	p := r.member.Process.Load()
-	if p == nil || p.Life != r.life {
+	if p == nil || p.Life != r.life || r.unkeyed && r.sent {
 		return nil, Context{}
 	}
-	header := map[string]string{"Idempotency-Key": fmt.Sprintf("write-%d", r.Number)}
+	r.sent = true
+	header := map[string]string{}
+	if !r.unkeyed {
+		header["Idempotency-Key"] = fmt.Sprintf("write-%d", r.Number)
+	}
 	if len(r.ops) == 1 && r.contexts[0] != "" {
 		header["Depot-Context"] = r.contexts[0]
 	}
@@ -159,12 +163,15 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 }
 
 // unknownsMax ends the retries of a write, since a member that may have lost its record of it says so for ten minutes.
-const unknownsMax = 10
+const unknownsMax = 5
 
 // Write retries a write in doubt at the same member, for as long as that keeps its disk.
 func (cl *Client) Write(m *rig.Member, r *Request) (last *record.Entry, c Context) {
 	r.encode()
 	r.member, r.life, r.first = m, int(m.Life.Load()), time.Now()
+	if _, forgetful := cl.forgetful.Load(r.life); forgetful { // or that member would make no writes to judge
+		r.unkeyed = cl.Rng.IntN(20) > 0
+	}
 	for doubt, unknowns := false, 0; ; time.Sleep(rig.Round) {
 		e, c := cl.Attempt(r)
 		if e != nil {
@@ -180,7 +187,10 @@ func (cl *Client) Write(m *rig.Member, r *Request) (last *record.Entry, c Contex
 				unknowns++
 			}
 		}
-		if !doubt || unknowns == unknownsMax || e != nil && e.Status/100 == 4 || int(m.Life.Load()) != r.life || cl.Stopped() || time.Since(r.first) > time.Minute {
+		if unknowns == unknownsMax {
+			cl.forgetful.Store(r.life, true)
+		}
+		if !doubt || r.unkeyed || unknowns == unknownsMax || e != nil && e.Status/100 == 4 || int(m.Life.Load()) != r.life || cl.Stopped() || time.Since(r.first) > time.Minute {
 			return last, c
 		}
 	}

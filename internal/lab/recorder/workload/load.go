@@ -22,9 +22,10 @@ type Context struct {
 
 // Load is what the clients share.
 type Load struct {
-	c        *rig.Cluster
-	writes   atomic.Int64
-	sessions atomic.Int64
+	c         *rig.Cluster
+	writes    atomic.Int64
+	sessions  atomic.Int64
+	forgetful sync.Map // the lives that have answered a write with outcome_unknown again and again
 
 	mu        sync.Mutex
 	contexts  map[string][]Context // some of every age, for each record

@@ -23,6 +23,8 @@ type Request struct {
 	body         []byte
 	member       *rig.Member
 	life         int
+	unkeyed      bool // it has no idempotency key, and so is sent once
+	sent         bool
 	first        time.Time
 }
 
