@@ -52,6 +52,7 @@ type run struct {
 	clients map[string]*workload.Client
 	revoked string // a token that was revoked before the first survey
 	surveys int
+	late    string // the members' statuses, if they have been slow to agree since the last survey
 }
 
 // Enclose runs a program that makes a record, so that no mount or member outlives it.

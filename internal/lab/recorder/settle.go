@@ -14,7 +14,10 @@ import (
 	"depotledger.example/depot/internal/lab/recorder/workload"
 )
 
-const settleLimit = 60 * time.Second // 600 rounds
+const (
+	settleLimit = 60 * time.Second // 600 rounds
+	lateAfter   = 30 * rig.Round   // past the documented bound
+)
 
 // statuses gives those of the members that are staying, and whether all are ready, sound and level.
 func (r *run) statuses() (map[*rig.Member]*rig.Status, bool) {
@@ -129,7 +132,7 @@ func (r *run) settle(ph *fault.Phase) (rounds int, ok bool) {
 	var first map[*rig.Member]*rig.Status
 	var stuck time.Time
 	scrubbed := map[*rig.Process]bool{}
-	deadline := time.Now().Add(settleLimit)
+	began, deadline := time.Now(), time.Now().Add(settleLimit)
 	for accepts := 0; time.Now().Before(deadline); time.Sleep(rig.Round / 2) {
 		for _, m := range r.c.Members() {
 			r.c.Start(m) // if it died
@@ -143,6 +146,9 @@ func (r *run) settle(ph *fault.Phase) (rounds int, ok bool) {
 		}
 		if r.finishMembership(ph, all) && level && (!r.faults.EverDamaged.Load() || !slices.ContainsFunc(r.c.Staying(), func(m *rig.Member) bool { return !scrubbed[m.Process.Load()] })) {
 			return roundsBetween(first, all), true
+		}
+		if time.Since(began) > lateAfter && r.late == "" {
+			r.late = r.describe()
 		}
 		hurt := slices.DeleteFunc(r.c.Staying(), func(m *rig.Member) bool { return !all[m].Says("no_good_copy") })
 		if len(hurt) == 0 {

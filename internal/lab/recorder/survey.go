@@ -77,6 +77,7 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 	if ph.Operated.Load() {
 		s.What = "operated"
 	}
+	s.Text, r.late = r.late, ""
 	r.c.Record.Add(s)
 	r.surveys++
 	r.c.Say("survey %d: %d members agreed after %d rounds %s", s.Survey, len(members), s.Rounds, s.What)
