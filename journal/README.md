@@ -266,3 +266,9 @@ Its status is `Fixed` or `Open`.
 | [D9: Increments left whole paths in the trails](bug-d9-paths-in-trails.md) | 2027-01-05 | Fixed |
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Open |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
+| [M1: Trimming stopped while writes went on, and nothing said so](bug-m1-reports-never-counted.md) | 2027-01-05 | Fixed |
+| [M2: A healthy member stayed expired after a lost disk and a wrong clock](bug-m2-beats-gone-back.md) | 2027-01-05 | Fixed |
+| [M3: A stuck member never expired if the others restarted](bug-m3-restarts-forgive.md) | 2027-01-05 | Fixed |
+| [M4: A depot that was away for a tenth of the retention was refused](bug-m4-missed-return.md) | 2027-01-05 | Fixed |
+| [M5: An expired depot's slow resync stopped all trimming, unnamed](bug-m5-resync-holds-trimming.md) | 2027-01-05 | Fixed |
+| [R5: The only writer was expired](bug-r5-only-writer-expired.md) | 2027-01-05 | Fixed |

@@ -103,7 +103,7 @@ func (n *Node) Status() Status {
 		UnsentEdits: facts.Unsent, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
 
-		WaitingFor: facts.Holding, Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
+		WaitingFor: append(facts.Holding, facts.Resyncing...), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
 		Tombstones: r.Tombstones(), PendingRemovals: r.PendingRemovals(),
 		LogBytes: r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
 
@@ -123,7 +123,7 @@ func (n *Node) Status() Status {
 // holdsBack reports whether trimming is waiting for a peer for longer than
 // reports normally take.
 func holdsBack(p replication.Peer) bool {
-	return !p.Expired && (p.Hops == 0 || p.Stalled || p.Behind > 0)
+	return !p.Expired && (p.Hops == 0 || p.Stalled || p.Behind > 0 || p.Uncounted)
 }
 
 // facts gathers what the conditions are judged from.
@@ -155,7 +155,9 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	var holding []replication.Peer
 	for _, p := range view.Peers {
 		if p.Expired {
-			f.Expired = append(f.Expired, p.Name)
+			if f.Expired = append(f.Expired, p.Name); p.Hops > 0 && p.Waiting {
+				f.Resyncing = append(f.Resyncing, p.Name)
+			}
 		} else if holdsBack(p) {
 			holding = append(holding, p)
 		}

@@ -108,6 +108,8 @@ func (l *link) read() error {
 			err = l.hearLive(payload)
 		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:
 			err = l.hearCatchUp(kind, payload)
+		case kind == wire.KindSightings:
+			err = l.hearSightings(payload)
 		case kind == wire.KindRevoked:
 			err = l.hearRevoked(payload)
 		case kind == wire.KindHolds || kind == wire.KindHeld:

@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/stream"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
@@ -22,6 +23,7 @@ type writer struct {
 	clocks         causal.Abridger
 	forks          fork.Watch
 	live           *stream.Live
+	toldSightings  map[causal.MemberID]stability.Sighting
 	toldRevoked    map[string]bool
 	revokedAt      time.Time // when those were last reviewed
 	frame          []byte
@@ -35,7 +37,8 @@ type writer struct {
 
 // write sends messages and edits as they come. An idle link sends at once, and a busy one after each linger.
 func (l *link) write(ctx context.Context) error {
-	w := &writer{link: l, turn: signal.NewMutex(), toldRevoked: map[string]bool{}, live: stream.NewLive(l.g.Replica), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
+	w := &writer{link: l, turn: signal.NewMutex(), live: stream.NewLive(l.g.Replica), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
+	w.toldRevoked, w.toldSightings = map[string]bool{}, map[causal.MemberID]stability.Sighting{}
 	close(w.served)
 	defer func() {
 		l.conn.Close()
@@ -93,6 +96,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 			if heads := w.forks.Tell(w.g.Replica, m.Summary.Clock); heads != nil {
 				w.conn.Queue(wire.KindHeads, heads)
 			}
+			w.queueSightings()
 		}
 		if out.Send || m.Gap {
 			w.conn.Queue(wire.KindMessage, m.Append(nil, &w.clocks))

@@ -71,8 +71,10 @@ type Facts struct {
 
 	// Holding names the members that trimming waits for, the longest first.
 	Holding []string
-	HeldFor time.Duration
-	Expired []string
+	// Resyncing names the expired members that are back. Whoever sends one its resync holds trimming until that ends.
+	Resyncing []string
+	HeldFor   time.Duration
+	Expired   []string
 	// OtherProtocol names the members that refused this one's protocol.
 	OtherProtocol []string
 	// Unpinned names the members that a finalized upgrade is waiting for.
@@ -301,6 +303,11 @@ func holding(f Facts) *Condition {
 func expired(f Facts) *Condition {
 	if len(f.Expired) == 0 {
 		return nil
+	}
+	if len(f.Resyncing) > 0 {
+		return &Condition{"members_expired", Warning, "past the retention limit: " + List(f.Expired),
+			"each must complete a full resync; " + List(f.Resyncing) + " is making one, and trimming waits until that ends",
+			"if it takes too long, give that depot a faster line, or restore a recent backup there"}
 	}
 	return &Condition{"members_expired", Warning, "past the retention limit: " + List(f.Expired),
 		"trimming no longer waits for them, and each must complete a full resync when it is back",

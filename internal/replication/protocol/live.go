@@ -52,7 +52,7 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 		switch {
 		case wanted && (l.unsettled[member] || !l.subscribed[member]):
 			l.subscribed[member], subscribing[member] = true, member != l.peer || !l.intake.isBacklog()
-			m.Interests = append(m.Interests, Interest{member, subscribing[member], true, c.Tracker.Stamp(member)})
+			m.Interests = append(m.Interests, Interest{member, subscribing[member], true, c.stampToPass(member)})
 		case !wanted && l.subscribed[member]:
 			delete(l.subscribed, member)
 			m.Interests = append(m.Interests, Interest{Member: member})
@@ -62,6 +62,18 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 	if len(subscribing) > 0 {
 		m.From = c.Replica.ClockOf(func(member causal.MemberID) bool { return subscribing[member] }).Dots()
 	}
+}
+
+// stampToPass returns what a member's next report must follow: its latest, unless a subscriber holds one that is far ahead.
+// That was made on a lost disk by a wrong clock, and the subscriber hears nothing until word of it has reached the author.
+func (c *Core) stampToPass(member causal.MemberID) stability.Stamp {
+	stamp := c.Tracker.Stamp(member)
+	for _, l := range c.links {
+		if has := l.subscribers[member]; stamp.Beat > 0 && has.FarAhead(stamp) {
+			stamp = stability.Stamp{Beat: has.Beat} // with no claims, which this member lacks
+		}
+	}
+	return stamp
 }
 
 // hearRoutes takes in a peer's distances and interests. It reports false if the peer names too many members.
@@ -132,6 +144,9 @@ func (c *Core) hearReports(l *link, reports []stability.Report) {
 	for _, report := range reports {
 		if c.Tracker.Hear(report, &l.reportsHeard, c.now) {
 			c.passOn(report.Member)
+			if c.stampToPass(report.Member) != report.Stamp {
+				c.resubscribe(report.Member)
+			}
 		}
 	}
 	if c.Tracker.DeclaredExpired() {

@@ -22,3 +22,6 @@ func (b *beats) after(last uint64, wall time.Time) uint64 {
 	b.next = beat + 1
 	return beat
 }
+
+// FarAhead reports whether s is beyond other by more reports than could be on their way.
+func (s Stamp) FarAhead(other Stamp) bool { return s.Beat > other.Beat+beatsReserved }

@@ -23,16 +23,32 @@ func (t *Tracker) expire(r Round, total uint64) {
 	majority := (len(heard) - 1) / 2 // this one and those above it are over half
 	passed := heard[majority].Sub(t.quorumAt)
 	t.quorumAt, t.median = heard[majority], delivered[majority]
+	if passed > t.patience() {
+		t.quorumSince = r.Now
+	}
 	if r.Waiting || r.Stopped || passed <= 0 || passed > t.patience() {
 		return
 	}
 	for _, m := range t.members {
+		if t.quorumAt.Sub(m.heardAt) > t.patience() {
+			m.Sighted = max(m.Sighted, m.stamp.Beat)
+		}
 		// A majority is heard late, so some of that time may be forgiven already.
 		owed := min(passed, max(0, t.quorumAt.Sub(m.clearedAt)))
 		if m.Held += owed; m.Held > t.retention && !m.Expired {
 			m.Expired, t.urgent = true, true
 		}
 	}
+}
+
+// keepsUp reports whether a member's latest report, which followed the claims before, earns back its time.
+func (t *Tracker) keepsUp(m *member, before statement, now time.Time) bool {
+	// Reports take time to come, so this compares it with some rounds ago. Otherwise an only writer would always seem behind.
+	level := len(t.totals) > 0 && m.behind == 0
+	// A start has nothing to compare a first report with, and does not know the majority's count until it has heard them all.
+	advanced := before.stamp.Beat > 0 && m.claims.foreign > before.claims.foreign
+	settled := !t.quorumSince.IsZero() && now.Sub(t.quorumSince) > t.patience()
+	return level || advanced || settled && m.claims.delivered >= t.median
 }
 
 // agreeRetention puts in force the shortest retention that satisfies over half of the
@@ -72,6 +88,8 @@ type View struct {
 	// member does, and Held for how long.
 	Stalled bool
 	Held    time.Duration
+	// Uncounted says that its reports have long been waiting for its own edits.
+	Uncounted bool
 	// Delivered and Behind count the edits it had and lacked at its last report.
 	Delivered, Behind uint64
 	Software          Software
@@ -85,6 +103,7 @@ func (t *Tracker) View(id causal.MemberID) View {
 	}
 	return View{
 		Expired: m.Expired, Waiting: m.claims.waiting, Stranded: m.claims.stranded, Stalled: m.Held > t.patience(), Held: m.Held,
+		Uncounted: m.oldest != nil && t.reviewedAt.Sub(m.countedAt) > t.patience(),
 		Delivered: m.claims.delivered, Behind: m.behind, Software: m.claims.software,
 	}
 }

@@ -13,6 +13,8 @@ type MemberState struct {
 	Held     time.Duration `json:"held,omitempty"`
 	Expired  bool          `json:"expired,omitempty"`
 	Resynced uint64        `json:"resynced,omitempty"`
+	// Sighted is the last beat that it is known to have made, once it has fallen silent.
+	Sighted uint64 `json:"sighted,omitempty"`
 }
 
 // Memory is what a Tracker keeps across restarts.

@@ -38,9 +38,10 @@ type Tracker struct {
 	software     Software // this member's own
 	allPinned    int      // the lowest pin, at the last review
 
-	quorumAt time.Time // when a majority was last known to be heard
-	median   uint64    // edits that a majority has delivered
-	totals   []uint64  // this member's own count in the last few rounds
+	quorumAt    time.Time // when a majority was last known to be heard
+	quorumSince time.Time // when it was first heard, after the last spell without one
+	median      uint64    // edits that a majority has delivered
+	totals      []uint64  // this member's own count in the last few rounds
 
 	// These are only memory for each review to sort in.
 	heard     []time.Time
@@ -58,9 +59,11 @@ type statement struct {
 // A member is what a Tracker knows of another: its latest report, and what has been made of that.
 type member struct {
 	statement
-	counted    packed // the clock of the last report that could be counted
-	countedPin int    // and its pinned format
-	uncounted  bool   // the latest report is yet to be counted
+	counted    packed     // the clock of the last report that could be counted
+	countedPin int        // and its pinned format
+	uncounted  bool       // the latest report is yet to be counted
+	oldest     *statement // an earlier one that is yet to be counted, since under load the latest may never be
+	countedAt  time.Time  // when it last had none to be counted, or one was
 	heardAt    time.Time
 	// clearedAt is when Held was last forgiven.
 	clearedAt time.Time
@@ -149,7 +152,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	if m == nil || r.Beat <= m.stamp.Beat {
 		return false
 	}
-	before := m.claims
+	before := m.statement
 	if r.Claims != nil {
 		m.claims, m.clock, m.uncounted = r.Claims.summary, heard.last, true
 	} else if r.Since != m.stamp.Since {
@@ -165,15 +168,19 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	if len(t.totals) > 0 {
 		m.behind = t.totals[0] - min(t.totals[0], m.claims.delivered)
 	}
-	if m.claims.resynced > m.Resynced {
-		t.urgent = t.urgent || m.Expired
-		m.MemberState, m.clearedAt = MemberState{Resynced: m.claims.resynced}, now
-	}
-	if m.claims.foreign > before.foreign || m.claims.delivered >= t.median {
-		m.Held, m.clearedAt = 0, now
+	if t.hearResynced(m, m.claims.resynced, now); t.keepsUp(m, before, now) {
+		m.Held, m.Sighted, m.clearedAt = 0, 0, now
 	}
 	t.hearVerdicts(m.claims.verdicts)
 	return true
+}
+
+// hearResynced ends a member's expiry, if it has made a full resync since.
+func (t *Tracker) hearResynced(m *member, resynced uint64, now time.Time) {
+	if resynced > m.Resynced {
+		t.urgent = t.urgent || m.Expired
+		m.Held, m.Expired, m.Resynced, m.clearedAt = 0, false, resynced, now
+	}
 }
 
 // hearVerdicts adopts other members' expiries. Their subjects will resync

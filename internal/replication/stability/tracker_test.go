@@ -339,3 +339,40 @@ func TestBeatsRiseAcrossRestartsThatSetTheWallClockBack(t *testing.T) {
 		}
 	}
 }
+
+// Its reports come from furthest away, so the others have always reported more.
+func TestTheOnlyWriterIsNotExpired(t *testing.T) {
+	c := newCluster(3)
+	writer, here, near := c.depots[0], c.depots[1], c.depots[2]
+	for range 3 * retention / time.Second {
+		c.now = c.now.Add(time.Second)
+		writer.step(c.now)
+		writer.clock = causal.Clock{writer.origin(): writer.clock[writer.origin()] + 100}
+		here.clock, near.clock = writer.clock, writer.clock
+		near.step(c.now)
+		here.hear(near, c.now)
+		here.step(c.now)
+		here.hear(writer, c.now)
+	}
+	if expired := here.Expired(); len(expired) > 0 {
+		t.Errorf("it has expired %v", expired)
+	}
+}
+
+func TestAReportThatWaitsForLostEditsIsNamedAndThenGivenUp(t *testing.T) {
+	c := newCluster(2)
+	here, author := c.depots[0], c.depots[1]
+	here.clock, author.clock = causal.Clock{here.origin(): 1}, causal.Clock{author.origin(): 1}
+	if c.run(20*time.Second, c.depots); !here.View(author.self).Uncounted {
+		t.Error("nothing says that its report waits for its edit")
+	}
+	// Its next disk lacks that edit, and its new ones always come a report late.
+	next := causal.NewOrigin(author.self, 1)
+	for n := range uint64(20) {
+		here.clock, author.clock = causal.Clock{here.origin(): 1, next: n + 1}, causal.Clock{here.origin(): 1, next: n + 3}
+		c.run(time.Second, c.depots)
+	}
+	if here.watermark[next] == 0 || here.View(author.self).Uncounted {
+		t.Errorf("the watermark is %v, and the view %+v", here.watermark, here.View(author.self))
+	}
+}

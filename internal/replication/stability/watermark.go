@@ -21,10 +21,7 @@ func (t *Tracker) knowsTheMembers(r Round) bool {
 func (t *Tracker) minimum(r Round) causal.Clock {
 	lowest := slices.Collect(t.unstable(r).entries)
 	for id, m := range t.members {
-		// A report counts once its author's edits are here, and so whom the author has admitted.
-		if m.uncounted && t.authorDelivered(id, m.clock, r.Clock) {
-			m.counted, m.countedPin, m.uncounted = m.clock, m.claims.software.Pinned, false
-		}
+		t.count(id, m, r)
 		if !m.Expired && len(lowest) > 0 {
 			lowest = meet(lowest, m.counted)
 		}
@@ -36,6 +33,37 @@ func (t *Tracker) minimum(r Round) causal.Clock {
 		}
 	}
 	return raised
+}
+
+// count counts a member's report once its author's edits are here, and so whom the author has admitted.
+// Those may always come later than its next report, so the oldest is kept until it can be counted.
+func (t *Tracker) count(id causal.MemberID, m *member, r Round) {
+	accept := func(s *statement) {
+		m.counted, m.countedPin, m.oldest, m.countedAt = s.clock, s.claims.software.Pinned, nil, r.Now
+	}
+	if !m.uncounted || t.authorDelivered(id, m.clock, r.Clock) {
+		accept(&m.statement)
+		m.uncounted = false
+		return
+	}
+	if m.oldest != nil && t.authorDelivered(id, m.oldest.clock, r.Clock) {
+		accept(m.oldest)
+	}
+	if m.countedAt.IsZero() {
+		m.countedAt = r.Now
+	}
+	if m.oldest == nil || t.disowns(id, m, r.Clock) {
+		m.oldest = new(m.statement)
+	}
+}
+
+// disowns reports whether a member's latest report lacks own edits that its oldest waits for. They were lost with a disk, and may never come.
+func (t *Tracker) disowns(id causal.MemberID, m *member, clock causal.Clock) bool {
+	obtainable := clock.OfMember(id)
+	for d := range t.origins.dots(m.clock) {
+		obtainable.Raise(d)
+	}
+	return !t.authorDelivered(id, m.oldest.clock, obtainable)
 }
 
 // authorDelivered reports whether clock has all that is claimed of one author's edits.

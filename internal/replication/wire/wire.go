@@ -48,6 +48,7 @@ const (
 	KindTurn        // the end of one end's questions
 	KindRange       // a request for damaged records, and its reply
 	KindRevoked     // the IDs of revoked tokens; since format 2
+	KindSightings   // the last that is known of members out of reach; since format 2
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.

@@ -1,0 +1,45 @@
+package stability
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Sighting is the last that is known of a member which is out of reach. Its reports no longer travel, so without
+// that a member which had missed its return would go on counting from an earlier outage.
+type Sighting struct {
+	Member         causal.MemberID
+	Beat, Resynced uint64
+}
+
+// Sighting returns the last that is known of a member. Its beat is zero if nothing is.
+func (t *Tracker) Sighting(id causal.MemberID) Sighting {
+	m := t.members[id]
+	if m == nil {
+		return Sighting{}
+	}
+	return Sighting{id, max(m.stamp.Beat, m.Sighted), m.Resynced}
+}
+
+// HearSighting forgives a member whom a peer has heard since this one did. It is no report, and vouches for nothing.
+func (t *Tracker) HearSighting(s Sighting, now time.Time) {
+	m := t.members[s.Member]
+	if m == nil {
+		return
+	}
+	if t.hearResynced(m, s.Resynced, now); s.Beat > t.Sighting(s.Member).Beat {
+		m.Sighted, m.Held, m.clearedAt = s.Beat, 0, now
+	}
+}
+
+// Append appends s's encoding to b.
+func (s Sighting) Append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Member), s.Beat), s.Resynced)
+}
+
+// ReadSighting reads what Sighting.Append wrote.
+func ReadSighting(r *codec.Reader) Sighting {
+	return Sighting{causal.ReadMember(r), r.Uint(), r.Uint()}
+}
