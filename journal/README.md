@@ -272,3 +272,5 @@ Its status is `Fixed` or `Open`.
 | [M4: A depot that was away for a tenth of the retention was refused](bug-m4-missed-return.md) | 2027-01-05 | Fixed |
 | [M5: An expired depot's slow resync stopped all trimming, unnamed](bug-m5-resync-holds-trimming.md) | 2027-01-05 | Fixed |
 | [R5: The only writer was expired](bug-r5-only-writer-expired.md) | 2027-01-05 | Fixed |
+| [P13: A refilled disk answered without a write that another member still held](bug-p13-refill-without-its-write.md) | 2027-01-05 | Fixed |
+| [O7: A restored disk answered without a peer that was waiting too](bug-o7-waiting-member-left-out.md) | 2027-01-05 | Fixed |

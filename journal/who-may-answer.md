@@ -1,6 +1,6 @@
 # A member that knows it may be wrong does not answer
 
-2027-01-05. In force.
+2027-01-05. In force, but a stale disk now [waits for every member](bug-p13-refill-without-its-write.md), and [never believes that it is alone](bug-o6-sole-founders-backup.md).
 
 ## The problem
 

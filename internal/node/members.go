@@ -215,7 +215,7 @@ func sayStopped(ctx context.Context, current *incarnation, self causal.MemberID,
 }
 
 // knownToHalf reports whether half of the other members hold this one's word that it is leaving. A disk that takes this one's
-// place must wait for a majority of them (R16), so it learns that too, and takes no write that the drain would leave out.
+// place must wait for them (R16), so it learns that too, and takes no write that the drain would leave out.
 func knownToHalf(current *incarnation) bool {
 	others := 0
 	for _, p := range current.gossip.View().Peers {

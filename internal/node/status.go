@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/roster"
 )
 
 // Status is a node's account of itself. Counts are since this start.
@@ -126,20 +127,33 @@ func holdsBack(p replication.Peer) bool {
 	return !p.Expired && (p.Hops == 0 || p.Stalled || p.Behind > 0 || p.Uncounted)
 }
 
+func waitOf(view replication.View, members *roster.Roster) health.Wait {
+	w := health.Wait{Alone: len(view.Peers) == 0, Level: view.Poll.Covered+view.Poll.Waiting > 0 && len(view.Poll.Ahead) == 0 && !view.Refused}
+	for _, id := range view.Poll.Unheard {
+		w.Unheard = append(w.Unheard, members.Name(id))
+	}
+	for _, id := range view.Poll.Ahead {
+		w.Ahead = append(w.Ahead, members.Name(id))
+	}
+	w.AllWaiting = w.Level && view.Poll.Covered+len(w.Unheard) == 0
+	return w
+}
+
 // facts gathers what the conditions are judged from.
 func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.nodeState.Get()
 	f := health.Facts{
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
-		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unvouched: view.Unvouched, Unsent: current.editRecovery.unsent(current.replica, view.Unsent), Stranded: view.Unsent.Stranded,
-		Isolated: view.Links == 0 && len(view.Peers) > 0, Alone: len(view.Peers) == 0,
-		Leaving: members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
+		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unsent: current.editRecovery.unsent(current.replica, view.Unsent), Stranded: view.Unsent.Stranded,
+		Isolated: view.Links == 0 && len(view.Peers) > 0,
+		Leaving:  members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
 		Owes:  disk.Owes || (!disk.Removed || view.Links > 0) && !disk.Forced && !members.Forced(self), // only a refusal says what the others hold, and a link may bring more
 		Owing: members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),
 	}
 	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.quarantined(quarantinedStorePrefix)
+	f.Wait = waitOf(view, members)
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.unfinished.Load(), current.replica.RetriesInDoubt()
 	f.LogDamaged, f.QuarantinedFiles = current.replica.Log().Damaged(), int(current.editRecovery.kept.Load())

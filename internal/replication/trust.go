@@ -5,6 +5,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/stability"
 )
 
 // This file brings what peers and clients say to package nodestate, which decides
@@ -12,9 +13,9 @@ import (
 
 // trust is what this incarnation has learned of its disk.
 type trust struct {
-	blank     bool              // it started with no edits at all
-	caughtUp  bool              // it has been stale in this incarnation, and no longer is
-	unvouched []causal.MemberID // whose reports it waits for
+	blank    bool           // it started with no edits at all
+	caughtUp bool           // it has been stale in this incarnation, and no longer is
+	poll     stability.Poll // as of the last round, while it waits
 }
 
 // Ready reports whether this member may answer clients about keys.
@@ -102,14 +103,14 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 // judgeDisk ends a wait once the durable clock has caught up.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.NodeState.Get()
-	if g.trust.unvouched = nil; before.Whole() {
+	if g.trust.poll = (stability.Poll{}); before.Whole() {
 		return
 	}
 	e := nodestate.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}
 	for p := range g.core.Peers {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}
-	g.trust.unvouched = e.Poll.Pending
+	g.trust.poll = e.Poll
 	after := before
 	if after.Review(e); after.Whole() {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.Review(e) })

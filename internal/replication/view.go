@@ -16,9 +16,9 @@ type View struct {
 	OtherProtocol []string
 	// Refused says that this member needs a full resync (R11).
 	Refused bool
-	// Unvouched names the members whose fresh reports this one lacks or does not cover, while it waits (R16).
-	Unvouched []string
-	Unsent    stability.Unsent
+	// Poll says whom this member has yet to catch up with, while it waits (R16).
+	Poll   stability.Poll
+	Unsent stability.Unsent
 	// Retention is the one in force, which most members have been given.
 	Retention time.Duration
 	CatchUp   *CatchUp
@@ -66,10 +66,7 @@ func (g *Gossip) View() View {
 	v := View{
 		Links: len(g.links), Refused: g.nodeState.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
-		Unsent: g.unsent(),
-	}
-	for _, id := range g.trust.unvouched {
-		v.Unvouched = append(v.Unvouched, g.roster.Name(id))
+		Unsent: g.unsent(), Poll: g.trust.poll,
 	}
 	members := g.Replica.Roster().Members()
 	v.Peers = make([]Peer, 0, len(members))

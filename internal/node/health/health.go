@@ -39,11 +39,9 @@ type Facts struct {
 	DiskFull          bool
 	Stale             string // why the disk is not trusted
 	Refused, Isolated bool
-	Alone             bool // its roster names no other member
-	// Incomplete says that it must deliver some edits before it answers. Unvouched names
-	// the members that a stale disk has yet to catch up with.
+	Wait              Wait
+	// Incomplete says that it must deliver some edits before it answers.
 	Incomplete       bool
-	Unvouched        []string
 	Leaving, Removed bool
 	NoneStays        bool // every member is leaving
 	// Stranded says that the Unsent edits, which no other member is known to hold, have stopped leaving.
@@ -109,17 +107,42 @@ func disk(f Facts) *Condition {
 	return nil
 }
 
+// A Wait is what a stale disk still lacks.
+type Wait struct {
+	// It has yet to hear from the Unheard, and to catch up with those Ahead. Level says that it has caught up with some, and none is ahead.
+	Unheard, Ahead []string
+	Level          bool
+	// Alone says that its roster names no other member, and AllWaiting that it lacks only one which is not waiting too.
+	Alone, AllWaiting bool
+}
+
+// staleDisk says whom the member waits for, and whether that is all, since the operator may choose to do without them.
+func staleDisk(why string, w Wait) *Condition {
+	c := &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + why,
+		"the node answers 503 about keys until it has caught up with every other member that has not expired",
+		"make sure that it can reach them, and that no disk is full; if it must answer without them, start it with --accept-stale-data"}
+	if len(w.Ahead) > 0 {
+		c.Consequence += "; it has yet to catch up with " + List(w.Ahead)
+	}
+	switch {
+	case w.Alone:
+		c.Consequence += "; this disk knows of none, and may have forgotten them"
+		c.Action = "wait for one to call; if this is truly a cluster of one, start it once with --accept-stale-data"
+	case w.AllWaiting:
+		c.Consequence += "; it is level with all that it knows of, but they are waiting too, and may all have forgotten some"
+		c.Action = "if the cluster has no other member, start one of them once with --accept-stale-data, and the rest follow"
+	case len(w.Unheard) > 0:
+		if c.Consequence += "; it has yet to hear from " + List(w.Unheard); w.Level {
+			c.Consequence += ", and is level with all the rest"
+		}
+	}
+	return c
+}
+
 func syncing(f Facts) *Condition {
 	switch {
 	case f.Stale != "":
-		consequence := "the node answers 503 about keys until it has caught up with most of the other members"
-		if f.Alone {
-			consequence += ", of which this disk knows none, so in a cluster of one it waits until it is told to answer"
-		} else if len(f.Unvouched) > 0 {
-			consequence += ", and it has yet to with " + List(f.Unvouched)
-		}
-		return &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + f.Stale, consequence,
-			"make sure that it can reach them, and that no disk is full; if it must answer without them, start it with --accept-stale-data"}
+		return staleDisk(f.Stale, f.Wait)
 	case f.Refused:
 		return &Condition{"resync_needed", Warning, "the others have stopped waiting for this member, and may have trimmed past it",
 			"it exchanges no edits, and answers 503 about keys, until a full resync is installed; its own edits are kept",

@@ -29,7 +29,7 @@ const (
 // State is the content of the file.
 type State struct {
 	// Stale says why this disk may lack what the node once showed. The node is
-	// then syncing, until it has caught up with a majority of the others (R16).
+	// then syncing, until it has caught up with all the others (R16).
 	Stale string `json:"stale,omitempty"`
 	// Declared is the most members that the roster has named, removed ones included.
 	// An emptied store knows only the founders.

@@ -65,21 +65,21 @@ type Evidence struct {
 
 // Review ends the waits that the evidence shows to be over.
 //
-// A stale disk has forgotten what it took part in. Expiring a member takes a majority, which
-// may have included this one, so only a majority of the others is sure to know of it. It may
-// also have forgotten members, so a roster that names no other proves nothing.
+// A stale disk has forgotten what it showed and acknowledged, and any one other disk may be the last to
+// hold that. So it waits for them all. It may also have forgotten members, and so may any other stale
+// disk, so one of them must be whole.
 //
 // A floor is normally just reached. But the edits in it may since have been lost with their
-// disks, so it also ends with that majority, or when every other member is waiting too.
+// disks, so it also ends once a majority of the others vouch, or when every other member is waiting too.
 func (s *State) Review(e Evidence) {
 	if s.NeedsResync() {
 		return
 	}
-	vouched := e.Poll.Covered > len(e.Poll.Pending)
-	if vouched || e.Poll.Waiting == e.Poll.Others || len(e.Cover.Lacking(s.Floor)) == 0 {
+	p := e.Poll
+	if p.Covered > len(p.Pending) || p.Waiting == p.Others || len(e.Cover.Lacking(s.Floor)) == 0 {
 		s.Floor = nil
 	}
-	if s.Stale != "" && !e.LacksOwn && vouched {
+	if s.Stale != "" && !e.LacksOwn && len(p.Unheard)+len(p.Ahead) == 0 && p.Covered > 0 {
 		s.Stale, s.Mended = "", max(s.Mended, s.Began)
 	}
 }

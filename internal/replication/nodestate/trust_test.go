@@ -9,7 +9,7 @@ import (
 )
 
 func poll(covered, pending, waiting, expired int) stability.Poll {
-	return stability.Poll{Others: covered + pending + waiting + expired, Covered: covered, Waiting: waiting, Pending: make([]causal.MemberID, pending)}
+	return stability.Poll{Others: covered + pending + waiting + expired, Covered: covered, Waiting: waiting, Pending: make([]causal.MemberID, pending), Unheard: make([]causal.MemberID, pending)}
 }
 
 func TestWhatEndsAWait(t *testing.T) {
@@ -19,23 +19,26 @@ func TestWhatEndsAWait(t *testing.T) {
 		Evidence
 		whole bool
 	}{
-		"alone, by its own roster":            {stale, Evidence{}, false},
-		"a cluster of one, with no records":   {State{Stale: Empty, Refill: true}, Evidence{}, false},
-		"the other of two":                    {stale, Evidence{Poll: poll(1, 0, 0, 0)}, true},
-		"one of two others":                   {stale, Evidence{Poll: poll(1, 1, 0, 0)}, false},
-		"half of the others":                  {stale, Evidence{Poll: poll(299, 299, 1, 0)}, false},
-		"most of the others":                  {stale, Evidence{Poll: poll(300, 299, 0, 0)}, true},
-		"the only one that is not waiting":    {stale, Evidence{Poll: poll(1, 0, 598, 0)}, true},
-		"the only one that has not expired":   {stale, Evidence{Poll: poll(1, 0, 0, 1)}, true},
-		"only stale disks":                    {stale, Evidence{Poll: poll(0, 0, 2, 0)}, false},
-		"only expired members":                {stale, Evidence{Poll: poll(0, 0, 0, 2)}, false},
-		"everyone, but own edits are to come": {stale, Evidence{Poll: poll(2, 0, 0, 0), LacksOwn: true}, false},
-		"everyone, but no resync":             {State{Refused: true}, Evidence{Poll: poll(2, 0, 0, 0)}, false},
-		"a floor that is reached":             {floor, Evidence{Cover: causal.Cover{Clock: causal.Clock{1: 7}}, Poll: poll(0, 2, 0, 0)}, true},
-		"a floor that is not":                 {floor, Evidence{Cover: causal.Cover{Clock: causal.Clock{1: 6}}, Poll: poll(1, 1, 0, 0)}, false},
-		"a floor that most others lack":       {floor, Evidence{Poll: poll(2, 1, 0, 0)}, true},
-		"a floor, and only stale disks":       {floor, Evidence{Poll: poll(0, 0, 2, 0)}, true},
-		"a floor that one expired may hold":   {floor, Evidence{Poll: poll(0, 0, 1, 1)}, false},
+		"alone, by its own roster":             {stale, Evidence{}, false},
+		"a cluster of one, with no records":    {State{Stale: Empty, Refill: true}, Evidence{}, false},
+		"the other of two":                     {stale, Evidence{Poll: poll(1, 0, 0, 0)}, true},
+		"one of two others":                    {stale, Evidence{Poll: poll(1, 1, 0, 0)}, false},
+		"half of the others":                   {stale, Evidence{Poll: poll(299, 299, 1, 0)}, false},
+		"most of the others":                   {stale, Evidence{Poll: poll(300, 299, 0, 0)}, false},
+		"all but one of the others":            {stale, Evidence{Poll: poll(598, 1, 0, 0)}, false},
+		"all of the others":                    {stale, Evidence{Poll: poll(599, 0, 0, 0)}, true},
+		"all but one that waits, and has more": {stale, Evidence{Poll: stability.Poll{Others: 2, Covered: 1, Waiting: 1, Ahead: []causal.MemberID{3}}}, false},
+		"the only one that is not waiting":     {stale, Evidence{Poll: poll(1, 0, 598, 0)}, true},
+		"the only one that has not expired":    {stale, Evidence{Poll: poll(1, 0, 0, 1)}, true},
+		"only stale disks":                     {stale, Evidence{Poll: poll(0, 0, 2, 0)}, false},
+		"only expired members":                 {stale, Evidence{Poll: poll(0, 0, 0, 2)}, false},
+		"everyone, but own edits are to come":  {stale, Evidence{Poll: poll(2, 0, 0, 0), LacksOwn: true}, false},
+		"everyone, but no resync":              {State{Refused: true}, Evidence{Poll: poll(2, 0, 0, 0)}, false},
+		"a floor that is reached":              {floor, Evidence{Cover: causal.Cover{Clock: causal.Clock{1: 7}}, Poll: poll(0, 2, 0, 0)}, true},
+		"a floor that is not":                  {floor, Evidence{Cover: causal.Cover{Clock: causal.Clock{1: 6}}, Poll: poll(1, 1, 0, 0)}, false},
+		"a floor that most others lack":        {floor, Evidence{Poll: poll(2, 1, 0, 0)}, true},
+		"a floor, and only stale disks":        {floor, Evidence{Poll: poll(0, 0, 2, 0)}, true},
+		"a floor that one expired may hold":    {floor, Evidence{Poll: poll(0, 0, 1, 1)}, false},
 	} {
 		if c.Review(c.Evidence); c.Whole() != c.whole {
 			t.Errorf("%s: whole is %t", name, c.Whole())

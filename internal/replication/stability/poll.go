@@ -1,23 +1,26 @@
 package stability
 
 import (
+	"cmp"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
 )
 
 // A Poll compares the clock of a member that is waiting to answer with the reports that
-// the others have made since it began to wait (R16). A member that is expired and does not
-// know it is in none of its parts.
+// the others have made since it began to wait (R16).
 type Poll struct {
 	// Others counts the other members.
 	Others int
 	// Waiting counts those that say they are waiting too, and so know no better.
 	Waiting int
-	// Covered counts the rest that have reported nothing beyond the clock.
+	// Covered counts the rest that have not expired, and have reported nothing beyond the clock. They vouch for it.
 	Covered int
 	// Pending lists those that have reported more, or nothing yet, in order.
 	Pending []causal.MemberID
+	// Unheard and Ahead list, in order, all who may hold what the clock lacks: those with no fresh report, and those
+	// with none that it covers. A waiting member may be among them, but not one that all who vouch have expired.
+	Unheard, Ahead []causal.MemberID
 }
 
 // freshFrom is the first of a member's reports that counts in a poll. The one before
@@ -27,21 +30,31 @@ const freshFrom = 2
 // A ballot is one member's part in a poll.
 type ballot struct {
 	heard int // reports since the wait began
-	// first is the earliest fresh report that could vouch. Under load no clock covers the latest.
-	first   *statement
-	covered bool
+	// holds is met by any fresh report, and vouches only by one whose author was not waiting.
+	holds, vouches target
 }
 
 func (b *ballot) hear(s statement) {
-	if b.heard++; b.heard >= freshFrom && b.first == nil && !s.claims.waiting {
-		b.first = &s
+	if b.heard++; b.heard >= freshFrom {
+		b.holds.hear(s)
+		if !s.claims.waiting {
+			b.vouches.hear(s)
+		}
 	}
 }
 
-// count reports whether a fresh report has been covered. The latest counts too, since the first may name edits that have since been lost with a disk.
-func (b *ballot) count(latest statement, covers func(statement) bool) bool {
-	b.covered = b.covered || b.first != nil && (covers(*b.first) || !latest.claims.waiting && covers(latest))
-	return b.covered
+// A target is some reports, of which a clock must cover one. Under load no clock covers the
+// latest, and the first may name edits that have since been lost with a disk, so it keeps both.
+type target struct {
+	first, latest *statement
+	covered       bool
+}
+
+func (t *target) hear(s statement) { t.first, t.latest = cmp.Or(t.first, &s), &s }
+
+func (t *target) met(covers func(statement) bool) bool {
+	t.covered = t.covered || t.first != nil && (covers(*t.first) || covers(*t.latest))
+	return t.covered
 }
 
 // coverer returns the test of whether clock has all that a report claims.
@@ -70,19 +83,32 @@ func (t *Tracker) noteWaiting(waiting bool) {
 // Poll returns the state of the poll. No report counts unless the last Round said Waiting.
 func (t *Tracker) Poll(clock causal.Clock) Poll {
 	p, covers := Poll{Others: len(t.members)}, t.coverer(clock)
+	verdicts := map[causal.MemberID]int{} // how many of those who vouch have expired each member
 	for id, m := range t.members {
-		b := &m.ballot
-		b.count(m.statement, covers)
-		switch {
-		case b.heard >= freshFrom && m.claims.waiting:
+		switch vouches := m.ballot.vouches.met(covers); {
+		case m.ballot.heard >= freshFrom && m.claims.waiting:
 			p.Waiting++
 		case m.Expired:
-		case b.covered:
+		case vouches:
 			p.Covered++
+			for _, v := range m.claims.verdicts {
+				verdicts[v.member]++
+			}
 		default:
 			p.Pending = append(p.Pending, id)
 		}
 	}
+	for id, m := range t.members {
+		switch {
+		case m.Expired && verdicts[id] == p.Covered: // an old disk's own verdict may be out of date
+		case m.ballot.heard < freshFrom:
+			p.Unheard = append(p.Unheard, id)
+		case !m.ballot.holds.met(covers):
+			p.Ahead = append(p.Ahead, id)
+		}
+	}
 	slices.Sort(p.Pending)
+	slices.Sort(p.Unheard)
+	slices.Sort(p.Ahead)
 	return p
 }

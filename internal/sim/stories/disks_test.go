@@ -371,7 +371,7 @@ func TestTwoEmptyDisksAreRefilledFromOneSender(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 4, RepairRate: 32 << 10}, func(c *sim.Cluster) {
 		_, emptied := emptyWithOneSender(c)
 		c.Await("both to be refilled", 68, every(emptied, func(m *sim.Member) bool { return m.Clock().CoversAll(c.Members[0].Clock()) }))
-		staysSilent(c, 3, emptied...) // the one sender is no majority (R16)
+		staysSilent(c, 3, emptied...) // they have yet to hear from the other (R16)
 		c.Heal()
 		c.Converge()
 	})

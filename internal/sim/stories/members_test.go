@@ -610,7 +610,7 @@ func TestFinishingAReopenedRemovalSparesANewMemberOfTheSameName(t *testing.T) {
 	})
 }
 
-// Only the member that was asked has heard that it is leaving. A majority that has not can refill its disk, and it then takes writes.
+// Only the member that was asked has heard that it is leaving. The rest refill its disk, and it is told to answer without that one.
 func TestALeaverThatLosesItsDiskTakesNoWriteThatItsRemovalWouldStrand(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
@@ -624,8 +624,7 @@ func TestALeaverThatLosesItsDiskTakesNoWriteThatItsRemovalWouldStrand(t *testing
 		leaving.Wipe()
 		c.Heal()
 		c.Partition(a)
-		leaving.Start()
-		c.Await("the refill", sim.ConvergeRounds, leaving.Node().Ready)
+		refillAndOverride(c, leaving, unaware[0])
 		c.Partition(leaving)
 		leaving.Put(wagon, "taken in ignorance", nil)
 		check(c, !remove(c, a, leaving, false)(), "it has been removed, with a write that only it holds")

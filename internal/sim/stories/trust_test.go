@@ -127,7 +127,7 @@ func TestAnEmptyDiskIsNotMadeReadyByAnExpiredPeer(t *testing.T) {
 	}
 }
 
-func TestARefilledDiskAnswersWhileAMinorityIsAwayAndOthersWrite(t *testing.T) {
+func TestARefilledDiskAnswersOnceNobodyIsAwayThoughOthersWrite(t *testing.T) {
 	t.Parallel()
 	for name, config := range map[string]sim.Config{
 		"one of four is away":      {Members: 4},
@@ -145,6 +145,11 @@ func TestARefilledDiskAnswersWhileAMinorityIsAwayAndOthersWrite(t *testing.T) {
 				emptied.Wipe()
 				emptied.Start()
 				l := load{c: c}
+				if config.Retention == 0 {
+					l.runFor(sim.ConvergeRounds)
+					staysSilent(c, 1, emptied)
+					away.Start()
+				}
 				l.run("it to be ready", sim.ConvergeRounds, emptied.Node().Ready)
 			})
 		})
@@ -186,6 +191,7 @@ func TestAStartLearnsFromItsPeersThatItsDiskIsOldBeforeItAnswers(t *testing.T) {
 		b.Start()
 		_, err := tryRead(c, b, replica.Session{})
 		wantError(c, "its first read", err, node.ErrSyncing)
+		away.Start()
 		c.Await("it to be ready", sim.ConvergeRounds, b.Node().Ready)
 		b.Want(wagon, "failed")
 	})

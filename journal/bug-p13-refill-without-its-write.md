@@ -1,0 +1,14 @@
+# P13: A refilled disk answered without a write that another member still held
+
+2027-01-05. Fixed.
+
+A write was confirmed on two disks. Its author lost its disk while the other holder was away, caught up with a majority, and showed the value that it had overwritten. A majority meets another majority, but a write needs none.
+
+An old or empty disk now covers a fresh report from every member that has not expired or been removed. An old disk's own record of who has expired may be out of date, so it leaves a member out only if all who vouch for it agree.
+`stale_disk` names whom it has yet to hear from, and to catch up with, and says when it is level with all the rest. One of those it covers must be whole, since old disks may all have forgotten a member. So a cluster
+with no whole disk still needs `--accept-stale-data` at one member, and the status says that too.
+
+`TestARefilledDiskWaitsForTheOneMemberThatHoldsItsWrite`, `TestAnOldDiskWaitsForAMemberThatItRemembersAsExpired` and `TestTheWaitForAMemberEndsWhenThatExpiresOrIsRemoved` show it.
+
+**The cost is large.** A depot whose disk is new, restored, copied or damaged answers nobody for as long as any other is away, up to the retention. Among 600 one usually is, so the operator will often have to
+choose, and the runbook says how. A new member waits too. It has no past, but nothing proves that: its folder is what a lost disk's is, and a peer that has never heard from it may only have been away. A proof would take a record, held by a majority before each first answer.
