@@ -6,7 +6,7 @@
 
 **Cause.** The sender reports no more than its snapshot, and the status left out expired members.
 
-**Fix.** An expired member that is in reach and syncing is named in `waiting_for` at every member, and `members_expired` says that trimming waits for it.
+**Fix.** While the watermark stands still, an expired member that is in reach and syncing is named in `waiting_for` at every member, and `members_expired` says that trimming waits for it.
 The wait itself stays, as the fifth promise allows. Ending it would trim past the snapshot, so a resync on such a line could never finish.
 
 **Test.** `TestTheStatusNamesAnExpiredDepotWhoseResyncHoldsTrimming`.

@@ -169,7 +169,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	var holding []replication.Peer
 	for _, p := range view.Peers {
 		if p.Expired {
-			if f.Expired = append(f.Expired, p.Name); p.Hops > 0 && p.Waiting {
+			if f.Expired = append(f.Expired, p.Name); p.Hops > 0 && p.Waiting && view.WatermarkStalled {
 				f.Resyncing = append(f.Resyncing, p.Name)
 			}
 		} else if holdsBack(p) {

@@ -27,7 +27,8 @@ type View struct {
 	// Clock is the durable clock as of the last round.
 	Clock causal.Clock
 	// WatermarkAge is how long unstable edits have waited for it to move.
-	WatermarkAge time.Duration
+	WatermarkAge     time.Duration
+	WatermarkStalled bool // that is longer than reports take
 	// Lag is the longest that a pushed edit took in the last round, by wall clocks.
 	Lag time.Duration
 }
@@ -68,6 +69,7 @@ func (g *Gossip) View() View {
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
 		Unsent: g.unsent(), Poll: g.trust.poll,
 	}
+	v.WatermarkStalled = g.tracker.Stalled(v.WatermarkAge)
 	members := g.Replica.Roster().Members()
 	v.Peers = make([]Peer, 0, len(members))
 	for _, m := range members {

@@ -64,6 +64,9 @@ func (t *Tracker) agreeRetention() {
 	t.settings, t.retention = settings, settings[len(settings)/2]
 }
 
+// Stalled reports whether a watermark that has not moved for so long is waiting for more than reports take.
+func (t *Tracker) Stalled(age time.Duration) bool { return age > t.patience() }
+
 // Retention returns the retention that is in force.
 func (t *Tracker) Retention() time.Duration { return t.retention }
 

@@ -63,7 +63,7 @@ func TestAStuckMemberExpiresThoughTheOthersRestart(t *testing.T) {
 			m.Start()
 		}
 		c.Rounds(10)
-		check(c, a.Status().Tombstones == 0, "after five retentions, trimming still waits for %v", a.Status().WaitingFor)
+		check(c, a.Status().Tombstones == 0 && len(a.Status().WaitingFor) == 0, "after five retentions, trimming still waits for %v", a.Status().WaitingFor)
 	})
 }
 
