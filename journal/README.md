@@ -274,3 +274,4 @@ Its status is `Fixed` or `Open`.
 | [R5: The only writer was expired](bug-r5-only-writer-expired.md) | 2027-01-05 | Fixed |
 | [P13: A refilled disk answered without a write that another member still held](bug-p13-refill-without-its-write.md) | 2027-01-05 | Fixed |
 | [O7: A restored disk answered without a peer that was waiting too](bug-o7-waiting-member-left-out.md) | 2027-01-05 | Fixed |
+| [C14 P15: A value shows after its descendant was replaced](bug-c14-older-value-shows.md) | 2027-01-05 | Open |

@@ -136,6 +136,28 @@ func (c Change) Then(next Change) Change {
 	return c
 }
 
+// Inherit gives each version that c adds the ancestors of those among held that it removes. An edit names only its
+// parents, so this is how a replica that did not accept it comes to know the whole line. It leaves held as it is.
+func (c Change) Inherit(held []Version) {
+	if len(c.Removes) == 0 {
+		return
+	}
+	for i := range c.Adds {
+		v := &c.Adds[i]
+		var older []Marked
+		for _, a := range v.Ancestors {
+			at, found := findVersion(held, a.Dot)
+			if _, removed := slices.BinarySearchFunc(c.Removes, a.Dot, Dot.Compare); found && removed && !(Record{held}).Mistaken(a) {
+				older = addAncestors(older, held[at].Ancestors...)
+			}
+		}
+		older = slices.DeleteFunc(older, func(a Marked) bool { return slices.Contains(v.Ancestors, a) })
+		if room := min(len(older), AncestorsMax-len(v.Ancestors)); room > 0 {
+			v.Ancestors = slices.Concat(older[:room], v.Ancestors)
+		}
+	}
+}
+
 func findVersion(versions []Version, d Dot) (int, bool) {
 	return slices.BinarySearchFunc(versions, d, func(v Version, d Dot) int { return v.Dot.Compare(d) })
 }

@@ -155,13 +155,13 @@ func TestAHotKeysChainOfChangesIsCut(t *testing.T) {
 	}
 }
 
-// Every member edits the record in turn, each from a run of its own.
+// The members edit the record in turn, 600 times in all, and nothing is stable.
 func TestARecordStoresTheSameMetadataWithSixMembersAndSixHundred(t *testing.T) {
 	metadata := func(members causal.MemberID) int {
 		d := newDepot(t, causal.MaxMemberID)
 		var replaces []causal.Replaced
-		for member := range members {
-			dot := causal.Dot{Origin: causal.NewOrigin(member+1, 1), Counter: 1}
+		for turn := range causal.MemberID(600) {
+			dot := causal.Dot{Origin: causal.NewOrigin(turn%members+1, 1), Counter: 1 + uint64(turn/members)}
 			d.deliver(causal.Batch{First: dot, Time: 1 << 40, Edits: []causal.Edit{{Key: wagon, Replaces: replaces}}}.Append(nil))
 			replaces = []causal.Replaced{{Dot: dot}}
 		}

@@ -255,8 +255,15 @@ func (o *Oracle) mayBeReplaced(tombstone *edit, clock causal.Clock) bool {
 // checkAncestors holds a version's ancestors to being true, since a later write
 // will remove them. If complete, they must include all that its writer saw.
 func (o *Oracle) checkAncestors(e *edit, ancestors []causal.Dot, complete bool) error {
+	var line map[causal.Dot]bool
 	for _, a := range ancestors {
-		if old := o.edits[a]; old == nil || !old.Delete && !slices.Contains(e.replaces, a) {
+		old := o.edits[a]
+		if old != nil && (old.Delete || slices.Contains(e.replaces, a)) {
+			continue
+		} else if line == nil {
+			line = o.lineOf(e, ancestors)
+		}
+		if !line[a] {
 			return fmt.Errorf("%s claims to have replaced %s, which its writer never saw", e.dot, a)
 		}
 	}
@@ -266,6 +273,23 @@ func (o *Oracle) checkAncestors(e *edit, ancestors []causal.Dot, complete bool) 
 		}
 	}
 	return nil
+}
+
+// lineOf returns what an edit replaced, and what those did, however far back. A write replaces any tombstone
+// that its replica holds, and so may one of its ancestors have, without its writer having seen that.
+func (o *Oracle) lineOf(e *edit, ancestors []causal.Dot) map[causal.Dot]bool {
+	line, due := map[causal.Dot]bool{}, slices.Clone(e.replaces)
+	for _, other := range o.byKey[e.Key] {
+		if other.Delete && other != e && (slices.Contains(ancestors, other.dot) || e.batch.MadeUnder == nil || e.batch.MadeUnder.Covers(other.dot)) {
+			due = append(due, other.dot)
+		}
+	}
+	for ; len(due) > 0; due = due[1:] {
+		if old := o.edits[due[0]]; old != nil && !line[old.dot] {
+			line[old.dot], due = true, append(due, old.replaces...)
+		}
+	}
+	return line
 }
 
 // CheckResults judges the answer to the request that made b. Each context must

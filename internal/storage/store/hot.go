@@ -40,6 +40,7 @@ func (r result) then(reading lsm.Reading) (result, error) {
 	change, err := new(causal.Parser).Change(reading.Value)
 	if held := r.record.Versions; len(held) > 0 {
 		room := make([]causal.Version, 0, len(held)+len(change.Adds)) // readers may still have the old ones
+		change.Inherit(held)
 		change = causal.Change{Adds: append(room, held...)}.Then(change)
 	}
 	r.record.Versions = slices.Clip(change.Adds)

@@ -47,6 +47,7 @@ func (f mergeOperator) fold(b []byte, changes [][]byte, whole bool) (_ []byte, u
 		if i == 0 {
 			folded = change
 		} else {
+			change.Inherit(folded.Adds)
 			folded = folded.Then(change)
 		}
 		if whole {

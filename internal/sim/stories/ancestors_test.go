@@ -1,0 +1,55 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/sim"
+)
+
+// deleteAheadOfAnOldValue has a tablet read a record's last value at b, and delete it at a depot that is cut off and has had none.
+// That depot then links with one that has only the value from so many overwrites before, which must not come to be shown.
+func deleteAheadOfAnOldValue(t *testing.T, earlier, overwrites int) {
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, pinned, behind := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+		settle(c)
+		isolate(c, pinned)
+		var seen causal.Context
+		for i := range earlier {
+			seen = a.Put(wagon, key(i), seen)
+		}
+		seen = a.Put(wagon, "pad worn", seen)
+		c.Converge(a, b, behind)
+		isolate(c, behind)
+		for i := range overwrites {
+			if seen = a.Put(wagon, key(i), seen); i%3 == 2 { // so that b reads some of its changes at a time
+				c.Converge(a, b)
+				b.Get(wagon)
+			}
+		}
+		c.Converge(a, b)
+		pinned.Delete(wagon, b.Get(wagon).Context)
+		pinned.Want(wagon)
+
+		c.Net.Mend(pinned, behind)
+		c.Converge(pinned, behind)
+		pinned.Want(wagon)
+	})
+}
+
+func TestADeleteHidesTheValuesBeforeTheOneThatWasReadAtAThirdDepot(t *testing.T) {
+	for _, overwrites := range []int{2, causal.AncestorsMax, 3 * causal.AncestorsMax} {
+		t.Run(fmt.Sprint(overwrites), func(t *testing.T) {
+			t.Parallel()
+			deleteAheadOfAnOldValue(t, 0, overwrites)
+		})
+	}
+}
+
+func TestADeleteHidesAValueFromTheMiddleOfALongLine(t *testing.T) {
+	bugtest.ExpectFailure(t, "C14", `is \["pad worn"\]`, func(t *testing.T) {
+		deleteAheadOfAnOldValue(t, 2*causal.AncestorsMax, 2*causal.AncestorsMax)
+	})
+}
