@@ -105,7 +105,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
 | [Stamp each table, so that one cannot pass for another](table-stamps.md) | 2027-01-04 | In force |
 | [A salvaged edit's copy only carries it, under its own dot](salvaged-copies.md) | 2027-01-04 | In force |
-| [Salvage makes an edit again only once every member has reported](salvage-waits-for-every-member.md) | 2027-01-04 | In force |
+| [Salvage makes an edit again only once every member has reported](salvage-waits-for-every-member.md) | 2027-01-04 | Replaced by [making the copies before the member answers](bug-k3-recovered-edits-hidden.md) |
 
 ## Storage
 
@@ -275,3 +275,12 @@ Its status is `Fixed` or `Open`.
 | [P13: A refilled disk answered without a write that another member still held](bug-p13-refill-without-its-write.md) | 2027-01-05 | Fixed |
 | [O7: A restored disk answered without a peer that was waiting too](bug-o7-waiting-member-left-out.md) | 2027-01-05 | Fixed |
 | [C14 P15: A value shows after its descendant was replaced](bug-c14-older-value-shows.md) | 2027-01-05 | Open |
+| [K3: After a bad bit in its log, a depot answered without writes that it could read](bug-k3-recovered-edits-hidden.md) | 2027-01-05 | Fixed |
+| [C3: A log that was set aside was never replayed, so its good copies were given up](bug-c3-set-aside-log-never-replayed.md) | 2027-01-05 | Fixed |
+| [K4, A2: After a bad bit in the log, a retry wrote again](bug-k4-retry-after-damaged-log.md) | 2027-01-05 | Fixed |
+| [S2: A retry wrote again when both copies of its record were lost](bug-s2-retry-whose-record-is-lost.md) | 2027-01-05 | Fixed |
+| [S7: Writes that were lost with a missing log file were not named](bug-s7-missing-log-file.md) | 2027-01-05 | Fixed |
+| [A11, R6, P1: Depot-Copies counted disks that lacked the write](bug-a11-copies-from-the-watermark.md) | 2027-01-05 | Fixed |
+| [P6: No edit was called unsent while the only peers had expired](bug-p6-unsent-from-the-watermark.md) | 2027-01-05 | Fixed |
+| [O3: There was no unsent line while edits waited in a log that was set aside](bug-o3-unsent-in-a-set-aside-log.md) | 2027-01-05 | Fixed |
+| [O14: A scrub said that it found no damage after finding some in the log](bug-o14-scrub-and-the-log.md) | 2027-01-05 | Fixed |

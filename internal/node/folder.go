@@ -177,20 +177,25 @@ func (f *folder) hasTables() bool {
 
 // quarantined returns the names of the folders that have been set aside under a prefix, oldest first.
 func (f *folder) quarantined(prefix string) []string {
-	names, _ := f.opts.FS.List(f.opts.Dir) // the next start looks again
+	names, _ := f.opts.FS.List(f.opts.Dir) // quarantinedLogs meets the same trouble, and reports it
+	return withPrefix(names, prefix)
+}
+
+func withPrefix(names []string, prefix string) []string {
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
 	slices.Sort(names)
 	return names
 }
 
 // quarantinedLogs describes the logs that have been set aside, for the replica that is about to be opened.
-func (f *folder) quarantinedLogs() replica.Quarantine {
+func (f *folder) quarantinedLogs() (replica.Quarantine, error) {
+	names, err := f.opts.FS.List(f.opts.Dir)
 	state := f.nodeState.Get()
 	q := replica.Quarantine{Fresh: !state.Used, StoreLost: state.Refill}
-	for _, name := range f.quarantined(quarantinedLogPrefix) {
+	for _, name := range withPrefix(names, quarantinedLogPrefix) {
 		q.Logs = append(q.Logs, f.path(name))
 	}
-	return q
+	return q, err
 }
 
 // setAside durably moves one of the replica's folders out of the way, if it exists.

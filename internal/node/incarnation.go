@@ -34,7 +34,7 @@ func (n *Node) open(acceptStale bool) error {
 	for attempt := 1; r == nil; attempt++ {
 		err := n.folder.clear()
 		if err == nil {
-			r, err = replica.Open(n.replicaOptions())
+			r, err = n.openReplica()
 		}
 		if errors.Is(err, disk.ErrDamaged) && attempt < attempts {
 			err = n.folder.quarantine(err)
@@ -52,12 +52,14 @@ func (n *Node) open(acceptStale bool) error {
 	if err := n.folder.saveNodeStateAtStart(); err != nil {
 		return errors.Join(err, r.Close())
 	}
+	current := &incarnation{replica: r}
+	if err := current.editRecovery.begin(r, acceptStale); err != nil {
+		return errors.Join(fmt.Errorf("read the log that was set aside: %w", err), r.Close())
+	}
 	ln, err := n.listen(r.Roster())
 	if err != nil {
 		return errors.Join(fmt.Errorf("listen for peers (--peer-listen says where): %w", err), r.Close())
 	}
-	current := &incarnation{replica: r}
-	current.editRecovery.begin(r, acceptStale)
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
@@ -77,6 +79,14 @@ func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
 	return n.opts.Network.Listen()
 }
 
+func (n *Node) openReplica() (_ *replica.Replica, err error) {
+	opts := n.replicaOptions()
+	if opts.Quarantine, err = n.folder.quarantinedLogs(); err != nil {
+		return nil, err
+	}
+	return replica.Open(opts)
+}
+
 func (n *Node) replicaOptions() replica.Options {
 	simulated := n.opts.Simulated
 	if n.incarnation.Load() != nil {
@@ -85,7 +95,7 @@ func (n *Node) replicaOptions() replica.Options {
 	return replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Simulated: simulated, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, Quarantine: n.folder.quarantinedLogs(),
+		Simulated: simulated, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse,
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)

@@ -35,14 +35,18 @@ type editRecovery struct {
 	remains     []*wal.Remains
 }
 
-func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) {
+func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) error {
 	s.logs, s.acceptStale, s.held = r.Quarantined(), acceptStale, causal.Clock{}
 	for _, log := range s.logs {
-		own, _ := log.LastOwn() // the first pass meets the same trouble, and reports it
+		own, err := log.LastOwn()
+		if err != nil {
+			return err
+		}
 		s.held.Join(own)
 	}
 	s.unfinished.Store(len(s.logs) > 0)
 	s.urgent.Store(len(s.logs) > 0)
+	return nil
 }
 
 // noteDeclared remembers, apart from the store, how many members there have been.

@@ -54,6 +54,7 @@ type written struct {
 	key, value string // which is empty for a delete
 	saw        []string
 	mayBeLost  bool
+	unreadable bool // at its own member, though another may have it
 	request    replica.Request
 	wipes      int // before it was made
 }
@@ -109,6 +110,7 @@ func (l *losses) request(m *sim.Member) {
 				l.judge(m, clock, sibling)
 				v.values = append(v.values, string(sibling.Value))
 			}
+			l.wantOwnWrites(m, v)
 			v.context = item.Context
 			l.views = append(l.views, v)
 		}
@@ -149,6 +151,16 @@ func (l *losses) retry(ctx context.Context, m *sim.Member) {
 				l.T.Fatalf("%s acknowledged %s=%q as %s, and its retry as %s", m, w.key, w.value, w.dot, results[0].Dot)
 			}
 			return
+		}
+	}
+}
+
+// wantOwnWrites holds an answer to every write that m has acknowledged and can still read, whoever is in reach.
+func (l *losses) wantOwnWrites(m *sim.Member, shown view) {
+	for _, w := range l.writes {
+		replaces := func(later *written) bool { return slices.Contains(later.saw, w.value) }
+		if w.at == m && w.key == shown.key && w.value != "" && !w.unreadable && !slices.Contains(shown.values, w.value) && !slices.ContainsFunc(l.writes, replaces) {
+			l.T.Fatalf("%s answers without %s=%s, which it acknowledged as %s and can read", m, w.key, w.value, w.dot)
 		}
 	}
 }
@@ -224,6 +236,7 @@ func (l *losses) excuse(chosen func(*written) bool) {
 	safe, err := l.Members[0].Node().Replica().DurableClock(l.T.Context())
 	l.Must(err)
 	for _, w := range l.writes {
+		w.unreadable = w.unreadable || chosen(w)
 		w.mayBeLost = w.mayBeLost || chosen(w) && !safe.Covers(w.dot)
 	}
 }

@@ -37,8 +37,12 @@ func (l *Log) Inherit(old Quarantined, stored, stable causal.Clock) error {
 // Notes calls keep with the note of each of the member's edits beyond stored, which a store at that position has.
 // It reports whether that was surely all of them.
 func (q Quarantined) Notes(position uint64, stored causal.Clock, keep func(note []byte) error) (all bool, err error) {
+	missing, err := q.missing()
+	if err != nil {
+		return false, err
+	}
 	read, held, known := stored.Clone(), causal.Clock{}, true
-	for _, own := range q.missing() {
+	for _, own := range missing {
 		held.Join(own)
 		known = known && own != nil
 	}

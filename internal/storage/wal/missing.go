@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
@@ -58,9 +59,12 @@ func (s *segment) ownBefore(member causal.MemberID) (before causal.Clock) {
 }
 
 // missing returns what each missing file held, or nil if that is not known, by the path of its stand-in.
-func (q Quarantined) missing() map[string]causal.Clock {
+func (q Quarantined) missing() (map[string]causal.Clock, error) {
 	held := map[string]causal.Clock{}
-	names, _ := q.FS.List(q.Dir) // its streams meet the same trouble, and report it
+	names, err := q.FS.List(q.Dir)
+	if errors.Is(err, fs.ErrNotExist) { // it has been discarded
+		err = nil
+	}
 	for _, name := range names {
 		if path := q.FS.PathJoin(q.Dir, name); strings.HasSuffix(name, missingSuffix) {
 			var own causal.Clock
@@ -70,5 +74,5 @@ func (q Quarantined) missing() map[string]causal.Clock {
 			held[path] = own
 		}
 	}
-	return held
+	return held, err
 }

@@ -79,8 +79,12 @@ func (f keptFile) read(keep func(Entry) error) (whole bool, err error) {
 
 // LastOwn returns the last of the member's edits that the log is known to have held, readable or not. It reads little but indexes.
 func (q Quarantined) LastOwn() (causal.Clock, error) {
+	missing, err := q.missing()
+	if err != nil {
+		return nil, err
+	}
 	own := causal.Clock{}
-	for _, held := range q.missing() {
+	for _, held := range missing {
 		own.Join(held.OfMember(q.Member))
 	}
 	return own, q.allFiles(func(f keptFile) error {
@@ -109,7 +113,11 @@ func RecoverBatches(files vfs.FS, dir string, member causal.MemberID, keep func(
 
 // Recover is RecoverBatches for a caller that needs each batch's entry too.
 func (q Quarantined) Recover(keep func(Entry, causal.Batch) error) (*Remains, error) {
-	r := &Remains{q.FS, q.Dir, q.missing()}
+	missing, err := q.missing()
+	if err != nil {
+		return nil, err
+	}
+	r := &Remains{q.FS, q.Dir, missing}
 	return r, q.allFiles(func(f keptFile) error {
 		whole, err := f.read(func(e Entry) error {
 			if b, malformed := causal.ParseBatch(e.Batch); malformed == nil {
