@@ -191,7 +191,7 @@ func withPrefix(names []string, prefix string) []string {
 func (f *folder) quarantinedLogs() (replica.Quarantine, error) {
 	names, err := f.opts.FS.List(f.opts.Dir)
 	state := f.nodeState.Get()
-	q := replica.Quarantine{Fresh: !state.Used, StoreLost: state.Refill}
+	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill}
 	for _, name := range withPrefix(names, quarantinedLogPrefix) {
 		q.Logs = append(q.Logs, f.path(name))
 	}

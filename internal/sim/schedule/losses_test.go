@@ -45,6 +45,7 @@ type losses struct {
 	writes    []*written
 	views     []view
 	dismissed map[*sim.Member]bool
+	pretends  map[*sim.Member]bool // its disk has said that it synced a write which it had not
 	wipes     int
 }
 
@@ -142,11 +143,12 @@ func (l *losses) request(m *sim.Member) {
 	l.writes, l.views = append(l.writes, w), append(l.views, view{w.key, results[0].Context, []string{w.value}})
 }
 
-// retry sends one of a member's recent writes again. It must get its first answer, or none.
+// retry sends one of a member's recent writes again. It must get its first answer, or none,
+// unless the disk only pretended to sync it: a power cut may then leave no trace of it.
 func (l *losses) retry(ctx context.Context, m *sim.Member) {
 	const back = 20
 	for _, w := range l.writes[max(0, len(l.writes)-back):] {
-		if w.at == m && w.wipes == l.wipes && w.request.IdempotencyKey != "" {
+		if w.at == m && w.wipes == l.wipes && w.request.IdempotencyKey != "" && !(w.unreadable && l.pretends[m]) {
 			if results, _, err := m.Node().Write(ctx, replica.Session{}, w.request); err == nil && results[0].Dot != w.dot {
 				l.T.Fatalf("%s acknowledged %s=%q as %s, and its retry as %s", m, w.key, w.value, w.dot, results[0].Dot)
 			}

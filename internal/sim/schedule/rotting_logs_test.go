@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -18,7 +19,7 @@ func TestSchedulesOfRottingLogs(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*schedules+4)/5; seed++ {
 		t.Run(fmt.Sprint("seed/", seed), func(t *testing.T) {
 			t.Parallel()
-			l := losses{Rand: rand.New(rand.NewPCG(seed, 5)), dismissed: map[*sim.Member]bool{}}
+			l := losses{Rand: rand.New(rand.NewPCG(seed, 5)), dismissed: map[*sim.Member]bool{}, pretends: map[*sim.Member]bool{}}
 			config := sim.Config{
 				Members: 3 + l.IntN(2), Retention: []time.Duration{12 * time.Second, 168 * time.Hour}[l.IntN(2)],
 				LogLimit: []int64{wal.LimitMin, 64 << 20}[l.IntN(2)], ScrubInterval: []time.Duration{3 * time.Second, time.Hour}[l.IntN(2)],
@@ -67,6 +68,7 @@ func (l *losses) spoilLog(m *sim.Member) {
 	}
 	offset, how := l.Int64N(f.Size), l.IntN(6)
 	l.Note("spoil the log of %s in way %d, at %s:%d", m, how, f.Path, offset)
+	l.pretends[m] = l.pretends[m] || how < 2
 	switch how {
 	case 0:
 		m.Disk.LoseWriteAt(sim.On("write", logDir))
@@ -99,7 +101,7 @@ func (l *losses) excuseUnreadable(m *sim.Member) {
 	names, _ := m.Disk.FS().List(sim.DataDir)
 	for _, name := range names {
 		if dir := sim.DataDir + "/" + name; wal.Exists(m.Disk.FS(), dir) { // the log, or one that was set aside
-			_, err := wal.RecoverBatches(m.Disk.Faulty(), dir, m.ID, func(b causal.Batch) error { logged[b.Original(0)] = true; return nil })
+			_, err := wal.RecoverBatches(disk.NewVolume(l.T.Context(), m.Disk.Faulty(), sim.DataDir), dir, m.ID, func(b causal.Batch) error { logged[b.Original(0)] = true; return nil })
 			l.Must(err)
 		}
 	}
