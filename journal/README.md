@@ -284,3 +284,8 @@ Its status is `Fixed` or `Open`.
 | [P6: No edit was called unsent while the only peers had expired](bug-p6-unsent-from-the-watermark.md) | 2027-01-05 | Fixed |
 | [O3: There was no unsent line while edits waited in a log that was set aside](bug-o3-unsent-in-a-set-aside-log.md) | 2027-01-05 | Fixed |
 | [O14: A scrub said that it found no damage after finding some in the log](bug-o14-scrub-and-the-log.md) | 2027-01-05 | Fixed |
+| [S8 K10 P7 P8: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed |
+| [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed |
+| [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed |
+| [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed |
+| [K5: An expired member with no room to resync never sent its writes](bug-k5-refused-member-keeps-edits.md) | 2027-01-05 | Fixed |

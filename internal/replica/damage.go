@@ -29,8 +29,8 @@ type Damage struct {
 
 	repair    *Repair // the one in progress; it needs the write lock
 	replay    logReplay
+	watermark atomic.Pointer[causal.Clock] // what has been put off until there is no hole
 	withheld  withholding
-	invited   atomic.Pointer[time.Time]  // when it was last asked to take holes
 	reapplied uint64                     // edits that replay has put back; it needs the write lock
 	mended    atomic.Pointer[causal.Dot] // this origin's last edit before the latest repair
 }

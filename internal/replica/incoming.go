@@ -75,6 +75,8 @@ type IncomingProgress struct {
 	// Holes are the sender's and any accepted losses, and Unread this replica's own. The incoming delta removes nothing in the first, and
 	// too little in the second, so all are holes here once it has been installed (R14).
 	Holes, Unread []store.Hole
+	// Conceded are those of Holes that the sender has not named. There it has lost no edit, so the incoming delta removes as usual.
+	Conceded []store.Hole
 }
 
 // Transfers is a replica's part in state deltas: the snapshots that it sends them from, and the one on its way in.
@@ -101,7 +103,7 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 	if err != nil {
 		return nil, err
 	}
-	ask := Ask{Clock: whole, Full: full, TakesHoles: r.damage.takesHoles()}
+	ask := Ask{Clock: whole, Full: full}
 	s := &IncomingDelta{r: r}
 	s.Sender, s.Ask = sender, ask
 	if !t.incoming.CompareAndSwap(nil, s) {
@@ -175,6 +177,7 @@ func (s *IncomingDelta) Add(part Part) error {
 	}
 	for _, keys := range part.Holes {
 		s.Holes = withHole(s.Holes, store.Hole{Range: keys})
+		s.Conceded = slices.DeleteFunc(s.Conceded, func(h store.Hole) bool { return h.Range == keys })
 	}
 	for _, p := range part.Pending {
 		s.pending, s.chunkBytes = append(s.pending, p), s.chunkBytes+p.Size()
@@ -263,7 +266,7 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
 	offered := s.Offer.cover()
 	change := d.Join(held, own, offered)
-	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) }) {
+	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) && !hasHole(s.Conceded, h.Range) }) {
 		change.Removes = nil
 	}
 	for _, v := range change.Adds {
@@ -292,7 +295,9 @@ func (s *IncomingDelta) openChunk() (err error) {
 	}
 	if s.Chunks == 0 && len(s.Ask.Clock) > 0 { // an empty replica has nothing from before any loss
 		for _, loss := range s.Offer.Losses.Without(s.r.store.Losses()) {
-			s.Holes = withHole(s.Holes, store.Hole{Range: loss.Keys})
+			if h := (store.Hole{Range: loss.Keys}); !hasHole(s.Holes, h.Range) {
+				s.Holes, s.Conceded = append(s.Holes, h), append(s.Conceded, h)
+			}
 		}
 	}
 	s.held, s.joining, s.origins = s.r.store.Remnants(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
@@ -304,8 +309,12 @@ func (s *IncomingDelta) openChunk() (err error) {
 	return err
 }
 
+func hasHole(holes []store.Hole, keys store.Range) bool {
+	return slices.ContainsFunc(holes, func(h store.Hole) bool { return h.Range == keys })
+}
+
 func withHole(holes []store.Hole, h store.Hole) []store.Hole {
-	if slices.ContainsFunc(holes, func(other store.Hole) bool { return other.Range == h.Range }) {
+	if hasHole(holes, h.Range) {
 		return holes
 	}
 	return append(holes, h)

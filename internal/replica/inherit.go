@@ -43,7 +43,7 @@ func (rc *recovery) inherit() error {
 	if !all || storeLost {
 		r.store.Idempotency.Doubt()
 	}
-	return r.log.Inherit(old, r.history.Clock, r.Watermark())
+	return r.log.Inherit(old, r.history.Clock, r.Watermark(), r.volume.Room()/2)
 }
 
 func (rc *recovery) saveIdempotencyRecord(note []byte) error {

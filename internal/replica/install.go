@@ -108,7 +108,7 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	exact.Join(r.history.Clock)
 	var holes []store.Hole
 	for _, h := range s.Holes {
-		holes = append(holes, store.Hole{Range: h.Range, Exact: exact})
+		holes = append(holes, store.Hole{Range: h.Range, Exact: exact, Conceded: hasHole(s.Conceded, h.Range)})
 	}
 	for _, h := range s.Unread {
 		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock})

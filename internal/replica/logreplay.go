@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -16,7 +17,7 @@ import (
 // puts among the remnants every write whose only good copy is in the log, before the log drops it.
 type logReplay struct {
 	running signal.Mutex
-	found   uint64 // Damage.Found as of the last, plus one
+	found   atomic.Uint64 // Damage.Found as of the last, plus one
 }
 
 // ReplayLog applies the log again to the damaged records, unless no damage has been found since it last did.
@@ -31,7 +32,7 @@ func (d *Damage) ReplayLog() error {
 	}
 	defer l.running.Unlock()
 	found := r.damage.Found() + 1
-	if found == l.found || len(ownHoles(r.store)) == 0 {
+	if !d.needsLog() {
 		return nil
 	}
 	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Repair}
@@ -55,8 +56,16 @@ func (d *Damage) ReplayLog() error {
 			return err
 		}
 	}
-	l.found = found
-	return r.store.Flush(r.ctx)
+	if err := r.store.Flush(r.ctx); err != nil {
+		return err
+	}
+	l.found.Store(found)
+	return nil
+}
+
+// needsLog reports whether the log may have writes that the store has lost, and has not been given again.
+func (d *Damage) needsLog() bool {
+	return d.replay.found.Load() != d.Found()+1 && len(ownHoles(d.r.store)) > 0
 }
 
 // replayQuarantined does the same for the logs that were set aside, whose edits are the older. Such a log may stay

@@ -27,6 +27,8 @@ type pass struct {
 	send    func(Part) error
 	// withheld reports whether the holes that have been met must not be sent.
 	withheld func() bool
+	// whole says that the asker goes by these records alone, and not by what has changed in them.
+	whole bool
 
 	part   Part
 	deltas causal.ColumnWriter
@@ -49,6 +51,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	p := pass{
 		records: records, pendingFrom: keyAfter(after), split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
 		asked:    causal.Cover{Clock: ask.Clock, Copies: s.Copies}, // the asker may know of more copies, and then ignores some values
+		whole:    full || len(ask.Clock) == 0,
 		withheld: func() bool { return s.damage.withholds(records.Holes(), ask) },
 	}
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
@@ -135,7 +138,8 @@ func (p *pass) flush() error {
 		return ErrDamaged
 	}
 	for _, h := range p.records.Holes().Records() {
-		if !p.told[h.Range] {
+		// An asker that has only the changes hears of a loss from the Offer, or has its result already.
+		if !p.told[h.Range] && (p.whole || !h.Conceded) {
 			p.told[h.Range], p.part.Holes = true, append(p.part.Holes, h.Range)
 		}
 	}

@@ -71,7 +71,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 			return c, ErrNoGoodCopy
 		}
 	}
-	if err := d.awaitClock(ctx, ask.Clock); err != nil {
+	if err := d.AwaitClock(ctx, ask.Clock); err != nil {
 		return c, err
 	}
 	if ask.Remnants {

@@ -30,7 +30,8 @@ type Repair struct {
 	installs  uint64
 	reapplied uint64
 	back      *backdate
-	patching  bool // what it has patched would be undone if the log were applied again
+	pooled    causal.Clock // what the answers must cover together, if none need by itself
+	patching  bool         // what it has patched would be undone if the log were applied again
 
 	// These need the write lock.
 	watched store.Range
@@ -71,7 +72,7 @@ func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants boo
 func (p *Repair) begin() {
 	p.Ask.Clock, p.watched, p.removed, p.edits = p.r.history.Clock.Clone(), p.Ask.Range, map[string]causal.Change{}, 0
 	p.records, p.through, p.pending, p.morePending, p.heads = map[string]causal.Record{}, causal.LastDot, nil, "", nil
-	p.exact, p.clock = causal.Cover{Clock: causal.Clock{}}, causal.Clock{}
+	p.exact, p.clock, p.pooled = causal.Cover{Clock: causal.Clock{}}, causal.Clock{}, nil
 }
 
 // observe is told what an edit has done. It needs the write lock.
@@ -103,11 +104,13 @@ func (p *Repair) End() {
 	}
 }
 
-// Add takes an answer to p.Ask.
+// Add takes an answer to p.Ask. After an error the repair can only be ended.
 func (p *Repair) Add(c RangeCopy) error {
 	covered, any := p.Ask.Within(c.Range)
 	if !any || !c.Clock.CoversAll(p.Ask.Clock) || !c.Clock.CoversAll(c.Watermark) || !p.Ask.Remnants && !c.Exact.Clock.CoversAll(p.Ask.Clock) {
 		return codec.ErrMalformed
+	} else if p.pooled != nil && !p.gainsBy(c) {
+		return nil
 	}
 	if c.Exact.Clock.CoversAll(c.Clock) { // the peer has all that was retired here when it was asked (R17)
 		c.Exact.Retired = sweptOrigins{&p.r.origins}
@@ -155,8 +158,11 @@ func include(records map[string]causal.Record, key string) {
 // It never raises the clock. A crash before the next flush only leaves the hole as it was.
 func (p *Repair) Install(ctx context.Context) error {
 	r := p.r
-	if err := r.damage.awaitClock(ctx, p.clock); err != nil {
+	if err := r.damage.AwaitClock(ctx, p.clock); err != nil {
 		return err
+	}
+	if p.pooled != nil && (p.Lacking() || !p.Ask.Clock.CoversAll(*r.origins.retiring.Load())) {
+		return errOvertaken
 	}
 	// The peer may be a stranger, with which no link has compared digests (R15).
 	if err := r.branches.share(p.heads); err != nil {
@@ -307,7 +313,8 @@ func withoutAncestors(record causal.Record) causal.Record {
 	return left
 }
 
-func (d *Damage) awaitClock(ctx context.Context, clock causal.Clock) error {
+// AwaitClock waits until this replica covers a clock.
+func (d *Damage) AwaitClock(ctx context.Context, clock causal.Clock) error {
 	return d.r.progressed.Until(ctx, func() (bool, error) {
 		return len(d.r.origins.With(d.r.Clock()).Lacking(clock)) == 0, context.Cause(d.r.ctx)
 	})

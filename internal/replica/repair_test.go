@@ -430,7 +430,7 @@ func TestAnOldDiskHearsOfAnAcceptedLossWhoseRecordIsDamaged(t *testing.T) {
 			incoming, err := old.Transfers().BeginIncoming(old.ctx, sender.opts.Member, false)
 			must(t, err)
 			incoming.Ask.TakesHoles = true // as it does while it is syncing
-			sender.Damage().Invite()
+			sender.damage.withheld.until = time.Now()
 			old.finish(old.borrow(incoming, sender))
 			for len(old.Damage().Ranges()) > 0 {
 				must(t, old.repairBackdated(good))

@@ -23,7 +23,7 @@ type Ask struct {
 	Clock  causal.Clock // with the retired origins too
 	Listed []string     // keys with pending removals of dots that the Offer covers, and so empty until that has come
 	Full   bool         // a full resync: every key counts as sent
-	// TakesHoles says that the asker would rather have the sender's holes than go without its edits (R14).
+	// TakesHoles says that the asker has no other way to the sender's edits than with its holes (R14).
 	TakesHoles bool
 	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
 	Split store.Queued `json:"-"`

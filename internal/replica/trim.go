@@ -55,9 +55,17 @@ func (t *trimmer) collapseSoon(key string) {
 	}
 }
 
-// RaiseWatermark takes as stable each entry of w that the clock covers (R10).
+// RaiseWatermark takes as stable each entry of w that the clock covers (R10). While there is a hole it puts that
+// off, since other members may cover edits that they have not got. Tombstones and old logs may then be all that tells of those (R14).
 func (r *Replica) RaiseWatermark(ctx context.Context, w causal.Clock) error {
-	if r.Watermark().CoversAll(w) {
+	if putOff := r.damage.watermark.Swap(nil); putOff != nil {
+		putOff.Join(w)
+		w = *putOff
+	}
+	if len(r.damage.Ranges()) > 0 {
+		r.damage.watermark.Store(new(w.Clone()))
+		return nil
+	} else if r.Watermark().CoversAll(w) {
 		return nil
 	}
 	if err := r.lock.Lock(ctx); err != nil {

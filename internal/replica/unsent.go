@@ -7,8 +7,8 @@ import (
 )
 
 // Unsent keeps in the log, even past its limit, the edits of this member that no other disk holds (R14).
-// If the store were their only copy, one damaged block would lose some and strand all the rest,
-// since only a state delta could carry them and a sound member takes none that has holes.
+// If the store were their only copy, one damaged block would lose some, and have every member refuse its keys.
+// So they stay even if the disk fills, which only refuses new writes.
 type Unsent struct {
 	r    *Replica
 	sent atomic.Pointer[causal.Clock] // nil until the first round
@@ -30,12 +30,8 @@ func (u *Unsent) Among(last causal.Clock) bool {
 	return !safe.CoversAll(here)
 }
 
-// spare reports whether a log of some size should keep the own edits that end at last.
-func (u *Unsent) spare(last causal.Clock, logBytes int64) bool {
-	if sent := u.sent.Load(); sent != nil && sent.CoversAll(last) {
-		return false
-	}
-	// A full resync needs room for a second store, and the log may take half of what that leaves.
-	r := u.r
-	return !r.opts.ShortOfDisk && r.volume.Room()-r.store.Size() > logBytes
+// spare reports whether the log should keep the own edits that end at last. Those that another disk holds may have gone there with a hole.
+func (u *Unsent) spare(last causal.Clock) bool {
+	sent := u.sent.Load()
+	return !u.r.opts.DropUnsent && (sent == nil || !sent.CoversAll(last) || u.r.damage.needsLog())
 }

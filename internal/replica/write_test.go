@@ -21,7 +21,7 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-func smallLog(o *Options) { o.LogLimit, o.ShortOfDisk = wal.LimitMin, true }
+func smallLog(o *Options) { o.LogLimit, o.DropUnsent = wal.LimitMin, true }
 
 func noise(bytes int) []byte {
 	b := make([]byte, bytes)

@@ -191,7 +191,7 @@ func (l *link) hearCatchUp(kind byte, payload []byte) error {
 func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
 	g := l.g
 	g.mu.Lock()
-	refused := g.core.Refuses(l.conn.Peer)
+	refused := g.core.Refused()
 	if g.mu.Unlock(); refused {
 		return replica.Tally{}, nil
 	}

@@ -252,7 +252,7 @@ func isolated(f Facts) *Condition {
 }
 
 func stranded(f Facts) *Condition {
-	if !f.Stranded || f.Isolated || f.Removed || f.Refused {
+	if !f.Stranded || f.Isolated || f.Removed {
 		return nil // the others say as much
 	}
 	return &Condition{"edits_not_leaving", Warning, fmt.Sprintf("this member has links, but %d of its edits have reached no other member", f.Unsent),

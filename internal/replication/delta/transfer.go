@@ -98,7 +98,7 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 	var err error
 	incoming := r.Replica.Transfers().Incoming()
 	if incoming == nil {
-		incoming, in, err = r.beginTransfer(ctx, start.Peer, start.Full)
+		incoming, in, err = r.beginTransfer(ctx, start)
 		r.noteNoRoom(err)
 	}
 	if err == nil {
@@ -117,9 +117,9 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 func (r *Receiver) name(id causal.MemberID) string { return r.Replica.Roster().Name(id) }
 
 // beginTransfer stops delivery only once the peer has said that it is free.
-func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full bool) (*replica.IncomingDelta, *inbound, error) {
-	kind := wire.KindTransfer
-	if full {
+func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta) (*replica.IncomingDelta, *inbound, error) {
+	peer, kind := start.Peer, wire.KindTransfer
+	if start.Full {
 		kind = wire.KindResync
 	}
 	in, err := r.callSender(ctx, peer, kind, "")
@@ -131,14 +131,12 @@ func (r *Receiver) beginTransfer(ctx context.Context, peer causal.MemberID, full
 		in.hangUp()
 		return nil, nil, err
 	}
-	incoming, err := r.Replica.Transfers().BeginIncoming(ctx, peer, full)
+	incoming, err := r.Replica.Transfers().BeginIncoming(ctx, peer, start.Full)
 	if err != nil {
 		in.hangUp()
 		return nil, nil, err
 	}
-	if !r.host.Whole() {
-		incoming.Ask.TakesHoles = true // it answers about no key as it is
-	}
+	incoming.Ask.TakesHoles = start.TakesHoles || !r.host.Whole() // one that is not whole answers about no key as it is
 	r.host.Step(protocol.DeltaBegan{})
 	r.follow(in.Conn, 0)
 	offer, err := in.ask(incoming.Ask, "")

@@ -154,7 +154,7 @@ func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
 	c.takeReports(l, m)
 	out.Send = !m.empty() || m.Status != l.statusTold
 	l.statusTold = m.Status
-	out.Paused = l.status.Phase.Paused() || c.Refuses(peer)
+	out.Paused = l.status.Phase.Paused() || c.refuses(peer)
 	out.Heartbeat, out.Linger = c.heartbeat(c.status), c.lingerOf(l)
 	return out
 }

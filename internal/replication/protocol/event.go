@@ -100,7 +100,7 @@ type (
 		Speed       float64
 		Failed      bool
 		Busy        bool // the sender said so
-		Withheld    bool // the sender has holes, which this member would not take (R14)
+		Withheld    bool // the sender has holes, which it will not send yet (R14)
 		HasIncoming bool // an incoming delta is left, and must be taken up again
 	}
 )
@@ -148,6 +148,8 @@ type Ready struct {
 type StartDelta struct {
 	Peer causal.MemberID
 	Full bool
+	// TakesHoles says that every other way to the sender's edits has been tried (R14).
+	TakesHoles bool
 }
 
 // Outbound is what one link's writer must do.

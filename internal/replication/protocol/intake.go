@@ -95,7 +95,7 @@ func (r *repair) reviewBacklog(l *link, wanted bool) {
 		return
 	}
 	clock, own := r.clock(), l.ahead.OfMember(l.peer)
-	if l.pastBacklog = clock.Lacks(own) <= c.BacklogEdits || c.Phase() != Live || c.Refuses(l.peer); !l.pastBacklog {
+	if l.pastBacklog = clock.Lacks(own) <= c.BacklogEdits || c.Phase() != Live; !l.pastBacklog {
 		r.takeBacklog(l, clock, own)
 	}
 }
@@ -151,13 +151,29 @@ func (r *repair) pace(l *link) {
 func (c *Core) hearSubscription(l *link, m *Message) {
 	out := &l.owed
 	if s := m.Subscribe; s != nil {
+		if c.Refused() && !s.Endless() {
+			c.assumeRetired(s)
+		}
 		// An endless one feeds a spool, and a state delta is always allowed.
 		has := causal.Cover{Clock: s.From, Retired: c.Retired}
-		out.Refused = !s.Endless() && (c.Refuses(l.peer) || len(has.Lacking(c.Replica.Watermark())) > 0)
+		out.Refused = !s.Endless() && (c.refuses(l.peer) || len(has.Lacking(c.Replica.Watermark())) > 0)
 		// Nobody else has a returning member's own edits, and the subscriber paces them.
 		out.Urgent = s.Endless() || c.joining && len(s.Until.OfMember(c.Self)) > 0
 		out.Serve, out.Grant, l.serving = s, Grant{}, s.ID
 	}
 	out.Grant = Grant{max(out.Grant.Edits, m.Grant.Edits), out.Grant.Cancel || m.Grant.Cancel}
 	l.woken = l.woken || m.Subscribe != nil || m.Grant != Grant{}
+}
+
+// assumeRetired takes it that a subscriber has the origins that it does not mention. A refused member
+// may have missed their retirement (R17). If that is wrong, the subscriber only parks what depends on them.
+func (c *Core) assumeRetired(s *Subscription) {
+	s.From = s.From.Clone()
+	c.Replica.Inspect(func(clock causal.Clock) {
+		for origin, counter := range clock {
+			if s.From[origin] == 0 && s.Until[origin] == 0 {
+				s.From[origin] = counter
+			}
+		}
+	})
 }

@@ -14,7 +14,7 @@ const (
 	Joining
 	// CatchingUp is closing an outage's gap, beside which pushed edits would only be dropped.
 	CatchingUp
-	// Refused exchanges no edits until a full resync is installed (R11).
+	// Refused takes no edits until a full resync is installed (R11).
 	Refused
 	// ReceivingDelta has an incoming delta, and delivers nothing until that is installed (R8).
 	ReceivingDelta
@@ -46,11 +46,12 @@ func (c *Core) Phase() Phase {
 	return Live
 }
 
-// Refuses reports whether no edits may pass to or from a peer, because one of the
-// two must first complete a full resync (R11).
-func (c *Core) Refuses(peer causal.MemberID) bool {
-	return c.nodeState.Refused || c.Tracker.View(peer).Expired
-}
+// Refused reports whether this member takes no edits until it has completed a full resync (R11). Its own still leave,
+// since an edit is delivered alike whoever it comes from, and the resync may not fit until the log has let them go.
+func (c *Core) Refused() bool { return c.nodeState.Refused }
+
+// refuses reports whether a peer is sent no edits, for the same reason.
+func (c *Core) refuses(peer causal.MemberID) bool { return c.Tracker.View(peer).Expired }
 
 // refuse notes that this member needs a full resync, and what it lacks of a watermark.
 func (c *Core) refuse(lacking causal.Clock) {

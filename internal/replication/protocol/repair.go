@@ -86,7 +86,7 @@ func (r *repair) plan() {
 	case r.running():
 		r.feedSpool()
 	case r.delta.staged:
-		r.startDelta(0)
+		r.startDelta(0, false)
 	case c.halted:
 		r.wide = false
 	case c.nodeState.Refused || r.wide || len(r.overdue) > 0:
@@ -117,7 +117,8 @@ func (r *repair) start(clock causal.Clock) {
 	r.wide = wide || r.isWide(clock, best.ahead)
 	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.record.withheld == 0
 	if c.nodeState.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
-		r.startDelta(best.peer)
+		untried := slices.ContainsFunc(all, func(s source) bool { return s.record.failedAt.IsZero() })
+		r.startDelta(best.peer, best.record.withheld > 0 && !untried)
 		return
 	}
 	gap, shares := r.deal(clock, logs, r.mostSources(logs[0]))
@@ -134,7 +135,7 @@ func (r *repair) start(clock causal.Clock) {
 func (r *repair) helps(l *link, clock causal.Clock) bool {
 	for origin, counter := range r.overdue {
 		if min(counter, l.ahead[origin]) > clock[origin] {
-			return !r.c.Refuses(l.peer)
+			return true
 		}
 	}
 	return false
@@ -227,9 +228,9 @@ func (r *repair) shareEnded(l *link, in *intake, failed bool) {
 	}
 }
 
-func (r *repair) startDelta(sender causal.MemberID) {
+func (r *repair) startDelta(sender causal.MemberID, takesHoles bool) {
 	r.delta.running = true
-	r.c.ready.StartDelta = &StartDelta{Peer: sender, Full: r.c.nodeState.Refused}
+	r.c.ready.StartDelta = &StartDelta{Peer: sender, Full: r.c.nodeState.Refused, TakesHoles: takesHoles}
 }
 
 func (r *repair) stepDelta(event Event) {

@@ -94,7 +94,7 @@ func (r *repair) fail(peer causal.MemberID, busy bool) {
 	}
 }
 
-// doWithout goes on without a peer's edits, which it may withhold until an operator acts. Each
+// doWithout goes on without a peer's edits, which it withholds while it may yet repair its holes. Each
 // request for them interrupts the live lanes, so those grow rarer. Its log is tried again, however long the
 // gap, and what was learnt of other logs is forgotten, since this run of repairs may never end.
 func (r *repair) doWithout(peer causal.MemberID) {

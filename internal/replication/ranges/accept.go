@@ -136,13 +136,10 @@ func (a *acceptance) unrivalled(keys store.Range, earlier store.Losses) (err err
 	return err
 }
 
-// level gets this member's edits to every other, since a copy is of use only beside those. Some may be able
-// to leave only with the holes, which sound members are invited to take once all are known to be in reach (R14).
+// level waits until every other member has this one's edits, since a copy is of use only beside those.
 func (a *acceptance) level(ctx context.Context, others []causal.MemberID) error {
-	clock, began := a.Replica.Clock(), time.Now()
-	for invited := false; ; invited = true {
-		a.damage.Invite()
-		_, behind, silent := a.poll(ctx, others, appendReach(nil, clock, invited))
+	for clock, began := a.Replica.Clock(), time.Now(); ; {
+		_, behind, silent := a.poll(ctx, others, appendReach(nil, clock))
 		switch {
 		case len(silent) > 0:
 			return a.noAnswer(silent)

@@ -42,15 +42,16 @@ func Serve(ctx context.Context, r *replica.Replica, peers Peers, round time.Dura
 	return nil, codec.ErrMalformed
 }
 
-func appendReach(b []byte, clock causal.Clock, invited bool) []byte {
-	return codec.AppendBool(clock.Append(append(b, requestReach)), invited)
+// appendReach asks a peer to answer once it covers a clock. The flag invites one of release 1.0 to take holes, which it would not do by itself.
+func appendReach(b []byte, clock causal.Clock) []byte {
+	return codec.AppendBool(clock.Append(append(b, requestReach)), len(clock) > 0)
 }
 
 func serveReach(ctx context.Context, damage *replica.Damage, request *codec.Reader) (reply []byte, err error) {
-	clock, invited := causal.ReadClock(request), request.Bool()
+	clock, _ := causal.ReadClock(request), request.Bool()
 	if err := request.Done(); err != nil {
 		return nil, err
-	} else if damage.Reach(ctx, clock, invited) != nil {
+	} else if damage.AwaitClock(ctx, clock) != nil {
 		return []byte{replyNotNow}, nil
 	}
 	return []byte{replyDone}, nil

@@ -41,7 +41,7 @@ func (r *Repairer) ask(ctx context.Context, peer causal.MemberID, request []byte
 
 // findRelays gives each peer that cannot be called a relay, and returns those that can now be asked, and those that cannot.
 func (r *Repairer) findRelays(ctx context.Context, peers []causal.MemberID) (inReach, silent []causal.MemberID) {
-	greeting := appendReach(nil, nil, false)
+	greeting := appendReach(nil, nil)
 	callable, unwell, uncallable := r.poll(ctx, peers, greeting)
 	inReach = slices.Concat(callable, unwell)
 	for _, peer := range uncallable {

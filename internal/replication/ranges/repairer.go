@@ -138,7 +138,9 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 		if errors.Is(failure, replica.ErrNoGoodCopy) && i < linked {
 			damaged++
 		} else if errors.Is(failure, errNotNow) && i < linked {
-			behind++
+			if behind++; behind == 1 {
+				failure = errors.Join(failure, r.repairFromSeveral(ctx, r.Peers.Linked()))
+			}
 		} else if errors.Is(failure, ErrUncallable) && i < linked {
 			uncallable++ // it is no more in reach than if it had no link
 		}
@@ -167,8 +169,34 @@ func (r *Repairer) others() (others []causal.MemberID) {
 }
 
 // repairFrom takes all that one peer has a good copy of. It returns ErrNoGoodCopy if that leaves some damage.
-func (r *Repairer) repairFrom(ctx context.Context, peer causal.MemberID) (lacks error) {
-	step := func(repair *replica.Repair) error { return r.fetchAndInstall(ctx, repair, []causal.MemberID{peer}) }
+func (r *Repairer) repairFrom(ctx context.Context, peer causal.MemberID) error {
+	return r.repairAll(ctx, func(repair *replica.Repair) error { return r.fetchAndInstall(ctx, repair, []causal.MemberID{peer}) })
+}
+
+// repairFromSeveral takes all that some peers have a good copy of between them.
+func (r *Repairer) repairFromSeveral(ctx context.Context, peers []causal.MemberID) error {
+	if len(peers) < 2 {
+		return nil
+	}
+	return r.repairAll(ctx, func(repair *replica.Repair) (failures error) {
+		if err := repair.Pool(ctx); err != nil {
+			return err
+		}
+		for _, peer := range peers {
+			if answer, err := r.fetch(ctx, repair, peer); err != nil {
+				failures = errors.Join(failures, err)
+			} else if err := repair.Add(answer); err != nil {
+				return err
+			} else if !repair.Lacking() {
+				return r.install(ctx, repair)
+			}
+		}
+		return fmt.Errorf("%w, and so are the others' together: %v", replica.ErrNoGoodCopy, failures)
+	})
+}
+
+// repairAll repairs each damaged range that it can, part by part.
+func (r *Repairer) repairAll(ctx context.Context, step func(*replica.Repair) error) (lacks error) {
 	for _, keys := range r.damage.Ranges() {
 		for rest, more := keys, true; more; {
 			done, err := r.repairPart(ctx, rest, false, step)
@@ -218,16 +246,24 @@ func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bo
 
 func (r *Repairer) fetchAndInstall(ctx context.Context, repair *replica.Repair, peers []causal.MemberID) error {
 	for _, peer := range peers {
-		if err := r.fetch(ctx, repair, peer); err != nil {
+		answer, err := r.fetch(ctx, repair, peer)
+		if err == nil {
+			err = repair.Add(answer)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", r.Replica.Roster().Name(peer), err)
 		}
 	}
+	return r.install(ctx, repair)
+}
+
+func (r *Repairer) install(ctx context.Context, repair *replica.Repair) error {
 	installing, cancel := context.WithTimeout(ctx, 2*clockRounds*r.Round)
 	defer cancel()
 	return repair.Install(installing)
 }
 
-func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causal.MemberID) error {
+func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causal.MemberID) (answer replica.RangeCopy, err error) {
 	signal.Sleep(ctx, time.Until(r.nextAsk))
 	asking, cancel := context.WithTimeout(ctx, partRounds*r.Round)
 	defer cancel()
@@ -238,16 +274,15 @@ func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causa
 		if asking.Err() != nil {
 			r.partBytes = max(r.partBytes/4, partBytesMin)
 		}
-		return err
+		return answer, err
 	}
 	r.Counters.Bytes.Add(uint64(len(reply)))
-	answer, err := parseReply(reply)
-	if err != nil {
-		return err
+	if answer, err = parseReply(reply); err != nil {
+		return answer, err
 	}
 	if answer.Records.Size() >= r.partBytes && time.Since(began) < partRounds/4*r.Round {
 		r.partBytes = min(2*r.partBytes, replica.RangeBytesMax)
 	}
 	r.nextAsk = began.Add(time.Duration(len(reply)) * time.Second / time.Duration(r.Rate))
-	return repair.Add(answer)
+	return answer, nil
 }

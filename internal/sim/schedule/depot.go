@@ -20,14 +20,12 @@ type depot struct {
 	*sim.Member
 	play *play
 
-	downUntil time.Time
-	mayFail   bool // an error has been planted in its disk
-	rots      int  // how often its disk has broken its word, or is about to
-	doubtful  bool // that may have reached the file that says whether its disk is trusted
-	dismissed bool
-	blank     bool // it started with no edits, and has not answered since, so it may wait for its peers'
-	// mayTakeHoles says that it may have been syncing for that reason, or that a loss has been accepted.
-	mayTakeHoles bool
+	downUntil    time.Time
+	mayFail      bool // an error has been planted in its disk
+	rots         int  // how often its disk has broken its word, or is about to
+	doubtful     bool // that may have reached the file that says whether its disk is trusted
+	dismissed    bool
+	blank        bool // it started with no edits, and has not answered since, so it may wait for its peers'
 	saved        map[time.Duration]saved
 	spoiltTables atomic.Int32 // how many of its rots have struck a table
 
@@ -145,7 +143,6 @@ func (d *depot) began() {
 	r := n.Replica()
 	clock, _ := r.Origins().Whole(r.Clock())
 	d.blank = d.blank || len(clock) == 0
-	d.mayTakeHoles = d.mayTakeHoles || d.blank && len(d.origins) > 0
 	if lost := d.kept.Beyond(clock); len(lost) > 0 {
 		p.fail("%s has lost %v, which it had acknowledged or shown", d, lost.Dots())
 	}

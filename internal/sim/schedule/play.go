@@ -35,6 +35,7 @@ type play struct {
 	chores   []chore
 	stable   causal.Clock // the join of every watermark so far
 	rotted   bool         // some disk has broken its word
+	rottedAt time.Time    // when the first did
 	reached  Tally
 }
 
@@ -170,10 +171,7 @@ func (p *play) settle() {
 		transfers := time.Duration(p.repairBytes()-repaired) * time.Second / time.Duration(p.Config.RepairRate)
 		// A transfer that is made over and over must not buy itself more time.
 		if time.Since(began) > sim.ConvergeRounds*p.Config.Round+min(transfers, sim.ConvergeRounds*p.Config.Round) {
-			if !p.rotted || !p.acceptLossOfUnsent(members) {
-				p.T.Fatalf("no convergence in %d rounds and %v for transfers:\n%s", sim.ConvergeRounds, transfers, p.Cluster)
-			}
-			began, repaired = time.Now(), p.repairBytes()
+			p.T.Fatalf("no convergence in %d rounds and %v for transfers:\n%s", sim.ConvergeRounds, transfers, p.Cluster)
 		}
 	}
 	p.reached[slowestConvergence] = int(time.Since(began) / p.Config.Round)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -69,6 +68,9 @@ func (d *depot) aPlace(text string) (path string, offset int64) {
 func (d *depot) noteRot(ofNodeState bool) {
 	d.play.mu.Lock()
 	defer d.play.mu.Unlock()
+	if !d.play.rotted {
+		d.play.rottedAt = time.Now()
+	}
 	d.rots, d.play.rotted = d.rots+1, true
 	d.doubtful = d.doubtful || ofNodeState
 }
@@ -151,12 +153,12 @@ func (p *play) watchGoodCopies() {
 	}
 }
 
-// watchLocality checks R14: a member that has kept a sound disk, and so has never been syncing, takes no hole.
+// watchLocality checks R14: a member that has kept a sound disk takes no hole until its sender has had time to repair it.
 func (p *play) watchLocality() {
+	const withheldRounds = 6
 	for _, d := range p.depots {
-		sound := d.founder() && d.disks == 0 && d.rots == 0 && !d.mayFail && !d.dismissed && !d.mayTakeHoles
-		if p.rotted && sound && d.Up() && p.schedule.Length < p.Config.Retention && len(d.Node().Damaged()) > 0 {
-			p.fail("%s refuses %q for another member's damage", d, d.Node().Damaged())
+		if p.rotted && d.rots == 0 && d.Up() && time.Since(p.rottedAt) < withheldRounds*p.Config.Round && len(d.Node().Damaged()) > 0 {
+			p.fail("%s refuses %q for damage that its sender has had no time to repair", d, d.Node().Damaged())
 		}
 	}
 }
@@ -190,34 +192,8 @@ func (p *play) scrub(members []*sim.Member) {
 	})
 }
 
-// acceptLossOfUnsent is what the operator does about edits that can leave a member only with its holes (R14).
-// It reports whether there are any: a sound member lacks them, and their holder says that there is no good copy.
-func (p *play) acceptLossOfUnsent(members []*sim.Member) bool {
-	holdsBack := func(m *sim.Member) bool {
-		return len(m.Node().Damaged()) > 0 && slices.ContainsFunc(members, func(other *sim.Member) bool {
-			return len(other.Node().Damaged()) == 0 && len(other.Node().Replica().Origins().With(other.Clock()).Lacking(m.Clock())) > 0
-		})
-	}
-	if !slices.ContainsFunc(members, holdsBack) {
-		return false
-	}
-	p.scrub(members)
-	stuck := -1
-	p.Await("a member whose edits cannot leave to say why", 2*mendRounds, func() bool {
-		stuck = slices.IndexFunc(members, func(m *sim.Member) bool {
-			return len(m.Node().Damaged()) > 0 && slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool { return c.Code == "no_good_copy" })
-		})
-		return stuck >= 0
-	})
-	p.acceptLoss(members[stuck], members)
-	return true
-}
-
 func (p *play) acceptLoss(at *sim.Member, members []*sim.Member) {
 	p.count(LossAccepted)
-	for _, d := range p.depots {
-		d.mayTakeHoles = true
-	}
 	lost, err := at.Node().AcceptLoss(context.Background())
 	p.Must(err)
 	for i := range p.schedule.Load.Keys {

@@ -223,19 +223,19 @@ func TestOneBitCostsACutOffDepotOnlyABlockOfTheEditsThatLeftItsLog(t *testing.T)
 		lost := len(refused)
 		check(c, lost > 0 && lost < 100, "%d keys are refused", lost)
 
-		// The others are not made to share the damage, and go on exchanging edits, with it too.
+		// The others get all its edits, and refuse the same keys and no more.
 		b.Put(wagon, "meanwhile", nil)
-		c.Rounds(40)
-		a.Want(wagon, "meanwhile")
-		away.Want(wagon, "meanwhile")
-		b.Want(refused[0])
-		check(c, sound(b) && sound(away), "a member that was sound has taken the hole")
+		c.Await("its edits to leave", sim.ConvergeRounds, func() bool { return c.Level() })
+		for _, m := range c.Members {
+			m.Want(wagon, "meanwhile")
+			check(c, slices.Equal(refusedKeys(c, m), refused), "%s refuses other keys", m)
+		}
 
 		away.PowerCut()
 		_, err := a.Node().AcceptLoss(c.T.Context())
 		wantError(c, "accepting the loss while a member is away", err, node.ErrUnasked)
 		c.Rounds(20)
-		check(c, sound(b), "it has taken the hole, though the loss cannot be accepted yet")
+		check(c, !sound(b) && len(givenUp(b)) == 0, "the loss has been declared, though it cannot be accepted yet")
 		away.Start()
 		ranges, err := a.Node().AcceptLoss(c.T.Context())
 		check(c, err == nil && len(ranges) == 1, "accepting the loss gave %q: %v", ranges, err)
@@ -538,18 +538,25 @@ func TestADamagedBlockNeitherLosesNorStrandsTheEditsThatReachedNobody(t *testing
 	})
 }
 
-func TestUnsentEditsPassTheLogLimitOnlyWhileTheDiskHasRoom(t *testing.T) {
+func TestUnsentEditsStayInTheLogThoughTheDiskFills(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
-		a := c.Members[0]
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
 		settle(c)
 		c.Partition(a)
 		fill(a, 0, stocked)
-		check(c, a.Status().LogBytes > 4*tinyLog, "the log has only %d bytes", a.Status().LogBytes)
+		c.Rounds(5)
 		a.Disk.SetCapacity(a.Disk.Used())
-		c.Await("the log to keep to its limit", 3, func() bool { return a.Status().LogBytes <= tinyLog })
-		a.Disk.SetCapacity(sim.Roomy)
+		c.Rounds(5)
+		check(c, a.Status().LogBytes > 4*tinyLog, "the log has only %d bytes", a.Status().LogBytes)
+		_, err := tryWrite(c, a, wagon)
+		wantError(c, "a write", err, replica.ErrDiskFull)
+
+		rotAt(a, 50)
+		check(c, len(refusedKeys(c, a)) > 0, "it did not notice")
 		c.Heal()
+		staySound(c, c.Members[1:], "its edits to leave", func() bool { return b.Clock().CoversAll(a.Clock()) })
+		c.Await("the log to keep to its limit", sim.ConvergeRounds, func() bool { return a.Status().LogBytes <= tinyLog })
 		wantRepaired(c, stocked)
 	})
 }
@@ -591,6 +598,7 @@ func TestALogThatIsWaitingForRoomStillGivesUpItsOwn(t *testing.T) {
 		}
 		a.Disk.SetCapacity(a.Disk.Used())
 		release()
-		c.Await("the log to keep to its limit", 3, func() bool { return a.Status().LogBytes <= tinyLog })
+		c.Heal()
+		c.Await("the log to keep to its limit, once its edits have left", sim.ConvergeRounds, func() bool { return a.Status().LogBytes <= tinyLog })
 	})
 }

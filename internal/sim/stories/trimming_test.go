@@ -126,7 +126,10 @@ func TestAnExpiredMemberIsRefusedUntilItsResyncLands(t *testing.T) {
 
 		_, err := tryRead(c, away, replica.Session{})
 		wantError(c, "a read during the resync", err, node.ErrSyncing)
-		a.Want(wagon)
+		a.Put("made meanwhile", "x", nil)
+		c.Rounds(3)
+		a.Want(wagon, "made offline")
+		check(c, has(away, "resync_needed") && !away.Clock().CoversAll(a.Clock().OfMember(a.ID)), "it has taken edits before its resync")
 
 		c.Partition(away)
 		staysSilent(c, 15, away)
@@ -137,6 +140,40 @@ func TestAnExpiredMemberIsRefusedUntilItsResyncLands(t *testing.T) {
 		finishTransfer(c)
 		a.Want(wagon, "made offline")
 	})
+}
+
+// Its edits replace those of origins that the others have retired meanwhile, and have left the log's window, so only a replay can carry them.
+func TestAnExpiredMemberWithNoRoomToResyncStillSendsItsEdits(t *testing.T) {
+	t.Parallel()
+	for name, free := range map[string]int64{"its disk is full": 0, "it has room, but not for a second store": stocked * valueBytes * 3 / 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, Retention: shortRetention, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				fill(b, 0, stocked)
+				settle(c)
+				c.Partition(a)
+				for i := range stocked {
+					a.Put(key(i), "seen", a.Get(key(i)).Context)
+				}
+				a.Put(wagon, "cracked axle", nil)
+				retired := b.Node().Replica().Origin()
+				for range 5 {
+					restart(c, b)
+					fill(b, stocked, stocked/2)
+				}
+				c.Sleep(2 * shortRetention)
+				awaitSweep(c, retired, c.Members[1:]...)
+				a.Disk.SetCapacity(a.Disk.Used() + free)
+				c.Heal()
+				c.Await("its writes to reach a peer", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+				check(c, fullResyncs(a) == 0 && !a.Node().Ready(), "it had room to resync")
+				a.Disk.Mend()
+				c.Await("its resync", sim.ConvergeRounds, func() bool { return c.Level() })
+				c.Converge()
+			})
+		})
+	}
 }
 
 func TestALoneDepotNeverExpiresTheRest(t *testing.T) {

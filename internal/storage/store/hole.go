@@ -47,6 +47,8 @@ type Hole struct {
 	Exact causal.Clock
 	// Missed is the clock of a state delta that has been installed on a hole, and could not tell what to remove.
 	Missed causal.Clock
+	// Conceded says that an accepted loss has made the hole. Its records have lost no edit here, and only wait for the result.
+	Conceded bool
 }
 
 // MarshalText is for files of JSON, which would spoil a bound that ends inside a character.
@@ -58,7 +60,7 @@ func (h Hole) MarshalText() ([]byte, error) {
 func (h *Hole) UnmarshalText(text []byte) error {
 	encoded, err := hex.AppendDecode(nil, text)
 	r := codec.NewReader(encoded)
-	*h = Hole{ReadRange(r), causal.ReadClock(r), causal.ReadClock(r)}
+	*h = Hole{Range: ReadRange(r), Exact: causal.ReadClock(r), Missed: causal.ReadClock(r)}
 	return errors.Join(err, r.Done())
 }
 
@@ -68,7 +70,7 @@ func (h Hole) inTree() lsm.Hole {
 	if h.To != "" {
 		hole.To = appendRecordKey(nil, h.To)
 	}
-	if hole.Note = h.Missed.Append(h.Exact.Append(nil)); len(h.Missed) > 0 {
+	if hole.Note = codec.AppendBool(h.Missed.Append(h.Exact.Append(nil)), h.Conceded); len(h.Missed) > 0 {
 		hole.Layer = 1 // it has lost nothing itself
 	}
 	return hole
@@ -85,10 +87,17 @@ func (holes Holes) Records() (found []Hole) {
 	for _, h := range holes {
 		if from, to := within(h, tableRecords); from != nil {
 			note := codec.NewReader(h.Note)
-			found = append(found, Hole{Range{string(from[1:]), string(to[1:])}, causal.ReadClock(note), causal.ReadClock(note)})
+			found = append(found, Hole{Range{string(from[1:]), string(to[1:])}, causal.ReadClock(note), causal.ReadClock(note), note.More() && note.Bool()})
 		}
 	}
 	return found
+}
+
+// Damage returns those that are not Conceded.
+func (holes Holes) Damage() Holes {
+	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool {
+		return slices.ContainsFunc(Holes{h}.Records(), func(h Hole) bool { return h.Conceded })
+	})
 }
 
 // Ranges returns the Union of Records.

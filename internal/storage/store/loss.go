@@ -65,5 +65,5 @@ func ReadLosses(r *codec.Reader) Losses { return codec.ReadList(r, 2, readLoss) 
 // Nothing there has been lost up to exact.
 func (b *Batch) Concede(l Loss, exact causal.Clock) {
 	b.losses = append(b.losses, l)
-	b.store.tree.AddHole(Hole{Range: l.Keys, Exact: exact}.inTree(), nil)
+	b.store.tree.AddHole(Hole{Range: l.Keys, Exact: exact, Conceded: true}.inTree(), nil)
 }

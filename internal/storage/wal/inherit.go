@@ -8,8 +8,8 @@ import (
 
 // Inherit copies in, from the log that this one replaces, the own edits that stored covers and stable does not.
 // A replay can then still carry them, whatever happens to the store (R14). It leaves out those that the caller
-// would not spare, and must come before anything is appended or trimmed.
-func (l *Log) Inherit(old Quarantined, stored, stable causal.Clock) error {
+// would not spare or that do not fit in room, and must come before anything is appended or trimmed.
+func (l *Log) Inherit(old Quarantined, stored, stable causal.Clock, room int64) error {
 	var own []Entry
 	take := func(e Entry) error {
 		if last := e.Last(); old.isOwn(last.Origin.Member()) && stored.Covers(last) && !stable.Covers(last) && !l.keptClock.Covers(last) {
@@ -19,7 +19,7 @@ func (l *Log) Inherit(old Quarantined, stored, stable causal.Clock) error {
 		return nil
 	}
 	err := old.allFiles(func(f keptFile) error {
-		if !f.beyond(stable, old.isOwn) || l.opts.Spare == nil || !l.opts.Spare(f.clock(old.isOwn), l.Size()+f.bytes) {
+		if !f.beyond(stable, old.isOwn) || l.opts.Spare == nil || !l.opts.Spare(f.clock(old.isOwn)) || l.Size()+f.bytes > room {
 			return nil
 		}
 		own = own[:0]

@@ -120,7 +120,7 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 
 // spares reports whether the caller wants a segment of own edits kept past the limit.
 func (l *Log) spares(own segment) bool {
-	return !own.empty() && l.opts.Spare != nil && l.opts.Spare(own.clock(anyMember), l.Size())
+	return !own.empty() && l.opts.Spare != nil && l.opts.Spare(own.clock(anyMember))
 }
 
 // Relieve drops the own edits that are past the limit and no longer spared. The log does that by itself too,

@@ -129,7 +129,7 @@ func TestRelievingTheLogWakesWhoeverWaitsForRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var short atomic.Bool
 		opts := options(disktest.New(), LimitMin)
-		opts.Spare = func(causal.Clock, int64) bool { return !short.Load() }
+		opts.Spare = func(causal.Clock) bool { return !short.Load() }
 		l := open(t, opts)
 		add(t, l, own, 1, 400)
 		synctest.Wait()

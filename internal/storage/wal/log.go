@@ -78,8 +78,8 @@ type Options struct {
 	// log. If flush is set it first makes that as high as it can.
 	Stored func(flush bool) (uint64, error)
 	// Spare, if set, is asked before the limit forces out own edits. It is given the last
-	// of them and the log's size. While it says yes they stay, and the limit bounds only the window.
-	Spare func(last causal.Clock, logBytes int64) bool
+	// of them. While it says yes they stay, and the limit bounds only the window.
+	Spare func(last causal.Clock) bool
 	// Budget, if set, spaces syncs out while the processor is short.
 	Budget *budget.Budget
 	// OnFailure is told when the log stops taking entries.

@@ -1,0 +1,150 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/sim"
+)
+
+// staySound waits for something, and demands that some members refuse no key meanwhile.
+func staySound(c *sim.Cluster, members []*sim.Member, what string, done func() bool) {
+	c.T.Helper()
+	for began := time.Now(); !done(); c.Sleep(10 * time.Millisecond) {
+		check(c, time.Since(began) < sim.ConvergeRounds*c.Config.Round, "waited too long for %s:\n%s", what, c)
+		for _, m := range members {
+			check(c, sound(m), "%s, whose disk is sound, refuses %q", m, m.Node().Damaged())
+		}
+	}
+}
+
+// Two members have only each other, and lose the same block once their edits have left both logs.
+func TestAHoleHoldsBackOnlyTheKeysInIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		c.Partition(away)
+		fill(a, 0, stocked)
+		c.Converge(a, b)
+		c.Rounds(5)
+		value := a.Get(key(100)).Siblings[0].Value
+		for _, m := range []*sim.Member{a, b} {
+			flipText(c, m, value[:32])
+		}
+		scrub(c, a, b)
+		a.Put(wagon, "made since", nil)
+		c.Heal()
+		c.Await("the edits to leave", sim.ConvergeRounds, func() bool { return c.Level() })
+		away.Want(wagon, "made since")
+		refused := refusedKeys(c, away)
+		check(c, slices.Contains(refused, key(100)) && len(refused) < 100, "it refuses %d keys", len(refused))
+		away.Put("from the third", "x", nil)
+		c.Await("its edit to spread", 2, func() bool { return c.Level() })
+
+		_, err := away.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("the others to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+		c.Converge()
+		check(c, len(a.Items()) >= stocked+2-len(refused), "only %d records are left", len(a.Items()))
+	})
+}
+
+// The depots are behind NAT, and the hub's block is damaged before it has passed their edits on.
+func TestAHubIsRepairedFromTheDepotsWhoseEditsOnlyItHasTogether(t *testing.T) {
+	t.Parallel()
+	for _, percents := range [][]int64{{50}, {10, 50, 90}} {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true, Retention: shortRetention}, func(c *sim.Cluster) {
+			hub, east, west := abc(c)
+			behindNAT(c, east, west)
+			settle(c)
+			c.Partition(east)
+			c.Partition(west)
+			c.Rounds(5)
+			for i := 0; i < 2500; i += 10 { // so that every block has the records of both
+				fill(east, i, 5)
+				fill(west, i+5, 5)
+			}
+			for i := 0; i < 2500; i += 10 { // and removals that only the other's version meets
+				west.Delete(key(i), east.Get(key(i)).Context)
+			}
+			for _, m := range []*sim.Member{east, west} { // each link comes back for a moment
+				m.Disk.SetCapacity(m.Disk.Used()) // so that it takes nothing in
+				c.Rounds(1)
+				c.Net.Mend(hub, m)
+				for began := time.Now(); !hub.Clock().CoversAll(m.Clock()); c.Sleep(time.Millisecond) {
+					check(c, time.Since(began) < 20*c.Config.Round, "the hub has not taken the edits of %s", m)
+				}
+				c.Partition(m)
+				c.Rounds(4)
+				m.Disk.Mend()
+			}
+			restart(c, hub) // which flushes
+			c.Rounds(2)
+			rotAt(hub, percents...)
+			scrub(c, hub)
+			check(c, !sound(hub) && !east.Clock().CoversAll(hub.Clock()) && !west.Clock().CoversAll(hub.Clock()), "the story needs damage, and no one good copy")
+
+			c.Heal()
+			east.Put(wagon, "pad replaced", nil)
+			staySound(c, c.Members[1:], "the edits to cross", func() bool { return sound(hub) && c.Level() })
+			wantRepaired(c, 2250+1)
+			check(c, fullResyncs(east)+fullResyncs(west) == 0, "a depot has expired")
+		})
+	}
+}
+
+// It has a hole over the lost keys until it has copied the result, which it can do only once the others have its edits.
+func TestABackupFromBeforeAnAcceptedLossSendsItsEditsAndNoHole(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		stock(c)
+		c.Partition(a)
+		a.Put(wagon, "cracked wheel", nil)
+		a.Put(key(stocked/2), "among the lost keys", a.Get(key(stocked/2)).Context)
+		a.Delete(key(stocked/2+1), a.Get(key(stocked/2+1)).Context)
+		backup := a.Backup()
+		a.Wipe()
+		c.Heal()
+		a.Start()
+		settle(c)
+		c.Rounds(10)
+		loseEverywhere(c)
+		_, err := b.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("the others to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+
+		a.Restore(backup)
+		a.Start()
+		staySound(c, c.Members[1:], "its edits to leave", func() bool { return sound(a) && c.Level() })
+		c.Converge()
+		b.Want(wagon, "cracked wheel")
+		b.Want(key(stocked/2), "among the lost keys")
+		b.Want(key(stocked/2 + 1))
+	})
+}
+
+func TestAnAcceptanceLeavesNoMemberReadierToTakeHoles(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, SpareUnsent: true}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		stock(c)
+		loseEverywhere(c)
+		_, err := b.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("the others to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+		c.Partition(a)
+		for range 4 { // so that the gap is longer than the store, and a state delta is asked for first
+			fill(a, stocked, stocked)
+		}
+		restart(c, a) // which flushes
+		c.Rounds(1)
+		rotAt(a, 50)
+		scrub(c, a)
+		check(c, !sound(a), "it did not notice")
+		c.Heal()
+		staySound(c, c.Members[1:], "its edits to leave", func() bool { return sound(a) && c.Level() })
+	})
+}
