@@ -11,4 +11,7 @@
 **Tests.** `TestRecoveredEditsLeaveAndAreNeverHiddenWhileAnotherDepotIsAway` and `TestAMemberThatIsToldToAnswerShowsAllThatItsDamagedLogStillHas`.
 A test that demanded the old wait was replaced by `TestEditRecoveryDoesNotWaitForAMemberThatHoldsTheOriginalAndKeepsItsDelete`, with the same scene and the same final values.
 
+A damaged log waits for every member, as an old disk does, unless the indexes of its damaged files say what they held and all that has come back. The newest file has no index, and `log/synced` names only own edits:
+naming every origin there would cost kilobytes at each sync. `TestADamagedLogWaitsForAnAbsentMemberOnlyIfThatMayHoldWhatItLost` shows both.
+
 **Cost.** Some copies are made that were not needed. A value whose original was deleted at a member that is away is shown until that delete comes, as any value is.

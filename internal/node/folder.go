@@ -141,7 +141,11 @@ func (f *folder) quarantine(damage error) error {
 	}
 	refill := errors.As(damage, new(replica.StoreDamage))
 	f.nodeState.Change(func(s *nodestate.State) {
-		s.Stale, s.Used, s.Refill = nodestate.Damaged, false, s.Refill || refill
+		why := nodestate.Damaged
+		if s.Stale == "" && !s.Refill && !refill {
+			why = nodestate.DamagedLog
+		}
+		s.Stale, s.LogHeld, s.Used, s.Refill = why, nil, false, s.Refill || refill
 		s.Clear = replicaFolders(s.Refill)
 	})
 	return f.nodeState.Save()

@@ -43,6 +43,9 @@ func (n *Node) open(acceptStale bool) error {
 			return err
 		}
 	}
+	if err := n.folder.noteLogHeld(r); err != nil {
+		return errors.Join(fmt.Errorf("read the log that was set aside: %w", err), r.Close())
+	}
 	if acceptStale {
 		n.folder.acceptStaleData()
 	}

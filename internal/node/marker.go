@@ -23,7 +23,7 @@ const (
 // checkMarker notices a folder that is a copy.
 func (f *folder) checkMarker() error {
 	was := f.nodeState.Get()
-	if was.Marker.Name == "" || was.Stale != "" {
+	if was.Marker.Name == "" || was.Stale != "" && was.Stale != nodestate.DamagedLog {
 		return nil
 	}
 	identity, err := identify(f.opts.FS, f.path(was.Marker.Name))
@@ -31,7 +31,7 @@ func (f *folder) checkMarker() error {
 		return err
 	}
 	if identity != was.Marker.Identity {
-		f.nodeState.Change(func(s *nodestate.State) { s.Stale = nodestate.Copied })
+		f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Copied, nil })
 	}
 	return nil
 }

@@ -119,7 +119,6 @@ func (n *Node) keep(ctx context.Context) {
 				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)
 			}
 		} else if n.recoverOwnEdits(ctx, current); current.gossip.Ready() {
-			n.noteDeclared(current)
 			listUndeclared(ctx, n, current)
 			drain(ctx, n, current)
 			n.train(ctx, current)

@@ -49,11 +49,18 @@ func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) error {
 	return nil
 }
 
-// noteDeclared remembers, apart from the store, how many members there have been.
-func (n *Node) noteDeclared(current *incarnation) {
-	if declared := current.gossip.Declared(); declared > n.folder.nodeState.Get().Declared {
-		n.folder.nodeState.Change(func(s *nodestate.State) { s.Declared = declared })
+// noteLogHeld remembers all that the disk had, if a log that has just been set aside says so exactly (R16).
+func (f *folder) noteLogHeld(r *replica.Replica) error {
+	logs := r.Quarantined()
+	if state := f.nodeState.Get(); state.Used || state.Stale != nodestate.DamagedLog || len(logs) == 0 {
+		return nil
 	}
+	held, err := logs[len(logs)-1].Held(r.Log().Head())
+	if held != nil {
+		held.Join(r.Clock())
+		f.nodeState.Change(func(s *nodestate.State) { s.LogHeld = held })
+	}
+	return err
 }
 
 // recoverOwnEdits restores the own edits that no peer had, in up to three passes. The first delivers those that

@@ -64,10 +64,10 @@ func (g *Gossip) Distrust(seen replica.Session) {
 
 // markStale stops the node answering until it has caught up, unless the operator has accepted stale data.
 func (g *Gossip) markStale(why string) {
-	if g.AcceptStale || g.NodeState.Get().Stale != "" {
+	if disk := g.NodeState.Get(); g.AcceptStale || disk.Stale != "" && len(disk.LogHeld) == 0 {
 		return
 	}
-	g.NodeState.Change(func(disk *nodestate.State) { disk.Stale = why })
+	g.NodeState.Change(func(disk *nodestate.State) { disk.Stale, disk.LogHeld = why, nil })
 	g.toTell.Send() // the round saves it
 	g.Logger.Warn("this disk is older than it should be, so the node is syncing", "because", why)
 }
@@ -85,13 +85,15 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	if p.Ahead[g.Replica.Origin()] > 0 {
 		g.noteResumed(g.roster.Name(p.ID))
 	}
-	if len(p.Ahead.OfMember(g.self)) > 0 {
+	logHeld := g.NodeState.Get().LogHeld // which the disk is known to have lost
+	if !logHeld.CoversAll(p.Ahead.OfMember(g.self)) {
 		g.markStale(nodestate.PeerAhead) // own edits leave only once they are on this disk, so it has lost some
 	}
 	if !first {
 		return
 	}
-	if reported > g.Replica.Origins().Total(g.Replica.Clock()) && !g.Replica.Branches().JustRenamed() {
+	had := g.Replica.Clock()
+	if had.Join(logHeld); reported > g.Replica.Origins().Total(had) && !g.Replica.Branches().JustRenamed() {
 		g.markStale(nodestate.PeerHeard)
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {

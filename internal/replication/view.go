@@ -96,10 +96,3 @@ func (g *Gossip) LevelOnOwnEdits() (has bool) {
 	}
 	return has
 }
-
-// Declared counts the members that gossip knows of, removed ones included.
-func (g *Gossip) Declared() int {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.roster.Declared()
-}

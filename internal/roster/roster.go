@@ -188,9 +188,6 @@ func (r *Roster) NoneStays() bool {
 	return !slices.ContainsFunc(r.members, func(m Member) bool { return !r.Leaving(m.ID) })
 }
 
-// Declared counts every member there has ever been.
-func (r *Roster) Declared() int { return len(r.all) }
-
 // Member returns the member with the given ID, removed or not.
 func (r *Roster) Member(id causal.MemberID) (Member, bool) {
 	m, ok := r.all[id]

@@ -21,6 +21,7 @@ const (
 	Restored   = "it was restored from a backup"
 	Copied     = "the data folder is a copy"
 	Damaged    = "its data was damaged"
+	DamagedLog = "its log was damaged"
 	PeerAhead  = "a peer holds edits made here that this disk lacks"
 	PeerHeard  = "a peer has heard this member report more than this disk holds"
 	ClientSeen = "a client has seen more here than this disk holds"
@@ -31,9 +32,8 @@ type State struct {
 	// Stale says why this disk may lack what the node once showed. The node is
 	// then syncing, until it has caught up with all the others (R16).
 	Stale string `json:"stale,omitempty"`
-	// Declared is the most members that the roster has named, removed ones included.
-	// An emptied store knows only the founders.
-	Declared int `json:"declared,omitempty"`
+	// LogHeld is all that the disk had, if it is stale only by a damaged log that says so exactly.
+	LogHeld causal.Clock `json:"log_held,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

@@ -38,7 +38,7 @@ func (s *State) Accept(retention time.Duration) {
 	if s.Stale != "" {
 		s.Stability.Wary = retention
 	}
-	s.Stale, s.Refill, s.Refused, s.Floor, s.Mended = "", false, false, nil, s.Began
+	s.Stale, s.LogHeld, s.Refill, s.Refused, s.Floor, s.Mended = "", nil, false, false, nil, s.Began
 }
 
 // Begin numbers a new incarnation. The wall clock only keeps the numbers rising when the last was lost with a disk.
@@ -67,7 +67,8 @@ type Evidence struct {
 //
 // A stale disk has forgotten what it showed and acknowledged, and any one other disk may be the last to
 // hold that. So it waits for them all. It may also have forgotten members, and so may any other stale
-// disk, so one of them must be whole.
+// disk, so one of them must be whole. But a damaged log may say just what has been forgotten, and once that is back
+// no other disk can hold more of it.
 //
 // A floor is normally just reached. But the edits in it may since have been lost with their
 // disks, so it also ends once a majority of the others vouch, or when every other member is waiting too.
@@ -79,7 +80,8 @@ func (s *State) Review(e Evidence) {
 	if p.Covered > len(p.Pending) || p.Waiting == p.Others || len(e.Cover.Lacking(s.Floor)) == 0 {
 		s.Floor = nil
 	}
-	if s.Stale != "" && !e.LacksOwn && len(p.Unheard)+len(p.Ahead) == 0 && p.Covered > 0 {
-		s.Stale, s.Mended = "", max(s.Mended, s.Began)
+	restored := s.Stale == DamagedLog && len(s.LogHeld) > 0 && len(e.Cover.Lacking(s.LogHeld)) == 0
+	if s.Stale != "" && !e.LacksOwn && (restored || len(p.Unheard)+len(p.Ahead) == 0) && p.Covered > 0 {
+		s.Stale, s.LogHeld, s.Mended = "", nil, max(s.Mended, s.Began)
 	}
 }

@@ -67,6 +67,50 @@ func TestRecoveredEditsLeaveAndAreNeverHiddenWhileAnotherDepotIsAway(t *testing.
 	}
 }
 
+func TestADamagedLogWaitsForAnAbsentMemberOnlyIfThatMayHoldWhatItLost(t *testing.T) {
+	t.Parallel()
+	for name, scene := range map[string]struct{ sealed, spread, rolledBack, waits bool }{
+		"its index names edits that a peer has":        {sealed: true, spread: true},
+		"its index names edits that no peer has":       {sealed: true, waits: true},
+		"nothing says whose edits it held":             {spread: true, waits: true},
+		"a peer shows that the disk had gone back too": {sealed: true, spread: true, rolledBack: true, waits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, Memory: unflushed, LogLimit: 1 << 20}, func(c *sim.Cluster) {
+				a, b, away := abc(c)
+				settle(c)
+				if away.PowerCut(); !scene.spread {
+					c.Partition(a)
+				}
+				value := noise()
+				if a.Write(replica.Op{Key: wagon, Value: value}); scene.sealed {
+					fill(a, 0, 500)
+				}
+				c.Rounds(3)
+				a.PowerCut()
+				if scene.rolledBack {
+					image := a.Disk.Image()
+					a.Start()
+					fill(a, 500, 10)
+					c.Converge(a, b)
+					a.PowerCut()
+					a.RollBack(image)
+				}
+				flipEntryWith(c, a, value[:32])
+				c.Heal()
+				a.Start()
+				c.Rounds(sim.ConvergeRounds)
+				check(c, a.Node().Ready() != scene.waits, "it is ready: %t", a.Node().Ready())
+				if !scene.waits {
+					a.Want(wagon, string(value))
+				}
+				away.Start()
+				c.Converge()
+			})
+		})
+	}
+}
+
 func TestAMemberThatIsToldToAnswerShowsAllThatItsDamagedLogStillHas(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {

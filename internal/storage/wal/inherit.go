@@ -73,3 +73,23 @@ func (q Quarantined) Notes(position uint64, stored causal.Clock, keep func(note 
 	})
 	return known && read.CoversAll(held), err
 }
+
+// Held returns the last edits that the log held after a position, if damaged blocks are all that is wrong with it, and
+// every file that has one still says what was written to it. Otherwise it returns nil.
+func (q Quarantined) Held(position uint64) (causal.Clock, error) {
+	held, end, exact, damaged := causal.Clock{}, position+1, true, false
+	err := q.files(windowDir, func(f keptFile) error {
+		if f.next <= position+1 && f.lost != unknown {
+			return nil
+		}
+		whole, err := f.read(func(Entry) error { return nil })
+		// The witness names only own edits, so of damaged files only those with an index say it all.
+		exact, damaged, end = exact && f.first <= end && f.lost == 0, damaged || !whole, f.next
+		held.Join(f.held)
+		return err
+	})
+	if err != nil || !exact || !damaged || readWitness(q.FS, q.Dir).next > end {
+		return nil, err
+	}
+	return held, nil
+}
