@@ -289,3 +289,6 @@ Its status is `Fixed` or `Open`.
 | [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed |
 | [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed |
 | [K5: An expired member with no room to resync never sent its writes](bug-k5-refused-member-keeps-edits.md) | 2027-01-05 | Fixed |
+| [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
+| [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
+| [K11: reads hang if the disk fills during an install](bug-k11-reads-hang-in-an-install.md) | 2027-01-05 | Fixed |

@@ -19,6 +19,7 @@ import (
 	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/console"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 type serveCmd struct {
@@ -109,6 +110,23 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	return errors.Join(err, n.Close())
 }
 
+// startWhenRoomy repeats a start that must write to a disk which is full, as a member's first must.
+func startWhenRoomy(ctx context.Context, opts node.Options) (*node.Node, error) {
+	for tries := 0; ; tries++ {
+		n, err := node.Start(opts)
+		if !disk.NoSpace(err) {
+			return n, err
+		} else if tries == 0 {
+			opts.Logger.Warn("the disk is full, so this member will start once there is room", "error", err)
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
 // startNode gives up when ctx ends, since a start can wait on a hung disk. To exit then is as safe as any crash.
 func startNode(ctx context.Context, opts node.Options) (*node.Node, error) {
 	type started struct {
@@ -117,7 +135,7 @@ func startNode(ctx context.Context, opts node.Options) (*node.Node, error) {
 	}
 	done := make(chan started)
 	go func() {
-		n, err := node.Start(opts)
+		n, err := startWhenRoomy(ctx, opts)
 		select {
 		case done <- started{n, err}:
 		case <-ctx.Done():

@@ -55,7 +55,7 @@ func markFormat(files vfs.FS, dir string, inUse int) error {
 }
 
 func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
-	if err := disk.MakeDir(files, dir); err != nil {
+	if err := disk.MakeDir(files, dir); err != nil && !(disk.ReadOnly(err) && disk.Exists(files, dir)) {
 		return nil, err
 	}
 	lock, err := files.Lock(files.PathJoin(dir, lockName))
@@ -69,6 +69,7 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 type folder struct {
 	opts      *Options
 	nodeState *nodestate.File
+	readOnly  bool // as was found at the start
 }
 
 func (f *folder) path(names ...string) string {
@@ -101,17 +102,22 @@ func (f *folder) inspect() (err error) {
 	return nil
 }
 
-// saveNodeStateAtStart lets a folder that holds a replica start on a full disk. The next
+// saveNodeStateAtStart lets a folder that holds a replica start on a full or read-only disk. The next
 // start would find again all that this one has found, and each round tries again to save it.
 func (f *folder) saveNodeStateAtStart() error {
 	err := nameOwner(f.opts.FS, f.opts.Dir, f.opts.Identity)
 	if err == nil {
 		err = f.nodeState.Save()
 	}
-	if !disk.NoSpace(err) || !f.nodeState.Get().Used {
+	switch used := f.nodeState.Get().Used; {
+	case used && disk.NoSpace(err):
+		f.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
+	case used && disk.ReadOnly(err):
+		f.opts.Logger.Error("the disk is read-only, so this member starts only to send its edits to the others")
+		f.readOnly = true
+	default:
 		return err
 	}
-	f.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
 	return nil
 }
 

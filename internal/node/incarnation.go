@@ -24,6 +24,7 @@ type incarnation struct {
 	upkeep       upkeep
 	trainer      *replica.Trainer // while this member is the one to train dictionaries
 	stopped      causal.Dot       // the edit by which this member has said that it is leaving, if it has
+	readOnly     bool
 	closed       atomic.Bool
 }
 
@@ -55,7 +56,7 @@ func (n *Node) open(acceptStale bool) error {
 	if err := n.folder.saveNodeStateAtStart(); err != nil {
 		return errors.Join(err, r.Close())
 	}
-	current := &incarnation{replica: r}
+	current := &incarnation{replica: r, readOnly: n.folder.readOnly}
 	if err := current.editRecovery.begin(r, acceptStale); err != nil {
 		return errors.Join(fmt.Errorf("read the log that was set aside: %w", err), r.Close())
 	}
@@ -98,7 +99,7 @@ func (n *Node) replicaOptions() replica.Options {
 	return replica.Options{
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Simulated: simulated, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse,
+		Simulated: simulated, ReadOnly: n.folder.readOnly, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse,
 		OnFailure: func(error) { n.failure.Send() },
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)
@@ -118,9 +119,10 @@ func (in *incarnation) close() error {
 	return in.replica.Close()
 }
 
-// ready reports whether it may answer about keys.
+// ready reports whether it may answer about keys. One that was opened read-only may not: its disk
+// could not record that it is old, nor make sure of the end of its log.
 func (in *incarnation) ready() bool {
-	return in.gossip.Ready() && !in.editRecovery.urgent.Load() && !reopens(in.replica.Failure())
+	return in.gossip.Ready() && !in.editRecovery.urgent.Load() && !reopens(in.replica.Failure()) && !in.readOnly
 }
 
 // reopens reports whether a replica that has failed in this way is about to be opened again.

@@ -14,6 +14,9 @@ import (
 // at the moment after.
 func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 	current := n.incarnation.Load()
+	if current.readOnly {
+		return nil, current.replica.Failure()
+	}
 	if current.gossip.Greeting.Wait(); !current.ready() {
 		return nil, ErrSyncing
 	}

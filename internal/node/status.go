@@ -74,8 +74,8 @@ type Repair struct {
 	Resumes              uint64 `json:"resumes"`
 }
 
-// statusWait bounds how long Status waits for the disk before it reports the
-// last round's clock instead.
+// statusWait bounds how long Status waits for the disk before it reports
+// the clock as of the last sync.
 const statusWait = time.Second
 
 // Status returns the node's state. It answers in every state.
@@ -88,10 +88,7 @@ func (n *Node) Status() Status {
 	if n.Ready() { // before the clock, which a ready node's must be at least
 		state = "ready"
 	}
-	clock, err := r.RoutineClock(ctx)
-	if err != nil {
-		clock = view.Clock
-	}
+	clock := r.SyncedClock(ctx, true)
 	facts := n.facts(current, view)
 	flushed, unflushed := r.StoreBytes()
 	usage, _ := n.opts.FS.GetDiskUsage(n.opts.Dir)

@@ -24,23 +24,32 @@ func (r *Replica) Clock() (c causal.Clock) {
 
 // DurableClock returns a copy of the current clock once it is on the disk.
 func (r *Replica) DurableClock(ctx context.Context) (causal.Clock, error) {
-	return r.durableClock(ctx, 0)
-}
-
-// RoutineClock is DurableClock for those who ask again and again. While others are
-// syncing the log, it waits a little for their next sync, and so needs none of its own.
-func (r *Replica) RoutineClock(ctx context.Context) (causal.Clock, error) {
-	return r.durableClock(ctx, min(r.opts.Round/4, routineGapMax))
-}
-
-const routineGapMax = 250 * time.Millisecond
-
-func (r *Replica) durableClock(ctx context.Context, gap time.Duration) (causal.Clock, error) {
 	c := r.Clock()
-	if err := r.log.SyncSoon(ctx, r.log.Head(), gap); err != nil {
+	if err := r.log.Sync(ctx, r.log.Head()); err != nil {
 		return nil, r.explain(err)
 	}
 	return c, nil
+}
+
+// SyncedClock is DurableClock for those who must go on though the log has failed, waits for room or hangs.
+// They then get as much of the clock as is on the disk, which has all that was ever acknowledged.
+// A routine caller asks again and again. While others are syncing the log, it waits a little for their next sync, and so needs none of its own.
+func (r *Replica) SyncedClock(ctx context.Context, routine bool) causal.Clock {
+	const routineGapMax = 250 * time.Millisecond
+	var gap time.Duration
+	if routine {
+		gap = min(r.opts.Round/4, routineGapMax)
+	}
+	ctx, cancel := r.volume.Patience(ctx, r.opts.Round)
+	defer cancel()
+	if c := r.Clock(); r.log.SyncSoon(ctx, r.log.Head(), gap) == nil {
+		return c
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.clock.all.Clone()
+	r.log.LeaveOutUnsynced(c)
+	return c
 }
 
 // An indexedClock is a clock with a list of each member's origins, since each change of route asks for those of a few.

@@ -100,6 +100,9 @@ func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
 	if err := r.reader.awaitIncarnation(ctx); err != nil || r.reader.frozen() {
 		return Tally{}, cmp.Or(err, ErrDiskFull)
 	}
+	if r.volume.Waiting() { // an install may be holding the lock until there is room
+		return Tally{}, ErrDiskFull
+	}
 	if err := r.lock.Lock(ctx); err != nil {
 		return Tally{}, err
 	}
@@ -182,7 +185,7 @@ func (d *delivery) deliver(a arrival) bool {
 	}
 	if d.group == nil && d.err == nil {
 		d.room = max(len(a.encoded), int(min(groupBytesMax, d.r.opts.LogLimit/16)))
-		if d.err = d.r.log.Reserve(d.ctx, d.room); d.err == nil {
+		if d.err = d.r.lock.reserve(d.ctx, d.room); d.err == nil {
 			d.group = d.r.newGroup()
 		}
 	}

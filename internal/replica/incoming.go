@@ -388,6 +388,9 @@ func (s *IncomingDelta) Discard() error {
 
 func (rc *recovery) recoverIncoming() error {
 	r := rc.r
+	if r.opts.ReadOnly { // it could never be installed
+		return nil
+	}
 	s := &IncomingDelta{r: r}
 	path := r.path(IncomingDir, termsFile)
 	if !disk.Exists(r.volume, path) {

@@ -88,7 +88,7 @@ func (t *Transfers) dequeueUninstalled() error {
 	return r.trimmer.dequeueBeyondClock(func(d causal.Dot) bool { return !r.history.Delivered(d) }) // or a client has just made it
 }
 
-// install needs the write lock. Readers wait while it runs, and for good if it fails
+// install needs the write lock. Readers go on while its files are written, which may wait for room. From then they wait, and for good if it fails
 // midway, since the records could then show a value that has been replaced.
 func (t *Transfers) install(tables []string, s IncomingState) error {
 	r := t.r
@@ -100,7 +100,6 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 			return err
 		}
 	}
-	r.installs.Add(1)
 	r.conflicts.expect(false)
 	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
 	progress.Branches, progress.Trails, progress.Losses = s.Offer.Branches, s.Offer.Trails, s.Offer.Losses
@@ -114,6 +113,7 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock})
 	}
 	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "retired"), progress, holes...)
+	r.reader.stop()
 	if errors.Is(err, disk.ErrReadsFail) { // which has changed nothing
 		err = fmt.Errorf("%w: %w", store.ErrUnwritten, err)
 	} else if err == nil {

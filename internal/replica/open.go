@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"syscall"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -56,6 +57,10 @@ func Open(opts Options) (*Replica, error) {
 		_ = r.Close() // the first error is the one that explains
 		return nil, err
 	}
+	if opts.ReadOnly {
+		r.fail(syscall.EROFS)
+		return r, nil
+	}
 	r.dictionaries.review()
 	r.users.Go(r.keepHouse)
 	return r, nil
@@ -105,7 +110,7 @@ func (rc *recovery) recover() error {
 	if err := rc.drawIncarnation(); err != nil {
 		return err
 	}
-	if _, err := r.membership.CurrentRoster(r.ctx); err != nil { // before the flush, which then holds its copy
+	if _, err := r.membership.CurrentRoster(r.ctx); err != nil || r.opts.ReadOnly { // before the flush, which then holds its copy
 		return err
 	}
 	if err := rc.discardInstalled(); err != nil { // first, since an install's position must be one that sessions can name
@@ -144,7 +149,7 @@ func (rc *recovery) beginIncarnation() error {
 
 func (rc *recovery) openStore() (progress store.Progress, err error) {
 	r := rc.r
-	if err := disk.MakeDir(r.volume, r.path(StoreDir)); err != nil {
+	if err := disk.MakeDir(r.volume, r.path(StoreDir)); err != nil && !r.opts.ReadOnly {
 		return progress, err
 	}
 	r.store, err = store.Open(store.Options{
@@ -155,7 +160,9 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		TrailEra:         r.opts.TrailEra,
 		BeforeCompaction: r.opts.BeforeCompaction,
 		MustExist:        r.opts.Used,
+		ReadOnly:         r.opts.ReadOnly,
 		BeforeFlushed:    rc.syncLogFirst,
+		BeforeIngested:   r.reader.stop,
 		Budget:           r.opts.Budget,
 		OnLongChain:      r.trimmer.collapseSoon,
 		OnFailure:        r.fail,
@@ -206,6 +213,7 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 		Memory:    min(r.opts.Memory*logMemoryPercent/100, r.opts.LogLimit),
 		First:     stored + 1,
 		VoidAt:    renamed,
+		ReadOnly:  r.opts.ReadOnly,
 		Budget:    r.opts.Budget,
 		Stored:    rc.stored,
 		Spare:     r.unsent.spare,

@@ -54,7 +54,7 @@ func (p *pendingRemovals) mayAwait(d causal.Dot) bool {
 // check stops the replica if the table could not be read. Readers then wait for good, since a replaced value could show.
 func (p *pendingRemovals) check(err error) {
 	if err != nil {
-		p.r.installs.Or(1)
+		p.r.reader.stop()
 		p.r.fail(blameStore(err))
 	}
 }

@@ -101,6 +101,9 @@ func (rd *reader) ofOtherLife(s Session) bool {
 	return rd.r.store.Trails.Contradicts(s.Position, store.Stamp(s.Stamp))
 }
 
+// stop makes readers wait until installs is even again.
+func (rd *reader) stop() { rd.r.installs.Or(1) }
+
 // view calls read outside any install, then waits until the log position that
 // it returns is durable (R5).
 func (rd *reader) view(ctx context.Context, read func() (uint64, error)) (Session, error) {

@@ -88,11 +88,11 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (err error) {
 		return err
 	}
 	defer r.leave()
-	if err := r.lock.Barrier(ctx); err != nil {
-		return err
-	}
 	if r.volume.Full() {
 		return ErrDiskFull
+	}
+	if err := r.lock.Barrier(ctx); err != nil {
+		return err
 	}
 	ctx, cancel := r.volume.UnlessFull(ctx)
 	defer cancel()
@@ -107,6 +107,9 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (err error) {
 		err = ErrDiskFull
 	} else if errors.Is(err, disk.ErrDamaged) {
 		err = errors.Join(ErrDamaged, err)
+	} else if disk.ReadOnly(err) {
+		r.fail(err)
+		err = r.explain(err)
 	}
 	if err != nil {
 		return errors.Join(err, t.DropSnapshot(name))
@@ -127,12 +130,12 @@ func (t *Transfers) DropSnapshot(name string) error {
 	return disk.RemoveGently(r.ctx, r.volume, r.path(SnapshotsDir, name))
 }
 
-// OpenSnapshot opens a snapshot for reading. It must be closed. One that a full disk had no room to
-// take is the store as it was last flushed. That lacks only edits that are still in the log.
+// OpenSnapshot opens a snapshot for reading. It must be closed. One that a full or failed disk could
+// not take is the store as it was last flushed. That lacks only edits that are still in the log.
 func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 	r := t.r
 	dir := r.path(SnapshotsDir, name)
-	if !disk.Exists(r.volume, dir) && r.volume.Full() {
+	if !disk.Exists(r.volume, dir) && (r.volume.Full() || errors.Is(r.Failure(), ErrDiskFailed)) {
 		dir = r.path(StoreDir)
 	}
 	db, err := store.Open(store.Options{

@@ -68,6 +68,8 @@ func (r *Replica) RaiseWatermark(ctx context.Context, w causal.Clock) error {
 	} else if r.Watermark().CoversAll(w) {
 		return nil
 	}
+	ctx, cancel := r.volume.UnlessFull(ctx) // an install may be holding the lock until there is room
+	defer cancel()
 	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
@@ -110,7 +112,10 @@ func (t *trimmer) trim() {
 			rest, err = t.trimSome()
 			restUntil = time.Now().Add(rest)
 		}
-		if err != nil && !store.IsHole(err) && !errors.Is(err, disk.ErrReadsFail) {
+		if errors.Is(err, disk.ErrReadsFail) {
+			restUntil = time.Now().Add(t.r.opts.Round)
+			t.toTrim.Send()
+		} else if err != nil && !store.IsHole(err) {
 			t.r.fail(err)
 		}
 	}

@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
+
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // enter must succeed before the store is used, and be followed by leave.
@@ -63,6 +65,21 @@ func (l *writeLock) awaitRoom(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// reserve is wal.Log.Reserve, but gives up on a full disk: its caller has the write lock, and may be the reader of a link.
+func (l *writeLock) reserve(ctx context.Context, size int) error {
+	r := l.r
+	if fits, err := r.log.TryReserve(size); fits || err != nil {
+		return err
+	}
+	roomy, cancel := r.volume.UnlessFull(ctx)
+	defer cancel()
+	err := r.log.Reserve(roomy, size)
+	if err != nil && disk.NoSpace(context.Cause(roomy)) {
+		return ErrDiskFull
+	}
+	return err
 }
 
 // Barrier waits for whoever holds the lock now. An edit raises the clock before it changes

@@ -44,10 +44,7 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string) erro
 	if err != nil {
 		return err
 	}
-	clock, err := g.Replica.DurableClock(g.ctx)
-	if err != nil {
-		return err
-	}
+	clock := g.Replica.SyncedClock(g.ctx, false)
 	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address, source: g.Replica.Branches().NewSource(common)}
 	if !l.open(dialed, clock) {
 		return wire.RefusedBusy

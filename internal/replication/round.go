@@ -14,6 +14,7 @@ import (
 // lastRound is what the last round found. Gossip.mu guards it.
 type lastRound struct {
 	clock          causal.Clock // durable
+	rostered       causal.Clock // the last that the roster was read after; only the rounds' goroutine uses it
 	raised         causal.Clock // the entries by which the watermark can rise
 	stable         uint64       // edits under the watermark
 	watermarkMoved time.Time
@@ -71,19 +72,12 @@ func (g *Gossip) reviewBudget(since time.Duration) (spare float64) {
 
 // round gives the core the durable clock, and raises the watermark.
 func (g *Gossip) round(spare float64) error {
-	clock, err := g.Replica.RoutineClock(g.ctx)
-	if err != nil {
-		return err
-	}
-	// After the clock, so that no report is counted before whom it admitted.
-	roster, err := g.Replica.Membership().CurrentRoster(g.ctx)
-	if err != nil {
-		return err
-	}
+	clock := g.Replica.SyncedClock(g.ctx, true)
+	roster, claim := g.rosterAt(clock)
 	g.receiver.Review(deltaHost{g}.ahead())
 	sending := g.sender.Review(deltaHost{g}.asker)
 	round := stability.Round{
-		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(clock), Watermark: g.Replica.Watermark(),
+		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
 		Software:     g.software(),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
 		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
@@ -104,6 +98,19 @@ func (g *Gossip) round(spare float64) error {
 		g.judgeLevel()
 	})
 	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets
+}
+
+// rosterAt returns the roster, and how much of a clock it is known to reflect. It is read after the clock, so that no
+// report is counted before whom it admitted. If the disk cannot give it, the claim stays where it was, and so does the watermark.
+func (g *Gossip) rosterAt(clock causal.Clock) (*roster.Roster, causal.Clock) {
+	ctx, cancel := g.Replica.Volume().Patience(g.ctx, g.Round)
+	defer cancel()
+	if _, err := g.Replica.Membership().CurrentRoster(ctx); err == nil {
+		g.rounds.rostered = clock
+	}
+	claim := clock.Clone()
+	claim.Meet(g.rounds.rostered)
+	return g.Replica.Roster(), claim
 }
 
 // setRoster tells the core of a new roster, and hangs up on those who have been removed. It needs mu.

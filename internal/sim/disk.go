@@ -43,6 +43,7 @@ type Disk struct {
 	hasBadSectors atomic.Bool
 	failingReads  atomic.Pointer[func(path string, offset int64) bool]
 	noDescriptors atomic.Bool
+	noInodes      atomic.Bool
 }
 
 // An Op is a change that is about to be made to a disk.
@@ -159,6 +160,9 @@ func (d *Disk) UseUpDescriptors() (end func()) {
 	return func() { d.noDescriptors.Store(false) }
 }
 
+// UseUpInodes makes it fail to make even an empty file, as a full XFS does, until Mend.
+func (d *Disk) UseUpInodes() { d.noInodes.Store(true) }
+
 // Mend makes the disk roomy and quick again, and disarms the faults that have
 // yet to strike. What has been damaged stays so.
 func (d *Disk) Mend() {
@@ -169,6 +173,7 @@ func (d *Disk) Mend() {
 	d.readOnly = false
 	d.failingReads.Store(nil)
 	d.noDescriptors.Store(false)
+	d.noInodes.Store(false)
 	d.unhung.Send()
 }
 

@@ -21,6 +21,9 @@ func (m *mount) open(name string, open func() (vfs.File, error)) (f vfs.File, er
 }
 
 func (m *mount) Create(name string) (vfs.File, error) {
+	if m.disk.noInodes.Load() {
+		return nil, syscall.ENOSPC
+	}
 	return m.open(name, func() (vfs.File, error) { return m.MemFS.Create(name) })
 }
 

@@ -98,7 +98,7 @@ func disk(f Facts) *Condition {
 	case f.Failure != nil:
 		return &Condition{"disk_failed", Critical, f.Failure.Error(),
 			"this member takes no writes and no edits from others; what it acknowledged is safe if the disk still is",
-			"check the disk, then restart the node; replace the disk if it fails again"}
+			"check the disk, then restart the node; if it fails again, let its unsent edits leave, and then replace the disk"}
 	case f.DiskFull:
 		return &Condition{"disk_full", Critical, "the disk is full",
 			"writes are refused and edits from other members wait; reads go on",

@@ -110,7 +110,7 @@ func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) 
 // openLeased opens a lease's snapshot, first taking it if it is new.
 func (s *Sender) openLeased(ctx context.Context, l *lease, fresh bool) (*replica.Snapshot, error) {
 	if fresh {
-		if err := s.Replica.Transfers().TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) {
+		if err := s.Replica.Transfers().TakeSnapshot(ctx, l.snapshot); err != nil && !errors.Is(err, replica.ErrDiskFull) && !errors.Is(err, replica.ErrDiskFailed) {
 			return nil, err
 		}
 	}

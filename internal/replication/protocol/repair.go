@@ -115,7 +115,8 @@ func (r *repair) start(clock causal.Clock) {
 	}
 	best, logs := sources[0], slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return s.record.short })
 	r.wide = wide || r.isWide(clock, best.ahead)
-	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.record.withheld == 0
+	// A halted peer's state delta ends at its last flush, and only its log has the rest.
+	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.record.withheld == 0 && best.status.Phase != Halted
 	if c.nodeState.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
 		untried := slices.ContainsFunc(all, func(s source) bool { return s.record.failedAt.IsZero() })
 		r.startDelta(best.peer, best.record.withheld > 0 && !untried)

@@ -154,6 +154,7 @@ func (p *play) answered(v visit, err error) bool {
 		}
 		v.pinned = pinned{}
 		p.reached[SessionLost]++
+	case is(node.ErrSyncing) && v.faltered: // it may be opening its replica again
 	case is(node.ErrSyncing):
 		if v.founder() && v.disks == 0 && !v.dismissed && !v.blank && !v.doubtful && p.schedule.Length < p.Config.Retention {
 			p.fail("%s is syncing, though it has its disk and has not expired", v)
@@ -162,7 +163,7 @@ func (p *play) answered(v visit, err error) bool {
 		p.reached[Damaged]++
 	case is(replica.ErrDiskFull):
 		p.reached[DiskFull]++
-	case is(replica.ErrDiskFailed) && v.mayFail, is(node.ErrRemoved) && v.dismissed:
+	case is(replica.ErrDiskFailed) && (v.mayFail || v.planted(err)), is(node.ErrRemoved) && v.dismissed:
 	case is(replica.ErrOverloaded, replica.ErrTooManySiblings, replica.ErrOutcomeUnknown):
 	case is(document.ErrContextRequired, document.ErrNotACounter) && p.schedule.Load.Documents:
 	default:

@@ -22,6 +22,7 @@ type depot struct {
 
 	downUntil    time.Time
 	mayFail      bool // an error has been planted in its disk
+	faltered     bool // its reads have failed for a while, or it has run out of descriptors
 	rots         int  // how often its disk has broken its word, or is about to
 	doubtful     bool // that may have reached the file that says whether its disk is trusted
 	dismissed    bool
@@ -90,9 +91,13 @@ func (d *depot) tend() bool {
 
 // mustStart allows only a planted error, or a plain refusal on a disk that is full.
 func (d *depot) mustStart(full bool) {
-	if err := d.start(); err != nil && !(d.mayFail && errors.Is(err, syscall.EIO)) && !(full && disk.NoSpace(err)) {
+	if err := d.start(); err != nil && !d.planted(err) && !(full && disk.NoSpace(err)) {
 		d.play.fail("%v", err)
 	}
+}
+
+func (d *depot) planted(err error) bool {
+	return d.mayFail && (errors.Is(err, syscall.EIO) || disk.ReadOnly(err)) || d.faltered && (errors.Is(err, disk.ErrReadsFail) || errors.Is(err, syscall.EMFILE))
 }
 
 func (d *depot) stop(lasting time.Duration) {
@@ -118,7 +123,7 @@ func (d *depot) checkFailure() {
 	if _, forked := errors.AsType[replica.Forked](err); forked && d.play.reverts != nil {
 		return
 	}
-	if err != nil && (!d.mayFail || errors.Is(err, disk.ErrDamaged)) {
+	if err != nil && (!d.mayFail && !d.planted(err) || errors.Is(err, disk.ErrDamaged)) {
 		d.play.fail("%s has failed for no reason: %v", d, err)
 	}
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // trimRounds is how long trimming may take once all are level: a lease's grace,
@@ -139,7 +141,8 @@ func (p *play) watchWatermarks() {
 		return
 	}
 	for _, d := range waitedFor {
-		if lacks := p.stable.Beyond(d.Clock()); len(lacks) > 0 {
+		// The clock lacks its retired origins while the disk will not read them.
+		if lacks := p.stable.Beyond(d.Clock()); len(lacks) > 0 && !errors.Is(d.Node().Replica().Failure(), disk.ErrReadsFail) {
 			p.fail("a watermark has reached %v, which %s lacks", lacks.Dots(), d)
 		}
 	}

@@ -44,6 +44,10 @@ func TestSchedulesOfRottingDisks(t *testing.T) {
 	playMany(t, schedule.Rotting, (*schedules+1)/2, schedule.Damaged, schedule.RangeRepair)
 }
 
+func TestSchedulesOfFalteringDisks(t *testing.T) {
+	playMany(t, schedule.Faltering, (*schedules+3)/4, schedule.DiskFailure, schedule.StateDelta)
+}
+
 func TestSchedulesOfWideRecords(t *testing.T) {
 	playMany(t, schedule.WideRecords, (*schedules+4)/5, schedule.LongRead, schedule.StateDelta, schedule.FullResync)
 }

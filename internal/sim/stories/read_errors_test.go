@@ -32,7 +32,7 @@ func TestReadsThatFailForAMomentCostOnlyTheirRequests(t *testing.T) {
 				stock(c)
 				end := a.Disk.FailReads(chosen)
 				for i := 0; i < stocked; i += 300 {
-					_, _, err := a.Node().Get(t.Context(), replica.Session{}, key(i))
+					_, _, err := a.Node().Get(c.T.Context(), replica.Session{}, key(i))
 					wantError(c, "a read", err, disk.ErrReadsFail)
 				}
 				scrub(c, a)

@@ -43,7 +43,7 @@ func Insist(files vfs.FS, path string, read func() error) (err error) {
 
 // readsOthers reports whether the disk reads some bytes near path. Only tables vouch for a table, since a store always has several.
 func readsOthers(files vfs.FS, path string) bool {
-	p, dir := probe{files: files, left: probedFilesMax}, files.PathDir(path)
+	p, dir := probe{files: Impatient(files), left: probedFilesMax}, files.PathDir(path)
 	if v, ok := files.(*Volume); ok {
 		dir = v.dir
 	}

@@ -110,6 +110,14 @@ func (v *Volume) UnlessFull(ctx context.Context) (context.Context, context.Cance
 	return ctx, func() { cancel(nil) }
 }
 
+// Patience returns a context that ends when work that is due each round should go on without the disk. That is before a link times out.
+func (v *Volume) Patience(ctx context.Context, round time.Duration) (context.Context, context.CancelFunc) {
+	if v.Waiting() {
+		return context.WithTimeout(ctx, round/2)
+	}
+	return context.WithTimeout(ctx, 2*round)
+}
+
 // withDescriptor repeats op for as long as the process or the system has no descriptor for it.
 func (v *Volume) withDescriptor(op func() error) error {
 	for {
@@ -137,6 +145,9 @@ func (v *Volume) patiently(change func() error) error {
 
 // NoSpace reports whether err says that the disk, or a quota, is full.
 func NoSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// ReadOnly reports whether err says that the file system takes no more writes.
+func ReadOnly(err error) bool { return errors.Is(err, syscall.EROFS) }
 
 func (v *Volume) open(open func() (vfs.File, error)) (f vfs.File, err error) {
 	if err := v.patiently(func() error { f, err = open(); return err }); err != nil {

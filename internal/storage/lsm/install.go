@@ -15,6 +15,7 @@ type change struct {
 	partitions func(current []partition) []partition // is given a copy
 	metadata   []byte                                // nil keeps the current one
 	holes      []Hole                                // that come with it
+	durable    func()                                // if not nil, is called before readers see it
 	flushed    bool                                  // the oldest frozen memtable is in the new version
 }
 
@@ -37,6 +38,9 @@ func (t *Tree) install(c change) error {
 	if err != nil {
 		next.release()
 		return t.fail(err)
+	}
+	if c.durable != nil {
+		c.durable()
 	}
 	t.mu.Lock()
 	t.epoch++
@@ -99,7 +103,7 @@ func (t *Tree) Ingest(paths []string, metadata []byte, holes ...Hole) error {
 			return err
 		}
 	}
-	return t.install(change{partitions: over(out.tables), metadata: metadata, holes: holes})
+	return t.install(change{partitions: over(out.tables), metadata: metadata, holes: holes, durable: t.opts.BeforeIngested})
 }
 
 // Checkpoint makes dir a tree that holds what has been flushed. Its tables are

@@ -188,9 +188,9 @@ func (t *Tree) sweep() error {
 	// The manifest that was read may not yet be the one that a power cut would leave.
 	err := disk.SyncDir(t.opts.FS, t.opts.Dir)
 	if err == nil && t.oneManifest {
-		err = t.current.manifest(t.damage, 0, nil).save(t.opts.FS, t.opts.Dir)
+		err = t.current.manifest(t.damage, 0, nil).save(disk.Impatient(t.opts.FS), t.opts.Dir)
 	}
-	if err != nil {
+	if err != nil && !disk.NoSpace(err) { // or the next flush writes both
 		return err
 	}
 	used := map[string]bool{}

@@ -63,6 +63,8 @@ type Options struct {
 	Check func(metadata []byte) error
 	// BeforeFlushed is called before a flush becomes durable.
 	BeforeFlushed func() error
+	// BeforeIngested, if not nil, is called once an ingest is durable, and before readers see it.
+	BeforeIngested func()
 	// BeforeCompaction, if not nil, is called before each compaction that nobody has asked for. Only tests set it.
 	BeforeCompaction func()
 	// Budget, if not nil, gives compaction its time while it is not behind.
@@ -74,7 +76,8 @@ type Options struct {
 }
 
 var (
-	errClosed = errors.New("the tree is closed")
+	errClosed   = errors.New("the tree is closed")
+	errReadOnly = errors.New("the tree is read-only")
 	// ErrUnwritten says that nothing has changed, because a new table was damaged on its way to the disk.
 	ErrUnwritten = errors.New("a table that was just written cannot be read")
 )
@@ -128,6 +131,7 @@ func Open(opts Options) (_ *Tree, err error) {
 		return nil, err
 	}
 	if opts.ReadOnly {
+		t.stop(errReadOnly)
 		return t, nil
 	}
 	t.toCompact.Send()
@@ -231,6 +235,9 @@ func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	eased = t.installed.Next()
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	if t.opts.ReadOnly { // nothing would end it
+		return eased, false
+	}
 	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
 }
 

@@ -38,6 +38,8 @@ type Options struct {
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
 	// edit log, so that the store is never durable ahead of it.
 	BeforeFlushed func() error
+	// BeforeIngested is lsm.Options.BeforeIngested.
+	BeforeIngested func()
 	// OnLongChain is told of a record that is worth rewriting whole.
 	OnLongChain func(key string)
 	// BeforeCompaction is lsm.Options.BeforeCompaction.
@@ -98,7 +100,7 @@ func (s *Store) open() (err error) {
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
-		BeforeFlushed: o.BeforeFlushed, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
+		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
 		SeqNum: seqNum, Remember: remember,
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)

@@ -62,6 +62,9 @@ func (osFS) List(dir string) ([]string, error) {
 
 func (osFS) Lock(name string) (io.Closer, error) {
 	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o666)
+	if errors.Is(err, unix.EROFS) { // a lock needs no write
+		f, err = os.Open(name)
+	}
 	if err != nil {
 		return nil, err
 	}

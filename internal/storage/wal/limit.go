@@ -16,23 +16,26 @@ import (
 // log's bounds on memory and disk. What is larger than the whole limit is let
 // into an empty log.
 func (l *Log) Reserve(ctx context.Context, size int) error {
-	return l.progressed.Until(ctx, func() (bool, error) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		used := l.limited() + l.unwritten
-		// Two segments are left for own edits on their way out of the window.
-		fits := used == 0 || used+int64(size) <= l.opts.Limit-2*l.window.segmentBytes
-		if fits && l.unwritten < unwrittenBytesMax {
-			l.roomWanted = 0
-			return true, l.err
-		}
-		l.roomWanted = int64(size)
-		l.toShed.Send()
-		if l.unwritten > 0 { // an idle write would only wake this again
-			l.toWrite.Send()
-		}
-		return false, l.err
-	})
+	return l.progressed.Until(ctx, func() (bool, error) { return l.TryReserve(size) })
+}
+
+// TryReserve is Reserve without the wait.
+func (l *Log) TryReserve(size int) (bool, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	used := l.limited() + l.unwritten
+	// Two segments are left for own edits on their way out of the window.
+	fits := used == 0 || used+int64(size) <= l.opts.Limit-2*l.window.segmentBytes
+	if fits && l.unwritten < unwrittenBytesMax {
+		l.roomWanted = 0
+		return true, l.err
+	}
+	l.roomWanted = int64(size)
+	l.toShed.Send()
+	if l.unwritten > 0 { // an idle write would only wake this again
+		l.toWrite.Send()
+	}
+	return false, l.err
 }
 
 // limited returns the bytes that count against the limit.
@@ -154,7 +157,7 @@ func (l *Log) dropKept(seg segment) error {
 }
 
 func (l *Log) dropFromWindow(stable causal.Clock, flush bool) (dropped bool, err error) {
-	if _, sealed := l.window.oldest(); !sealed {
+	if l.window.hasOneFile() {
 		return true, l.rollWindow() // and look again: it may have grown meanwhile
 	}
 	oldest, _ := l.window.oldest()

@@ -74,6 +74,8 @@ type Options struct {
 	First uint64
 	// VoidAt makes Open drop every entry, if the log ends there. The store must hold them all.
 	VoidAt uint64
+	// ReadOnly makes a log that can only be read, and writes nothing to open.
+	ReadOnly bool
 	// Stored returns the position up to which the store is durable without the
 	// log. If flush is set it first makes that as high as it can.
 	Stored func(flush bool) (uint64, error)
@@ -109,10 +111,11 @@ type Log struct {
 	tail                  tail // ends at head, and has every unwritten entry
 	unwritten             int64
 	head, written, synced uint64
-	syncing, syncWanted   uint64            // how far the last sync to begin goes, and the next must
-	thisSync, nextSync    *signal.Broadcast // of the ends of those two
-	syncBegan             time.Time         // the last
-	syncCallers           int               // since the last sync began
+	firstUnsynced         map[causal.Origin]uint64 // among the entries that are written and not synced
+	syncing, syncWanted   uint64                   // how far the last sync to begin goes, and the next must
+	thisSync, nextSync    *signal.Broadcast        // of the ends of those two
+	syncBegan             time.Time                // the last
+	syncCallers           int                      // since the last sync began
 	roomWanted            int64
 	stable                causal.Clock
 	flushToTrim           bool
@@ -131,11 +134,11 @@ func Exists(files vfs.FS, dir string) bool {
 func Open(opts Options) (*Log, error) {
 	l := &Log{
 		opts: opts, writing: signal.NewMutex(), droppingKept: signal.NewMutex(), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
-		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
+		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast), firstUnsynced: map[causal.Origin]uint64{},
 	}
 	newStream := func(name string) *stream {
 		onDamage := func() { l.damageFound.Add(1); l.flushWanted.Store(true); l.toShed.Send() }
-		return &stream{files: opts.FS, dir: opts.FS.PathJoin(opts.Dir, name), segmentBytes: min(opts.Limit/16, segmentBytesMax), onDamage: onDamage}
+		return &stream{files: opts.FS, dir: opts.FS.PathJoin(opts.Dir, name), segmentBytes: min(opts.Limit/16, segmentBytesMax), readOnly: opts.ReadOnly, onDamage: onDamage}
 	}
 	l.window, l.kept = newStream(windowDir), newStream(keptDir)
 	// The store has every edit that has left the window.
@@ -155,7 +158,10 @@ func Open(opts Options) (*Log, error) {
 	l.written, l.synced = l.head, l.head
 
 	ctx, stop := context.WithCancel(context.Background())
-	l.stop = stop
+	if l.stop = stop; opts.ReadOnly {
+		l.halt(ErrClosed)
+		return l, nil
+	}
 	l.workers.Go(func() { l.work(ctx, l.toWrite, l.writeAndGather) })
 	l.workers.Go(func() { l.work(ctx, l.toShed, l.shed) })
 	return l, nil

@@ -69,7 +69,7 @@ func (s *scanner) indexAt(offset int64) bool {
 // open loads the stream and starts a new segment, at position first if there were none. It
 // fails if the end of the stream has lost entries after position stored.
 func (s *stream) open(first uint64, w witness, stored uint64) error {
-	if err := disk.MakeDir(s.files, s.dir); err != nil {
+	if err := disk.MakeDir(s.files, s.dir); err != nil && !s.readOnly {
 		return err
 	}
 	segments, err := listSegments(s.files, s.dir)
@@ -80,20 +80,20 @@ func (s *stream) open(first uint64, w witness, stored uint64) error {
 		if err := s.load(seg, firstOf(segments[i+1:]), w, stored); err != nil {
 			return err
 		}
-		if first = seg.next; !seg.empty() {
+		if first = seg.next; seg.empty() {
+			s.empties = append(s.empties, seg)
+		} else {
 			s.segments, s.bytes = append(s.segments, seg), s.bytes+seg.bytes
 		}
 	}
-	if err := s.start(disk.Impatient(s.files), first); err != nil {
+	if s.begin(first); s.readOnly {
+		return nil
+	}
+	// Some file systems cannot make even an empty file when they are full. The first write then makes it.
+	if err := s.make(disk.Impatient(s.files)); !disk.NoSpace(err) || len(segments) == 0 {
 		return err
 	}
-	// Until now an empty segment may have been all that said where the log goes on.
-	for _, seg := range segments {
-		if seg.empty() {
-			err = errors.Join(err, disk.RemoveAll(s.files, s.path(seg)))
-		}
-	}
-	return err
+	return nil
 }
 
 func firstOf(segments []*segment) uint64 {
@@ -121,7 +121,7 @@ func (s *stream) load(seg *segment, follows uint64, w witness, stored uint64) (e
 	if seg.damaged = v.lost > 0; v.lost > stored {
 		return fmt.Errorf("%s has lost entries that were synced: %w", s.path(seg), disk.ErrDamaged)
 	}
-	if seg.empty() || file.err != nil {
+	if seg.empty() || file.err != nil || s.readOnly {
 		return nil
 	}
 	return s.finish(seg, file.bytes(v.synced, int(v.end-v.synced)), v)

@@ -20,18 +20,21 @@ type stream struct {
 	files        vfs.FS
 	dir          string
 	segmentBytes int64
+	readOnly     bool
 	onDamage     func()
 	// shortBy brings the first roll forward, and so all later ones. Every member
 	// logs the same edits, so all would otherwise make and drop files at the same moments.
 	shortBy int64
 
-	file              vfs.File // the last segment
-	synced, allocated int64    // of file
-	blocks            []byte   // reused between appends
+	file              vfs.File   // the last segment
+	synced, allocated int64      // of file
+	blocks            []byte     // reused between appends
+	empties           []*segment // that were found at the start, and go once the last is made
 
 	mu       sync.Mutex
 	segments []*segment // never empty; all but the last are sealed
 	bytes    int64
+	unmade   bool // the last segment has no file yet
 }
 
 func (s *stream) path(seg *segment) string { return s.files.PathJoin(s.dir, seg.name()) }
@@ -40,23 +43,38 @@ func (s *stream) scan(seg *segment) *scanner {
 	return scan(s.files, s.path(seg), place{salt: seg.salt})
 }
 
-// start begins a segment, whose file it makes in files.
-func (s *stream) start(files vfs.FS, first uint64) (err error) {
-	seg := &segment{first: first, next: first, salt: rand.Uint32()}
-	empty, err := files.Create(s.path(seg))
+// begin adds a segment, which has no file until make.
+func (s *stream) begin(first uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.segments, s.unmade = append(s.segments, &segment{first: first, next: first, salt: rand.Uint32()}), true
+}
+
+// make makes the last segment's file in files, unless it has one.
+func (s *stream) make(files vfs.FS) (err error) {
+	if s.file != nil {
+		return nil
+	}
+	path := s.path(s.last())
+	empty, err := files.Create(path)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(empty.Sync(), empty.Close(), disk.SyncDir(files, s.dir)); err != nil {
 		return err
 	}
-	if s.file, err = s.files.OpenReadWrite(s.path(seg)); err != nil {
+	// Until now an empty segment may have been all that said where the log goes on.
+	for ; len(s.empties) > 0; s.empties = s.empties[1:] {
+		if err := disk.RemoveAll(s.files, s.path(s.empties[0])); err != nil {
+			return err
+		}
+	}
+	if s.file, err = s.files.OpenReadWrite(path); err != nil {
 		return err
 	}
-	s.synced, s.allocated = 0, 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.segments = append(s.segments, seg)
+	s.synced, s.allocated, s.unmade = 0, 0, false
 	return nil
 }
 
@@ -109,6 +127,9 @@ func blockEntries(entries []Entry, size int64) (n int) {
 }
 
 func (s *stream) write(block []byte, entries []Entry) error {
+	if err := s.make(s.files); err != nil {
+		return err
+	}
 	last := s.last()
 	s.allocate(last.bytes + int64(len(block)))
 	if _, err := s.file.Write(block); err != nil {
@@ -150,7 +171,7 @@ func (s *stream) sync() error {
 func (s *stream) roll() error {
 	last := s.last()
 	if last.empty() {
-		return nil
+		return s.make(s.files)
 	}
 	if err := s.write(last.appendIndex(nil, s.synced), nil); err != nil {
 		return err
@@ -158,7 +179,8 @@ func (s *stream) roll() error {
 	if err := errors.Join(s.sync(), s.close()); err != nil {
 		return err
 	}
-	return s.start(s.files, last.next)
+	s.begin(last.next)
+	return s.make(s.files)
 }
 
 func (s *stream) close() error {
@@ -179,6 +201,13 @@ func (s *stream) oldest() (seg segment, sealed bool) {
 	return seg, sealed
 }
 
+// hasOneFile reports whether the stream would have no file without its oldest, and so not say where it goes on.
+func (s *stream) hasOneFile() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.segments) == 1 || len(s.segments) == 2 && s.unmade
+}
+
 // dropOldest removes the first segment, which must be sealed.
 func (s *stream) dropOldest() error {
 	s.mu.Lock()
@@ -197,7 +226,9 @@ func (s *stream) dropOldest() error {
 
 func (s *stream) dropSealed() (err error) {
 	for _, sealed := s.oldest(); sealed && err == nil; _, sealed = s.oldest() {
-		err = s.dropOldest()
+		if err = s.make(disk.Impatient(s.files)); err == nil {
+			err = s.dropOldest()
+		}
 	}
 	return err
 }

@@ -3,7 +3,10 @@ package wal
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // Sync waits until the entries up to position are on the disk. Callers that
@@ -117,7 +120,10 @@ func (l *Log) write() error {
 	l.written, l.unwritten = head, l.unwritten-bytes
 	if sync {
 		l.synced = head
+		clear(l.firstUnsynced)
 		l.thisSync.Send()
+	} else {
+		noteFirst(l.firstUnsynced, entries)
 	}
 	l.tail.shrink(l.opts.Memory, head)
 	overLimit := l.overLimit(l.roomWanted)
@@ -127,4 +133,25 @@ func (l *Log) write() error {
 	}
 	l.progressed.Send()
 	return nil
+}
+
+// LeaveOutUnsynced lowers a clock, which covers every entry, to what is on the disk.
+func (l *Log) LeaveOutUnsynced(c causal.Clock) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	first := maps.Clone(l.firstUnsynced)
+	noteFirst(first, l.tail.allFrom(l.written+1))
+	for origin, counter := range first {
+		if c[origin] = counter - 1; counter == 1 {
+			delete(c, origin)
+		}
+	}
+}
+
+func noteFirst(first map[causal.Origin]uint64, entries []Entry) {
+	for i := range entries {
+		if e := &entries[i]; !e.Hole() && first[e.First.Origin] == 0 {
+			first[e.First.Origin] = e.First.Counter
+		}
+	}
 }

@@ -1,0 +1,13 @@
+# K11: reads hang if the disk fills during an install
+
+2027-01-05. Fixed.
+
+**How it showed.** Something else filled the disk while a state delta was being installed, and every read waited until there was room.
+
+**Cause.** The install stopped all readers, and then wrote tables and manifests, which wait for room.
+
+**Fix.** Readers are stopped only once the new manifest is durable, just before the tree shows it. Links and rounds do not wait for the install's lock on a full disk.
+
+**What is left.** Readers still wait for one entry of the log, which gives the install its position. It is a few bytes, in space that the log has set aside, with the ballast behind it.
+
+**Test.** `TestReadsGoOnThoughTheDiskFillsDuringAnInstall`. **Cost:** none.
