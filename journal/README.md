@@ -292,3 +292,6 @@ Its status is `Fixed` or `Open`.
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
 | [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
 | [K11: reads hang if the disk fills during an install](bug-k11-reads-hang-in-an-install.md) | 2027-01-05 | Fixed |
+| [S4: a read error that passes sets the whole store aside](bug-s4-store-set-aside-for-a-read-error.md) | 2027-01-05 | Fixed |
+| [Disks1: two bad blocks in the retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Open |
+| [S3: a revoked token works again once the roster and its copies are damaged](bug-s3-forgotten-revocation.md) | 2027-01-05 | Fixed |

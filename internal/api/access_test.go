@@ -157,3 +157,18 @@ func TestTheAPIAndTheConsoleAreServedOverTLS(t *testing.T) {
 		}
 	}
 }
+
+type forgetful struct{ Node }
+
+func (forgetful) RosterLost() bool { return true }
+
+func TestAMemberThatHasLostItsRosterTrustsNoToken(t *testing.T) {
+	d := found(t)
+	d.wrap = func(n Node) Node { return forgetful{n} }
+	d.start()
+	for _, path := range []string{"/v1/kv/k", "/v1/revocations", "/v1/members", "/v1/backup"} {
+		d.do("GET", path, "").refused(503, damaged)
+	}
+	d.do("GET", "/v1/status", "").is(200)
+	d.do("GET", "/v1/damage", "").is(200)
+}

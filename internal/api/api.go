@@ -48,6 +48,7 @@ type Node interface {
 	Leaving(name string) bool
 	MemberName(causal.MemberID) string
 	Revoked(tokenID string) bool
+	RosterLost() bool
 	Revocations() []string
 
 	AddMember(context.Context, roster.Member) error

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -55,6 +56,9 @@ func (c *call) recycle() {
 	}
 }
 
+// mendingPaths are all that the operator needs in order to end damage of which there is no good copy.
+var mendingPaths = []string{"/v1/status", "/v1/damage", "/v1/damage/accept"}
+
 var errRevoked = unauthenticated.with("the token has been revoked")
 
 // authenticate checks the call's token. A call that may be long does so again at each step.
@@ -79,6 +83,9 @@ func (c *call) verify() (*token.Grant, error) {
 	}
 	if c.node.Revoked(grant.ID) {
 		return nil, errRevoked
+	}
+	if c.node.RosterLost() && !slices.Contains(mendingPaths, c.r.URL.Path) { // any token may be one that was revoked
+		return nil, replica.ErrDamaged
 	}
 	return grant, nil
 }

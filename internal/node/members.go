@@ -36,6 +36,9 @@ func (n *Node) Revoked(tokenID string) bool {
 	return n.roster().Revoked(tokenID) || n.incarnation.Load().gossip.Revoked.Has(tokenID)
 }
 
+// RosterLost reports whether damage may have made this member forget a revocation. That ends with its repair.
+func (n *Node) RosterLost() bool { return n.incarnation.Load().replica.Membership().RosterLost() }
+
 // Revocations returns the IDs of the revoked tokens.
 func (n *Node) Revocations() []string { return n.roster().Revocations() }
 

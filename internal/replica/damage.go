@@ -130,6 +130,7 @@ func (d *Damage) reread() error {
 	defer cancel()
 	ended, err := r.store.Reread(ctx)
 	if ended {
+		r.membership.rosterEdits.Add(1)
 		err = errors.Join(err, d.requeue())
 		d.requeued()
 		d.changed.Send()
@@ -151,6 +152,10 @@ func (d *Damage) mendTables() error {
 		}
 	}
 	if err != nil || !mended {
+		return err
+	}
+	d.r.membership.rosterEdits.Add(1) // its copy may have been lost, and memory can still give it back
+	if _, err := d.r.membership.CurrentRoster(d.r.ctx); err != nil {
 		return err
 	}
 	return s.Flush(d.r.ctx)

@@ -26,7 +26,10 @@ func (r *Replica) Membership() *Membership { return &r.membership }
 // A rosterAt is a roster, and the count of rosterEdits at which it was read.
 type rosterAt struct {
 	*roster.Roster
-	edits uint64
+	edits  uint64
+	values [][]byte
+	// lost says that it may lack facts, since its records and both copies of them are damaged.
+	lost bool
 }
 
 // Roster returns the roster as it was last read, without waiting.
@@ -34,6 +37,9 @@ func (r *Replica) Roster() *roster.Roster { return r.membership.roster.Load().Ro
 
 // RosterChanged reports whether Roster may be out of date.
 func (m *Membership) RosterChanged() bool { return m.roster.Load().edits != m.rosterEdits.Load() }
+
+// RosterLost reports whether Roster may lack a revocation or a removal that this member once knew of.
+func (m *Membership) RosterLost() bool { return m.roster.Load().lost }
 
 // CurrentRoster returns a roster with every change that the clock covered when
 // it was called.
@@ -43,11 +49,11 @@ func (m *Membership) CurrentRoster(ctx context.Context) (*roster.Roster, error) 
 		if known != nil && known.edits == edits {
 			return known.Roster, nil
 		}
-		values, err := m.rosterValues(ctx)
+		values, lost, err := m.rosterValues(ctx, known)
 		if err != nil {
 			return nil, err
 		}
-		if fresh := (&rosterAt{roster.New(m.r.opts.Founders, values), edits}); m.roster.CompareAndSwap(known, fresh) {
+		if fresh := (&rosterAt{roster.New(m.r.opts.Founders, values), edits, values, lost}); m.roster.CompareAndSwap(known, fresh) {
 			return fresh.Roster, nil
 		}
 	}
@@ -55,28 +61,35 @@ func (m *Membership) CurrentRoster(ctx context.Context) (*roster.Roster, error) 
 
 // rosterValues also keeps a copy of them, which stands in for damaged records: a member
 // that had forgotten a removal or a revoked token would let a thief in.
-func (m *Membership) rosterValues(ctx context.Context) (values [][]byte, err error) {
+// If the copy is lost too, the roster that was last read stands in for both, unless there is none.
+func (m *Membership) rosterValues(ctx context.Context, last *rosterAt) (values [][]byte, lost bool, err error) {
 	r := m.r
 	if err := r.lock.Barrier(ctx); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	var kept []byte
-	var damaged bool
+	var damaged, copyLost bool
 	installs := r.installs.Load()
 	_, err = r.reader.view(ctx, func() (_ uint64, err error) {
-		values, kept, damaged, err = m.read()
+		if values, kept, damaged, err = m.read(); err == nil {
+			copyLost, err = r.store.RosterLost() // afterwards, since the read may find that
+		}
 		return r.log.Head(), err
 	})
 	if damaged {
 		values = withCopy(values, kept)
 	}
-	if err == nil && !bytes.Equal(rosterCopy(values), kept) && r.lock.Lock(ctx) == nil {
+	if lost = damaged && copyLost; lost && last != nil {
+		values, lost = withCopy(values, rosterCopy(last.values)), last.lost
+	}
+	restored := copyLost && !lost
+	if err == nil && (restored || !bytes.Equal(rosterCopy(values), kept)) && r.lock.Lock(ctx) == nil {
 		defer r.lock.Unlock()
 		if r.installs.Load() == installs { // or the copy may have inherited more since
-			m.saveCopy(values)
+			m.saveCopy(values, restored)
 		}
 	}
-	return values, err
+	return values, lost, err
 }
 
 // read returns the values that are left in the roster's records, and the copy.
@@ -117,14 +130,16 @@ func (m *Membership) restate(ctx context.Context, keys store.Range) error {
 func (m *Membership) inherit(sent []byte) error {
 	kept, err := m.r.store.Roster()
 	if err == nil {
-		m.saveCopy(withCopy(withCopy(nil, kept), sent))
+		m.saveCopy(withCopy(withCopy(nil, kept), sent), false)
 	}
 	return err
 }
 
-func (m *Membership) saveCopy(values [][]byte) {
+func (m *Membership) saveCopy(values [][]byte, restored bool) {
 	b := m.r.store.NewBatch()
-	b.SaveRoster(rosterCopy(values))
+	if b.SaveRoster(rosterCopy(values)); restored {
+		b.RosterRestored()
+	}
 	b.Commit(0)
 }
 

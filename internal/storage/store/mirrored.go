@@ -138,12 +138,16 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 		}
 	}
 	maps.Copy(left, copies)
-	for number := range uint64(retiredPages) { // an origin that is forgotten would be delivered again
+	var doubtful []uint64
+	for number := range uint64(retiredPages) {
 		key := numberKey(tableRetired, number)
-		if here := onSide(side, key); !s.retired.Empty() && left[string(key)] == nil && bytes.Compare(from, here) <= 0 && bytes.Compare(here, to) < 0 &&
+		if here := onSide(side, key); !s.retired.Empty() && bytes.Compare(from, here) <= 0 && bytes.Compare(here, to) < 0 &&
 			overlap(holes, onSide(other, key), onSide(other, append(key, 0))) {
-			left[string(key)] = lostPage
+			doubtful = append(doubtful, number)
 		}
+	}
+	if err := s.retired.salvage(doubtful, left); err != nil {
+		return err
 	}
 	var entries []sstable.Entry
 	for key, value := range left {
@@ -162,6 +166,11 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 		s.Idempotency.doubtEnds.Store(untilEraAfterNext)
 		for _, side := range sides {
 			entries = append(entries, sstable.Entry{Key: []byte{side, tableDoubt}, Value: codec.AppendUint(nil, untilEraAfterNext), Whole: true})
+		}
+	}
+	if lostTwice(tableRosterLost) || lostTwice(tableRoster) {
+		for _, side := range sides {
+			entries = append(entries, sstable.Entry{Key: []byte{side, tableRosterLost}, Value: codec.AppendUint(nil, uint64(1)), Whole: true})
 		}
 	}
 	if lostTwice(tablePending) || lostTwice(tablePendingDots) {

@@ -185,6 +185,15 @@ func (s *Store) IncarnationEnd(origin causal.Origin) (position uint64, found boo
 // SaveRoster keeps a copy of the roster's values, for when their records are damaged.
 func (b *Batch) SaveRoster(values []byte) { b.set([]byte{tableRoster}, values) }
 
+// RosterRestored says that what SaveRoster keeps is whole again.
+func (b *Batch) RosterRestored() { b.set([]byte{tableRosterLost}, nil) }
+
+// RosterLost reports whether Roster may lack some values, after damage to both its copies.
+func (s *Store) RosterLost() (bool, error) {
+	lost, err := s.getNumber([]byte{tableRosterLost})
+	return lost > 0, err
+}
+
 // Roster returns what SaveRoster last kept.
 func (s *Store) Roster() ([]byte, error) { return s.mirrored.get([]byte{tableRoster}) }
 

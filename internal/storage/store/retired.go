@@ -114,6 +114,48 @@ func (t *Retired) page(number uint64) (page, error) {
 	return *pages[number].Load(), nil
 }
 
+// salvage sets, by key, some pages of which both copies are damaged. Each is the one in memory, or else what is left
+// of it, if the table then has its sum. Otherwise it is lost: an origin that was forgotten would be delivered again.
+func (t *Retired) salvage(numbers []uint64, pages map[string][]byte) error {
+	if len(numbers) == 0 {
+		return nil
+	}
+	left, whole, err := t.remnants()
+	for _, number := range numbers {
+		key := string(numberKey(tableRetired, number))
+		if pages[key] = left[number]; !whole && t.pages.Load()[number].Load() == nil {
+			pages[key] = lostPage
+		}
+	}
+	return err
+}
+
+// remnants returns all that memory and both sides have of each page, and whether that is the whole table.
+func (t *Retired) remnants() (left map[uint64]page, whole bool, _ error) {
+	left = map[uint64]page{}
+	for _, side := range sides {
+		stored, _, err := t.store.mirrored.leftOf([]byte{side, tableRetired}, []byte{side, tableRetired + 1})
+		if err != nil {
+			return nil, false, err
+		}
+		for key, value := range stored {
+			number, entries := codec.NewReader([]byte(key[1:])).Fixed(), causal.Clock{}
+			page(value).addTo(entries)
+			left[number] = left[number].with(entries)
+		}
+	}
+	var sum causal.Sum
+	for number := range uint64(retiredPages) {
+		if held := t.pages.Load()[number].Load(); held != nil {
+			left[number] = *held
+		}
+		for i := range len(left[number]) / retiredEntryBytes {
+			sum.Raise(left[number].entry(i), 0)
+		}
+	}
+	return left, sum == t.currentSum(), nil
+}
+
 // Last returns the counter at which an origin was retired, or zero.
 func (t *Retired) Last(o causal.Origin) (uint64, error) {
 	p, err := t.page(pageOf(o))

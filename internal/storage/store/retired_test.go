@@ -76,3 +76,46 @@ func TestAMendDuringAnIngestForgetsNoRetiredOrigin(t *testing.T) {
 		}
 	})
 }
+
+func TestAPageOfRetiredOriginsThatIsLostTwiceIsTrustedOnlyIfItIsKnownToBeWhole(t *testing.T) {
+	earlier, later := causal.NewOrigin(1, 7), causal.NewOrigin(2, 7) // which share a page
+	for name, story := range map[string]struct {
+		restarted bool
+		lost      causal.Clock
+		known     bool
+	}{
+		"it is in memory":              {false, causal.Clock{later: 9}, true},
+		"an older one lies beneath":    {true, causal.Clock{later: 9}, false},
+		"the blocks had nothing of it": {true, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			opts := Options{FS: disktest.New(), Dir: "/store", Memory: 8 << 20}
+			s, err := Open(opts)
+			must(t, err)
+			sweep(t, s, causal.Clock{earlier: 5})
+			before := len(tablesOf(t, opts))
+			b := s.NewBatch()
+			b.set([]byte{tableRetired}, nil) // so that the blocks span all the pages
+			b.set([]byte{tableRetired + 1}, []byte("x"))
+			b.Commit(0)
+			if sweep(t, s, story.lost); story.restarted {
+				must(t, s.Close())
+				s, err = Open(opts)
+				must(t, err)
+			}
+			defer s.Close()
+			for _, table := range tablesOf(t, opts)[before:] {
+				must(t, spoilFirstBlock(opts, table))
+			}
+			last, err := s.Retired().Last(later)
+			if _, mendErr := s.MendTables(); mendErr != nil || story.known != (err == nil) || err == nil && last != story.lost[later] {
+				t.Fatalf("the origin was retired at %d (%v, %v)", last, err, mendErr)
+			}
+			_, err = s.Scrub(&Scrub{LastTable: 1 << 30}, 1<<30)
+			must(t, err)
+			if _, err := s.Retired().All(); story.known != (err == nil) {
+				t.Errorf("reading the whole table gave %v", err)
+			}
+		})
+	}
+}
