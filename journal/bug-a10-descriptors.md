@@ -6,8 +6,8 @@
 
 **Cause.** The limit on connections followed `--memory` alone, and any error of a flush was taken for a failed disk.
 
-**Fix.** Clients get at most half of the process's descriptors.
+**Fix.** Clients get at most half of the process's descriptors. If they run out all the same, the log and the store wait for one, as they do for room.
 
-**Test.** `TestClientsGetOnlyHalfOfTheDescriptors`.
+**Tests.** `TestClientsGetOnlyHalfOfTheDescriptors`, `TestWritesGoOnOnceAMomentOfTroubleHasPassed`.
 
 **Cost.** Under a low limit on open files a member serves fewer connections: 409 with 1,024 files.
