@@ -143,12 +143,6 @@ func (n *Node) reopen(damaged *incarnation, why error) error {
 	return n.open(false) // nobody has yet been asked about this damage
 }
 
-// retry begins another incarnation in place of one that could not go on without a read which failed. Nothing is set aside.
-func (n *Node) retry(stopped *incarnation) error {
-	_ = stopped.close() // it has failed already
-	return n.open(n.opts.AcceptStaleData)
-}
-
 // A renaming is when a branch was renamed here, and whose it was. It is a condition for renamingShown.
 type renaming struct {
 	at     time.Time

@@ -111,7 +111,8 @@ func (n *Node) keep(ctx context.Context) {
 				n.opts.Logger.Error("cannot start afresh after damage", "error", err)
 			}
 		} else if errors.Is(failure, disk.ErrReadsFail) {
-			if err := n.retry(current); err != nil {
+			_ = current.close() // it has failed already, and nothing need be set aside
+			if err := n.open(n.opts.AcceptStaleData); err != nil {
 				n.opts.Logger.Error("cannot start again after a read has failed, and will go on trying", "error", err)
 			}
 		} else if forked, ok := errors.AsType[replica.Forked](failure); ok {
