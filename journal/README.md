@@ -295,3 +295,6 @@ Its status is `Fixed` or `Open`.
 | [S4: a read error that passes sets the whole store aside](bug-s4-store-set-aside-for-a-read-error.md) | 2027-01-05 | Fixed |
 | [Disks1: two bad blocks in the retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Open |
 | [S3: a revoked token works again once the roster and its copies are damaged](bug-s3-forgotten-revocation.md) | 2027-01-05 | Fixed |
+| [C7: Edit recovery discards a resumed machine's writes](bug-c7-recovery-of-another-life.md) | 2027-01-05 | Fixed |
+| [C8: Copies hide a fork, and each side drops the other's write](bug-c8-copies-hide-a-fork.md) | 2027-01-05 | Fixed |
+| [C9: A rename drops the only good copy of unsent writes](bug-c9-rename-drops-the-log.md) | 2027-01-05 | Fixed |

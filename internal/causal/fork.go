@@ -36,6 +36,13 @@ func (f Fork) Dot(d Dot) Dot {
 	return d
 }
 
+// SparesCopies reports whether copies of the origin's edits keep their names. In format 1 they go with the branch of their holder.
+func (f Fork) SparesCopies() bool { return f.Witness.Digest.IsHash() }
+
+// Twin returns the name under which edit recovery brings back o's edits, if another life of the machine has used their dots.
+// It is the same in every pass, so no record of a fork is needed. Its twin is o.
+func (o Origin) Twin() Origin { return o ^ 0x5555555555 }
+
 // Rename changes such a replica's clock or watermark.
 func (f Fork) Rename(c Clock) {
 	if last := (Dot{f.Origin, c[f.Origin]}); f.Doubles(last) {
@@ -80,9 +87,12 @@ func (f Forks) Doubles(d Dot) bool {
 	return slices.ContainsFunc(f, func(fork Fork) bool { return fork.Doubles(d) })
 }
 
-// Names returns d, and each name that a rename may have given to an edit that was made as d.
-func (f Forks) Names(d Dot) []Dot {
+// Names returns d, and each name that a rename, or an edit recovery that has made some copies, may have given to an edit that was made as d.
+func (f Forks) Names(d Dot, copies Copies) []Dot {
 	names := []Dot{d}
+	if twin := d.Origin.Twin(); copies.Carry(twin) {
+		names = append(names, Dot{twin, d.Counter})
+	}
 	for i := 0; i < len(names); i++ {
 		for _, fork := range f {
 			if renamed := fork.Dot(names[i]); !slices.Contains(names, renamed) {
@@ -93,9 +103,20 @@ func (f Forks) Names(d Dot) []Dot {
 	return names
 }
 
+// Former returns the other dots that a copy of d may have been made as.
+func (f Forks) Former(d Dot) []Dot {
+	former := []Dot{{d.Origin.Twin(), d.Counter}}
+	for _, fork := range f {
+		if fork.As == d.Origin {
+			former = append(former, Dot{fork.Origin, d.Counter})
+		}
+	}
+	return former
+}
+
 // CoveredBy reports whether c covers d under any of its Names.
 func (f Forks) CoveredBy(c Cover, d Dot) bool {
-	return c.Covers(d) || len(f) > 0 && slices.ContainsFunc(f.Names(d), c.Covers)
+	return c.Covers(d) || len(f)+len(c.Copies) > 0 && slices.ContainsFunc(f.Names(d, c.Copies), c.Covers)
 }
 
 // Resolve returns a context that names what c's reader saw, though it may have read before a fork was mended.
@@ -109,7 +130,7 @@ func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
 		}
 		var meant []Dot
 		for _, v := range held {
-			twin := slices.Contains(f.Names(s.Dot), v.Dot)
+			twin := slices.Contains(f.Names(s.Dot, nil), v.Dot)
 			named := slices.ContainsFunc(c, func(other Seen) bool { return other.Dot == v.Dot })
 			if v.Mark() == s.Mark && (v.Dot == s.Dot || twin && !named) {
 				meant = append(meant, v.Dot)

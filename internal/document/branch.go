@@ -1,6 +1,7 @@
 package document
 
 import (
+	"fmt"
 	"iter"
 
 	"github.com/cespare/xxhash/v2"
@@ -138,4 +139,49 @@ func (b *Branch) Corrections() (values [][]byte) {
 		values = append(values, appendCounters([]byte("null"), parts))
 	}
 	return values
+}
+
+// setForeignApart gives w a context without the versions whose dots have come here as other edits', and returns those.
+func (d *Document) setForeignApart(w *Write, seen causal.Context) (foreign causal.Context) {
+	apart := map[causal.Marked]bool{}
+	for _, s := range seen {
+		m := causal.Marked{Dot: s.Dot, Mark: s.Mark}
+		if d.record.Mistaken(m) || w.Foreign != nil && w.Cover.Delivered(s.Dot) && !d.record.Holds(s.Dot) && w.Foreign(m) {
+			foreign, apart[m] = append(foreign, s), true
+		}
+	}
+	w.Context = seen.Without(func(m causal.Marked) bool { return apart[m] || d.record.Mistaken(m) })
+	return foreign
+}
+
+// placeSums makes sure that the offsets of a write are of the series that its context saw, though there has been a fork.
+// An offset has no mark, so it cannot be made for another branch.
+func (d *draft) placeSums() error {
+	for key := range sightOf(d.foreign).sums {
+		if d.scope.covers(key.path) {
+			return fmt.Errorf("the context saw increments of %q from another life of a machine that was resumed from a snapshot: %w", key.path, ErrReadAgain)
+		}
+	}
+	for _, f := range d.Forks {
+		for _, key := range d.seen.series() {
+			if d.scope.covers(key.path) && key.first.Origin == f.As && key.first.Counter <= f.Common && !d.seeShared(key, f) {
+				return fmt.Errorf("the context saw increments of %q before a fork was mended: %w", key.path, ErrReadAgain)
+			}
+		}
+	}
+	return nil
+}
+
+// seeShared is for a renamed series that began before the fork. Whoever saw that has seen what the branches
+// share, which now counts in the old series. It reports whether the write replaces that too, or need not.
+func (d *draft) seeShared(renamed series, f causal.Fork) bool {
+	old := series{renamed.path, causal.Dot{Origin: f.Origin, Counter: renamed.first.Counter}}
+	e := d.doc.counterAt(old.path).entry(old.first)
+	for _, p := range e.parts {
+		if p.restored && p.renamed() == renamed.first {
+			d.seen.sums.raise(old.path, p.sum)
+		}
+	}
+	_, seen := d.seen.sums[old]
+	return seen || e.sum == nil || !e.live() || e.offset != nil && e.offset.sum.last.Counter >= f.Common
 }

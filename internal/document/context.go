@@ -144,5 +144,8 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 		}
 	}
 	ctx[0].Ancestors = gone.Lineage()
+	if d.Patch != nil { // which may have left some of their fields
+		ctx = append(ctx, d.foreign...)
+	}
 	return fit(ctx, cmp.Compare, func() string { return "" })
 }

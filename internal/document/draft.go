@@ -1,6 +1,7 @@
 package document
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,8 +19,11 @@ type Write struct {
 	// Blind says that no context came with it. That of a missing document is empty too.
 	Blind bool
 
-	Dot       causal.Dot // that the edit will have
-	Cover     causal.Cover
+	Dot   causal.Dot // that the edit will have
+	Cover causal.Cover
+	Forks causal.Forks
+	// Foreign, unless it is nil, reports whether a delivered dot that has gone from the record came as another edit's (R15).
+	Foreign   func(causal.Marked) bool
 	ValuesMax int   // that a field may have before another is refused
 	Loss      *Loss // nil unless one has been accepted over its key
 }
@@ -40,6 +44,8 @@ type draft struct {
 	inherited map[string]bool
 	// sequels are those of [Drafted].
 	sequels [][]byte
+	// foreign has the versions that the context saw of another branch than is held here. Context leaves them out.
+	foreign causal.Context
 }
 
 func newDraft(d *Document, w Write, fields []field) *draft {
@@ -62,9 +68,10 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 		return Drafted{}, err
 	}
 	seen := d.spellOut(w.Context)
-	w.Context = seen.Without(d.record.Mistaken)
+	foreign := d.setForeignApart(&w, seen)
 	dr := newDraft(d, w, fields)
-	if err := dr.checkExact(seen, fields); err != nil {
+	dr.foreign = foreign
+	if err := cmp.Or(dr.checkExact(seen, fields), dr.placeSums()); err != nil {
 		return Drafted{}, err
 	}
 	drafted := Drafted{Work: d.memory + len(text), textBytes: len(text), inherited: dr.inherited}
@@ -268,10 +275,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) ([]causal.Replaced, error) {
 	var described causal.Cut
 	room := describedBytesMax
-	cut := func(s causal.Seen) {
-		if _, done := kept[s.Dot]; done {
-			return
-		}
+	removal := func(s causal.Seen) causal.Replaced {
 		p := causal.Replaced{Dot: s.Dot, Mark: s.Mark, Tombstone: s.Tombstone, Unseen: !d.Cover.Delivered(s.Dot)}
 		if !s.Tombstone && (d.Patch != nil || s.Note != "") {
 			if described == "" {
@@ -279,12 +283,24 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 			}
 			p.Cut = described
 		}
+		return p
+	}
+	cut := func(s causal.Seen) {
+		if _, done := kept[s.Dot]; done {
+			return
+		}
+		p := removal(s)
 		if kept[s.Dot] = p.Cut != "" && d.awaits(s.Dot); kept[s.Dot] || room > describedBytesMax/2 {
 			replaces, room = append(replaces, p), room-len(p.Cut)
 		}
 	}
 	for _, s := range d.Context {
 		cut(s)
+	}
+	for _, s := range d.foreign {
+		p := removal(s)
+		p.Unseen = true
+		replaces, room = append(replaces, p), room-len(p.Cut)
 	}
 	// A replica that gets this edit may hold an ancestor that has gone from here: until s arrives,
 	// or if an edit that the context has not seen removed it. A patch's context has the latest first.

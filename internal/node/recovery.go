@@ -76,7 +76,7 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 		s.levelRounds++
 	}
 	caughtUp := current.gossip.Ready()
-	pass := recoveryPass{ctx: ctx, replica: current.replica, self: n.Self().ID, remake: caughtUp || s.levelRounds > recoveryRounds}
+	pass := recoveryPass{ctx: ctx, replica: current.replica, salvage: current.replica.NewSalvage(), self: n.Self().ID, remake: caughtUp || s.levelRounds > recoveryRounds}
 	wanted := !s.begun || caughtUp || pass.remake && s.unfinished.Load()
 	if !wanted || s.pause > 0 && caughtUp == s.caughtUp {
 		return
@@ -139,12 +139,14 @@ type recoveryPass struct {
 	ctx     context.Context
 	replica *replica.Replica
 	self    causal.MemberID
+	salvage *replica.Salvage
 	remake  bool
 	blocked bool  // it has left some own edit for a later pass
 	refused error // why the replica would not take one
 
 	// The stretch of copies being made.
 	nextCopy, nextOriginal causal.Dot
+	nextLink               causal.Link
 }
 
 // run returns what is left of the logs, unless it could not read them to their ends.
@@ -182,9 +184,15 @@ func (s *recoveryPass) putBack(_ wal.Entry, b causal.Batch) error {
 		}
 		return s.deliver(b)
 	}
-	if has, err := s.replica.Has(s.ctx, b.Original(0)); has || err != nil {
+	placed, err := s.salvage.Place(s.ctx, b)
+	if placed.Had || err != nil {
 		return err
 	}
+	return s.putBackOwn(placed)
+}
+
+func (s *recoveryPass) putBackOwn(placed replica.Salvaged) error {
+	b := placed.Batch
 	remake := s.remake
 	if remake && !s.covers(b.Needs) { // the dictionary's edit may be lost for good (R18)
 		var err error
@@ -195,10 +203,13 @@ func (s *recoveryPass) putBack(_ wal.Entry, b causal.Batch) error {
 		}
 	}
 	switch readiness := s.readiness(b); {
-	case readiness != causal.Ready && !remake:
+	case (readiness != causal.Ready || placed.Renamed) && !remake:
 		s.blocked = true
 		return nil
-	case readiness == causal.Early:
+	case readiness == causal.Early || placed.Renamed:
+		if err := s.salvage.Correct(s.ctx, placed); err != nil {
+			return err
+		}
 		b = s.copyOf(b)
 	}
 	for _, e := range b.Edits {
@@ -224,10 +235,10 @@ func (s *recoveryPass) deliver(b causal.Batch) error {
 // copyOf returns the copy of a batch, which may itself be one. Each unbroken
 // stretch of copies has an origin of its own, which no other pass takes up (R1).
 func (s *recoveryPass) copyOf(b causal.Batch) causal.Batch {
-	if b.Original(0) != s.nextOriginal {
+	if b.Original(0) != s.nextOriginal || b.Follows != 0 && b.Follows != s.nextLink {
 		s.nextCopy = causal.Dot{Origin: replica.DrawOrigin(b.First.Origin.Member()), Counter: 1}
 	}
 	b.First, b.Of = s.nextCopy, b.Original(0)
-	s.nextCopy, s.nextOriginal = b.Dot(len(b.Edits)), b.Original(len(b.Edits))
+	s.nextCopy, s.nextOriginal, s.nextLink = b.Dot(len(b.Edits)), b.Original(len(b.Edits)), b.Link()
 	return b
 }

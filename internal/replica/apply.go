@@ -60,6 +60,9 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		}
 		g.r.documents.narrow(&b.Edits[i], &effect.Change)
 		mistaken = append(mistaken, g.r.pending.meet(g.writes, b.Edits[i].Key, &effect.Change)...)
+		if b.IsCopy() {
+			mistaken = append(mistaken, g.r.pending.underFormerNames(b.Original(i))...)
+		}
 		g.record(b.Dot(i), &b.Edits[i], effect)
 		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
 	}

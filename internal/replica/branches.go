@@ -334,34 +334,53 @@ func (b *Branches) Judge(steps []Step) ([]causal.Finding, error) {
 	}
 	defer b.r.leave()
 	findings := make([]causal.Finding, len(steps))
-	if err := b.judgeByTrails(steps, findings); err != nil {
+	origin, had := steps[0].Origin, b.r.origins.committed()
+	err := b.judgeByTrails(steps, causal.Stretch{Origin: origin, Of: causal.Dot{Origin: origin, Counter: 1}}, findings)
+	for _, copies := range had.Copies {
+		if copies.Of.Origin == origin && steps[len(steps)-1].Digest.IsHash() { // or a copy's digests are not its original's
+			err = errors.Join(err, b.judgeByTrails(steps, copies, findings))
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
-	own := b.Heads(causal.Clock{steps[0].Origin: 1})
+	own := b.Heads(causal.Clock{origin: 1})
 	for i, s := range steps {
 		if len(own) > 0 && own[0].Counter == s.Counter {
 			findings[i] = s.Judge(own[0])
 		}
-		if findings[i] == causal.Unknown && s.Key != "" {
+		if findings[i] == causal.Unknown && s.Key != "" && had.Delivered(s.Dot) {
 			findings[i] = b.judgeByRecord(s)
 		}
 	}
 	return findings, nil
 }
 
-// judgeByTrails fills in the findings of the steps that a trail has. One that ends inside a batch here is of another branch.
-func (b *Branches) judgeByTrails(steps []Step, findings []causal.Finding) error {
-	i := 0
-	return b.r.store.Trails.From(steps[0].Dot, func(t causal.Trail) bool {
+// judgeByTrails fills in the findings of the steps that the trails of their carrier have. One that ends inside a batch here is of another branch.
+func (b *Branches) judgeByTrails(steps []Step, carrier causal.Stretch, findings []causal.Finding) error {
+	i, ahead := 0, carrier.Of.Counter-1
+	from := causal.Dot{Origin: carrier.Origin, Counter: max(steps[0].Counter, ahead+1) - ahead}
+	return b.r.store.Trails.From(from, func(t causal.Trail) bool {
 		for h := range t.Heads() {
-			for ; i < len(steps) && steps[i].Counter <= h.Counter; i++ {
-				if steps[i].Counter > t.After && steps[i].Digest != 0 {
+			for h.Counter += ahead; i < len(steps) && steps[i].Counter <= h.Counter; i++ {
+				if steps[i].Counter > t.After+ahead && steps[i].Digest != 0 && findings[i] == causal.Unknown {
 					findings[i] = steps[i].Judge(h)
 				}
 			}
 		}
 		return i < len(steps)
 	})
+}
+
+// Copied returns the last dot that a copy carries of each origin, where the originals have not come so far.
+func (b *Branches) Copied() causal.Clock {
+	had, copied := b.r.origins.committed(), causal.Clock{}
+	for _, s := range had.Copies {
+		if last := had.Copies.Original(causal.Dot{Origin: s.Origin, Counter: had.Last(s.Origin)}); !had.Delivered(last) {
+			copied.Raise(last)
+		}
+	}
+	return copied
 }
 
 // judgeByRecord looks for the step's edit, or for what it would have removed. This replica must cover its dot.

@@ -185,18 +185,19 @@ type preparedPatch struct {
 }
 
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
-func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover) *preparedPatch {
+func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover, foreign func(causal.Marked) bool) *preparedPatch {
 	p := &preparedPatch{origin: origin}
 	p.Drafted, p.refusal = doc.Prepare(document.Write{
 		Patch: op.Value, Context: op.Context, Blind: op.Blind, Dot: causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
-		Cover: cover, ValuesMax: d.r.opts.MaxSiblings, Loss: d.r.damage.lossOver(op.Key),
+		Cover: cover, Forks: d.r.branches.Forks(), Foreign: foreign, ValuesMax: d.r.opts.MaxSiblings, Loss: d.r.damage.lossOver(op.Key),
 	})
 	return p
 }
 
 // prepareSmall is prepare for a document that is small enough to merge with the write lock. The record may be nil.
 func (d documents) prepareSmall(op Op, record *store.Record, origin causal.Origin) (p *preparedPatch, err error) {
-	prepare := func(doc *document.Document) { p = d.prepare(op, doc, origin, d.r.history.Cover) }
+	foreign := func(seen causal.Marked) bool { return d.r.marks.foreign(seen, 0) }
+	prepare := func(doc *document.Document) { p = d.prepare(op, doc, origin, d.r.history.Cover, foreign) }
 	if doc := d.read.take(op.Key); doc != nil {
 		prepare(doc)
 		return p, nil

@@ -68,6 +68,18 @@ func (d *Damage) needsLog() bool {
 	return d.replay.found.Load() != d.Found()+1 && len(ownHoles(d.r.store)) > 0
 }
 
+// replayBeforeVoid finds any damage to the records, and puts back what the log has of them, since that is about to be dropped.
+func (d *Damage) replayBeforeVoid() error {
+	records := d.r.store.Remnants("")
+	for records.Valid() {
+		records.Next()
+	}
+	if err := records.Close(); err != nil {
+		return err
+	}
+	return d.ReplayLog()
+}
+
 // replayQuarantined does the same for the logs that were set aside, whose edits are the older. Such a log may stay
 // for long, so it leaves out what is stable: the edit that removed that may have left every log. It also leaves
 // out what has not been delivered, and a forked origin's edits, whose dots may now stand for others (R15).

@@ -87,8 +87,32 @@ func (m *marks) foreign(seen causal.Marked, held causal.Mark) bool {
 	if held != 0 {
 		return seen.Mark.Differs(held)
 	}
-	finding := m.judge(seen.Dot, seen.Mark)
-	return finding == causal.Parted || finding == causal.Unknown && m.r.branches.forks.Doubles(seen.Dot)
+	return doubtful(seen, m.judge(seen.Dot, seen.Mark), m.r.branches.forks)
+}
+
+// foreignByTrails is foreign for a version that the record does not hold. It needs no lock.
+func (m *marks) foreignByTrails(seen causal.Marked) bool {
+	end, _ := m.r.store.Trails.Reaching(seen.Dot)
+	return doubtful(seen, end.Digest.Link().Judge(seen.Mark), m.r.branches.Forks())
+}
+
+func doubtful(seen causal.Marked, finding causal.Finding, forks causal.Forks) bool {
+	return finding == causal.Parted || finding == causal.Unknown && forks.Doubles(seen.Dot)
+}
+
+// eclipsed reports whether some of a batch's dots have come as other edits', either those or these as copies. It would be taken for a duplicate.
+// Only hashes let a meeting find that fork, and only originals can be renamed.
+func (m *marks) eclipsed(b causal.Batch) bool {
+	if b.Hash == 0 || !b.IsCopy() && len(m.r.history.Copies) == 0 {
+		return false
+	}
+	for i := range b.Edits {
+		d := b.Original(i)
+		if carrier, covered := m.r.history.Carrier(d); covered && (carrier == d || !b.IsCopy()) && m.judge(d, b.Mark()) == causal.Parted {
+			return true
+		}
+	}
+	return false
 }
 
 // vet keeps a patch from depending on the recent versions of another branch, or the replicas that
@@ -146,7 +170,7 @@ func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
 // another name. That then stays pending under the name that it was given, or a state delta from here would pass its edit on without it.
 func (m *marks) find(key string, v causal.Marked) (meant causal.Dot, waits bool) {
 	var gone []causal.Dot
-	for _, name := range m.r.branches.forks.Names(v.Dot) {
+	for _, name := range m.r.branches.forks.Names(v.Dot, m.r.history.Copies) {
 		if !m.r.history.Covers(name) {
 			waits = true
 		} else if held := m.held(key, name); held == 0 {

@@ -98,9 +98,9 @@ type documentWorld struct {
 const worldDocument = document.Prefix + "wagon"
 
 func (d *depot) covers(dot causal.Dot) bool {
-	has, err := d.Has(d.ctx, dot)
-	must(d.t, err)
-	return has
+	must(d.t, d.lock.Lock(d.ctx))
+	defer d.lock.Unlock()
+	return d.history.Covers(dot)
 }
 
 func (w *documentWorld) Write(t *rapid.T) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -139,6 +140,23 @@ func (p *pendingRemovals) meet(b *store.Batch, key string, change *causal.Change
 	p.dots -= min(met, 1)
 	*change = change.Then(sum.Change())
 	return mistaken
+}
+
+// underFormerNames returns the removals that may mean a copy which edit recovery has renamed (R15). They must be settled.
+// The filter is no help, since it forgets the dots that have come.
+func (p *pendingRemovals) underFormerNames(d causal.Dot) (waiting []store.Waiting) {
+	for _, former := range p.r.branches.forks.Former(d) {
+		before := len(waiting)
+		waiting = slices.AppendSeq(waiting, maps.Keys(p.unsaved[former]))
+		p.check(p.r.store.Pending().Each(store.Waiting{Marked: causal.Marked{Dot: former}}, func(w store.Waiting) bool {
+			if w.Dot == former {
+				waiting = append(waiting, w)
+			}
+			return w.Dot == former
+		}))
+		p.dots = max(0, p.dots-min(len(waiting)-before, 1))
+	}
+	return waiting
 }
 
 // settle carries out pending removals whose dots are covered under some name, apart from those that await another branch.

@@ -279,7 +279,7 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 		if removal.Key != key {
 			continue
 		}
-		for _, removal.Dot = range p.r.branches.forks.Names(removal.Dot) {
+		for _, removal.Dot = range p.r.branches.forks.Names(removal.Dot, p.r.history.Copies) {
 			if !record.Mistaken(causal.Marked{Dot: removal.Dot, Mark: removal.Mark}) {
 				record = record.After(removal.Change())
 			}

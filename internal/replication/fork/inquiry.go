@@ -35,6 +35,14 @@ func (m *meeting) inquire() error {
 			return err
 		}
 	}
+	// No head speaks for the peer's copies, and those cannot be renamed.
+	for _, h := range m.own.heads {
+		if m.peer.copied[h.Origin] > 0 && h.Counter > theirs[h.Origin] && h.Digest.IsHash() {
+			if err := m.inquireInto(h.Origin, theirs[h.Origin], possible); err != nil {
+				return err
+			}
+		}
+	}
 	own, stable := m.replica.ClockOf(func(id causal.MemberID) bool { return id == m.self }), m.replica.Watermark()
 	own[m.replica.Origin()] += 0 // even if it has made nothing yet
 	for o, n := range own {
@@ -106,7 +114,7 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 	err := m.branches.Steps(head, func(step replica.Step) (err error) {
 		if page = append(page, step); len(page) == stepsMax || step.Counter == head.Counter {
 			pinger()
-			page, err = page[:0], m.ask(&q, page, theirs)
+			page, err = page[:0], m.ask(&q, page, max(theirs, m.peer.copied[o]))
 			pinger = wire.KeepOpen(m.ctx, m.conn, pingEvery)
 		}
 		return err
@@ -118,6 +126,8 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 		q.common = causal.Head{Dot: causal.Dot{Origin: o, Counter: q.stable}}
 	}
 	switch {
+	case q.parted.Counter > 0 && q.first.Counter > theirs: // only copies differ, so the peer cannot have been through the first
+		return m.giveUp(causal.NewFork(q.common, q.first, q.first))
 	case q.parted.Counter > 0:
 		return m.giveUp(causal.NewFork(q.common, q.first, q.parted))
 	case q.first.Counter > 0 && s == likely && q.common.Counter < theirs:
@@ -130,7 +140,7 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 
 func (m *meeting) giveUp(f causal.Fork) error { return m.branches.GiveUp(replica.Forked{Fork: f}) }
 
-// ask has the peer judge those of the steps that its clock covers.
+// ask has the peer judge those of the steps that it may cover.
 func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {
 	covered := slices.DeleteFunc(slices.Clone(steps), func(s replica.Step) bool { return s.Counter > theirs })
 	findings := make([]byte, len(steps))

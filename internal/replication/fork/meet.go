@@ -13,6 +13,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
@@ -23,10 +24,24 @@ type hello struct {
 	links int
 	heads []causal.Head
 	forks causal.Forks
+	// copied is how far copies go beyond the heads. It is sent since format 2.
+	copied causal.Clock
 }
 
-func (h hello) append(b []byte) []byte {
-	return h.forks.Append(appendHeads(codec.AppendUint(b, h.links), h.heads))
+func (h hello) append(b []byte, agreed int) []byte {
+	if b = h.forks.Append(appendHeads(codec.AppendUint(b, h.links), h.heads)); agreed >= format.Second {
+		b = h.copied.Append(b)
+	}
+	return b
+}
+
+func parseHello(payload []byte, agreed int) (hello, error) {
+	r := codec.NewReader(payload)
+	h := hello{links: int(r.Uint()), heads: causal.ReadHeads(r), forks: causal.ReadForks(r)}
+	if agreed >= format.Second {
+		h.copied = causal.ReadClock(r)
+	}
+	return h, r.Done()
 }
 
 func appendHeads(b []byte, heads []causal.Head) []byte {
@@ -59,7 +74,7 @@ type meeting struct {
 // If this end is to give up a branch, the replica has failed with replica.Forked.
 func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller bool, links int) (common causal.Clock, _ error) {
 	m := &meeting{ctx: ctx, conn: conn, replica: r, branches: r.Branches(), self: r.Origin().Member()}
-	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks()}
+	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks(), m.branches.Copied()}
 	steps := []func() error{m.greet, m.hearHello, m.listen, m.inquire, m.endTurn, m.listen}
 	if caller {
 		steps = []func() error{m.hearHello, m.greet, m.endTurn, m.listen, m.inquire, m.endTurn}
@@ -88,16 +103,15 @@ func (m *meeting) theirs() causal.Clock {
 	return theirs
 }
 
-func (m *meeting) greet() error { return m.conn.Send(wire.KindHeads, m.own.append(nil)) }
+func (m *meeting) greet() error { return m.conn.Send(wire.KindHeads, m.own.append(nil, m.conn.Format)) }
 
 func (m *meeting) hearHello() error {
 	payload, err := wire.Expect(m.conn, wire.KindHeads, wire.FrameBytesMax)
 	if err != nil {
 		return err
 	}
-	r := codec.NewReader(payload)
-	if m.peer = (hello{int(r.Uint()), causal.ReadHeads(r), causal.ReadForks(r)}); r.Done() != nil {
-		return codec.ErrMalformed
+	if m.peer, err = parseHello(payload, m.conn.Format); err != nil {
+		return err
 	}
 	for _, f := range m.peer.forks {
 		if held, err := m.branches.HoldsRenamed(f); err != nil {

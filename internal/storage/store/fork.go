@@ -65,6 +65,9 @@ func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made ca
 		}
 		f.Rename(p.Watermark)
 		f.Rename(p.Retiring)
+		if f.SparesCopies() {
+			return
+		}
 		p.Copies = slices.Clone(p.Copies)
 		for i := range p.Copies {
 			p.Copies[i].Of = f.Dot(p.Copies[i].Of)

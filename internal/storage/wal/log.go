@@ -72,7 +72,7 @@ type Options struct {
 	Memory int64 // bytes of recent entries
 	// First is the first position that the store lacks, and so the first of a new log.
 	First uint64
-	// VoidAt makes Open drop every entry, if the log ends there. The store must hold them all.
+	// VoidAt makes Open drop every entry but those of StageOwn, if the log ends there. The store must hold them all.
 	VoidAt uint64
 	// ReadOnly makes a log that can only be read, and writes nothing to open.
 	ReadOnly bool
@@ -142,13 +142,12 @@ func Open(opts Options) (*Log, error) {
 	}
 	l.window, l.kept = newStream(windowDir), newStream(keptDir)
 	// The store has every edit that has left the window.
-	if err := errors.Join(l.kept.open(1, witness{}, unknown), l.window.open(opts.First, readWitness(opts.FS, opts.Dir), opts.First-1)); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
+	err := l.window.open(opts.First, readWitness(opts.FS, opts.Dir), opts.First-1)
+	if err == nil {
+		err = l.openKept()
 	}
-	if l.window.last().next-1 == opts.VoidAt {
-		if err := errors.Join(l.kept.dropSealed(), l.window.dropSealed()); err != nil {
-			return nil, errors.Join(fmt.Errorf("drop the log's entries: %w", err), l.closeFiles())
-		}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
 	}
 	l.witness = openWitness(opts.FS, opts.Dir)
 	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))

@@ -1,0 +1,273 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// A machine is resumed from a snapshot of its memory and takes writes while it is cut off. Then its store loses its
+// manifests, or one bit of its log flips, so the log is set aside and read again. The writes that can be read must come back.
+func TestRecoveryKeepsTheWritesOfAResumedMachine(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*sim.Cluster, *sim.Member){"store": damageStore, "log": damageLog} {
+		t.Run("damage to the "+name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				a.Put("common", "x", nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				fill(a, 0, 200) // the first life
+				c.Converge()
+
+				c.Partition(a)
+				a.Revert(snapshot)
+				a.Put("before the damaged block", "acknowledged", nil)
+				seen := a.Put(wagon, "deleted by a tablet", a.Put(wagon, "overwritten", nil))
+				b.Delete(wagon, seen)
+				fill(a, 1000, 100)
+				a.Put("after the damaged block", "acknowledged", a.Put("after the damaged block", "overwritten", nil))
+				b.Delete("late", a.Put("late", "deleted by a tablet", nil))
+				c.Rounds(3)
+				a.PowerCut()
+				spoil(c, a)
+				a.Start()
+				c.Heal()
+				c.Rounds(3 * sim.ConvergeRounds)
+				c.Converge()
+				for _, key := range []string{"before the damaged block", "after the damaged block"} {
+					if len(b.Values(key)) != 1 {
+						t.Errorf("%q is lost; forks found: %d; files of the log that are still set aside: %d", key, a.Status().Forks, len(a.Disk.Files("salvage-")))
+					}
+				}
+				b.Want(wagon)
+				b.Want("late")
+				check(c, len(b.Values(key(0))) == 1 && len(b.Values(key(199))) == 1, "the first life's writes are not shown once")
+			})
+		})
+	}
+}
+
+// The first life of a machine recovers some edits from a damaged log, as copies. The machine is then resumed
+// from an earlier snapshot of its memory, and gives the dots of those edits to new writes. Both must be kept.
+func TestWritesSurviveThoughCopiesCarryTheirDots(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		c.Partition(a)
+		c.Rounds(7)
+		first := noise()
+		a.Put("the first life's first", string(first), nil)
+		c.Rounds(1)
+		a.Put("first life", "acknowledged", nil)
+		c.Rounds(3)
+		a.PowerCut()
+		flipEntryWith(c, a, first[:32])
+		a.Start()
+		c.Heal()
+		c.Await("the first life's write to spread", 2*sim.ConvergeRounds, func() bool { return len(b.Values("first life")) == 1 })
+		c.Converge()
+
+		c.Partition(a)
+		a.Revert(snapshot)
+		a.Put("the second life's first", "acknowledged", nil)
+		a.Put("second life", "acknowledged", nil)
+		c.Heal()
+		c.Rounds(3 * sim.ConvergeRounds)
+		for _, m := range c.Members {
+			for _, key := range []string{"first life", "second life"} {
+				if len(m.Values(key)) != 1 {
+					t.Errorf("%s lacks %q; all clocks are equal: %t; forks found: %d", m, key, c.Level(), m.Status().Forks)
+				}
+			}
+		}
+	})
+}
+
+// b is a bystander: it holds a branch of a's that must be renamed. It has also been cut off, and a block of
+// its store that holds unsent writes is damaged. Its log has them all, so they must come back.
+func TestARenameKeepsTheOnlyGoodCopyOfUnsentWrites(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, SpareUnsent: true}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, a, b)
+		a.Put("first life", "x", nil)
+		c.Converge(a, b)
+
+		c.Partition(b)
+		a.Revert(snapshot)
+		a.Put("second life", "x", nil)
+		c.Net.Mend(a, other)
+		c.Net.Mend(a, c.Members[3])
+
+		fill(b, 0, stocked) // acknowledged, and they have reached nobody
+		c.Must(b.Stop())
+		b.Start() // which flushes them to the store; the log keeps them too
+		c.Rounds(10)
+		rotAt(b, 50)
+		inDoubt := refusedKeys(c, b)
+		check(c, len(inDoubt) > 0, "the damage was not noticed")
+
+		c.Heal()
+		c.Rounds(4 * sim.ConvergeRounds)
+		if !sound(b) { // the runbook's next step
+			_, err := b.Node().AcceptLoss(c.T.Context())
+			c.Must(err)
+		}
+		c.Await("the damage to end", sim.ConvergeRounds, every(c.Members, sound))
+		c.Converge()
+		lost := slices.DeleteFunc(slices.Clone(inDoubt), func(key string) bool { return len(other.Values(key)) == 1 })
+		if len(lost) > 0 {
+			t.Fatalf("%d acknowledged writes are lost (%s to %s), though b's log was never damaged", len(lost), lost[0], lost[len(lost)-1])
+		}
+	})
+}
+
+// The damage comes after the rename, and before b's writes have left. One of those replaces a version of the renamed branch.
+func TestTheLogKeepsUnsentWritesThroughARename(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5, SpareUnsent: true}, func(c *sim.Cluster) {
+		a, b, friend := abc(c)
+		rest := c.Members[3:]
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, a, b, friend)
+		seen := a.Put(wagon, "first life", nil)
+		c.Converge(a, b, friend)
+		c.Partition(b)
+		c.Partition(friend)
+		a.Revert(snapshot)
+		a.Put("second life", "x", nil)
+		for _, m := range rest {
+			c.Net.Mend(a, m)
+		}
+		b.Put(wagon, "over it", seen)
+		fill(b, 0, stocked)
+		c.Rounds(10)
+
+		before := b.Node().Replica()
+		c.Net.Mend(b, rest[0])
+		for began := time.Now(); before.Failure() == nil; c.Sleep(time.Millisecond) {
+			check(c, time.Since(began) < time.Minute, "no fork was found")
+		}
+		isolate(c, b)
+		rotAt(b, 50)
+		check(c, len(refusedKeys(c, b)) > 0, "the damage was not noticed")
+		c.Heal()
+		c.Await("the damage to be repaired", 4*sim.ConvergeRounds, every(c.Members, sound))
+		mend(c)
+		friend.Want(wagon, "over it")
+		check(c, len(friend.Items()) == stocked+2, "%d records are left", len(friend.Items()))
+	})
+}
+
+func TestACounterIsExactThoughRecoveryBringsBackTheOtherLifesIncrements(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		set  bool
+		want string
+	}{"both add": {false, `{"km":1123}`}, "the second adds, sets and adds": {true, `{"km":108}`}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+				c.Converge()
+				c.Partition(a)
+				a.Revert(snapshot)
+				if a.Patch(wagon, `{"km":{"$inc":20}}`, nil); story.set {
+					a.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
+				}
+				a.Patch(wagon, `{"km":{"$inc":3}}`, nil)
+				c.Rounds(3)
+				a.PowerCut()
+				damageStore(c, a)
+				a.Start()
+				c.Heal()
+				c.Rounds(3 * sim.ConvergeRounds)
+				c.Converge()
+				b.WantDoc(wagon, story.want)
+			})
+		})
+	}
+}
+
+// The edits are made up, and come as if by links that were open before either did.
+func TestACopyAndAnotherLifesEditUnderOneDotAreBothKept(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		settle(c)
+		made := causal.Dot{Origin: replica.DrawOrigin(a.ID), Counter: 1}
+		for m, batch := range map[*sim.Member]causal.Batch{b: {First: made}, other: {First: causal.Dot{Origin: replica.DrawOrigin(a.ID), Counter: 1}, Of: made}} {
+			batch.Follows, batch.Edits = causal.FirstLink(made.Origin), []causal.Edit{{Key: wagon, Value: []byte(m.Name)}}
+			_, err := m.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
+			c.Must(err)
+		}
+		c.Rounds(sim.ConvergeRounds)
+		mend(c)
+		a.Want(wagon, "b", "c")
+	})
+}
+
+// forkedCounter has a add 1000, and then 100 in its first life and 20 in its second, each followed by a patch of another field.
+// It leaves a cut off, and returns what was read in the first life.
+func forkedCounter(c *sim.Cluster) causal.Context {
+	a := c.Members[0]
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	settle(c)
+	snapshot := a.Snapshot()
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Patch(wagon, `{"by":"first life"}`, nil)
+	c.Converge()
+	seen := a.Doc(wagon).Context
+	c.Partition(a)
+	a.Revert(snapshot)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	a.Patch(wagon, `{"at":"second life"}`, nil)
+	return seen
+}
+
+func TestASetThatWasReadBeforeAForkWasMendedReplacesWhatItSaw(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		forkedCounter(c)
+		seen := a.Doc(wagon).Context
+		mend(c)
+		a.Patch(wagon, `{"km":5}`, seen)
+		c.Converge()
+		b.WantDoc(wagon, `{"at":"second life","by":"first life","km":105}`)
+	})
+}
+
+func TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		seen := forkedCounter(c)
+		set := replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"km":5}`), Context: seen}
+		_, _, err := a.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{set}})
+		wantError(c, "the set", err, document.ErrReadAgain)
+		a.Patch(wagon, `{"by":"tablet"}`, seen)
+		mend(c)
+		b.WantDoc(wagon, `{"at":"second life","by":"tablet","km":1120}`)
+		a.Patch(wagon, `{"km":5}`, seen)
+		c.Converge()
+		b.WantDoc(wagon, `{"at":"second life","by":"tablet","km":25}`)
+	})
+}
