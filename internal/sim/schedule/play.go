@@ -3,6 +3,7 @@ package schedule
 import (
 	"errors"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
 	"depotledger.example/depot/internal/storage/disk"
@@ -116,13 +118,26 @@ func (p *play) spring() bool {
 		if len(p.ambushes) == 0 || !d.Up() {
 			continue
 		}
-		if incoming := d.Node().Replica().Transfers().Incoming(); incoming != nil && p.rand.IntN(2) == 0 {
+		if incoming := d.Node().Replica().Transfers().Incoming(); incoming != nil && p.inAmbush(d) {
 			p.ambushes[0](d, p.depots[incoming.Sender-1])
 			p.ambushes = p.ambushes[1:]
 			return true
 		}
 	}
 	return false
+}
+
+// inAmbush decides whether to strike now at a member that is staging a state delta.
+func (p *play) inAmbush(d *depot) bool {
+	if !p.schedule.splits {
+		return p.rand.IntN(2) == 0
+	}
+	var staged replica.IncomingProgress
+	if disk.Load(d.Disk.FS(), path.Join(sim.DataDir, replica.IncomingDir, "progress.json"), &staged) != nil || staged.Split.Key == "" {
+		return false
+	}
+	p.count(SplitAmbush)
+	return true
 }
 
 // watchWatermarks checks R10: with nobody expired, no watermark passes what a

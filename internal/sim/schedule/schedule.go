@@ -26,6 +26,8 @@ type Schedule struct {
 	events []event
 	// clogs says that its slow links can queue more than the bound's worth, which must go when they are mended.
 	clogs bool
+	// splits says that an ambush waits until the asker has staged some of a record, and not all.
+	splits bool
 	// reverts says that dots may be used twice, so that writes must be known by their values.
 	reverts bool
 }
@@ -118,6 +120,27 @@ func WideRecords(seed uint64) *Schedule {
 		Length: 30 * time.Second,
 	}
 	p.plan(slices.Concat(faults, transferFaults))
+	return p.Schedule
+}
+
+// SplitRecords returns a schedule of a seed in which such records are slow to send, and ambushes wait until one is split across chunks.
+// Members soon expire, so that many of the transfers are full resyncs.
+func SplitRecords(seed uint64) *Schedule {
+	p := planner{Rand: rand.New(rand.NewPCG(seed, 1919))}
+	p.Schedule = &Schedule{
+		Seed: seed,
+		Config: sim.Config{
+			Members: 3, Round: time.Second, Retention: oneOf(p.Rand, 6*time.Second, 12*time.Second),
+			LogLimit: wal.LimitMin, Memory: 2 << 20, RepairRate: 512 << 10,
+		},
+		Load:   Load{Pause: 100 * time.Millisecond, Keys: 6, Noise: 200, Wide: 140 << 10},
+		Length: 30 * time.Second,
+		splits: true,
+	}
+	p.plan(append(slices.Clip(transferFaults), (*planner).outage, (*planner).outage))
+	for range 4 {
+		p.ambush(p.between(0, p.Length))
+	}
 	return p.Schedule
 }
 

@@ -52,6 +52,10 @@ func TestSchedulesOfWideRecords(t *testing.T) {
 	playMany(t, schedule.WideRecords, (*schedules+4)/5, schedule.LongRead, schedule.StateDelta, schedule.FullResync)
 }
 
+func TestSchedulesOfSplitRecords(t *testing.T) {
+	playMany(t, schedule.SplitRecords, (*schedules+4)/5, schedule.SplitAmbush, schedule.Resume, schedule.IncomingAcrossRestart, schedule.FullResync)
+}
+
 func TestSchedulesOfRottingWideRecords(t *testing.T) {
 	playMany(t, schedule.RottingWideRecords, (*schedules+4)/5, schedule.LongRead, schedule.Damaged, schedule.RangeRepair)
 }

@@ -31,6 +31,9 @@ const (
 	DrainedRemoval        Path = "members drained and removed"
 	ForcedRemoval         Path = "members removed by force"
 
+	// Only the schedules of SplitRecords reach this.
+	SplitAmbush Path = "transfers struck with a record split across chunks"
+
 	// Only the schedules of Dictionaries reach this.
 	NewDictionary Path = "runs that came to use a second dictionary"
 
@@ -75,7 +78,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, Swept, SweptContext, Reopened, Fork, ExactDocument, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, ExactDocument, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()
