@@ -69,6 +69,7 @@ type IncomingProgress struct {
 	Split         store.Queued // the next key and its last dot staged, if only some have been (R19)
 	SplitBytes    int          // of that key so far
 	Read          uint64       // of Offer.Records
+	Bytes         int64        // received, which Offer.Bytes only estimates
 	Complete      bool
 	Chunks        int
 	PendingChunks []int // those that have some of the sender's pending removals
@@ -83,6 +84,7 @@ type IncomingProgress struct {
 type Transfers struct {
 	r        *Replica
 	incoming atomic.Pointer[IncomingDelta]
+	outgrown atomic.Pointer[outgrown]
 }
 
 // Transfers returns the replica's part in state deltas.
@@ -118,6 +120,7 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	if !offer.Copies.Fit(offer.Clock) {
 		return codec.ErrMalformed
 	}
+	offer.Bytes = max(offer.Bytes, s.r.transfers.bytesAtLeast())
 	if room := s.r.volume.Room(); offer.Bytes >= room {
 		return fmt.Errorf("%w: it needs %d bytes, and %d are free", ErrNoRoom, offer.Bytes, room)
 	}
@@ -167,6 +170,7 @@ func (s *IncomingDelta) Add(part Part) error {
 		return err
 	}
 	if s.r.volume.Full() {
+		s.noteOutgrown()
 		return ErrNoRoom
 	}
 	if err := s.openChunk(); err != nil {
@@ -202,14 +206,14 @@ func (s *IncomingDelta) Add(part Part) error {
 		return err
 	}
 	s.Through, s.Complete = max(s.Through, part.Through), part.Last
-	s.Read += uint64(part.Read)
+	s.Read, s.Bytes = s.Read+uint64(part.Read), s.Bytes+int64(part.Deltas.Size())
 	s.chunkBytes += part.Deltas.Size()
 	if s.SplitBytes += part.Deltas.Size(); s.Split.Key == "" {
 		s.SplitBytes = 0
 	} else if s.chunkBytes < s.SplitBytes/2 {
 		return nil // its chunks grow, since each is one more table that every read of it must visit
 	}
-	if part.Last || s.chunkBytes >= int(min(max(s.Offer.Bytes/32, min(s.Offer.Bytes/3, chunkBytesFair), chunkBytesMin), chunkBytesMax)) {
+	if whole := max(s.Offer.Bytes, s.Bytes); part.Last || s.chunkBytes >= int(min(max(whole/32, min(whole/3, chunkBytesFair), chunkBytesMin), chunkBytesMax)) {
 		return s.closeChunk()
 	}
 	return nil

@@ -162,3 +162,24 @@ func TestLargeCutsMakeNoLargePartOfAStateDeltaOrARepair(t *testing.T) {
 		t.Errorf("a repair's part of %d bytes", copied.Records.Size())
 	}
 }
+
+// A sender with a full disk has no snapshot, and opens its store anew for each connection.
+func TestAStoreThatHasBeenTrimmedSinceAnOfferIsNotTheSameMoment(t *testing.T) {
+	d := newDepot(t, 1)
+	offer := func() Offer {
+		must(t, errors.Join(d.Transfers().DropSnapshot("s"), d.Transfers().TakeSnapshot(d.ctx, "s")))
+		snapshot, err := d.Transfers().OpenSnapshot("s")
+		must(t, err)
+		defer snapshot.Close()
+		return snapshot.Offer(Ask{Full: true})
+	}
+	d.put(wagon, "x", nil)
+	d.delete(wagon)
+	first := offer()
+	if !first.SameMoment(offer()) {
+		t.Error("nothing has changed")
+	}
+	if d.stabilise(); first.SameMoment(offer()) {
+		t.Error("the tombstone may have gone, and the asker would not take its watermark")
+	}
+}

@@ -30,6 +30,7 @@ func (s *IncomingDelta) Install(ctx context.Context) error {
 	if err := s.queueAndInstall(ctx); err != nil {
 		return errors.Join(err, r.transfers.dequeueUninstalled())
 	}
+	r.transfers.outgrown.Store(nil)
 	if err := s.Discard(); err != nil {
 		return err
 	}
