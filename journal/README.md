@@ -298,3 +298,7 @@ Its status is `Fixed` or `Open`.
 | [C7: Edit recovery discards a resumed machine's writes](bug-c7-recovery-of-another-life.md) | 2027-01-05 | Fixed |
 | [C8: Copies hide a fork, and each side drops the other's write](bug-c8-copies-hide-a-fork.md) | 2027-01-05 | Fixed |
 | [C9: A rename drops the only good copy of unsent writes](bug-c9-rename-drops-the-log.md) | 2027-01-05 | Fixed |
+| [R1: One large write could stop all of a depot's edits on a slow line](bug-r1-large-write-slow-line.md) | 2027-01-05 | Fixed |
+| [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Fixed |
+| [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |
+| [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |

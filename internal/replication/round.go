@@ -31,6 +31,11 @@ func (g *Gossip) keepTicking() {
 			tick.Blocked = append(tick.Blocked, protocol.Blocked(w))
 		}
 		g.change(func() {
+			for peer, l := range g.links {
+				if l.conn.Crawling() {
+					tick.Crawling = append(tick.Crawling, peer)
+				}
+			}
 			g.core.Step(time.Now(), tick)
 			next = g.core.NextTick()
 		})

@@ -14,6 +14,9 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
+// turnLooks is how often in a round a link with a large batch looks whether it has its turn.
+const turnLooks = 20
+
 // A writer is the sending half of a link.
 type writer struct {
 	*link
@@ -26,6 +29,7 @@ type writer struct {
 	toldSightings  map[causal.MemberID]stability.Sighting
 	toldRevoked    map[string]bool
 	revokedAt      time.Time // when those were last reviewed
+	liveTurn       *stream.Turn
 	frame          []byte
 	linger         time.Duration
 	sentAt, pingAt time.Time
@@ -37,7 +41,8 @@ type writer struct {
 
 // write sends messages and edits as they come. An idle link sends at once, and a busy one after each linger.
 func (l *link) write(ctx context.Context) error {
-	w := &writer{link: l, turn: signal.NewMutex(), live: stream.NewLive(l.g.Replica), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
+	w := &writer{link: l, turn: signal.NewMutex(), liveTurn: l.g.turns.For(l.conn.Peer), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
+	w.live = stream.NewLive(l.g.Replica, w.liveTurn)
 	w.toldRevoked, w.toldSightings = map[string]bool{}, map[causal.MemberID]stability.Sighting{}
 	close(w.served)
 	defer func() {
@@ -61,8 +66,12 @@ func (l *link) write(ctx context.Context) error {
 		if !progress.AwaitsSync {
 			synced = nil
 		}
-		if untilPing := time.Until(w.pingAt); untilPing > 0 { // see package signal
-			timer.Reset(untilPing)
+		pause := time.Until(w.pingAt)
+		if progress.AwaitsTurn {
+			pause = min(pause, l.g.Round/turnLooks)
+		}
+		if pause > 0 { // see package signal
+			timer.Reset(pause)
 			select {
 			case <-appended:
 			case <-synced:
@@ -102,7 +111,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 			w.conn.Queue(wire.KindMessage, m.Append(nil, &w.clocks))
 		}
 		if len(w.frame) > 0 {
-			w.conn.Queue(wire.KindEdits, w.frame)
+			w.conn.Queue(wire.KindEdits, w.live.Pieces(w.frame)...)
 		} else if !sends {
 			w.conn.Queue(wire.KindPing, nil)
 		}
@@ -111,6 +120,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		w.queueDot(wire.KindHeld, answer)
 		w.sentAt, err = now, w.conn.Flush()
 		w.turn.Unlock()
+		w.liveTurn.Sent(err)
 	}
 	if w.pingAt = w.sentAt.Add(out.Heartbeat); cap(w.frame) > 2*stream.FrameBytes {
 		w.frame = nil
@@ -162,7 +172,7 @@ func (w *writer) newCatchUp(s *protocol.Subscription, urgent bool) *stream.Catch
 		kind = wire.KindSpool
 	}
 	opts := stream.Options{
-		Replica: g.Replica, Round: g.Round, Bandwidth: g.bandwidth, Read: &g.Counters.LogEditsRead,
+		Replica: g.Replica, Round: g.Round, Bandwidth: g.bandwidth, Turn: g.turns.For(w.conn.Peer), Read: &g.Counters.LogEditsRead,
 		Send: func(frame []byte) error { return w.sendOf(s.ID, kind, frame) },
 	}
 	if !urgent {
@@ -175,5 +185,6 @@ func (w *writer) newCatchUp(s *protocol.Subscription, urgent bool) *stream.Catch
 func (w *writer) sendOf(id uint64, kind byte, payload []byte) error {
 	w.turn.Lock()
 	defer w.turn.Unlock()
-	return w.conn.Send(kind, append(codec.AppendUint(nil, id), payload...))
+	w.conn.Queue(kind, codec.AppendUint(nil, id), payload)
+	return w.conn.Flush()
 }

@@ -32,12 +32,17 @@ type Network struct {
 
 // A path is one direction between two members.
 type path struct {
-	cut      bool
-	delay    time.Duration
+	*line
+	cut     bool
+	delay   time.Duration
+	sent    int64
+	changed signal.Broadcast
+}
+
+// A line carries the bytes of one path, or of several, in the order in which they were written.
+type line struct {
 	rate     int // bytes a second, or zero for no limit
 	busyTill time.Time
-	sent     int64
-	changed  signal.Broadcast
 }
 
 func newNetwork() *Network {
@@ -47,7 +52,7 @@ func newNetwork() *Network {
 func (n *Network) path(from, to *Member) *path {
 	key := [2]*Member{from, to}
 	if n.paths[key] == nil {
-		n.paths[key] = &path{delay: Delay}
+		n.paths[key] = &path{line: new(line), delay: Delay}
 	}
 	return n.paths[key]
 }
@@ -90,6 +95,16 @@ func (n *Network) Shape(a, b *Member, delay time.Duration, rate int) {
 	defer n.mu.Unlock()
 	for _, p := range []*path{n.path(a, b), n.path(b, a)} {
 		p.delay, p.rate = delay, rate
+	}
+}
+
+// ShareUplink puts all that a member sends to some others on one line, of so many bytes a second.
+func (n *Network) ShareUplink(from *Member, to []*Member, rate int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	shared := &line{rate: rate}
+	for _, m := range to {
+		n.path(from, m).line = shared
 	}
 }
 

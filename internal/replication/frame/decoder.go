@@ -42,7 +42,10 @@ func (d *Decoder) Batches(frame []byte) ([][]byte, error) {
 		}
 		d.ends = append(d.ends, len(d.plain))
 	}
-	batches, plain, start := make([][]byte, len(d.ends)), slices.Clone(d.plain), 0
+	batches, plain, start := make([][]byte, len(d.ends)), d.plain, 0
+	if cap(plain) <= reusedBytesMax {
+		plain = slices.Clone(plain)
+	}
 	for i, end := range d.ends {
 		batches[i], start = plain[start:end:end], end
 	}

@@ -14,7 +14,17 @@ type Encoder struct {
 	originNumbers []uint32 // a hash table of their numbers, in a quarter of what a map would take
 	authorNumbers map[string]int
 	batch         causal.Batch
+	loans         []loan
 }
+
+// A loan is a value that has been left out of a frame, and where it belongs.
+type loan struct {
+	at    int
+	value []byte
+}
+
+// loanBytesMin is the least that is worth a write of its own.
+const loanBytesMin = 1 << 10
 
 // Prefetch brings into the processor's cache what appending so many batches will look up, if they are enough to repay that.
 func (e *Encoder) Prefetch(batches int) {
@@ -26,9 +36,27 @@ func (e *Encoder) Prefetch(batches int) {
 }
 
 // Append appends to a frame an encoded batch, which must have been parsed once, as those in a log have.
-func (e *Encoder) Append(frame, encoded []byte) []byte {
+func (e *Encoder) Append(frame, encoded []byte) []byte { return e.append(frame, encoded, false) }
+
+// Lend is Append, but leaves the longer values where they are, for Pieces.
+func (e *Encoder) Lend(frame, encoded []byte) []byte { return e.append(frame, encoded, true) }
+
+// Lending reports whether the frame lacks some values.
+func (e *Encoder) Lending() bool { return len(e.loans) > 0 }
+
+// Pieces ends a frame, and returns it with the values that were lent in their places.
+func (e *Encoder) Pieces(frame []byte) (pieces [][]byte) {
+	from := 0
+	for _, l := range e.loans {
+		pieces, from = append(pieces, frame[from:l.at], l.value), l.at
+	}
+	e.loans = nil
+	return append(pieces, frame[from:])
+}
+
+func (e *Encoder) append(frame, encoded []byte, lend bool) []byte {
 	if e.authorNumbers == nil || e.full() {
-		*e = Encoder{originNumbers: make([]uint32, 16), authorNumbers: map[string]int{}}
+		*e = Encoder{originNumbers: make([]uint32, 16), authorNumbers: map[string]int{}, loans: e.loans}
 	}
 	b := &e.batch
 	if err := b.Parse(encoded); err != nil {
@@ -36,7 +64,7 @@ func (e *Encoder) Append(frame, encoded []byte) []byte {
 	}
 	frame = e.appendHeader(frame, b)
 	for i := range b.Edits {
-		frame = e.appendEdit(frame, &b.Edits[i])
+		frame = e.appendEdit(frame, &b.Edits[i], lend)
 	}
 	b.Reset()
 	return frame
@@ -119,7 +147,7 @@ func (e *Encoder) appendAuthor(frame, author []byte) (_ []byte, number int) {
 	return codec.AppendBytes(frame, author), len(e.authors)
 }
 
-func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit) []byte {
+func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit, lend bool) []byte {
 	value, sameHead := edit.Value, false
 	if len(value) >= headBytes {
 		if head := [headBytes]byte(value); head == e.head {
@@ -140,7 +168,10 @@ func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit) []byte {
 	if len(edit.Sums) > 0 {
 		frame = codec.AppendBytes(frame, edit.Sums)
 	}
-	if len(value) > 0 {
+	if lend && len(value) >= loanBytesMin {
+		frame = codec.AppendUint(frame, len(value))
+		e.loans = append(e.loans, loan{len(frame), value})
+	} else if len(value) > 0 {
 		frame = codec.AppendBytes(frame, value)
 	}
 	return frame

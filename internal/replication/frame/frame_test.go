@@ -139,3 +139,18 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestAFrameThatBorrowsItsValuesHasTheSameBytesAndNoCopyOfThem(t *testing.T) {
+	b := causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(1, 1), Counter: 1}}
+	for i, bytes := range []int{1 << 20, 10, 1 << 20} {
+		b.Edits = append(b.Edits, causal.Edit{Key: string(rune('a' + i)), Value: slices.Repeat([]byte{byte(i / 2)}, bytes)})
+	}
+	var copying, lending Encoder
+	encoded := b.Append(nil)
+	for range 2 {
+		frame := lending.Lend(nil, encoded)
+		if whole := slices.Concat(lending.Pieces(frame)...); len(frame) > 100 || !slices.Equal(whole, copying.Append(nil, encoded)) {
+			t.Errorf("%d bytes were copied, and the frame has %d", len(frame), len(whole))
+		}
+	}
+}

@@ -64,6 +64,8 @@ type Core struct {
 	status  Status // as the links are told it
 	round   round
 	lookAt  time.Time
+	// crawling says that a large frame is arriving slowly. It may well hold what this member lacks.
+	crawling bool
 
 	nodeState       NodeState
 	joining, halted bool
@@ -170,8 +172,11 @@ func (c *Core) NextTick() time.Time {
 // tick watches for origins that stand still, and a few times a round looks at everything else.
 func (c *Core) tick(e Tick) {
 	for _, l := range c.links {
-		l.silence = e.Silence(l.peer)
+		if l.silence = e.Silence(l.peer); c.load.patient() && slices.Contains(e.Crawling, l.peer) {
+			l.silence = 0 // its own bytes fill the line, and any other way would begin that frame again
+		}
 	}
+	c.crawling = len(e.Crawling) > 0
 	c.hedges.tick(e.Blocked)
 	c.repair.paceBacklogs()
 	if c.now.Before(c.lookAt) {

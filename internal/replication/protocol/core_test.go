@@ -333,3 +333,30 @@ func TestAMemberThatWasCutOffWithAnotherCatchesUpAtItsFirstSummary(t *testing.T)
 		}
 	}
 }
+
+func TestAMemberWhoseLineIsFullOfALargeFrameAsksNobodyElseForIt(t *testing.T) {
+	r := newRig(t)
+	for peer := causal.MemberID(2); peer <= 5; peer++ {
+		r.connect(peer, Status{}, nil)
+	}
+	r.pass(5 * r.Round)
+	for peer := causal.MemberID(3); peer <= 5; peer++ {
+		r.hear(peer, Message{Summary: &Summary{Clock: []causal.Dot{{Origin: causal.NewOrigin(2, 1), Counter: 1}}}})
+	}
+	for round := range 2 * r.PatientRounds {
+		r.at = r.at.Add(r.Round)
+		for peer := causal.MemberID(3); peer <= 5; peer++ { // their messages queue for longer and longer
+			r.step(Received{peer, Message{SentAt: r.at.Sub(r.link(peer).opened) - min(time.Duration(round)*r.Round/2, 2*r.Round)}})
+		}
+		silence := func(peer causal.MemberID) time.Duration {
+			return map[causal.MemberID]time.Duration{2: time.Duration(round%5) * r.Round}[peer]
+		}
+		r.step(Tick{Silence: silence, Crawling: []causal.MemberID{2}})
+		if r.step(Round{Round: stability.Round{Clock: r.clock.Clone()}, Spare: 1}); len(r.asked) > 0 || r.link(2).quiet {
+			t.Fatalf("in round %d it has asked %v, and takes the link for quiet: %t", round, r.sources(), r.link(2).quiet)
+		}
+	}
+	if r.pass(10 * r.Round); len(r.asked) == 0 {
+		t.Error("it asks nobody, though the frame has come and did not close the gap")
+	}
+}

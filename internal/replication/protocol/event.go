@@ -67,6 +67,8 @@ type (
 		// Silence returns how long a link has been waiting for a byte.
 		Silence func(peer causal.MemberID) time.Duration
 		Blocked []Blocked
+		// Crawling are the peers from which a large frame is arriving slowly.
+		Crawling []causal.MemberID
 	}
 
 	// Round is due once a round, as soon as the clock is durable, and after an install.

@@ -159,12 +159,12 @@ func (c *Core) judgeLag(l *link, clock causal.Clock) {
 		return
 	}
 	ahead, lag, patient := l.ahead.Beyond(clock), &l.lag, c.load.patient()
-	if lag.rounds++; clock.CoversAll(lag.oldest) {
+	if lag.rounds++; clock.CoversAll(lag.oldest) || patient && c.crawling { // a second copy would halve the speed of the first
 		lag.oldest, lag.rounds = ahead, 0
 	}
 	failing := lag.rounds >= c.PatientRounds || lag.rounds >= c.LagRounds && !patient
 	for origin, counter := range lag.lastRound {
-		failing = failing || counter > clock[origin] && clock[origin] == c.round.clock[origin] && !patient
+		failing = failing || counter > clock[origin] && clock[origin] == c.round.clock[origin] && !patient && !c.crawling
 	}
 	if lag.lastRound = ahead; failing && !l.intake.isBacklog() {
 		c.repair.overdue.Join(ahead)

@@ -24,11 +24,16 @@ type stream struct {
 	members *memberSet
 	// ordered says that nothing may pass an own edit.
 	ordered bool
+	// lends says that the values of a large batch are not copied into a frame.
+	lends bool
 
 	encoder frame.Encoder
 	unread  []wal.Entry
 	// unsynced are own edits, which may not leave until they are on this disk (R5).
 	unsynced []wal.Entry
+	// waiting are a large batch that has yet to get its turn, and those behind it. Nothing more is read meanwhile.
+	waiting []wal.Entry
+	turn    *Turn
 	// These count the edits that have been looked at, and put in frames.
 	read, sent uint64
 }
@@ -39,13 +44,19 @@ type limits struct {
 	sent           uint64
 }
 
-func (s *stream) full(frame []byte, l limits) bool { return len(frame) >= l.bytes || s.sent >= l.sent }
+func (s *stream) full(frame []byte, l limits) bool {
+	return len(frame) >= l.bytes || s.sent >= l.sent || s.encoder.Lending()
+}
 
 // next appends to frame the edits that can be sent now, and reports whether more may follow at once.
 func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 	// heldBackMax is how many own edits gather before a stream looks whether they are synced.
 	const heldBackMax = 256
+	frame = s.appendWaiting(frame, l)
 	for scanned := 0; !s.full(frame, l) && scanned < l.entries; scanned++ {
+		if len(s.waiting) > 0 {
+			return frame, false, nil
+		}
 		if len(s.unsynced) > heldBackMax || s.ordered && len(s.unsynced) > 0 {
 			if frame = s.appendSynced(frame, l); s.ordered && len(s.unsynced) > 0 {
 				return frame, false, nil
@@ -61,7 +72,9 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 			}
 		}
 		e := &s.unread[0]
-		s.unread, s.read = s.unread[1:], s.read+uint64(e.Edits)
+		if s.unread, s.read = s.unread[1:], s.read+uint64(e.Edits); len(s.unread) == 0 {
+			s.unread = nil // or it would hold a large batch while that is sent
+		}
 		if origin := e.First.Origin; !e.Hole() && s.wants(e) {
 			if s.has[origin] = e.Last().Counter; origin.Member() == s.self {
 				s.unsynced = append(s.unsynced, *e)
@@ -87,7 +100,27 @@ func (s *stream) prefetch() {
 }
 
 func (s *stream) append(frame []byte, e *wal.Entry) []byte {
+	if len(s.waiting) > 0 || !s.turn.take(len(e.Batch)) {
+		s.waiting = append(s.waiting, *e)
+		return frame
+	}
+	return s.encode(frame, e)
+}
+
+func (s *stream) appendWaiting(frame []byte, l limits) []byte {
+	n := 0
+	for ; n < len(s.waiting) && !s.full(frame, l) && s.turn.take(len(s.waiting[n].Batch)); n++ {
+		frame = s.encode(frame, &s.waiting[n])
+	}
+	s.waiting = slices.Delete(s.waiting, 0, n)
+	return frame
+}
+
+func (s *stream) encode(frame []byte, e *wal.Entry) []byte {
 	s.sent += uint64(e.Edits)
+	if s.lends && len(e.Batch) >= largeBytes {
+		return s.encoder.Lend(frame, e.Batch)
+	}
 	return s.encoder.Append(frame, e.Batch)
 }
 

@@ -29,6 +29,11 @@ type Conn struct {
 	out    sharedWriter
 	in     *bufio.Reader
 	queued []byte
+	// ahead goes before queued. It has the large payloads, which are not copied.
+	ahead [][]byte
+	room  *room
+	// leaveRoom, if set, ends the stay of the last frame.
+	leaveRoom func()
 	// onCallBack, if set, is told when the peer asks to be called.
 	onCallBack func()
 }
@@ -40,19 +45,30 @@ const (
 	bufferBytes = 128 << 10
 )
 
-func newConn(peer causal.MemberID, w *wire, secured io.ReadWriter) *Conn {
-	return &Conn{Peer: peer, wire: w, out: newSharedWriter(secured), in: bufio.NewReaderSize(secured, headerBytes)}
+func newConn(peer causal.MemberID, w *wire, r *room, secured io.ReadWriter) *Conn {
+	return &Conn{Peer: peer, wire: w, room: r, out: newSharedWriter(secured), in: bufio.NewReaderSize(secured, headerBytes)}
 }
 
 // Queue adds a frame to what the next Flush sends. The kinds from 253 up are taken by signals.
-func (c *Conn) Queue(kind byte, payload []byte) {
-	c.queued = codec.AppendBytes(append(c.queued, kind), payload)
+// The payload may be in pieces, which must not change until then.
+func (c *Conn) Queue(kind byte, payload ...[]byte) {
+	length := 0
+	for _, piece := range payload {
+		length += len(piece)
+	}
+	if c.queued = codec.AppendUint(append(c.queued, kind), length); length > 2*bufferBytes {
+		c.ahead, c.queued = append(append(c.ahead, c.queued), payload...), nil
+		return
+	}
+	for _, piece := range payload {
+		c.queued = append(c.queued, piece...)
+	}
 }
 
 // Flush sends the queued frames.
 func (c *Conn) Flush() error {
-	_, err := c.out.Write(c.queued)
-	if c.queued = c.queued[:0]; cap(c.queued) > 2*bufferBytes {
+	err := c.out.write(c.ahead, c.queued)
+	if c.ahead, c.queued = nil, c.queued[:0]; cap(c.queued) > 2*bufferBytes {
 		c.queued = nil
 	}
 	return err
@@ -66,13 +82,16 @@ func (c *Conn) Send(kind byte, payload []byte) error {
 
 // Interject sends an empty frame at once, between any that another goroutine sends.
 func (c *Conn) Interject(kind byte) error {
-	_, err := c.out.Write([]byte{kind, 0})
-	return err
+	return c.out.write(nil, []byte{kind, 0})
 }
 
 // Receive returns the next frame, whose payload the caller may keep. A frame
 // over bytesMax is an error, and memory is spent only as its bytes arrive.
 func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
+	if c.leaveRoom != nil {
+		c.leaveRoom()
+		c.leaveRoom = nil
+	}
 	if kind, err = c.readKind(); err != nil {
 		return 0, nil, err
 	}
@@ -82,6 +101,13 @@ func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
 	}
 	if length > uint64(bytesMax) {
 		return 0, nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", length, bytesMax)
+	}
+	if length > hugeBytes {
+		c.leaveRoom = c.room.enter(c.wire.timeout / 2)
+	}
+	if length >= bufferBytes {
+		c.wire.largeSince = time.Now()
+		defer func() { c.wire.endLarge(err) }()
 	}
 	payload, err = c.read(int(length))
 	return kind, payload, err
@@ -100,16 +126,19 @@ func (c *Conn) read(n int) (buf []byte, _ error) {
 	return buf, nil
 }
 
-// Silence returns for how long Receive has been waiting for a byte.
+// Silence returns for how long Receive has been waiting for a byte, unless the frame crawls on a line that has lately lost one.
 func (c *Conn) Silence() time.Duration {
-	if since := c.wire.waitingSince.Load(); since != 0 {
-		return time.Since(c.wire.opened) - time.Duration(since)
+	if c.wire.patient() {
+		return 0
 	}
-	return 0
+	return c.wire.waiting()
 }
 
+// Crawling reports whether a large frame is part-way in, and its bytes have been coming for some time.
+func (c *Conn) Crawling() bool { return c.wire.crawling.Load() }
+
 // Waited returns for how long in all Receive has waited for bytes.
-func (c *Conn) Waited() time.Duration { return time.Duration(c.wire.waited.Load()) + c.Silence() }
+func (c *Conn) Waited() time.Duration { return time.Duration(c.wire.waited.Load()) + c.wire.waiting() }
 
 // Traffic returns this connection's bytes on the wire so far.
 func (c *Conn) Traffic() *Traffic { return &c.wire.own }

@@ -8,11 +8,15 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-func bufferConn(stream *bytes.Buffer) *Conn { return newConn(1, nil, stream) }
+func bufferConn(stream *bytes.Buffer) *Conn {
+	return newConn(1, &wire{strain: new(strain)}, new(room), stream)
+}
 
 func TestFramesComeOutAsTheyWentIn(t *testing.T) {
 	var stream bytes.Buffer
@@ -54,6 +58,73 @@ func TestAWireFailsWhenItsPeerIsSilent(t *testing.T) {
 	if _, err := w.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the read gave %v", err)
 	}
+}
+
+const timeout = 5 * time.Second
+
+// pipe returns a connection of an endpoint's, and its other end.
+func (e *Endpoint) pipe(t *testing.T) (near *Conn, far net.Conn) {
+	socket, far := net.Pipe()
+	t.Cleanup(func() { far.Close() })
+	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, timeout: timeout, opened: time.Now()}
+	return newConn(1, w, &e.room, w), far
+}
+
+func TestALineThatHasLostASlowFrameIsPatientWithTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pieces, pieceBytes = 8, 32 << 10
+		var e Endpoint
+		receive := func() error {
+			c, far := e.pipe(t)
+			defer c.Close()
+			go func() {
+				_, err := far.Write(binary.AppendUvarint([]byte{1}, pieces*pieceBytes))
+				for i := 0; i < pieces && err == nil; i++ {
+					if time.Sleep(timeout / 2); i == pieces/2 {
+						time.Sleep(timeout)
+					}
+					if c.Silence() > timeout {
+						t.Error("its link would be replaced")
+					}
+					_, err = far.Write(make([]byte, pieceBytes))
+				}
+			}()
+			_, _, err := c.Receive(1 << 20)
+			return err
+		}
+		if first, second := receive(), receive(); first == nil || second != nil {
+			t.Errorf("the first try gave %v, and the second %v", first, second)
+		}
+		idle, _ := e.pipe(t)
+		began := time.Now()
+		if _, _, err := idle.Receive(1); err == nil || time.Since(began) != timeout {
+			t.Errorf("silence between frames gave %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestFewHugeFramesAreHeldAtOnceAndASlowOneKeepsNoneOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var e Endpoint
+		var held atomic.Int32
+		for range 3 * hugeMax {
+			c, far := e.pipe(t)
+			go func() {
+				_, _ = far.Write(append(binary.AppendUvarint([]byte{1}, hugeBytes+1), make([]byte, hugeBytes+1)...))
+			}()
+			go func() {
+				if _, _, err := c.Receive(2 * hugeBytes); err == nil {
+					held.Add(1)
+				}
+			}()
+		}
+		if synctest.Wait(); held.Load() != hugeMax {
+			t.Errorf("%d are held at once", held.Load())
+		}
+		if time.Sleep(2 * timeout); held.Load() != 3*hugeMax {
+			t.Errorf("only %d have come", held.Load())
+		}
+	})
 }
 
 func FuzzFrames(f *testing.F) {

@@ -41,6 +41,8 @@ type Endpoint struct {
 	Traffic                                Traffic
 
 	answering, calling handshakes
+	strain             strain
+	room               room
 }
 
 // Dial connects to a member, and to nobody else who may be at its address.
@@ -87,7 +89,7 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 	defer cancel()
 	config = config.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = protocols(e.Format), true
-	w := &wire{Conn: socket, total: &e.Traffic, timeout: e.Timeout, opened: time.Now()}
+	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, timeout: e.Timeout, opened: time.Now()}
 	secured := side(w, config)
 	var peer causal.MemberID
 	err := secured.HandshakeContext(ctx)
@@ -104,7 +106,7 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 		_ = socket.Close()
 		return nil, err
 	}
-	conn := newConn(peer, w, inFormat(agreed, secured))
+	conn := newConn(peer, w, &e.room, inFormat(agreed, secured))
 	conn.Format, conn.PeerName = agreed, secured.ConnectionState().PeerCertificates[0].Subject.CommonName
 	return conn, nil
 }

@@ -21,11 +21,17 @@ type sharedWriter struct {
 
 func newSharedWriter(to io.Writer) sharedWriter { return sharedWriter{to, signal.NewMutex()} }
 
-// Write must be given whole frames.
-func (w sharedWriter) Write(frames []byte) (int, error) {
+// write must be given what makes whole frames.
+func (w sharedWriter) write(ahead [][]byte, rest []byte) error {
 	w.turn.Lock()
 	defer w.turn.Unlock()
-	return w.to.Write(frames)
+	for _, piece := range ahead {
+		if _, err := w.to.Write(piece); err != nil {
+			return err
+		}
+	}
+	_, err := w.to.Write(rest)
+	return err
 }
 
 // signal sends one. It does not wait for the write, which ends with the connection at the latest.

@@ -10,6 +10,22 @@ import (
 // still sends, so reads find a dead one first.
 const writePatience = 12
 
+const (
+	// A large frame crawls once its bytes have been coming for one part in crawlShare of a timeout.
+	crawlShare = 5
+	// It is worth nothing until it is whole, and its own bytes fill a slow line's queues, so that each lost packet is a long silence.
+	// So for strainTimeouts after a member has lost one that crawled, it bears framePatience timeouts of silence within such a frame.
+	framePatience, strainTimeouts = 6, 60
+)
+
+// A strain remembers that a member's line has lately lost a frame that crawled.
+type strain struct{ until atomic.Pointer[time.Time] }
+
+func (s *strain) felt() bool {
+	until := s.until.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
 // Traffic counts bytes on the wire, encryption included.
 type Traffic struct{ Sent, Received atomic.Uint64 }
 
@@ -22,18 +38,47 @@ type wire struct {
 	opened       time.Time
 	waitingSince atomic.Int64 // after opened; zero when not reading
 	waited       atomic.Int64 // in the reads that have ended
+
+	strain     *strain
+	largeSince time.Time // zero unless a large frame is being read
+	crawling   atomic.Bool
 }
 
 func (w *wire) Read(p []byte) (n int, err error) {
 	now := time.Now()
 	w.waitingSince.Store(max(1, int64(now.Sub(w.opened))))
-	_ = w.SetReadDeadline(now.Add(w.timeout)) // fails only if the read will
-	n, err = w.Conn.Read(p)
+	timeout := w.timeout
+	if w.patient() {
+		timeout *= framePatience
+	}
+	_ = w.SetReadDeadline(now.Add(timeout)) // fails only if the read will
+	if n, err = w.Conn.Read(p); n > 0 && !w.largeSince.IsZero() {
+		w.crawling.Store(time.Since(w.largeSince) >= w.timeout/crawlShare)
+	}
 	w.waitingSince.Store(0)
 	w.waited.Add(int64(time.Since(now)))
 	w.own.Received.Add(uint64(n))
 	w.total.Received.Add(uint64(n))
 	return n, err
+}
+
+func (w *wire) patient() bool { return w.crawling.Load() && w.strain.felt() }
+
+// endLarge is told how the reading of a large frame ended.
+func (w *wire) endLarge(err error) {
+	if err != nil && w.crawling.Load() {
+		w.strain.until.Store(new(time.Now().Add(strainTimeouts * w.timeout)))
+	}
+	w.largeSince = time.Time{}
+	w.crawling.Store(false)
+}
+
+// waiting returns for how long a read has been waiting.
+func (w *wire) waiting() time.Duration {
+	if since := w.waitingSince.Load(); since != 0 {
+		return time.Since(w.opened) - time.Duration(since)
+	}
+	return 0
 }
 
 func (w *wire) Write(p []byte) (int, error) {

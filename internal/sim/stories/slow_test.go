@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -75,5 +76,45 @@ func TestAnAskerThatOnlyPingsDoesNotHoldItsSenderForEver(t *testing.T) {
 		a.Put(wagon, "x", nil)
 		c.Rounds(600)
 		settle(c, a, b)
+	})
+}
+
+// Sent to all its neighbours at once, the write leaves each link silent for longer than a link may be.
+func TestALargeWriteLeavesADepotOnASlowLine(t *testing.T) {
+	t.Parallel()
+	const photoBytes, rate = 512 << 10, 20 << 10
+	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
+		remote, others := c.Members[0], c.Members[1:]
+		settle(c)
+		c.Net.ShareUplink(remote, others, rate)
+		photo := make([]byte, photoBytes)
+		rand.Read(photo)
+		remote.Put(wagon+"/photo", string(photo), nil)
+		remote.Put(wagon, "pad replaced", nil)
+		c.Await("both writes to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, every(others, func(m *sim.Member) bool { return len(m.Values(wagon)) > 0 }))
+	})
+}
+
+// An offer goes by the average record, which is tiny here.
+func TestAStateDeltaThatOutgrowsItsOfferDoesNotFillTheDiskOverAndOver(t *testing.T) {
+	t.Parallel()
+	const photos, photoBytes = 40, 100 << 10
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, away := c.Members[0], c.Members[1]
+		fill(a, 0, 3000)
+		settle(c)
+		c.Partition(away)
+		photo := make([]byte, photoBytes)
+		for i := range photos {
+			rand.Read(photo)
+			a.Put(key(10_000+i), string(photo), nil)
+		}
+		away.Disk.SetCapacity(away.Disk.Used() + photos*photoBytes/2)
+		c.Heal()
+		c.Rounds(60)
+		received := away.Status().Repair.DeltaBytes
+		check(c, received > 0 && received < photos*photoBytes && has(away, "transfer_too_large"), "it has received %d bytes", received)
+		away.Disk.Mend()
+		c.Converge()
 	})
 }
