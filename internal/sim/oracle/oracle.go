@@ -261,7 +261,7 @@ func (o *Oracle) checkAncestors(e *edit, ancestors []causal.Dot, complete bool) 
 		if old != nil && (old.Delete || slices.Contains(e.replaces, a)) {
 			continue
 		} else if line == nil {
-			line = o.lineOf(e, ancestors)
+			line = o.lineOf(e)
 		}
 		if !line[a] {
 			return fmt.Errorf("%s claims to have replaced %s, which its writer never saw", e.dot, a)
@@ -275,18 +275,23 @@ func (o *Oracle) checkAncestors(e *edit, ancestors []causal.Dot, complete bool) 
 	return nil
 }
 
-// lineOf returns what an edit replaced, and what those did, however far back. A write replaces any tombstone
-// that its replica holds, and so may one of its ancestors have, without its writer having seen that.
-func (o *Oracle) lineOf(e *edit, ancestors []causal.Dot) map[causal.Dot]bool {
-	line, due := map[causal.Dot]bool{}, slices.Clone(e.replaces)
-	for _, other := range o.byKey[e.Key] {
-		if other.Delete && other != e && (slices.Contains(ancestors, other.dot) || e.batch.MadeUnder == nil || e.batch.MadeUnder.Covers(other.dot)) {
-			due = append(due, other.dot)
+// lineOf returns what an edit replaced, and what those did, however far back. Each also replaced any tombstone that its replica held.
+func (o *Oracle) lineOf(e *edit) map[causal.Dot]bool {
+	line, due := map[causal.Dot]bool{}, []*edit{e}
+	reach := func(old *edit) {
+		if old != nil && !line[old.dot] {
+			line[old.dot], due = true, append(due, old)
 		}
 	}
 	for ; len(due) > 0; due = due[1:] {
-		if old := o.edits[due[0]]; old != nil && !line[old.dot] {
-			line[old.dot], due = true, append(due, old.replaces...)
+		heir := due[0]
+		for _, dot := range heir.replaces {
+			reach(o.edits[dot])
+		}
+		for _, old := range o.byKey[e.Key] {
+			if under := heir.batch.MadeUnder; old.Delete && old != heir && (under == nil || under.Covers(old.dot)) {
+				reach(old)
+			}
 		}
 	}
 	return line
