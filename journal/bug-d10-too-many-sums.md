@@ -12,7 +12,7 @@ The growth remains. Folding bounded it, and [gave wrong totals](undo-folding.md)
 
 | running sums in one document | what happens | one counter of 600 depots that restart monthly | weekly |
 | --- | --- | --- | --- |
-| 26,000 since the last set | a set needs a document that is unchanged since its read | 43 months | 10 months |
+| 20,000 patches, one for each sum | a write that replaces anything needs a document that is unchanged since its read | 33 months | 8 months |
 | about 37,000 in one patch | that set is refused; a delete is not | 5 years | 14 months |
 | about 56,000, ever | no run can begin another sum | 8 years | 22 months |
 

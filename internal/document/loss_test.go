@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 )
@@ -81,4 +82,17 @@ func TestASetIsAConflictIfLaterFoldsMayNotGoOnFromTheOneThatItSaw(t *testing.T) 
 	d.crowdAndFold(100)
 	d.write(`{"n":5000}`, stocktake)
 	d.doubts()
+}
+
+// Leeds's backup has a later sum of a series that release 1.0 has folded.
+func TestASumThatGoesOnAfterAnOldFoldCountsOnce(t *testing.T) {
+	bugtest.ExpectFailure(t, "Folds1", "with 1 conflicts", func(t *testing.T) {
+		york, leeds := newDepot(t, 1), newDepot(t, 2)
+		leeds.write(`{"n":{"$inc":100}}`, nil)
+		york.take(leeds)
+		leeds.write(`{"n":{"$inc":20}}`, nil)
+		york.crowdAndFold(1)
+		york.take(leeds)
+		york.shows(`{"n":124}`)
+	})
 }
