@@ -303,3 +303,9 @@ Its status is `Fixed` or `Open`.
 | [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |
 | [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |
 | [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |
+| [S12: A member on a full disk forgot that it must not answer](bug-s12-full-disk-forgets-its-wait.md) | 2027-01-05 | Fixed |
+| [O8: A folder that was moved aside and back was trusted](bug-o8-folder-moved-aside-and-back.md) | 2027-01-05 | Fixed |
+| [P14: An old disk answers while it is cut off](bug-p14-disk-with-no-trace.md) | 2027-01-05 | Open |
+| [K6: A rolled-back disk on slow links answered before its neighbours had](bug-k6-slow-links-at-a-start.md) | 2027-01-05 | Fixed |
+| [O16: Peers that had restarted did not expose a rolled-back disk](bug-o16-restarted-peers-forget-reports.md) | 2027-01-05 | Fixed |
+| [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |

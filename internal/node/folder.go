@@ -24,7 +24,8 @@ const (
 	quarantinedLogPrefix, quarantinedStorePrefix = "salvage-", "damaged-store-"
 )
 
-// Found makes the data folder of a founder, whose first start is ready at once.
+// Found makes the data folder of a founder, whose first start is ready at once. A copy of it
+// may be a first start too, or a machine that has been rebuilt, so that waits for the other founders (R16).
 func Found(dataDir string) error { return FoundOn(vfs.Default, dataDir, format.Supported.Newest) }
 
 // FoundOn is Found on any file system, and in any format.
@@ -35,7 +36,11 @@ func FoundOn(files vfs.FS, dataDir string, inUse int) error {
 	if err := markFormat(files, dataDir, inUse); err != nil {
 		return err
 	}
-	return nodestate.New(files, dataDir, nodestate.State{}).Save()
+	marker, err := newMarker(files, dataDir)
+	if err != nil {
+		return err
+	}
+	return nodestate.New(files, dataDir, nodestate.State{Marker: marker}).Save()
 }
 
 // openFormat comes before anything judges or changes a folder, since a later format would look like damage.
@@ -94,11 +99,14 @@ func (f *folder) inspect() (err error) {
 	if err := f.checkMarker(); err != nil {
 		return err
 	}
+	if err := f.checkServed(); err != nil {
+		return err
+	}
 	f.nodeState.Change(func(s *nodestate.State) { s.Begin(f.opts.WallClock()) })
 	if err := f.saveNodeStateAtStart(); err != nil {
 		return err
 	}
-	f.renewMarker()
+	f.renewMarks()
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
-	"strings"
 
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
@@ -15,10 +14,7 @@ import (
 // copy of the folder does not match. A tool that puts an old copy back in place, as rsync
 // does, leaves alone the files that have not changed. So the marker is replaced by one of
 // another name at each start and stop, and every markerRounds between.
-const (
-	markerPrefix = "marker-"
-	markerRounds = 60
-)
+const markerRounds = 60
 
 // checkMarker notices a folder that is a copy.
 func (f *folder) checkMarker() error {
@@ -30,34 +26,43 @@ func (f *folder) checkMarker() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if identity != was.Marker.Identity {
-		f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Copied, nil })
+	if why := nodestate.Copied; identity != was.Marker.Identity {
+		if was.Stale == "" && !was.Used {
+			why = nodestate.Founding
+		}
+		f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = why, nil })
 	}
 	return nil
+}
+
+// newMarker makes one, which the node state has yet to name.
+func newMarker(files vfs.FS, dir string) (marker nodestate.Marker, err error) {
+	marker.Name = nodestate.MarkerPrefix + rand.Text()
+	if err = disk.WriteFile(files, files.PathJoin(dir, marker.Name), nil); err == nil {
+		marker.Identity, err = identify(files, files.PathJoin(dir, marker.Name))
+	}
+	return marker, err
 }
 
 // renewMarker removes the old marker only once the node state names the new one. If it
 // fails, as on a full disk, the old one still serves.
 func (f *folder) renewMarker() {
-	files, marker := f.opts.FS, nodestate.Marker{Name: markerPrefix + rand.Text()}
-	err := disk.WriteFile(files, f.path(marker.Name), nil)
-	if err == nil {
-		marker.Identity, err = identify(files, f.path(marker.Name))
-	}
+	marker, err := newMarker(f.opts.FS, f.opts.Dir)
 	if err == nil {
 		f.nodeState.Change(func(s *nodestate.State) { s.Marker = marker })
 		err = f.nodeState.Save()
 	}
+	if err == nil {
+		err = f.nodeState.RemoveMarkers(marker.Name)
+	}
 	if err != nil {
 		f.opts.Logger.Debug("cannot renew the data folder's marker", "error", err)
-		return
 	}
-	names, _ := files.List(f.opts.Dir) // or the next renewal removes them
-	for _, name := range names {
-		if strings.HasPrefix(name, markerPrefix) && name != marker.Name {
-			_ = files.Remove(f.path(name))
-		}
-	}
+}
+
+// markerSpent reports whether the marker was removed in place of a save, which has since been made.
+func (f *folder) markerSpent() bool {
+	return !disk.Exists(f.opts.FS, f.path(f.nodeState.Get().Marker.Name)) && f.nodeState.Save() == nil
 }
 
 // An Identifier is a file system that can tell a file from a copy of it. The

@@ -24,6 +24,7 @@ func TestAFolderThatIsPutBackInPlaceIsSeenToBeACopy(t *testing.T) {
 		f.nodeState, err = nodestate.Load(f.opts.FS, dir)
 		must(err)
 		must(f.checkMarker())
+		f.nodeState.Change(func(s *nodestate.State) { s.Used = true })
 		f.renewMarker()
 		return f.nodeState.Get().Stale
 	}

@@ -97,7 +97,7 @@ func (n *Node) Close() error {
 	n.incarnation.Load().replica.Interrupt()
 	n.keeper.Wait()
 	err := n.incarnation.Load().close()
-	n.folder.renewMarker()
+	n.folder.renewMarks()
 	return errors.Join(err, n.lock.Close())
 }
 
@@ -125,8 +125,8 @@ func (n *Node) keep(ctx context.Context) {
 			n.train(ctx, current)
 			n.retireOrigins(ctx, current)
 		}
-		if round%markerRounds == 0 {
-			n.folder.renewMarker()
+		if round%markerRounds == 0 || n.folder.markerSpent() {
+			n.folder.renewMarks()
 		}
 		log.update(n)
 		if !n.failure.Await(ctx, n.opts.GossipInterval-time.Since(began)) {
@@ -149,5 +149,5 @@ func (n *Node) Ready() bool {
 }
 
 // AwaitGreeting returns once a start has asked the peers in reach about its disk, which
-// takes two seconds at most. Calls about keys wait for that too.
+// takes two seconds at most, unless a call has connected by then. Calls about keys wait for that too.
 func (n *Node) AwaitGreeting() { n.incarnation.Load().gossip.Greeting.Wait() }

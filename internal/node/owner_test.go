@@ -69,7 +69,10 @@ func (m machine) remove(pattern string) {
 	}
 }
 
-func (m machine) asRelease1LeftIt() { m.remove("owner-*") }
+func (m machine) asRelease1LeftIt() {
+	m.remove("owner-*")
+	m.remove("../served-*")
+}
 
 // wantStale starts a member, and checks whether it doubts its disk.
 func (m machine) wantStale(id *identity.Identity, want bool) {
@@ -157,4 +160,30 @@ func TestARestoreRefusesAnotherOwnersFolder(t *testing.T) {
 	if err := node.Restore(m.data, id, bytes.NewReader(backup)); !errors.Is(err, node.ErrForeignFolder) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAFolderThatIsMovedAsideAndBackIsOldIfAnotherWasServedMeanwhile(t *testing.T) {
+	owner, _ := founders(t)
+	for _, anotherServed := range []bool{false, true} {
+		m := newMachine(t)
+		must(t, node.Found(m.data))
+		m.wantStale(owner, false)
+		must(t, os.Rename(m.data, m.data+".old"))
+		if anotherServed {
+			m.wantStale(owner, true)
+			must(t, os.Rename(m.data, m.data+".new"))
+		}
+		must(t, os.Rename(m.data+".old", m.data))
+		m.wantStale(owner, anotherServed)
+		m.wantStale(owner, anotherServed) // a restart does not make it forget
+	}
+}
+
+func TestWhatAnEarlierClusterLeftBesideTheFolderMakesNoFounderWait(t *testing.T) {
+	earlier, _ := founders(t)
+	owner, _ := founders(t)
+	m := newMachine(t)
+	m.wantStale(earlier, true)
+	must(t, errors.Join(os.Rename(m.data, m.data+".old"), node.Found(m.data)))
+	m.wantStale(owner, false)
 }

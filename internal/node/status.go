@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/node/scrub"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 )
@@ -124,15 +125,17 @@ func holdsBack(p replication.Peer) bool {
 	return !p.Expired && (p.Hops == 0 || p.Stalled || p.Behind > 0 || p.Uncounted)
 }
 
-func waitOf(view replication.View, members *roster.Roster) health.Wait {
-	w := health.Wait{Alone: len(view.Peers) == 0, Level: view.Poll.Covered+view.Poll.Waiting > 0 && len(view.Poll.Ahead) == 0 && !view.Refused}
+func waitOf(view replication.View, members *roster.Roster, why string) health.Wait {
+	w := health.Wait{Level: view.Poll.Covered+view.Poll.Waiting > 0 && len(view.Poll.Ahead) == 0 && !view.Refused}
 	for _, id := range view.Poll.Unheard {
 		w.Unheard = append(w.Unheard, members.Name(id))
 	}
 	for _, id := range view.Poll.Ahead {
 		w.Ahead = append(w.Ahead, members.Name(id))
 	}
-	w.AllWaiting = w.Level && view.Poll.Covered+len(w.Unheard) == 0
+	if why != nodestate.Founding { // which needs no whole member
+		w.Alone, w.AllWaiting = len(view.Peers) == 0, w.Level && view.Poll.Covered+len(w.Unheard) == 0
+	}
 	return w
 }
 
@@ -150,7 +153,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),
 	}
 	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.quarantined(quarantinedStorePrefix)
-	f.Wait = waitOf(view, members)
+	f.Wait = waitOf(view, members, disk.Stale)
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.unfinished.Load(), current.replica.RetriesInDoubt()
 	f.LogDamaged, f.QuarantinedFiles = current.replica.Log().Damaged(), int(current.editRecovery.kept.Load())

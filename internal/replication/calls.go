@@ -34,7 +34,10 @@ func (g *Gossip) dial(to causal.MemberID) {
 		if g.removed() {
 			kind = wire.KindRemovedLink
 		}
-		conn, hangUp, err := g.call(g.ctx, to, kind, []byte(g.Endpoint.Identity.Self().Address))
+		ended := func() {}
+		defer func() { ended() }()
+		ctx := transport.WhenConnected(g.ctx, func() { ended = g.Greeting.Connected(to) })
+		conn, hangUp, err := g.call(ctx, to, kind, []byte(g.Endpoint.Identity.Self().Address))
 		var detail []byte
 		if err == nil {
 			defer hangUp()
@@ -43,7 +46,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 		g.change(func() {
 			delete(g.dialer.dialing, to)
 			if g.dialer.otherProtocol[to] = errors.Is(err, transport.ErrOtherProtocol); err != nil {
-				g.Greeting.Heard(to)
+				g.Greeting.Missed(to)
 			}
 		})
 		if err == nil {
@@ -60,6 +63,7 @@ func (g *Gossip) acceptLink(conn *transport.Conn, address []byte) error {
 		return codec.ErrMalformed
 	}
 	g.Undeclared.note(g.Replica.Roster(), conn, string(address))
+	defer g.Greeting.Connected(conn.Peer)()
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return err
 	}

@@ -100,6 +100,9 @@ type Gossip struct {
 	rounds    lastRound
 }
 
+// linkSteps are what a call goes through before it brings a clock: the handshake, the request, and the comparing of digests.
+const linkSteps = 3
+
 // Start begins replicating, and takes peers' calls on ln until Close.
 func Start(opts Options, ln net.Listener) *Gossip {
 	g := &Gossip{
@@ -130,7 +133,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	})
 	g.change(func() {
 		g.setRoster(g.Replica.Roster())
-		g.Greeting = nodestate.NewGreeting(g.ctx, g.core.Neighbours())
+		g.Greeting = nodestate.NewGreeting(g.ctx, g.core.Neighbours(), linkSteps*g.Endpoint.Timeout)
 	})
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
@@ -142,6 +145,10 @@ func Start(opts Options, ln net.Listener) *Gossip {
 func (g *Gossip) Close() {
 	g.stop()
 	g.workers.Wait()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.tracker.RememberReports()
+	g.NodeState.Change(func(s *nodestate.State) { s.Stability = g.tracker.Memory() })
 }
 
 // step passes an event to the core, and does what that decides.

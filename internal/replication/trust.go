@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -10,6 +12,9 @@ import (
 
 // This file brings what peers and clients say to package nodestate, which decides
 // whether the member answers (R16). All but Ready, Distrust and saveNodeState need Gossip.mu.
+
+// listeningRounds is enough for a neighbour's call to time out, and for its next to bring its clock.
+const listeningRounds = 4
 
 // trust is what this incarnation has learned of its disk.
 type trust struct {
@@ -89,6 +94,9 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	if !logHeld.CoversAll(p.Ahead.OfMember(g.self)) {
 		g.markStale(nodestate.PeerAhead) // own edits leave only once they are on this disk, so it has lost some
 	}
+	if len(p.Ahead) > 0 && g.NodeState.Get().Stale == nodestate.Founding {
+		g.NodeState.Change(func(disk *nodestate.State) { disk.Stale = nodestate.Overtaken })
+	}
 	if !first {
 		return
 	}
@@ -109,6 +117,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 		return
 	}
 	e := nodestate.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}
+	e.Listened, e.Beat = time.Since(g.began) >= listeningRounds*g.Round, g.tracker.Stamp(g.self).Beat
 	for p := range g.core.Peers {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}

@@ -84,7 +84,21 @@ func newDisk() *Disk {
 func (d *Disk) FS() vfs.FS {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.files
+	return bare{d.files, d.serial}
+}
+
+// bare is a disk's files with no member running on them.
+type bare struct {
+	*vfstest.MemFS
+	serial string
+}
+
+// Identify implements node.Identifier.
+func (b bare) Identify(path string) (string, error) {
+	if _, err := b.Stat(path); err != nil {
+		return "", err
+	}
+	return b.serial, nil
 }
 
 // FailAt makes the next chosen op fail with an I/O error.
@@ -280,10 +294,10 @@ func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 // Identify implements node.Identifier.
-func (m *mount) Identify(string) (string, error) {
+func (m *mount) Identify(path string) (string, error) {
 	m.disk.mu.Lock()
 	defer m.disk.mu.Unlock()
-	return m.disk.serial, nil
+	return bare{m.MemFS, m.disk.serial}.Identify(path)
 }
 
 func (m *mount) Lock(name string) (lock io.Closer, err error) {

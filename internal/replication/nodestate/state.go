@@ -3,6 +3,8 @@
 package nodestate
 
 import (
+	"errors"
+	"strings"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -20,6 +22,9 @@ const (
 	Empty      = "the data folder was empty"
 	Restored   = "it was restored from a backup"
 	Copied     = "the data folder is a copy"
+	Founding   = "the data folder is a copy of the one that it was founded with"
+	Overtaken  = "the data folder is a copy of the one that it was founded with, and the cluster has begun"
+	PutBack    = "another data folder has been served here since this one"
 	Damaged    = "its data was damaged"
 	DamagedLog = "its log was damaged"
 	PeerAhead  = "a peer holds edits made here that this disk lacks"
@@ -43,6 +48,8 @@ type State struct {
 	// Began numbers the latest incarnation, and Mended is above the incarnations whose losses are known of.
 	Began  uint64 `json:"began,omitempty"`
 	Mended uint64 `json:"mended,omitempty"`
+	// MendedIn is the incarnation that raised Mended, which may be above it.
+	MendedIn uint64 `json:"mended_in,omitempty"`
 	// LevelAt is about when the node was last neither cut off nor catching up, in Unix seconds.
 	LevelAt int64 `json:"level_at,omitempty"`
 	// Used says that the log and the store have been made.
@@ -61,6 +68,9 @@ type State struct {
 	Stability stability.Memory `json:"stability"`
 }
 
+// MarkerPrefix begins the name of every marker.
+const MarkerPrefix = "marker-"
+
 // A Marker is a file's name, and what the file system knows it by.
 type Marker struct {
 	Name     string `json:"name"`
@@ -69,9 +79,10 @@ type Marker struct {
 
 // A File is a State and its place on the disk. It is safe for concurrent use.
 type File struct {
-	files  vfs.FS
-	path   string
-	saving signal.Mutex
+	files   vfs.FS
+	dir     string
+	saving  signal.Mutex
+	durable State // as last loaded or saved; saving guards it
 
 	mu             sync.Mutex
 	state          State
@@ -80,15 +91,19 @@ type File struct {
 
 // New returns the file in dir, with the given content, not yet saved.
 func New(files vfs.FS, dir string, s State) *File {
-	return &File{files: files, path: files.PathJoin(dir, FileName), saving: signal.NewMutex(), state: s, changes: 1}
+	return &File{files: files, dir: dir, saving: signal.NewMutex(), state: s, changes: 1}
 }
 
 // Load reads the file in dir.
 func Load(files vfs.FS, dir string) (*File, error) {
 	f := New(files, dir, State{})
 	f.saved = f.changes
-	return f, disk.Load(files, f.path, &f.state)
+	err := disk.Load(files, f.path(), &f.state)
+	f.durable = f.state
+	return f, err
 }
+
+func (f *File) path() string { return f.files.PathJoin(f.dir, FileName) }
 
 // Get returns the node state. Its slices and maps must not be changed.
 func (f *File) Get() State {
@@ -105,7 +120,8 @@ func (f *File) Change(change func(*State)) {
 	f.changes++
 }
 
-// Save makes every change so far durable. It does nothing if they are.
+// Save makes every change so far durable. It does nothing if they are. If it cannot record that
+// the member must not answer, it removes the marker, which needs no room, and which a start takes for an old disk.
 func (f *File) Save() error {
 	f.saving.Lock()
 	defer f.saving.Unlock()
@@ -115,9 +131,23 @@ func (f *File) Save() error {
 	if changes == f.saved {
 		return nil
 	}
-	if err := disk.Save(f.files, f.path, state); err != nil {
+	if err := disk.Save(f.files, f.path(), state); err != nil {
+		if state.Stale != "" && state.Stale != f.durable.Stale || !state.Whole() && f.durable.Whole() {
+			err = errors.Join(err, f.RemoveMarkers(""))
+		}
 		return err
 	}
-	f.saved = changes
+	f.saved, f.durable = changes, state
 	return nil
+}
+
+// RemoveMarkers durably removes all but the one that is named.
+func (f *File) RemoveMarkers(but string) error {
+	names, err := f.files.List(f.dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, MarkerPrefix) && name != but {
+			err = errors.Join(err, disk.RemoveAll(f.files, f.files.PathJoin(f.dir, name)))
+		}
+	}
+	return err
 }

@@ -48,10 +48,14 @@ func (s *State) Begin(wall time.Time) {
 
 // Forgiven reports whether an incarnation began before the disk was last made whole. If a client
 // has seen more of such an incarnation than the disk holds, that is old news.
-func (s State) Forgiven(began uint64) bool { return began < s.Mended }
+func (s State) Forgiven(began uint64) bool { return began < s.Mended && began != s.MendedIn }
 
 // Forgive makes Forgiven true of an incarnation, so that its sessions cause one wait at most.
-func (s *State) Forgive(began uint64) { s.Mended = max(s.Mended, began+1) }
+func (s *State) Forgive(began uint64) {
+	if s.Mended = max(s.Mended, began+1); began == s.MendedIn {
+		s.MendedIn = 0
+	}
+}
 
 // Evidence is what a waiting member knows at the end of a round.
 type Evidence struct {
@@ -61,6 +65,11 @@ type Evidence struct {
 	Poll stability.Poll
 	// LacksOwn says that a neighbour holds edits of this member that it does not.
 	LacksOwn bool
+	// Listened says that a member which this one does not know of has had time to call.
+	Listened bool
+	// Beat is that of its latest report. Beats start from the wall clock too, but peers keep
+	// them rising across a lost disk, so it is above that disk's incarnations though this clock is behind.
+	Beat uint64
 }
 
 // Review ends the waits that the evidence shows to be over.
@@ -68,7 +77,7 @@ type Evidence struct {
 // A stale disk has forgotten what it showed and acknowledged, and any one other disk may be the last to
 // hold that. So it waits for them all. It may also have forgotten members, and so may any other stale
 // disk, so one of them must be whole. But a damaged log may say just what has been forgotten, and once that is back
-// no other disk can hold more of it.
+// no other disk can hold more of it. And a cluster begins with none whole, if every founder is installed from a copy.
 //
 // A floor is normally just reached. But the edits in it may since have been lost with their
 // disks, so it also ends once a majority of the others vouch, or when every other member is waiting too.
@@ -81,7 +90,9 @@ func (s *State) Review(e Evidence) {
 		s.Floor = nil
 	}
 	restored := s.Stale == DamagedLog && len(s.LogHeld) > 0 && len(e.Cover.Lacking(s.LogHeld)) == 0
-	if s.Stale != "" && !e.LacksOwn && (restored || len(p.Unheard)+len(p.Ahead) == 0) && p.Covered > 0 {
-		s.Stale, s.LogHeld, s.Mended = "", nil, max(s.Mended, s.Began)
+	vouched := p.Covered > 0 || s.Stale == Founding && e.Listened
+	if s.Stale != "" && !e.LacksOwn && (restored || len(p.Unheard)+len(p.Ahead) == 0) && vouched {
+		s.Stale, s.LogHeld = "", nil
+		s.Mended, s.MendedIn = max(s.Mended, s.Began, e.Beat), s.Began
 	}
 }

@@ -96,7 +96,7 @@ func (c *Core) owe(l *link, clock, watermark []causal.Dot) {
 	if s := l.owed.Message.Summary; s != nil {
 		clock, watermark = joined(s.Clock, clock), joined(s.Watermark, watermark)
 	}
-	l.owed.Message.Summary = &Summary{clock, watermark, c.Tracker.View(l.peer).Delivered}
+	l.owed.Message.Summary = &Summary{clock, watermark, c.Tracker.Reported(l.peer)}
 	l.reportsDue, l.woken = true, true
 }
 

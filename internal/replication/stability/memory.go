@@ -15,6 +15,29 @@ type MemberState struct {
 	Resynced uint64        `json:"resynced,omitempty"`
 	// Sighted is the last beat that it is known to have made, once it has fallen silent.
 	Sighted uint64 `json:"sighted,omitempty"`
+	// Reported counts the edits that it had at a recent report, which would show it that its disk was rolled back (R16).
+	Reported uint64 `json:"reported,omitempty"`
+}
+
+// rememberRounds is how often Reported is brought up to date, since under load that costs a write.
+const rememberRounds = 5
+
+// Reported returns how many edits a member had at its last report, which may have come before this start.
+func (t *Tracker) Reported(id causal.MemberID) uint64 {
+	m := t.members[id]
+	if m == nil {
+		return 0
+	} else if m.stamp.Beat == 0 {
+		return m.Reported
+	}
+	return m.claims.delivered
+}
+
+// RememberReports puts every member's latest count into the Memory.
+func (t *Tracker) RememberReports() {
+	for id, m := range t.members {
+		m.Reported = t.Reported(id)
+	}
 }
 
 // Memory is what a Tracker keeps across restarts.

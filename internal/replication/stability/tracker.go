@@ -32,6 +32,7 @@ type Tracker struct {
 	// resynced is this member's claim; it is expired while declaredExpired is higher.
 	resynced, declaredExpired uint64
 
+	rememberedAt time.Time
 	reviewedAt   time.Time
 	retiredEdits uint64 // as of the last round
 	sending      sending
@@ -249,6 +250,9 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.reviewUnsent(r)
 	total := r.Clock.Total() + r.RetiredEdits
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
+	if t.due(&t.rememberedAt, r.Now, rememberRounds*t.round) {
+		t.RememberReports()
+	}
 	review := t.due(&t.reviewedAt, r.Now, t.reviewInterval())
 	if review {
 		t.expire(r, total)

@@ -45,6 +45,13 @@ type Endpoint struct {
 	room               room
 }
 
+type connectedKey struct{}
+
+// WhenConnected returns a context that makes Dial call connected before the handshake, once something has taken the call.
+func WhenConnected(ctx context.Context, connected func()) context.Context {
+	return context.WithValue(ctx, connectedKey{}, connected)
+}
+
 // Dial connects to a member, and to nobody else who may be at its address.
 func (e *Endpoint) Dial(ctx context.Context, to roster.Member) (*Conn, error) {
 	connecting, cancel := context.WithTimeout(ctx, e.ConnectTimeout)
@@ -52,6 +59,9 @@ func (e *Endpoint) Dial(ctx context.Context, to roster.Member) (*Conn, error) {
 	socket, err := e.Network.Dial(connecting, to.Address)
 	if err != nil {
 		return nil, err
+	}
+	if connected, ok := ctx.Value(connectedKey{}).(func()); ok {
+		connected()
 	}
 	e.calling.begin(socket, callingMax)
 	defer e.calling.end(socket)

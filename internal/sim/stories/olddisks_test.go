@@ -1,9 +1,14 @@
 package stories
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -136,5 +141,250 @@ func TestDisksThatAreAllOldSayThatOneMustBeToldToAnswer(t *testing.T) {
 		check(c, saysOfItsWait(a, "start one of them once with --accept-stale-data"), "it says %v", a.Status().Conditions)
 		c.Heal()
 		c.Converge()
+	})
+}
+
+func TestAFullDiskRemembersThatItsMemberMustNotAnswer(t *testing.T) {
+	t.Parallel()
+	for name, fallBehind := range map[string]func(c *sim.Cluster, m *sim.Member){
+		"its disk is old": func(c *sim.Cluster, m *sim.Member) { rolledBack(c, m) },
+		"it has expired":  func(c *sim.Cluster, m *sim.Member) { deleteBehindTheirBacks(c, m) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				fallBehind(c, a)
+				c.Rounds(10)
+				a.Disk.SetCapacity(1)
+				c.Rounds(2)
+				c.Heal()
+				c.Await("it to stop answering", sim.ConvergeRounds, func() bool { return !a.Node().Ready() })
+				c.Rounds(1)
+				c.Partition(a)
+				a.PowerCut()
+				a.Start()
+				staysSilent(c, 10, a)
+
+				a.Disk.Mend()
+				c.Heal()
+				c.Converge()
+			})
+		})
+	}
+}
+
+// It gave up its marker to remember the wait, and a start that finds none would wait again.
+func TestADiskThatWasFullWhileItWaitedIsTrustedOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		session := rolledBack(c, a)
+		c.Rounds(3)
+		a.Disk.SetCapacity(1)
+		_, err := tryRead(c, a, session)
+		wantError(c, "the pinned client's read", err, node.ErrSyncing)
+		a.Disk.Mend()
+		c.Heal()
+		c.Converge()
+		c.Rounds(2)
+		c.Partition(a)
+		a.PowerCut()
+		a.Start()
+		a.Want(wagon, "before the rollback")
+	})
+}
+
+// installCopy gives a member a copy of a founder's folder, as on a machine that is new or has been rebuilt.
+func installCopy(c *sim.Cluster, m *sim.Member) {
+	m.Wipe()
+	c.Must(node.FoundOn(m.Disk.FS(), sim.DataDir, c.Config.Formats.Newest))
+	m.RollBack(m.Disk.Image().Copied())
+}
+
+func TestACopyOfAFoundingFolderCatchesUpBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "cracked wheel", nil)
+		c.Converge()
+		installCopy(c, a)
+		c.Partition(a)
+		for range 2 {
+			a.PowerCut()
+			a.Start()
+			staysSilent(c, 10, a)
+		}
+		c.Heal()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		a.Want(wagon, "cracked wheel")
+	})
+}
+
+func TestFoundersThatAreAllInstalledFromCopiesBeginByThemselves(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{1, 2, 3, 12} {
+		sim.Run(t, sim.Config{Members: members}, func(c *sim.Cluster) {
+			for _, m := range c.Members {
+				installCopy(c, m)
+			}
+			for _, m := range c.Members {
+				m.Start()
+			}
+			l := load{c: c}
+			l.run("all to be ready", sim.ConvergeRounds, every(c.Members, func(m *sim.Member) bool { return m.Node().Ready() }))
+			c.Converge()
+			l.wantAt(c.Members[0])
+		})
+	}
+}
+
+// Its peer's records show that this is no first start, and both have forgotten the member that joined.
+func TestACopyOfAFoundingFolderDoesNotBeginAClusterThatHasRecords(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		b.Put(wagon, "x", nil)
+		backup := b.Backup()
+		c.Join(a)
+		c.Converge()
+		c.Partition(a, b)
+		installCopy(c, a)
+		b.Restore(backup)
+		a.Start()
+		b.Start()
+		staysSilent(c, sim.ConvergeRounds, a, b)
+	})
+}
+
+// rebuildSoleFounder grows a cluster of one, and then starts its founder on a copy of its founding folder.
+func rebuildSoleFounder(c *sim.Cluster, cutOff bool) *sim.Member {
+	a := c.Members[0]
+	a.Put(wagon, "x", nil)
+	c.Join(a)
+	c.Converge()
+	if installCopy(c, a); cutOff {
+		c.Partition(a)
+	}
+	a.Start()
+	return a
+}
+
+// showsOnly checks that a member shows a value whenever it answers.
+func showsOnly(c *sim.Cluster, m *sim.Member, value string) {
+	always(c, sim.ConvergeRounds, func(ready *sim.Member) {
+		if ready == m {
+			check(c, slices.Equal(m.Values(wagon), []string{value}), "it answered from an old disk")
+		}
+	})
+}
+
+func TestASoleFounderThatIsRebuiltGivesLaterMembersTimeToCall(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		showsOnly(c, rebuildSoleFounder(c, false), "x")
+		c.Converge()
+	})
+}
+
+// Each of these disks is, byte for byte, one that must answer: after a restart, or at a cluster's first start.
+func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		members int
+		story   func(*sim.Cluster)
+	}{
+		"an image": {3, func(c *sim.Cluster) {
+			rolledBack(c, c.Members[0])
+			showsOnly(c, c.Members[0], "before the rollback")
+		}},
+		"every founder is rebuilt": {1, func(c *sim.Cluster) { showsOnly(c, rebuildSoleFounder(c, true), "x") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bugtest.ExpectFailure(t, "P14", "it answered from an old disk", func(t *testing.T) { sim.Run(t, sim.Config{Members: c.members}, c.story) })
+		})
+	}
+}
+
+func TestAStartWaitsForNeighboursWhoseCallsHaveConnected(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		seen := a.Put(wagon, "fit", nil)
+		settle(c)
+		old := a.Disk.Image()
+		a.Put(wagon, "cracked wheel", seen)
+		settle(c)
+		for _, peer := range c.Members[1:] {
+			c.Net.Shape(a, peer, 350*time.Millisecond, 0) // as by satellite
+		}
+		a.RollBack(old)
+		a.Start()
+		showsOnly(c, a, "cracked wheel")
+		c.Converge()
+	})
+}
+
+// The member has made no edit, and nothing is trimmed, so only its last report shows the rollback.
+func TestPeersThatHaveRestartedStillExposeARollback(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(c *sim.Cluster){
+		"stopped": func(c *sim.Cluster) {
+			for _, m := range c.Up() {
+				c.Must(m.Stop())
+			}
+		},
+		"lost power": func(c *sim.Cluster) {
+			c.Rounds(6)
+			for _, m := range c.Up() {
+				m.PowerCut()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, reader, away := abc(c)
+				settle(c)
+				c.Must(away.Stop())
+				old := reader.Disk.Image()
+				fill(a, 0, 1000)
+				c.Converge()
+				c.Rounds(2)
+				stop(c)
+				a.Start()
+				reader.RollBack(old)
+				reader.Start()
+				_, err := tryRead(c, reader, replica.Session{})
+				wantError(c, "its first read", err, node.ErrSyncing)
+			})
+		})
+	}
+}
+
+func TestARefillUnderAClockThatIsBehindForgivesTheLostDisksSessionsAndNoLaterOne(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "x", nil)
+		inADrawer, _ := tryRead(c, a, replica.Session{})
+		settle(c)
+		a.Wipe()
+		a.SetWallClock(-24 * time.Hour)
+		a.Start()
+		settle(c)
+		c.Rounds(1)
+		refilled := a.Disk.Image()
+		a.Put("later", "x", nil)
+		later, _ := tryRead(c, a, replica.Session{})
+
+		c.Partition(a)
+		a.RollBack(refilled)
+		a.Start()
+		_, err := tryRead(c, a, inADrawer)
+		wantError(c, "the old tablet's read", err, replica.ErrSessionLost)
+		_, err = tryRead(c, a, later)
+		wantError(c, "a read that shows a new loss", err, node.ErrSyncing)
 	})
 }

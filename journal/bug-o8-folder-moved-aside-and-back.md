@@ -1,0 +1,11 @@
+# O8: A folder that was moved aside and back was trusted
+
+2027-01-05. Fixed.
+
+The runbook moves `data` aside and refills the member. If the old folder was moved back, its marker came with it, so the member answered from it while cut off.
+
+An empty file beside the folder now names the one that this member last served, by the inode and birth time of its [owner file](bug-o4-another-clusters-folder.md). Any other is an old disk. A number would have needed a clock to keep it rising across
+a lost disk. The folder's own change time was rejected, since `chown` changes that too.
+
+`TestAFolderThatIsMovedAsideAndBackIsOldIfAnotherWasServedMeanwhile` shows it. It costs one empty file, and needs the member to be able to write beside its `data/`, as the package and the image let it.
+If the member's whole folder goes back, with that file in it, it is [an image](bug-p14-disk-with-no-trace.md).
