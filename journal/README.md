@@ -309,3 +309,5 @@ Its status is `Fixed` or `Open`.
 | [K6: A rolled-back disk on slow links answered before its neighbours had](bug-k6-slow-links-at-a-start.md) | 2027-01-05 | Fixed |
 | [O16: Peers that had restarted did not expose a rolled-back disk](bug-o16-restarted-peers-forget-reports.md) | 2027-01-05 | Fixed |
 | [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
+| [C13: Marks that agree, and gaps in the trails](bug-c13-hashes-and-trails.md) | 2027-01-05 | Fixed |
+| [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Open |

@@ -33,6 +33,7 @@ func (n *Node) startUpkeep(current *incarnation) {
 	u.ctx, u.stop = context.WithCancel(context.Background())
 	u.workers.Go(func() { u.scrubber.Run(u.ctx) })
 	u.workers.Go(func() { u.repairer.Run(u.ctx) })
+	u.workers.Go(func() { u.repairer.RepairTrails(u.ctx) })
 }
 
 func (u *upkeep) close() {

@@ -164,3 +164,11 @@ func (n *Node) rename(old *incarnation, forked replica.Forked) error {
 	}
 	return n.open(n.opts.AcceptStaleData)
 }
+
+// tellDoubt says so when a meeting has had to take some own edits for those that the peer holds under their dots (R15).
+func (n *Node) tellDoubt(current *incarnation) {
+	if after := current.replica.Branches().TakeDoubt(); after != nil {
+		n.opts.Logger.Warn("this disk's last edits are too old to compare with the other members', and are taken to be the same", "after", after.String(),
+			"action", "if this machine was resumed from a snapshot of its memory, enter again what was written to it since")
+	}
+}

@@ -129,6 +129,7 @@ func (n *Node) keep(ctx context.Context) {
 			n.folder.renewMarks()
 		}
 		log.update(n)
+		n.tellDoubt(current)
 		if !n.failure.Await(ctx, n.opts.GossipInterval-time.Since(began)) {
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -23,10 +24,13 @@ type Branches struct {
 	forks   causal.Forks                    // as in the store; needs the write lock
 	renamed bool                            // just before it was opened
 	local   *Source
+	doubt   atomic.Pointer[causal.Dot]
 
 	mu sync.Mutex
 	// left has the last counter that this process made of each origin that it gave up on a sign of a resume.
 	left causal.Clock
+	// saved is what the store has of that, from earlier processes too.
+	saved causal.Clock
 }
 
 // Branches returns what the replica knows of which edits its dots stand for.
@@ -195,6 +199,35 @@ func (b *Branches) Renew() {
 	b.r.Inspect(func(clock causal.Clock) { b.left[origin] = clock[origin] })
 }
 
+func (b *Branches) load() (err error) {
+	b.saved, err = b.r.store.Left()
+	return err
+}
+
+// saveLeft makes the signs of a resume outlast a restart, for as long as the edits that they cast doubt on are not stable. It is part of housekeeping.
+func (b *Branches) saveLeft() {
+	r := b.r
+	b.mu.Lock()
+	doubted := b.saved.Clone()
+	doubted.Join(b.left)
+	doubted = r.origins.With(r.Watermark()).Lacking(doubted)
+	known := b.saved.CoversAll(doubted)
+	b.mu.Unlock()
+	ctx, cancel := context.WithTimeout(r.ctx, r.opts.Round) // housekeeping must go on while the disk is full
+	defer cancel()
+	if known || r.lock.Lock(ctx) != nil {
+		return
+	}
+	writes := r.store.NewBatch()
+	writes.SaveLeft(doubted)
+	writes.Commit(0)
+	if r.lock.Unlock(); r.store.Flush(ctx) == nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.saved = doubted
+	}
+}
+
 // heed leaves the present origin on proof in a write's contexts: a dot of it that it has yet to make. It
 // also leaves one that is known to have forked, whose every later dot would be in doubt. It needs the write lock.
 func (b *Branches) heed(ops []Op) {
@@ -210,28 +243,31 @@ func (b *Branches) heed(ops []Op) {
 	}
 }
 
-// leave renews the origin if it is the present one. It returns the last counter that this process made
-// there, if it has left it on a sign of a resume. It needs the write lock.
-func (b *Branches) leave(origin causal.Origin) (made uint64, left bool) {
-	if origin == b.r.Origin() {
-		b.Renew()
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	made, left = b.left[origin]
-	return made, left
-}
-
-// Resumed is told that a peer holds more of an origin, or has seen it end. It reports whether that proves that
-// this process was resumed, and that its last edits there may be a branch of their own. It then makes no more.
-func (b *Branches) Resumed(ctx context.Context, origin causal.Origin) (bool, error) {
+// Resumed is told how much a peer holds of an origin, when that is more than is held here, or the peer has seen it end. It reports whether
+// that proves that the process which made it was resumed, and that its last edits may be a branch of their own. This one then makes no more.
+func (b *Branches) Resumed(ctx context.Context, theirs causal.Dot) (bool, error) {
 	if err := b.r.lock.Lock(ctx); err != nil {
 		return false, err
 	}
 	defer b.r.lock.Unlock()
-	made, left := b.leave(origin)
-	return left && made == b.r.history.Clock[origin], nil
+	if theirs.Origin == b.r.Origin() {
+		b.Renew()
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	held := b.r.history.Clock[theirs.Origin]
+	if made, left := b.left[theirs.Origin]; left {
+		return made == held, nil
+	}
+	// This may be an old copy of the disk of a process that was only suspended, but then no peer would hold more.
+	return held > 0 && b.saved[theirs.Origin] == held && theirs.Counter > held, nil
 }
+
+// Doubt notes that nothing could say whether this member's edits after a dot are those that a peer holds.
+func (b *Branches) Doubt(after causal.Dot) { b.doubt.Store(&after) }
+
+// TakeDoubt returns the last that was noted, once, or nil.
+func (b *Branches) TakeDoubt() *causal.Dot { return b.doubt.Swap(nil) }
 
 // A Step is one batch of an origin, with what a peer could recognise it by, if its trails no longer have it.
 type Step struct {

@@ -143,6 +143,9 @@ func (d *Damage) mendTables() error {
 	s := d.r.store
 	mended, err := s.MendTables()
 	for known := s.Holes(); err == nil && known.InQueue(); known, mended = s.Holes(), true {
+		if known.InTrails() {
+			d.r.trails.owe()
+		}
 		if err = d.requeue(); err == nil {
 			err = s.MendQueue(known)
 			d.requeued()

@@ -102,6 +102,7 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 		}
 	}
 	r.conflicts.expect(false)
+	r.trails.oweFor(s.Offer)
 	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
 	progress.Branches, progress.Trails, progress.Losses = s.Offer.Branches, s.Offer.Trails, s.Offer.Losses
 	progress.Stamp = uint32(xxhash.Sum64String(s.Offer.Clock.Digest()))

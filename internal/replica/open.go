@@ -37,6 +37,7 @@ func Open(opts Options) (*Replica, error) {
 	r.lock = writeLock{r: r, held: make(chan struct{}, 1)}
 	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
 	r.trimmer.init()
+	r.trails.r = r
 	r.branches.r, r.branches.left, r.branches.local = r, causal.Clock{}, &Source{r: r, common: causal.Clock{}}
 	r.documents = newDocuments(r)
 	r.feed.r, r.marks = r, newMarks(r)
@@ -92,6 +93,9 @@ func (rc *recovery) recover() error {
 		return blameStore(err)
 	}
 	r.conflicts.load()
+	if err := errors.Join(r.trails.load(), r.branches.load()); err != nil {
+		return blameStore(err)
+	}
 	if err := rc.openLog(progress.Position, progress.Renamed); err != nil {
 		return err
 	}
@@ -306,5 +310,6 @@ func (r *Replica) keepHouse() {
 		r.dictionaries.review()
 		r.trimmer.reclaim(&rest)
 		r.origins.tend()
+		r.branches.saveLeft()
 	}
 }

@@ -49,7 +49,7 @@ func (m *meeting) inquire() error {
 		if theirs[o] <= n && retired[o] == 0 {
 			continue
 		}
-		resumed, err := m.branches.Resumed(m.ctx, o)
+		resumed, err := m.branches.Resumed(m.ctx, causal.Dot{Origin: o, Counter: theirs[o]})
 		if resumed {
 			err = m.inquireInto(o, theirs[o], likely)
 		} else if err == nil && stable[o] < n {
@@ -134,6 +134,8 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 		return m.giveUp(causal.NewFork(q.common, q.first, head))
 	case s == proven:
 		return errors.New("the peer finds a fork, and then finds every step common")
+	case q.first.Counter > 0 && q.first.Counter <= theirs && o.Member() == m.self:
+		m.branches.Doubt(causal.Dot{Origin: o, Counter: q.common.Counter})
 	}
 	return nil
 }

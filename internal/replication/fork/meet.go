@@ -8,6 +8,7 @@ package fork
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -120,7 +121,10 @@ func (m *meeting) hearHello() error {
 			return m.branches.GiveUp(replica.Forked{Fork: f})
 		}
 	}
-	_, other, err := m.branches.Compare(m.peer.heads, false)
+	same, other, err := m.branches.Compare(m.peer.heads, false)
+	if err == nil && m.awaitsTrails(slices.Concat(same, other)) {
+		return errors.New("this member cannot tell which branches the peer holds, until its neighbours have filled the gaps in its trails")
+	}
 	for _, h := range other {
 		if m.givesWay(h.Origin) {
 			m.mine = append(m.mine, h)
@@ -129,6 +133,21 @@ func (m *meeting) hearHello() error {
 		}
 	}
 	return err
+}
+
+// awaitsTrails reports whether this end has been through a head of the peer's that it could not judge, and may soon be able to.
+// Silence is not agreement. But with no other link there is nobody to ask, and what nobody has is past the horizon.
+func (m *meeting) awaitsTrails(judged []causal.Head) bool {
+	if m.own.links == 0 || !m.replica.Trails().Unasked() {
+		return false
+	}
+	had, known := m.replica.Origins().With(m.replica.Clock()), causal.Clock{}
+	for _, h := range judged {
+		known.Raise(h.Dot)
+	}
+	return slices.ContainsFunc(m.peer.heads, func(h causal.Head) bool {
+		return h.Digest != 0 && !known.Covers(h.Dot) && h.Counter < had.Last(h.Origin)
+	})
 }
 
 // givesWay reports whether this end's branch is the one to rename. Either would do, and all who hold it

@@ -16,6 +16,7 @@ const (
 	requestCopy = iota
 	requestReach
 	requestRelay
+	requestTrails // since format 2
 )
 
 // A reply begins with one of these.
@@ -36,6 +37,8 @@ func Serve(ctx context.Context, r *replica.Replica, peers Peers, round time.Dura
 		return serveCopy(waiting, r.Damage(), from)
 	case requestReach:
 		return serveReach(waiting, r.Damage(), from)
+	case requestTrails:
+		return serveTrails(r.Trails(), from)
 	case requestRelay:
 		return serveRelay(ctx, peers, round, from)
 	}

@@ -1,10 +1,14 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // sleepUntilAlike waits until the lowest bits of the time are those of an earlier one. Fake time cannot go back, as the
@@ -108,5 +112,120 @@ func TestBatchesHaveHashesOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
 		b.Put(wagon, "last", after)
 		mend(c)
 		other.Want(wagon, "last")
+	})
+}
+
+// spoilEveryTable damages all a member's tables, and waits for the repair.
+func spoilEveryTable(c *sim.Cluster, m *sim.Member) {
+	c.Must(m.Stop())
+	m.Start() // which flushes
+	c.Rounds(3)
+	for _, f := range m.Disk.Files(disk.TableSuffix) {
+		m.Disk.Flip(f.Path, f.Size-2) // its footer
+	}
+	c.Must(m.Stop())
+	m.Start()
+	scrub(c, m)
+	c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(m) })
+}
+
+// The peer's tables were damaged, and all their records were repaired. That left a gap in its trails.
+func TestAForkIsFoundThoughThePeersTablesWereRepaired(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		a.Put("first life", "x", nil)
+		fill(a, 0, 30)
+		settle(c)
+		c.Rounds(10)
+		spoilEveryTable(c, b)
+
+		c.Partition(a)
+		a.Revert(snapshot)
+		a.Put("second life", "x", nil)
+		a.PowerCut()
+		a.Start()
+		c.Heal()
+		c.Rounds(3 * sim.ConvergeRounds)
+		for _, m := range c.Members {
+			for _, key := range []string{"first life", "second life"} {
+				if len(m.Values(key)) != 1 {
+					t.Errorf("%s lacks %q; all clocks are equal: %t; forks found: %d", m, key, c.Level(), m.Status().Forks)
+				}
+			}
+		}
+	})
+}
+
+// The newcomer's state delta is of so many origins that it has room for only the end of the first life's trail. The second
+// life then meets only the newcomer, either once the rest of that trail has had time to come, or while it is on its way.
+func TestAForkIsFoundByAMemberThatHadItsEditsByAStateDelta(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []bool{false, true} {
+		t.Run(fmt.Sprint("the trails come slowly: ", slow), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
+				a, b, newcomer := abc(c)
+				if slow {
+					newcomer.Options.RepairRate = 256
+					c.Must(newcomer.Stop())
+					newcomer.Start()
+				}
+				a.Put("common", "x", nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				isolate(c, newcomer)
+				a.Put("first life", "x", nil)
+				fill(a, 0, 400)
+				c.Converge(a, b)
+				c.Partition(a)
+				a.Revert(snapshot)
+				a.Put("second life", "x", nil)
+				a.PowerCut()
+				a.Start()
+				for i := range 1000 {
+					batch := causal.Batch{First: causal.Dot{Origin: replica.DrawOrigin(b.ID), Counter: 1}, Edits: []causal.Edit{{Key: key(1000 + i), Value: []byte("x")}}}
+					_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
+					c.Must(err)
+				}
+				c.Net.Mend(b, newcomer)
+				c.Await("the state delta", 3*sim.ConvergeRounds, func() bool { return newcomer.Clock().CoversAll(b.Clock()) })
+				if !slow {
+					c.Rounds(5)
+					c.Partition(b)
+				}
+				c.Net.Mend(a, newcomer)
+				c.Rounds(4 * sim.ConvergeRounds)
+				newcomer.Want("second life", "x")
+				mend(c)
+				a.Want("first life", "x")
+			})
+		})
+	}
+}
+
+// Nothing else tells it from an old disk, since the others have no digest left to compare.
+func TestASignOfAResumeOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		fill(a, 0, 30)
+		forgetTrails(c, b, other)
+		c.Partition(a)
+		a.Revert(snapshot)
+		a.Put("before the sign", "x", nil)
+		a.Suspend(3 * time.Hour)
+		a.Put("after the sign", "x", nil)
+		c.Rounds(2)
+		a.PowerCut()
+		a.Start()
+		mend(c)
+		b.Want("before the sign", "x")
 	})
 }

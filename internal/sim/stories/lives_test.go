@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
@@ -269,5 +270,29 @@ func TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter(t *testing.T
 		a.Patch(wagon, `{"km":5}`, seen)
 		c.Converge()
 		b.WantDoc(wagon, `{"at":"second life","by":"tablet","km":25}`)
+	})
+}
+
+// The depot that takes the set holds neither life's edits, so nothing there says that its offset is for the branch that will be renamed.
+func TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "D2", `"km":25`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+			a, b, away := abc(c)
+			a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+			settle(c)
+			snapshot := a.Snapshot()
+			isolate(c, away)
+			a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+			c.Converge(a, b, c.Members[3])
+			isolate(c, a)
+			a.Revert(snapshot)
+			a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+			away.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
+			c.Net.Mend(a, b)
+			c.Rounds(sim.ConvergeRounds)
+			mend(c)
+			b.WantDoc(wagon, `{"km":105}`)
+		})
 	})
 }

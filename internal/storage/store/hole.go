@@ -119,6 +119,11 @@ func Union(records []Hole) (ranges []Range) {
 // InQueue reports whether the trimming queue has one, or the table of conflicts beside it. Both are read without them.
 func (holes Holes) InQueue() bool { return overlap(holes, afterRecords, sides[1:]) }
 
+// InTrails reports whether the trails have one. It ends with those InQueue, and leaves a gap.
+func (holes Holes) InTrails() bool {
+	return overlap(holes, []byte{tableTrails}, []byte{tableTrails + 1})
+}
+
 // within returns the part of a hole whose keys begin with one byte, or nil.
 func within(h lsm.Hole, first byte) (from, to []byte) {
 	if from, to = later(h.From, []byte{first}), earlier(h.To, []byte{first + 1}); bytes.Compare(from, to) >= 0 {

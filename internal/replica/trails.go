@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// Trails is a replica's part in repairing its trails from its peers' (R15). Damage leaves gaps in them, and so does a state delta, which brings
+// only the latest. A head that falls in a gap could be of another branch, and nothing would say so.
+type Trails struct {
+	r *Replica
+	// owed counts the times that gaps may have been left. asked and settled are what it was at the last search, and the last that needed no other.
+	owed, asked, settled atomic.Uint64
+}
+
+// Trails returns the replica's part in repairing its trails.
+func (r *Replica) Trails() *Trails { return &r.trails }
+
+func (t *Trails) load() error {
+	owed, err := t.r.store.Trails.Owed()
+	if owed {
+		t.owed.Add(1)
+	}
+	return err
+}
+
+// owe must come before whatever hides the gaps is durable.
+func (t *Trails) owe() {
+	t.owed.Add(1)
+	b := t.r.store.NewBatch()
+	b.OweTrails(true)
+	b.Commit(0)
+}
+
+// oweFor is owe for a state delta, unless that has the trails of all that it brings. It needs the write lock.
+func (t *Trails) oweFor(offer Offer) {
+	reached := causal.Clock{}
+	for _, f := range offer.Branches.Forks { // a new origin's earlier dots name nothing
+		reached[f.As] = f.Common
+	}
+	for _, trail := range offer.Trails {
+		if trail.After <= max(reached[trail.Origin], t.r.history.Last(trail.Origin)) {
+			reached[trail.Origin] = trail.Last
+		}
+	}
+	if !reached.CoversAll(t.r.history.Lacking(offer.Clock)) || !reached.CoversAll(t.r.history.Lacking(offer.Retired)) {
+		t.owe()
+	}
+}
+
+// Owed reports whether there may be gaps that the neighbours can fill, and gives the number to end a search with. A peer of format 1 cannot be asked.
+func (t *Trails) Owed() (search uint64, owed bool) {
+	search = t.owed.Load()
+	return search, search != t.settled.Load() && t.r.writer.hashes()
+}
+
+// Unasked reports whether there may be gaps about which the neighbours have yet to be asked.
+func (t *Trails) Unasked() bool { return t.owed.Load() != t.asked.Load() && t.r.writer.hashes() }
+
+// EndSearch says that the neighbours have been asked, and whether that is the end of it.
+func (t *Trails) EndSearch(ctx context.Context, search uint64, settled bool) error {
+	r := t.r
+	if t.asked.Store(search); !settled {
+		return nil
+	} else if err := r.enter(); err != nil {
+		return err
+	}
+	defer r.leave()
+	if err := r.lock.Lock(ctx); err != nil {
+		return err
+	}
+	defer r.lock.Unlock()
+	if t.settled.Store(search); t.owed.Load() == search {
+		b := r.store.NewBatch()
+		b.OweTrails(false)
+		b.Commit(0)
+	}
+	return nil
+}
+
+// Gaps returns what the trails lack.
+func (t *Trails) Gaps(ctx context.Context) ([]store.Gap, error) {
+	r := t.r
+	if err := r.enter(); err != nil {
+		return nil, err
+	}
+	defer r.leave()
+	whole, err := r.origins.Whole(r.Clock())
+	if err != nil {
+		return nil, err
+	}
+	return r.store.Trails.Gaps(ctx, &budget.Task{Budget: r.opts.Budget, Priority: budget.Repair}, whole)
+}
+
+// A Filling is what a peer has of one gap.
+type Filling struct {
+	Trails []causal.Trail
+	// Behind says that it has yet to reach the anchor, and More that it had no room for the rest.
+	Behind, More bool
+}
+
+// Fillings answers a peer, for as many of its gaps as fit in about bytesMax. It gives nothing unless it is known to be on the same branch.
+func (t *Trails) Fillings(gaps []store.Gap, bytesMax int) (fillings []Filling, err error) {
+	r := t.r
+	if err := r.enter(); err != nil {
+		return nil, err
+	}
+	defer r.leave()
+	anchors, had := make([]causal.Head, len(gaps)), r.origins.committed()
+	for i, g := range gaps {
+		anchors[i] = g.Anchor
+	}
+	same, _, err := r.branches.Compare(anchors, false)
+	for i := 0; i < len(gaps) && bytesMax > 0 && err == nil; i++ {
+		g, f := gaps[i], Filling{Behind: !had.Delivered(gaps[i].Anchor.Dot)}
+		if !f.Behind && g.Anchor.Digest == 0 || slices.Contains(same, g.Anchor) {
+			err = r.store.Trails.From(causal.Dot{Origin: g.Origin, Counter: g.After + 1}, func(trail causal.Trail) bool {
+				if part := g.Clip(trail); part.Last > part.After {
+					f.Trails, bytesMax = append(f.Trails, part), bytesMax-len(part.Batches)
+				}
+				f.More = bytesMax <= 0 && trail.Last < g.Last
+				return bytesMax > 0 && trail.Last < g.Last
+			})
+		}
+		fillings = append(fillings, f)
+	}
+	return fillings, err
+}
+
+// Fill stores what a peer has sent of a gap. It returns the parts that the peer has passed over, and what is left after the last that it sent.
+func (t *Trails) Fill(ctx context.Context, g store.Gap, trails []causal.Trail) (passed []store.Gap, rest store.Gap, _ error) {
+	r := t.r
+	if len(trails) == 0 {
+		return nil, g, nil
+	} else if err := r.enter(); err != nil {
+		return nil, g, err
+	}
+	defer r.leave()
+	if r.volume.Full() {
+		return nil, g, ErrDiskFull
+	} else if err := r.lock.Lock(ctx); err != nil {
+		return nil, g, err
+	}
+	defer r.lock.Unlock()
+	b := r.store.NewBatch()
+	for _, trail := range trails {
+		if trail = g.Clip(trail); trail.Last > trail.After {
+			var before store.Gap
+			if before, g = b.FillGap(g, trail); before.Last > before.After {
+				passed = append(passed, before)
+			}
+		}
+	}
+	b.Commit(0)
+	return passed, g, nil
+}
