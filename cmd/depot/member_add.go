@@ -22,7 +22,8 @@ type memberAddCmd struct {
 
 func (*memberAddCmd) Help() string {
 	return help("Issues an identity in DIR/NAME, and declares the member to the cluster. Copy that folder to its machine "+
-		"and start it: it fills from a peer. From now on trimming waits for it. If this fails halfway, run it again.",
+		"and start it: it fills from a peer. From now on trimming waits for it. If this fails halfway, run it again. "+
+		"For a member that exists, it brings up to date the addresses in DIR/NAME/identity.",
 		"depot member add d004 d004.example:7401 --cluster ./hollin")
 }
 
@@ -46,7 +47,7 @@ func (c *memberAddCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 	return nil
 }
 
-// issue makes the new member's identity, or finds the one that an earlier run made.
+// issue makes the new member's identity, or brings up to date the member list in the one that it has.
 func (c *memberAddCmd) issue(members []client.Member) (roster.Member, error) {
 	authority, err := c.load()
 	if err != nil {
@@ -62,6 +63,9 @@ func (c *memberAddCmd) issue(members []client.Member) (roster.Member, error) {
 		m = earlier.Self()
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return m, err
+	}
+	if slices.ContainsFunc(members, func(o client.Member) bool { return o.ID == uint32(m.ID) && o.Address == c.Address }) {
+		m.Address = c.Address // it may have moved since it was issued
 	}
 	var known []roster.Member
 	stale := m.Address != c.Address
@@ -83,7 +87,7 @@ func (c *memberAddCmd) issue(members []client.Member) (roster.Member, error) {
 	case stale:
 		return m, fail(exitFailed, "another name, or moving that folder aside", "%s belongs to an earlier %s", c.member(c.Name), m.Name)
 	case earlier != nil:
-		return m, nil
+		return m, authority.Relist(dir, m, known)
 	}
 	return m, authority.Issue(dir, m, known)
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -153,19 +152,27 @@ func (a *Authority) Roots() (roots []byte) {
 // Issue creates the identity folder dir for a member that joins later. Its
 // member list is itself and known, among whom it will look for its first peer.
 func (a *Authority) Issue(dir string, m roster.Member, known []roster.Member) error {
-	c := a.cluster
-	c.Members = slices.Clone(known)
-	if !slices.Contains(known, m) {
-		c.Members = append(c.Members, m)
-	}
-	if err := checkMembers(c.Members); err != nil {
-		return err
-	}
-	list, err := c.encode()
+	list, err := a.cluster.listing(m, known)
 	if err != nil {
 		return err
 	}
 	return a.issue(dir, m, list)
+}
+
+// Relist replaces the member list in m's identity folder. An empty disk has no other addresses to call.
+func (a *Authority) Relist(dir string, m roster.Member, known []roster.Member) error {
+	if _, _, err := a.readIssued(dir); err != nil {
+		return err
+	}
+	c, err := readCluster(dir)
+	if err != nil {
+		return err
+	}
+	list, err := c.listing(m, known)
+	if err != nil {
+		return err
+	}
+	return replaceFiles(dir, file{clusterFile, secret, list})
 }
 
 func (a *Authority) issue(dir string, m roster.Member, list []byte) error {

@@ -34,6 +34,18 @@ func (c cluster) encode() ([]byte, error) {
 	return append(text, '\n'), err
 }
 
+// listing returns the file for a member that knows of some others.
+func (c cluster) listing(m roster.Member, known []roster.Member) ([]byte, error) {
+	c.Members = slices.Clone(known)
+	if !slices.Contains(known, m) {
+		c.Members = append(c.Members, m)
+	}
+	if err := checkMembers(c.Members); err != nil {
+		return nil, err
+	}
+	return c.encode()
+}
+
 func readCluster(dir string) (cluster, error) {
 	path := filepath.Join(dir, clusterFile)
 	var c cluster
