@@ -17,6 +17,7 @@ import (
 type group struct {
 	r       *Replica
 	writes  *store.Batch
+	holes   store.Holes
 	entries []wal.Entry
 	slots   []*atomic.Uint64
 	bytes   int
@@ -29,7 +30,7 @@ type group struct {
 func (r *Replica) newGroup() *group {
 	g := &r.group
 	clear(g.entries)
-	*g = group{r: r, writes: r.store.NewBatch(), entries: g.entries[:0], slots: g.slots[:0], effect: g.effect}
+	*g = group{r: r, writes: r.store.NewBatch(), holes: r.store.Holes(), entries: g.entries[:0], slots: g.slots[:0], effect: g.effect}
 	return g
 }
 
@@ -77,6 +78,9 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 
 func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
 	g.r.damage.observe(e.Key, effect)
+	if g.holes.Hold(e.Key) && !effect.Change.Empty() {
+		keepRemovals(g.writes, e)
+	}
 	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
 	g.r.documents.notice(dot, e)

@@ -24,7 +24,7 @@ func (p *Repair) Backdate(ctx context.Context) error {
 		return err
 	}
 	defer p.r.lock.Unlock()
-	if later := p.r.store.Later(p.Ask.Range); later != nil {
+	if later := p.r.store.Later(p.Ask.Range, false); later != nil {
 		p.back = &backdate{later, causal.Cover{Clock: later.Since, Copies: p.r.history.Copies, Retired: sweptOrigins{&p.r.origins}}, map[string]bool{}}
 		p.Ask.Clock = later.Since.Clone()
 		p.Ask.Clock.Join(later.Missed)
@@ -40,9 +40,7 @@ func (p *Repair) recall() error {
 	}
 	removed := map[string]causal.Change{}
 	err := p.back.later.Each(p.Ask.Range, func(key string, c causal.Change, whole bool) {
-		// A repair of a wide record, a rename and a state delta may each remove a dot in the change that adds it.
-		gone := slices.DeleteFunc(c.Removes, causal.Record{Versions: c.Adds}.Holds)
-		p.back.whole[key], removed[key] = whole, causal.Change{Removes: gone, Cuts: c.Cuts}
+		p.back.whole[key], removed[key] = whole, causal.Change{Removes: removedBy(c), Cuts: c.Cuts}
 	})
 	if err == nil {
 		err = p.lock(p.r.ctx)
@@ -57,6 +55,11 @@ func (p *Repair) recall() error {
 		p.removed[key] = p.removed[key].Then(c)
 	}
 	return nil
+}
+
+// removedBy returns the dots that a stored change removes. A repair of a wide record, a rename and a state delta may each remove one in the change that adds it.
+func removedBy(c causal.Change) []causal.Dot {
+	return slices.DeleteFunc(c.Removes, causal.Record{Versions: c.Adds}.Holds)
 }
 
 // sift drops the peer's versions that the store would still have, if nothing had removed them.

@@ -102,6 +102,7 @@ func (d *Damage) tend() {
 		select {
 		case <-changed:
 		case <-again:
+			_ = d.survey() // most holes have ended by now, and the next round tries again
 		case <-r.ctx.Done():
 		}
 	}
@@ -131,7 +132,7 @@ func (d *Damage) reread() error {
 	ended, err := r.store.Reread(ctx)
 	if ended {
 		r.membership.rosterEdits.Add(1)
-		err = errors.Join(err, d.requeue())
+		err = errors.Join(err, d.requeue(), r.pending.reviewKept())
 		d.requeued()
 		d.changed.Send()
 	}

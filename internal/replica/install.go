@@ -108,11 +108,13 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	progress.Stamp = uint32(xxhash.Sum64String(s.Offer.Clock.Digest()))
 	exact.Join(r.history.Clock)
 	var holes []store.Hole
+	offered := s.Offer.Clock.Clone()
+	offered.Join(s.Offer.Retired)
 	for _, h := range s.Holes {
-		holes = append(holes, store.Hole{Range: h.Range, Exact: exact, Conceded: hasHole(s.Conceded, h.Range)})
+		holes = append(holes, store.Hole{Range: h.Range, Exact: exact, Conceded: hasHole(s.Conceded, h.Range), Survey: &store.Survey{Lost: offered}})
 	}
 	for _, h := range s.Unread {
-		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock})
+		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock, Survey: new(store.Survey)})
 	}
 	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "retired"), progress, holes...)
 	r.reader.stop()

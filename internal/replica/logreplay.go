@@ -35,6 +35,9 @@ func (d *Damage) ReplayLog() error {
 	if !d.needsLog() {
 		return nil
 	}
+	if err := d.survey(); err != nil {
+		return err
+	}
 	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Repair}
 	if err := replayQuarantined(r, &task); err != nil {
 		return err
@@ -115,7 +118,7 @@ func ownHoles(s *store.Store) []store.Hole {
 // reapply needs the write lock. A change may add a dot only once, so it rewrites
 // a narrow record whole, and removes the dot from a wide one first.
 func reapply(r *Replica, entries []wal.Entry) error {
-	holes := ownHoles(r.store)
+	holes, own := ownHoles(r.store), r.damage.ownWitness(r.store.Holes().Records())
 	for _, entry := range entries {
 		b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it marks an install
 		for i, e := range b.Edits {
@@ -133,11 +136,17 @@ func reapply(r *Replica, entries []wal.Entry) error {
 			if err := held.Close(); err != nil {
 				return err
 			}
-			writes := r.store.NewBatch()
+			writes, redo := r.store.NewBatch(), b.Redo(i)
+			keepRemovals(writes, &e)               // their versions may come later in the log
+			if own.vouches(e.Key, b.Original(i)) { // so it is there, or has been removed by what may be in no log
+				redo.Adds = nil
+			}
 			if whole, narrow := left.Narrow(); narrow {
-				writes.Put(e.Key, whole.After(b.Redo(i)))
+				writes.Put(e.Key, whole.After(redo))
+			} else if len(redo.Adds) > 0 {
+				writes.Change(e.Key, causal.Change{Removes: []causal.Dot{b.Original(i)}}.Then(redo))
 			} else {
-				writes.Change(e.Key, causal.Change{Removes: []causal.Dot{b.Original(i)}}.Then(b.Redo(i)))
+				writes.Change(e.Key, redo)
 			}
 			r.damage.reapplied++
 			writes.Commit(0)

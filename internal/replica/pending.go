@@ -105,11 +105,14 @@ func (p *pendingRemovals) committed() {
 }
 
 // restore takes a peer's pending removals. This replica has their edits, and so has them too unless it has lost them.
-func (p *pendingRemovals) restore(removals []causal.Pending) {
+// With kept, it also takes those whose dots have come.
+func (p *pendingRemovals) restore(removals []causal.Pending, kept bool) {
 	b := p.r.store.NewBatch()
 	for _, removal := range removals {
 		if !p.r.history.Covers(removal.Dot) {
 			p.add(b, removal)
+		} else if kept {
+			b.Pend(removal)
 		}
 	}
 	b.Commit(0)
@@ -132,7 +135,7 @@ func (p *pendingRemovals) meet(b *store.Batch, key string, change *causal.Change
 		if w.Key == key {
 			p.addCut(&sum, w)
 		}
-		if met <= settleMax { // the next review drops the rest
+		if met <= settleMax && !p.r.store.Holes().Hold(key) { // the next review drops the rest
 			b.Unpend(w)
 		}
 		return true
@@ -159,7 +162,7 @@ func (p *pendingRemovals) underFormerNames(d causal.Dot) (waiting []store.Waitin
 	return waiting
 }
 
-// settle carries out pending removals whose dots are covered under some name, apart from those that await another branch.
+// settle carries out pending removals whose dots are covered under some name, and drops them, unless they await another branch or are kept in a hole.
 func (p *pendingRemovals) settle(b *store.Batch, due []store.Waiting) {
 	slices.SortFunc(due, func(a, b store.Waiting) int {
 		return cmp.Or(a.Dot.Compare(b.Dot), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Mark, b.Mark))
@@ -173,11 +176,11 @@ func (p *pendingRemovals) settle(b *store.Batch, due []store.Waiting) {
 		if meant != (causal.Dot{}) {
 			p.carryOut(b, due[:n], meant)
 		}
-		if !waits {
+		if !waits && !p.r.store.Holes().Hold(first.Key) {
 			for _, w := range due[:n] {
 				b.Unpend(w)
 			}
-		} else if first.Dot != counted {
+		} else if waits && first.Dot != counted {
 			p.await(first.Dot)
 			p.dots, counted = p.dots+1, first.Dot
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -26,6 +27,8 @@ type RangeAsk struct {
 	AfterPending string
 	// Remnants asks for what is left of damaged records too, since their loss has been accepted.
 	Remnants bool
+	// Holes asks for the holes among those too. Only format 2 has it.
+	Holes bool
 }
 
 // A RangeCopy is some unbroken part of the range that was asked for, at one moment. A record
@@ -40,6 +43,8 @@ type RangeCopy struct {
 	Pending []causal.Pending
 	// MorePending says that the range is of one key, whose pending removals go on. Its record comes with the last of them.
 	MorePending bool
+	// Holes are all in the range, unless they were not asked for or are too many.
+	Holes []store.Hole
 }
 
 // Copy answers a peer's RangeAsk with the first part of the range that is sound here.
@@ -101,6 +106,9 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	damaged := lenient && len(overlapping(holes, c.Range)) > 0
 	if damaged {
 		c.Exact = d.exactIn(c.Range, holes)
+	}
+	if met := overlapping(holes, c.Range); ask.Holes && len(codec.AppendList(nil, met, store.AppendHole)) <= RangeBytesMax {
+		c.Holes = met
 	}
 	if err := records.Close(); err != nil && !store.IsHole(err) {
 		return c, err

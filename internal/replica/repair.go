@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -31,6 +32,7 @@ type Repair struct {
 	reapplied uint64
 	back      *backdate
 	pooled    causal.Clock // what the answers must cover together, if none need by itself
+	damaged   []store.Hole // the known holes in its range, if it is of remnants
 	patching  bool         // what it has patched would be undone if the log were applied again
 
 	// These need the write lock.
@@ -44,6 +46,7 @@ type Repair struct {
 	pending     []causal.Pending
 	morePending string // the place after which to ask for more of those, if they come ahead of their record
 	exact       causal.Cover
+	witnesses   []witness
 	clock       causal.Clock
 	heads       []causal.Head
 	watermark   causal.Clock
@@ -64,6 +67,10 @@ func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants boo
 		keys = d.evenPart(keys)
 	}
 	d.repair = &Repair{Ask: RangeAsk{Range: keys, Remnants: remnants}, r: r, known: r.store.Holes(), installs: r.installs.Load(), watermark: causal.Clock{}}
+	if remnants {
+		d.repair.damaged = overlapping(d.repair.known, keys)
+		d.repair.Ask.Holes = r.opts.Format == nil || r.opts.Format() >= format.Second
+	}
 	d.repair.begin()
 	return d.repair, nil
 }
@@ -73,6 +80,7 @@ func (p *Repair) begin() {
 	p.Ask.Clock, p.watched, p.removed, p.edits = p.r.history.Clock.Clone(), p.Ask.Range, map[string]causal.Change{}, 0
 	p.records, p.through, p.pending, p.morePending, p.heads = map[string]causal.Record{}, causal.LastDot, nil, "", nil
 	p.exact, p.clock, p.pooled = causal.Cover{Clock: causal.Clock{}}, causal.Clock{}, nil
+	p.witnesses = nil
 }
 
 // observe is told what an edit has done. It needs the write lock.
@@ -135,9 +143,15 @@ func (p *Repair) Add(c RangeCopy) error {
 	if resumed := p.Ask.After != (causal.Dot{}); resumed && covered != p.Ask.Range || p.piecemeal() && covered.To != keyAfter(covered.From) || p.through == p.Ask.After {
 		return errOvertaken
 	}
-	for key, record := range p.records {
-		p.records[key] = causal.Remnant{Record: record, Exact: p.exact}.Join(causal.Remnant{Record: sent[key], Exact: c.Exact})
+	var peer []witness
+	if len(c.Holes) > 0 {
+		peer = []witness{{causal.Cover{Clock: c.Clock, Copies: c.Exact.Copies}, c.Holes, p.r.branches.Forks()}}
 	}
+	for key, record := range p.records {
+		joined := causal.Remnant{Record: record, Exact: p.exact}.Join(causal.Remnant{Record: sent[key], Exact: c.Exact})
+		p.records[key] = sift(key, sift(key, joined, record, p.witnesses...), sent[key], peer...)
+	}
+	p.witnesses = append(p.witnesses, peer...)
 	p.Ask.Range, p.exact.Copies = covered, p.exact.Copies.With(c.Exact.Copies...)
 	p.exact.Clock.Join(c.Exact.Clock)
 	p.exact.Retired = cmp.Or(p.exact.Retired, c.Exact.Retired)
@@ -189,6 +203,7 @@ func (p *Repair) Install(ctx context.Context) error {
 	if err := r.Failure(); err != nil { // a retired origin could not be looked up
 		return err
 	}
+	r.pending.dropKept(b, p.Ask.Range)
 	p.watermark.Meet(r.history.Clock)
 	b.RaiseWatermark(p.watermark) // the peer has trimmed by it
 	r.conflicts.expect(true)
@@ -218,7 +233,7 @@ func (p *Repair) restorePending(ctx context.Context) error {
 		return err
 	}
 	defer p.r.lock.Unlock()
-	p.r.pending.restore(p.pending)
+	p.r.pending.restore(p.pending, p.Ask.Remnants)
 	return nil
 }
 
@@ -264,18 +279,19 @@ func (p *Repair) rewrite(b *store.Batch, patched map[string]bool) error {
 // mend returns what some versions that are left here, and those that were sent
 // in their place, should now be. It queues their tombstones, and needs the write lock.
 func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) causal.Record {
-	var exact causal.Cover
-	if p.Ask.Remnants {
-		exact = p.r.damage.exactIn(p.Ask.Range, p.known)
-	} else if p.back == nil { // the peer knows of every cut that was made here before, unless an accepted loss has undone it
+	if !p.Ask.Remnants && p.back == nil { // the peer knows of every cut that was made here before, unless an accepted loss has undone it
 		left.Versions = slices.DeleteFunc(slices.Clone(left.Versions), func(v causal.Version) bool { return sent.Holds(v.Dot) })
 	}
-	record := causal.Remnant{Record: left, Exact: exact}.Join(causal.Remnant{Record: sent, Exact: p.exact})
+	record, pending := causal.Remnant{Record: left}.Join(causal.Remnant{Record: sent, Exact: p.exact}), slices.Values(p.pending)
+	if p.Ask.Remnants {
+		record = sift(key, sift(key, record, sent, p.witnesses...), left, p.r.damage.ownWitness(p.damaged))
+		pending = p.r.pending.within(store.Range{From: key, To: keyAfter(key)}) // the answers' are among them
+	}
 	if p.back != nil {
 		record = p.back.sift(key, record, left, p.r.history.Cover)
 	}
 	record = record.After(p.removed[key])
-	for _, removal := range p.pending {
+	for removal := range pending {
 		if removal.Key != key {
 			continue
 		}

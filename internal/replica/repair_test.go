@@ -257,7 +257,7 @@ func TestEveryMemberTakesTheResultOfAnAcceptedLossAsItIs(t *testing.T) {
 				accepter, other = other, accepter
 			}
 
-			must(t, accepter.Damage().Concede(accepter.ctx, accepter.Damage().Ranges()[0]))
+			must(t, errors.Join(accepter.Damage().ReplayLog(), accepter.Damage().Concede(accepter.ctx, accepter.Damage().Ranges()[0])))
 			other.replay(accepter)
 			p, err := accepter.Damage().BeginRepair(accepter.ctx, accepter.Damage().Ranges()[0], true)
 			must(t, err)
@@ -265,7 +265,7 @@ func TestEveryMemberTakesTheResultOfAnAcceptedLossAsItIs(t *testing.T) {
 			remnants, err := other.Damage().Copy(other.ctx, p.Ask)
 			must(t, errors.Join(err, p.Add(remnants), p.Install(accepter.ctx)))
 			p.End()
-			accepter.want(wagon, "newer19", "older19")
+			accepter.want(wagon, "newer19")
 			if crash == "the other" {
 				other = other.crash()
 				other.scrub()
@@ -427,11 +427,7 @@ func TestAnOldDiskHearsOfAnAcceptedLossWhoseRecordIsDamaged(t *testing.T) {
 				sender.acceptLoss()
 				good = sender
 			}
-			incoming, err := old.Transfers().BeginIncoming(old.ctx, sender.opts.Member, false)
-			must(t, err)
-			incoming.Ask.TakesHoles = true // as it does while it is syncing
-			sender.damage.withheld.until = time.Now()
-			old.finish(old.borrow(incoming, sender))
+			old.transferWithHoles(sender)
 			for len(old.Damage().Ranges()) > 0 {
 				must(t, old.repairBackdated(good))
 			}

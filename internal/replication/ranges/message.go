@@ -76,7 +76,10 @@ func serveCopy(ctx context.Context, damage *replica.Damage, request *codec.Reade
 		b = c.Exact.Clock.Append(b)
 	}
 	b = codec.AppendBool(codec.AppendList(b, c.Pending, causal.Pending.Append), c.MorePending)
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, c.Records.Shapes), c.Records.Numbers), c.Records.Values), nil
+	if b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(b, c.Records.Shapes), c.Records.Numbers), c.Records.Values); ask.Holes {
+		b = codec.AppendList(b, c.Holes, store.AppendHole)
+	}
+	return b, nil
 }
 
 func parseReply(reply []byte) (c replica.RangeCopy, err error) {
@@ -95,16 +98,23 @@ func parseReply(reply []byte) (c replica.RangeCopy, err error) {
 	}
 	c.Pending, c.MorePending = causal.ReadPendings(r), r.Bool()
 	c.Records = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes(), Values: r.Bytes()}
+	if r.More() {
+		c.Holes = codec.ReadList(r, 3, store.ReadHole)
+	}
 	return c, r.Done()
 }
 
 func appendAsk(b []byte, ask replica.RangeAsk) []byte {
 	b = codec.AppendBool(codec.AppendUint(ask.Clock.Append(ask.Append(append(b, requestCopy))), ask.BytesMax), ask.Remnants)
-	return codec.AppendBytes(ask.After.AppendOptional(b), ask.AfterPending)
+	if b = codec.AppendBytes(ask.After.AppendOptional(b), ask.AfterPending); ask.Holes {
+		b = codec.AppendBool(b, true)
+	}
+	return b
 }
 
 func readAsk(r *codec.Reader) (replica.RangeAsk, error) {
 	ask := replica.RangeAsk{Range: store.ReadRange(r), Clock: causal.ReadClock(r), BytesMax: int(min(r.Uint(), replica.RangeBytesMax)), Remnants: r.Bool()}
 	ask.After, ask.AfterPending = causal.ReadOptionalDot(r), string(r.Bytes())
+	ask.Holes = r.More() && r.Bool()
 	return ask, r.Done()
 }

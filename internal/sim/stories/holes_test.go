@@ -1,10 +1,13 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -124,6 +127,51 @@ func TestABackupFromBeforeAnAcceptedLossSendsItsEditsAndNoHole(t *testing.T) {
 		b.Want(key(stocked/2), "among the lost keys")
 		b.Want(key(stocked/2 + 1))
 	})
+}
+
+// An old block is lost on every disk. The third member was away for the removals, and catches up by way of the hole.
+func TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"", document.Prefix} {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			a, b, away := abc(c)
+			write := func(m *sim.Member, key string, n int) {
+				m.Write(replica.Op{Key: prefix + key, Value: fmt.Appendf(nil, `{"n":%d}`, n), Context: m.Get(prefix + key).Context})
+			}
+			for i := range 300 {
+				write(a, fmt.Sprintf("wagon/%03d=t%03d=", i, i), 0)
+			}
+			stock(c)
+			deleted, replaced := "wagon/100=deleted", "wagon/100=replaced"
+			write(a, deleted, 1)
+			write(a, replaced, 1)
+			c.Converge()
+			c.Must(away.Stop())
+			b.Delete(prefix+deleted, b.Get(prefix+deleted).Context)
+			for n := 2; n <= 20; n++ {
+				write(b, replaced, n)
+			}
+			fill(b, stocked, stocked/6) // more than the logs keep
+			c.Converge(a, b)
+			c.Rounds(3)
+			for _, m := range c.Members {
+				flipText(c, m, []byte("=t100="))
+			}
+			scrub(c, a, b)
+			away.Start()
+			scrub(c, away)
+			c.Await("the edits to leave", sim.ConvergeRounds, func() bool { return c.Level() })
+			c.Rounds(70) // in which the logs are applied again
+			check(c, away.Status().Repair.StateDeltas > 0 && away.Node().Damaged()[0].Holds(prefix+replaced), "the story needs a state delta with a hole")
+
+			_, err := away.Node().AcceptLoss(c.T.Context())
+			c.Must(err)
+			c.Await("the others to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+			c.Converge()
+			check(c, !a.Get(prefix+deleted).Exists(), "the deleted record is back")
+			check(c, a.Get(prefix+replaced).Exists() && !a.Get(prefix+replaced).Conflicted(), "a replaced value is back, or the last is lost")
+		})
+	}
 }
 
 func TestAnAcceptanceLeavesNoMemberReadierToTakeHoles(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 // but they are not shown until Mend gives them all new values.
 type Hole struct {
 	From, To []byte
-	// Note is the caller's. It is empty if the tree's own damage made the hole.
+	// Note is the caller's. If the tree's own damage made the hole, it is empty until Annotate.
 	Note []byte `json:",omitempty"`
 	// Layer, unless it is zero, is above the sequence number of all that may have been lost.
 	Layer uint64 `json:",omitempty"`
@@ -113,6 +113,18 @@ func (t *Tree) AddHole(h Hole, cause error) Hole {
 	t.mu.Unlock()
 	t.opts.tell(cause)
 	return h
+}
+
+// Annotate gives a hole a note, unless it has been mended. The next flush makes that durable.
+func (h Hole) Annotate(t *Tree, note []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.damage = t.damage.clone()
+	for i, open := range t.damage.open {
+		if open.serial == h.serial && open.span().overlaps(h.span()) {
+			t.damage.open[i].Note = note
+		}
+	}
 }
 
 // Spoil makes a hole of one key, whose value the caller or its MergeOperator cannot make sense of.

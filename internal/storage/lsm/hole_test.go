@@ -269,7 +269,7 @@ func TestAFlushFromBeforeAMendLeavesTheChangesToItsKeysAsChanges(t *testing.T) {
 	s.open(opts)
 	w := s.Walk()
 	defer w.Close()
-	doubt, layered := w.Doubt(key(0), key(1))
+	doubt, layered := Doubt(w.Holes(), key(0), key(1))
 	if w.Above(doubt); !layered || len(w.Holes()) != 1 || !w.Seek(key(0), key(1)) || w.Whole() {
 		t.Errorf("above the holes %v, the key is %q, and whole: %v", w.Holes(), w.Value(), w.Whole())
 	}

@@ -6,10 +6,10 @@ import "slices"
 // and still say what they have changed, until a compaction folds them into it. So the caller can
 // fill the hole from a copy that lacks those changes.
 
-// Doubt returns the sequence number at or below which lies all that is in doubt between two keys,
-// unless some hole there is in no layer.
-func (w *Walk) Doubt(from, to []byte) (seqNum uint64, layered bool) {
-	for _, h := range w.merge.holes {
+// Doubt returns the sequence number at or below which lies all that some holes leave in doubt between two keys,
+// unless one there is in no layer.
+func Doubt(holes []Hole, from, to []byte) (seqNum uint64, layered bool) {
+	for _, h := range holes {
 		if !h.span().overlaps(span{from, to}) {
 			continue
 		} else if h.Layer == 0 {

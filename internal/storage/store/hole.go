@@ -49,7 +49,42 @@ type Hole struct {
 	Missed causal.Clock
 	// Conceded says that an accepted loss has made the hole. Its records have lost no edit here, and only wait for the result.
 	Conceded bool
+	// Survey, unless it is nil, bounds what the hole has lost.
+	Survey *Survey
 }
+
+// A Survey says which versions a hole may have lost. One that the records lack and that it has not lost has been removed.
+type Survey struct {
+	Lost  causal.Clock // covers them, with the retired origins too
+	Whole []string     // keys that have lost none, in order
+}
+
+func (h Hole) note() []byte {
+	b := codec.AppendBool(h.Missed.Append(h.Exact.Append(nil)), h.Conceded)
+	if h.Survey == nil {
+		return b
+	}
+	return codec.AppendList(h.Survey.Lost.Append(b), h.Survey.Whole, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
+}
+
+// holeOf reads a note, which may end early or be empty.
+func holeOf(keys Range, note []byte) Hole {
+	r := codec.NewReader(note)
+	h := Hole{Range: keys, Exact: causal.ReadClock(r), Missed: causal.ReadClock(r), Conceded: r.More() && r.Bool()}
+	if r.More() {
+		survey := Survey{causal.ReadClock(r), codec.ReadList(r, 1, func(r *codec.Reader) string { return string(r.Bytes()) })}
+		if r.Done() == nil {
+			h.Survey = &survey
+		}
+	}
+	return h
+}
+
+// AppendHole appends all that is known of a hole to b.
+func AppendHole(h Hole, b []byte) []byte { return codec.AppendBytes(h.Append(b), h.note()) }
+
+// ReadHole reads what AppendHole wrote.
+func ReadHole(r *codec.Reader) Hole { return holeOf(ReadRange(r), r.Bytes()) }
 
 // MarshalText is for files of JSON, which would spoil a bound that ends inside a character.
 func (h Hole) MarshalText() ([]byte, error) {
@@ -70,7 +105,7 @@ func (h Hole) inTree() lsm.Hole {
 	if h.To != "" {
 		hole.To = appendRecordKey(nil, h.To)
 	}
-	if hole.Note = codec.AppendBool(h.Missed.Append(h.Exact.Append(nil)), h.Conceded); len(h.Missed) > 0 {
+	if hole.Note = h.note(); len(h.Missed) > 0 {
 		hole.Layer = 1 // it has lost nothing itself
 	}
 	return hole
@@ -86,18 +121,39 @@ func (s *Store) Holes() Holes { return s.tree.Holes() }
 func (holes Holes) Records() (found []Hole) {
 	for _, h := range holes {
 		if from, to := within(h, tableRecords); from != nil {
-			note := codec.NewReader(h.Note)
-			found = append(found, Hole{Range{string(from[1:]), string(to[1:])}, causal.ReadClock(note), causal.ReadClock(note), note.More() && note.Bool()})
+			found = append(found, holeOf(Range{string(from[1:]), string(to[1:])}, h.Note))
 		}
 	}
 	return found
 }
 
-// Damage returns those that are not Conceded.
-func (holes Holes) Damage() Holes {
+// Hold reports whether a record is in one.
+func (holes Holes) Hold(key string) bool {
+	if len(holes) == 0 {
+		return false
+	}
+	from := appendRecordKey(nil, key)
+	return overlap(holes, from, append(slices.Clip(from), 0))
+}
+
+// Unsurveyed returns those among the records that this disk's damage has made, and that have no Survey.
+func (holes Holes) Unsurveyed() Holes {
 	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool {
-		return slices.ContainsFunc(Holes{h}.Records(), func(h Hole) bool { return h.Conceded })
+		from, _ := within(h, tableRecords)
+		return from == nil || len(h.Note) > 0
 	})
+}
+
+// Survey gives a survey to one of the Unsurveyed holes, at once. The next flush makes it durable.
+func (b *Batch) Survey(h lsm.Hole, survey Survey) {
+	h.Annotate(b.store.tree, Hole{Survey: &survey}.note())
+}
+
+// Damage returns those that are not Conceded.
+func (holes Holes) Damage() Holes { return holes.without(func(h Hole) bool { return h.Conceded }) }
+
+func (holes Holes) without(chosen func(Hole) bool) Holes {
+	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return slices.ContainsFunc(Holes{h}.Records(), chosen) })
 }
 
 // Ranges returns the Union of Records.

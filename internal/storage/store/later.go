@@ -24,9 +24,11 @@ type Later struct {
 var ErrUnlayered = errors.New("the damaged records' later changes are not known")
 
 // Later returns what has been done to a damaged range until now, or nil if it is not known. It must be closed.
-func (s *Store) Later(keys Range) *Later {
+// With own it goes by the damage of this disk alone, and not by a sender's or an accepted loss.
+func (s *Store) Later(keys Range, own bool) *Later {
+	ignored := func(h Hole) bool { return own && len(h.Exact) > 0 }
 	l, h := &Later{Missed: causal.Clock{}, walk: s.tree.Walk(), store: s}, Hole{Range: keys}.inTree()
-	doubt, layered := l.walk.Doubt(h.From, h.To)
+	doubt, layered := lsm.Doubt(Holes(l.walk.Holes()).without(ignored), h.From, h.To)
 	metadata, past := s.tree.Past()
 	flushed := progressOf(metadata)
 	if l.Since, l.swept = flushed.Clock, flushed.swept; !layered || l.Outdated() {
@@ -85,7 +87,7 @@ func (l *Later) Close() { _ = l.walk.Close() }
 // Unlayer must come before anything but an edit, an install or a Mend changes a range's damaged records.
 // It may add a hole for that, and returns the holes that are known with that one.
 func (s *Store) Unlayer(keys Range, known Holes) Holes {
-	h := Hole{Range: keys}.inTree()
+	h := Hole{Range: keys, Survey: new(Survey)}.inTree() // which loses nothing
 	for _, other := range s.tree.Holes() {
 		if other.Layer == 0 && bytes.Compare(other.From, h.From) <= 0 && bytes.Compare(h.To, other.To) <= 0 {
 			return known
