@@ -38,6 +38,29 @@ type call struct {
 	// These, unless nil, receive the answer's headers of the same names.
 	etag   *string
 	copies *int
+	// sendBy, unless nil, is when it becomes too late to repeat a write that may have been made.
+	sendBy *deadline
+}
+
+// A deadline passes as soon as either clock says so. The monotonic one stands still
+// while a laptop sleeps, as the replica's ten minutes do not, and the wall clock can be set back.
+type deadline time.Time
+
+func (d deadline) left() time.Duration {
+	return min(time.Until(time.Time(d)), time.Until(time.Time(d).Round(0)))
+}
+
+// A timelyBody is not sent after its deadline, since a pause may also come while a connection is being made.
+type timelyBody struct {
+	io.Reader
+	sendBy *deadline
+}
+
+func (b timelyBody) Read(p []byte) (int, error) {
+	if b.sendBy != nil && b.sendBy.left() <= 0 {
+		return 0, errors.New("it is too late to send the write again")
+	}
+	return b.Reader.Read(p)
 }
 
 func jsonCall(method, path string, body any) (call, error) {
@@ -71,7 +94,7 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 		}
 		req.idempotencyKey = base64.RawURLEncoding.EncodeToString(key[:])
 	}
-	giveUp := time.Now().Add(c.opts.RetryFor)
+	giveUp := deadline(time.Now().Add(c.opts.RetryFor))
 	inDoubt := false
 	for failures := 0; ; failures++ {
 		err := c.attempt(ctx, req, answer)
@@ -82,11 +105,15 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 		}
 		// A refusal speaks only for its own attempt, so doubt is never cleared.
 		inDoubt = inDoubt || write && mayHaveLanded(err)
-		if wait := backoff(failures, err); c.shouldRetry(ctx, err) && time.Until(giveUp) > wait {
-			if sleep(ctx, wait) {
+		if inDoubt {
+			req.sendBy = &giveUp
+		}
+		if wait := backoff(failures, err); c.shouldRetry(ctx, err) && giveUp.left() > wait {
+			if !sleep(ctx, wait) {
+				err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
+			} else if giveUp.left() > 0 { // the program may have been paused meanwhile
 				continue
 			}
-			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
 		if inDoubt && !errors.Is(err, ErrOutcomeUnknown) {
 			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
@@ -147,7 +174,7 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 	if req.method != http.MethodGet {
 		// With a body that it can rewind, or none, net/http resends a write that
 		// has an idempotency key, and hides the attempt that is in doubt.
-		r.Body, r.GetBody = io.NopCloser(bytes.NewReader(req.body)), nil
+		r.Body, r.GetBody = io.NopCloser(timelyBody{bytes.NewReader(req.body), req.sendBy}), nil
 	}
 	resp, err := c.opts.HTTPClient.Do(r)
 	if err != nil {

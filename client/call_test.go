@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -218,5 +220,20 @@ func TestUpdateNeverDropsASiblingItCannotRead(t *testing.T) {
 	_, err := client.Update(context.Background(), c, "k", func(a, b int) int { return a }, func(*int) error { return nil })
 	if calls := len(s.sent("")); err == nil || calls != 1 {
 		t.Errorf("got %v after %d calls", err, calls)
+	}
+}
+
+func TestAWriteInDoubtIsNotSentOnAConnectionThatWasMadeTooLate(t *testing.T) {
+	const retryFor = 500 * time.Millisecond
+	var dials atomic.Int32
+	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if dials.Add(1) > 1 {
+			time.Sleep(retryFor) // a lid is closed
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	c, _ := play(t, client.Options{RetryFor: retryFor, HTTPClient: &http.Client{Transport: transport}}, hangUp, saved)
+	if _, err := c.Patch(context.Background(), "k", map[string]any{"n": client.Inc(1)}, ""); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("got %v", err)
 	}
 }

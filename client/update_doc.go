@@ -1,21 +1,29 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 )
 
-// ErrUnseenConflict says that [UpdateDoc] would have overwritten a field whose
-// conflicting values the caller was not shown. [Conflict.Patch] resolves one.
-var ErrUnseenConflict = errors.New("the field has conflicting values")
+// These say why [UpdateDoc] wrote nothing. [Client.GetDoc] shows all that is stored, and [Client.Patch] changes it.
+var (
+	// ErrUnseenConflict says that it would have overwritten a field whose
+	// conflicting values the caller was not shown. [Conflict.Patch] resolves one.
+	ErrUnseenConflict = errors.New("the field has conflicting values")
+	// ErrUnseenField says that it would have lost a field that the type does not declare, or a number that it rounds.
+	ErrUnseenField = errors.New("the change would lose a part of the value that its type does not hold")
+	// ErrPartial says that the caller would have been shown a part of the document as the whole.
+	ErrPartial = errors.New("the document is too large to read whole")
+)
 
 // UpdateDoc reads a document into a T, lets change edit that, and sends only the fields
 // that changed. So fields that T does not declare are kept, and so are concurrent
 // changes to other fields. A missing document starts as T's zero value.
+//
+// An array is sent whole, with its unchanged elements as they are stored. Editing an element that has
+// fields which T does not declare, or moving such a value to another field, is refused with [ErrUnseenField].
 //
 // A field that is in conflict is left at its zero value, and changing it is refused with
 // [ErrUnseenConflict]. For a quantity that several writers add to, declare a [Counter].
@@ -24,23 +32,24 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 	doc, err := c.GetDoc(ctx, key)
 	if err != nil {
 		return Result{}, err
+	} else if doc.Partial {
+		return Result{}, fmt.Errorf("%s: %w", key, ErrPartial)
 	}
 	var value T
 	if err := json.Unmarshal(doc.Doc, &value); err != nil {
 		return Result{}, fmt.Errorf("decode the document %s: %w", key, err)
 	}
-	before, err := marshal(&value)
-	if err != nil {
+	whole := field{stored: doc.Doc}
+	if whole.before, err = marshal(&value); err != nil {
 		return Result{}, err
 	}
 	if err := change(&value); err != nil {
 		return Result{}, err
 	}
-	after, err := marshal(&value)
-	if err != nil {
+	if whole.after, err = marshal(&value); err != nil {
 		return Result{}, err
 	}
-	patch, err := diff(before, after, "", doc.Conflicts)
+	patch, err := differ{whole, doc.Conflicts, recode[T]}.diff(whole)
 	if err != nil || patch == nil && doc.Exists() {
 		return Result{Context: doc.Context}, err
 	} else if patch == nil {
@@ -49,57 +58,19 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 	return c.Patch(ctx, key, patch, doc.Context, opts...)
 }
 
-// diff returns the merge patch that turns one value into another, or nil if they are the same. A nil value is absent.
-func diff(before, after json.RawMessage, path string, conflicts []Conflict) (any, error) {
-	if bytes.Equal(before, after) {
-		return nil, nil
-	}
-	was, is := members(before), members(after)
-	if is["$inc"] != nil {
-		return after, nil
-	}
-	for _, c := range conflicts {
-		if c.Path == path || is == nil && strings.HasPrefix(c.Path, path+"/") {
-			return nil, fmt.Errorf("%s: %w", c.Path, ErrUnseenConflict)
-		}
-	}
-	if is == nil {
-		return after, nil // which marshals as null if it is absent
-	}
-	for name := range was {
-		if is[name] == nil {
-			is[name] = nil
-		}
-	}
-	patch := map[string]any{}
-	for name := range is {
-		if changed, err := diff(was[name], is[name], path+"/"+pointerEscaper.Replace(name), conflicts); err != nil {
-			return nil, err
-		} else if changed != nil {
-			patch[name] = changed
-		}
-	}
-	if len(patch) == 0 && was != nil {
-		return nil, nil
-	}
-	return patch, nil
-}
-
-// members returns those of an object that are not null, or nil for any other value.
-func members(value json.RawMessage) (object map[string]json.RawMessage) {
-	if json.Unmarshal(value, &object) != nil {
+// recode returns what a T shows of a document, or nil if it cannot hold it.
+func recode[T any](doc json.RawMessage) json.RawMessage {
+	var value T
+	if json.Unmarshal(doc, &value) != nil {
 		return nil
 	}
-	for name, member := range object {
-		if string(member) == "null" {
-			delete(object, name)
-		}
-	}
-	return object
+	shown, _ := marshal(&value)
+	return shown
 }
 
 // A Counter is an integer field whose changes [UpdateDoc] sends as increments, so that
 // concurrent ones all count. A plain integer would be set, and two sets conflict.
+// An array is one value, so adding to a Counter inside one is refused with [ErrBadRequest].
 type Counter struct{ read, added int64 }
 
 // Value returns the count that was read, and what has been added since.

@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -54,6 +56,80 @@ func TestUpdateDocSendsOnlyWhatChanged(t *testing.T) {
 		close(sent)
 		if got := <-sent; got != c.sends || !errors.Is(err, c.err) {
 			t.Errorf("sent %s, and returned %v; want %s and %v", got, err, c.sends, c.err)
+		}
+	}
+}
+
+type part struct {
+	Kind  string          `json:"kind"`
+	Spare *client.Counter `json:"spare,omitempty"`
+}
+
+// A defect is left out once it is empty, as a field with omitzero is.
+type defect struct{ Note string }
+
+type oldWagon struct {
+	Parts, Removed []part
+	Bays           map[string]part
+	Readings       []any
+	Pair           [2]int
+	Defect         defect
+}
+
+func (w oldWagon) MarshalJSON() ([]byte, error) {
+	fields := map[string]any{"Parts": w.Parts, "Removed": w.Removed, "Bays": w.Bays, "Readings": w.Readings, "Pair": w.Pair}
+	if w.Defect != (defect{}) {
+		fields["Defect"] = w.Defect
+	}
+	return json.Marshal(fields)
+}
+
+func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
+	const (
+		axle, pads = `{"serial":"AX-1","kind":"axle"}`, `{"kind":"pad","serial":1},{"kind":"pad","serial":2}`
+		hose       = `{"kind":"hose","spare":800}`
+		readings   = `{"at":9007199254740993},{"mass":1.50},9007199254740993`
+		read       = `{"context":"seen","doc":{"Parts":[` + axle + `,` + pads + `,` + hose + `],"Readings":[` + readings + `],
+			"Bays":{"a":{"kind":"door","serial":"D-1"}},"Pair":[1,2,3],"Defect":{"Note":"cracked","photo":"p/991"}}}`
+	)
+	for name, c := range map[string]struct {
+		change func(*oldWagon)
+		sends  string
+		err    error
+	}{
+		"an element is added": {change: func(w *oldWagon) { w.Parts = append([]part{{Kind: "door"}}, w.Parts...) },
+			sends: `{"Parts":[{"kind":"door"},` + axle + `,` + pads + `,` + hose + `]}`},
+		"an element is removed": {change: func(w *oldWagon) { w.Parts = w.Parts[1:] }, sends: `{"Parts":[` + pads + `,` + hose + `]}`},
+		"elements change places": {change: func(w *oldWagon) { w.Parts[0], w.Parts[3] = w.Parts[3], w.Parts[0] },
+			sends: `{"Parts":[` + hose + `,` + pads + `,` + axle + `]}`},
+		"an element that is all declared is edited": {change: func(w *oldWagon) { w.Parts[3].Kind = "pipe" },
+			sends: `{"Parts":[` + axle + `,` + pads + `,{"kind":"pipe","spare":800}]}`},
+		"a rounded number is replaced": {change: func(w *oldWagon) { w.Readings[2] = 7 }, sends: `{"Readings":[{"at":9007199254740993},{"mass":1.50},7]}`},
+		"an entry is deleted":          {change: func(w *oldWagon) { delete(w.Bays, "a") }, sends: `{"Bays":{"a":null}}`},
+		"the last field is cleared":    {change: func(w *oldWagon) { w.Defect.Note = "" }, sends: `{"Defect":{"Note":null}}`},
+
+		"an element with more fields is edited":      {change: func(w *oldWagon) { w.Parts[0].Kind = "wheel" }, err: client.ErrUnseenField},
+		"an element with a rounded number is edited": {change: func(w *oldWagon) { w.Readings[0].(map[string]any)["ok"] = true }, err: client.ErrUnseenField},
+		"one of two that look alike is removed":      {change: func(w *oldWagon) { w.Parts = slices.Delete(w.Parts, 1, 2) }, err: client.ErrUnseenField},
+		"an element moves to another array":          {change: func(w *oldWagon) { w.Removed, w.Parts = w.Parts[:1], w.Parts[1:] }, err: client.ErrUnseenField},
+		"all of them move, and another comes":        {change: func(w *oldWagon) { w.Removed, w.Parts = append(w.Parts, part{}), nil }, err: client.ErrUnseenField},
+		"an entry is renamed":                        {change: func(w *oldWagon) { w.Bays = map[string]part{"b": w.Bays["a"]} }, err: client.ErrUnseenField},
+		"the type holds too few elements":            {change: func(w *oldWagon) { w.Pair[0] = 7 }, err: client.ErrUnseenField},
+		"a counter in an array is added to":          {change: func(w *oldWagon) { w.Parts[3].Spare.Add(-4) }, err: client.ErrBadRequest},
+	} {
+		sent := make(chan string, 1)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPatch {
+				sent <- string(body)
+			}
+			io.WriteString(w, read)
+		}))
+		depot, _ := client.New(server.URL, client.Options{})
+		_, err := client.UpdateDoc(context.Background(), depot, "k", func(w *oldWagon) error { c.change(w); return nil })
+		server.Close()
+		close(sent)
+		if got := <-sent; got != c.sends || !errors.Is(err, c.err) {
+			t.Errorf("%s: sent %s, and returned %v; want %s and %v", name, got, err, c.sends, c.err)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"iter"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,10 @@ func goClient(t *testing.T, _ *stage) driver {
 			return answer{Error: "outcome_unknown"}
 		case errors.Is(err, client.ErrUnseenConflict):
 			return answer{Error: "unseen_conflict"}
+		case errors.Is(err, client.ErrPartial):
+			return answer{Error: "partial"}
+		case errors.Is(err, client.ErrBadRequest):
+			return answer{Error: "bad_request"}
 		case answered:
 			return answer{Error: string(problem.Code)}
 		}
@@ -99,11 +104,11 @@ func (d *goDriver) write(q request) (a answer, err error) {
 	case "delete":
 		result, err = d.Delete(d.ctx, q.Key, q.Context, opts...)
 	case "patch":
-		result, err = d.Patch(d.ctx, q.Key, q.Patch, q.Context, opts...)
+		result, err = d.Patch(&pausing{Context: d.ctx, pause: time.Duration(q.PauseSeconds * float64(time.Second))}, q.Key, q.Patch, q.Context, opts...)
 	case "delete_doc":
 		result, err = d.DeleteDoc(d.ctx, q.Key, q.Context, opts...)
 	case "update":
-		result, err = client.UpdateDoc(d.ctx, d.Client, q.Key, func(doc *map[string]json.RawMessage) error { return json.Unmarshal(q.Patch, doc) })
+		result, err = client.UpdateDoc(d.ctx, d.Client, q.Key, q.change)
 	case "batch":
 		var ops []client.Op
 		for _, op := range q.Ops {
@@ -116,8 +121,58 @@ func (d *goDriver) write(q request) (a answer, err error) {
 	return a, err
 }
 
+// change makes an update's assignments. It passes the elements of an array through a type that rounds them.
+func (q request) change(doc *map[string]lossy) error {
+	for name, element := range q.Append {
+		(*doc)[name] = lossy{append((*doc)[name].value.([]any), element)}
+	}
+	if q.Patch == nil {
+		return nil
+	}
+	return json.Unmarshal(q.Patch, doc)
+}
+
+// A lossy value has a float64 for each element of an array that fits one.
+type lossy struct{ value any }
+
+func (l lossy) MarshalJSON() ([]byte, error) { return json.Marshal(l.value) }
+
+func (l *lossy) UnmarshalJSON(text []byte) error {
+	var elements []json.RawMessage
+	if l.value = raw(string(text)); json.Unmarshal(text, &elements) != nil {
+		return nil
+	}
+	rounded := make([]any, len(elements))
+	for i, element := range elements {
+		if json.Unmarshal(element, &rounded[i]) != nil {
+			rounded[i] = element
+		}
+	}
+	l.value = rounded
+	return nil
+}
+
+// A pausing context stops its caller in the wait before a retry. A call asks for Err as it begins, and again before each wait.
+type pausing struct {
+	context.Context
+	pause time.Duration
+	asked atomic.Int32
+}
+
+func (p *pausing) Err() error {
+	p.asked.Add(1)
+	return p.Context.Err()
+}
+
+func (p *pausing) Done() <-chan struct{} {
+	if p.asked.CompareAndSwap(2, 3) {
+		time.Sleep(p.pause)
+	}
+	return p.Context.Done()
+}
+
 func ofItem(item client.Item) answer {
-	a := answer{Key: item.Key, Context: item.Context, ETag: item.ETag, Values: item.Values()}
+	a := answer{Key: item.Key, Context: item.Context, ETag: item.ETag, Partial: item.Partial, Values: item.Values()}
 	for _, s := range item.Siblings {
 		a.Authors = append(a.Authors, s.Author)
 	}
@@ -125,7 +180,7 @@ func ofItem(item client.Item) answer {
 }
 
 func ofDocument(doc client.Document) answer {
-	a := answer{Key: doc.Key, Context: doc.Context, ETag: doc.ETag, Doc: doc.Doc, Conflicts: map[string][]string{}}
+	a := answer{Key: doc.Key, Context: doc.Context, ETag: doc.ETag, Partial: doc.Partial, Doc: doc.Doc, Conflicts: map[string][]string{}}
 	for _, c := range doc.Conflicts {
 		for _, v := range c.Values {
 			var text string

@@ -67,6 +67,7 @@ type proxy struct {
 
 	mu      sync.Mutex
 	faults  []fault // for the next writes
+	reads   fault   // for every read, unless it is nil
 	body    []byte  // of the last write
 	streams context.Context
 	cut     context.CancelFunc
@@ -97,6 +98,8 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancel(p.streams)
 		defer context.AfterFunc(r.Context(), cancel)()
 		r = r.WithContext(ctx)
+	} else if r.Method == http.MethodGet && p.reads != nil {
+		answer = p.reads
 	} else if r.Method != http.MethodGet && r.Method != http.MethodOptions {
 		p.body, _ = io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(p.body))
@@ -115,9 +118,16 @@ func (p *proxy) locked(change func()) {
 }
 
 func (p *proxy) next(faults ...fault) { p.locked(func() { p.faults = faults }) }
+func (p *proxy) onReads(f fault)      { p.locked(func() { p.reads = f }) }
 func (p *proxy) breakStreams()        { p.locked(func() { p.cut() }) }
 func (p *proxy) mendStreams() {
 	p.locked(func() { p.streams, p.cut = context.WithCancel(context.Background()) })
+}
+
+// unused returns how many of the faults no write has met, and forgets them.
+func (p *proxy) unused() (faults int) {
+	p.locked(func() { faults, p.faults = len(p.faults), nil })
+	return faults
 }
 
 func (p *proxy) lastBody() (body string) {
@@ -146,6 +156,19 @@ func overload(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
 	http.Error(w, `{"status":503,"code":"overloaded"}`, http.StatusServiceUnavailable)
 }
 
+// answerWith stands in for a member in a state that is slow to reach.
+func answerWith(status int, body string) fault {
+	return func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.WriteHeader(status)
+		io.WriteString(w, body)
+	}
+}
+
+func problem(status int, code string) fault {
+	return answerWith(status, `{"code":"`+code+`"}`)
+}
+
 func revoke(member http.Handler, w http.ResponseWriter, r *http.Request) {
 	r.Header.Del("Authorization")
 	member.ServeHTTP(w, r)
@@ -163,6 +186,10 @@ type request struct {
 	Conflicts bool            `json:"conflicts,omitempty"`
 	Ops       []request       `json:"ops,omitempty"`
 	Options   options         `json:"options,omitzero"`
+	// Append is for an update: the element that it adds to each of these arrays.
+	Append map[string]json.RawMessage `json:"append,omitempty"`
+	// PauseSeconds stops the program for so long, when a patch first waits to try again.
+	PauseSeconds float64 `json:"pause_seconds,omitempty"`
 
 	URL          string  `json:"url,omitempty"`
 	Token        string  `json:"token,omitempty"`
@@ -186,7 +213,7 @@ type answer struct {
 	Doc              json.RawMessage
 	Conflicts        map[string][]string
 	Siblings, Copies int
-	Behind           bool
+	Behind, Partial  bool
 }
 
 type driver func(request) answer

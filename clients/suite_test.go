@@ -25,6 +25,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				tell func(*user)
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
+				{"arrays", arrays}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"retries", retries}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
 			} {
 				t.Run(story.name, func(t *testing.T) {
@@ -97,6 +98,52 @@ func conflicts(u *user) {
 	u.want("conflicts once resolved", len(u.do(request{Call: "get_doc", Key: key}).Conflicts), 0)
 }
 
+// In arrays, an update sends a whole array, of which the program has changed only a part.
+func arrays(u *user) {
+	const key = "wagon/3"
+	stored := `3458764513820540929,3458764513820540930,{"mass":0.1234567890123456789012,"text":{"$inc":1}},1.0,-0,1e400,` + strings.Repeat("7", 5000)
+	_, err := u.leeds.Patch(u.t.Context(), key, raw(`{"tags":[`+stored+`]}`), "")
+	must(u.t, err)
+	u.converge()
+	u.do(request{Call: "update", Key: key, Patch: raw(`{"ok":true}`)})
+	u.want("the patch of another field", u.proxy.lastBody(), `{"ok":true}`)
+	u.do(request{Call: "update", Key: key, Append: map[string]json.RawMessage{"tags": raw(`17`)}})
+	u.want("the patch of the array", u.proxy.lastBody(), `{"tags":[`+stored+`,17]}`)
+	u.want("a scan past it", u.do(request{Call: "scan", Key: key, Docs: true}).Keys, []string{key})
+
+	u.refused("bad_request", request{Call: "update", Key: key, Append: map[string]json.RawMessage{"tags": raw(`{"pads":{"$inc":-4}}`)}})
+	u.refused("bad_request", request{Call: "update", Key: key, Patch: raw(`{"new":{"bins":[{"$inc":-4}]}}`)})
+}
+
+// In numberedFields, each driver gives a name that is all digits as a number.
+func numberedFields(u *user) {
+	const key = "bay/1"
+	seen := u.do(request{Call: "patch", Key: key, Patch: raw(`{"axles":{"3":"unchecked","4":"fit"}}`)}).Context
+	u.do(request{Call: "patch", Key: key, Patch: raw(`{"axles":{"3":"cracked"}}`), Context: seen})
+	u.do(request{Call: "patch", Key: key, Patch: raw(`{"axles":{"3":"worn"}}`), Context: seen})
+	u.refused("unseen_conflict", request{Call: "update", Key: key, Patch: raw(`{"axles":{"3":"fit","4":"fit"}}`)})
+	u.do(request{Call: "update", Key: key, Patch: raw(`{"axles":{"4":"fit","5":"worn"}}`)})
+	u.want("the update's patch", u.proxy.lastBody(), `{"axles":{"5":"worn"}}`)
+}
+
+func partialReads(u *user) {
+	u.want("a whole read", []bool{u.do(request{Call: "get", Key: "k"}).Partial, u.do(request{Call: "get_doc", Key: "k"}).Partial}, []bool{false, false})
+	u.proxy.onReads(answerWith(200, `{"key":"k","context":"c","siblings":[],"doc":{},"conflicts":[],"partial":true}`))
+	defer u.proxy.onReads(nil)
+	u.want("a value", u.do(request{Call: "get", Key: "k"}).Partial, true)
+	u.want("a document", u.do(request{Call: "get_doc", Key: "k"}).Partial, true)
+	u.refused("partial", request{Call: "update", Key: "k", Patch: raw(`{"fit":true}`)})
+}
+
+// In pauses, an answer is lost, and the program is then stopped until its time for retries is over.
+// By then the member may have forgotten the write.
+func pauses(u *user) {
+	u.connect(u.Token, 2*impatience)
+	u.proxy.next(loseAnswer, overload)
+	u.refused("outcome_unknown", request{Call: "patch", Key: "paused", Patch: raw(`{"n":{"$inc":1}}`), PauseSeconds: 2 * impatience.Seconds()})
+	u.want("retries that were not made", u.proxy.unused(), 1)
+}
+
 func pages(u *user) {
 	position := u.do(request{Call: "changes", After: "now"}).Next
 	var ops []request
@@ -161,6 +208,21 @@ func watches(u *user) {
 func refusals(u *user) {
 	u.refused("bad_context", request{Call: "put", Key: "k", Context: "forged"})
 	u.refused("bad_key", request{Call: "get", Key: strings.Repeat("k", 1025)})
+
+	// A member that has lost its record of writes is asked again under the same key, and no other refusal is.
+	add := request{Call: "patch", Key: "refused", Patch: raw(`{"n":{"$inc":1}}`)}
+	u.proxy.next(problem(500, "outcome_unknown"))
+	u.do(add)
+	u.proxy.next(problem(500, "outcome_unknown"), problem(428, "context_required"))
+	u.refused("outcome_unknown", add)
+	u.proxy.next(problem(428, "context_required"))
+	u.refused("context_required", request{Call: "update", Key: "refused", Patch: raw(`{"n":100}`)})
+	u.want("the count", u.do(request{Call: "get_doc", Key: "refused"}).Doc, raw(`{"n":1}`))
+	u.proxy.onReads(problem(403, "member_removed"))
+	u.refused("member_removed", request{Call: "get", Key: "k"})
+	u.refused("member_removed", request{Call: "scan", Docs: true})
+	u.proxy.onReads(nil)
+
 	u.connect("not.a.token", patience)
 	u.refused("unauthenticated", request{Call: "get", Key: "k"})
 	u.refused("unauthenticated", request{Call: "watch"})

@@ -22,7 +22,7 @@ func testSources(t *testing.T) (sources []byte) {
 			sources = append(sources, read(t, p.Dir, file)...)
 		}
 	}
-	return sources
+	return append(sources, read(t, "../clients/suite_test.go")...)
 }
 
 func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {

@@ -313,3 +313,9 @@ Its status is `Fixed` or `Open`.
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Open |
 | [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |
 | [P4: An accepted loss undid removals that were in no damaged block](bug-p4-acceptance-undoes-removals.md) | 2027-01-05 | Fixed |
+| [A7: UpdateDoc erased fields that its type does not declare](bug-a7-undeclared-fields.md) | 2027-01-05 | Fixed |
+| [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
+| [A8: An update stored rounded numbers](bug-a8-rounded-numbers.md) | 2027-01-05 | Fixed |
+| [A12: Python's update overwrote a conflict that it did not show](bug-a12-numbered-fields.md) | 2027-01-05 | Fixed |
+| [A9: The Go client retried after any pause](bug-a9-retry-after-a-pause.md) | 2027-01-05 | Fixed |
+| [A14: Clients gave part of a document as the whole](bug-a14-partial-was-hidden.md) | 2027-01-05 | Fixed |

@@ -6,9 +6,9 @@ let client, watch;
 const toBase64 = (bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
 const fromBase64 = (text = "") => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
 
-function record({ key, context, etag, siblings, doc, conflicts }) {
-  if (siblings) return { key, context, etag, values: siblings.map((s) => toBase64(s.bytes)), authors: siblings.map((s) => s.author) };
-  return { key, context, etag, doc, conflicts: Object.fromEntries(conflicts.map((c) => [c.path, c.values.map((v) => v.value)])) };
+function record({ key, context, etag, siblings, doc, conflicts, partial }) {
+  if (siblings) return { key, context, etag, partial, values: siblings.map((s) => toBase64(s.bytes)), authors: siblings.map((s) => s.author) };
+  return { key, context, etag, partial, doc, conflicts: Object.fromEntries(conflicts.map((c) => [c.path, c.values.map((v) => v.value)])) };
 }
 
 function options(q) {
@@ -25,8 +25,17 @@ const calls = {
   put: (q) => client.put(q.key, fromBase64(q.value), q.context, options(q)),
   delete: (q) => client.delete(q.key, q.context, options(q)),
   delete_doc: (q) => client.deleteDoc(q.key, q.context, options(q)),
-  patch: (q) => client.patch(q.key, q.patch, q.context, options(q)),
-  update: (q) => client.update(q.key, (doc) => Object.assign(doc, q.patch)),
+  patch(q) {
+    const { setTimeout } = globalThis;
+    // A wait before a retry has jitter, so it is the only one that is no whole number.
+    globalThis.setTimeout = (wake, ms, ...rest) => setTimeout(wake, ms % 1 ? ms + 1000 * (q.pause_seconds ?? 0) : ms, ...rest);
+    return client.patch(q.key, q.patch, q.context, options(q)).finally(() => (globalThis.setTimeout = setTimeout));
+  },
+  update: (q) =>
+    client.update(q.key, (doc) => {
+      for (const [name, element] of Object.entries(q.append ?? {})) doc[name] = [...doc[name], element];
+      Object.assign(doc, q.patch);
+    }),
   async batch(q) {
     const ops = q.ops.map(({ call, value, ...rest }) => ({ op: call, ...rest, ...(call === "put" && { value: fromBase64(value) }) }));
     return { keys: (await client.batch(ops)).map((_, i) => ops[i].key) };

@@ -3,6 +3,8 @@
 import base64
 import json
 import sys
+import time
+from unittest import mock
 
 from depot_ledger import Client, DepotError, Item, Op
 
@@ -10,7 +12,7 @@ client = watch = None
 
 
 def record(r):
-    shown = {"key": r.key, "context": r.context, "etag": r.etag}
+    shown = {"key": r.key, "context": r.context, "etag": r.etag, "partial": r.partial}
     if isinstance(r, Item):
         return {**shown, "values": [base64.b64encode(v).decode() for v in r.values], "authors": [s.author for s in r.siblings]}
     return {**shown, "doc": r.doc, "conflicts": {c.path: [v.value for v in c.values] for c in r.conflicts}}
@@ -23,6 +25,16 @@ def written(w):
 def op(o):
     value = {"put": [base64.b64decode(o.get("value", ""))], "patch": [o.get("patch")]}.get(o["call"], [])
     return getattr(Op, o["call"])(o["key"], *value, o.get("context", ""))
+
+
+def numbered(value):
+    return {int(name) if name.isdigit() else name: numbered(v) for name, v in value.items()} if isinstance(value, dict) else value
+
+
+def change(doc, assign, append):
+    for name, element in append.items():
+        doc[name].append(element)
+    doc.update(numbered(assign))
 
 
 def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, after="", options={}, **q):
@@ -42,9 +54,10 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
     if call in ("delete", "delete_doc"):
         return written(getattr(client, call)(key, context, **options))
     if call == "patch":
-        return written(client.patch(key, patch, context, **options))
+        with mock.patch("time.sleep", lambda seconds, sleep=time.sleep: sleep(seconds + q.get("pause_seconds", 0))):
+            return written(client.patch(key, patch, context, **options))
     if call == "update":
-        return written(client.update(key, lambda doc: doc.update(patch)))
+        return written(client.update(key, lambda doc: change(doc, patch or {}, q.get("append", {}))))
     if call == "batch":
         return {"keys": [o["key"] for o, _ in zip(ops, client.batch(map(op, ops)))]}
     if call == "scan":

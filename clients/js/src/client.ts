@@ -1,4 +1,5 @@
 import { DepotError } from "./errors.js";
+import { parseSpellings } from "./numbers.js";
 import { diff, touches } from "./patch.js";
 import type { Changes, Document, Item, JsonObject, Op, WatchEvent, Written } from "./records.js";
 import { backoff, type ClientOptions, sleep, Transport, worthRetrying } from "./transport.js";
@@ -74,16 +75,20 @@ export class Client {
    *
    * A field in conflict is missing from what `change` sees. Setting it throws "unseen_conflict", since
    * that would discard values that nobody was shown: resolve it with {@link getDoc} and {@link patch}.
+   * It throws "partial" for a document that is too large to read whole, and "unseen_field" rather than store a rounded number.
    */
   async update<T = JsonObject>(key: string, change: (doc: T) => unknown, options?: WriteOptions): Promise<Written | undefined> {
-    const read = await this.getDoc(key, options);
+    const { data, text } = await this.#transport.call({ method: "GET", path: keyPath("docs", key), signal: options?.signal });
+    const read = parseDocument(data);
+    if (read.partial) throw new DepotError("partial", `${key} is too large to read whole`);
     const after = structuredClone(read.doc ?? {});
     await change(after as T);
-    const patch = diff(read.doc ?? {}, after);
+    const body = diff(read.doc ?? {}, parseSpellings(text).doc, after);
+    const patch = JSON.parse(body);
     if (Object.keys(patch).length === 0) return undefined;
     const hidden = read.conflicts.find(({ path }) => touches(patch, path));
     if (hidden) throw new DepotError("unseen_conflict", `${hidden.path} of ${key} has values that were not shown`);
-    return this.patch(key, patch, read.context, options);
+    return this.#write("PATCH", keyPath("docs", key), body, read.context, options);
   }
 
   /** Removes the fields that the context had seen. A concurrent change survives. */

@@ -1,14 +1,15 @@
 // JSON merge patches (RFC 7396), with increments.
+import { DepotError } from "./errors.js";
+import { Numbers, write } from "./numbers.js";
 import type { Json, JsonObject } from "./records.js";
-import { encode } from "./wire.js";
 
-/** Returns a field's value in a patch that adds to it. Increments never conflict. */
+/** Returns a field's value in a patch that adds to it. Increments never conflict. An array cannot hold one. */
 export function inc(amount: number): JsonObject {
   return { $inc: amount };
 }
 
 function isObject(value: Json): value is JsonObject {
-  return typeof value === "object" && value !== null && Object.prototype.toString.call(value) === "[object Object]";
+  return typeof value === "object" && value !== null && !Array.isArray(value);
 }
 
 /** Returns null for a missing field, even one with a name such as "constructor". */
@@ -16,20 +17,59 @@ function field(object: JsonObject, name: string): Json {
   return (Object.hasOwn(object, name) ? object[name] : null) ?? null;
 }
 
-/** Returns the patch that names only the fields that differ. */
-export function diff(before: JsonObject, after: JsonObject): JsonObject {
-  const patch: [string, Json][] = [];
+/** Returns a value as JSON will have it, so that what is compared is what is sent. */
+function plain(value: any): any {
+  if (typeof value?.toJSON === "function") value = value.toJSON();
+  if (typeof value === "function" || typeof value === "symbol") return undefined;
+  if (typeof value !== "object" || value === null) return value;
+  if (Array.isArray(value)) return Array.from(value, (element) => plain(element) ?? null);
+  if ([Number, String, Boolean].some((box) => value instanceof box)) return value.valueOf();
+  const members = Object.entries(value).map(([name, member]) => [name, plain(member)]);
+  return Object.fromEntries(members.filter(([, member]) => member !== undefined));
+}
+
+/** Returns the JSON of the patch that names only the fields that differ. `spellings` is `before` with its numbers as they are stored. */
+export function diff(before: JsonObject, spellings: unknown, after: unknown): string {
+  return diffObject(before, spellings, plain(after), new Numbers(before, spellings));
+}
+
+function diffObject(before: JsonObject, spellings: any, after: JsonObject, numbers: Numbers): string {
+  const patch: string[] = [];
   for (const name of new Set([...Object.keys(before), ...Object.keys(after)])) {
-    const was = field(before, name);
-    const is = field(after, name);
-    if (isObject(was) && isObject(is)) {
-      const inner = diff(was, is);
-      if (Object.keys(inner).length > 0) patch.push([name, inner]);
-    } else if (!Object.is(was, is) && JSON.stringify(was) !== encode(is)) {
-      patch.push([name, is]);
-    }
+    const [was, is] = [field(before, name), field(after, name)];
+    if (write(was) === write(is)) continue;
+    let text;
+    if (isObject(is)) text = diffObject(isObject(was) ? was : {}, spellings?.[name], is, numbers);
+    else if (Array.isArray(is)) text = writeArray(Array.isArray(was) ? was : [], spellings?.[name], is, numbers);
+    else text = write(is, numbers.spell);
+    if (text !== "{}" || !isObject(was)) patch.push(`${JSON.stringify(name)}:${text}`);
   }
-  return Object.fromEntries(patch);
+  return `{${patch}}`;
+}
+
+/** Writes an array that has changed, with each element that has not as it is stored. */
+function writeArray(before: Json[], spellings: any, after: Json[], numbers: Numbers): string {
+  const alike = new Map<string, { stored: string[]; left: number }>(); // by how they look to JavaScript
+  before.forEach((element, i) => {
+    const group = alike.get(write(element)) ?? { stored: [], left: 0 };
+    group.stored.push(write(element, (_, text) => text, spellings[i]));
+    alike.set(write(element), group);
+  });
+  const groups = after.map((element) => alike.get(write(element)));
+  for (const group of groups) if (group) group.left++;
+  // If some that look alike have come or gone, nothing says which is which.
+  const sure = new Set([...alike.values()].filter(({ stored, left }) => left === stored.length || new Set(stored).size === 1));
+  const elements = after.map((element, i) => {
+    const group = groups[i];
+    if (group && sure.has(group)) return group.stored.at(-group.left--) ?? group.stored[0];
+    if (hasIncrement(element)) throw new DepotError("bad_request", "an array is one value, and cannot hold a counter");
+    return write(element, numbers.spell);
+  });
+  return `[${elements}]`;
+}
+
+function hasIncrement(value: Json): boolean {
+  return typeof value === "object" && value !== null && (Object.hasOwn(value, "$inc") || Object.values(value).some(hasIncrement));
 }
 
 /** Reports whether a patch names the field at a JSON pointer, or replaces an object around it. */

@@ -20,6 +20,8 @@ export interface Item {
   key: string;
   context: string;
   siblings: Sibling[];
+  /** The context has seen only the first of the siblings, so a write with it leaves some. */
+  partial: boolean;
   etag?: string;
 }
 
@@ -35,6 +37,8 @@ export interface Document {
   context: string;
   doc: JsonObject | null;
   conflicts: Conflict[];
+  /** Concurrent patches have made it too large to read at once, and some of them are left out. */
+  partial: boolean;
   etag?: string;
 }
 

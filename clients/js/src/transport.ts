@@ -27,6 +27,18 @@ const retryForMaxMs = 300_000;
 // A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
 const streamSilenceMs = 45_000;
 
+// An attempt looks at the clock this often, which is sooner than a network comes back after a sleep.
+const clockCheckMs = 50;
+
+/**
+ * Returns a function that says how much of ms is left, by whichever clock has less. The monotonic one stands
+ * still while a tablet sleeps, as the replica's ten minutes do not, and the wall clock can be set back.
+ */
+function countdown(ms: number): () => number {
+  const [wall, monotonic] = [Date.now(), performance.now()];
+  return () => ms - Math.max(Date.now() - wall, performance.now() - monotonic);
+}
+
 export function worthRetrying(error: unknown): error is DepotError {
   return error instanceof DepotError && (error.code === "unreachable" || (error.status >= 500 && error.code !== "undecodable"));
 }
@@ -78,28 +90,39 @@ export class Transport {
   }
 
   /** Sends a request until it is answered, refused for good, or out of time. */
-  async call(call: Call): Promise<{ data: any; headers: Headers }> {
+  async call(call: Call): Promise<{ data: any; text: string; headers: Headers }> {
     const key = call.method === "GET" ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
     call = { ...call, headers: { ...call.headers, "Idempotency-Key": key } };
     call.signal?.throwIfAborted();
-    // By the wall clock, which goes on while a tablet sleeps, as the replica's ten minutes do.
-    const giveUp = Date.now() + Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs);
+    const left = countdown(Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
     for (let failures = 0, inDoubt = false; ; failures++) {
       try {
-        const response = await this.#send(call, AbortSignal.timeout(this.#options.timeoutMs ?? 30_000));
-        return { data: await response.json(), headers: response.headers };
+        return await this.#attempt(call);
       } catch (thrown) {
         const error = this.#explain(thrown);
         inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared
         const wait = backoff(failures, error);
-        if (worthRetrying(error) && Date.now() + wait < giveUp) {
+        if (worthRetrying(error) && wait < left()) {
           await sleep(wait, call.signal);
-          if (!call.signal?.aborted && Date.now() < giveUp) continue;
+          if (!call.signal?.aborted && left() > 0) continue;
         }
         if (key && inDoubt) throw new OutcomeUnknown(error, key);
         call.signal?.throwIfAborted();
         throw error;
       }
+    }
+  }
+
+  /** Makes one attempt. A timer stands still while a tablet sleeps, so it would let a connection that is made after that carry the write. */
+  async #attempt(call: Call) {
+    const [left, limit] = [countdown(this.#options.timeoutMs ?? 30_000), new AbortController()];
+    const clock = setInterval(() => left() > 0 || limit.abort(new Error("the attempt timed out")), clockCheckMs);
+    try {
+      const response = await this.#send(call, limit.signal);
+      const text = await response.text();
+      return { data: JSON.parse(text), text, headers: response.headers };
+    } finally {
+      clearInterval(clock);
     }
   }
 

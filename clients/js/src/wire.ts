@@ -30,10 +30,11 @@ export function encodeOp(op: Op): object {
   return { ...rest, value_base64: btoa(Array.from(value, (byte) => String.fromCharCode(byte)).join("")) };
 }
 
-export function parseItem({ key, context, siblings }: any): Item {
+export function parseItem({ key, context, siblings, partial = false }: any): Item {
   return {
     key,
     context,
+    partial,
     siblings: siblings.map(({ value, value_base64, ...rest }: any) =>
       value_base64 === undefined
         ? { ...rest, bytes: new TextEncoder().encode(value), text: value }
@@ -42,8 +43,8 @@ export function parseItem({ key, context, siblings }: any): Item {
   };
 }
 
-export function parseDocument({ key, context, doc, conflicts }: any): Document {
-  return { key, context, doc: doc ?? null, conflicts: conflicts ?? [] };
+export function parseDocument({ key, context, doc, conflicts, partial = false }: any): Document {
+  return { key, context, doc: doc ?? null, conflicts: conflicts ?? [], partial };
 }
 
 /** Groups the lines of a stream of server-sent events. */

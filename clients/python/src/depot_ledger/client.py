@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import copy
-import json
 import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -13,6 +12,7 @@ from . import records
 from .errors import DepotError
 from .patch import diff, touches
 from .records import Changes, Document, Event, Item, Json, Op, Written
+from .spelling import dumps, loads
 from .transport import Transport, backoff, worth_retrying
 
 # A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
@@ -77,8 +77,11 @@ class Client:
         It returns None if none did. To add to a number, set the field to ``inc(n)``. A field in conflict
         is missing from what ``change`` sees. Setting it raises ``unseen_conflict``, since that would
         discard values that nobody was shown: resolve it with :meth:`get_doc` and :meth:`patch`.
+        It raises ``partial`` for a document that is too large to read whole.
         """
         read = self.get_doc(key)
+        if read.partial:
+            raise DepotError("partial", f"{key} is too large to read whole")
         after = copy.deepcopy(read.doc or {})
         change(after)
         if not (patch := diff(read.doc or {}, after)):
@@ -138,7 +141,7 @@ class Client:
                     kind, after, failures = fields["event"], fields.get("id", after), 0
                     if kind != "ready" or not announced:
                         announced = True
-                        yield Event(kind, after, parse(json.loads(fields["data"])) if kind == "change" else None)
+                        yield Event(kind, after, parse(loads(fields["data"])) if kind == "change" else None)
             except DepotError as error:
                 if not worth_retrying(error):
                     raise
@@ -190,7 +193,7 @@ def _query(**parameters: str | int | bool) -> str:
 
 
 def _encode(value: Json) -> bytes:
-    return json.dumps(value, ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode()
+    return dumps(value).encode()
 
 
 def _events(lines: Iterator[str]) -> Iterator[dict[str, str]]:

@@ -2,27 +2,45 @@
 
 from __future__ import annotations
 
-import json
+from collections import Counter
+from typing import Any
 
+from .errors import DepotError
 from .records import Json
+from .spelling import dumps, loads
 
 
 def inc(amount: int) -> Json:
-    """Returns a field's value in a patch that adds to it. Increments never conflict."""
+    """Returns a field's value in a patch that adds to it. Increments never conflict. An array cannot hold one."""
     return {"$inc": amount}
 
 
 def diff(before: Json, after: Json) -> Json:
-    """Returns the patch that names only the fields that differ."""
+    """Returns the patch that names only the fields that differ, as JSON has them: the name 3 is "3", and 1 is not True."""
+    return _diff(before, loads(dumps(after)))
+
+
+def _diff(before: Json, after: Json) -> Json:
     patch: Json = {name: None for name in before if name not in after}
     for name, new in after.items():
         old = before.get(name)
-        if isinstance(old, dict) and isinstance(new, dict):
-            if inner := diff(old, new):
+        if isinstance(new, dict):
+            inner = _diff(old if isinstance(old, dict) else {}, new)
+            if inner or not isinstance(old, dict):
                 patch[name] = inner
-        elif json.dumps(old) != json.dumps(new):  # since 1 == True in Python
+        elif dumps(old) != dumps(new):
+            if _increments(new) - _increments(old):
+                raise DepotError("bad_request", f"{name} is an array, which is one value and cannot hold a counter")
             patch[name] = new
     return patch
+
+
+def _increments(value: Any) -> Counter[str]:
+    """Counts what looks like an increment inside a value. An array may hold such text as data."""
+    if isinstance(value, dict) and "$inc" in value:
+        return Counter([dumps(value)])
+    inner = value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
+    return Counter(text for element in inner for text in _increments(element).elements())
 
 
 def touches(patch: Json, pointer: str) -> bool:

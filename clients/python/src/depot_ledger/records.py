@@ -29,6 +29,7 @@ class Item:
     context: str
     siblings: list[Sibling]
     etag: str = ""
+    partial: bool = False  # the context has seen only the first of the siblings, so a write with it leaves some
 
     @property
     def values(self) -> list[bytes]:
@@ -62,6 +63,7 @@ class Document:
     doc: Json | None
     conflicts: list[Conflict]
     etag: str = ""
+    partial: bool = False  # concurrent patches have made it too large to read at once, and some of them are left out
 
 
 @dataclass(frozen=True)
@@ -147,7 +149,7 @@ def _accepted(data: Json) -> tuple[str, str, datetime]:
 
 def parse_item(data: Json, etag: str = "") -> Item:
     siblings = [Sibling(s["dot"], _value(s), *_accepted(s)) for s in data["siblings"]]
-    return Item(data["key"], data["context"], siblings, etag)
+    return Item(data["key"], data["context"], siblings, etag, data.get("partial", False))
 
 
 def parse_document(data: Json, etag: str = "") -> Document:
@@ -155,7 +157,7 @@ def parse_document(data: Json, etag: str = "") -> Document:
         Conflict(c["path"], [FieldValue(v.get("value"), *_accepted(v)) for v in c["values"]])
         for c in data.get("conflicts") or []
     ]
-    return Document(data["key"], data["context"], data.get("doc"), conflicts, etag)
+    return Document(data["key"], data["context"], data.get("doc"), conflicts, etag, data.get("partial", False))
 
 
 def parse_written(data: Json, copies: int) -> Written:

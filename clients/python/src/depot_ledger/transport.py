@@ -9,11 +9,12 @@ import ssl
 import threading
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import urlsplit
 
 from .errors import DepotError, OutcomeUnknown, SessionLost
+from .spelling import loads
 
 # A replica remembers an idempotency key for ten minutes. Retrying for half of
 # that leaves room for a last attempt that is slow to arrive.
@@ -30,6 +31,15 @@ class NotSent(DepotError):
 def backoff(failures: int, error: DepotError) -> float:
     """Returns a wait with jitter, so that clients refused together do not return together."""
     return error.retry_after + min(0.025 * 2.0 ** min(failures, 16), 2) * random.uniform(0.5, 1)
+
+
+def _countdown(seconds: float) -> Callable[[], float]:
+    """Returns a function that says how many are left, by whichever clock has fewer.
+
+    The monotonic one stands still while a laptop sleeps, as the replica's ten minutes do not, and the wall clock can be set back.
+    """
+    wall, monotonic = time.time(), time.monotonic()
+    return lambda: seconds - max(time.time() - wall, time.monotonic() - monotonic)
 
 
 def worth_retrying(error: DepotError) -> bool:
@@ -74,31 +84,33 @@ class Transport:
         headers, write = dict(headers or {}), method != "GET"
         if write and not headers.get("Idempotency-Key"):
             headers["Idempotency-Key"] = uuid.uuid4().hex
-        # By the wall clock, which goes on while a laptop sleeps, as the replica's ten minutes do.
-        give_up, failures, in_doubt = time.time() + self.retry_for, 0, False
+        left, failures, in_doubt = _countdown(self.retry_for), 0, False
         while True:
             try:
-                return self._attempt(method, path, body, headers)
+                return self._attempt(method, path, body, headers, left if in_doubt else None)
             except DepotError as error:
                 # A refusal speaks only for its own attempt, so doubt is never cleared.
                 in_doubt = in_doubt or write and _may_have_landed(error)
                 wait, failures = backoff(failures, error), failures + 1
-                if worth_retrying(error) and time.time() + wait < give_up:
+                if worth_retrying(error) and wait < left():
                     time.sleep(wait)
-                    if time.time() < give_up:
+                    if left() > 0:
                         continue
                 if in_doubt:
                     raise OutcomeUnknown(f"the write may have been made: {error}", headers["Idempotency-Key"]) from error
                 raise
 
     def _attempt(
-        self, method: str, path: str, body: bytes | None, headers: dict[str, str]
+        self, method: str, path: str, body: bytes | None, headers: dict[str, str], left: Callable[[], float] | None
     ) -> tuple[Any, http.client.HTTPMessage]:
         connection = getattr(self.local, "connection", None) or self._new_connection(self.timeout)
         self.local.connection = connection
         try:
+            self._connect(connection)
+            if left and left() <= 0:  # a pause may also come while a connection is being made
+                raise NotSent("unreachable", "it is too late to send the write again")
             response = self._send(connection, method, path, body, headers)
-            return json.loads(response.read()), response.headers
+            return loads(response.read()), response.headers
         except BaseException as error:
             connection.close()
             if isinstance(error, BROKEN):
@@ -109,6 +121,7 @@ class Transport:
         """Yields a stream's whole lines, on a connection of its own. It ends only by raising."""
         connection = self._new_connection(silence)
         try:
+            self._connect(connection)
             for line in self._send(connection, "GET", path, None, headers):
                 if line.endswith(b"\n"):
                     yield line.decode().rstrip("\r\n")
@@ -127,9 +140,7 @@ class Transport:
             return http.client.HTTPSConnection(self.url.netloc, timeout=timeout, context=self.tls)
         return http.client.HTTPConnection(self.url.netloc, timeout=timeout)
 
-    def _send(
-        self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
-    ) -> http.client.HTTPResponse:
+    def _connect(self, connection: http.client.HTTPConnection) -> None:
         try:
             if connection.sock is None:
                 connection.connect()
@@ -137,6 +148,10 @@ class Transport:
             raise NotSent("untrusted", f"the certificate of {self.url.netloc} is not trusted: {error}") from error
         except OSError as error:
             raise NotSent("unreachable", f"cannot connect to {self.url.netloc}: {error}") from error
+
+    def _send(
+        self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
+    ) -> http.client.HTTPResponse:
         headers = {"Authorization": f"Bearer {self.token}", "Depot-Session": self.session, **headers}
         connection.request(method, self.url.path.rstrip("/") + path, body, {k: v for k, v in headers.items() if v})
         response = connection.getresponse()

@@ -1,0 +1,179 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+)
+
+// A field is one value of a document: as the replica holds it, as the caller's type
+// encoded that, and as it did after the caller's change. A nil value is absent.
+type field struct {
+	path                  string
+	stored, before, after json.RawMessage
+}
+
+// A differ finds the patch that makes the caller's change, and no other.
+type differ struct {
+	whole     field
+	conflicts []Conflict
+	// recode passes a document through the caller's type.
+	recode func(doc json.RawMessage) json.RawMessage
+}
+
+// diff returns the merge patch for a field, or nil if it has not changed.
+func (d differ) diff(f field) (any, error) {
+	if bytes.Equal(f.before, f.after) {
+		return nil, nil
+	}
+	is := members(f.after)
+	if is["$inc"] != nil {
+		return f.after, nil
+	} else if f.after == nil && members(f.before) != nil && hides(f.stored, f.before) && d.omitsEmpty(f.path) {
+		is = map[string]json.RawMessage{} // its declared fields were cleared, and the rest stay
+	}
+	for _, c := range d.conflicts {
+		if c.Path == f.path || is == nil && strings.HasPrefix(c.Path, f.path+"/") {
+			return nil, fmt.Errorf("%s: %w", c.Path, ErrUnseenConflict)
+		}
+	}
+	switch {
+	case is != nil:
+		return d.diffObject(f, is)
+	case elements(f.after) != nil || elements(f.before) != nil && f.after == nil:
+		return d.array(f)
+	case d.moved(f.stored, f.before):
+		return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
+	}
+	return f.after, nil // which marshals as null if it is absent
+}
+
+func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) {
+	stored, was := members(f.stored), members(f.before)
+	for name := range was {
+		if is[name] == nil {
+			is[name] = nil
+		}
+	}
+	patch := map[string]any{}
+	for name := range is {
+		if changed, err := d.diff(field{f.path + "/" + pointerEscaper.Replace(name), stored[name], was[name], is[name]}); err != nil {
+			return nil, err
+		} else if changed != nil {
+			patch[name] = changed
+		}
+	}
+	if len(patch) == 0 && was != nil {
+		return nil, nil
+	}
+	return patch, nil
+}
+
+// array returns an array that has changed, with the stored text of each element that has not.
+// Elements have no names, so one that was edited cannot be told from a new one in its place.
+func (d differ) array(f field) (any, error) {
+	stored, was, is := elements(f.stored), elements(f.before), elements(f.after)
+	unseen := fmt.Errorf("%s: %w", f.path, ErrUnseenField)
+	if len(stored) > len(was) {
+		return nil, unseen
+	}
+	alike := map[string][]json.RawMessage{} // the stored elements, by how the type encodes them
+	for i, element := range stored {
+		alike[string(was[i])] = append(alike[string(was[i])], element)
+	}
+	kept, added := map[string]bool{}, false
+	for i, element := range is {
+		if texts := alike[string(element)]; len(texts) > 0 {
+			is[i], alike[string(element)], kept[string(element)] = texts[0], texts[1:], true
+		} else if added = true; hasIncrement(element) {
+			return nil, fmt.Errorf("%s: an array is one value, and cannot hold a counter: %w", f.path, ErrBadRequest)
+		}
+	}
+	for i, element := range stored {
+		gone := alike[string(was[i])]
+		if len(gone) == 0 {
+			continue
+		}
+		// Of several that look alike, nothing says which has gone. One that has gone may have been edited, or moved.
+		unsure := kept[string(was[i])] && !bytes.Equal(element, gone[0]) && (hides(element, was[i]) || hides(gone[0], was[i]))
+		if unsure || added && !isNumber(element) && hides(element, was[i]) || d.moved(element, was[i]) {
+			return nil, unseen
+		}
+	}
+	return is, nil
+}
+
+// moved reports whether a value that was removed has turned up elsewhere, without what the type does not show of it.
+func (d differ) moved(stored, before json.RawMessage) bool {
+	return before != nil && hides(stored, before) && bytes.Count(d.whole.after, before) >= bytes.Count(d.whole.before, before)
+}
+
+// omitsEmpty reports whether the type leaves out an object at path once it has no declared fields, as omitzero does.
+// If it does not, the caller has removed the object: from a map, or by a nil pointer.
+func (d differ) omitsEmpty(path string) bool {
+	doc, _ := marshal(Conflict{Path: path}.Patch(struct{}{})) // it is only maps
+	doc = d.recode(doc)
+	for _, name := range strings.Split(path, "/")[1:] {
+		doc = members(doc)[pointerUnescaper.Replace(name)]
+	}
+	return doc == nil
+}
+
+// hides reports whether a stored value has a field, an element or a digit that its encoding by the type has not.
+func hides(stored, shown json.RawMessage) bool {
+	if stored == nil || string(stored) == "null" || bytes.Equal(stored, shown) {
+		return false
+	}
+	has, shows := members(stored), members(shown)
+	for name := range has {
+		if shows[name] == nil || hides(has[name], shows[name]) {
+			return true
+		}
+	}
+	if all := elements(stored); all != nil {
+		return !slices.EqualFunc(all, elements(shown), func(a, b json.RawMessage) bool { return !hides(a, b) })
+	}
+	if !isNumber(stored) || !isNumber(shown) {
+		return false
+	}
+	exact, _ := new(big.Rat).SetString(string(stored)) // nil if its exponent is vast
+	rounded, _ := new(big.Rat).SetString(string(shown))
+	return exact == nil || rounded == nil || exact.Cmp(rounded) != 0
+}
+
+func isNumber(value json.RawMessage) bool {
+	return len(value) > 0 && (value[0] == '-' || '0' <= value[0] && value[0] <= '9')
+}
+
+func hasIncrement(value json.RawMessage) bool {
+	for name, member := range members(value) {
+		if name == "$inc" || hasIncrement(member) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(elements(value), hasIncrement)
+}
+
+// members returns those of an object that are not null, or nil for any other value.
+func members(value json.RawMessage) (object map[string]json.RawMessage) {
+	if json.Unmarshal(value, &object) != nil {
+		return nil
+	}
+	for name, member := range object {
+		if string(member) == "null" {
+			delete(object, name)
+		}
+	}
+	return object
+}
+
+// elements returns those of an array, or nil for any other value.
+func elements(value json.RawMessage) (array []json.RawMessage) {
+	if json.Unmarshal(value, &array) != nil {
+		return nil
+	}
+	return array
+}
