@@ -87,8 +87,10 @@ func TestAWriteThatIsStableOnOneDiskIsUnsent(t *testing.T) {
 		b.PowerCut()
 		a.Put(wagon, "x", nil)
 		settle(c, a)
+		c.Rounds(3)
 		wantUnsent(c, a, "with only an expired peer", 1, 100)
 		restart(c, a)
+		c.Rounds(3)
 		wantUnsent(c, a, "after a restart", 1, 100)
 	})
 }

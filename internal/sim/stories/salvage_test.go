@@ -158,6 +158,35 @@ func TestAWriteThatIsGoodInALogThatWasSetAsideOutlivesDamageToTheStore(t *testin
 	}
 }
 
+// A client carries its contexts to a member that has yet to get their versions, so there the log has each removal first.
+func TestALogThatIsAppliedAgainBringsBackNoVersionThatCameAfterItsRemoval(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		for i := range stocked {
+			a.Put(key(i), "replaced too", b.Put(key(i), "replaced", nil))
+		}
+		fill(a, 0, stocked) // so that the edit of the value that is left does not name the first
+		c.Heal()
+		c.Converge()
+		check(c, a.Status().Repair.StateDeltas == 0, "the versions are not in its log")
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, b, true))
+		restart(c, a) // which flushes
+		c.Rounds(3)
+		rotAt(a, 50)
+		inDoubt := refusedKeys(c, a)
+		check(c, len(inDoubt) > 0, "the damage was not noticed")
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		for _, key := range inDoubt {
+			values := a.Values(key)
+			check(c, len(values) == 1 && values[0] != "replaced", "%s has %d values, want the later one", key, len(values))
+		}
+	})
+}
+
 func TestWritesThatAreLostWithAMissingLogFileAreNamed(t *testing.T) {
 	t.Parallel()
 	const written = 1000
