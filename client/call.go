@@ -31,6 +31,7 @@ type call struct {
 	contentType    string
 	context        Context
 	idempotencyKey string
+	unsent         bool // the key was drawn for this call, and no attempt can have landed yet
 	lastEventID    string
 	// absentOK takes a 404 that is not a problem document as an answer.
 	absentOK bool
@@ -92,7 +93,7 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 		if _, err := rand.Read(key[:]); err != nil {
 			return fmt.Errorf("draw an idempotency key: %w", err)
 		}
-		req.idempotencyKey = base64.RawURLEncoding.EncodeToString(key[:])
+		req.idempotencyKey, req.unsent = base64.RawURLEncoding.EncodeToString(key[:]), true
 	}
 	giveUp := deadline(time.Now().Add(c.opts.RetryFor))
 	inDoubt := false
@@ -106,7 +107,7 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 		// A refusal speaks only for its own attempt, so doubt is never cleared.
 		inDoubt = inDoubt || write && mayHaveLanded(err)
 		if inDoubt {
-			req.sendBy = &giveUp
+			req.sendBy, req.unsent = &giveUp, false
 		}
 		if wait := backoff(failures, err); c.shouldRetry(ctx, err) && giveUp.left() > wait {
 			if !sleep(ctx, wait) {
@@ -167,6 +168,9 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 	set("Content-Type", req.contentType)
 	set("Depot-Context", string(req.context))
 	set("Idempotency-Key", req.idempotencyKey)
+	if req.unsent {
+		set("Idempotency-First-Attempt", "true")
+	}
 	set("Last-Event-ID", req.lastEventID)
 	if !c.opts.NoSession {
 		set("Depot-Session", c.Session())

@@ -69,6 +69,7 @@ type proxy struct {
 	faults  []fault // for the next writes
 	reads   fault   // for every read, unless it is nil
 	body    []byte  // of the last write
+	firsts  []bool  // whether each write said that it was a first attempt
 	streams context.Context
 	cut     context.CancelFunc
 }
@@ -101,6 +102,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if r.Method == http.MethodGet && p.reads != nil {
 		answer = p.reads
 	} else if r.Method != http.MethodGet && r.Method != http.MethodOptions {
+		p.firsts = append(p.firsts, r.Header.Get("Idempotency-First-Attempt") == "true")
 		p.body, _ = io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(p.body))
 		if len(p.faults) > 0 {
@@ -133,6 +135,11 @@ func (p *proxy) unused() (faults int) {
 func (p *proxy) lastBody() (body string) {
 	p.locked(func() { body = string(p.body) })
 	return body
+}
+
+func (p *proxy) lastFirsts(n int) (firsts []bool) {
+	p.locked(func() { firsts = append(firsts, p.firsts[len(p.firsts)-n:]...) })
+	return firsts
 }
 
 // loseAnswer is a gateway's timeout, after the member has made the write.

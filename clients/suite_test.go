@@ -174,12 +174,14 @@ func retries(u *user) {
 	add := request{Call: "patch", Key: "stock", Patch: raw(`{"n":{"$inc":1}}`)}
 	u.proxy.next(loseAnswer, overload, cutAnswerShort)
 	u.do(add)
+	u.want("the attempts that say they are first", u.proxy.lastFirsts(4), []bool{true, false, false, false})
 
 	// A refusal after a lost answer does not mean that the write was not made.
 	u.proxy.next(loseAnswer, revoke)
 	add.Options.IdempotencyKey = "the second"
 	u.refused("outcome_unknown", add)
 	u.do(add)
+	u.want("the same, under the caller's key", u.proxy.lastFirsts(3), []bool{false, false, false})
 	u.want("the count", u.do(request{Call: "get_doc", Key: "stock"}).Doc, raw(`{"n":2}`))
 
 	u.connect(u.Token, impatience)

@@ -10,4 +10,4 @@
 
 **Tests.** `TestARetryGetsItsFirstAnswerFromALogThatWasSetAside` and `TestARetryWhoseRecordMayBeLostWritesNothing`. The schedules of damaged logs now retry, and the outside check no longer excuses a flipped bit.
 
-**Cost.** For ten minutes of running after such a loss, that member makes no new write that has a key. It cannot be narrowed to the lost writes' own records, since those usually return by a state delta, which does not say what each edit touched.
+**Cost.** For ten minutes of running after such a loss, that member makes no new write that has a key, unless `Idempotency-First-Attempt` says that it is no retry. The clients and the console send that, or every crew at the depot would be stopped. The doubt cannot be narrowed to the lost writes' own records, since those usually return by a state delta, which does not say what each edit touched.

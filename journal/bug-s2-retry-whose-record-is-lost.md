@@ -10,4 +10,4 @@
 
 **Test.** `TestARetryWhoseRecordMayBeLostWritesNothing`. The schedules no longer excuse a second write after damage to two tables.
 
-**Cost.** Ten to twenty minutes in which that member makes no new write that has a key.
+**Cost.** Ten to twenty minutes in which that member makes no new write that has a key, unless it is marked as a first attempt.

@@ -17,13 +17,14 @@ import (
 )
 
 const (
-	contextHeader     = "Depot-Context"
-	sessionHeader     = "Depot-Session"
-	copiesHeader      = "Depot-Copies"
-	behindHeader      = "Depot-Behind"
-	ifMatchHeader     = "If-Match"
-	ifNoneMatchHeader = "If-None-Match"
-	idempotencyHeader = "Idempotency-Key"
+	contextHeader      = "Depot-Context"
+	sessionHeader      = "Depot-Session"
+	copiesHeader       = "Depot-Copies"
+	behindHeader       = "Depot-Behind"
+	ifMatchHeader      = "If-Match"
+	ifNoneMatchHeader  = "If-None-Match"
+	idempotencyHeader  = "Idempotency-Key"
+	firstAttemptHeader = "Idempotency-First-Attempt" // release 1.0 would refuse a name that began with Depot-
 )
 
 // A call is one request and its answer. A handler returns an error only if it

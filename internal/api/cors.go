@@ -16,7 +16,7 @@ func allowOrigins(h http.Handler, origins []string) http.Handler {
 		return h
 	}
 	var methods []string
-	headers := []string{"Authorization", "Content-Type", "Last-Event-ID", idempotencyHeader, sessionHeader}
+	headers := []string{"Authorization", "Content-Type", "Last-Event-ID", idempotencyHeader, firstAttemptHeader, sessionHeader}
 	for _, rt := range routes {
 		methods, headers = append(methods, rt.method), append(headers, rt.headers...)
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -114,6 +116,20 @@ func TestARetryGetsTheFirstAnswerEvenAfterARestart(t *testing.T) {
 	d.do("PUT", "/v1/kv/j", "v", idempotencyHeader, "once").refused(422, idempotencyMismatch)
 	d.do("PUT", "/v1/kv/k", "v", idempotencyHeader, "once", contextHeader, first.Context).refused(422, idempotencyMismatch)
 	d.get("k").holds("v")
+}
+
+func TestOnlyAFirstAttemptIsTakenWhileKeysMayBeForgotten(t *testing.T) {
+	d := running(t)
+	d.put("k", "v", idempotencyHeader, "once")
+	d.stop()
+	d.must(os.RemoveAll(filepath.Join(d.data(), "log")))
+	d.acceptStale = true
+	d.start()
+	for giveUp := time.Now().Add(patience); !d.node.Ready() && time.Now().Before(giveUp); {
+		time.Sleep(time.Millisecond)
+	}
+	d.do("PUT", "/v1/kv/k", "v", idempotencyHeader, "once").refused(500, outcomeUnknown)
+	d.put("j", "v", idempotencyHeader, "new", firstAttemptHeader, "true")
 }
 
 func TestAnEmptyDiskNeverAnswersAboutKeys(t *testing.T) {

@@ -78,6 +78,7 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 	if request.If, err = c.precondition(); cmp.Or(sessionErr, copiesErr, err) != nil {
 		return nil, 0, cmp.Or(sessionErr, copiesErr, err)
 	}
+	request.FirstAttempt = c.r.Header.Get(firstAttemptHeader) == "true"
 	if len(request.IdempotencyKey) > idempotencyKeyBytesMax {
 		return nil, 0, badRequest.with("%s is over %d bytes", idempotencyHeader, idempotencyKeyBytesMax)
 	}

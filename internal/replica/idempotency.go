@@ -21,7 +21,7 @@ const idempotencyIDBytes = 16
 var errRecordLost = fmt.Errorf("%w: damage may have taken the record of an earlier attempt", ErrOutcomeUnknown)
 
 // RetriesInDoubt reports whether damage may have taken idempotency records that are still owed. Until they
-// would have expired, a write whose key is not known cannot be told from a retry, and so is not made.
+// would have expired, a write whose key is not known is made only if its client says that it is no retry.
 func (r *Replica) RetriesInDoubt() bool { return r.store.Idempotency.InDoubt() }
 
 // An idempotencyRecord keeps the answer to a local write, for a retry. It is in the write's own log entry,

@@ -92,7 +92,9 @@ export class Transport {
   /** Sends a request until it is answered, refused for good, or out of time. */
   async call(call: Call): Promise<{ data: any; text: string; headers: Headers }> {
     const key = call.method === "GET" ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
-    call = { ...call, headers: { ...call.headers, "Idempotency-Key": key } };
+    const drawn = key && !call.headers?.["Idempotency-Key"];
+    const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? "true" : undefined };
+    call = { ...call, headers };
     call.signal?.throwIfAborted();
     const left = countdown(Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
     for (let failures = 0, inDoubt = false; ; failures++) {
@@ -101,6 +103,7 @@ export class Transport {
       } catch (thrown) {
         const error = this.#explain(thrown);
         inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared
+        if (inDoubt) headers["Idempotency-First-Attempt"] = undefined;
         const wait = backoff(failures, error);
         if (worthRetrying(error) && wait < left()) {
           await sleep(wait, call.signal);

@@ -78,8 +78,9 @@ export class Client {
     const [save, remove] = siblings ? ["put", "delete"] : ["patch", "delete_doc"];
     const op = { op: value ? save : remove, key, context, value: value?.value, value_base64: value?.value_base64 };
     const body = JSON.stringify({ ops: [op] });
-    if (this.#unanswered?.body !== body) this.#unanswered = { body, id: crypto.getRandomValues(new Uint32Array(4)).join("-") };
-    await this.call("/v1/batch", { method: "POST", body, headers: { "Idempotency-Key": this.#unanswered.id } });
+    const first = this.#unanswered?.body !== body;
+    if (first) this.#unanswered = { body, id: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+    await this.call("/v1/batch", { method: "POST", body, headers: { "Idempotency-Key": this.#unanswered.id, "Idempotency-First-Attempt": first } });
     this.#unanswered = null;
   }
 

@@ -169,8 +169,8 @@ func retriesInDoubt(f Facts) *Condition {
 		return nil
 	}
 	return &Condition{"retries_in_doubt", Warning, "damage may have taken the records of some idempotency keys",
-		"a write with a key that this member does not know may be a retry, so it is not made, and is answered outcome_unknown",
-		"wait, for twenty minutes at most; meanwhile read the key, and write at another member or with no Idempotency-Key"}
+		"a write with a key that this member does not know is answered outcome_unknown and not made, unless it says that it is a first attempt, as the clients' do",
+		"wait, for twenty minutes at most; meanwhile read the record to see whether such a write was made"}
 }
 
 func logDamage(f Facts) *Condition {

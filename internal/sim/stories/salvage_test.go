@@ -302,6 +302,12 @@ func TestARetryWhoseRecordMayBeLostWritesNothing(t *testing.T) {
 				c.Converge()
 				b.Want("job/17", string(value))
 				a.Put(wagon, "with no key", nil)
+				fresh := replica.Request{IdempotencyKey: "19", FirstAttempt: true, Ops: []replica.Op{{Key: "job/19", Value: value}}}
+				_, _, err = a.Node().Write(c.T.Context(), replica.Session{}, fresh)
+				c.Must(err)
+				_, err = keyedWrite(c, a, "19", value)
+				c.Must(err)
+				a.Want("job/19", string(value))
 
 				c.Sleep(9 * time.Minute)
 				check(c, has(a, "retries_in_doubt"), "the doubt has ended before a record would have")

@@ -84,6 +84,7 @@ class Transport:
         headers, write = dict(headers or {}), method != "GET"
         if write and not headers.get("Idempotency-Key"):
             headers["Idempotency-Key"] = uuid.uuid4().hex
+            headers["Idempotency-First-Attempt"] = "true"
         left, failures, in_doubt = _countdown(self.retry_for), 0, False
         while True:
             try:
@@ -91,6 +92,8 @@ class Transport:
             except DepotError as error:
                 # A refusal speaks only for its own attempt, so doubt is never cleared.
                 in_doubt = in_doubt or write and _may_have_landed(error)
+                if in_doubt:
+                    headers.pop("Idempotency-First-Attempt", None)
                 wait, failures = backoff(failures, error), failures + 1
                 if worth_retrying(error) and wait < left():
                     time.sleep(wait)
