@@ -319,3 +319,4 @@ Its status is `Fixed` or `Open`.
 | [A12: Python's update overwrote a conflict that it did not show](bug-a12-numbered-fields.md) | 2027-01-05 | Fixed |
 | [A9: The Go client retried after any pause](bug-a9-retry-after-a-pause.md) | 2027-01-05 | Fixed |
 | [A14: Clients gave part of a document as the whole](bug-a14-partial-was-hidden.md) | 2027-01-05 | Fixed |
+| [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |

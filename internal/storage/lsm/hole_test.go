@@ -317,3 +317,28 @@ func TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace(t *tes
 		})
 	}
 }
+
+func TestAHoleThatAwaitsABlockCanBeMendedThoughItsTableIsThenLost(t *testing.T) {
+	files := disktest.New()
+	s := newSubject(t, options(files), 1)
+	s.edit(300, 900)
+	s.flush()
+	first := s.tables()[0]
+	files.Before(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == first {
+			return syscall.EIO
+		}
+		return nil
+	})
+	s.scrub()
+	files.Before(nil)
+	s.edit(1, 1)
+	s.flush()
+	s.Close()
+	must(t, files.Remove(first))
+	s.open(options(files))
+	known := s.Holes()
+	if _, err := s.Mend(known[0].From, known[0].To, nil, known); known[0].Awaits == nil || err != nil {
+		t.Errorf("mending %v gave %v", known[0], err)
+	}
+}

@@ -73,7 +73,7 @@ func (d *damage) abandon(at Place) {
 // regained reports whether one of some holes that were known has been ended by Reread, between two keys.
 func (d *damage) regained(known []Hole, s span) bool {
 	return slices.ContainsFunc(known, func(k Hole) bool {
-		return k.Awaits != nil && k.span().overlaps(s) && !slices.Contains(d.lost[k.Awaits.Table], k.Awaits.Offset)
+		return k.Awaits != nil && k.span().overlaps(s) && !slices.ContainsFunc(d.open, func(h Hole) bool { return h.serial == k.serial })
 	})
 }
 
