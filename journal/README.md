@@ -320,3 +320,4 @@ Its status is `Fixed` or `Open`.
 | [A9: The Go client retried after any pause](bug-a9-retry-after-a-pause.md) | 2027-01-05 | Fixed |
 | [A14: Clients gave part of a document as the whole](bug-a14-partial-was-hidden.md) | 2027-01-05 | Fixed |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
+| [S9 P9: A lost dictionary's values were never named, and stopped scans](bug-s9-lost-dictionary.md) | 2027-01-05 | Fixed |

@@ -48,7 +48,7 @@ func (d *Dictionaries) find(id envelope.ID) (*envelope.Dictionary, error) {
 	if found, ok := d.parsed.Load(id); ok {
 		return found.(*envelope.Dictionary), nil
 	}
-	record := d.file(id)
+	record, unread := d.readFile(id)
 	if record == nil {
 		stored, err := d.stored(DictionaryKey(id))
 		if err != nil {
@@ -57,6 +57,8 @@ func (d *Dictionaries) find(id envelope.ID) (*envelope.Dictionary, error) {
 		if record = stored[id].Value; record == nil {
 			if _, err := d.r.store.Get(DictionaryKey(id)); err != nil {
 				return nil, err // it is in a hole, and will be repaired
+			} else if unread != nil {
+				return nil, unread
 			}
 		}
 	}
@@ -72,10 +74,22 @@ func (d *Dictionaries) find(id envelope.ID) (*envelope.Dictionary, error) {
 
 // file returns a dictionary's record from its file, or nil if that is not sound.
 func (d *Dictionaries) file(id envelope.ID) []byte {
-	if record, err := disk.ReadFile(d.r.volume, d.path(id)); err == nil && envelope.IDOf(record) == id {
-		return record
+	record, _ := d.readFile(id)
+	return record
+}
+
+// readFile is file, and fails if the disk is failing its reads, which says nothing of the file.
+func (d *Dictionaries) readFile(id envelope.ID) (record []byte, err error) {
+	err = disk.Insist(d.r.volume, d.path(id), func() (err error) {
+		record, err = disk.ReadFile(d.r.volume, d.path(id))
+		return err
+	})
+	if errors.Is(err, disk.ErrReadsFail) {
+		return nil, err
+	} else if err != nil || envelope.IDOf(record) != id {
+		return nil, nil
 	}
-	return nil
+	return record, nil
 }
 
 // stored returns a version of each dictionary whose key has that prefix. What damage
@@ -201,7 +215,16 @@ func (d *Dictionaries) Restore(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, d.r.opts.Round)
 	defer cancel()
-	for _, id := range d.files() {
+	return d.restate(ctx)
+}
+
+// restate declares again each that only a file or memory has.
+func (d *Dictionaries) restate(ctx context.Context) error {
+	ids := d.files()
+	for id := range d.parsed.Range {
+		ids = append(ids, id.(envelope.ID))
+	}
+	for _, id := range ids {
 		if _, err := d.supply(ctx, id); err != nil && !errors.Is(err, envelope.ErrUndecodable) && !store.IsHole(err) {
 			return err
 		}

@@ -23,6 +23,9 @@ const lossKey = roster.Prefix + "~loss"
 
 // Concede begins to accept the loss of some ranges. Every member must have its edits before any gives its remnants.
 func (d *Damage) Concede(ctx context.Context, ranges ...store.Range) error {
+	if err := d.r.Dictionaries().restate(ctx); err != nil {
+		return err
+	}
 	var edits []causal.Edit
 	for _, keys := range ranges {
 		if err := d.r.membership.restate(ctx, keys); err != nil {

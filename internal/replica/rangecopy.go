@@ -81,7 +81,7 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 	}
 	if ask.Remnants {
 		ctx = r.ctx // reading the log may have taken longer than edits are waited for
-		if err := r.membership.restate(ctx, ask.Range); err != nil {
+		if err := errors.Join(r.membership.restate(ctx, ask.Range), r.Dictionaries().restate(ctx)); err != nil {
 			return c, err
 		}
 	}

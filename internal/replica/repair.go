@@ -33,6 +33,7 @@ type Repair struct {
 	back      *backdate
 	pooled    causal.Clock // what the answers must cover together, if none need by itself
 	damaged   []store.Hole // the known holes in its range, if it is of remnants
+	orphans   *orphanage   // likewise
 	patching  bool         // what it has patched would be undone if the log were applied again
 
 	// These need the write lock.
@@ -68,7 +69,7 @@ func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants boo
 	}
 	d.repair = &Repair{Ask: RangeAsk{Range: keys, Remnants: remnants}, r: r, known: r.store.Holes(), installs: r.installs.Load(), watermark: causal.Clock{}}
 	if remnants {
-		d.repair.damaged = overlapping(d.repair.known, keys)
+		d.repair.damaged, d.repair.orphans = overlapping(d.repair.known, keys), newOrphanage(r)
 		d.repair.Ask.Holes = r.opts.Format == nil || r.opts.Format() >= format.Second
 	}
 	d.repair.begin()
@@ -303,6 +304,9 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 	}
 	if p.Ask.Remnants && !document.IsKey(key) { // whose ancestors may only have been cut
 		record = withoutAncestors(record)
+	}
+	if p.Ask.Remnants {
+		record.Versions = slices.DeleteFunc(record.Versions, func(v causal.Version) bool { return p.orphans.holds(key, v) })
 	}
 	record.Versions = slices.DeleteFunc(record.Versions, func(v causal.Version) bool {
 		// No watermark will come for a retired tombstone. Damage may uncover a version under the name that it had before a rename (R15).

@@ -65,9 +65,13 @@ func (p *Repair) patch(key string, record store.Record) error {
 	versions := record.Cursor()
 	versions.SkipThrough(p.Ask.After)
 	_, rest := p.records[key].SplitAfter(p.Ask.After)
+	limit := store.Limit{Through: p.through, Bytes: partBytesMax}
+	if p.Ask.Remnants { // only its value shows an orphan
+		limit.Values = store.AllValues
+	}
 	for more := true; more; {
 		var sent causal.Record
-		left, last := versions.Page(store.Limit{Through: p.through, Bytes: partBytesMax}), p.through
+		left, last := versions.Page(limit), p.through
 		if more = versions.Before(p.through); more {
 			last = left.Last()
 		}

@@ -62,7 +62,19 @@ type acceptance struct {
 
 // attempt goes on from wherever the last one failed.
 func (a *acceptance) attempt(ctx context.Context) error {
-	if len(a.damage.Ranges()) == 0 {
+	if err := a.giveUp(ctx, nil); err != nil {
+		return err
+	}
+	orphans, err := a.damage.Orphans(ctx) // only now is it known which dictionaries are lost (R18)
+	if err != nil || len(orphans) == 0 {
+		return err
+	}
+	return a.giveUp(ctx, orphans)
+}
+
+// giveUp accepts the loss of some ranges, and of the damaged ones that no member has a good copy of.
+func (a *acceptance) giveUp(ctx context.Context, ranges []store.Range) error {
+	if len(ranges)+len(a.damage.Ranges()) == 0 {
 		return nil
 	}
 	a.relays = map[causal.MemberID]causal.MemberID{}
@@ -81,8 +93,7 @@ func (a *acceptance) attempt(ctx context.Context) error {
 			unasked = append(unasked, peer)
 		}
 	}
-	ranges := a.damage.Ranges()
-	if len(ranges) == 0 {
+	if ranges = store.Join(ranges, a.damage.Ranges()); len(ranges) == 0 {
 		return nil
 	} else if len(unasked) > 0 {
 		return a.noAnswer(unasked)

@@ -172,6 +172,15 @@ func Union(records []Hole) (ranges []Range) {
 	return ranges
 }
 
+// Join returns the Union of some lists of ranges.
+func Join(lists ...[]Range) []Range {
+	var holes []Hole
+	for _, keys := range slices.Concat(lists...) {
+		holes = append(holes, Hole{Range: keys})
+	}
+	return Union(holes)
+}
+
 // InQueue reports whether the trimming queue has one, or the table of conflicts beside it. Both are read without them.
 func (holes Holes) InQueue() bool { return overlap(holes, afterRecords, sides[1:]) }
 
