@@ -118,6 +118,29 @@ func (w *transferWorld) write(i int) {
 	w.keep(d)
 }
 
+// writeBefore makes a new key just before another, which the first piece of that one's record would pass over.
+func (w *transferWorld) writeBefore(i int, next string) (key string, seen causal.Context) {
+	last := len(next) - 1
+	key = fmt.Sprintf("%s%c~%d", next[:last], next[last]-1, len(w.model))
+	w.keys, seen = append(w.keys, key), w.depots[i].put(key, "x", nil)
+	w.log("%d writes", i)
+	w.keep(w.depots[i])
+	return key, seen
+}
+
+// strand leaves a value at one depot, and nothing of its key at another but the pending removal.
+func (w *transferWorld) strand(i int) {
+	key, seen := w.writeBefore(i, w.keys[0])
+	other := (i + 1 + w.IntN(len(w.depots)-1)) % len(w.depots)
+	w.depots[other].write(Op{Key: key, Delete: true, Context: seen})
+	w.log("%d deletes that", other)
+	w.keep(w.depots[other])
+	rash := w.rash
+	w.rash = 100
+	w.trim(other)
+	w.rash = rash
+}
+
 func (w *transferWorld) deliver(i int) {
 	d, from := w.depots[i], w.depots[w.any()].whole()
 	if d.Transfers().Incoming() != nil {
@@ -472,7 +495,9 @@ func (w *transferWorld) transfer(i int) {
 			ask.Listed = in.Ask.Listed
 			w.log("%d accepts %v full=%v listed=%q", i, in.Offer.Clock, in.Offer.Full, in.Ask.Listed)
 		} else if in.Split.Key != "" {
-			w.reached["resumes within a record"]++
+			if w.reached["resumes within a record"]++; !w.quiet && !document.IsKey(in.Split.Key) && w.IntN(2) == 0 {
+				w.writeBefore(i, in.Split.Key)
+			}
 		}
 		ask.Full, ask.Split = in.Offer.Full, in.Split
 		left := 1 + w.IntN([]int{2, 6, 40}[w.IntN(3)])
@@ -484,7 +509,7 @@ func (w *transferWorld) transfer(i int) {
 			if w.IntN(5) == 0 {
 				w.local(i)
 			}
-			if left--; left == 0 {
+			if left--; left == 0 || in.Split.Key != "" && w.IntN(2) == 0 {
 				return errCut
 			}
 			return nil
@@ -575,6 +600,8 @@ func newTransferWorld(t *rapid.T, reached map[string]int) *transferWorld {
 
 func (w *transferWorld) step() {
 	switch i, n := w.any(), w.IntN(100); {
+	case n < 4 && w.rash > 0:
+		w.strand(i)
 	case n < 50:
 		w.local(i)
 	case n < 60:
