@@ -228,7 +228,7 @@ func (d *draft) increment(p *part) {
 		}
 		if total := own.amount + p.amount; (total < own.amount) == (p.amount < 0) && !d.Loss.ends(own) {
 			p.sum.first, p.sum.amount, p.sum.began = own.first, total, own.began
-			d.inherited[p.path] = e.live() && !d.seen.sums.covers(p.path, own)
+			d.inherited[p.path] = !d.seen.sums.covers(p.path, own) && (e.live() || e.offset != nil && !d.seen.dots[e.offset.of.Dot])
 			d.continued = appendContinued(d.continued, p.path, own)
 			for _, held := range e.parts {
 				d.spent[held] = held.kind == kindSum

@@ -117,6 +117,13 @@ func TestASetWithTheContextOfAnIncrementReplacesThatOrIsRefused(t *testing.T) {
 	york.shows(`{"n":200,"note":"x"}`)
 }
 
+// York may get Crewe's set before the one at Leeds, and must not lose the 5 to a context that saw neither it nor that set.
+func TestTheContextOfAnIncrementHasNotSeenWhatAnotherClientReplaced(t *testing.T) {
+	leeds, crewe := newDepot(t, 1), newDepot(t, 2)
+	leeds.write(`{"n":null}`, leeds.write(`{"n":{"$inc":5}}`, nil))
+	crewe.mustReadAgain(`{"n":100}`, leeds.write(`{"n":{"$inc":1}}`, nil))
+}
+
 func TestTheContextOfAClientThatSharesItsSumsStaysSmall(t *testing.T) {
 	d := newDepot(t, 1)
 	var ctx causal.Context
