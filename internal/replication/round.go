@@ -115,6 +115,7 @@ func (g *Gossip) rosterAt(clock causal.Clock) (*roster.Roster, causal.Clock) {
 	}
 	claim := clock.Clone()
 	claim.Meet(g.rounds.rostered)
+	g.Replica.Log().LeaveOutUnproven(claim) // which are offered, since they may have been acknowledged, but not vouched for
 	return g.Replica.Roster(), claim
 }
 

@@ -42,6 +42,7 @@ type Disk struct {
 
 	hasBadSectors atomic.Bool
 	failingReads  atomic.Pointer[func(path string, offset int64) bool]
+	looking       atomic.Int32 // no read fails while the test itself is looking
 	noDescriptors atomic.Bool
 	noInodes      atomic.Bool
 }

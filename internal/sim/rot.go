@@ -148,7 +148,7 @@ func (m *mount) awaitHangs(path string) {
 
 // ReadAt stops at an unreadable sector, as pread does.
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
-	if chosen := f.mount.disk.failingReads.Load(); chosen != nil && (*chosen)(f.path, offset) {
+	if chosen := f.mount.disk.failingReads.Load(); chosen != nil && f.mount.disk.looking.Load() == 0 && (*chosen)(f.path, offset) {
 		return 0, syscall.EIO
 	}
 	n, err := f.File.ReadAt(p, offset)

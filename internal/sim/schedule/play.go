@@ -156,7 +156,7 @@ func (p *play) watchWatermarks() {
 		return
 	}
 	for _, d := range waitedFor {
-		// The clock lacks its retired origins while the disk will not read them.
+		// A replica that is closed until its disk reads again cannot say which origins it has retired.
 		if lacks := p.stable.Beyond(d.Clock()); len(lacks) > 0 && !errors.Is(d.Node().Replica().Failure(), disk.ErrReadsFail) {
 			p.fail("a watermark has reached %v, which %s lacks", lacks.Dots(), d)
 		}

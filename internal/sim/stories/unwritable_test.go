@@ -148,3 +148,21 @@ func TestReadsGoOnThoughTheDiskFillsDuringAnInstall(t *testing.T) {
 		c.Converge()
 	})
 }
+
+func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		release := a.Disk.HangSyncs(".log")
+		b.Put(wagon, "x", nil)
+		c.Rounds(2)
+		a.Disk.SetReadOnly(true)
+		release()
+		_ = a.Stop()
+		a.Start()
+		check(c, a.Clock().CoversAll(b.Clock()), "the edit is not in the system's memory")
+		c.Rounds(10)
+		check(c, b.Status().UnsentEdits == 1 && !b.Watermark().CoversAll(b.Clock()), "the edit is taken to be on two disks")
+	})
+}

@@ -105,7 +105,8 @@ type Log struct {
 	stop                 context.CancelFunc
 	workers              sync.WaitGroup
 
-	keepAfter atomic.Uint64
+	keepAfter     atomic.Uint64
+	firstUnproven map[causal.Origin]uint64 // see LeaveOutUnproven; it never changes
 
 	mu                    sync.Mutex
 	tail                  tail // ends at head, and has every unwritten entry
@@ -159,6 +160,9 @@ func Open(opts Options) (*Log, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	if l.stop = stop; opts.ReadOnly {
 		l.halt(ErrClosed)
+		if err := l.findUnproven(); err != nil {
+			return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.Close())
+		}
 		return l, nil
 	}
 	l.workers.Go(func() { l.work(ctx, l.toWrite, l.writeAndGather) })

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -141,8 +142,30 @@ func (l *Log) LeaveOutUnsynced(c causal.Clock) {
 	defer l.mu.Unlock()
 	first := maps.Clone(l.firstUnsynced)
 	noteFirst(first, l.tail.allFrom(l.written+1))
+	leaveOut(c, first)
+}
+
+// LeaveOutUnproven lowers a clock, if the log was opened read-only, by the entries that nothing shows to have been synced.
+// They may be in the system's memory alone, and such a log cannot make sure of them.
+func (l *Log) LeaveOutUnproven(c causal.Clock) { leaveOut(c, l.firstUnproven) }
+
+func (l *Log) findUnproven() error {
+	l.firstUnproven = map[causal.Origin]uint64{}
+	for c := l.From(max(l.opts.First, readWitness(l.opts.FS, l.opts.Dir).next)); ; {
+		entries, err := c.Next()
+		if errors.Is(err, ErrDropped) || err == nil && len(entries) == 0 { // the first is damage, which a replay reports
+			return nil
+		} else if err != nil {
+			return err
+		}
+		noteFirst(l.firstUnproven, entries)
+	}
+}
+
+// leaveOut lowers a clock to below some counters.
+func leaveOut(c causal.Clock, first map[causal.Origin]uint64) {
 	for origin, counter := range first {
-		if c[origin] = counter - 1; counter == 1 {
+		if c[origin] = min(c[origin], counter-1); c[origin] == 0 {
 			delete(c, origin)
 		}
 	}
