@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 var errReplaced = errors.New("a newer link has taken its place")
@@ -128,6 +129,9 @@ func (l *link) hearMessage(payload []byte) error {
 	g, peer := l.g, l.conn.Peer
 	if s, origins := m.Summary, g.Replica.Origins(); s != nil {
 		s.Clock, s.Watermark = origins.Unretired(s.Clock), origins.Unretired(s.Watermark)
+	}
+	if err := g.Replica.Failure(); errors.Is(err, disk.ErrReadsFail) { // a retired origin would pass for edits that this disk has lost
+		return err
 	}
 	return l.do(func() {
 		first := g.core.Peer(peer).Ahead == nil

@@ -42,7 +42,7 @@ type Disk struct {
 
 	hasBadSectors atomic.Bool
 	failingReads  atomic.Pointer[func(path string, offset int64) bool]
-	looking       atomic.Int32 // no read fails while the test itself is looking
+	looking       atomic.Int32
 	noDescriptors atomic.Bool
 	noInodes      atomic.Bool
 }
@@ -164,6 +164,12 @@ func (d *Disk) SetReadOnly(readOnly bool) {
 func (d *Disk) FailReads(chosen func(path string, offset int64) bool) (end func()) {
 	d.failingReads.Store(&chosen)
 	return func() { d.failingReads.CompareAndSwap(&chosen, nil) }
+}
+
+// Look suspends FailReads until done, which must come in the same instant, so that a test can ask a replica what it holds.
+func (d *Disk) Look() (done func()) {
+	d.looking.Add(1)
+	return func() { d.looking.Add(-1) }
 }
 
 // EveryRead chooses all reads, as a disk fails them while its link is reset.

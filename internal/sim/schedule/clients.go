@@ -44,11 +44,13 @@ func (v visit) heard() bool {
 // clockIsGone reports whether the power has gone since the answer, and with it the retired origins
 // that are needed to judge it. Any other answer that was heard is judged, whatever follows.
 func (v visit) clockIsGone() bool {
+	defer v.Disk.Look()()
 	_, err := v.node.Replica().Origins().Whole(causal.Clock{})
-	return err != nil && !v.heard()
+	return err != nil && (!v.heard() || v.faltered) // or the replica has been closed until its disk reads again
 }
 
 func (v visit) moment() oracle.Moment {
+	defer v.Disk.Look()()
 	r := v.node.Replica()
 	after, _ := r.Origins().Whole(r.Clock()) // which fails only once the power has gone
 	stable, _ := r.Origins().Whole(r.Watermark())

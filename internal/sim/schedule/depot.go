@@ -146,6 +146,7 @@ func (d *depot) began() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := n.Replica()
+	defer d.Disk.Look()()
 	clock, _ := r.Origins().Whole(r.Clock())
 	d.blank = d.blank || len(clock) == 0
 	if lost := d.kept.Beyond(clock); len(lost) > 0 {
