@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -340,5 +341,30 @@ func TestAHoleThatAwaitsABlockCanBeMendedThoughItsTableIsThenLost(t *testing.T) 
 	known := s.Holes()
 	if _, err := s.Mend(known[0].From, known[0].To, nil, known); known[0].Awaits == nil || err != nil {
 		t.Errorf("mending %v gave %v", known[0], err)
+	}
+}
+
+func TestOneCorruptInodeCostsItsTableAndNotEveryStart(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports one in this way")
+	}
+	const euclean = syscall.Errno(117)
+	files := disktest.New()
+	s := newSubject(t, options(files), 1)
+	for n := range damagedKeys {
+		s.Apply([]sstable.Entry{s.entry(n)})
+	}
+	s.flush()
+	must(t, s.Compact(t.Context()))
+	s.Close()
+	corrupt := s.tables()[0]
+	files.Before(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && op.Path == corrupt {
+			return euclean
+		}
+		return nil
+	})
+	if s.open(options(files)); s.wantRightOrRefused() == 0 {
+		t.Error("no key is refused")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -74,7 +75,8 @@ func (l *Log) shed() error {
 	}
 	for task := new(budget.Task); ; task.Yield(context.Background()) {
 		dropped, err := l.shedSegment()
-		if errors.Is(err, disk.ErrReadsFail) { // the segment stays, until the next Trim
+		if errors.Is(err, disk.ErrReadsFail) { // the segment stays for now
+			time.AfterFunc(time.Second, l.toShed.Send)
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("drop old log entries: %w", err)

@@ -1,0 +1,9 @@
+# Disks3: one corrupt inode stops every start
+
+2027-01-05. Fixed.
+
+**How it showed.** Only in a test. ext4 and XFS answer `EUCLEAN` for a corrupt inode. That was not taken for damage, so one such table failed every start.
+
+**Fix.** It counts as an unreadable table, which is a hole.
+
+**Test.** `TestOneCorruptInodeCostsItsTableAndNotEveryStart`. **Cost:** none.
