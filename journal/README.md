@@ -323,3 +323,4 @@ Its status is `Fixed` or `Open`.
 | [S9 P9: A lost dictionary's values were never named, and stopped scans](bug-s9-lost-dictionary.md) | 2027-01-05 | Fixed |
 | [Disks2: a backdated repair passes over changes that it cannot read](bug-disks2-later-changes-passed-over.md) | 2027-01-05 | Fixed |
 | [Disks3: one corrupt inode stops every start](bug-disks3-corrupt-inode.md) | 2027-01-05 | Fixed |
+| [Disks4: a sector that recovers too late is not taken back](bug-disks4-sector-that-recovers-too-late.md) | 2027-01-05 | Open |

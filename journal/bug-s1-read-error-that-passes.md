@@ -10,7 +10,7 @@
 A block that fails while others are read is a hole, so that a peer repairs it at once. But the hole names the block, which is read again each round, and ends if it is sound.
 
 **What is left.** A sector that stays unreadable while the rest of the disk works, and recovers later, is not taken back if by then its table has been compacted, a repair or a replay of the log has changed its keys,
-or it held the summary of a table. Those are treated as the bad sectors that they seemed to be.
+or it held the summary of a table. That is [Disks4](bug-disks4-sector-that-recovers-too-late.md).
 
 **Tests.** `TestReadsThatFailForAMomentCostOnlyTheirRequests`, `TestASectorThatCanBeReadAgainEndsItsHole`, `TestWritesGoOnOnceAMomentOfTroubleHasPassed`, `TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace`.
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -99,6 +100,22 @@ func TestASectorThatCanBeReadAgainEndsItsHole(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATableWhoseEndCouldNotBeReadAtOneStartComesBackAtTheNext(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			stock(c)
+			table := storeFiles(a)[0]
+			end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size-sim.SectorBytes })
+			restart(c, a)
+			end()
+			restart(c, a)
+			c.Rounds(5)
+			check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
+		})
+	})
 }
 
 // Flushes, compactions and the log all need to read or to open files.
