@@ -6,12 +6,12 @@
 
 **Cause.** Any I/O error on a read was taken for lost bytes, and a lost block was never read again.
 
-**Fix.** `disk.Insist` judges a failed read of a table, a log or a state file. If the disk reads nothing else either, the error is `ErrReadsFail`, which is not damage: the request gets a 503, and background work tries again.
+**Fix.** `disk.Insist` judges a failed read of a table, a log or a state file. If the disk reads nothing else either, or fails other reads now and then, the error is `ErrReadsFail`, which is not damage: the request gets a 503, and background work tries again.
 A block that fails while others are read is a hole, so that a peer repairs it at once. But the hole names the block, which is read again each round, and ends if it is sound.
 
 **What is left.** A sector that stays unreadable while the rest of the disk works, and recovers later, is not taken back if by then its table has been compacted, a repair or a replay of the log has changed its keys,
 or it held the summary of a table. That is [Disks4](bug-disks4-sector-that-recovers-too-late.md).
 
-**Tests.** `TestReadsThatFailForAMomentCostOnlyTheirRequests`, `TestASectorThatCanBeReadAgainEndsItsHole`, `TestWritesGoOnOnceAMomentOfTroubleHasPassed`, `TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace`.
+**Tests.** `TestReadsThatFailForAMomentCostOnlyTheirRequests`, `TestADiskThatFailsSomeOfItsReadsAtRandomIsNotTakenToHaveLostAny`, `TestASectorThatCanBeReadAgainEndsItsHole`, `TestWritesGoOnOnceAMomentOfTroubleHasPassed`, `TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace`.
 
-**Cost.** A bad sector is read four times before it is believed, and once a round until it is repaired. A hole in the manifest has one more field, which release 1.0 ignores.
+**Cost.** A bad sector is read six times, with 200 reads of another, before it is believed, and once a round until it is repaired. A hole in the manifest has one more field, which release 1.0 ignores.

@@ -14,8 +14,8 @@ import (
 // at the moment after.
 func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 	current := n.incarnation.Load()
-	if current.readOnly {
-		return nil, current.replica.Failure()
+	if failure := current.replica.Failure(); current.readOnly || errors.Is(failure, disk.ErrReadsFail) {
+		return nil, failure
 	}
 	if current.gossip.Greeting.Wait(); !current.ready() {
 		return nil, ErrSyncing

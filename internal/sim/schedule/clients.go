@@ -156,7 +156,6 @@ func (p *play) answered(v visit, err error) bool {
 		}
 		v.pinned = pinned{}
 		p.reached[SessionLost]++
-	case is(node.ErrSyncing) && v.faltered: // it may be opening its replica again
 	case is(node.ErrSyncing):
 		if v.founder() && v.disks == 0 && !v.dismissed && !v.blank && !v.doubtful && p.schedule.Length < p.Config.Retention {
 			p.fail("%s is syncing, though it has its disk and has not expired", v)

@@ -3,8 +3,6 @@ package schedule
 import (
 	"math/rand/v2"
 	"time"
-
-	"depotledger.example/depot/internal/sim"
 )
 
 // Faltering returns a schedule of one of three kinds, with disks that stop working for a while and lose nothing.
@@ -24,11 +22,12 @@ func Faltering(seed uint64) *Schedule {
 
 func (p *planner) failReads(at time.Duration, w who) {
 	lasting := p.lasting()
+	percent := oneOf(p.Rand, 100, 100, 70, 30)
 	p.add(at, func(s *play) {
 		d := s.depots[w]
 		d.faltered = true
-		time.AfterFunc(lasting, d.Disk.FailReads(sim.EveryRead))
-	}, "fail the reads of %s for %v", w, lasting)
+		time.AfterFunc(lasting, d.Disk.FailReads(func(string, int64) bool { return rand.IntN(100) < percent }))
+	}, "fail %d%% of the reads of %s for %v", percent, w, lasting)
 }
 
 func (p *planner) useUpDescriptors(at time.Duration, w who) {

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -45,6 +46,26 @@ func TestReadsThatFailForAMomentCostOnlyTheirRequests(t *testing.T) {
 	}
 }
 
+func TestADiskThatFailsSomeOfItsReadsAtRandomIsNotTakenToHaveLostAny(t *testing.T) {
+	t.Parallel()
+	for _, percent := range []int{5, 33, 60, 90} {
+		t.Run(fmt.Sprint(percent, "%"), func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				stock(c)
+				end := a.Disk.FailReads(func(string, int64) bool { return rand.IntN(100) < percent })
+				for i := range stocked {
+					if _, _, err := a.Node().Get(c.T.Context(), replica.Session{}, key(i)); err != nil {
+						wantError(c, "a read", err, disk.ErrReadsFail)
+					}
+				}
+				end()
+				wantNothingGivenUp(c, a, stocked)
+			})
+		})
+	}
+}
+
 func TestReadsThatFailForAMomentSetNoStoreAside(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*sim.Cluster, *sim.Member){
@@ -52,6 +73,8 @@ func TestReadsThatFailForAMomentSetNoStoreAside(t *testing.T) {
 		"a lookup of a retired origin": func(c *sim.Cluster, m *sim.Member) {
 			_, err := m.Node().Replica().Origins().Whole(nil)
 			wantError(c, "the lookup", err, disk.ErrReadsFail)
+			_, err = tryRead(c, m, replica.Session{})
+			wantError(c, "a read", err, replica.ErrDiskFailed)
 		},
 		"a start": func(c *sim.Cluster, m *sim.Member) {
 			c.Must(m.Stop())

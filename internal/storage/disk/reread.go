@@ -15,7 +15,10 @@ var ErrReadsFail = errors.New("the disk is failing its reads")
 
 const (
 	// readAttempts is how often a read must fail, while others succeed, to be taken for a bad sector.
-	readAttempts = 4
+	readAttempts = 6
+	// probeReads is how many of those others must succeed in a row, each time. Whatever share
+	// of its reads a disk fails at random, it passes that test once in 10^11 reads at most.
+	probeReads = 32
 	// probedFilesMax bounds what one failed read costs a disk that is failing them all.
 	probedFilesMax = 16
 	// euclean is how ext4 and XFS report one corrupt inode. Only Linux has it.
@@ -28,20 +31,23 @@ func Unreadable(err error) bool {
 		runtime.GOOS == "linux" && errors.Is(err, euclean)
 }
 
-// Insist calls read, which reads from path, until a failure can be judged. Its error is Unreadable
-// only if read has failed again and again while the disk read other bytes. If the disk reads none, it is ErrReadsFail.
+// Insist calls read, which reads from path, until a failure can be judged. Its error is Unreadable only if
+// read has failed again and again while the disk read other bytes without fail. Otherwise it is ErrReadsFail.
 func Insist(files vfs.FS, path string, read func() error) (err error) {
+	steady := true
 	for range readAttempts {
 		if err = read(); !Unreadable(err) {
-			break
-		} else if !readsOthers(files, path) {
-			return fmt.Errorf("%w: %s: %v", ErrReadsFail, path, err)
+			return err
 		}
+		steady = steady && readsOthers(files, path)
+	}
+	if !steady {
+		return fmt.Errorf("%w: %s: %v", ErrReadsFail, path, err)
 	}
 	return err
 }
 
-// readsOthers reports whether the disk reads some bytes near path. Only tables vouch for a table, since a store always has several.
+// readsOthers reports whether the disk reads some byte near path, every time. Only tables vouch for a table, since a store always has several.
 func readsOthers(files vfs.FS, path string) bool {
 	p, dir := probe{files: Impatient(files), left: probedFilesMax}, files.PathDir(path)
 	if v, ok := files.(*Volume); ok {
@@ -50,7 +56,7 @@ func readsOthers(files vfs.FS, path string) bool {
 	if strings.HasSuffix(path, TableSuffix) {
 		p.suffix = TableSuffix
 	}
-	return p.folder(dir)
+	return p.folder(dir) && p.steady
 }
 
 // A probe looks for one byte that can be read, in a file whose name has a suffix.
@@ -58,6 +64,7 @@ type probe struct {
 	files  vfs.FS
 	suffix string
 	left   int
+	steady bool // the byte that it found was read every time
 }
 
 func (p *probe) folder(dir string) bool {
@@ -82,11 +89,23 @@ func (p *probe) file(path string, size int64) bool {
 		return false
 	}
 	defer f.Close()
+	uncache := func() {}
 	if cached, can := f.(vfs.Uncacher); can { // a page in memory says nothing of the disk
 		_ = f.SyncData() // only clean pages go; the file's writer is told of any error too
-		cached.Uncache(0, 0)
+		uncache = func() { cached.Uncache(0, 0) }
 	}
-	first, _ := f.ReadAt(make([]byte, 1), 0)
-	last, _ := f.ReadAt(make([]byte, 1), size-1)
-	return first+last > 0
+	reads := func(offset int64) bool {
+		uncache()
+		n, _ := f.ReadAt(make([]byte, 1), offset)
+		return n > 0
+	}
+	for _, offset := range []int64{0, size - 1} {
+		if p.steady = reads(offset); p.steady {
+			for range probeReads {
+				p.steady = p.steady && reads(offset)
+			}
+			return true
+		}
+	}
+	return false
 }
