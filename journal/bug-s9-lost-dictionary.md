@@ -8,6 +8,6 @@
 
 **The fix.** Each member declares again the dictionaries that it has before it gives its remnants. If a loss has covered dictionaries' keys, the accepting member then passes over its records for values whose dictionary is gone.
 It declares the loss of their keys too, and the join leaves those values out, so they are listed from the store and old disks take the result as for any loss. Other values in those ranges stay.
-`TestTheValuesThatALostDictionaryTakesAreListedAndRemoved` and `TestALostDictionaryLeavesNoKeyUnreadable` show it.
+`TestTheValuesThatALostDictionaryTakesAreListedAndRemoved` shows it. The seed no longer comes to a lost dictionary, so it shows nothing.
 
 **What it costs.** The values themselves cannot be saved. Their keys are listed in at most 64 ranges, which may take in many others, and every member refuses those until it has copied them. Each later acceptance passes over the records again.

@@ -91,6 +91,7 @@ func (g *Gossip) round(spare float64) error {
 		g.setRoster(roster)
 		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending})
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
+			g.logExpiries(g.NodeState.Get().Stability)
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
 		}
 		g.Replica.Unsent().Sent(g.unsent().Held)
@@ -117,6 +118,15 @@ func (g *Gossip) rosterAt(clock causal.Clock) (*roster.Roster, causal.Clock) {
 	claim.Meet(g.rounds.rostered)
 	g.Replica.Log().LeaveOutUnproven(claim) // which are offered, since they may have been acknowledged, but not vouched for
 	return g.Replica.Roster(), claim
+}
+
+// logExpiries names the members that have expired since some memory, before the watermark passes them. It needs mu.
+func (g *Gossip) logExpiries(before stability.Memory) {
+	for _, id := range g.tracker.Expired() {
+		if !before.Members[id].Expired {
+			g.Logger.Debug("no longer waiting for a member", "expired", g.roster.Name(id))
+		}
+	}
 }
 
 // setRoster tells the core of a new roster, and hangs up on those who have been removed. It needs mu.

@@ -17,6 +17,8 @@ type diary struct {
 	began time.Time
 	mu    sync.Mutex
 	lines []string
+	// expired has the names of the members that some member has ever expired.
+	expired sync.Map
 }
 
 func (d *diary) add(line string) {
@@ -32,6 +34,12 @@ func (d *diary) String() string {
 	return strings.Join(d.lines, "\n")
 }
 
+// EverExpired reports whether some member has ever expired m.
+func (m *Member) EverExpired() bool {
+	_, expired := m.cluster.diary.expired.Load(m.Name)
+	return expired
+}
+
 // A diarist is the slog.Handler of one run.
 type diarist struct{ run *run }
 
@@ -42,6 +50,9 @@ func (d diarist) WithGroup(string) slog.Handler            { return d }
 func (d diarist) Handle(_ context.Context, r slog.Record) error {
 	line := fmt.Sprintf("    %s: %s", d.run.member, r.Message)
 	r.Attrs(func(a slog.Attr) bool {
+		if a.Key == "expired" {
+			d.run.member.cluster.diary.expired.Store(a.Value.String(), true)
+		}
 		if a.Key != "consequence" && a.Key != "action" {
 			line += " " + a.String()
 		}

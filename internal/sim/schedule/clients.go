@@ -157,7 +157,7 @@ func (p *play) answered(v visit, err error) bool {
 		v.pinned = pinned{}
 		p.reached[SessionLost]++
 	case is(node.ErrSyncing):
-		if v.founder() && v.disks == 0 && !v.dismissed && !v.blank && !v.doubtful && p.schedule.Length < p.Config.Retention {
+		if v.founder() && v.disks == 0 && !v.dismissed && !v.blank && !v.doubtful && !v.EverExpired() {
 			p.fail("%s is syncing, though it has its disk and has not expired", v)
 		}
 	case is(replica.ErrDamaged) && p.rotted:

@@ -140,19 +140,19 @@ func (p *play) inAmbush(d *depot) bool {
 	return true
 }
 
-// watchWatermarks checks R10: with nobody expired, no watermark passes what a
-// founder has, before a power cut or after.
+// watchWatermarks checks R10: no watermark passes what a founder
+// that has never expired has, before a power cut or after.
 func (p *play) watchWatermarks() {
 	var waitedFor []*depot
 	for _, d := range p.depots {
 		if d.Up() {
 			p.stable.Join(d.Watermark())
-			if d.founder() && d.disks == 0 && !d.dismissed {
+			if d.founder() && d.disks == 0 && !d.dismissed && !d.EverExpired() {
 				waitedFor = append(waitedFor, d)
 			}
 		}
 	}
-	if p.schedule.Length > p.Config.Retention || p.reverts != nil {
+	if p.reverts != nil {
 		return
 	}
 	for _, d := range waitedFor {

@@ -177,11 +177,6 @@ func TestARosterRecordIsKnownAfterTheLogHasDroppedIt(t *testing.T) {
 	}
 }
 
-// In this seed one of two disks is wiped, and the other then loses a dictionary's record and its file.
-func TestALostDictionaryLeavesNoKeyUnreadable(t *testing.T) {
-	play(t, "TestSchedulesOfDictionaries", schedule.Dictionaries(6031001))
-}
-
 // In this seed a member records that a removed one is owed, between a client's write being expected and being made.
 func TestARosterRecordOnlyPostponesAWriteInFlight(t *testing.T) {
 	play(t, "TestRandomSchedules", schedule.Random(1029278))
