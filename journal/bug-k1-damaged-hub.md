@@ -7,6 +7,7 @@
 **The cause.** A repair needed one peer that covers all of the hub's clock, and each depot had only its own half.
 
 **The fix.** The hub pools their copies, which cover its clock together, and joins them as state deltas are joined. The slow model does the same (`TestRepairedRecordsAreWhatTheSlowModelShows`). It asks with the requests that there were, so peers of release 1.0 will do.
-If even that fails, [the edits go on with the hole](bug-s8-a-hole-holds-back-edits.md), long before anyone expires. `TestAHubIsRepairedFromTheDepotsWhoseEditsOnlyItHasTogether` shows it.
+If even that fails, [the edits go on with the hole](bug-s8-a-hole-holds-back-edits.md), long before anyone expires. In format 2 a depot that has taken the hole still counts for what it had before.
+`TestAHubIsRepairedFromTheDepotsWhoseEditsOnlyItHasTogether` and `TestAHubIsRepairedThoughOneDepotTookItsHoleWhileTheOtherWasAway` show it.
 
 **What it costs.** A search that finds its peers behind fetches one more part of the range from each of them.

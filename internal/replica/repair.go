@@ -9,7 +9,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -70,7 +69,7 @@ func (d *Damage) BeginRepair(ctx context.Context, keys store.Range, remnants boo
 	d.repair = &Repair{Ask: RangeAsk{Range: keys, Remnants: remnants}, r: r, known: r.store.Holes(), installs: r.installs.Load(), watermark: causal.Clock{}}
 	if remnants {
 		d.repair.damaged, d.repair.orphans = overlapping(d.repair.known, keys), newOrphanage(r)
-		d.repair.Ask.Holes = r.opts.Format == nil || r.opts.Format() >= format.Second
+		d.repair.Ask.Holes = d.allKeepRemovals()
 	}
 	d.repair.begin()
 	return d.repair, nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -15,6 +16,11 @@ import (
 
 // wholeKeysMax bounds a survey, which is written with every flush.
 const wholeKeysMax = 1024
+
+// allKeepRemovals reports whether every member does this, which release 1.0 did not.
+func (d *Damage) allKeepRemovals() bool {
+	return d.r.opts.Format == nil || d.r.opts.Format() >= format.Second
+}
 
 // keepRemovals keeps those of an edit in a hole.
 func keepRemovals(b *store.Batch, e *causal.Edit) {

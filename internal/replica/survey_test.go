@@ -142,3 +142,26 @@ func TestApplyingTheLogAgainBringsBackNoVersionThatCameAfterItsRemoval(t *testin
 		d.want(wagon, "new")
 	}
 }
+
+// The removal's version is not among what the hub has left, so only the pending removal tells of it.
+func TestAPooledRepairGetsAPendingRemovalFromAPeerThatHasTakenTheHole(t *testing.T) {
+	hub, east, west := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	east.surround("spoilt")
+	west.put(wagon, "new", east.put(wagon, "old", nil))
+	hub.replay(east)
+	hub.replay(west)
+	hub.rot("spoilt")
+	west.transferWithHoles(hub)
+
+	p, err := hub.Damage().BeginRepair(hub.ctx, hub.Damage().Ranges()[0], false)
+	must(t, err)
+	defer p.End()
+	must(t, p.Pool(hub.ctx))
+	for _, peer := range []*depot{east, west} {
+		p.Ask.BytesMax = RangeBytesMax
+		c, err := peer.Damage().Copy(peer.ctx, p.Ask)
+		must(t, errors.Join(err, p.Add(c)))
+	}
+	must(t, p.Install(hub.ctx))
+	hub.want(wagon, "new")
+}

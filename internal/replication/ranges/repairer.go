@@ -132,19 +132,20 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 		r.strangers++
 		peers = append(peers, strangers[r.strangers%len(strangers)])
 	}
-	damaged, behind, uncallable := 0, 0, 0
+	damaged, behind, uncallable, pooled := 0, 0, 0, false
 	for i, peer := range peers {
 		failure := r.repairFrom(ctx, peer)
 		if errors.Is(failure, replica.ErrNoGoodCopy) && i < linked {
 			damaged++
 		} else if errors.Is(failure, errNotNow) && i < linked {
-			if behind++; behind == 1 {
-				failure = errors.Join(failure, r.repairFromSeveral(ctx, r.Peers.Linked()))
-			}
+			behind++
 		} else if errors.Is(failure, ErrUncallable) && i < linked {
 			uncallable++ // it is no more in reach than if it had no link
 		}
-		err = errors.Join(err, failure)
+		// Peers that have all taken one sender's hole need not each ask the rest for it, over and over.
+		if err = errors.Join(err, failure); !pooled && (behind > 0 || damaged > 0 && r.damage.HasOwn()) {
+			pooled, err = true, errors.Join(err, r.repairFromSeveral(ctx, r.Peers.Linked()))
+		}
 	}
 	lacking := damaged+behind+uncallable == linked && (linked > uncallable || len(others) == 0)
 	if !lacking {

@@ -54,41 +54,45 @@ func TestAHoleHoldsBackOnlyTheKeysInIt(t *testing.T) {
 	})
 }
 
-// The depots are behind NAT, and the hub's block is damaged before it has passed their edits on.
+// damageAHub has a hub take the edits of two depots behind NAT, and damages it before it has passed them on.
+func damageAHub(c *sim.Cluster, percents ...int64) {
+	hub, east, west := abc(c)
+	behindNAT(c, east, west)
+	settle(c)
+	c.Partition(east)
+	c.Partition(west)
+	c.Rounds(5)
+	for i := 0; i < 2500; i += 10 { // so that every block has the records of both
+		fill(east, i, 5)
+		fill(west, i+5, 5)
+	}
+	for i := 0; i < 2500; i += 10 { // and removals that only the other's version meets
+		west.Delete(key(i), east.Get(key(i)).Context)
+	}
+	for _, m := range []*sim.Member{east, west} { // each link comes back for a moment
+		m.Disk.SetCapacity(m.Disk.Used()) // so that it takes nothing in
+		c.Rounds(1)
+		c.Net.Mend(hub, m)
+		for began := time.Now(); !hub.Clock().CoversAll(m.Clock()); c.Sleep(time.Millisecond) {
+			check(c, time.Since(began) < 20*c.Config.Round, "the hub has not taken the edits of %s", m)
+		}
+		c.Partition(m)
+		c.Rounds(4)
+		m.Disk.Mend()
+	}
+	restart(c, hub) // which flushes
+	c.Rounds(2)
+	rotAt(hub, percents...)
+	scrub(c, hub)
+	check(c, !sound(hub) && !east.Clock().CoversAll(hub.Clock()) && !west.Clock().CoversAll(hub.Clock()), "the story needs damage, and no one good copy")
+}
+
 func TestAHubIsRepairedFromTheDepotsWhoseEditsOnlyItHasTogether(t *testing.T) {
 	t.Parallel()
 	for _, percents := range [][]int64{{50}, {10, 50, 90}} {
 		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true, Retention: shortRetention}, func(c *sim.Cluster) {
 			hub, east, west := abc(c)
-			behindNAT(c, east, west)
-			settle(c)
-			c.Partition(east)
-			c.Partition(west)
-			c.Rounds(5)
-			for i := 0; i < 2500; i += 10 { // so that every block has the records of both
-				fill(east, i, 5)
-				fill(west, i+5, 5)
-			}
-			for i := 0; i < 2500; i += 10 { // and removals that only the other's version meets
-				west.Delete(key(i), east.Get(key(i)).Context)
-			}
-			for _, m := range []*sim.Member{east, west} { // each link comes back for a moment
-				m.Disk.SetCapacity(m.Disk.Used()) // so that it takes nothing in
-				c.Rounds(1)
-				c.Net.Mend(hub, m)
-				for began := time.Now(); !hub.Clock().CoversAll(m.Clock()); c.Sleep(time.Millisecond) {
-					check(c, time.Since(began) < 20*c.Config.Round, "the hub has not taken the edits of %s", m)
-				}
-				c.Partition(m)
-				c.Rounds(4)
-				m.Disk.Mend()
-			}
-			restart(c, hub) // which flushes
-			c.Rounds(2)
-			rotAt(hub, percents...)
-			scrub(c, hub)
-			check(c, !sound(hub) && !east.Clock().CoversAll(hub.Clock()) && !west.Clock().CoversAll(hub.Clock()), "the story needs damage, and no one good copy")
-
+			damageAHub(c, percents...)
 			c.Heal()
 			east.Put(wagon, "pad replaced", nil)
 			staySound(c, c.Members[1:], "the edits to cross", func() bool { return sound(hub) && c.Level() })
@@ -96,6 +100,23 @@ func TestAHubIsRepairedFromTheDepotsWhoseEditsOnlyItHasTogether(t *testing.T) {
 			check(c, fullResyncs(east)+fullResyncs(west) == 0, "a depot has expired")
 		})
 	}
+}
+
+func TestAHubIsRepairedThoughOneDepotTookItsHoleWhileTheOtherWasAway(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true}, func(c *sim.Cluster) {
+		hub, east, west := abc(c)
+		damageAHub(c, 50)
+		c.Net.Mend(hub, west)
+		c.Await("the edits to go on with the hole", sim.ConvergeRounds, func() bool { return c.Level(hub, west) })
+		check(c, !sound(west), "it has not taken the hole")
+		west.Put(wagon, "pad replaced", nil)
+		c.Rounds(10)
+		c.Heal()
+		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return c.Level() && every(c.Members, sound)() })
+		wantRepaired(c, 2250+1)
+		east.Want(wagon, "pad replaced")
+	})
 }
 
 // It has a hole over the lost keys until it has copied the result, which it can do only once the others have its edits.
