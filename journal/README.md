@@ -324,3 +324,4 @@ Its status is `Fixed` or `Open`.
 | [Disks2: a backdated repair passes over changes that it cannot read](bug-disks2-later-changes-passed-over.md) | 2027-01-05 | Fixed |
 | [Disks3: one corrupt inode stops every start](bug-disks3-corrupt-inode.md) | 2027-01-05 | Fixed |
 | [Disks4: a sector that recovers too late is not taken back](bug-disks4-sector-that-recovers-too-late.md) | 2027-01-05 | Open |
+| [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |

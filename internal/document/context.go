@@ -133,9 +133,7 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 		// Whoever reads the edit here takes its ancestors as seen, so they must have been delivered.
 		// The writer has seen the others too, and keeps them under the version that named them.
 		delivered := slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Marked) bool { return !d.Cover.Delivered(a.Dot) })
-		// A tombstone that this edit has overtaken is kept too, so that a later one can wait for it.
-		overtaken := s.Tombstone && s.Own && !d.Cover.Delivered(s.Dot)
-		if needed || ended || overtaken || len(delivered) < len(s.Ancestors) {
+		if needed || ended || len(delivered) < len(s.Ancestors) {
 			ctx = append(ctx, s)
 		}
 		if !needed {

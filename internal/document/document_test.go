@@ -379,7 +379,7 @@ func TestAFieldThatIsRemovedAndSetAgainIsNeverShownBesideItsOldValue(t *testing.
 }
 
 // Derby replaces the tombstone without having had it, so waiting for Derby's patch is not enough.
-func TestAPatchWaitsForItsWritersDeleteThatAnEarlierPatchOvertook(t *testing.T) {
+func TestAPatchHidesWhatItsWritersDeleteRemovedThoughAnEarlierPatchOvertookThat(t *testing.T) {
 	leeds, crewe, york, derby := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3), newDepot(t, 4)
 	leeds.write(`{"status":"old"}`, nil)
 	derby.take(leeds)
@@ -463,4 +463,18 @@ func TestAFoldedSumThatHasForkedCountsOnce(t *testing.T) {
 		york.Change(key, causal.Change{Adds: []causal.Version{{Dot: causal.Dot{Origin: causal.NewOrigin(2, uint64(80+i)), Counter: 1}, Value: branch.Corrections()[0]}}})
 		york.shows(fmt.Sprintf(`{"n":%d}`, 1124+1000*i))
 	}
+}
+
+// The delete is lost with a log, so the patch after it is recovered as one that waits for nothing.
+func TestARecoveredPatchHidesTheValueThatItsWritersLostDeleteRemoved(t *testing.T) {
+	leeds, york := newDepot(t, 1), newDepot(t, 2)
+	ctx := york.write(`{"status":"old"}`, nil)
+	leeds.take(york)
+	b, _, _ := leeds.try(`{"status":"new"}`, leeds.write("", ctx))
+	b.First, b.Of = causal.Dot{Origin: causal.NewOrigin(1, 9), Counter: 1}, b.First
+	for i, p := range b.Edits[0].Replaces {
+		b.Edits[0].Replaces[i].Unseen = !york.Covers(p.Dot)
+	}
+	york.Apply(b)
+	york.shows(`{"status":"new"}`)
 }

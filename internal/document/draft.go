@@ -210,33 +210,17 @@ func (d *Document) cure() string {
 	return "write all its fields again in one"
 }
 
-// current reports whether the context has seen all there is here, and so also whatever has cut what it saw.
+// current reports whether the context is from a read that has seen all there is here, and so also whatever has cut what it saw.
+// One from a patch is never current. The writer's earlier patches may have removed a value that this edit overwrites, and left nothing in its
+// place to cut. Waiting for those would not do, since they may be lost and this edit recovered (R12). So it cuts that value again (R21).
 func (d *draft) current() bool {
-	return !slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
-}
-
-// followOwn makes the edit wait for its writer's earlier patches, by way of the last at each origin (R21). One of those may have
-// removed a value that this edit overwrites, and left nothing in its place to cut. A context that is not current cuts that value again.
-func (d *draft) followOwn() {
-	last := causal.Clock{}
-	for _, s := range d.Context {
-		if s.Own && d.doc.record.Holds(s.Dot) {
-			last.Raise(s.Dot)
-		}
-	}
-	for _, v := range d.doc.versions {
-		if last[v.Dot.Origin] == v.Dot.Counter {
-			d.needed[v] = true
-		}
-	}
+	return !slices.ContainsFunc(d.Context, func(s causal.Seen) bool { return s.Own }) &&
+		!slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
 }
 
 // cutHeld cuts by number from the versions that were read, and notes those that are kept (R21).
 func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 	current := d.current()
-	if current {
-		d.followOwn()
-	}
 	for _, v := range d.doc.versions {
 		wanted := d.needed[v]
 		if v.idle {
