@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -198,4 +200,53 @@ func TestDamageAndALaggingListAreAnnounced(t *testing.T) {
 	b.see(".caveat", "Part of the disk at d000 is damaged")
 	damaged.Store(0)
 	b.want(".caveat")
+}
+
+func TestASaveInDoubtIsSentAgainOnlyAsItWasAndOnlyInTime(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.patch("k", `{"count":100,"note":"none"}`)
+	answers := make(chan string, 1)
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if r.Method != http.MethodPost || len(answers) == 0 {
+			depot.ServeHTTP(w, r)
+			return
+		}
+		status, code, _ := strings.Cut(<-answers, " ")
+		if status >= "500" {
+			depot.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		number, _ := strconv.Atoi(status)
+		w.Header().Set("Content-Type", "application/json") // as some gateways' errors are
+		w.WriteHeader(number)
+		fmt.Fprintf(w, `{"code":%q}`, code)
+	})
+	fails := func(button, answer string) {
+		answers <- answer
+		b.press(button)
+		b.see("[role=alert]", answer[:3])
+	}
+	takeFour := func(from, answer string) {
+		b.await(`document.querySelector(%q)?.value === %q`, field("/count")+":enabled", from)
+		b.press("Add to count")
+		b.replace(field("/count"), "", "-4")
+		fails("Save 1 field", answer)
+	}
+	b.open(d.console("view=documents&key=k"))
+	takeFour("100", "428 context_required")
+	b.press("Read it again")
+
+	takeFour("100", "500 outcome_unknown")
+	fails("Save again", "403 forbidden")
+	if !evaluate[bool](b, "document.querySelector(%q).matches(':disabled')", field("/note")) {
+		t.Error("the form can be changed while its save is in doubt")
+	}
+	b.press("Save again")
+	b.see(".good", "Saved")
+
+	takeFour("96", "504")
+	evaluate[bool](b, "(now => Boolean(Date.now = () => now() + 600e3))(Date.now)")
+	b.press("Save again")
+	b.see("[role=alert]", "too late")
+	b.press("Load the latest")
+	b.await(`document.querySelector(%q)?.value === "92"`, field("/count")+":enabled")
 }

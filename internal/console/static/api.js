@@ -5,20 +5,50 @@ import { compact, elements, fields } from "./json.js";
 // answerPatienceMs outlasts the node's own deadline, so its verdict comes first.
 const answerPatienceMs = 30_000;
 
+// A depot remembers a write for ten minutes. Half of that leaves room for an attempt that is slow to arrive.
+const resendForMs = 300_000;
+
 // A browser resolves these two keys in a path, however they are escaped.
 const isPathless = (key) => key === "." || key === "..";
 
 export class Refusal extends Error {
-  constructor(code, detail) {
+  constructor(code, detail, status) {
     super(detail);
     this.code = code;
+    this.status = status;
+  }
+}
+
+// A Write is one save or delete. Every attempt has the same idempotency key, so it is made once at most.
+class Write {
+  inDoubt = false; // an attempt may have been made; a later refusal speaks only for itself
+  #id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  #began = [Date.now(), performance.now()]; // one clock can be set back, and the other stands still during sleep
+
+  constructor(client, op) {
+    this.client = client;
+    this.body = JSON.stringify({ ops: [op] });
+  }
+
+  get forgotten() {
+    return Math.max(Date.now() - this.#began[0], performance.now() - this.#began[1]) > resendForMs;
+  }
+
+  async send() {
+    if (this.forgotten) throw new Refusal("outcome_unknown", "It is too late to send this again: the depot might make it twice.");
+    const headers = { "Idempotency-Key": this.#id, "Idempotency-First-Attempt": !this.inDoubt };
+    try {
+      await this.client.call("/v1/batch", { method: "POST", body: this.body, headers });
+    } catch (error) {
+      this.inDoubt ||= !(error.status < 500 || (error.status === 503 && error.code));
+      throw error;
+    }
   }
 }
 
 export class Client {
   behindSeconds = null; // as the last answer gave them, if it said that the replica is behind
   #session = "";
-  #unanswered = null; // the last write, while its outcome is unknown
 
   constructor(token, onUnauthenticated) {
     this.token = token;
@@ -33,9 +63,10 @@ export class Client {
     });
     this.#session = response.headers.get("Depot-Session") ?? this.#session;
     this.behindSeconds = response.headers.get("Depot-Behind");
-    if (response.ok || response.headers.get("Content-Type") === "application/json") return response; // a key's 404 is an answer
+    const absent = response.status === 404 && !options.method && response.headers.get("Content-Type") === "application/json";
+    if (response.ok || absent) return response;
     const problem = await response.json().catch(() => ({}));
-    const refusal = new Refusal(problem.code, `The depot answered ${response.status}: ${problem.detail ?? response.statusText}`);
+    const refusal = new Refusal(problem.code, `The depot answered ${response.status}: ${problem.detail ?? response.statusText}`, response.status);
     if (refusal.code === "unauthenticated") this.onUnauthenticated(refusal);
     if (refusal.code === "session_lost") this.#session = "";
     throw refusal;
@@ -72,16 +103,10 @@ export class Client {
     return (await this.scan({ ...query, limit: 1 }, signal)).items.find((item) => item.key === query.prefix);
   }
 
-  // write replaces what item had seen, with value or with nothing. That has a sibling's shape, and for a document holds a patch.
-  // Repeating a write that failed is safe: it keeps its idempotency key.
-  async write({ key, context, siblings }, value) {
+  // newWrite returns the Write that replaces what item had seen, with value or with nothing. That has a sibling's shape, and for a document holds a patch.
+  newWrite({ key, context, siblings }, value) {
     const [save, remove] = siblings ? ["put", "delete"] : ["patch", "delete_doc"];
-    const op = { op: value ? save : remove, key, context, value: value?.value, value_base64: value?.value_base64 };
-    const body = JSON.stringify({ ops: [op] });
-    const first = this.#unanswered?.body !== body;
-    if (first) this.#unanswered = { body, id: crypto.getRandomValues(new Uint32Array(4)).join("-") };
-    await this.call("/v1/batch", { method: "POST", body, headers: { "Idempotency-Key": this.#unanswered.id, "Idempotency-First-Attempt": first } });
-    this.#unanswered = null;
+    return new Write(this, { op: value ? save : remove, key, context, value: value?.value, value_base64: value?.value_base64 });
   }
 
   // watch yields {name, data} for each event. EventSource will not do: it cannot send a token.

@@ -31,18 +31,25 @@ export function Record({ api, route, docs, onRead, onWritten }) {
     if (writes === 0 || document.activeElement.matches("body, .record fieldset *")) title.current.focus({ preventScroll: writes > 0 });
   }, [writes]);
 
-  const write = async (value) => {
+  // While a write is in doubt the form is locked: another, with the same increments in it, would count them twice.
+  const send = async (attempt, value) => {
     hold();
     setOutcome({ busy: true });
     try {
-      await api.write(item, value);
+      await attempt.send();
     } catch (error) {
-      return setOutcome({ error });
+      return setOutcome({ error, doubt: attempt.inDoubt && { attempt, value } });
     }
     setOutcome({ done: value ? "Saved on this depot's disk." : "Deleted." });
     setWrites(writes + 1);
     onWritten(item, value);
   };
+  const write = (value) => send(api.newWrite(item, value), value);
+  const startAfresh = () => {
+    setOutcome({});
+    setWrites(writes + 1);
+  };
+  const { doubt } = outcome;
   const edit = () => {
     hold();
     if (outcome.done) setOutcome({});
@@ -56,12 +63,18 @@ export function Record({ api, route, docs, onRead, onWritten }) {
     <${Problem} error=${outcome.error ?? error} />
     <div role="status">
       ${outcome.done && html`<p class="notice good">${outcome.done}</p>`}
+      ${doubt && html`<p class="notice warning bar">
+        <span>This may have been ${doubt.value ? "saved" : "deleted"}. ${doubt.attempt.forgotten ? "Load the record to see." : "Sending it again cannot make it twice."}</span>
+        ${!doubt.attempt.forgotten && html`<button onClick=${() => send(doubt.attempt, doubt.value)}>${doubt.value ? "Save" : "Delete"} again</button>`}
+        <button onClick=${startAfresh}>Load the latest</button>
+      </p>`}
+      ${!doubt && outcome.error?.code === "context_required" && html`<p class="bar"><button onClick=${startAfresh}>Read it again</button></p>`}
       ${item && state(item) !== state(read.item) && html`<p class="notice warning bar">
         <span>This record has changed since you opened it. If you save now, ${docs ? "only the fields that you changed are written, and a newer value of one stays beside yours." : "any newer value stays beside yours, as a sibling."}</span>
-        <button onClick=${() => setHeld(null)}>Load the latest</button>
+        ${!doubt && html`<button onClick=${() => setHeld(null)}>Load the latest</button>`}
       </p>`}
     </div>
-    ${item && html`<fieldset key=${state(item) + shown.writes} disabled=${outcome.busy || shown.writes !== writes} onInput=${edit}>
+    ${item && html`<fieldset key=${state(item) + shown.writes} disabled=${outcome.busy || Boolean(doubt) || shown.writes !== writes} onInput=${edit}>
       <${docs ? Document : isConflicted(item) ? Conflict : Single} item=${item} siblings=${item.siblings} write=${write} onEdit=${edit}>
         ${exists && html`<${Delete} siblings=${item.siblings?.length} onAsk=${hold} onDelete=${() => write(null)} />`}
       <//>
