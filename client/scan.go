@@ -77,6 +77,8 @@ type Digest struct {
 	Digest string `json:"digest"`
 	Count  int    `json:"count"`
 	Last   string `json:"last"` // the last key covered; "" if the range was exhausted
+	// Partial is the first document, if any, that is too large to read whole. Only a part of it is covered.
+	Partial string `json:"partial,omitempty"`
 }
 
 // Digest summarises at most limit of the keys in (after, until]. An empty until

@@ -27,7 +27,8 @@ type digest struct {
 	scratch []byte
 	count   int
 	last    string
-	cut     bool // the range has keys past the limit
+	cut     bool   // the range has keys past the limit
+	partial string // the first document that could be read only in part
 }
 
 func (c *call) digest() error {
@@ -57,6 +58,9 @@ func (c *call) digest() error {
 	summary := map[string]any{"digest": hex.EncodeToString(d.hash.Sum(nil)), "count": d.count}
 	if d.cut {
 		summary["last"] = d.last
+	}
+	if d.partial != "" {
+		summary["partial"] = d.partial
 	}
 	c.setSession(at)
 	c.sendJSON(http.StatusOK, jsonType, summary)

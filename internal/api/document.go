@@ -85,6 +85,9 @@ func (d *digest) addDocument(it replica.Item) {
 	if it.Document.JSON == nil {
 		return
 	}
+	if it.Document.Partial && d.partial == "" {
+		d.partial = clientKey(it.Key)
+	}
 	d.addBytes(it.Document.JSON)
 	for _, c := range it.Document.Conflicts {
 		d.addBytes([]byte(c.Path))

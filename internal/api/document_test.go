@@ -1,6 +1,10 @@
 package api
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -8,6 +12,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
 )
 
 func (d *depot) doc(key string) *reply { d.t.Helper(); return d.do("GET", docPath+key, "") }
@@ -165,6 +170,19 @@ func TestAWatchFollowsDocumentsOrValuesAndNotBoth(t *testing.T) {
 	d.doc("third").shows(`{"n":2}`)
 }
 
+func TestAWriteOnlyTokenCannotFindACountByWhatOverflows(t *testing.T) {
+	d := running(t)
+	scanner := d.as(d.sign(token.Grant{ID: "scanner", Rights: []token.Right{token.Write}}))
+	const probe = `{"n":{"$inc":9223372036854775707}}` // which overflows a count of over 100
+	d.patch("low", `{"n":100}`).is(200)
+	d.patch("high", `{"n":101}`).is(200)
+	d.patch("high", probe).is(400)
+	scanner.patch("low", probe).is(200)
+	scanner.patch("high", probe).is(200)
+	scanner.patch("high", probe).is(200)
+	d.doc("high").shows(`{"n":18446744073709551515}`)
+}
+
 func TestSourcesSayWhoLastWroteEachField(t *testing.T) {
 	d := running(t)
 	as := func(name string) *depot {
@@ -197,9 +215,37 @@ func TestARefusedIncrementShowsNoValueToATokenThatCannotRead(t *testing.T) {
 	d := running(t)
 	d.do("PATCH", docPath+"k", `{"code": "7654321", "count": 7654321}`).is(200)
 	writer := d.as(d.sign(d.authority.NewGrant(token.Write)))
-	for _, field := range []string{"code", "count"} {
-		if r := writer.do("PATCH", docPath+"k", `{"`+field+`": {"$inc": 9223372036854775807}}`); r.resp.StatusCode == 200 || strings.Contains(r.Detail, "7654321") {
+	for field, status := range map[string]int{"code": 409, "count": 200} { // a refusal for overflow would show the count
+		if r := writer.do("PATCH", docPath+"k", `{"`+field+`": {"$inc": 9223372036854775807}}`); r.resp.StatusCode != status || strings.Contains(string(r.body), "7654321") {
 			t.Errorf("it is told %s", r.body)
 		}
+	}
+}
+
+func TestTheContextOfAnIncrementShowsNoOtherClientsSumToATokenThatCannotRead(t *testing.T) {
+	d := running(t)
+	writer := d.as(d.sign(d.authority.NewGrant(token.Write)))
+	const sum = 7654321
+	d.patch("live", fmt.Sprintf(`{"n":{"$inc":%d}}`, sum-1)).is(200)
+	d.patch("replaced", fmt.Sprintf(`{"n":{"$inc":%d}}`, sum-1)).is(200)
+	d.patch("replaced", `{"n":0}`, contextHeader, d.doc("replaced").Context).is(200)
+	spells := func(r *reply) bool {
+		context, _ := base64.RawURLEncoding.DecodeString(r.is(200).Context)
+		return bytes.Contains(context, binary.AppendVarint(nil, sum))
+	}
+	for _, key := range []string{"live", "replaced"} {
+		if written, read := spells(writer.patch(key, `{"n":{"$inc":1}}`)), spells(d.doc(key)); written || !read {
+			t.Errorf("%s: the sum is in the writer's context: %v, and in a reader's: %v", key, written, read)
+		}
+	}
+}
+
+func TestADigestNamesADocumentThatItCoversInPart(t *testing.T) {
+	d := digest{hash: sha256.New()}
+	for _, key := range []string{"a", "b", "c"} {
+		d.addDocument(replica.Item{Key: documents.stored(key), Document: document.View{JSON: []byte("{}"), Partial: key != "a"}})
+	}
+	if d.partial != "b" {
+		t.Errorf("it names %q", d.partial)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -72,6 +73,9 @@ func (c writeCall) writeOne(op replica.Op) error {
 
 // write makes checked ops, and returns the status to answer with. Once they are made, no error may say that they were not.
 func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int, err error) {
+	for i := range ops {
+		ops[i].WriteOnly = !c.grant.Allows(token.Read)
+	}
 	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.r.Header.Get(idempotencyHeader)}
 	after, sessionErr := c.session()
 	copies, copiesErr := c.copiesWanted()

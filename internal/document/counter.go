@@ -190,8 +190,8 @@ func (d *Document) counterAt(path string) *counter {
 
 // checkIncrement passes an increment that leaves each of a field's values within 64 bits,
 // or that brings nearer one which concurrent increments have taken beyond.
-// Its errors name no value, since the writer may have no right to read.
-func (n *node) checkIncrement(f field) error {
+// A writer with no right to read could find the count by which amounts are refused, so it passes any of theirs.
+func (n *node) checkIncrement(f field, writeOnly bool) error {
 	if n == nil {
 		return nil
 	}
@@ -203,7 +203,7 @@ func (n *node) checkIncrement(f field) error {
 			return fmt.Errorf("%q holds another kind of value: %w", f.path, ErrNotACounter)
 		}
 		before, known := new(big.Int).SetString(string(v.JSON), 10)
-		if !known {
+		if !known || writeOnly {
 			continue
 		}
 		if after := new(big.Int).Add(before, big.NewInt(f.amount)); !after.IsInt64() && after.CmpAbs(before) > 0 {

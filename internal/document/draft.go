@@ -18,6 +18,8 @@ type Write struct {
 	Context causal.Context
 	// Blind says that no context came with it. That of a missing document is empty too.
 	Blind bool
+	// WriteOnly says that the writer has no right to read, so that no refusal may depend on a count.
+	WriteOnly bool
 
 	Dot   causal.Dot // that the edit will have
 	Cover causal.Cover
@@ -93,7 +95,7 @@ func (d *draft) check(f field) error {
 	n := d.doc.nodes[f.path]
 	switch {
 	case f.kind == kindIncrement:
-		return n.checkIncrement(f)
+		return n.checkIncrement(f, d.WriteOnly)
 	case !n.present():
 	case d.Blind && (d.scope[f.path] || len(n.values) > 0):
 		return fmt.Errorf("%q exists, and %w: read the document, and send the context that you get", f.path, ErrContextRequired)

@@ -42,7 +42,14 @@ func noteOf(parts []part, seen func(*part) bool) string {
 }
 
 // ownNote returns the note of a patch for its own writer, who has seen only in part each sum that includes another client's increments.
+// The note leaves out the amount of such a sum, which nothing needs, and which the writer may have no right to read.
 func ownNote(parts []part, inherited map[string]bool) string {
+	parts = slices.Clone(parts)
+	for i := range parts {
+		if inherited[parts[i].path] {
+			parts[i].sum.amount = 0
+		}
+	}
 	note := noteOf(parts, func(p *part) bool { return !inherited[p.path] })
 	if shared := noteOf(parts, func(p *part) bool { return inherited[p.path] }); len(shared) > len(noteSpelled) {
 		note += shared

@@ -58,6 +58,23 @@ func CheckPatch(body []byte) ([]byte, error) {
 	return text, err
 }
 
+// Fits reports whether patches that replace nothing can all be written to a new document at one replica.
+func Fits[T ~[]byte](patches []T) bool {
+	paths, size := map[string]bool{}, 0
+	for _, patch := range patches {
+		fields, _, err := parsePatch(patch)
+		if err != nil || len(patch) > BytesMax {
+			return false
+		}
+		for _, f := range fields {
+			if size += len(f.text); f.path != "" && !paths[f.path] {
+				paths[f.path], size = true, size+len(f.path)-len(parent(f.path))
+			}
+		}
+	}
+	return len(paths) <= FieldsMax && size <= BytesMax
+}
+
 // PatchOf returns the patch in an edit's decoded value, or nil if the edit is a delete.
 func PatchOf(value []byte) ([]byte, error) {
 	text, err := jsontext.NewDecoder(bytes.NewBuffer(value)).ReadValue()

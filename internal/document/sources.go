@@ -14,8 +14,21 @@ type Source struct {
 	Counter bool // increments have gone into the value
 }
 
-// Sources returns one for each such field, in the order of their paths.
-func (d *Document) Sources() []Source { return d.nodes[""].appendSources([]Source{}) }
+// Sources returns one for each such field, in the order of their paths, and then one for each counter that is in or under a conflict.
+func (d *Document) Sources() []Source {
+	return d.nodes[""].appendContestedCounters(d.nodes[""].appendSources([]Source{}), false)
+}
+
+func (n *node) appendContestedCounters(sources []Source, contested bool) []Source {
+	contested = contested || n.conflicted()
+	if contested && n.counter != nil && n.counter.newest != nil {
+		sources = append(sources, Source{n.path, n.counter.newest.of.source(), true})
+	}
+	for _, child := range n.children {
+		sources = child.appendContestedCounters(sources, contested)
+	}
+	return sources
+}
 
 func (n *node) appendSources(sources []Source) []Source {
 	before := len(sources)

@@ -188,7 +188,7 @@ type preparedPatch struct {
 func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover, foreign func(causal.Marked) bool) *preparedPatch {
 	p := &preparedPatch{origin: origin}
 	p.Drafted, p.refusal = doc.Prepare(document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, Dot: causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
+		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Dot: causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
 		Cover: cover, Forks: d.r.branches.Forks(), Foreign: foreign, ValuesMax: d.r.opts.MaxSiblings, Loss: d.r.damage.lossOver(op.Key),
 	})
 	return p
