@@ -325,3 +325,10 @@ Its status is `Fixed` or `Open`.
 | [Disks3: one corrupt inode stops every start](bug-disks3-corrupt-inode.md) | 2027-01-05 | Fixed |
 | [Disks4: a sector that recovers too late is not taken back](bug-disks4-sector-that-recovers-too-late.md) | 2027-01-05 | Open |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
+| [A16: The console counted an increment twice](bug-a16-console-counts-twice.md) | 2027-01-05 | Fixed |
+| [O9: Import added a count to a counter that is in conflict](bug-o9-import-adds-to-a-conflict.md) | 2027-01-05 | Fixed |
+| [K13: `import --skip-existing` left out a value of the file](bug-k13-skip-existing.md) | 2027-01-05 | Fixed |
+| [O15 D6: Import stopped for good at a document that export wrote](bug-o15-export-that-import-refuses.md) | 2027-01-05 | Fixed |
+| [Clients1: `depot verify` misjudged some documents](bug-clients1-verify-of-documents.md) | 2027-01-05 | Fixed |
+| [Clients2: A token that cannot read could find a count](bug-clients2-write-only-token-reads-counts.md) | 2027-01-05 | Fixed |
+| [Clients3: The example archive missed some removals](bug-clients3-archive-misses-removals.md) | 2027-01-05 | Fixed |

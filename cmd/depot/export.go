@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"depotledger.example/depot/client"
@@ -33,8 +34,10 @@ func (c *exportCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		return err
 	})
 	switch {
-	case err != nil || c.File == standardStream:
+	case c.File == standardStream:
 		return err
+	case err != nil:
+		return fmt.Errorf("%s was not written: %w", c.File, err)
 	case c.JSON:
 		return t.json(map[string]any{"file": c.File, "exported": values})
 	}

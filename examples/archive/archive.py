@@ -11,13 +11,13 @@ It needs the Python client, and DEPOT_URL and DEPOT_TOKEN in the environment. Ke
 one member, and start that with a --keep-changes longer than the archive is ever stopped.
 """
 
-import json
 import os
 import sqlite3
 import sys
 import time
 
 from depot_ledger import Client, DepotError
+from depot_ledger.spelling import dumps, loads
 
 PREFIX = "wagon/"
 
@@ -28,16 +28,12 @@ SCHEMA = """
     create table if not exists position (only integer primary key check (only = 1), next);
 """
 
-# In a merge patch a null removes its field.
-WHO = """
-    select author, iif(part.type = 'null', 'removed', 'fitted'), wagon, member, time
-    from edits, json_each(patch, '$.parts') part where part.key = ? order by edits.rowid
-"""
+EDITS = "select op, patch, author, wagon, member, time from edits order by rowid"
 WHERE = "select wagon from wagons, json_each(doc, '$.parts') part where part.key = ? order by wagon"
 
 
 def save_wagon(db, wagon):
-    db.execute("replace into wagons values (?, ?)", (wagon.key, json.dumps(wagon.doc)))
+    db.execute("replace into wagons values (?, ?)", (wagon.key, dumps(wagon.doc)))
 
 
 def start_afresh(db, depot):
@@ -46,6 +42,7 @@ def start_afresh(db, depot):
     db.execute("delete from wagons")
     for wagon in depot.scan_docs(PREFIX, page_size=1000):
         save_wagon(db, wagon)
+        db.execute("insert into edits (wagon, op, patch) values (?, 'found', ?)", (wagon.key, dumps(wagon.doc)))
     return position
 
 
@@ -53,7 +50,7 @@ def take_page(db, depot, position):
     page = depot.changes(position, prefix=PREFIX)
     edits = [c for c in page.changes if c.op in ("patch", "delete_doc")]
     for c in edits:
-        row = c.dot, c.key, c.op, json.dumps(c.value), c.member, c.author, c.time.isoformat()
+        row = c.dot, c.key, c.op, dumps(c.value), c.member, c.author, c.time.isoformat()
         db.execute("insert or ignore into edits values (?, ?, ?, ?, ?, ?, ?)", row)
     for key in {c.key for c in edits}:  # concurrent patches do not simply apply in turn, so the depot merges them
         save_wagon(db, depot.get_doc(key))
@@ -75,11 +72,24 @@ def update(db, depot):
             db.execute("replace into position values (1, ?)", (position,))
 
 
+def who(db, part):
+    """Yields each edit that fitted or removed a part. A null removes it, and so does a removal of all the parts, or of the wagon."""
+    fitted = set()  # the wagons that have it
+    for op, patch, author, wagon, member, when in db.execute(EDITS):
+        parts = None if op == "delete_doc" else loads(patch).get("parts", {})
+        if isinstance(parts, dict) and op != "found" and part not in parts:
+            continue
+        has = isinstance(parts, dict) and parts.get(part) is not None
+        if op != "found" and (isinstance(parts, dict) or wagon in fitted):
+            yield author, "fitted" if has else "removed", wagon, member, when
+        (fitted.add if has else fitted.discard)(wagon)
+
+
 def main(file, command, part=None):
     db = sqlite3.connect(file)
     db.executescript(SCHEMA)
     if command == "who":
-        for row in db.execute(WHO, (part,)):
+        for row in who(db, part):
             print("{} {} it on {}, at {}, {}".format(*row))
         for (noticed,) in db.execute("select noticed from gaps"):
             print(f"some edits from before {noticed} are missing")

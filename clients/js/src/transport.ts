@@ -168,7 +168,7 @@ export class Transport {
       signal: call.signal ? AbortSignal.any([call.signal, limit]) : limit,
       redirect: "manual", // following one could read or write a different key
     });
-    const absent = response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");
+    const absent = call.method === "GET" && response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");
     if (!response.ok && !absent) throw await problem(response);
     const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
     if (session) [this.session, this.behind] = [session, behind === null ? undefined : Number(behind)];

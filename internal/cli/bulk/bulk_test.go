@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -154,6 +155,22 @@ func TestACountIsNeverAddedToACounter(t *testing.T) {
 	wantExport(t, depot, []string{`{"key":"k","doc":{"a/b":{"n":8,"note":"<1.0>"},"trips":2}}`})
 }
 
+func TestACountIsNeverAddedToACounterThatIsInConflict(t *testing.T) {
+	depot := startMember(t).client(t)
+	empty, err := depot.Patch(t.Context(), "k", struct{}{}, "")
+	must(t, err)
+	for _, patch := range []string{`{"pads":{"$inc":12},"bin":{"n":{"$inc":12}},"plain":12}`, `{"pads":"not counted","bin":"gone","plain":"none"}`} {
+		_, err := depot.Patch(t.Context(), "k", json.RawMessage(patch), empty.Context)
+		must(t, err)
+	}
+	mustImport(t, depot, []string{`{"key":"k","doc":{"pads":10,"bin":{"n":10},"plain":10}}`}, parallel, Tally{Imported: 1, Conflicts: 1, Counters: 2})
+	var want []string
+	for _, doc := range []string{`{}`, `{"pads":12}`, `{"pads":"not counted"}`, `{"bin":{"n":12}}`, `{"bin":"gone"}`, `{"plain":12}`, `{"plain":"none"}`, `{"plain":10}`} {
+		want = append(want, `{"key":"k","doc":`+doc+`}`)
+	}
+	wantExport(t, depot, want)
+}
+
 func TestABadLineIsNamed(t *testing.T) {
 	for _, bad := range []string{
 		`pad replaced`, `{"key":"k"}`, `{"value":"v"}`, `{"key":"k","value":null}`, `{"key":"a\nb","value":"v"}`,
@@ -169,4 +186,64 @@ func TestABadLineIsNamed(t *testing.T) {
 			t.Errorf("%.40q: got %v after %d good lines", bad, err, len(good))
 		}
 	}
+}
+
+func TestSkipExistingKnowsTheValuesOfOtherChunks(t *testing.T) {
+	first := []string{`{"key":"a","value":"pad replaced"}`, `{"key":"a","doc":{"pads":"new"}}`, `{"key":"edited","value":"1"}`, `{"key":"edited","doc":{"a":1}}`}
+	last := []string{`{"key":"a","value":"cracked axle"}`, `{"key":"a","doc":{"axle":"cracked"}}`, `{"key":"edited","value":"2"}`, `{"key":"edited","doc":{"b":2}}`}
+	crews := []string{`{"key":"edited","value":"the crew's"}`, `{"key":"edited","doc":{"c":3}}`}
+	for name, already := range map[string][]string{"neither": nil, "the first": first[:2], "the last": last[:2]} {
+		t.Run("the member has "+name, func(t *testing.T) {
+			depot, held := startMember(t).client(t), slices.Concat(crews, already)
+			mustImport(t, depot, held, parallel, Tally{Imported: int64(len(held))})
+			mustImport(t, depot, slices.Concat(first, wagons(1000), last), Options{Parallel: 1, SkipExisting: true},
+				Tally{Imported: int64(1004 - len(already)), Skipped: int64(4 + len(already))})
+			wantExport(t, depot, slices.Concat(crews, wagons(1000), []string{first[0], last[0], `{"key":"a","doc":{"axle":"cracked","pads":"new"}}`}))
+		})
+	}
+}
+
+func TestAnImportGoesOnPastLinesThatThereIsNoRoomFor(t *testing.T) {
+	depot := startMember(t).client(t)
+	good := append(wagons(1200), `{"key":"a","doc":{"n":1}}`, `{"key":"z","doc":{"n":1}}`)
+	crowd := slices.Repeat([]string{`{"key":"crowded","value":"v"}`}, 17)
+	tally, err := Import(t.Context(), depot, file(slices.Concat(crowd, good[:1201], []string{`{"key":"stores","doc":` + fields("a", 4097) + `}`}, good[1201:])), parallel)
+	if err == nil || !strings.Contains(err.Error(), "line 17, of crowded") || !strings.Contains(err.Error(), "line 1219, of stores") || tally.Imported != 1218 {
+		t.Errorf("got %+v and %v", tally, err)
+	}
+	wantExport(t, depot, append(good, crowd[1:]...))
+}
+
+// fields returns an object of so many.
+func fields(prefix string, n int) string {
+	var members []string
+	for i := range n {
+		members = append(members, fmt.Sprintf(`"%s%04d":1`, prefix, i))
+	}
+	return "{" + strings.Join(members, ",") + "}"
+}
+
+// No one member can be made to hold documents past the limits, so its scan is stood in for.
+func TestExportRefusesByNameWhatAnImportCouldNotWrite(t *testing.T) {
+	half := `"` + strings.Repeat("x", client.MaxValueBytes/2) + `"`
+	full, conflict := fields("a", 4096), `"conflicts":[{"path":"/b","values":[{"value":%[1]s},{"value":[%[1]s]}]}]`
+	m := member{API: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/kv" {
+			io.WriteString(w, `{"items":[]}`)
+			return
+		}
+		io.WriteString(w, `{"items":[{"key":"many","doc":`+fields("a", 4097)+`},{"key":"large","doc":{"a":`+half+`,"b":`+half+`}},
+			{"key":"many-with-a-conflict","doc":`+full+`,`+fmt.Sprintf(conflict, "1")+`},
+			{"key":"large-with-a-conflict","doc":{},`+fmt.Sprintf(conflict, half)+`},{"key":"full","doc":`+full+`}]}`)
+	})}
+	var out strings.Builder
+	_, err := Export(t.Context(), m.client(t), "", &out)
+	for _, key := range []string{"many", "large", "many-with-a-conflict", "large-with-a-conflict"} {
+		if err == nil || !strings.Contains(err.Error(), "the document "+key+" ") {
+			t.Errorf("%s is not named: %v", key, err)
+		}
+	}
+	depot, rest := startMember(t).client(t), strings.Fields(out.String())
+	mustImport(t, depot, rest, parallel, Tally{Imported: 1})
+	wantExport(t, depot, []string{`{"key":"full","doc":` + full + `}`})
 }

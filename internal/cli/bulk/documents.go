@@ -11,21 +11,14 @@ import (
 	"strings"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/document"
 )
 
 // exportDocument writes a line for a document's fields, and one for each value of each conflict.
 func exportDocument(encoder *json.Encoder, doc client.Document, lines *int64) error {
-	if doc.Partial {
-		return fmt.Errorf("the document %s is too large to read whole: remove some of its fields, or take a backup", doc.Key)
-	}
-	patches := []any{doc.Doc}
-	for _, c := range doc.Conflicts {
-		for _, v := range c.Values {
-			if string(v.Value) == "null" { // an import would show the estimate beside it as certain
-				return fmt.Errorf("the counter %s of the document %s has no known total: set it, and export again", c.Path, doc.Key)
-			}
-			patches = append(patches, c.Patch(v.Value))
-		}
+	patches, err := patchesOf(doc)
+	if err != nil {
+		return unfit{err}
 	}
 	for _, patch := range patches {
 		err := encoder.Encode(struct {
@@ -38,6 +31,29 @@ func exportDocument(encoder *json.Encoder, doc client.Document, lines *int64) er
 		*lines++
 	}
 	return nil
+}
+
+// An unfit document is one that an import would not bring back as it is.
+type unfit struct{ error }
+
+func patchesOf(doc client.Document) ([]json.RawMessage, error) {
+	if doc.Partial {
+		return nil, fmt.Errorf("the document %s is too large to read whole: remove some of its fields, or take a backup", doc.Key)
+	}
+	patches := []json.RawMessage{doc.Doc}
+	for _, c := range doc.Conflicts {
+		for _, v := range c.Values {
+			if string(v.Value) == "null" { // an import would show the estimate beside it as certain
+				return nil, fmt.Errorf("the counter %s of the document %s has no known total: set it, and export again", c.Path, doc.Key)
+			}
+			patches = append(patches, spell(c.Patch(v.Value)))
+		}
+	}
+	if !document.Fits(patches) {
+		return nil, fmt.Errorf("the document %s has more than the %d fields or 1 MiB that an import can write: move some of its fields to another, or take a backup",
+			doc.Key, document.FieldsMax)
+	}
+	return patches, nil
 }
 
 // facts are the values that a document's fields have, by a fingerprint of the
@@ -117,13 +133,23 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 			given[l.key][field] = append(given[l.key][field], values...)
 		}
 	}
-	lacking := slices.DeleteFunc(slices.Clone(chunk), func(l line) bool {
-		return held[l.key].has(l.fields) || im.opts.SkipExisting && !given[l.key].has(held[l.key])
-	})
-	if lacking, err = im.spareCounters(ctx, lacking, held); err != nil {
+	var lacking, waiting []line
+	for _, l := range chunk {
+		switch {
+		case held[l.key].has(l.fields):
+		case im.waiting != nil && !given[l.key].has(held[l.key]):
+			waiting = append(waiting, l)
+		default:
+			lacking = append(lacking, l)
+		}
+	}
+	if lacking, err = im.spareCounters(ctx, lacking, held); err == nil && len(waiting) > 0 {
+		err = im.waiting.add(waiting, func(key string) []fingerprint { return held[key].marks(key) })
+	}
+	if err != nil {
 		return err
 	}
-	im.add(Tally{Skipped: int64(len(chunk) - len(lacking))})
+	im.add(Tally{Skipped: int64(len(chunk) - len(lacking) - len(waiting))})
 
 	// A patch without a context may not name a field that exists. That of an
 	// empty patch has seen nothing else, so a patch with it replaces nothing.
@@ -148,17 +174,14 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 			contexts[l.key] = results[i].Context
 		}
 	}
-	for _, batch := range batches(lacking) {
+	return im.writeAll(batches(lacking), func(batch []line) error {
 		ops := puts(batch)
 		for i := range ops {
 			ops[i].Context = contexts[ops[i].Key]
 		}
-		if _, err := im.depot.Batch(ctx, ops); err != nil {
-			return err
-		}
-		im.add(Tally{Imported: int64(len(batch))})
-	}
-	return nil
+		_, err := im.depot.Batch(ctx, ops)
+		return err
+	})
 }
 
 func factsOf(doc client.Document) facts {

@@ -9,6 +9,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 
 	"depotledger.example/depot/client"
@@ -20,6 +21,7 @@ const (
 )
 
 // Export writes every value under prefix to w, then every document, and returns how many lines that took.
+// It leaves out each document that an import would not bring back, and ends with an error that names it.
 func Export(ctx context.Context, depot *client.Client, prefix string, w io.Writer) (values int64, err error) {
 	type line struct {
 		Key string `json:"key"`
@@ -37,13 +39,16 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 		}
 		values++
 	}
+	var refused omissions
 	for doc, err := range depot.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: exportPage}) {
 		if err == nil {
 			err = exportDocument(encoder, doc, &values)
 		}
-		if err != nil {
+		if errors.As(err, new(unfit)) {
+			refused.add(err)
+		} else if err != nil {
 			return values, err
 		}
 	}
-	return values, buffered.Flush()
+	return values, errors.Join(buffered.Flush(), refused.err("documents"))
 }

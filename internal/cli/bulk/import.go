@@ -33,7 +33,9 @@ type Tally struct {
 // An importer is one import in progress. Several chunks use it at once.
 type importer struct {
 	depot *client.Client
-	opts  Options
+	// waiting is nil unless keys with other values are to be left alone.
+	waiting *waitingList
+	refused omissions
 	// wasEmpty spares a first load from looking up every key.
 	wasEmpty bool
 
@@ -42,16 +44,26 @@ type importer struct {
 }
 
 // Import writes the values in r that the replica lacks. It stops at the first
-// bad line, having written all those before it. The tally is good even then.
+// bad line, having written all those before it. It goes on past a line that the
+// replica has no room for, and names it at the end. The tally is good even then.
 func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options) (Tally, error) {
 	first, err := depot.ScanPage(ctx, client.Query{PageSize: 1})
 	if err != nil {
 		return Tally{}, err
 	}
-	im := &importer{depot: depot, opts: opts, wasEmpty: len(first.Items) == 0 && first.Next == ""}
+	im := &importer{depot: depot, wasEmpty: len(first.Items) == 0 && first.Next == ""}
+	if opts.SkipExisting {
+		if im.waiting, err = newWaitingList(); err != nil {
+			return Tally{}, err
+		}
+		defer im.waiting.close()
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(opts.Parallel)
 	readErr := readChunks(r, func(chunk []line) bool {
+		if im.waiting != nil {
+			im.waiting.note(chunk)
+		}
 		group.Go(func() error {
 			if err := im.importChunk(groupCtx, chunk); err != nil {
 				return fmt.Errorf("lines %d to %d: %w", chunk[0].number, chunk[len(chunk)-1].number, err)
@@ -60,11 +72,28 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 		})
 		return groupCtx.Err() == nil
 	})
-	err = errors.Join(readErr, group.Wait())
+	if err = group.Wait(); err == nil && im.waiting != nil {
+		err = im.importWaiting(ctx)
+	}
+	err = errors.Join(readErr, err, im.refused.err("lines"))
 	if ctx.Err() != nil {
 		err = ctx.Err()
 	}
 	return im.tally, err
+}
+
+// importWaiting imports the lines that waited, if their keys' other values have all turned up in the input.
+func (im *importer) importWaiting(ctx context.Context) error {
+	waiting, conflicts := im.waiting, im.tally.Conflicts
+	im.waiting, im.wasEmpty = nil, false
+	defer func() { im.tally.Conflicts = conflicts }() // those values are the input's own
+	return waiting.settle(func(lines []line, wanted bool) error {
+		if wanted {
+			return im.importChunk(ctx, lines)
+		}
+		im.add(Tally{Skipped: int64(len(lines))})
+		return nil
+	})
 }
 
 func (im *importer) importChunk(ctx context.Context, chunk []line) error {
@@ -94,15 +123,33 @@ func (im *importer) importValues(ctx context.Context, chunk []line) (err error) 
 	if err == nil && len(p.lacking) > 0 && len(p.lacking) < len(chunk) {
 		p, err = im.plan(ctx, chunk)
 	}
+	if err == nil && len(p.waiting) > 0 {
+		err = im.waiting.add(p.waiting, p.others.marks)
+	}
 	if err != nil {
 		return err
 	}
-	im.add(Tally{Skipped: int64(len(chunk) - len(p.lacking)), Conflicts: p.conflicts})
-	for _, batch := range batches(p.lacking) {
-		if err := im.write(ctx, batch); err != nil {
+	im.add(Tally{Skipped: int64(len(chunk) - len(p.lacking) - len(p.waiting)), Conflicts: p.conflicts})
+	return im.writeAll(batches(p.lacking), func(batch []line) error { return im.write(ctx, batch) })
+}
+
+// writeAll writes batches. It halves one that is refused for want of room, until it has found the lines that are.
+func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
+	for _, batch := range batches {
+		err := write(batch)
+		noRoom := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooManySiblings)
+		switch half := len(batch) / 2; {
+		case err == nil:
+			im.add(Tally{Imported: int64(len(batch))})
+		case !noRoom || errors.Is(err, client.ErrOutcomeUnknown):
 			return err
+		case half == 0:
+			im.refused.add(fmt.Errorf("line %d, of %s: %w", batch[0].number, batch[0].key, err))
+		default:
+			if err := im.writeAll([][]line{batch[:half], batch[half:]}, write); err != nil {
+				return err
+			}
 		}
-		im.add(Tally{Imported: int64(len(batch))})
 	}
 	return nil
 }

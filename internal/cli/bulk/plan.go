@@ -42,10 +42,20 @@ func (h holdings) take(l line) bool {
 	return copies > 0
 }
 
+func (h holdings) marks(key string) (marks []fingerprint) {
+	for value := range h[key] {
+		marks = append(marks, mark(key, fingerprint{}, value))
+	}
+	return marks
+}
+
 // A plan is what remains to be done for a chunk.
 type plan struct {
 	lacking   []line
 	conflicts int64
+	// waiting are lacking too, but their keys have the other values, which the chunk has not.
+	waiting []line
+	others  holdings
 }
 
 func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
@@ -54,16 +64,20 @@ func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
 		return plan{}, err
 	}
 	lacking := slices.DeleteFunc(slices.Clone(chunk), held.take)
-	// What is left in held is not in the input.
-	contested := map[string]bool{}
-	lacking = slices.DeleteFunc(lacking, func(l line) bool {
+	// What is left in held is not in the chunk.
+	p, contested := plan{others: held}, map[string]bool{}
+	for _, l := range lacking {
 		other := len(held[l.key]) > 0
-		if other && !im.opts.SkipExisting {
+		if other && im.waiting != nil {
+			p.waiting = append(p.waiting, l)
+			continue
+		} else if other {
 			contested[l.key] = true
 		}
-		return other && im.opts.SkipExisting
-	})
-	return plan{lacking, int64(len(contested))}, nil
+		p.lacking = append(p.lacking, l)
+	}
+	p.conflicts = int64(len(contested))
+	return p, nil
 }
 
 // lookUp reads a chunk's keys, and perhaps others, and calls found with each in turn. Where they lie close together, as in an export,

@@ -69,6 +69,7 @@ type comparison struct {
 	opts        Options
 	space       space // being compared
 	suspects    []string
+	partial     string // a document that could be compared only in part
 	result      Result
 }
 
@@ -96,6 +97,9 @@ func Replicas(ctx context.Context, here, there *client.Client, opts Options) (Re
 	if errors.Is(err, errEnough) {
 		c.result.Differences, c.result.Truncated = c.result.Differences[:opts.Limit], true
 		return c.result, nil
+	}
+	if err == nil && c.result.Verdict == Equal && c.partial != "" {
+		err = fmt.Errorf("no difference was found, but the document %s is too large to compare whole: remove some of its fields, and verify again", c.partial)
 	}
 	return c.result, err
 }

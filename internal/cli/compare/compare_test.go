@@ -25,6 +25,7 @@ type model struct {
 	// caughtUp, if set, answers the reads of single keys, which come last.
 	caughtUp *model
 	sent     atomic.Int64 // items, in scans
+	partial  string       // a document that is too large to read
 }
 
 func key(i int) string { return fmt.Sprintf("wagon/%05d", i) }
@@ -48,7 +49,7 @@ func (m *model) after(key string) int {
 func (m *model) answer(r *http.Request) any {
 	q := r.URL.Query()
 	if q.Has("docs") {
-		return client.Digest{} // it has none
+		return client.Digest{Partial: m.partial} // it has no other
 	}
 	limit, _ := strconv.Atoi(q.Get("limit"))
 	items, last := m.items[m.after(q.Get("after")):], ""
@@ -137,5 +138,23 @@ func TestAnEmptyReplicaStopsAtTheLimit(t *testing.T) {
 	york, leeds := wagons("york", "1", 0), wagons("leeds", "2", 25_000)
 	if result := want(t, york, leeds, Options{Limit: 2}, CatchingUp, key(0), key(1)); !result.Truncated || leeds.sent.Load() > 2*suspectsAtOnce {
 		t.Errorf("truncated = %v, after %d records", result.Truncated, leeds.sent.Load())
+	}
+}
+
+func TestADocumentThatIsReadInPartIsNotSaidToAgree(t *testing.T) {
+	york, leeds := wagons("york", "1", 3), wagons("leeds", "1", 3)
+	york.partial, leeds.partial = "defects", "defects"
+	if _, err := Replicas(t.Context(), york.client(t), leeds.client(t), Options{Limit: 10, Progress: func(int) {}}); err == nil || !strings.Contains(err.Error(), "defects") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheNamesOfMembersAreNotCompared(t *testing.T) {
+	conflict := func(member, value string) string {
+		values := []client.FieldValue{{Value: json.RawMessage(value), Member: member}, {Value: json.RawMessage("0"), Member: "leeds"}}
+		return ofDocument(client.Document{Doc: json.RawMessage("{}"), Conflicts: []client.Conflict{{Path: "/n", Values: values}}}).contents
+	}
+	if conflict("york", "1") != conflict("member-1", "1") || conflict("york", "1") == conflict("york", "2") {
+		t.Error("want conflicts to differ by their values, and not by their members' names")
 	}
 }

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -24,6 +25,7 @@ func (c *comparison) walk(ctx context.Context, after, until string, width int) e
 		if err != nil {
 			return err
 		}
+		c.partial = cmp.Or(c.partial, a.Partial, b.Partial)
 		end := a.Last
 		if end == "" {
 			end = until

@@ -47,9 +47,16 @@ func valueRecords(values iter.Seq2[client.Value, error]) iter.Seq2[record, error
 
 func ofDocument(doc client.Document) record {
 	r := record{key: doc.Key, dots: []string{}}
-	if doc.Exists() {
-		r.contents = fmt.Sprintf("%s %q", doc.Doc, doc.Conflicts)
+	if !doc.Exists() {
+		return r
 	}
+	contents := fmt.Appendf(nil, "%s %t", doc.Doc, doc.Partial)
+	for _, c := range doc.Conflicts {
+		for _, v := range c.Values { // without its member's name, which a replica knows only from its roster
+			contents = fmt.Appendf(contents, " %q %q %q %d", c.Path, v.Value, v.Author, v.Time.UnixNano())
+		}
+	}
+	r.contents = string(contents)
 	return r
 }
 

@@ -158,7 +158,7 @@ class Transport:
         headers = {"Authorization": f"Bearer {self.token}", "Depot-Session": self.session, **headers}
         connection.request(method, self.url.path.rstrip("/") + path, body, {k: v for k, v in headers.items() if v})
         response = connection.getresponse()
-        absent = response.status == 404 and response.headers.get_content_type() == "application/json"
+        absent = method == "GET" and response.status == 404 and response.headers.get_content_type() == "application/json"
         if response.status // 100 != 2 and not absent:
             raise _problem(response)
         if session := response.headers.get("Depot-Session"):

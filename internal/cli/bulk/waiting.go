@@ -1,0 +1,175 @@
+package bulk
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+)
+
+// A waitingList holds the lines whose keys have a value that their chunk lacks. Whether the input lacks it
+// too is known only at its end, since a key's lines may lie anywhere. It is kept in files, to bound memory.
+type waitingList struct {
+	given, waiting *os.File
+	givenBuffer    *bufio.Writer // of a mark for each value of the input
+
+	mu      sync.Mutex
+	encoder *gob.Encoder
+}
+
+// A waiter is the lines that one key lacks, and the marks of its values that were not among the chunk's.
+type waiter struct {
+	Key      string
+	Document bool
+	Numbers  []int64
+	Values   [][]byte
+	Others   []fingerprint
+}
+
+// mark stands for a value of a key. The field is zero for a plain value.
+func mark(key string, field, value fingerprint) fingerprint {
+	return sha256.Sum256(slices.Concat(field[:], value[:], []byte(key)))
+}
+
+func (f facts) marks(key string) (marks []fingerprint) {
+	for field, values := range f {
+		for _, value := range values {
+			marks = append(marks, mark(key, field, value))
+		}
+	}
+	return marks
+}
+
+func (l line) marks() []fingerprint {
+	if l.fields != nil {
+		return l.fields.marks(l.key)
+	}
+	return []fingerprint{mark(l.key, fingerprint{}, sha256.Sum256(l.value))}
+}
+
+func newWaitingList() (w *waitingList, err error) {
+	w = &waitingList{}
+	for _, f := range []**os.File{&w.given, &w.waiting} {
+		if *f, err = os.CreateTemp("", "depot-import-"); err != nil {
+			w.close()
+			return nil, err
+		}
+		_ = os.Remove((*f).Name()) // so that not even a run that is killed leaves it behind
+	}
+	w.givenBuffer, w.encoder = bufio.NewWriterSize(w.given, bufferBytes), gob.NewEncoder(w.waiting)
+	return w, nil
+}
+
+func (w *waitingList) close() {
+	_, _ = w.given.Close(), w.waiting.Close()
+}
+
+// note records that the input has these lines.
+func (w *waitingList) note(chunk []line) {
+	for _, l := range chunk {
+		for _, m := range l.marks() {
+			_, _ = w.givenBuffer.Write(m[:]) // its flush reports a failure
+		}
+	}
+}
+
+// add puts lines on the list, with the marks that others gives for each of their keys.
+func (w *waitingList) add(lines []line, others func(key string) []fingerprint) error {
+	var waiters []*waiter
+	byKey := map[string]*waiter{}
+	for _, l := range lines {
+		if byKey[l.key] == nil {
+			byKey[l.key] = &waiter{Key: l.key, Document: l.fields != nil, Others: others(l.key)}
+			waiters = append(waiters, byKey[l.key])
+		}
+		entry := byKey[l.key]
+		entry.Numbers, entry.Values = append(entry.Numbers, l.number), append(entry.Values, l.value)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, entry := range waiters {
+		if err := w.encoder.Encode(entry); err != nil {
+			return fmt.Errorf("keep a line for later: %w", err)
+		}
+	}
+	return nil
+}
+
+// settle calls decided with each waiter's lines, and whether the input has all the values that their key had.
+func (w *waitingList) settle(decided func(lines []line, wanted bool) error) error {
+	_, err := w.waiting.Seek(0, io.SeekStart)
+	if err = errors.Join(err, w.givenBuffer.Flush()); err != nil {
+		return err
+	}
+	for decoder := gob.NewDecoder(w.waiting); ; {
+		waiters, err := nextWaiters(decoder)
+		if err != nil || len(waiters) == 0 {
+			return err
+		}
+		foreign, err := w.foreign(waiters)
+		if err != nil {
+			return err
+		}
+		for _, entry := range waiters {
+			wanted := !slices.ContainsFunc(entry.Others, func(m fingerprint) bool { return foreign[m] })
+			if err := decided(entry.lines(), wanted); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// nextWaiters reads as many as a chunk has room for.
+func nextWaiters(decoder *gob.Decoder) (waiters []waiter, _ error) {
+	for held := 0; held < maxChunkBytes; {
+		var entry waiter
+		if err := decoder.Decode(&entry); err == io.EOF {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		waiters, held = append(waiters, entry), held+lineOverhead*len(entry.Others)
+		for _, value := range entry.Values {
+			held += len(entry.Key) + len(value) + lineOverhead
+		}
+	}
+	return waiters, nil
+}
+
+// foreign returns those of the waiters' other values that the input does not have.
+func (w *waitingList) foreign(waiters []waiter) (map[fingerprint]bool, error) {
+	foreign := map[fingerprint]bool{}
+	for _, entry := range waiters {
+		for _, m := range entry.Others {
+			foreign[m] = true
+		}
+	}
+	if _, err := w.given.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	var m fingerprint
+	for given := bufio.NewReaderSize(w.given, bufferBytes); ; delete(foreign, m) {
+		if _, err := io.ReadFull(given, m[:]); err == io.EOF {
+			return foreign, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (entry waiter) lines() (lines []line) {
+	for i, value := range entry.Values {
+		l := line{number: entry.Numbers[i], key: entry.Key, value: value}
+		if entry.Document {
+			l.fields = facts{}
+			_ = l.fields.add("", value) // it has been parsed
+		}
+		lines = append(lines, l)
+	}
+	return lines
+}
