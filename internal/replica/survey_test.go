@@ -14,7 +14,11 @@ func (d *depot) transferWithHoles(sender *depot) {
 	d.t.Helper()
 	incoming, err := d.Transfers().BeginIncoming(d.ctx, sender.opts.Member, false)
 	must(d.t, err)
-	incoming.Ask.TakesHoles, sender.damage.withheld.until = true, time.Now()
+	incoming.Ask.TakesHoles = true
+	withheld := &sender.damage.withheld
+	withheld.mu.Lock()
+	withheld.until = time.Now()
+	withheld.mu.Unlock()
 	d.finish(d.borrow(incoming, sender))
 }
 

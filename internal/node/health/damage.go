@@ -15,7 +15,7 @@ func damaged(f Facts) *Condition {
 		return nil
 	case f.NoGoodCopy:
 		return &Condition{"no_good_copy", Critical, problem + ", and no member in reach has a good copy of all of them",
-			"those keys answer 503 damaged, and some of their writes may be lost; all other keys are served, but edits that only this member's store holds wait here",
+			"those keys answer 503 damaged, and some of their writes may be lost; all other keys are served",
 			"depot damage list names them; bring back the members that are away, and only then run depot damage accept --data-loss"}
 	}
 	return &Condition{"records_damaged", Warning, problem,
