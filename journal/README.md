@@ -332,3 +332,5 @@ Its status is `Fixed` or `Open`.
 | [Clients1: `depot verify` misjudged some documents](bug-clients1-verify-of-documents.md) | 2027-01-05 | Fixed |
 | [Clients2: A token that cannot read could find a count](bug-clients2-write-only-token-reads-counts.md) | 2027-01-05 | Fixed |
 | [Clients3: The example archive missed some removals](bug-clients3-archive-misses-removals.md) | 2027-01-05 | Fixed |
+| [Forks1: A fork is missed or misplaced if no member in reach has its trail](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Open |
+| [Forks2: Damage after a rename uncovers trails and queue entries under their old names](bug-forks2-old-names-uncovered.md) | 2027-01-05 | Fixed |

@@ -6,8 +6,8 @@ A set leaves an offset for each running sum that its context saw, and an offset 
 
 - A context that was read on the branch that is later renamed left what the branches share. The set now replaces that too, or is refused if the record no longer shows it. `TestASetThatWasReadBeforeAForkWasMendedReplacesWhatItSaw`.
 - A context lost a doubled sum once that had left the record. [C11](bug-c11-removals-across-a-fork.md) keeps it.
-- A context from one life was used at a holder of the other, and its offset took the wrong increments. That set is now refused with `read the document again`, and works once the fork is mended. The context's other fields are replaced as usual.
-  `TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter`.
+- A context from one life was used at a holder of the other, or after its sum had gone from the renamed branch, and its offset took the wrong increments. That set is now refused with `read the document again`. It works once the member holds the sum that was seen. The context's other fields are replaced as usual.
+  `TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter`, `TestASetWithAStaleContextOfTheRenamedBranchIsRefused`.
 
 **What is left.** If the set is made at a member that has not had those dots from either life, nothing there shows a fork. Its offset keeps the old name, unless it happens to be at a renamer, and so may be taken off the other life's increments.
 `TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw` shows 25 for 105.

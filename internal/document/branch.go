@@ -141,12 +141,13 @@ func (b *Branch) Corrections() (values [][]byte) {
 	return values
 }
 
-// setForeignApart gives w a context without the versions whose dots have come here as other edits', and returns those.
+// setForeignApart gives w a context without the versions whose dots have come here as other edits', or are doubled and have yet to come, and returns those.
 func (d *Document) setForeignApart(w *Write, seen causal.Context) (foreign causal.Context) {
 	apart := map[causal.Marked]bool{}
 	for _, s := range seen {
 		m := causal.Marked{Dot: s.Dot, Mark: s.Mark}
-		if d.record.Mistaken(m) || w.Foreign != nil && w.Cover.Delivered(s.Dot) && !d.record.Holds(s.Dot) && w.Foreign(m) {
+		gone := w.Foreign != nil && w.Cover.Delivered(s.Dot) && !d.record.Holds(s.Dot)
+		if d.record.Mistaken(m) || gone && w.Foreign(m) || w.Forks.Doubles(s.Dot) && !w.Cover.Covers(s.Dot) {
 			foreign, apart[m] = append(foreign, s), true
 		}
 	}

@@ -158,6 +158,11 @@ func (b *Branches) HoldsRenamed(f causal.Fork) (bool, error) {
 	return len(same) > 0, err
 }
 
+// isOldName reports whether a dot can be here only as it was before a rename. It needs the write lock.
+func (b *Branches) isOldName(d causal.Dot) bool {
+	return b.forks.Doubles(d) && !b.r.history.Covers(d) && b.r.transfers.incoming.Load() == nil // an install queues its tombstones first
+}
+
 // admits reports whether a Ready batch goes on with the branch that is held here, and
 // is not of one that is known to have been renamed. It needs the write lock.
 func (b *Branches) admits(batch causal.Batch) bool {
@@ -312,16 +317,21 @@ func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
 			return err
 		}
 		edit := batch.Edits[len(batch.Edits)-1]
-		s := Step{causal.Head{Dot: e.Last(), Digest: e.Prior.Then(batch, hashOf(batch))}, edit.Key, lastingPrint(edit.Key, batch.Time, edit.Value), causal.Dot{}}
-		if i := slices.IndexFunc(edit.Replaces, func(p causal.Replaced) bool { return p.Cut == "" && !p.Unseen }); i >= 0 {
-			s.Replaced = edit.Replaces[i].Dot
-		}
+		s := Step{causal.Head{Dot: e.Last(), Digest: e.Prior.Then(batch, hashOf(batch))}, edit.Key, lastingPrint(edit.Key, batch.Time, edit.Value), surelyRemoved(edit)}
 		return errors.Join(step(Step{Head: headBefore(batch, e.Prior)}), step(s))
 	})
 	if err != nil {
 		return err
 	}
 	return step(Step{Head: upTo})
+}
+
+// surelyRemoved returns a version that is gone wherever an edit has been delivered, or zero.
+func surelyRemoved(e causal.Edit) causal.Dot {
+	if i := slices.IndexFunc(e.Replaces, func(p causal.Replaced) bool { return p.Cut == "" && !p.Unseen }); i >= 0 {
+		return e.Replaces[i].Dot
+	}
+	return causal.Dot{}
 }
 
 // eachHead visits the trails' heads from a dot up to a counter.

@@ -145,9 +145,9 @@ func (d *Damage) mendTables() error {
 	mended, err := s.MendTables()
 	for known := s.Holes(); err == nil && known.InQueue(); known, mended = s.Holes(), true {
 		if known.InTrails() {
-			d.r.trails.owe()
+			err = d.r.trails.mend()
 		}
-		if err = d.requeue(); err == nil {
+		if err = errors.Join(err, d.requeue()); err == nil {
 			err = s.MendQueue(known)
 			d.requeued()
 		}
@@ -192,8 +192,8 @@ func (d *Damage) requeue() error {
 		}
 		task.Yield(r.ctx)
 	}
-	if err = errors.Join(err, records.Close()); err == nil { // damage may have uncovered entries that were trimmed long ago
-		err = r.trimmer.dequeueBeyondClock(r.origins.hasSwept)
+	if err = errors.Join(err, records.Close()); err == nil { // damage may have uncovered entries that were trimmed or renamed long ago
+		err = r.trimmer.dequeueBeyondClock(func(d causal.Dot) bool { return r.origins.hasSwept(d) || r.branches.isOldName(d) })
 	}
 	if err == nil {
 		err = r.lock.Lock(r.ctx)

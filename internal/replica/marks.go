@@ -115,7 +115,7 @@ func (m *marks) eclipsed(b causal.Batch) bool {
 	return false
 }
 
-// vet keeps a patch from depending on the recent versions of another branch, or the replicas that
+// vet keeps a patch from depending on recent ancestors that are of another branch, or the replicas that
 // hold this branch would refuse it. Their links have proved the older dots, and do not look at those.
 func (m *marks) vet(replaces []causal.Replaced) []causal.Replaced {
 	for i, p := range replaces {

@@ -81,6 +81,8 @@ func (s *Salvage) recognise(b causal.Batch) bool {
 		finding := s.judge(b, made)
 		if parted = finding == causal.Parted; finding == causal.Common {
 			delete(s.renamed, made.Origin)
+		} else if finding == causal.Unknown && s.renamed[made.Origin] == nil {
+			r.branches.Doubt(causal.Dot{Origin: made.Origin, Counter: made.Counter - 1})
 		}
 	}
 	for _, f := range r.branches.forks {
@@ -118,7 +120,7 @@ func (s *Salvage) judge(b causal.Batch, d causal.Dot) causal.Finding {
 	}
 	switch s.r.marks.held(b.Edits[0].Key, d) {
 	case 0:
-		return causal.Unknown
+		return s.r.branches.judgeByRecord(Step{Key: b.Edits[0].Key, Replaced: surelyRemoved(b.Edits[0])})
 	case b.Mark():
 		return causal.Common
 	}

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // Trails is a replica's part in repairing its trails from its peers' (R15). Damage leaves gaps in them, and so does a state delta, which brings
@@ -29,12 +31,73 @@ func (t *Trails) load() error {
 	return err
 }
 
-// owe must come before whatever hides the gaps is durable.
+// owe must come before whatever hides the gaps is durable. It needs the write lock.
 func (t *Trails) owe() {
 	t.owed.Add(1)
 	b := t.r.store.NewBatch()
 	b.OweTrails(true)
 	b.Commit(0)
+}
+
+// mend comes before a hole in the trails is ended. It puts back what the log has, which may be all that is left of a branch's.
+func (t *Trails) mend() error {
+	r := t.r
+	if err := r.lock.Lock(r.ctx); err != nil {
+		return err
+	}
+	t.owe()
+	err := r.store.Trails.DropDoubted()
+	if r.lock.Unlock(); err != nil {
+		return err
+	}
+	gaps, err := t.Gaps(r.ctx)
+	byOrigin := map[causal.Origin][]store.Gap{}
+	for _, g := range gaps {
+		byOrigin[g.Origin] = append(byOrigin[g.Origin], g)
+	}
+	if err == nil && len(gaps) > 0 {
+		err = t.fillFromLog(byOrigin)
+	}
+	if errors.Is(err, ErrDiskFull) || errors.Is(err, wal.ErrDropped) { // the neighbours are still to be asked
+		return nil
+	}
+	return err
+}
+
+func (t *Trails) fillFromLog(gaps map[causal.Origin][]store.Gap) error {
+	r := t.r
+	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Repair}
+	for cursor, head := r.log.Oldest(), r.log.Head(); cursor.Position() <= head; task.Yield(r.ctx) {
+		entries, err := cursor.Next()
+		if err != nil {
+			return err
+		}
+		for origin, trails := range t.ofEntries(entries, gaps) {
+			for i, g := range gaps[origin] {
+				if _, gaps[origin][i], err = t.Fill(r.ctx, g, trails); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// ofEntries returns the trails of some entries of the log, for the origins that have gaps.
+func (t *Trails) ofEntries(entries []wal.Entry, gaps map[causal.Origin][]store.Gap) map[causal.Origin][]causal.Trail {
+	trails := map[causal.Origin][]causal.Trail{}
+	for _, e := range entries {
+		o := e.First.Origin
+		b, err := causal.ParseBatch(e.Batch)
+		if err != nil || len(gaps[o]) == 0 { // as a hole is
+			continue
+		}
+		if n := len(trails[o]); n == 0 || trails[o][n-1].Last != e.First.Counter-1 {
+			trails[o] = append(trails[o], causal.NewTrail(headBefore(b, e.Prior).Dot))
+		}
+		trails[o][len(trails[o])-1].Extend(causal.Head{Dot: e.Last(), Digest: e.Prior.Then(b, hashOf(b))}, t.r.branches.noteSums(b))
+	}
+	return trails
 }
 
 // oweFor is owe for a state delta, unless that has the trails of all that it brings. It needs the write lock.
@@ -59,8 +122,11 @@ func (t *Trails) Owed() (search uint64, owed bool) {
 	return search, search != t.settled.Load() && t.r.writer.hashes()
 }
 
-// Unasked reports whether there may be gaps about which the neighbours have yet to be asked.
-func (t *Trails) Unasked() bool { return t.owed.Load() != t.asked.Load() && t.r.writer.hashes() }
+// Awaited reports whether the trails may soon have more than they do: from the log, or from neighbours that have yet to be asked, if there are any.
+func (t *Trails) Awaited(neighbours bool) bool {
+	damaged := t.r.store.Holes().InTrails() && !t.r.volume.WasFull() // first, since the search is owed before that ends
+	return damaged || neighbours && t.owed.Load() != t.asked.Load() && t.r.writer.hashes()
+}
 
 // EndSearch says that the neighbours have been asked, and whether that is the end of it.
 func (t *Trails) EndSearch(ctx context.Context, search uint64, settled bool) error {

@@ -21,6 +21,11 @@ const (
 // inquire takes this end's turn. It looks into the origins that are known to have forked, and into those
 // of its own that went on or ended without it, since the peer may no longer have the digest that would tell.
 func (m *meeting) inquire() error {
+	for _, f := range m.peer.forks { // the peer has found this end's head on a branch that it has renamed
+		if h := headOf(m.own.heads, f.Origin, f.As); len(h) > 0 && h[0].Counter > f.Common && slices.Contains(m.mine, h[0]) {
+			return m.giveUp(f)
+		}
+	}
 	theirs, retired := m.theirs(), causal.Clock{}
 	for _, h := range m.retiredThere {
 		retired.Raise(h.Dot)
@@ -122,6 +127,9 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 	if pinger(); err != nil {
 		return err
 	}
+	if q.first.Counter > 0 && m.awaitsTrails() { // a gap would put the fork too early, and give the branch another name than its other holders do
+		return errTrails
+	}
 	if q.common.Counter < q.stable && q.stable < q.first.Counter { // the log does not reach back to what is stable
 		q.common = causal.Head{Dot: causal.Dot{Origin: o, Counter: q.stable}}
 	}
@@ -174,6 +182,8 @@ func (m *meeting) answer(r *codec.Reader) error {
 	findings, err := m.branches.Judge(steps)
 	if stop(); err != nil {
 		return err
+	} else if slices.Contains(findings, causal.Unknown) && m.awaitsTrails() {
+		return errTrails
 	}
 	reply := make([]byte, len(findings))
 	for i, f := range findings {

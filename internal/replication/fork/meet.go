@@ -114,16 +114,12 @@ func (m *meeting) hearHello() error {
 	if m.peer, err = parseHello(payload, m.conn.Format); err != nil {
 		return err
 	}
-	for _, f := range m.peer.forks {
-		if held, err := m.branches.HoldsRenamed(f); err != nil {
-			return err
-		} else if held {
-			return m.branches.GiveUp(replica.Forked{Fork: f})
-		}
+	if err := m.followForks(); err != nil {
+		return err
 	}
 	same, other, err := m.branches.Compare(m.peer.heads, false)
-	if err == nil && m.awaitsTrails(slices.Concat(same, other)) {
-		return errors.New("this member cannot tell which branches the peer holds, until its neighbours have filled the gaps in its trails")
+	if err == nil && m.awaitsTrails() && m.leftUnjudged(slices.Concat(same, other)) {
+		return errTrails
 	}
 	for _, h := range other {
 		if m.givesWay(h.Origin) {
@@ -135,12 +131,46 @@ func (m *meeting) hearHello() error {
 	return err
 }
 
-// awaitsTrails reports whether this end has been through a head of the peer's that it could not judge, and may soon be able to.
-// Silence is not agreement. But with no other link there is nobody to ask, and what nobody has is past the horizon.
-func (m *meeting) awaitsTrails(judged []causal.Head) bool {
-	if m.own.links == 0 || !m.replica.Trails().Unasked() {
-		return false
+// followForks gives up a branch that the peer has renamed, and notes those that the peer must. Either end's trails may
+// lack a fork's witness, so each also looks for the other's head on the branch: the peer's under its new name, and under its old.
+func (m *meeting) followForks() error {
+	for _, f := range m.peer.forks {
+		if same, _, err := m.branches.Compare(append(headOf(m.peer.heads, f.As, f.Origin), f.Witness), false); err != nil {
+			return err
+		} else if len(same) > 0 && f.Doubles(same[0].Dot) {
+			return m.branches.GiveUp(replica.Forked{Fork: f})
+		}
 	}
+	for _, f := range m.own.forks {
+		same, _, err := m.branches.Compare(headOf(m.peer.heads, f.Origin, f.As), false)
+		if err != nil {
+			return err
+		} else if len(same) > 0 && same[0].Counter > f.Common && m.conn.Format >= format.Second {
+			m.yours = append(m.yours, same[0])
+		}
+	}
+	return nil
+}
+
+// headOf returns an origin's head under another name, if it is among some.
+func headOf(heads []causal.Head, o, as causal.Origin) []causal.Head {
+	for _, h := range heads {
+		if h.Origin == o {
+			h.Origin = as
+			return []causal.Head{h}
+		}
+	}
+	return nil
+}
+
+var errTrails = errors.New("this member cannot tell which branches the two hold, until the gaps in its trails have been filled")
+
+// awaitsTrails reports whether this end may soon know what it does not now. Silence is not agreement.
+// But with no other link there is nobody to ask, and what nobody has is past the horizon.
+func (m *meeting) awaitsTrails() bool { return m.replica.Trails().Awaited(m.own.links > 0) }
+
+// leftUnjudged reports whether this end has been through a head of the peer's that is not among some.
+func (m *meeting) leftUnjudged(judged []causal.Head) bool {
 	had, known := m.replica.Origins().With(m.replica.Clock()), causal.Clock{}
 	for _, h := range judged {
 		known.Raise(h.Dot)

@@ -14,7 +14,7 @@ type Ledger struct{ Writes []*Write }
 // A Write is a put, a delete or an increment that was not refused.
 type Write struct {
 	Key, Value string // the value is empty unless it is a put
-	Amount     int64  // of an increment
+	Amount     int64  // of an increment, or less what a set to zero had read
 	Saw        []string
 	Dot        causal.Dot
 	// Sure says that it was acknowledged, and that some disk still has it.
@@ -56,8 +56,10 @@ func (l *Ledger) CheckFinal(key string, shown []string) error {
 func (l *Ledger) CheckTotal(total int64) error {
 	var least, most int64
 	for _, w := range l.Writes {
-		if most += w.Amount; w.Sure {
-			least += w.Amount
+		if w.Sure {
+			least, most = least+w.Amount, most+w.Amount
+		} else {
+			least, most = least+min(w.Amount, 0), most+max(w.Amount, 0)
 		}
 	}
 	if total < least || total > most {

@@ -14,6 +14,8 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -96,6 +98,26 @@ func Rejoining(seed uint64) *Schedule {
 	return p.Schedule
 }
 
+// TroubledReverts is Reverting or Rejoining with what else may befall a cluster meanwhile: a set of the counter, restarts
+// that retire the machine's origins, a second life whose log is set aside, and damage to a store.
+func TroubledReverts(seed uint64) *Schedule {
+	p := planner{Schedule: []func(uint64) *Schedule{Reverting, Rejoining}[seed/2%2](seed), Rand: rand.New(rand.NewPCG(seed, 17))}
+	p.Config.SpareUnsent, p.Config.RetireAfter, p.Config.ScrubInterval = true, 2, oneOf(p.Rand, 2*time.Second, time.Hour)
+	readAt := p.between(time.Second, p.Length-5*time.Second)
+	p.add(readAt, func(s *play) { s.reverts.readCounter(s.depots[0]) }, "read the counter at a")
+	p.add(p.between(readAt, p.Length), func(s *play) { s.reverts.setCounter(s.depots[0]) }, "set the counter at a")
+	for range p.IntN(5) {
+		p.add(p.between(time.Second, p.Length), func(s *play) { s.reverts.restart(false) }, "restart the machine")
+	}
+	for range 4 {
+		p.add(p.between(time.Second, p.Length), func(s *play) { s.reverts.restart(true) }, "have the second life lose its store, if it has yet to meet a peer")
+	}
+	for range p.IntN(3) {
+		p.add(p.between(time.Second, p.Length), func(s *play) { s.reverts.spoil(s.depots[0]) }, "flip a bit in a table at a")
+	}
+	return p.Schedule
+}
+
 func (p *planner) planReverts(seed uint64) {
 	p.Schedule = &Schedule{
 		Seed: seed,
@@ -121,7 +143,9 @@ type reverts struct {
 	// since has the writes at the machine that will be reverted, each with its origin's head just after it.
 	since    map[*oracle.Write][]causal.Head
 	machine  *depot
-	reverted bool // at least once
+	reverted bool          // at least once
+	lost     []store.Range // whose loss has been accepted, so that the ledger cannot say what they hold
+	counted  *replica.Item // a read of the counter
 }
 
 // A sighting is a context, and the values that came with it.
@@ -168,6 +192,49 @@ func (r *reverts) revert(d *depot) {
 	d.disks, d.origins = d.disks+1, d.origins[:0]
 	r.mu.Unlock()
 	d.Revert(*r.taken)
+}
+
+// restart cuts the machine's power. Its store is lost only while it is reverted and alone, when it has the only copy of nobody else's edits.
+func (r *reverts) restart(loseStore bool) {
+	d := r.machine
+	if d == nil || !d.Up() || loseStore && (!r.reverted || d.Status().Neighbours > 0 || d.Node().Replica().Origin() != r.taken.Origin()) {
+		return
+	}
+	if d.cutPower(0, 0); loseStore {
+		r.count(LifeRecovered)
+		for _, f := range d.Disk.Files(replica.StoreDir + "/MANIFEST") {
+			d.Disk.Flip(f.Path, f.Size/2)
+		}
+	}
+	d.mustStart(true)
+}
+
+func (r *reverts) spoil(d *depot) {
+	if d.Up() {
+		path, offset := d.aPlace(disk.TableSuffix)
+		d.Disk.Flip(path, offset)
+	}
+}
+
+func (r *reverts) readCounter(d *depot) {
+	if !d.Up() {
+		return
+	}
+	ctx, cancel := r.patience()
+	defer cancel()
+	if item, _, err := d.Node().Get(ctx, replica.Session{}, counterKey); err == nil && len(item.Context) > 0 {
+		r.counted = &item
+	}
+}
+
+// setCounter sets it to zero with that context, which takes off just what was read.
+func (r *reverts) setCounter(d *depot) {
+	if r.counted != nil && d.Up() {
+		var counter struct{ N int64 }
+		_ = json.Unmarshal(r.counted.Document.JSON, &counter)
+		v, op := d.visit(false), replica.Op{Key: counterKey, Value: []byte(`{"n":0}`), Context: r.counted.Context}
+		r.calls.Go(func() { r.write(v, &oracle.Write{Key: counterKey, Amount: -counter.N}, op) })
+	}
 }
 
 // request reads a key and then writes it, mostly with that context, or else adds to the counter.
@@ -250,13 +317,13 @@ func (r *reverts) audit(members []*sim.Member) {
 	forks := m.Node().Replica().Branches().Forks()
 	r.reached[Fork] = min(len(forks), 1)
 	for i := range r.schedule.Load.Keys {
-		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i))); err != nil {
+		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i))); err != nil && !holds(r.lost, keyName(i)) {
 			r.fail("%v, after the forks %v", err, forks)
 		}
 	}
 	var counter struct{ N int64 }
 	_ = json.Unmarshal(m.Get(counterKey).Document.JSON, &counter) // it may never have been written
-	if err := r.ledger.CheckTotal(counter.N); err != nil {
+	if err := r.ledger.CheckTotal(counter.N); err != nil && !holds(r.lost, counterKey) {
 		r.fail("%v, after the forks %v", err, forks)
 	}
 }

@@ -195,7 +195,10 @@ func (p *play) scrub(members []*sim.Member) {
 func (p *play) acceptLoss(at *sim.Member, members []*sim.Member) {
 	p.count(LossAccepted)
 	lost, err := at.Node().AcceptLoss(context.Background())
-	p.Must(err)
+	if p.Must(err); p.reverts != nil {
+		p.reverts.lost = append(p.reverts.lost, lost...)
+		return
+	}
 	for i := range p.schedule.Load.Keys {
 		var good []causal.Clock
 		for _, m := range members {

@@ -76,6 +76,18 @@ func TestSchedulesOfRejoinedBranches(t *testing.T) {
 	playMany(t, schedule.Rejoining, (*schedules+7)/8, schedule.Fork, schedule.StateDelta)
 }
 
+func TestSchedulesOfTroubledReverts(t *testing.T) {
+	playMany(t, schedule.TroubledReverts, (*schedules+3)/4, schedule.Fork, schedule.LifeRecovered)
+}
+
+// Damage uncovered a tombstone's place in the queue, and a trail, under their names from before a rename. And a holder of a
+// renamed branch had lost the fork's witness from its trails. In the last only the log still had a branch's hashes.
+func TestTroubledRevertsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{129, 2091, 394, 3434} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
+	}
+}
+
 // In the first no log was left to show the fork. In the second a branch came between a meeting and its state delta.
 // In the third a member took an edit over one branch while it held the other.
 func TestRevertsThatOnceFailed(t *testing.T) {

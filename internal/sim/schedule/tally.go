@@ -52,6 +52,8 @@ const (
 
 	// Only Reverting schedules reach this.
 	Fork Path = "schedules in which a branch was renamed"
+	// LifeRecovered is reached only by TroubledReverts.
+	LifeRecovered Path = "second lives whose log was set aside"
 
 	slowestConvergence Path = "rounds to converge, at most"
 )
@@ -78,7 +80,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, ExactDocument, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, LifeRecovered, ExactDocument, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -160,8 +161,40 @@ func TestAForkIsFoundThoughThePeersTablesWereRepaired(t *testing.T) {
 	})
 }
 
-// The newcomer's state delta is of so many origins that it has room for only the end of the first life's trail. The second
-// life then meets only the newcomer, either once the rest of that trail has had time to come, or while it is on its way.
+// shortTrail has c take the first life's edits from b, by a state delta of so many origins that it has room for only the end
+// of that life's trail. The second life has restarted, and is left cut off. If slow, c is slow to fetch the rest.
+func shortTrail(c *sim.Cluster, slow bool) {
+	a, b, newcomer := abc(c)
+	if slow {
+		newcomer.Options.RepairRate = 256
+		c.Must(newcomer.Stop())
+		newcomer.Start()
+	}
+	a.Put("common", "x", nil)
+	settle(c)
+	snapshot := a.Snapshot()
+	isolate(c, newcomer)
+	a.Put("first life", "x", nil)
+	fill(a, 0, 400)
+	c.Converge(a, b)
+	c.Partition(a)
+	a.Revert(snapshot)
+	a.Put("second life", "x", nil)
+	a.PowerCut()
+	a.Start()
+	for i := range 1000 {
+		batch := causal.Batch{First: causal.Dot{Origin: replica.DrawOrigin(b.ID), Counter: 1}, Edits: []causal.Edit{{Key: key(1000 + i), Value: []byte("x")}}}
+		_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
+		c.Must(err)
+	}
+	fill(b, 2000, 400) // so that its log has none of those
+	c.Net.Mend(b, newcomer)
+	for began, last := time.Now(), b.Clock(); !newcomer.Clock().CoversAll(last); c.Sleep(time.Millisecond) {
+		check(c, time.Since(began) < time.Minute, "no state delta has come")
+	}
+}
+
+// The second life meets only the newcomer, either once the rest of the trail has had time to come, or while it is on its way.
 func TestAForkIsFoundByAMemberThatHadItsEditsByAStateDelta(t *testing.T) {
 	t.Parallel()
 	for _, slow := range []bool{false, true} {
@@ -169,30 +202,7 @@ func TestAForkIsFoundByAMemberThatHadItsEditsByAStateDelta(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
 				a, b, newcomer := abc(c)
-				if slow {
-					newcomer.Options.RepairRate = 256
-					c.Must(newcomer.Stop())
-					newcomer.Start()
-				}
-				a.Put("common", "x", nil)
-				settle(c)
-				snapshot := a.Snapshot()
-				isolate(c, newcomer)
-				a.Put("first life", "x", nil)
-				fill(a, 0, 400)
-				c.Converge(a, b)
-				c.Partition(a)
-				a.Revert(snapshot)
-				a.Put("second life", "x", nil)
-				a.PowerCut()
-				a.Start()
-				for i := range 1000 {
-					batch := causal.Batch{First: causal.Dot{Origin: replica.DrawOrigin(b.ID), Counter: 1}, Edits: []causal.Edit{{Key: key(1000 + i), Value: []byte("x")}}}
-					_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
-					c.Must(err)
-				}
-				c.Net.Mend(b, newcomer)
-				c.Await("the state delta", 3*sim.ConvergeRounds, func() bool { return newcomer.Clock().CoversAll(b.Clock()) })
+				shortTrail(c, slow)
 				if !slow {
 					c.Rounds(5)
 					c.Partition(b)
@@ -227,5 +237,20 @@ func TestASignOfAResumeOutlastsARestart(t *testing.T) {
 		a.Start()
 		mend(c)
 		b.Want("before the sign", "x")
+	})
+}
+
+func TestAForkIsFoundThoughNoMemberInReachHasItsTrail(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `with equal clocks`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
+			a, b, newcomer := abc(c)
+			shortTrail(c, false)
+			isolate(c, b)
+			c.Net.Mend(a, newcomer)
+			c.Rounds(4 * sim.ConvergeRounds)
+			mend(c)
+			newcomer.Want("second life", "x")
+		})
 	})
 }

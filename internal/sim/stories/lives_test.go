@@ -213,6 +213,7 @@ func TestACopyAndAnotherLifesEditUnderOneDotAreBothKept(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
 		settle(c)
+		c.Rounds(3)
 		made := causal.Dot{Origin: replica.DrawOrigin(a.ID), Counter: 1}
 		for m, batch := range map[*sim.Member]causal.Batch{b: {First: made}, other: {First: causal.Dot{Origin: replica.DrawOrigin(a.ID), Counter: 1}, Of: made}} {
 			batch.Follows, batch.Edits = causal.FirstLink(made.Origin), []causal.Edit{{Key: wagon, Value: []byte(m.Name)}}
@@ -294,5 +295,21 @@ func TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw(t *testing.T) {
 			mend(c)
 			b.WantDoc(wagon, `{"km":105}`)
 		})
+	})
+}
+
+// The sum that it saw has gone from the record, and its dot has come only under the new name.
+func TestASetWithAStaleContextOfTheRenamedBranchIsRefused(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		forkedCounter(c)
+		a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+		seen := a.Doc(wagon).Context
+		a.Patch(wagon, `{"km":{"$inc":2}}`, nil)
+		mend(c)
+		set := replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"km":5}`), Context: seen}
+		_, _, err := b.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{set}})
+		wantError(c, "the set", err, document.ErrReadAgain)
 	})
 }

@@ -102,3 +102,35 @@ func (b *Batch) FillGap(g Gap, trail causal.Trail) (before, beyond Gap) {
 	before.Last, beyond.After = trail.After, trail.Last
 	return before, beyond
 }
+
+// believed returns a stored trail, or only its start while damage may have uncovered it as it was before a rename.
+func (t *Trails) believed(trail causal.Trail) causal.Trail {
+	if t.s.Holes().InTrails() {
+		for _, f := range t.s.Forks() {
+			if f.Origin == trail.Origin {
+				trail, _ = trail.Split(f.Common)
+			}
+		}
+	}
+	return trail
+}
+
+// DropDoubted removes the trails that are not believed while there is a hole in them. A peer has the right ones.
+func (t *Trails) DropDoubted() error {
+	b := t.s.NewBatch()
+	for _, f := range t.s.Forks() {
+		err := t.stored(causal.Dot{Origin: f.Origin, Counter: f.Common + 1}, func(era uint64, trail causal.Trail) bool {
+			b.setOnce(trailEntry(era, trail).Key, nil)
+			if shared := t.believed(trail); shared.Last > shared.After {
+				e := trailEntry(era, shared)
+				b.setOnce(e.Key, e.Value)
+			}
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	b.Commit(0)
+	return nil
+}

@@ -92,7 +92,13 @@ func (t *Trails) Recent(o causal.Origin) (trail causal.Trail) {
 func (t *Trails) From(d causal.Dot, visit func(causal.Trail) bool) error {
 	recent, more := t.Recent(d.Origin), true
 	if recent.Last == 0 || d.Counter <= recent.After {
-		if err := t.stored(d, func(_ uint64, trail causal.Trail) bool { more = visit(trail); return more }); err != nil {
+		err := t.stored(d, func(_ uint64, trail causal.Trail) bool {
+			if trail = t.believed(trail); trail.Last >= max(d.Counter, trail.After+1) {
+				more = visit(trail)
+			}
+			return more
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -133,7 +139,7 @@ func (t *Trails) ReachingEach(dots []causal.Dot) map[causal.Dot]causal.Head {
 			if trail.Origin != d.Origin || trail.Last < d.Counter { // the walk cannot go back to the one that it stands at
 				trail = firstTrail(w, era-1, d)
 			}
-			return has(trail, d)
+			return has(t.believed(trail), d)
 		})
 		_ = w.Close() // what cannot be read is missing
 	}
