@@ -334,3 +334,9 @@ Its status is `Fixed` or `Open`.
 | [Clients3: The example archive missed some removals](bug-clients3-archive-misses-removals.md) | 2027-01-05 | Fixed |
 | [Forks1: A fork is missed or misplaced if no member in reach has its trail](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Open |
 | [Forks2: Damage after a rename uncovers trails and queue entries under their old names](bug-forks2-old-names-uncovered.md) | 2027-01-05 | Fixed |
+| [Removals1: A removal shut out the only good copy of damaged records](bug-removals1-only-good-copy.md) | 2027-01-05 | Fixed |
+| [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
+| [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
+| [Memory1: Idempotency records and lists of members were in no budget](bug-memory1-retries-and-members.md) | 2027-01-05 | Fixed |
+| [Refusals1: Two refusals told of an edit that a crash could take back](bug-refusals1-before-the-sync.md) | 2027-01-05 | Fixed |
+| [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |

@@ -6,8 +6,7 @@
 
 **Cause.** Revocations travelled only as edits, and a full member takes none, and relays none.
 
-**Fix.** While either end of a link is taking no edits, the IDs also go in a frame of their own. They are kept in memory and passed on, and are sent again on each new link.
-A full member that is restarted while it is cut off does not know them until it has a link, like any depot that was cut off before the revocation.
+**Fix.** While either end of a link is taking no edits, the IDs also go in a frame of their own. They are [kept](bug-tokens1-restart-forgets-revocation.md) and passed on, and are sent again on each new link.
 
 **Test.** `TestARevocationReachesAFullMemberAndThoseBehindIt`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Verdicts and watermarks spread from any member, but what clears them came only in the subject's own reports, which need a route.
 
-**Fix.** Links carry a *sighting* of each member that has no route: its last beat and its last resync. A later beat than this member knows of forgives the time, and a later resync ends the expiry.
+**Fix.** Links carry a *sighting* of each member that has no route: its last beat and its last resync. A later beat than this member knows of forgives the time that [its sender has forgiven](bug-expiry1-sightings-forgive.md), and a later resync ends the expiry.
 Passing on the last report itself would have been simpler, but an old report could then count as fresh for a disk that is waiting (R16).
 
 **Test.** `TestAMemberThatMissedADepotsReturnDoesNotCountFromTheOutageBefore`.

@@ -57,7 +57,7 @@ func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal, depot *client
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-giveUp:
-			return fail(exitUnavailable, "again once it is in reach of half of the others, or with --force if it is gone for good",
+			return fail(exitUnavailable, "again once it is in reach of half of the others and the member that you ask has no damage, or with --force if it is gone for good",
 				"%s is leaving, and has not yet handed over its edits", c.Name)
 		}
 	}

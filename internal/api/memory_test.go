@@ -87,3 +87,14 @@ func TestTheAnswerToAWriteIsChargedToTheBudget(t *testing.T) {
 		t.Errorf("the retry made the write again: %.100s", doc[len(doc)-100:])
 	}
 }
+
+func TestALongListOfMembersIsChargedToTheBudget(t *testing.T) {
+	d := running(t)
+	for i := range 100 {
+		d.do("POST", "/v1/members", fmt.Sprintf(`{"id":%d,"name":"d%[1]d","address":"127.0.0.1:%[1]d"}`, 100+i)).is(200)
+	}
+	d.server.bytes.Take(d.server.bytes.Size())
+	d.do("GET", "/v1/members", "").refused(503, overloaded)
+	d.server.bytes.Give(d.server.bytes.Size())
+	d.do("GET", "/v1/members", "").is(200)
+}

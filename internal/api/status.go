@@ -13,8 +13,15 @@ func (c *call) status() error {
 	return nil
 }
 
+// memberBytes is about what one member takes in a list that is being sent.
+const memberBytes = 512
+
 func (c *call) members() error {
-	c.sendJSON(http.StatusOK, jsonType, map[string]any{"members": c.node.Members()})
+	members := c.node.Members()
+	if err := c.holdAnswer(memberBytes * len(members)); err != nil {
+		return err
+	}
+	c.sendJSON(http.StatusOK, jsonType, map[string]any{"members": members})
 	return nil
 }
 

@@ -100,7 +100,12 @@ func (n *Node) replicaOptions() replica.Options {
 		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
 		Simulated: simulated, ReadOnly: n.folder.readOnly, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
-		OnFailure: func(error) { n.failure.Send() },
+		OnFailure: func(err error) {
+			if _, forked := errors.AsType[replica.Forked](err); !forked { // of which the renaming tells
+				n.opts.Logger.Error("the replica has stopped taking edits", "error", err)
+			}
+			n.failure.Send()
+		},
 		OnDamage: func(err error) {
 			n.opts.Logger.Warn("part of the store is damaged, and will be repaired", "error", err)
 		},

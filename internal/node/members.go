@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -33,7 +34,8 @@ func (n *Node) MemberName(id causal.MemberID) string {
 
 // Revoked reports whether the token with that ID has been revoked.
 func (n *Node) Revoked(tokenID string) bool {
-	return n.roster().Revoked(tokenID) || n.incarnation.Load().gossip.Revoked.Has(tokenID)
+	_, heard := slices.BinarySearch(n.folder.nodeState.Get().Revoked, tokenID) // first, since it is dropped once the roster has it
+	return heard || n.roster().Revoked(tokenID)
 }
 
 // RosterLost reports whether damage may have made this member forget a revocation. That ends with its repair.
@@ -113,7 +115,7 @@ func (n *Node) SetAddress(ctx context.Context, name, address string) error {
 
 // RemoveMember takes the next step in removing a member, and reports whether it
 // is done. The member first stops taking writes and names its last edits, and is
-// removed only once they are all here. force skips that, and strands any edits
+// removed only once they are all here, and no range here is damaged. force skips that, and strands any edits
 // that only it holds. A removed member that has said it holds more is let in to drain again.
 func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error) {
 	members := n.roster()
@@ -136,7 +138,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID})
 	case members.Removed(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
-	case drained && len(delivered(r).Lacking(edits)) == 0:
+	case drained && len(delivered(r).Lacking(edits)) == 0 && len(n.Damaged()) == 0: // it may have the only good copy
 		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil)})
 	case !members.Leaving(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID})

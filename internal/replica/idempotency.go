@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -16,6 +17,10 @@ import (
 const idempotencyLife = 10 * time.Minute
 
 const idempotencyIDBytes = 16
+
+// A record can be many MiB, and the smallest request can name it. So only retryLookupsMax are read at once,
+// and one of over smallRecordBytes keeps its turn for as long as it waits for the write lock.
+const retryLookupsMax, smallRecordBytes = 4, 64 << 10
 
 // errRecordLost answers a key that is not known while some may have been forgotten.
 var errRecordLost = fmt.Errorf("%w: damage may have taken the record of an earlier attempt", ErrOutcomeUnknown)
@@ -64,15 +69,7 @@ func parseIdempotencyRecord(data []byte) (*idempotencyRecord, error) {
 	return c, r.Done()
 }
 
-// keys returns what c is looked for by. An ID has a slot, as a record's key does.
-func (c *idempotencyRecord) keys() []string {
-	if len(c.id) == 0 {
-		return nil
-	}
-	return []string{string(c.id)}
-}
-
-// first returns the idempotency record of the write that c's is a retry of, if any, given what was found for its keys.
+// first returns the idempotency record of the write that c's is a retry of, if any, given what lookForRetry found.
 func (c *idempotencyRecord) first(found []*idempotencyRecord) (*idempotencyRecord, error) {
 	if len(found) == 0 || found[0] == nil {
 		return nil, nil
@@ -81,6 +78,24 @@ func (c *idempotencyRecord) first(found []*idempotencyRecord) (*idempotencyRecor
 		return nil, ErrIdempotencyMismatch
 	}
 	return found[0], nil
+}
+
+// lookForRetry reads ahead the record, if any, of the write that c's is a retry of. done must be called unless it fails.
+func (w *writer) lookForRetry(ctx context.Context, c *idempotencyRecord) (earlier lookahead[*idempotencyRecord], done func(), err error) {
+	if len(c.id) == 0 {
+		return earlier, func() {}, nil
+	}
+	select {
+	case w.retryLookups <- struct{}{}:
+	case <-ctx.Done():
+		return earlier, nil, ctx.Err()
+	}
+	earlier, err = lookAhead(w.r, []string{string(c.id)}, w.readIdempotencyRecord) // an ID has a slot, as a key does
+	if found := earlier.records[0]; err == nil && found != nil && len(found.note) > smallRecordBytes {
+		return earlier, func() { <-w.retryLookups }, nil
+	}
+	<-w.retryLookups
+	return earlier, func() {}, err
 }
 
 // readIdempotencyRecord returns the idempotency record with that ID, or nil.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -244,4 +246,56 @@ func TestACrashDoesNotTakeBackTheEditThatARefusalSpokeOf(t *testing.T) {
 	_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: wagon, Value: []byte("mine")}}, If: &Precondition{}})
 	wantError(t, "a second booking", err, ErrPreconditionFailed)
 	d.crash().want(wagon, "booked")
+}
+
+func TestACrashDoesNotTakeBackTheEditThatLeftNoRoomForAPatch(t *testing.T) {
+	most := strings.Repeat("x", document.BytesMax*2/3)
+	for refusal, patches := range map[error][2]string{
+		document.ErrBadPatch: {`{"n":9223372036854775807}`, `{"n":{"$inc":1}}`},
+		document.ErrTooLarge: {`{"a":"` + most + `"}`, `{"b":"` + most + `"}`},
+	} {
+		d, other := newDepot(t, 1), newDepot(t, 2)
+		other.patch(patches[0], nil)
+		d.replay(other)
+		_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: worldDocument, Value: []byte(patches[1]), Blind: true}}})
+		wantError(t, "the second patch", err, refusal)
+		if !d.crash().get(worldDocument).Exists() {
+			t.Errorf("the document is gone, of which a client was told %q", refusal)
+		}
+	}
+}
+
+func TestRequestsThatNameOneLargeIdempotencyRecordDoNotEachHoldIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		var counters []string
+		for i := range 250 {
+			counters = append(counters, fmt.Sprintf(`"%x":{"$inc":1}`, i))
+		}
+		first := Request{IdempotencyKey: "once"} // its answer has 2.5 MB
+		for i := range 10 {
+			patch := fmt.Appendf(nil, `{"%s":{%s}}`, strings.Repeat("p", 1000), strings.Join(counters, ","))
+			first.Ops = append(first.Ops, Op{Key: fmt.Sprint(worldDocument, i), Value: patch, Blind: true})
+		}
+		_, _, err := d.Write(d.ctx, first)
+		must(t, err)
+
+		must(t, d.lock.Lock(d.ctx))
+		before := liveHeap()
+		var clients sync.WaitGroup
+		for range 100 {
+			clients.Go(func() {
+				_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: wagon}}, IdempotencyKey: "once", Fingerprint: [16]byte{1}})
+				if !errors.Is(err, ErrIdempotencyMismatch) {
+					t.Errorf("another request under the key: %v", err)
+				}
+			})
+		}
+		synctest.Wait()
+		if held := liveHeap() - before; held > 64<<20 {
+			t.Errorf("a hundred empty writes hold %d MiB while they wait", held>>20)
+		}
+		d.lock.Unlock()
+		clients.Wait()
+	})
 }

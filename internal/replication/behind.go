@@ -34,10 +34,15 @@ func (g *Gossip) judgeLevel() bool {
 }
 
 // lastLevel returns when an earlier incarnation was last level, since the time that the member was down counts too.
+// A clock that has gone back to before then says nothing of that, so the member says that it has been a whole retention.
 func lastLevel(opts Options) time.Time {
 	saved := opts.NodeState.Get().LevelAt
 	if saved == 0 {
 		return time.Now()
 	}
-	return time.Now().Add(-max(0, opts.WallClock().Sub(time.Unix(saved, 0))))
+	since := opts.WallClock().Sub(time.Unix(saved, 0))
+	if since < 0 {
+		since = opts.Retention
+	}
+	return time.Now().Add(-since)
 }

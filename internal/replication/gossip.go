@@ -66,7 +66,6 @@ type Gossip struct {
 	Options
 	// Greeting is over when clients may be answered, if the member is Ready.
 	Greeting   *nodestate.Greeting
-	Revoked    Revocations
 	Undeclared Undeclared
 
 	self    causal.MemberID

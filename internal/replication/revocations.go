@@ -3,28 +3,19 @@ package replication
 import (
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/wire"
 )
 
 // A revocation is a record, which does not reach a member that is taking no edits, nor pass through it. Whoever has stolen
-// a token can bring that about, by filling the disks. So on such links the IDs also go by themselves, and are kept in memory.
+// a token can bring that about, by filling the disks. So on such links the IDs also go by themselves, and are kept in the node state.
 
 // revokedPerFrame keeps a long list from holding up a link.
 const revokedPerFrame = 1024
-
-// Revocations are those that peers have told of, and that the roster did not have then.
-type Revocations struct{ ids sync.Map }
-
-// Has reports whether a peer has said that a token is revoked.
-func (r *Revocations) Has(tokenID string) bool {
-	_, heard := r.ids.Load(tokenID)
-	return heard
-}
 
 // queueRevoked tells the peer of revocations that its records may lack, at most once in a round. It needs the writer's turn.
 func (w *writer) queueRevoked(now time.Time) {
@@ -40,10 +31,8 @@ func (w *writer) queueRevoked(now time.Time) {
 			untold[id] = true
 		}
 	}
-	for id := range g.Revoked.ids.Range {
-		if !members.Revoked(id.(string)) {
-			untold[id.(string)] = true
-		}
+	for _, id := range g.NodeState.Get().Revoked {
+		untold[id] = true
 	}
 	maps.DeleteFunc(untold, func(id string, _ bool) bool { return w.toldRevoked[id] })
 	var payload []byte
@@ -56,11 +45,25 @@ func (w *writer) queueRevoked(now time.Time) {
 }
 
 func (l *link) hearRevoked(payload []byte) error {
-	r, members := codec.NewReader(payload), l.g.Replica.Roster()
+	var heard []string
+	r := codec.NewReader(payload)
 	for r.More() {
-		if id := string(r.Bytes()); !r.Failed() && !members.Revoked(id) {
-			l.g.Revoked.ids.Store(id, true)
+		if id := string(r.Bytes()); !r.Failed() {
+			heard = append(heard, id)
 		}
 	}
+	noteRevoked(l.g, heard)
 	return r.Done()
+}
+
+// noteRevoked adds to the node state's revocations, and drops those that the roster has. The round saves them.
+func noteRevoked(g *Gossip, heard []string) {
+	members := g.Replica.Roster()
+	unrecorded := func(known []string) []string {
+		return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, heard)))), members.Revoked)
+	}
+	if known := g.NodeState.Get().Revoked; !slices.Equal(known, unrecorded(known)) {
+		g.NodeState.Change(func(s *nodestate.State) { s.Revoked = unrecorded(s.Revoked) })
+		g.toTell.Send()
+	}
 }

@@ -53,6 +53,7 @@ func (g *Gossip) keepRounds() {
 		if err := g.round(spare); err != nil {
 			g.step(protocol.Halt{})
 		}
+		noteRevoked(g, nil)
 		g.saveNodeState()
 		g.followFormats()
 		if !g.toTell.Await(g.ctx, time.Until(due)) {

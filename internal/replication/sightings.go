@@ -22,7 +22,8 @@ func (w *writer) queueSightings() {
 		if _, routed := g.core.Route(m.ID); routed || m.ID == w.conn.Peer {
 			continue
 		}
-		if s := g.tracker.Sighting(m.ID); s.Beat > 0 && s != w.toldSightings[m.ID] {
+		s, told := g.tracker.Sighting(m.ID), w.toldSightings[m.ID]
+		if s.Beat > 0 && (s.Beat != told.Beat || s.Resynced != told.Resynced) {
 			payload, w.toldSightings[m.ID] = s.Append(payload), s
 		}
 	}

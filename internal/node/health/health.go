@@ -96,7 +96,7 @@ func Judge(f Facts) []Condition {
 func disk(f Facts) *Condition {
 	switch {
 	case f.Failure != nil:
-		return &Condition{"disk_failed", Critical, f.Failure.Error(),
+		return &Condition{"disk_failed", Critical, "the disk has failed; the member's log has its own error", // which may name files, and any token may read this
 			"this member takes no writes and no edits from others; what it acknowledged is safe if the disk still is",
 			"check the disk, then restart the node; if it fails again, let its unsent edits leave, and then replace the disk"}
 	case f.DiskFull:

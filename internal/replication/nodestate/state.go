@@ -52,6 +52,8 @@ type State struct {
 	MendedIn uint64 `json:"mended_in,omitempty"`
 	// LevelAt is about when the node was last neither cut off nor catching up, in Unix seconds.
 	LevelAt int64 `json:"level_at,omitempty"`
+	// Revoked lists, in order, the tokens that peers have said are revoked, until the records of that have come.
+	Revoked []string `json:"revoked,omitempty"`
 	// Used says that the log and the store have been made.
 	Used bool `json:"used,omitempty"`
 	// Clear names folders that must be removed before the replica is opened.

@@ -12,6 +12,7 @@ import (
 type Sighting struct {
 	Member         causal.MemberID
 	Beat, Resynced uint64
+	Held           time.Duration // as in MemberState
 }
 
 // Sighting returns the last that is known of a member. Its beat is zero if nothing is.
@@ -20,26 +21,30 @@ func (t *Tracker) Sighting(id causal.MemberID) Sighting {
 	if m == nil {
 		return Sighting{}
 	}
-	return Sighting{id, max(m.stamp.Beat, m.Sighted), m.Resynced}
+	return Sighting{id, max(m.stamp.Beat, m.Sighted), m.Resynced, m.Held}
 }
 
-// HearSighting forgives a member whom a peer has heard since this one did. It is no report, and vouches for nothing.
+// HearSighting forgives a member what a peer has forgiven it, if that has heard it since this one did. A member that
+// was heard while it was stuck has earned nothing. A sighting is no report, and vouches for nothing.
 func (t *Tracker) HearSighting(s Sighting, now time.Time) {
 	m := t.members[s.Member]
 	if m == nil {
 		return
 	}
 	if t.hearResynced(m, s.Resynced, now); s.Beat > t.Sighting(s.Member).Beat {
-		m.Sighted, m.Held, m.clearedAt = s.Beat, 0, now
+		if m.Sighted = s.Beat; s.Held < m.Held {
+			m.Held, m.clearedAt = s.Held, now
+		}
 	}
 }
 
 // Append appends s's encoding to b.
 func (s Sighting) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Member), s.Beat), s.Resynced)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Member), s.Beat), s.Resynced)
+	return codec.AppendUint(b, uint64(s.Held.Milliseconds()))
 }
 
 // ReadSighting reads what Sighting.Append wrote.
 func ReadSighting(r *codec.Reader) Sighting {
-	return Sighting{causal.ReadMember(r), r.Uint(), r.Uint()}
+	return Sighting{causal.ReadMember(r), r.Uint(), r.Uint(), max(0, time.Duration(r.Uint())*time.Millisecond)}
 }

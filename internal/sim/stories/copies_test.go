@@ -2,6 +2,9 @@ package stories
 
 import (
 	"context"
+	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -154,5 +157,35 @@ func TestAMemberIsBehindOnTheSmallerSideOfACutAndCountsItsTimeDownToo(t *testing
 		check(c, since >= 20*time.Minute, "after a restart it is behind by only %v", since)
 		c.Heal()
 		c.Await("all to be level again", 20, every(c.Members, level))
+	})
+}
+
+func TestAMemberWhoseClockWasResetDoesNotSayThatItWasJustLevel(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Rounds(5)
+		c.Partition(a)
+		a.PowerCut()
+		c.Sleep(5 * time.Minute)
+		a.SetWallClock(-365 * 24 * time.Hour)
+		a.Start()
+		since, _ := a.Node().Behind()
+		check(c, since >= 5*time.Minute, "it says that it is behind by only %v", since)
+	})
+}
+
+func TestTheStatusOfAFailedDiskLeavesItsOwnErrorToTheLog(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "x", nil)
+		a.Disk.FailAt(sim.On("sync", ".log"))
+		_, err := tryWrite(c, a, wagon)
+		check(c, err != nil, "the write was acknowledged")
+		c.Await("the condition", 3, func() bool { return has(a, "disk_failed") })
+		words, status := syscall.EIO.Error(), fmt.Sprint(a.Status())
+		check(c, !strings.Contains(status, words), "any token can read %s", status)
+		check(c, c.Said(words), "the log does not say why")
 	})
 }

@@ -67,6 +67,31 @@ func TestAStuckMemberExpiresThoughTheOthersRestart(t *testing.T) {
 	})
 }
 
+// Each of the others in turn is down when its line drops, and so is told of a later beat than it had heard.
+func TestAStuckMemberExpiresThoughItsLineDropsWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: 5 * time.Minute}, func(c *sim.Cluster) {
+		a, b, stuck := abc(c)
+		fill(a, 0, 400)
+		settle(c)
+		stuck.Disk.SetCapacity(stuck.Disk.Used() * 11 / 10)
+		for i := range 15 {
+			erase(a, 20*i, 20)
+			c.Rounds(60)
+			m := []*sim.Member{a, b}[i%2]
+			c.Must(m.Stop())
+			c.Rounds(5)
+			c.Partition(stuck)
+			c.Rounds(15)
+			m.Start()
+			c.Rounds(15)
+			c.Heal()
+		}
+		c.Rounds(10)
+		check(c, a.Status().Tombstones == 0 && len(a.Status().WaitingFor) == 0, "after five retentions, trimming still waits for %v", a.Status().WaitingFor)
+	})
+}
+
 // The bystander is cut off just before the depot's return, and is back during its next, short outage.
 func TestAMemberThatMissedADepotsReturnDoesNotCountFromTheOutageBefore(t *testing.T) {
 	t.Parallel()

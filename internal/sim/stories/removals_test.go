@@ -36,6 +36,23 @@ func TestADrainHandsOverTheWritesOfAMemberWhoseDiskWasLost(t *testing.T) {
 	}
 }
 
+// The clock of the member that stays covers all that the leaver has, and its repair is slow.
+func TestARemovalWaitsForTheRepairOfTheMemberThatStays(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, RepairRate: 2 << 10}, func(c *sim.Cluster) {
+		staying, leaving := c.Members[0], c.Members[1]
+		stock(c)
+		rotAt(staying, 10, 20, 30, 40, 50, 60, 70, 80)
+		scrub(c, staying)
+		check(c, !sound(staying), "it has found no damage")
+		c.Await("the removal", 200, remove(c, staying, leaving, false))
+		c.Await("it to say that its disk may go", sim.ConvergeRounds, func() bool { return handedOver(leaving) })
+		leaving.Wipe()
+		lost := refusedKeys(c, staying)
+		check(c, len(lost) == 0, "%d records went with its disk", len(lost))
+	})
+}
+
 func TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
@@ -119,6 +136,29 @@ func TestARevocationReachesAFullMemberAndThoseBehindIt(t *testing.T) {
 		c.Await("the revocation", sim.ConvergeRounds, every(c.Members, func(m *sim.Member) bool { return m.Node().Revoked("stolen") }))
 		check(c, has(full, "disk_full") && len(behind.Node().Revocations()) == 0, "the record came after all")
 		check(c, !full.Node().Revoked("another"), "it refuses every token")
+	})
+}
+
+func TestARestartForgetsNoRevocationThatCameWithoutItsRecord(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, full, behind := abc(c)
+		c.Net.Cut(a, behind)
+		a.Put(wagon, "x", nil)
+		settle(c)
+		full.Disk.SetCapacity(full.Disk.Used() + 1<<20)
+		fill(a, 0, 10_000)
+		c.Await("the disk to fill", sim.ConvergeRounds, func() bool { return has(full, "disk_full") })
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		c.Await("the revocation", sim.ConvergeRounds, every(c.Members, func(m *sim.Member) bool { return m.Node().Revoked("stolen") }))
+		c.Rounds(1)
+		for _, m := range []*sim.Member{full, behind} {
+			check(c, len(m.Node().Revocations()) == 0, "the record came to %s after all", m)
+			c.Partition(m)
+			m.PowerCut()
+			m.Start()
+			check(c, m.Node().Revoked("stolen"), "%s takes the token again", m)
+		}
 	})
 }
 

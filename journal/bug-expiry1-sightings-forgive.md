@@ -1,0 +1,13 @@
+# Expiry1: Sightings forgave a stuck member
+
+2027-01-05. Fixed.
+
+**How it showed.** A member with a full disk was still waited for after five retentions. Its line dropped now and then, each time while one of the others was down.
+
+**Cause.** [A later sighting](bug-m4-missed-return.md) forgave all the time held against a member, though it had only been heard, and had not advanced. That brought M3 back.
+
+**Fix.** A sighting carries the time that its sender holds against the member, and lowers the count only to that.
+
+**Test.** `TestAStuckMemberExpiresThoughItsLineDropsWhileAnotherIsDown`.
+
+**Cost.** A few more bytes in a sighting.

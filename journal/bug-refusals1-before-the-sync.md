@@ -1,0 +1,13 @@
+# Refusals1: Two refusals told of an edit that a crash could take back
+
+2027-01-05. Fixed.
+
+**How it showed.** An increment was refused since it would overflow, or a patch since the document would be too large. After a crash the document was not there.
+
+**Cause.** Those two were missing from the refusals that wait for a sync (R5).
+
+**Fix.** They wait too.
+
+**Test.** `TestACrashDoesNotTakeBackTheEditThatLeftNoRoomForAPatch`.
+
+**Cost.** Such a refusal may wait for one sync.
