@@ -340,3 +340,4 @@ Its status is `Fixed` or `Open`.
 | [Memory1: Idempotency records and lists of members were in no budget](bug-memory1-retries-and-members.md) | 2027-01-05 | Fixed |
 | [Refusals1: Two refusals told of an edit that a crash could take back](bug-refusals1-before-the-sync.md) | 2027-01-05 | Fixed |
 | [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
+| [Repairs1: A neighbour that could not be called held up repairs from the rest](bug-repairs1-uncallable-neighbour.md) | 2027-01-05 | Fixed |

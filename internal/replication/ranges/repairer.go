@@ -70,16 +70,20 @@ type Repairer struct {
 	// lackingSince is zero unless the last search found no good copy. Only Run's goroutine uses it.
 	lackingSince time.Time
 
-	busy      signal.Mutex // is held for a search, and guards the rest
-	partBytes int
-	nextAsk   time.Time                           // when Rate has paid for the last answer
-	relays    map[causal.MemberID]causal.MemberID // while a loss is being accepted
-	strangers int                                 // how many have been tried
+	busy       signal.Mutex // is held for a search, and guards the rest
+	partBytes  int
+	nextAsk    time.Time                           // when Rate has paid for the last answer
+	relays     map[causal.MemberID]causal.MemberID // while a loss is being accepted
+	uncallable map[causal.MemberID]bool            // when each was last asked by itself
+	strangers  int                                 // how many have been tried
 }
 
 // New returns a repairer, which does nothing until it is Run.
 func New(opts Options) *Repairer {
-	return &Repairer{Options: opts, damage: opts.Replica.Damage(), busy: signal.NewMutex(), partBytes: partBytesFirst, strangers: rand.IntN(1 << 20)}
+	return &Repairer{
+		Options: opts, damage: opts.Replica.Damage(), busy: signal.NewMutex(),
+		partBytes: partBytesFirst, strangers: rand.IntN(1 << 20), uncallable: map[causal.MemberID]bool{},
+	}
 }
 
 // Stuck reports whether some range had no good copy at any peer that the last search reached.
@@ -125,8 +129,9 @@ func (r *Repairer) exclusively(ctx context.Context, repair func(context.Context)
 
 // search asks each linked peer, and then the next stranger: all the neighbours may have one sender's hole (R14).
 func (r *Repairer) search(ctx context.Context) (err error) {
-	peers, others := r.Peers.Linked(), r.others()
+	peers, others := r.callable(), r.others()
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	peers = append(peers, slices.DeleteFunc(r.Peers.Linked(), func(m causal.MemberID) bool { return !r.uncallable[m] })...)
 	linked := len(peers)
 	if strangers := slices.DeleteFunc(others, func(m causal.MemberID) bool { return slices.Contains(peers, m) }); linked > 0 && len(strangers) > 0 {
 		r.strangers++
@@ -135,6 +140,7 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 	damaged, behind, uncallable, pooled := 0, 0, 0, false
 	for i, peer := range peers {
 		failure := r.repairFrom(ctx, peer)
+		r.uncallable[peer] = errors.Is(failure, ErrUncallable)
 		if errors.Is(failure, replica.ErrNoGoodCopy) && i < linked {
 			damaged++
 		} else if errors.Is(failure, errNotNow) && i < linked {
@@ -144,7 +150,7 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 		}
 		// Peers that have all taken one sender's hole need not each ask the rest for it, over and over.
 		if err = errors.Join(err, failure); !pooled && (behind > 0 || damaged > 0 && r.damage.HasOwn()) {
-			pooled, err = true, errors.Join(err, r.repairFromSeveral(ctx, r.Peers.Linked()))
+			pooled, err = true, errors.Join(err, r.repairFromSeveral(ctx, r.callable()))
 		}
 	}
 	lacking := damaged+behind+uncallable == linked && (linked > uncallable || len(others) == 0)
@@ -158,6 +164,11 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 		err = errors.Join(err, r.damage.ReplayLog())
 	}
 	return err
+}
+
+// callable returns the linked peers, less those that could not be called last time. Each try of one of those takes many rounds, so a search makes only one, and last.
+func (r *Repairer) callable() []causal.MemberID {
+	return slices.DeleteFunc(r.Peers.Linked(), func(m causal.MemberID) bool { return r.uncallable[m] })
 }
 
 func (r *Repairer) others() (others []causal.MemberID) {
