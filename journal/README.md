@@ -341,3 +341,8 @@ Its status is `Fixed` or `Open`.
 | [Refusals1: Two refusals told of an edit that a crash could take back](bug-refusals1-before-the-sync.md) | 2027-01-05 | Fixed |
 | [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
 | [Repairs1: A neighbour that could not be called held up repairs from the rest](bug-repairs1-uncallable-neighbour.md) | 2027-01-05 | Fixed |
+| [Trust3: A refilled disk answered without a write that changed hands while it waited](bug-trust3-write-that-changes-hands.md) | 2027-01-05 | Fixed |
+| [Trust4: A rebuilt founder answered before a slow call had brought its clock](bug-trust4-slow-call-to-a-rebuilt-founder.md) | 2027-01-05 | Fixed |
+| [Trust5: A copy of a founding folder of release 1.0 answered as an empty store](bug-trust5-founding-folder-of-release-1.md) | 2027-01-05 | Fixed |
+| [Trust6: A fresh member list made a member forget a removed founder](bug-trust6-fresh-list-forgets-a-founder.md) | 2027-01-05 | Fixed |
+| [Trust7: The lab's field kit waited for every machine](bug-trust7-field-kit-waits.md) | 2027-01-05 | Fixed |

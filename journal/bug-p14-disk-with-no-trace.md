@@ -6,14 +6,16 @@ A member that was rebuilt from its founding folder answered as an empty store, a
 
 **The copy is fixed,** but for one case below. `depot cluster init` now leaves a marker, so a copy of that folder is noticed, and waits for every other member. Installing a founder is such a copy too, so founders that are all waiting, and hold
 nothing that another lacks, begin together. `TestACopyOfAFoundingFolderCatchesUpBeforeItAnswers`, `TestFoundersThatAreAllInstalledFromCopiesBeginByThemselves` and
-`TestACopyOfAFoundingFolderDoesNotBeginAClusterThatHasRecords` show it. The cost is that an installed founder answers nobody until all the founders have started. A sole one waits four rounds, and trims nothing for one retention or until
-the cluster grows. A founding folder that release 1.0 made has no marker, and its copies are not noticed.
+`TestACopyOfAFoundingFolderDoesNotBeginAClusterThatHasRecords` show it. The cost is that an installed founder answers nobody until all the founders have started. A sole one waits [twelve rounds](bug-trust4-slow-call-to-a-rebuilt-founder.md), and trims nothing for one retention or until
+the cluster grows. A founding folder that release 1.0 made has no marker, and is [always taken for a copy](bug-trust5-founding-folder-of-release-1.md).
 
 **The image cannot be.** Take two histories. In one, a cut-off depot loses power and restarts. In the other, an image is taken at that same moment, the depot goes on with its link up, and later it is cut off and the image
 is put back. At the start both have the same bytes in the same inodes, and hear nothing. The clock cannot tell them apart, since the power may have been off for just as long. So a program does the same in both. It must answer in the first, which
 is the purpose of the system, so it answers in the second. Only a counter that is outside the image, as in a TPM, or a client's session, could differ; the session is used. A neighbour that the depot cannot call is no help until it calls.
 
 The same argument covers the first start of a cluster. If every founder is rebuilt from its founding folder while all later members are out of reach, they see just what they saw on the first day. With one founder, that is one machine.
-The only way out would be to make every new cluster begin with `--accept-stale-data`. The guide instead says to delete the founding `data/` once it has been installed.
+Only the date differs, so the folder now has one, and a copy that is first started over a day later waits for a whole member. `TestAnOutdatedCopyOfAFoundingFolderBeginsNoClusterUntilItIsToldTo` shows it.
+A cluster whose founders are all installed that late needs `--accept-stale-data` once. What is left is a rebuild on the first day, or from a folder of release 1.0, which has no date.
+The only way out of that would be to make every installed cluster begin with the override. The guide instead says to delete the founding `data/` once it has been installed.
 
 `TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff` shows both, and is expected to fail.

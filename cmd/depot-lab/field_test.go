@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -89,4 +90,39 @@ func TestARunAcrossMachinesIsFilledRunAndReportedInParts(t *testing.T) {
 	if out := must(lab(t, "report --partial", results)); !strings.Contains(out, "PARTIAL") {
 		t.Errorf("a partial report does not say so:\n%s", out)
 	}
+}
+
+func TestAMachineOfARunServesThoughAnotherNeverStarts(t *testing.T) {
+	t.Parallel()
+	must := func(out string, err error) string {
+		t.Helper()
+		if err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return out
+	}
+	dir := t.TempDir()
+	kit, self := filepath.Join(dir, "kit"), filepath.Join(dir, "depot-lab")
+	built, err := exec.Command("go", "build", "-o", self).CombinedOutput()
+	must(string(built), err)
+	port := 10_000 + rand.IntN(9_000) // apart from the other run's
+	must(lab(t, fmt.Sprint("field found --hosts 127.0.0.1,127.0.0.1 --each 1 --records 100 --seed 9 --port ", port), kit,
+		"--depot", must(cluster.Build(t.Context(), dir)), "--lab", self))
+	first := []string{kit, "--machine", "0", "--data", filepath.Join(dir, "data")}
+	must(lab(t, "field fill", first...))
+
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	var machine sync.WaitGroup
+	defer machine.Wait()
+	defer stop()
+	args := append(strings.Fields(fmt.Sprint("field run --start ", time.Now().Unix()+120)), first...)
+	machine.Go(func() { _ = run(ctx, append(args, "--out", filepath.Join(dir, "results")), io.Discard, io.Discard) }) // it is stopped before its load
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if answer, err := http.Get(fmt.Sprintf("http://127.0.0.1:%d/readyz", port+2)); err == nil {
+			if answer.Body.Close(); answer.StatusCode == http.StatusOK {
+				return
+			}
+		}
+	}
+	t.Error("its member never became ready")
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
@@ -40,7 +41,7 @@ func FoundOn(files vfs.FS, dataDir string, inUse int) error {
 	if err != nil {
 		return err
 	}
-	return nodestate.New(files, dataDir, nodestate.State{Marker: marker}).Save()
+	return nodestate.New(files, dataDir, nodestate.State{Marker: marker, FoundedAt: time.Now().Unix()}).Save()
 }
 
 // openFormat comes before anything judges or changes a folder, since a later format would look like damage.

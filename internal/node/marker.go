@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"time"
 
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
@@ -16,22 +17,35 @@ import (
 // another name at each start and stop, and every markerRounds between.
 const markerRounds = 60
 
+// foundingLife is how long a copy of a founding folder may be taken for a cluster's first start. Nothing but
+// its age tells that from a machine that has been rebuilt, while the members that joined later are out of reach.
+const foundingLife = 24 * time.Hour
+
 // checkMarker notices a folder that is a copy.
 func (f *folder) checkMarker() error {
 	was := f.nodeState.Get()
-	if was.Marker.Name == "" || was.Stale != "" && was.Stale != nodestate.DamagedLog {
+	if was.Stale != "" && was.Stale != nodestate.DamagedLog {
 		return nil
 	}
-	identity, err := identify(f.opts.FS, f.path(was.Marker.Name))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if why := nodestate.Copied; identity != was.Marker.Identity {
-		if was.Stale == "" && !was.Used {
-			why = nodestate.Founding
+	founding := was.Stale == "" && !was.Used
+	copied := founding // release 1.0 gave a founding folder no marker
+	if was.Marker.Name != "" {
+		identity, err := identify(f.opts.FS, f.path(was.Marker.Name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
-		f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = why, nil })
+		copied = identity != was.Marker.Identity
 	}
+	why := nodestate.Founding
+	switch {
+	case !copied:
+		return nil
+	case !founding:
+		why = nodestate.Copied
+	case was.FoundedAt != 0 && f.opts.WallClock().Sub(time.Unix(was.FoundedAt, 0)).Abs() > foundingLife:
+		why = nodestate.Outdated
+	}
+	f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = why, nil })
 	return nil
 }
 

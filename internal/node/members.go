@@ -64,7 +64,7 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 	namesake, named := members.Named(m.Name)
 	switch {
 	case known == m && !members.Removed(m.ID):
-		return nil // a retry
+		return admitAll(ctx, r, members.Unrecorded()) // a retry, for which its identity may have been listed afresh
 	case used || named && !members.Removed(namesake.ID):
 		return fmt.Errorf("%s: %w", m.Name, ErrMemberExists)
 	case len(members.Members()) >= roster.MembersMax:

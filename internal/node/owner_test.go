@@ -187,3 +187,11 @@ func TestWhatAnEarlierClusterLeftBesideTheFolderMakesNoFounderWait(t *testing.T)
 	must(t, errors.Join(os.Rename(m.data, m.data+".old"), node.Found(m.data)))
 	m.wantStale(owner, false)
 }
+
+// It has no marker, so nothing says that it is not a copy.
+func TestAFoundingFolderOfRelease1IsNotTrusted(t *testing.T) {
+	owner, _ := founders(t)
+	m := newMachine(t)
+	must(t, errors.Join(os.Mkdir(m.data, 0o700), nodestate.New(vfs.Default, m.data, nodestate.State{}).Save()))
+	m.wantStale(owner, true)
+}

@@ -13,8 +13,9 @@ import (
 // This file brings what peers and clients say to package nodestate, which decides
 // whether the member answers (R16). All but Ready, Distrust and saveNodeState need Gossip.mu.
 
-// listeningRounds is enough for a neighbour's call to time out, and for its next to bring its clock.
-const listeningRounds = 4
+// listeningTimeouts, in connect timeouts, is enough for a neighbour's call to time out, and for its next to bring its clock
+// over the slowest link on which a call connects at all.
+const listeningTimeouts = 6
 
 // trust is what this incarnation has learned of its disk.
 type trust struct {
@@ -117,7 +118,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 		return
 	}
 	e := nodestate.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}
-	e.Listened, e.Beat = time.Since(g.began) >= listeningRounds*g.Round, g.tracker.Stamp(g.self).Beat
+	e.Listened, e.Beat = time.Since(g.began) >= listeningTimeouts*g.Endpoint.ConnectTimeout, g.tracker.Stamp(g.self).Beat
 	for p := range g.core.Peers {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}

@@ -127,7 +127,7 @@ func StartAll(ctx context.Context, members []*Member) error {
 	var starts errgroup.Group
 	for _, m := range members {
 		if !m.Running() {
-			starts.Go(m.Launch)
+			starts.Go(func() error { return m.Launch() })
 		}
 	}
 	if err := starts.Wait(); err != nil {

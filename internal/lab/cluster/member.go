@@ -90,15 +90,15 @@ func (m *Member) Start(ctx context.Context) error {
 	return m.await(ctx, "/healthz")
 }
 
-// Launch runs the member, and does not wait for it.
-func (m *Member) Launch() error {
+// Launch runs the member, with its Flags and any more, and does not wait for it.
+func (m *Member) Launch(more ...string) error {
 	log, err := os.OpenFile(m.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", m.Name, err)
 	}
 	defer log.Close()
 	args := []string{"serve", "--dir", m.Dir, "--listen", m.listen.String(), "--peer-listen", m.PeerListen.String()}
-	cmd := exec.Command(m.binary, append(args, m.Flags...)...)
+	cmd := exec.Command(m.binary, slices.Concat(args, m.Flags, more)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), m.Env...), log, log
 	run, err := process.Start(cmd, m.Cores)
 	if err != nil {

@@ -87,7 +87,8 @@ func (r *runner) play(ctx context.Context, s *site) error {
 		return err
 	}
 	s.Flags = append([]string{"--log-limit", r.LogLimit, "--pprof", s.Pprof.String()}, r.Serve...)
-	if err := s.serve(ctx); err != nil {
+	// Its folder is a copy, which would wait for two reports from every other: minutes among 600, and for ever if a machine is lost.
+	if err := s.serve(ctx, "--accept-stale-data"); err != nil {
 		return err
 	}
 	placement := load.Placement{Machine: r.index}
@@ -108,9 +109,9 @@ func (r *runner) play(ctx context.Context, s *site) error {
 	return errors.Join(err, besideErr, r.finish(s, placement, out), os.WriteFile(filepath.Join(out, "serve.log"), []byte(s.LogTail()), 0o644))
 }
 
-// serve starts the member, and tells its load which process to look at.
-func (s *site) serve(ctx context.Context) error {
-	if err := s.Launch(); err != nil {
+// serve starts the member, with any flags that are for this start alone, and tells its load which process to look at.
+func (s *site) serve(ctx context.Context, flags ...string) error {
+	if err := s.Launch(flags...); err != nil {
 		return err
 	}
 	if err := os.WriteFile(s.pidFile(), fmt.Append(nil, s.PID()), 0o644); err != nil {

@@ -24,6 +24,7 @@ const (
 	Copied     = "the data folder is a copy"
 	Founding   = "the data folder is a copy of the one that it was founded with"
 	Overtaken  = "the data folder is a copy of the one that it was founded with, and the cluster has begun"
+	Outdated   = "the data folder is a copy of the one that it was founded with, over a day ago"
 	PutBack    = "another data folder has been served here since this one"
 	Damaged    = "its data was damaged"
 	DamagedLog = "its log was damaged"
@@ -54,6 +55,8 @@ type State struct {
 	LevelAt int64 `json:"level_at,omitempty"`
 	// Revoked lists, in order, the tokens that peers have said are revoked, until the records of that have come.
 	Revoked []string `json:"revoked,omitempty"`
+	// FoundedAt is when a founder's folder was made, in Unix seconds. Release 1.0 did not say.
+	FoundedAt int64 `json:"founded_at,omitempty"`
 	// Used says that the log and the store have been made.
 	Used bool `json:"used,omitempty"`
 	// Clear names folders that must be removed before the replica is opened.

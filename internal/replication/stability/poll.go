@@ -74,9 +74,29 @@ func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 func (t *Tracker) noteWaiting(waiting bool) {
 	if waiting != t.waiting {
 		t.waiting, t.urgent = waiting, true
-		for _, m := range t.members {
-			m.ballot = ballot{}
-		}
+		t.openPoll()
+	}
+}
+
+func (t *Tracker) openPoll() {
+	for _, m := range t.members {
+		m.ballot = ballot{}
+	}
+}
+
+// pollReport counts a member's latest report, which followed the claims before.
+func (t *Tracker) pollReport(m *member, before summary) {
+	if m.claims.waiting && !before.waiting || m.claims.delivered < before.delivered {
+		t.pollHeirs(m)
+	}
+	m.ballot.hear(m.statement)
+}
+
+// pollHeirs is for a member that has been removed, or may have lost edits. Unless it had been covered, it may
+// have passed the last copy of some to any other since that one reported, so all must report again.
+func (t *Tracker) pollHeirs(of *member) {
+	if !of.ballot.holds.covered {
+		t.openPoll()
 	}
 }
 

@@ -99,6 +99,11 @@ func (t *Tracker) SetMembers(ids []causal.MemberID) {
 		}
 	}
 	delete(declared, t.self)
+	for id, m := range t.members {
+		if declared[id] == nil {
+			t.pollHeirs(m)
+		}
+	}
 	t.members = declared
 }
 
@@ -164,7 +169,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 		m.holds = t.holdingOf(m.statement)
 	}
 	if t.waiting {
-		m.ballot.hear(m.statement)
+		t.pollReport(m, before.claims)
 	}
 	if len(t.totals) > 0 {
 		m.behind = t.totals[0] - min(t.totals[0], m.claims.delivered)

@@ -388,3 +388,66 @@ func TestARefillUnderAClockThatIsBehindForgivesTheLostDisksSessionsAndNoLaterOne
 		wantError(c, "a read that shows a new loss", err, node.ErrSyncing)
 	})
 }
+
+// The refilled disk has heard from the heir before that had the write, and the holder never tells of it.
+func TestARefilledDiskWaitsForAWriteThatChangesHandsMeanwhile(t *testing.T) {
+	t.Parallel()
+	for name, drop := range map[string]func(c *sim.Cluster, m, holder, other *sim.Member){
+		"its holder is removed": func(c *sim.Cluster, _, holder, other *sim.Member) { remove(c, other, holder, true)() },
+		"its holder loses its disk": func(c *sim.Cluster, m, holder, other *sim.Member) {
+			holder.Wipe()
+			c.Heal()
+			c.Partition(m, holder, other)
+			holder.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+				a, holder, heir := abc(c)
+				loseAllButOneCopy(c, a, holder)
+				staysSilent(c, sim.ConvergeRounds, a)
+				c.Partition(holder, heir)
+				c.Net.Mend(holder, heir)
+				c.Converge(holder, heir)
+				drop(c, a, holder, c.Members[3])
+				staysSilent(c, sim.ConvergeRounds, a)
+				c.Heal()
+				c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+				a.Want(wagon, "cracked wheel")
+			})
+		})
+	}
+}
+
+func TestASoleFounderThatIsRebuiltGivesSlowCallsTimeToBringAClock(t *testing.T) {
+	t.Parallel()
+	for wait := time.Duration(0); wait < 2*time.Second; wait += 400 * time.Millisecond {
+		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			a.Put(wagon, "x", nil)
+			later := c.Join(a)
+			c.Converge()
+			c.Net.Shape(a, later, 800*time.Millisecond, 0) // nearly the slowest on which a call connects
+			installCopy(c, a)
+			c.Sleep(time.Minute + wait)
+			a.Start()
+			showsOnly(c, a, "x")
+			c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		})
+	}
+}
+
+// The later member cannot call it, so only the folder's age shows that this is no first start.
+func TestAnOutdatedCopyOfAFoundingFolderBeginsNoClusterUntilItIsToldTo(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		c.Members[0].SetWallClock(25 * time.Hour)
+		a := rebuildSoleFounder(c, true)
+		staysSilent(c, sim.ConvergeRounds, a)
+		check(c, saysOfItsWait(a, "start it once with --accept-stale-data"), "it says %v", a.Status().Conditions)
+		c.Heal()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		a.Want(wagon, "x")
+	})
+}
