@@ -346,3 +346,4 @@ Its status is `Fixed` or `Open`.
 | [Trust5: A copy of a founding folder of release 1.0 answered as an empty store](bug-trust5-founding-folder-of-release-1.md) | 2027-01-05 | Fixed |
 | [Trust6: A fresh member list made a member forget a removed founder](bug-trust6-fresh-list-forgets-a-founder.md) | 2027-01-05 | Fixed |
 | [Trust7: The lab's field kit waited for every machine](bug-trust7-field-kit-waits.md) | 2027-01-05 | Fixed |
+| [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |

@@ -174,7 +174,7 @@ its members were still trading state deltas. These runs are not held to the boun
 7. **An `ETag` changed with no write,** so `If-Match` got 412. The tag covered a patch that had no field left, and which was later dropped. Fixed in `f523c82`.
 8. **Replicas differed under equal clocks after an accepted loss.** The loss had brought back a replaced field. A disk from before it repaired the range, but kept its own note that the field was gone. Fixed in `c4dc85b`.
 9. **A counter showed a total that no set of writes gives.** An accepted loss took an increment, a write with an older context replaced it, and the next fold took it off a second time. Since `39dcbf0` such a counter is right or conflicts with `null`,
-   but for [one known defect](../docs/promises.md#known-defects). That conflict is common: the two runs of `90195d6` met it 945 times, in 16 very large losses.
+   but for one known defect. That conflict is common: the two runs of `90195d6` met it 945 times, in 16 very large losses.
 10. **An acceptance that failed part way did not say what it had given up,** and the next listed only the rest. In one run hundreds of documents were gone from ranges that the command never named. Since `58172c7` its error names them.
     A member that is killed can say nothing, so the runbook now says to keep the list of damaged ranges.
 11. **A page of the feed said that there was no more, and lacked an edit that a read had shown** 9 ms earlier. The edit came in the next page. A write became readable just before the feed's end moved. Fixed in `90195d6`.
@@ -194,4 +194,4 @@ A second reader reviewed the changes to the client that checks accepted losses, 
 - It allows `null` in a lost range for ever, and checks no number beside it. In three runs, 122 of 588 first conflicts followed no context from before the loss. It should allow one only at the loss, or after such a write.
 - After any failed acceptance it excuses every range that had been listed as damaged, even if none was given up. The store records its losses, so the product could list them all, and the demand could be restored.
 
-A wrong number shown alone, and a loss outside those ranges, are still caught. Both shortfalls are [known defects](../docs/promises.md#known-defects).
+A wrong number shown alone, and a loss outside those ranges, are still caught. Both shortfalls were listed as known defects.

@@ -27,8 +27,9 @@ type benchCmd struct {
 // Run measures whichever benchmark was named, and prints its figures last.
 func (benchCmd) Run(ctx context.Context, command *kong.Context, out io.Writer) error {
 	sheet, err := command.Selected().Target.Interface().(bench.Benchmark).Measure(ctx, out)
-	if err == nil {
-		sheet.Print(out)
+	if err != nil {
+		return err
 	}
-	return err
+	sheet.Print(out)
+	return sheet.Check()
 }

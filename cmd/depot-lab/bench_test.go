@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"regexp"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/lab/cluster"
+	"depotledger.example/depot/internal/lab/report"
 )
 
 // lab runs a command line, and returns what it printed.
@@ -64,7 +66,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		runs.Go(func() error {
 			t.Run(name, func(t *testing.T) {
 				out, err := lab(t, "bench "+line, "--depot", binary, "--stand-in", standIn, "--dir", t.TempDir())
-				if err != nil {
+				if err != nil && !errors.Is(err, report.ErrBrokenPromise) { // no figure is judged on cores that five runs share
 					t.Fatalf("%v\n%s", err, out)
 				}
 				wantFigures(t, out, "seed everywhere_p50 "+figures)

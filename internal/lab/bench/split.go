@@ -78,7 +78,7 @@ func (r *rig) merge(ctx context.Context) (*report.Sheet, error) {
 	s.Add("healed_by_replay_alone", float64(replayed), "members")
 	s.Add("identical_after", took.Seconds(), "s")
 	s.Add("transfer_time", transfer.Seconds(), "s on the busiest link")
-	s.Add("rounds_beyond_transfer", float64(took-transfer)/float64(r.Round), "rounds").Targets(20, 0)
+	s.Add("rounds_beyond_transfer", float64(took-transfer)/float64(r.Round), "rounds").Promise(20)
 	return s, err
 }
 

@@ -202,3 +202,15 @@ func TestAMissCountsAsTheSlowest(t *testing.T) {
 		t.Errorf("got %d misses and\n%s", times.Misses(), &got)
 	}
 }
+
+func TestOnlyAMissedPromiseFailsARun(t *testing.T) {
+	var sheet Sheet
+	sheet.Add("p99", 500, "ms").Targets(400, 0)
+	sheet.Add("level_after", 20, "rounds").Promise(20)
+	if err := sheet.Check(); err != nil {
+		t.Error(err)
+	}
+	if sheet.Add("level_again_after", 26.1, "rounds").Promise(20); sheet.Check() == nil {
+		t.Error("26.1 rounds passed")
+	}
+}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -20,7 +21,8 @@ type Figure struct {
 	Unit      string
 	Must, Aim float64
 
-	text string // stands in for the value
+	text     string // stands in for the value
+	promised bool   // Must is a promise of the store, and not a target for its speed
 }
 
 // Add appends a figure.
@@ -56,6 +58,22 @@ func (s *Sheet) Find(name string) *Figure {
 
 // Targets sets what the figure must stay within, and what it aims for.
 func (f *Figure) Targets(must, aim float64) { f.Must, f.Aim = must, aim }
+
+// Promise sets a limit that the store promises, so that a run which misses it has failed.
+func (f *Figure) Promise(must float64) { f.Must, f.promised = must, true }
+
+// ErrBrokenPromise says that a run has missed a limit that is promised.
+var ErrBrokenPromise = errors.New("a promise was missed")
+
+// Check returns ErrBrokenPromise if a figure is beyond its promise.
+func (s *Sheet) Check() error {
+	for _, f := range s.Figures {
+		if f.promised && f.Value > f.Must {
+			return fmt.Errorf("%w: %s", ErrBrokenPromise, f)
+		}
+	}
+	return nil
+}
 
 // Print writes a line for each figure, as "name: number unit (targets)".
 func (s *Sheet) Print(w io.Writer) {
