@@ -102,7 +102,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if r.Method == http.MethodGet && p.reads != nil {
 		answer = p.reads
 	} else if r.Method != http.MethodGet && r.Method != http.MethodOptions {
-		p.firsts = append(p.firsts, r.Header.Get("Idempotency-First-Attempt") == "true")
+		p.firsts = append(p.firsts, r.Header.Get("Idempotency-First-Attempt") != "")
 		p.body, _ = io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(p.body))
 		if len(p.faults) > 0 {

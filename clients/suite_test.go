@@ -172,6 +172,7 @@ func conditions(u *user) {
 // In retries, increments are made and their answers lost. Each must count once.
 func retries(u *user) {
 	add := request{Call: "patch", Key: "stock", Patch: raw(`{"n":{"$inc":1}}`)}
+	u.do(request{Call: "get_doc", Key: "stock"}) // the JavaScript client says it by a session
 	u.proxy.next(loseAnswer, overload, cutAnswerShort)
 	u.do(add)
 	u.want("the attempts that say they are first", u.proxy.lastFirsts(4), []bool{true, false, false, false})

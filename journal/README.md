@@ -347,3 +347,6 @@ Its status is `Fixed` or `Open`.
 | [Trust6: A fresh member list made a member forget a removed founder](bug-trust6-fresh-list-forgets-a-founder.md) | 2027-01-05 | Fixed |
 | [Trust7: The lab's field kit waited for every machine](bug-trust7-field-kit-waits.md) | 2027-01-05 | Fixed |
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
+| [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
+| [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |
+| [Logs3: A full disk lost the idempotency records of a log that was set aside](bug-logs3-records-lost-on-a-full-disk.md) | 2027-01-05 | Fixed |

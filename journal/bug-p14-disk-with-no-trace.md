@@ -18,4 +18,6 @@ Only the date differs, so the folder now has one, and a copy that is first start
 A cluster whose founders are all installed that late needs `--accept-stale-data` once. What is left is a rebuild on the first day, or from a folder of release 1.0, which has no date.
 The only way out of that would be to make every installed cluster begin with the override. The guide instead says to delete the founding `data/` once it has been installed.
 
-`TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff` shows both, and is expected to fail.
+It also covers a disk that only pretended to sync its last writes before a power cut. On any such disk a retry of a lost write is made again, [until a peer has brought that back](bug-logs1-retry-after-a-lost-disk.md).
+
+`TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff` shows all three, and is expected to fail.

@@ -120,6 +120,7 @@ func TestARetryGetsTheFirstAnswerEvenAfterARestart(t *testing.T) {
 
 func TestOnlyAFirstAttemptIsTakenWhileKeysMayBeForgotten(t *testing.T) {
 	d := running(t)
+	before := d.get("k").session()
 	d.put("k", "v", idempotencyHeader, "once")
 	d.stop()
 	d.must(os.RemoveAll(filepath.Join(d.data(), "log")))
@@ -130,6 +131,12 @@ func TestOnlyAFirstAttemptIsTakenWhileKeysMayBeForgotten(t *testing.T) {
 	}
 	d.do("PUT", "/v1/kv/k", "v", idempotencyHeader, "once").refused(500, outcomeUnknown)
 	d.put("j", "v", idempotencyHeader, "new", firstAttemptHeader, "true")
+
+	// A proxy or a browser may have repeated these.
+	d.do("PUT", "/v1/kv/k", "v", idempotencyHeader, "once", firstAttemptHeader, "true", "X-Forwarded-For", "192.0.2.1").refused(500, outcomeUnknown)
+	repeated := d.do("PUT", "/v1/kv/k", "v", idempotencyHeader, "once", firstAttemptHeader, before)
+	repeated.refused(500, outcomeUnknown)
+	d.put("i", "v", idempotencyHeader, "newer", firstAttemptHeader, repeated.session())
 }
 
 func TestAnEmptyDiskNeverAnswersAboutKeys(t *testing.T) {

@@ -82,7 +82,7 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 	if request.If, err = c.precondition(); cmp.Or(sessionErr, copiesErr, err) != nil {
 		return nil, 0, cmp.Or(sessionErr, copiesErr, err)
 	}
-	request.FirstAttempt = c.r.Header.Get(firstAttemptHeader) == "true"
+	request.FirstAttempt, request.DrawnAfter = c.firstAttempt()
 	if len(request.IdempotencyKey) > idempotencyKeyBytesMax {
 		return nil, 0, badRequest.with("%s is over %d bytes", idempotencyHeader, idempotencyKeyBytesMax)
 	}
@@ -96,6 +96,18 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 		return results, http.StatusOK, err
 	}
 	return results, c.awaitCopies(results[len(results)-1].Dot, copies), nil
+}
+
+// firstAttempt reads what the client says of its key. Its bare word is not taken through a proxy, which may have sent the request before.
+func (c writeCall) firstAttempt() (first bool, drawnAfter replica.Session) {
+	said := c.r.Header.Get(firstAttemptHeader)
+	if said == "true" {
+		return cmp.Or(c.r.Header.Get("Via"), c.r.Header.Get("Forwarded"), c.r.Header.Get("X-Forwarded-For")) == "", drawnAfter
+	}
+	if session, err := c.openSession(said); err == nil { // anything else says nothing
+		drawnAfter = session
+	}
+	return false, drawnAfter
 }
 
 func (c writeCall) save(after replica.Session, request replica.Request) ([]replica.Result, error) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -93,6 +95,43 @@ func TestSavingAgainAfterALostAnswerMakesOneVersion(t *testing.T) {
 	b.press("Save")
 	b.see(".good", "Saved")
 	d.holds("k", "once")
+}
+
+// A browser sends a request again by itself when a connection that it has used before is closed with no answer.
+func TestASaveThatTheBrowserRepeatsIsNotMadeTwiceByAMemberThatHasForgottenIt(t *testing.T) {
+	b, d, c := start(t, 2)
+	member, peer := c.Members()[0], c.Members()[1]
+	must(t, peer.Start(t.Context()))
+	must(t, member.Restart(t.Context())) // which flushes, so that the page's session outlasts the log
+	must(t, member.WaitReady(t.Context()))
+	var writes atomic.Int32
+	made, forgotten := make(chan struct{}), make(chan struct{})
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if r.RemoteAddr = ""; r.Method != http.MethodPost || writes.Add(1) > 1 { // with no address, the proxy does not show itself
+			depot.ServeHTTP(w, r)
+			return
+		}
+		r.Header.Set("Depot-Copies", "2")
+		depot.ServeHTTP(httptest.NewRecorder(), r)
+		close(made)
+		select {
+		case <-forgotten:
+		case <-t.Context().Done():
+		}
+		panic(http.ErrAbortHandler)
+	})
+	b.open(d.console("view=records&key=k"))
+	b.replace("textarea", "", "once")
+	b.press("Save")
+	<-made
+	member.Kill()
+	must(t, os.RemoveAll(filepath.Join(member.DataDir(), "log")))
+	must(t, member.Start(t.Context()))
+	must(t, member.WaitReady(t.Context()))
+	close(forgotten)
+	b.await(`!!document.querySelector("[role=alert], .good, .sibling")`)
+	d.holds("k", "once")
+	t.Log("the browser sent it", writes.Load(), "times")
 }
 
 // The next key would otherwise go to the record's title, and be lost.

@@ -210,7 +210,7 @@ func withPrefix(names []string, prefix string) []string {
 func (f *folder) quarantinedLogs() (replica.Quarantine, error) {
 	names, err := f.opts.FS.List(f.opts.Dir)
 	state := f.nodeState.Get()
-	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill}
+	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom}
 	for _, name := range withPrefix(names, quarantinedLogPrefix) {
 		q.Logs = append(q.Logs, f.path(name))
 	}

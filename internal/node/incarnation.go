@@ -51,15 +51,13 @@ func (n *Node) open(acceptStale bool) error {
 		n.folder.acceptStaleData()
 	}
 	if !n.folder.nodeState.Get().Used {
-		n.folder.nodeState.Change(func(s *nodestate.State) { s.Used = true })
+		n.folder.nodeState.Change(func(s *nodestate.State) { s.Used, s.NewLogFrom = true, r.Quarantined().NewLogFrom })
 	}
 	if err := n.folder.saveNodeStateAtStart(); err != nil {
 		return errors.Join(err, r.Close())
 	}
 	current := &incarnation{replica: r, readOnly: n.folder.readOnly}
-	if err := current.editRecovery.begin(r, acceptStale); err != nil {
-		return errors.Join(fmt.Errorf("read the log that was set aside: %w", err), r.Close())
-	}
+	current.editRecovery.begin(r, acceptStale)
 	ln, err := n.listen(r.Roster())
 	if err != nil {
 		return errors.Join(fmt.Errorf("listen for peers (--peer-listen says where): %w", err), r.Close())

@@ -35,23 +35,15 @@ type editRecovery struct {
 	remains     []*wal.Remains
 }
 
-func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) error {
-	s.logs, s.acceptStale, s.held = r.Quarantined(), acceptStale, causal.Clock{}
-	for _, log := range s.logs {
-		own, err := log.LastOwn()
-		if err != nil {
-			return err
-		}
-		s.held.Join(own)
-	}
+func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) {
+	s.logs, s.acceptStale, s.held = r.Quarantined().Logs, acceptStale, r.Quarantined().Own
 	s.unfinished.Store(len(s.logs) > 0)
 	s.urgent.Store(len(s.logs) > 0)
-	return nil
 }
 
 // noteLogHeld remembers all that the disk had, if a log that has just been set aside says so exactly (R16).
 func (f *folder) noteLogHeld(r *replica.Replica) error {
-	logs := r.Quarantined()
+	logs := r.Quarantined().Logs
 	if state := f.nodeState.Get(); state.Used || state.Stale != nodestate.DamagedLog || len(logs) == 0 {
 		return nil
 	}

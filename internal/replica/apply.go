@@ -46,6 +46,8 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 			g.writes.SaveIdempotencyRecord(g.r.store.Idempotency.Era(), idempotency.id, entry.Note)
 			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))
 		}
+	} else if g.r.writer.forgot(b.Original(len(b.Edits)-1)) && !roster.Reserved(b.Edits[0].Key) { // a member makes those unasked
+		g.writes.DoubtIdempotency()
 	}
 	g.r.marks.note(b.First, len(b.Edits), b.Mark())
 	var mistaken []store.Waiting // they meant other edits, made under the same dots (R15)

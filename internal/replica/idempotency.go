@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -23,11 +24,28 @@ const idempotencyIDBytes = 16
 const retryLookupsMax, smallRecordBytes = 4, 64 << 10
 
 // errRecordLost answers a key that is not known while some may have been forgotten.
-var errRecordLost = fmt.Errorf("%w: damage may have taken the record of an earlier attempt", ErrOutcomeUnknown)
+var errRecordLost = fmt.Errorf("%w: the record of an earlier attempt may have been lost", ErrOutcomeUnknown)
 
-// RetriesInDoubt reports whether damage may have taken idempotency records that are still owed. Until they
+// RetriesInDoubt reports whether damage or an old disk may have taken idempotency records that are still owed. Until they
 // would have expired, a write whose key is not known is made only if its client says that it is no retry.
 func (r *Replica) RetriesInDoubt() bool { return r.store.Idempotency.InDoubt() }
+
+// forgot reports whether an edit that is arriving with no idempotency record was made by this member on a disk that has
+// since lost it. The logs that were set aside have been judged already. It needs the write lock.
+func (w *writer) forgot(d causal.Dot) bool {
+	r := w.r
+	return d.Origin.Member() == r.opts.Member && !r.history.Covers(d) && !r.quarantined.Own.Covers(d)
+}
+
+// doubtForgotten puts retries in doubt if a state delta brings such edits. It needs the write lock.
+func (w *writer) doubtForgotten(offered causal.Clock) {
+	r := w.r
+	if slices.ContainsFunc(offered.OfMember(r.opts.Member).Dots(), w.forgot) {
+		b := r.store.NewBatch()
+		b.DoubtIdempotency()
+		b.Commit(0)
+	}
+}
 
 // An idempotencyRecord keeps the answer to a local write, for a retry. It is in the write's own log entry,
 // so the two are durable together.

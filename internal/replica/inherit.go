@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -13,25 +14,51 @@ type Quarantine struct {
 	Logs []string
 	// Fresh says that no replica has run since the last was set aside, and StoreLost that its store went too.
 	Fresh, StoreLost bool
+	// NewLogFrom is what Quarantined gave in the start that was fresh.
+	NewLogFrom uint64
 }
 
-// Quarantined returns the logs that had been set aside when the replica was opened, the oldest first.
-func (r *Replica) Quarantined() (logs []wal.Quarantined) {
+// Quarantined is what a replica knows of the logs that had been set aside when it was opened. None of it may be changed.
+type Quarantined struct {
+	// Logs has the oldest first.
+	Logs []wal.Quarantined
+	// Own is the last own edits that they are known to have held, readable or not.
+	Own causal.Clock
+	// NewLogFrom is the first position of the log that took the place of the last, if this start took over from that.
+	NewLogFrom uint64
+}
+
+// Quarantined describes the logs that have been set aside.
+func (r *Replica) Quarantined() Quarantined { return r.quarantined }
+
+// surveyQuarantined reads little but indexes.
+func (rc *recovery) surveyQuarantined() error {
+	r := rc.r
+	q := &r.quarantined
+	q.Logs, q.Own = nil, causal.Clock{}
 	for _, dir := range r.opts.Quarantine.Logs {
-		logs = append(logs, wal.Quarantined{FS: r.volume, Dir: dir, Member: r.opts.Member})
+		log := wal.Quarantined{FS: r.volume, Dir: dir, Member: r.opts.Member}
+		own, err := log.LastOwn()
+		if err != nil {
+			return err
+		}
+		q.Logs = append(q.Logs, log)
+		q.Own.Join(own)
 	}
-	return logs
+	return nil
 }
 
 // inherit takes over from a log that has just been set aside all that edit recovery will not bring back: its
 // idempotency records, and the unsent edits that the store has. Only now does the store say where that log had got to.
+// A full disk may have kept that start from flushing the records. It then applied nothing, so each start reads them until one has.
 func (rc *recovery) inherit() error {
-	r, logs := rc.r, rc.r.Quarantined()
-	if len(logs) == 0 || !r.opts.Quarantine.Fresh {
+	r, logs, q := rc.r, rc.r.quarantined.Logs, rc.r.opts.Quarantine
+	position := r.applied.Load()
+	if len(logs) == 0 || !q.Fresh && q.NewLogFrom != position+1 {
 		return nil
 	}
-	old, position, storeLost := logs[len(logs)-1], r.applied.Load(), r.opts.Quarantine.StoreLost
-	if !storeLost {
+	old := logs[len(logs)-1]
+	if r.quarantined.NewLogFrom = position + 1; q.Fresh && !q.StoreLost {
 		if err := old.NoteMissing(position); err != nil {
 			return err
 		}
@@ -40,8 +67,14 @@ func (rc *recovery) inherit() error {
 	if err != nil {
 		return err
 	}
-	if !all || storeLost {
+	if !all || q.StoreLost {
 		r.store.Idempotency.Doubt()
+	}
+	if !q.Fresh {
+		return nil
+	}
+	if err := rc.surveyQuarantined(); err != nil { // again, for the files that are missing
+		return err
 	}
 	return r.log.Inherit(old, r.history.Clock, r.Watermark(), r.volume.Room()/2)
 }

@@ -110,6 +110,7 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	var holes []store.Hole
 	offered := s.Offer.Clock.Clone()
 	offered.Join(s.Offer.Retired)
+	r.writer.doubtForgotten(offered) // which the ingest flushes first
 	for _, h := range s.Holes {
 		holes = append(holes, store.Hole{Range: h.Range, Exact: exact, Conceded: hasHole(s.Conceded, h.Range), Survey: &store.Survey{Lost: offered}})
 	}

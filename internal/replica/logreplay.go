@@ -88,7 +88,7 @@ func (d *Damage) replayBeforeVoid() error {
 // out what has not been delivered, and a forked origin's edits, whose dots may now stand for others (R15).
 func replayQuarantined(r *Replica, task *budget.Task) error {
 	stable, forks := r.origins.With(r.Watermark()), r.branches.Forks()
-	for _, old := range r.Quarantined() {
+	for _, old := range r.quarantined.Logs {
 		_, err := wal.RecoverBatches(old.FS, old.Dir, old.Member, func(b causal.Batch) error {
 			if stable.Delivered(b.Last()) || forks.Doubles(b.Last()) {
 				return nil

@@ -106,6 +106,9 @@ func (rc *recovery) recover() error {
 	if err := r.pending.review(); err != nil {
 		return err
 	}
+	if err := rc.surveyQuarantined(); err != nil {
+		return fmt.Errorf("read the log that was set aside: %w", err)
+	}
 	if err := rc.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)
 	}

@@ -93,7 +93,8 @@ export class Transport {
   async call(call: Call): Promise<{ data: any; text: string; headers: Headers }> {
     const key = call.method === "GET" ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
     const drawn = key && !call.headers?.["Idempotency-Key"];
-    const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? "true" : undefined };
+    // A browser may send a request again by itself, so this can say only that the key is newer than the session.
+    const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? this.session : undefined };
     call = { ...call, headers };
     call.signal?.throwIfAborted();
     const left = countdown(Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
@@ -169,8 +170,11 @@ export class Transport {
       redirect: "manual", // following one could read or write a different key
     });
     const absent = call.method === "GET" && response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");
-    if (!response.ok && !absent) throw await problem(response);
     const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
+    if (!response.ok && !absent) {
+      this.session = session ?? this.session; // a replica that has lost some keys gives one, so that it can take the next write
+      throw await problem(response);
+    }
     if (session) [this.session, this.behind] = [session, behind === null ? undefined : Number(behind)];
     return response;
   }

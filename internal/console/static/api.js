@@ -25,8 +25,10 @@ class Write {
   #id = crypto.getRandomValues(new Uint32Array(4)).join("-");
   #began = [Date.now(), performance.now()]; // one clock can be set back, and the other stands still during sleep
 
-  constructor(client, op) {
+  // A browser may send a request again by itself, so no attempt can say more than that the key is newer than this session.
+  constructor(client, op, session) {
     this.client = client;
+    this.drawnAfter = session;
     this.body = JSON.stringify({ ops: [op] });
   }
 
@@ -36,7 +38,7 @@ class Write {
 
   async send() {
     if (this.forgotten) throw new Refusal("outcome_unknown", "It is too late to send this again: the depot might make it twice.");
-    const headers = { "Idempotency-Key": this.#id, "Idempotency-First-Attempt": !this.inDoubt };
+    const headers = { "Idempotency-Key": this.#id, "Idempotency-First-Attempt": this.inDoubt ? "" : this.drawnAfter };
     try {
       await this.client.call("/v1/batch", { method: "POST", body: this.body, headers });
     } catch (error) {
@@ -106,7 +108,7 @@ export class Client {
   // newWrite returns the Write that replaces what item had seen, with value or with nothing. That has a sibling's shape, and for a document holds a patch.
   newWrite({ key, context, siblings }, value) {
     const [save, remove] = siblings ? ["put", "delete"] : ["patch", "delete_doc"];
-    return new Write(this, { op: value ? save : remove, key, context, value: value?.value, value_base64: value?.value_base64 });
+    return new Write(this, { op: value ? save : remove, key, context, value: value?.value, value_base64: value?.value_base64 }, this.#session);
   }
 
   // watch yields {name, data} for each event. EventSource will not do: it cannot send a token.

@@ -168,7 +168,7 @@ func retriesInDoubt(f Facts) *Condition {
 	if !f.RetriesInDoubt {
 		return nil
 	}
-	return &Condition{"retries_in_doubt", Warning, "damage may have taken the records of some idempotency keys",
+	return &Condition{"retries_in_doubt", Warning, "damage, or an old or empty disk, may have taken the records of some idempotency keys",
 		"a write with a key that this member does not know is answered outcome_unknown and not made, unless it says that it is a first attempt, as the clients' do",
 		"wait, for twenty minutes at most; meanwhile read the record to see whether such a write was made"}
 }

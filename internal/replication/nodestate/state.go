@@ -40,6 +40,8 @@ type State struct {
 	Stale string `json:"stale,omitempty"`
 	// LogHeld is all that the disk had, if it is stale only by a damaged log that says so exactly.
 	LogHeld causal.Clock `json:"log_held,omitempty"`
+	// NewLogFrom is the first position of the log that replaced one which was set aside.
+	NewLogFrom uint64 `json:"new_log_from,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

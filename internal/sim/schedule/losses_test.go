@@ -127,13 +127,9 @@ func (l *losses) request(m *sim.Member) {
 	}
 	op := replica.Op{Key: w.key, Value: []byte(w.value), Delete: w.value == "", Context: v.context}
 	w.request, w.wipes = replica.Request{Ops: []replica.Op{op}, IdempotencyKey: fmt.Sprint(len(l.writes))}, l.wipes
-	if m.Node().Replica().RetriesInDoubt() {
-		w.request.IdempotencyKey = ""
-	}
-	results, _, err := m.Node().Write(ctx, replica.Session{}, w.request)
-	if errors.Is(err, replica.ErrOutcomeUnknown) && m.Node().Replica().RetriesInDoubt() {
-		return // it has reopened its replica meanwhile, and made nothing
-	}
+	first := w.request
+	first.FirstAttempt = true
+	results, _, err := m.Node().Write(ctx, replica.Session{}, first)
 	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] {
 		return
 	}
@@ -143,12 +139,13 @@ func (l *losses) request(m *sim.Member) {
 	l.writes, l.views = append(l.writes, w), append(l.views, view{w.key, results[0].Context, []string{w.value}})
 }
 
-// retry sends one of a member's recent writes again. It must get its first answer, or none,
-// unless the disk only pretended to sync it: a power cut may then leave no trace of it.
+// retry sends one of a member's recent writes again. It must get its first answer, or none. A disk that
+// was wiped, or only pretended to sync it, may have no trace of it, so there it is sent only once it has come back.
 func (l *losses) retry(ctx context.Context, m *sim.Member) {
 	const back = 20
 	for _, w := range l.writes[max(0, len(l.writes)-back):] {
-		if w.at == m && w.wipes == l.wipes && w.request.IdempotencyKey != "" && !(w.unreadable && l.pretends[m]) {
+		traceless := w.wipes != l.wipes || w.unreadable && l.pretends[m]
+		if w.at == m && (!traceless || m.Clock().Covers(w.dot)) {
 			if results, _, err := m.Node().Write(ctx, replica.Session{}, w.request); err == nil && results[0].Dot != w.dot {
 				l.T.Fatalf("%s acknowledged %s=%q as %s, and its retry as %s", m, w.key, w.value, w.dot, results[0].Dot)
 			}

@@ -57,10 +57,10 @@ func (p *play) compose(d *depot) *write {
 	// Idempotency records last ten minutes.
 	if len(d.retries) > 0 && p.rand.IntN(3) == 0 && p.schedule.Length.Minutes() < 10 {
 		w := d.retries[0]
-		d.retries = d.retries[1:]
+		d.retries, w.FirstAttempt = d.retries[1:], false
 		return w
 	}
-	w := &write{Request: replica.Request{IdempotencyKey: fmt.Sprint(p.rand.Uint64())}}
+	w := &write{Request: replica.Request{IdempotencyKey: fmt.Sprint(p.rand.Uint64()), FirstAttempt: true}}
 	for range oneOf(p.rand, 1, 1, 1, 2, 4) {
 		if key := p.aKey(); !slices.ContainsFunc(w.Ops, func(op replica.Op) bool { return op.Key == key }) {
 			w.Ops = append(w.Ops, p.anOp(key))

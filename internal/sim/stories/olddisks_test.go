@@ -298,6 +298,19 @@ func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
 			rolledBack(c, c.Members[0])
 			showsOnly(c, c.Members[0], "before the rollback")
 		}},
+		"a retry, on a disk that only pretended to sync": {3, func(c *sim.Cluster) {
+			a := c.Members[0]
+			settle(c)
+			pretendToSync(a)
+			first, err := keyedWrite(c, a, "17", []byte("x"))
+			c.Must(err)
+			c.Converge()
+			a.PowerCut()
+			c.Partition(a)
+			a.Start()
+			again, err := keyedWrite(c, a, "17", []byte("x"))
+			check(c, err != nil || again[0].Dot == first[0].Dot, "it answered from an old disk, and wrote again")
+		}},
 		"every founder is rebuilt": {1, func(c *sim.Cluster) { showsOnly(c, rebuildSoleFounder(c, true), "x") }},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -258,6 +258,100 @@ func TestARetryGetsItsFirstAnswerFromALogThatWasSetAside(t *testing.T) {
 	})
 }
 
+// The start that sets the log aside has no room to flush the records that it has read there.
+func TestARetryGetsItsFirstAnswerThoughTheDiskWasFullWhenItsLogWasSetAside(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		c.Partition(away) // so that the log is not trimmed
+		foreign := noise()
+		b.Write(replica.Op{Key: wagon, Value: foreign})
+		c.Converge(a, b)
+		a.Get(wagon) // so that it is a block of its own
+		first, err := keyedWrite(c, a, "17", []byte("x"))
+		c.Must(err)
+		for i := range 500 {
+			_, err = keyedWrite(c, a, key(i), []byte("x"))
+			c.Must(err)
+		}
+		a.PowerCut()
+		flipEntryWith(c, a, foreign[:32])
+		for _, f := range a.Disk.Files("ballast") {
+			c.Must(a.Disk.FS().Remove(f.Path))
+		}
+		a.Disk.SetCapacity(a.Disk.Used() + 4<<10)
+		a.Start()
+		c.Rounds(3)
+		a.PowerCut()
+		a.Disk.Mend()
+		a.Start()
+		c.Heal()
+		c.Converge()
+
+		again, err := keyedWrite(c, a, "17", []byte("x"))
+		check(c, err == nil && again[0].Dot == first[0].Dot, "the first answer was %v, and the retry's is %v, %v", first, again, err)
+	})
+}
+
+// pretendToSync makes a disk drop the log's next block, and the note that it was synced.
+func pretendToSync(m *sim.Member) {
+	m.Disk.LoseWriteAt(sim.On("write", "/window/"))
+	m.Disk.LoseWriteAt(sim.On("write", "/synced"))
+}
+
+func TestARetryOfAWriteThatHasComeBackFromAPeerWritesNothing(t *testing.T) {
+	t.Parallel()
+	// Each prepares a loss before the write, and returns what completes it once the power is off.
+	losses := map[string]func(*sim.Member) func(){
+		"the disk is replaced": func(m *sim.Member) func() { return m.Wipe },
+		"the disk goes back with no trace": func(m *sim.Member) func() {
+			image := m.Disk.Image()
+			return func() { m.RollBack(image) }
+		},
+		"a backup is restored": func(m *sim.Member) func() {
+			backup := m.Backup()
+			return func() { m.Restore(backup) }
+		},
+		"the disk only pretends to sync it": func(m *sim.Member) func() {
+			pretendToSync(m)
+			return func() {}
+		},
+	}
+	for name, prepare := range losses {
+		for _, trimmed := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", and the peers have trimmed it: ", trimmed), func(t *testing.T) {
+				sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+					a, b, away := abc(c)
+					a.Put(wagon, "x", nil)
+					if settle(c); !trimmed {
+						c.Partition(away)
+					}
+					lose := prepare(a)
+					_, err := keyedWrite(c, a, "17", []byte("x"))
+					c.Must(err)
+					if c.Converge(a, b); trimmed {
+						settle(c)
+					}
+					a.PowerCut()
+					lose()
+					a.Start()
+					c.Rounds(5)
+					c.Heal()
+					for range 2 {
+						c.Converge()
+						_, _ = keyedWrite(c, a, "17", []byte("x"))
+						a.Want("job/17", "x")
+						a.PowerCut()
+						a.Start()
+					}
+					c.Await("the doubt to end", 21*60, func() bool { return !has(a, "retries_in_doubt") })
+				})
+			})
+		}
+	}
+}
+
 func TestARetryWhoseRecordMayBeLostWritesNothing(t *testing.T) {
 	t.Parallel()
 	value := noise()

@@ -62,3 +62,10 @@ func (i *Idempotency) Doubt() {
 		b.Commit(0)
 	}
 }
+
+// DoubtIdempotency notes, in the middle of an era, that earlier records may have been lost. It must not race with BeginEra.
+func (b *Batch) DoubtIdempotency() {
+	if b.store.Idempotency.doubtEnds.Swap(untilEraAfterNext) != untilEraAfterNext {
+		b.set([]byte{tableDoubt}, codec.AppendUint(nil, untilEraAfterNext))
+	}
+}

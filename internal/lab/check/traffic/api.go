@@ -38,6 +38,7 @@ type call struct {
 	context              string
 	ifMatch, ifNoneMatch string
 	body                 []byte
+	first                bool    // no earlier attempt with its Idempotency-Key can have been made
 	key                  string  // that a get asks for
 	next                 []basis // for each record that is written, what the context in the answer will have seen
 }
@@ -116,6 +117,9 @@ func (a *api) send(ctx context.Context, member Member, c call, session string) r
 	headers := map[string]string{
 		"depot-context": c.context, "depot-session": session, "idempotency-key": op.IdempotencyKey,
 		"if-match": c.ifMatch, "if-none-match": c.ifNoneMatch,
+	}
+	if c.first {
+		headers["idempotency-first-attempt"] = "true"
 	}
 	if op.CopiesWanted > 0 {
 		headers["depot-copies"] = strconv.Itoa(op.CopiesWanted)

@@ -107,8 +107,9 @@ func (c *client) write(ctx context.Context, request call) reply {
 
 // persist repeats a call until the member does it or refuses it for good.
 func (c *client) persist(ctx context.Context, request call, attempts int) reply {
-	for {
+	for request.first = request.op.IdempotencyKey != ""; ; {
 		r := c.call(ctx, c.member, request)
+		request.first = request.first && (r.Unsent || r.Status == http.StatusServiceUnavailable)
 		settled := r.Status != 0 && r.Status < http.StatusInternalServerError
 		if attempts--; settled || attempts == 0 || !sleep(ctx, retryPause) {
 			return r

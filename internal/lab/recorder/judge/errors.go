@@ -57,7 +57,7 @@ func (j *Judge) checkError(e *record.Entry) {
 // retryMemory is how long a member remembers a write's idempotency key.
 const retryMemory = 10 * time.Minute
 
-// mayHaveForgotten says whether a write went to a member whose records of recent writes may have been damaged.
+// mayHaveForgotten says whether a write went to a member whose records of recent writes may have been damaged, or lost with a disk.
 // That member cannot tell a first attempt from a retry. Such errors are counted, since they cost availability.
 func (j *Judge) mayHaveForgotten(e *record.Entry) bool {
 	damaged := e.Kind == record.KindWrite && slices.ContainsFunc(j.events, func(d *record.Entry) bool {
@@ -66,6 +66,12 @@ func (j *Judge) mayHaveForgotten(e *record.Entry) bool {
 	})
 	if damaged {
 		j.Counts["excused unknown outcomes at a member that was damaged"]++
+		return true
 	}
-	return damaged
+	life := j.lives[e.Life]
+	replaced := e.Kind == record.KindWrite && life.last != nil && e.Start-life.born.End < 2*retryMemory.Microseconds()
+	if replaced {
+		j.Counts["excused unknown outcomes at a member whose disk was replaced"]++
+	}
+	return replaced
 }
