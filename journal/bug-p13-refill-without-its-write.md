@@ -11,4 +11,6 @@ with no whole disk still needs `--accept-stale-data` at one member, and the stat
 `TestARefilledDiskWaitsForTheOneMemberThatHoldsItsWrite`, `TestAnOldDiskWaitsForAMemberThatItRemembersAsExpired` and `TestTheWaitForAMemberEndsWhenThatExpiresOrIsRemoved` show it.
 
 **The cost is large.** A depot whose disk is new, restored, copied or damaged answers nobody for as long as any other is away, up to the retention. Among 600 one usually is, so the operator will often have to
-choose, and the runbook says how. A new member waits too. It has no past, but nothing proves that: its folder is what a lost disk's is, and a peer that has never heard from it may only have been away. A proof would take a record, held by a majority before each first answer.
+choose, and the runbook says how. A new member waits too. It has no past, but nothing proves that: its folder is what a lost disk's is, and a peer that has never heard from it may only have been away. A proof would take a record, held by others before each first answer. A majority would not do, since
+members are added and removed with no vote, so two majorities need not meet. One named witness would, but the override answers without it, and a witness that is away is the same wait again.
+Only the operator knows that a member is new, and the runbook says that the override then risks nothing.

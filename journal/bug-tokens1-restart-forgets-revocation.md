@@ -6,7 +6,7 @@
 
 **Cause.** The IDs that [go by themselves](bug-k8-revocation-and-full-disk.md) were kept only in memory.
 
-**Fix.** They are kept in `standing.json` until the roster has them. A disk on which not even that can be saved still has them only in memory.
+**Fix.** They are kept in `standing.json` until the roster has them. A disk on which not even that can be saved [gives up its marker](bug-trust9-full-disk-forgets-a-removal.md).
 
 **Test.** `TestARestartForgetsNoRevocationThatCameWithoutItsRecord`.
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -84,7 +85,7 @@ func (g *Gossip) round(spare float64) error {
 	sending := g.sender.Review(deltaHost{g}.asker)
 	round := stability.Round{
 		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
-		Software:     g.software(),
+		Software: g.software(), TellsWithheld: g.Endpoint.Format.InUse() >= format.Second,
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
 		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
 	}

@@ -4,6 +4,7 @@ package nodestate
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
@@ -139,13 +140,19 @@ func (f *File) Save() error {
 		return nil
 	}
 	if err := disk.Save(f.files, f.path(), state); err != nil {
-		if state.Stale != "" && state.Stale != f.durable.Stale || !state.Whole() && f.durable.Whole() {
+		if state.forbidsMoreThan(f.durable) {
 			err = errors.Join(err, f.RemoveMarkers(""))
 		}
 		return err
 	}
 	f.saved, f.durable = changes, state
 	return nil
+}
+
+// forbidsMoreThan reports whether a start from an earlier state would give some answer that this one forbids.
+func (s State) forbidsMoreThan(earlier State) bool {
+	newlyRevoked := slices.ContainsFunc(s.Revoked, func(id string) bool { return !slices.Contains(earlier.Revoked, id) })
+	return s.Stale != "" && s.Stale != earlier.Stale || !s.Whole() && earlier.Whole() || s.Removed && !earlier.Removed || newlyRevoked
 }
 
 // RemoveMarkers durably removes all but the one that is named.

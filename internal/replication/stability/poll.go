@@ -66,7 +66,12 @@ func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 				return false
 			}
 		}
-		return total >= s.claims.delivered // its clock leaves out what is stable, or held back for a lease
+		for origin, counter := range s.claims.withheld {
+			if counter > clock[origin] && (t.origins.retired == nil || counter > t.origins.retired.Last(origin)) {
+				return false
+			}
+		}
+		return total >= s.claims.delivered // its clock leaves out what is stable
 	}
 }
 

@@ -62,7 +62,15 @@ type summary struct {
 	retention time.Duration
 	software  Software
 	verdicts  []verdict
+	// withheld is what the author has beyond the clock that it claims, as during a lease. It raises no watermark, but a poll needs it.
+	withheld causal.Clock
 }
+
+// A summary's flags. Format 1 has only the first.
+const (
+	flagStranded = 1 << iota
+	flagWithheld
+)
 
 // A verdict says that a member is expired until it claims a later resync.
 type verdict struct {
@@ -75,7 +83,7 @@ func (r Report) Entries() int {
 	if r.Claims == nil {
 		return 0
 	}
-	return r.Claims.Clock.entries()
+	return r.Claims.Clock.entries() + len(r.Claims.withheld)
 }
 
 // Append appends s's encoding to b.
@@ -109,14 +117,29 @@ func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 
 func (s summary) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.delivered), s.foreign), s.resynced)
-	b = codec.AppendUint(codec.AppendBool(codec.AppendBool(b, s.waiting), s.stranded), s.retention.Milliseconds())
+	b = codec.AppendUint(s.appendFlags(codec.AppendBool(b, s.waiting)), s.retention.Milliseconds())
 	return codec.AppendList(s.software.append(b), s.verdicts, func(v verdict, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(b, v.member), v.resynced)
 	})
 }
 
+func (s summary) appendFlags(b []byte) []byte {
+	var flags uint64
+	if s.stranded {
+		flags = flagStranded
+	}
+	if len(s.withheld) == 0 {
+		return codec.AppendUint(b, flags)
+	}
+	return s.withheld.Append(codec.AppendUint(b, flags|flagWithheld))
+}
+
 func readSummary(r *codec.Reader) summary {
-	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint(), waiting: r.Bool(), stranded: r.Bool()}
+	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint(), waiting: r.Bool()}
+	flags := r.Uint()
+	if s.stranded = flags&flagStranded != 0; flags&flagWithheld != 0 {
+		s.withheld = causal.ReadClock(r)
+	}
 	s.retention = time.Duration(min(r.Uint(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
 	s.software = readSoftware(r)
 	s.verdicts = codec.ReadList(r, 2, func(r *codec.Reader) verdict { return verdict{causal.ReadMember(r), r.Uint()} })

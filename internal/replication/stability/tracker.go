@@ -234,6 +234,8 @@ type Round struct {
 	// Claim is what this member may report: Clock, or less while it holds a
 	// snapshot for a peer.
 	Claim causal.Clock
+	// TellsWithheld says that the format in use lets a report name the rest of Clock too.
+	TellsWithheld bool
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
@@ -296,6 +298,9 @@ func (t *Tracker) report(r Round) {
 		stranded:  t.sending.stranded,
 		retention: t.setting,
 		software:  t.software,
+	}
+	if withheld := r.Clock.Beyond(r.Claim); r.TellsWithheld && len(withheld) > 0 {
+		c.withheld = withheld
 	}
 	for _, id := range t.Expired() {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})

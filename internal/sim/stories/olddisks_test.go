@@ -464,3 +464,68 @@ func TestAnOutdatedCopyOfAFoundingFolderBeginsNoClusterUntilItIsToldTo(t *testin
 		a.Want(wagon, "x")
 	})
 }
+
+// The holder's reports leave out all that it has made since it began to send a snapshot, and others' edits make up the count.
+func TestARefilledDiskWaitsForWhatAMemberHasMadeWhileItSendsASnapshot(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, RepairRate: 16 << 10}, func(c *sim.Cluster) {
+		a, holder, slow := abc(c)
+		other := c.Members[3]
+		fill(holder, 0, 3000)
+		settle(c)
+		slow.Wipe()
+		c.Partition(slow)
+		c.Partition(other)
+		c.Net.Mend(slow, holder)
+		slow.Start()
+		c.Rounds(5)
+		fill(holder, 3000, 2000)
+		holder.Put(wagon, "cracked wheel", nil)
+		fill(other, 5000, 5000)
+		c.Converge(a, holder)
+		a.Want(wagon, "cracked wheel")
+
+		a.Restore(other.Backup())
+		c.Net.Mend(a, other)
+		c.Net.Mend(a, slow)
+		a.Start()
+		showsOnly(c, a, "cracked wheel")
+		c.Await("it to be ready", 200, a.Node().Ready)
+		a.Want(wagon, "cracked wheel")
+	})
+}
+
+func TestAFullDiskRemembersARemovalOrARevocationThatItCannotSave(t *testing.T) {
+	t.Parallel()
+	for name, scene := range map[string]struct {
+		declare func(c *sim.Cluster, at, full *sim.Member)
+		heard   func(*node.Node) bool
+	}{
+		"a removal": {func(c *sim.Cluster, at, full *sim.Member) { remove(c, at, full, true)() }, (*node.Node).Withdrawn},
+		"a revocation": {
+			func(c *sim.Cluster, at, _ *sim.Member) { c.Must(at.Node().Revoke(c.T.Context(), "stolen")) },
+			func(n *node.Node) bool { return n.Revoked("stolen") },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, full, _ := abc(c)
+				settle(c)
+				c.Partition(full)
+				scene.declare(c, a, full)
+				c.Rounds(10)
+				full.Disk.SetCapacity(1)
+				c.Rounds(2)
+				c.Heal()
+				c.Await("it to hear", sim.ConvergeRounds, func() bool { return scene.heard(full.Node()) })
+				c.Rounds(1)
+				c.Partition(full)
+				full.PowerCut()
+				full.Start()
+				_, err := tryRead(c, full, replica.Session{})
+				check(c, err != nil || scene.heard(full.Node()), "it has forgotten, and serves records")
+			})
+		})
+	}
+}
