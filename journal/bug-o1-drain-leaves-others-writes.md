@@ -12,4 +12,4 @@ The peer must do that comparison, since origins go on leaving its clock for a ta
 **Tests.** `TestADrainHandsOverTheWritesOfAMemberWhoseDiskWasLost`, in both formats; `TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain`; `TestARemovedMemberOwesNothingOfOriginsThatHaveSinceBeenRetired`.
 
 **Cost.** A removal waits until the member that was asked has all that the leaver has. Each drain's record holds a whole clock, at about 15 bytes an origin, for good.
-The exchange after a refusal needs format 2. Until that is in use, other members' edits that reach the leaver after its drain are not asked about.
+The exchange after a refusal needs format 2. Until that is in use, other members' edits that reach the leaver after its drain are not asked about. A leaver that still runs release 1.0 has the bug, whoever removes it.

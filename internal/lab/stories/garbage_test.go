@@ -34,7 +34,7 @@ func TestGarbageAndHugeFramesOnThePeerPortChangeNothing(t *testing.T) {
 	s.wantHangUp("a stranger's noise", s.dial(victim), func(w io.Writer) { io.CopyN(w, noise, floodBytes) })
 	s.wantHangUp("a stranger's silence", s.dial(victim), func(io.Writer) {})
 	s.wantHangUp("a member's noise", s.dialAs(rogue, victim), func(w io.Writer) { io.CopyN(w, noise, floodBytes) })
-	for kind := range byte(16) {
+	for kind := range byte(32) {
 		s.wantHangUp("a frame of noise", s.dialAs(rogue, victim), func(w io.Writer) { sendFrame(w, kind, 1000, noise) })
 		s.wantHangUp("a huge frame", s.dialAs(rogue, victim), func(w io.Writer) { sendFrame(w, kind, floodBytes, zeros{}) })
 		s.wantHangUp("a frame of zeros", s.dialAs(rogue, victim), func(w io.Writer) { sendFrame(w, kind, 1<<20, zeros{}) })

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -14,26 +13,24 @@ import (
 // The author stays a member, and its disk is lost. So the leaver has the only copy, which crosses the link slowly.
 func TestADrainHandsOverTheWritesOfAMemberWhoseDiskWasLost(t *testing.T) {
 	t.Parallel()
-	for _, release := range []format.Range{older, format.Supported} {
-		sim.Run(t, sim.Config{Members: 4, RepairRate: 8 << 10, Formats: release}, func(c *sim.Cluster) {
-			staying, leaving, author := abc(c)
-			c.Converge()
-			c.Partition(leaving, author)
-			c.Await("the links to close", sim.ConvergeRounds, func() bool { return staying.Status().Neighbours == 1 })
-			for i := range 400 {
-				fill(author, i, 1)
-			}
-			c.Converge(leaving, author)
-			author.Wipe()
-			c.Await("its last link to close", sim.ConvergeRounds, func() bool { return has(leaving, "no_peers") }) // or the edits would be pushed, at full speed
-			c.Heal()
-			c.Await("the removal", 200, remove(c, staying, leaving, false))
-			c.Await("it to say that its disk may go", sim.ConvergeRounds, func() bool { return handedOver(leaving) })
-			leaving.Wipe()
-			c.Rounds(sim.ConvergeRounds)
-			check(c, len(staying.Items()) == 400, "%d records of 400 are left", len(staying.Items()))
-		})
-	}
+	inBothFormats(t, sim.Config{Members: 4, RepairRate: 8 << 10}, func(c *sim.Cluster) {
+		staying, leaving, author := abc(c)
+		c.Converge()
+		c.Partition(leaving, author)
+		c.Await("the links to close", sim.ConvergeRounds, func() bool { return staying.Status().Neighbours == 1 })
+		for i := range 400 {
+			fill(author, i, 1)
+		}
+		c.Converge(leaving, author)
+		author.Wipe()
+		c.Await("its last link to close", sim.ConvergeRounds, func() bool { return has(leaving, "no_peers") }) // or the edits would be pushed, at full speed
+		c.Heal()
+		c.Await("the removal", 200, remove(c, staying, leaving, false))
+		c.Await("it to say that its disk may go", sim.ConvergeRounds, func() bool { return handedOver(leaving) })
+		leaving.Wipe()
+		c.Rounds(sim.ConvergeRounds)
+		check(c, len(staying.Items()) == 400, "%d records of 400 are left", len(staying.Items()))
+	})
 }
 
 // The clock of the member that stays covers all that the leaver has, and its repair is slow.

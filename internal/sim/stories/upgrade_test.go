@@ -16,6 +16,14 @@ var (
 	newest = format.Range{Oldest: 2, Newest: 3}
 )
 
+// inBothFormats plays a story of something that the formats do differently.
+func inBothFormats(t *testing.T, config sim.Config, story func(*sim.Cluster)) {
+	t.Helper()
+	for _, config.Formats = range []format.Range{older, format.Supported} {
+		sim.Run(t, config, story)
+	}
+}
+
 func tryInstall(m *sim.Member, release format.Range) error {
 	m.PowerCut()
 	m.Options.Formats = release
