@@ -142,6 +142,12 @@ func (p *proxy) lastFirsts(n int) (firsts []bool) {
 	return firsts
 }
 
+// hangUp closes the connection, after the member has made the write.
+func hangUp(member http.Handler, _ http.ResponseWriter, r *http.Request) {
+	member.ServeHTTP(httptest.NewRecorder(), r)
+	panic(http.ErrAbortHandler)
+}
+
 // loseAnswer is a gateway's timeout, after the member has made the write.
 func loseAnswer(member http.Handler, w http.ResponseWriter, r *http.Request) {
 	member.ServeHTTP(httptest.NewRecorder(), r)

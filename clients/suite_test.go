@@ -186,8 +186,14 @@ func retries(u *user) {
 	u.want("the count", u.do(request{Call: "get_doc", Key: "stock"}).Doc, raw(`{"n":2}`))
 
 	u.connect(u.Token, impatience)
-	u.proxy.next(overload)
-	u.refused("overloaded", request{Call: "put", Key: "stock"})
+	if !strings.Contains(u.t.Name(), "/browser/") {
+		u.proxy.next(overload)
+		u.refused("overloaded", request{Call: "put", Key: "stock"})
+		return
+	}
+	// A browser sends a write again by itself, so a page sees only the refusal of the second.
+	u.proxy.next(hangUp, overload)
+	u.refused("outcome_unknown", request{Call: "put", Key: "stock"})
 }
 
 func watches(u *user) {

@@ -352,3 +352,4 @@ Its status is `Fixed` or `Open`.
 | [Logs3: A full disk lost the idempotency records of a log that was set aside](bug-logs3-records-lost-on-a-full-disk.md) | 2027-01-05 | Fixed |
 | [Trust8: A refilled disk answered without edits that a lease kept out of a report](bug-trust8-edits-that-a-lease-withholds.md) | 2027-01-05 | Fixed |
 | [Trust9: A member on a full disk forgot that it was removed, and a revocation](bug-trust9-full-disk-forgets-a-removal.md) | 2027-01-05 | Fixed |
+| [Logs4: A page was told that a write was refused, though it had been made](bug-logs4-refusal-of-a-repeat.md) | 2027-01-05 | Fixed |

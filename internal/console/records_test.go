@@ -134,6 +134,31 @@ func TestASaveThatTheBrowserRepeatsIsNotMadeTwiceByAMemberThatHasForgottenIt(t *
 	t.Log("the browser sent it", writes.Load(), "times")
 }
 
+func TestASaveIsInDoubtThoughTheBrowsersRepeatOfItIsRefused(t *testing.T) {
+	b, d, _ := start(t, 1)
+	var writes atomic.Int32
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if r.Method != http.MethodPost || writes.Add(1) > 2 {
+			depot.ServeHTTP(w, r)
+		} else if writes.Load() == 1 {
+			depot.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		} else {
+			http.Error(w, `{"code":"syncing"}`, http.StatusServiceUnavailable)
+		}
+	})
+	b.open(d.console("view=records&key=k"))
+	b.replace("textarea", "", "once")
+	b.press("Save")
+	b.see("[role=alert]", "")
+	writes.Store(2)
+	b.press("Save")
+	b.see(".good", "Saved")
+	if item, err := d.Get(t.Context(), "k"); err != nil || len(item.Siblings) != 1 {
+		t.Errorf("the save made %d versions: %v", len(item.Siblings), err)
+	}
+}
+
 // The next key would otherwise go to the record's title, and be lost.
 func TestARecordLeavesTheFocusWhereItsUserHasSincePutIt(t *testing.T) {
 	b, d, _ := start(t, 1)

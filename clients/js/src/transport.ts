@@ -66,6 +66,12 @@ function mayHaveLanded(error: DepotError): boolean {
   return worthRetrying(error) && !(error.status === 503 && error.code !== "http_error");
 }
 
+/** A browser sends a request again by itself if its connection closes. The replica makes these refusals without looking for the first. */
+function mayHideRepeat(error: DepotError): boolean {
+  const inBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
+  return inBrowser && (error.code === "session_lost" || (error.status === 503 && error.code !== "disk_full"));
+}
+
 /** crypto.randomUUID is missing from pages that are served over plain HTTP. */
 function randomKey(): string {
   return Array.from(crypto.getRandomValues(new Uint32Array(4)), (n) => n.toString(36)).join("-");
@@ -110,7 +116,7 @@ export class Transport {
           await sleep(wait, call.signal);
           if (!call.signal?.aborted && left() > 0) continue;
         }
-        if (key && inDoubt) throw new OutcomeUnknown(error, key);
+        if (key && (inDoubt || mayHideRepeat(error))) throw new OutcomeUnknown(error, key);
         call.signal?.throwIfAborted();
         throw error;
       }

@@ -42,7 +42,8 @@ class Write {
     try {
       await this.client.call("/v1/batch", { method: "POST", body: this.body, headers });
     } catch (error) {
-      this.inDoubt ||= !(error.status < 500 || (error.status === 503 && error.code));
+      // The depot makes session_lost, and any other 503, without looking for an attempt that the browser has repeated.
+      this.inDoubt ||= error.code === "session_lost" || !(error.status < 500 || error.code === "disk_full");
       throw error;
     }
   }

@@ -1,0 +1,15 @@
+# Logs4: A page was told that a write was refused, though it had been made
+
+2027-01-05. Fixed.
+
+**How it showed.** A save was made, and its connection closed with no answer. Chromium [sent it again by itself](bug-logs2-browser-repeats-a-first-attempt.md), and that got 503. The console showed a plain refusal, and saving again made a second version. The JavaScript client threw an error that means "not made".
+
+**Cause.** Both took a refusal to speak for the only attempt.
+
+**Fix.** In a browser, `session_lost` and a 503 leave the outcome unknown, since the member makes them without looking for the key. `disk_full` comes after that look.
+
+**Tests.** `TestASaveIsInDoubtThoughTheBrowsersRepeatOfItIsRefused`, and `retries` in the clients' suite. That demanded `overloaded` of a browser too, which cannot know it.
+
+**Cost.** A page gets `OutcomeUnknown` for some writes that were never made.
+
+**Limit.** A token that ends, or a member that is removed, between a request and the browser's repeat still gives a plain refusal.
