@@ -353,3 +353,4 @@ Its status is `Fixed` or `Open`.
 | [Trust8: A refilled disk answered without edits that a lease kept out of a report](bug-trust8-edits-that-a-lease-withholds.md) | 2027-01-05 | Fixed |
 | [Trust9: A member on a full disk forgot that it was removed, and a revocation](bug-trust9-full-disk-forgets-a-removal.md) | 2027-01-05 | Fixed |
 | [Logs4: A page was told that a write was refused, though it had been made](bug-logs4-refusal-of-a-repeat.md) | 2027-01-05 | Fixed |
+| [Ancestors1: A full line of ancestors forgot the latest values](bug-ancestors1-full-lines.md) | 2027-01-05 | Fixed |

@@ -10,3 +10,5 @@ went once the missing edit arrived, so nothing was lost, but it broke the docume
 deleted value. Parents now have the first claim on the room, and an edit marks which of its dots are only inherited so
 that other replicas choose alike (`TestAWriteRemembersItsParentsBeforeTheirAncestors`). The simulation's oracle had
 excused any full line, so it could not see this.
+
+The rest of the room no longer goes [only to the oldest](bug-ancestors1-full-lines.md).

@@ -95,39 +95,3 @@ func ReadContext(r *codec.Reader) (c Context) {
 	}
 	return c
 }
-
-// Lineage returns the ancestors of a write made with c: what c's versions
-// replaced, then those versions.
-func (c Context) Lineage() []Marked {
-	var line lineage
-	older := make([]Marked, 0, AncestorsMax)
-	for _, s := range c {
-		line.addParent(Marked{s.Dot, s.Mark}, s.Tombstone)
-		older = addAncestors(older, s.Ancestors...) // no later one could be kept
-	}
-	return line.kept(older)
-}
-
-// A lineage is the parents that a version replaced. Of those and older ones it keeps AncestorsMax.
-type lineage struct{ values, tombstones []Marked }
-
-// addParent takes each dot once.
-func (l *lineage) addParent(d Marked, tombstone bool) {
-	if tombstone {
-		l.tombstones = append(l.tombstones, d)
-	} else if len(l.values) < AncestorsMax {
-		l.values = append(l.values, d)
-	}
-}
-
-// kept returns the ancestors to keep, oldest first. The parents have the first
-// claim on the room, and values before tombstones, which nobody sees linger.
-func (l *lineage) kept(older []Marked) []Marked {
-	if len(older)+len(l.tombstones) == 0 {
-		return l.values
-	}
-	line := addAncestors(addAncestors(make([]Marked, 0, AncestorsMax), l.values...), l.tombstones...)
-	parents := len(line)
-	line = addAncestors(line, older...)
-	return slices.Concat(line[parents:], line[:parents])
-}

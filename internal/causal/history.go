@@ -97,7 +97,7 @@ func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
 			effect.Change.cut(Removal{Dot: p.Dot, Cut: p.Cut})
 		}
 	}
-	version.Ancestors, effect.parents = line.kept(older), line.values
+	version.Ancestors, effect.parents = line.kept(Context{{Ancestors: older}}), line.values
 	slices.SortFunc(effect.Change.Removes, Dot.Compare)
 	effect.Change.Adds = append(effect.Change.Adds, version)
 	h.Clock[carrier.Origin] = carrier.Counter

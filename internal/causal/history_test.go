@@ -145,3 +145,19 @@ func TestAWriteRemembersItsParentsBeforeTheirAncestors(t *testing.T) {
 		}
 	}
 }
+
+func TestTheContextOfManySiblingsWithLongLinesNamesEachOnesParent(t *testing.T) {
+	var record causal.Record
+	for sibling := range causal.Origin(100) {
+		v := causal.Version{Dot: causal.Dot{Origin: 1 + sibling, Counter: 1 + causal.AncestorsMax}}
+		for older := range uint64(causal.AncestorsMax) {
+			v.Ancestors = append(v.Ancestors, causal.Marked{Dot: causal.Dot{Origin: 1 + sibling, Counter: 1 + older}})
+		}
+		record.Versions = append(record.Versions, v)
+	}
+	for _, s := range record.Context(nil) {
+		if parent := (causal.Dot{Origin: s.Dot.Origin, Counter: causal.AncestorsMax}); !slices.Contains(s.Ancestors, causal.Marked{Dot: parent}) {
+			t.Fatalf("it names %v before %v, without the parent", s.Ancestors, s.Dot)
+		}
+	}
+}

@@ -10,9 +10,11 @@ const (
 	// AncestorsMax bounds what a version remembers of those it replaced. Past
 	// it, an overwritten sibling may linger until the missing edits arrive.
 	AncestorsMax = 16
-	// contextAncestorsMax keeps the context of a much-conflicted key small
+	// recentMax is how many of those are kept for its parents' latest, however long the record's past.
+	recentMax = 7
+	// ContextAncestorsMax keeps the context of a much-conflicted key small
 	// enough for an HTTP header.
-	contextAncestorsMax = 256
+	ContextAncestorsMax = 256
 )
 
 // A Version is what one edit left in a record.
@@ -50,13 +52,14 @@ func (r Record) Siblings() []Version {
 // version, so its ancestors are left out.
 func (r Record) Context(stable Clock) Context {
 	ctx := make(Context, len(r.Versions))
-	room := contextAncestorsMax
 	for i, v := range r.Versions {
 		ctx[i] = Seen{Dot: v.Dot, Mark: v.Mark(), Tombstone: v.Tombstone}
 		if !stable.Covers(v.Dot) {
-			ctx[i].Ancestors = v.Ancestors[max(0, len(v.Ancestors)-room):] // the parents are last
-			room -= len(ctx[i].Ancestors)
+			ctx[i].Ancestors = v.Ancestors
 		}
+	}
+	for i, n := range ctx.Share(ContextAncestorsMax) {
+		ctx[i].Ancestors = latest(ctx[i].Ancestors, n)
 	}
 	return ctx
 }
@@ -144,34 +147,24 @@ func (c Change) Inherit(held []Version) {
 	}
 	for i := range c.Adds {
 		v := &c.Adds[i]
-		var older []Marked
+		if len(v.Ancestors) >= AncestorsMax {
+			continue
+		}
+		var parents Context
 		for _, a := range v.Ancestors {
 			at, found := findVersion(held, a.Dot)
 			if _, removed := slices.BinarySearchFunc(c.Removes, a.Dot, Dot.Compare); found && removed && !(Record{held}).Mistaken(a) {
-				older = addAncestors(older, held[at].Ancestors...)
+				parents = append(parents, Seen{Ancestors: held[at].Ancestors})
 			}
 		}
-		older = slices.DeleteFunc(older, func(a Marked) bool { return slices.Contains(v.Ancestors, a) })
-		if room := min(len(older), AncestorsMax-len(v.Ancestors)); room > 0 {
-			v.Ancestors = slices.Concat(older[:room], v.Ancestors)
+		if len(parents) > 0 {
+			v.Ancestors = parents.lengthen(v.Ancestors, max(0, recentMax+1-len(v.Ancestors)))
 		}
 	}
 }
 
 func findVersion(versions []Version, d Dot) (int, bool) {
 	return slices.BinarySearchFunc(versions, d, func(v Version, d Dot) int { return v.Dot.Compare(d) })
-}
-
-func addAncestors(line []Marked, dots ...Marked) []Marked {
-	for _, d := range dots {
-		if len(line) >= AncestorsMax {
-			break
-		}
-		if !slices.Contains(line, d) {
-			line = append(line, d)
-		}
-	}
-	return line
 }
 
 const versionBytes = dotBytes + 5

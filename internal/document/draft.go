@@ -289,21 +289,19 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 		replaces, room = append(replaces, p), room-len(p.Cut)
 	}
 	// A replica that gets this edit may hold an ancestor that has gone from here: until s arrives,
-	// or if an edit that the context has not seen removed it. A patch's context has the latest first.
+	// or if an edit that the context has not seen removed it.
 	doubted := 0
 	if !d.current() {
 		doubted = causal.AncestorsMax
 	}
-	for _, s := range d.Context {
-		for _, a := range s.Ancestors {
-			if _, done := kept[a.Dot]; done {
-				continue
-			}
-			if ahead := !d.Cover.Delivered(a.Dot) || !d.Cover.Delivered(s.Dot); ahead || doubted > 0 {
-				cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"})
-				if !ahead {
-					doubted--
-				}
+	for _, a := range nearestFirst(d.Context) {
+		if _, done := kept[a.Dot]; done {
+			continue
+		}
+		if ahead := !d.Cover.Delivered(a.Dot) || !d.Cover.Delivered(a.of); ahead || doubted > 0 {
+			cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"})
+			if !ahead {
+				doubted--
 			}
 		}
 	}
@@ -311,6 +309,29 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 		return nil, fmt.Errorf("%w: the context has seen too much that this replica lacks, for a patch of so many fields; read the document here", ErrTooLarge)
 	}
 	return replaces, nil
+}
+
+// An ancestor is one that a context names, so many places before a version.
+type ancestor struct {
+	causal.Marked
+	of   causal.Dot
+	back int
+}
+
+// nearestFirst returns those of the writer's last patch, and then the others a generation
+// at a time, so that one field's long past does not crowd out another's last value.
+func nearestFirst(ctx causal.Context) (all []ancestor) {
+	for i, s := range ctx {
+		for j, a := range s.Ancestors {
+			back := len(s.Ancestors) - j
+			if i == 0 && s.Own {
+				back = 0
+			}
+			all = append(all, ancestor{a, s.Dot, back})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b ancestor) int { return cmp.Compare(a.back, b.back) })
+	return all
 }
 
 // awaits reports whether a version that was not read may still be shown here.

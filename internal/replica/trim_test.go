@@ -155,22 +155,45 @@ func TestAHotKeysChainOfChangesIsCut(t *testing.T) {
 	}
 }
 
-// The members edit the record in turn, 600 times in all, and nothing is stable.
+// editInTurn gives d so many edits of a record, each over the one before, which the members make in turn.
+func (d *depot) editInTurn(members, edits causal.MemberID) {
+	var replaces []causal.Replaced
+	for turn := range edits {
+		dot := causal.Dot{Origin: causal.NewOrigin(turn%members+1, 1), Counter: 1 + uint64(turn/members)}
+		d.deliver(causal.Batch{First: dot, Time: 1 << 40, Edits: []causal.Edit{{Key: wagon, Replaces: replaces}}}.Append(nil))
+		replaces = []causal.Replaced{{Dot: dot}}
+	}
+}
+
+func (d *depot) metadataBytes() int {
+	record, err := d.store.Get(wagon)
+	must(d.t, err)
+	return len(causal.Change{Adds: record.Versions}.Append(nil))
+}
+
+// Every member edits the record in turn, each from a run of its own, and the edits become stable.
 func TestARecordStoresTheSameMetadataWithSixMembersAndSixHundred(t *testing.T) {
 	metadata := func(members causal.MemberID) int {
 		d := newDepot(t, causal.MaxMemberID)
-		var replaces []causal.Replaced
-		for turn := range causal.MemberID(600) {
-			dot := causal.Dot{Origin: causal.NewOrigin(turn%members+1, 1), Counter: 1 + uint64(turn/members)}
-			d.deliver(causal.Batch{First: dot, Time: 1 << 40, Edits: []causal.Edit{{Key: wagon, Replaces: replaces}}}.Append(nil))
-			replaces = []causal.Replaced{{Dot: dot}}
-		}
-		record, err := d.store.Get(wagon)
-		must(t, err)
-		return len(causal.Change{Adds: record.Versions}.Append(nil))
+		d.editInTurn(members, members)
+		d.stabilise()
+		must(t, d.store.Compact(d.ctx))
+		return d.metadataBytes()
 	}
 	few, many := metadata(6), metadata(600)
-	if t.Logf("%d bytes with 6 members, and %d with 600", few, many); few != many {
+	if t.Logf("%d bytes with 6 members, and %d with 600", few, many); few != many || many > 21 {
 		t.Fail()
+	}
+}
+
+func TestAnUnstableRecordsMetadataFollowsItsLastEditsAndNotTheMembers(t *testing.T) {
+	metadata := func(members, edits causal.MemberID) int {
+		d := newDepot(t, causal.MaxMemberID)
+		d.editInTurn(members, edits)
+		return d.metadataBytes()
+	}
+	full := metadata(1+causal.AncestorsMax, 1+causal.AncestorsMax)
+	if few, many := metadata(6, 600), metadata(600, 600); few != full || many != full || full > 200 {
+		t.Errorf("%d bytes with 6 members, %d with 600, and %d with one full line", few, many, full)
 	}
 }

@@ -214,7 +214,10 @@ func (o *Oracle) checkVersions(key string, siblings []causal.Version, m Moment, 
 // checkContext holds a context to naming the siblings, and every tombstone that
 // the watermark does not yet allow to be trimmed (R10).
 func (o *Oracle) checkContext(item replica.Item, m Moment) error {
-	values := 0
+	values, named := 0, 0
+	for _, seen := range item.Context {
+		named += len(seen.Ancestors)
+	}
 	if _, lost := o.good[item.Key]; lost {
 		m.Before = nil // so no tombstone is owed
 	}
@@ -228,7 +231,7 @@ func (o *Oracle) checkContext(item replica.Item, m Moment) error {
 				return fmt.Errorf("its context names %s, which it does not show", e.dot)
 			}
 		}
-		complete := !m.Watermark.Covers(e.dot) && len(seen.Ancestors) < causal.AncestorsMax && len(item.Context) <= causal.AncestorsMax
+		complete := !m.Watermark.Covers(e.dot) && len(seen.Ancestors) < causal.AncestorsMax && named < causal.ContextAncestorsMax
 		if err := o.checkAncestors(e, dotsOf(seen.Ancestors), complete); err != nil {
 			return err
 		}
@@ -315,6 +318,11 @@ func (o *Oracle) CheckResults(b *Batch, results []replica.Result) error {
 			return fmt.Errorf("the write of %s was answered with %v", e.dot, r)
 		}
 		ancestors := dotsOf(r.Context[0].Ancestors)
+		for _, a := range ancestors { // only a store adds to a line, so an answer has no more than its request had
+			if !slices.Contains(e.replaces, a) {
+				return fmt.Errorf("the answer to %s claims that it replaced %s, which its context did not name", e.dot, a)
+			}
+		}
 		if err := o.checkAncestors(e, ancestors, len(ancestors) < causal.AncestorsMax); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -48,8 +49,61 @@ func TestADeleteHidesTheValuesBeforeTheOneThatWasReadAtAThirdDepot(t *testing.T)
 	}
 }
 
+func TestADeleteHidesTheLastValuesOfARecordWithALongPast(t *testing.T) {
+	for _, overwrites := range []int{2, 8} {
+		t.Run(fmt.Sprint(overwrites), func(t *testing.T) {
+			t.Parallel()
+			deleteAheadOfAnOldValue(t, 100, overwrites)
+		})
+	}
+}
+
+// The context that the tablet reads at b is full of the record's past, which must not crowd out the value that it was shown.
+func TestATabletThatWritesWhileCutOffStillHidesTheValueThatItFirstRead(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, cutOff, away := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+		settle(c)
+		isolate(c, away) // so nothing is stable
+		var seen causal.Context
+		for i := range 100 {
+			seen = a.Put(wagon, key(i), seen)
+		}
+		c.Converge(a, b, cutOff)
+		isolate(c, cutOff)
+		seen = b.Get(wagon).Context
+		for i := range 100 {
+			seen = cutOff.Put(wagon, fmt.Sprint(i), seen)
+		}
+		b.Put(wagon, "fit", seen)
+		b.Want(wagon, "fit")
+	})
+}
+
 func TestADeleteHidesAValueFromTheMiddleOfALongLine(t *testing.T) {
 	bugtest.ExpectFailure(t, "C14", `is \["pad worn"\]`, func(t *testing.T) {
 		deleteAheadOfAnOldValue(t, 2*causal.AncestorsMax, 2*causal.AncestorsMax)
+	})
+}
+
+// Each patch loses its fields one at a time, so no version takes the place of a whole one, and inherits its line.
+func TestADeleteHidesAFieldsValueFromTwoPatchesBeforeTheOneThatWasRead(t *testing.T) {
+	bugtest.ExpectFailure(t, "C14", `pad worn`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+			a, b, pinned, behind := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+			settle(c)
+			isolate(c, pinned)
+			a.Patch(wagon, `{"status":"pad worn","by":"Ann"}`, nil)
+			c.Converge(a, b, behind)
+			isolate(c, behind)
+			for _, patch := range []string{`{"status":"pad ordered","by":"Bob"}`, `{"status":"pad replaced"}`, `{"by":"Cy"}`} {
+				a.Patch(wagon, patch, a.Doc(wagon).Context)
+			}
+			c.Converge(a, b)
+			pinned.Delete(document.Prefix+wagon, b.Doc(wagon).Context)
+
+			c.Net.Mend(pinned, behind)
+			c.Converge(pinned, behind)
+			pinned.WantDoc(wagon, "")
+		})
 	})
 }
