@@ -10,4 +10,4 @@
 
 **The test.** `TestARecoveredPatchHidesTheValueThatItsWritersLostDeleteRemoved`.
 
-**The cost.** Such a patch names its paths for up to 16 ancestors, as one with an old context does.
+**The cost.** Such a patch names its paths for up to 16 ancestors, as one with an old context does. If they pass 1 MiB it gets 413, and needs the context of a read.

@@ -140,7 +140,7 @@ func (d *Document) spellOut(ctx causal.Context) causal.Context {
 	ctx = slices.Clone(ctx)
 	for i, s := range ctx {
 		at, held := slices.BinarySearchFunc(d.versions, s.Dot, func(v *version, dot causal.Dot) int { return v.Dot.Compare(dot) })
-		if held && s.Note == noteUnspelled && !s.Mark.Differs(d.versions[at].Mark()) {
+		if held && s.Note == noteUnspelled && !d.versions[at].idle && !s.Mark.Differs(d.versions[at].Mark()) {
 			// A sum that is cut may have been seen before that. If it was not, what had cut it was.
 			ctx[i].Note = noteOf(d.versions[at].parts, func(p *part) bool { return !p.cut || p.kind != kindSum || !d.counterAt(p.path).hasReplaced(p.sum) })
 		}

@@ -135,3 +135,15 @@ func TestTheContextOfAClientThatSharesItsSumsStaysSmall(t *testing.T) {
 		t.Errorf("it has %d bytes", size)
 	}
 }
+
+// York's patch comes to have nothing left but an offset, so a read that is short of memory lets go of the sums that it had.
+func TestAContextWithNoRoomForItsSumsIsRefusedWhereAReadHasLetThemGo(t *testing.T) {
+	york := newDepot(t, 1)
+	york.write(`{"old":{"$inc":1}}`, nil)
+	york.write(`{"old":null,`+eachPart(2000, `{"$inc":5}`)[1:], york.read())
+	york.hearFrom(40, eachPart(1000, `{"$inc":1}`))
+	ctx := york.readShort()
+	york.write(eachPart(2000, `{"$inc":1}`), nil)
+	york.hearFrom(100, eachPart(1000, `{"$inc":1}`))
+	york.mustReadAgain("", ctx)
+}
