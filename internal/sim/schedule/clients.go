@@ -45,8 +45,9 @@ func (v visit) heard() bool {
 // that are needed to judge it. Any other answer that was heard is judged, whatever follows.
 func (v visit) clockIsGone() bool {
 	defer v.Disk.Look()()
-	_, err := v.node.Replica().Origins().Whole(causal.Clock{})
-	return err != nil && (!v.heard() || v.faltered) // or the replica has been closed until its disk reads again
+	r := v.node.Replica()
+	_, err := r.Origins().Whole(causal.Clock{})
+	return err != nil && (!v.heard() || v.closedByReads(r))
 }
 
 func (v visit) moment() oracle.Moment {

@@ -100,6 +100,11 @@ func (d *depot) planted(err error) bool {
 	return d.mayFail && (errors.Is(err, syscall.EIO) || disk.ReadOnly(err)) || d.faltered && (errors.Is(err, disk.ErrReadsFail) || errors.Is(err, syscall.EMFILE))
 }
 
+// closedByReads reports whether a replica has stopped until its disk reads again. It then cannot say which origins it has retired.
+func (d *depot) closedByReads(r *replica.Replica) bool {
+	return d.faltered && errors.Is(r.Failure(), disk.ErrReadsFail)
+}
+
 func (d *depot) stop(lasting time.Duration) {
 	d.checkFailure()
 	d.downUntil = time.Now().Add(lasting)

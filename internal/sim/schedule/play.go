@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"errors"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -156,8 +155,7 @@ func (p *play) watchWatermarks() {
 		return
 	}
 	for _, d := range waitedFor {
-		// A replica that is closed until its disk reads again cannot say which origins it has retired.
-		if lacks := p.stable.Beyond(d.Clock()); len(lacks) > 0 && !errors.Is(d.Node().Replica().Failure(), disk.ErrReadsFail) {
+		if r, lacks := d.Node().Replica(), p.stable.Beyond(d.Clock()); len(lacks) > 0 && !d.closedByReads(r) {
 			p.fail("a watermark has reached %v, which %s lacks", lacks.Dots(), d)
 		}
 	}
