@@ -355,3 +355,10 @@ Its status is `Fixed` or `Open`.
 | [Logs4: A page was told that a write was refused, though it had been made](bug-logs4-refusal-of-a-repeat.md) | 2027-01-05 | Fixed |
 | [Ancestors1: A full line of ancestors forgot the latest values](bug-ancestors1-full-lines.md) | 2027-01-05 | Fixed |
 | [Counters1: A delete of a very large document left increments that it had seen](bug-counters1-idle-version.md) | 2027-01-05 | Fixed |
+| [Disks5: a member that has lost its roster accepts a loss without asking the others](bug-disks5-loss-accepted-without-a-roster.md) | 2027-01-05 | Fixed |
+| [Disks6: a block that recovers after a rename brings back old dots](bug-disks6-block-that-comes-back-after-a-rename.md) | 2027-01-05 | Fixed |
+| [Disks7: a failed disk opens no link while one of its origins is being retired](bug-disks7-failed-disk-cannot-link.md) | 2027-01-05 | Fixed |
+| [Disks8: a disk that both fails its reads and turns read-only](bug-disks8-reads-fail-and-read-only.md) | 2027-01-05 | Fixed |
+| [Disks9: a member that has lost every copy of its roster knows only the founders](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Open |
+| [Disks10: some reads wait for a write to the log that has no room](bug-disks10-reads-wait-for-the-log.md) | 2027-01-05 | Open |
+| [Disks11: a member cannot start on a read-only disk whose log is damaged](bug-disks11-read-only-and-damaged.md) | 2027-01-05 | Open |

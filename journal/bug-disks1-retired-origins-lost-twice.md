@@ -2,12 +2,14 @@
 
 2027-01-05. Open.
 
-**How it shows.** Both copies of a page of retired origins are really damaged, in two files, and the page is not in memory. The store is set aside and the member is refilled. Records of which that store was the only copy, as in a cluster of one, are then only in the folder that was set aside.
+**How it shows.** Every copy of a page of retired origins is really damaged, and the page is not in memory. The store is set aside and the member is refilled. Records of which that store was the only copy, as in a cluster of one, are then only in the folder that was set aside.
 
 **Cause.** Without the page a replica cannot say which edits it has had, so it can neither deliver nor ask for a state delta.
 
-**What was tried.** [S4](bug-s4-store-set-aside-for-a-read-error.md) removes the likely trigger, and every case in which memory or the remnants still have the page. Two more ways were worked through on paper, and not built.
-The records give a lower bound for each origin, but a resync from that bound brings back a version that an unsent delete here has removed. A peer's table cannot simply be taken, since it may name edits that this member has never had.
-What is left to try is a call that fetches a peer's table before the replica opens, and keeps the entries that make up the stored sum.
+**What was fixed.** Two bad blocks no longer do it. The table is also in `retired.json`, outside the store. That file may lag by a round, so it is believed only if the table then has its stored sum.
+`TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord` shows that. It costs a read of the table and a write of 22 bytes an origin in each round in which some have been swept.
 
-**Test.** `TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord`, which is expected to fail.
+**What is left.** Damage to all three. The records give a lower bound for each origin, but a resync from that bound brings back a version that an unsent delete here has removed. The trails have only recent origins.
+What is left to try is a call that fetches a peer's table before the replica opens, and keeps the entries that make up the stored sum. That would not help a cluster of one.
+
+**Test.** `TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord`, which is expected to fail.

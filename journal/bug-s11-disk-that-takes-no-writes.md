@@ -9,6 +9,6 @@
 **Fix.** Links, rounds and the status wait a bounded time, and then take the clock as of the last sync. Nothing that holds the write lock waits for room in the log. A failed member's state delta is its store as last flushed.
 A start on a read-only folder opens the replica as a failed one, which sends. See [the protocol](../docs/protocol.md#a-disk-that-takes-no-writes).
 
-**Tests.** `TestAcknowledgedWritesLeaveADiskThatTakesNoMore`, `TestSchedulesOfFalteringDisks`.
+**Tests.** `TestAcknowledgedWritesLeaveADiskThatTakesNoMore`, `TestTheLogOfAHaltedMemberIsTriedBeforeItsStateDelta`, `TestSchedulesOfFalteringDisks`.
 
 **Cost.** After a start on a read-only disk a member answers nothing about keys, since that disk could not have recorded that it is old. Before, it did not start.

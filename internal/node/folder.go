@@ -75,7 +75,7 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 type folder struct {
 	opts      *Options
 	nodeState *nodestate.File
-	readOnly  bool // as was found at the start
+	readOnly  bool // as was found at the start, or on opening the replica again
 }
 
 func (f *folder) path(names ...string) string {

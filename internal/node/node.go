@@ -113,6 +113,7 @@ func (n *Node) keep(ctx context.Context) {
 		} else if errors.Is(failure, disk.ErrReadsFail) {
 			_ = current.close() // it has failed already, and nothing need be set aside
 			if err := n.open(n.opts.AcceptStaleData); err != nil {
+				n.folder.readOnly = n.folder.readOnly || disk.ReadOnly(err) // as a file system turns after such errors
 				n.opts.Logger.Error("cannot start again after a read has failed, and will go on trying", "error", err)
 			}
 		} else if forked, ok := errors.AsType[replica.Forked](failure); ok {

@@ -251,16 +251,18 @@ func (b *Branches) heed(ops []Op) {
 // Resumed is told how much a peer holds of an origin, when that is more than is held here, or the peer has seen it end. It reports whether
 // that proves that the process which made it was resumed, and that its last edits may be a branch of their own. This one then makes no more.
 func (b *Branches) Resumed(ctx context.Context, theirs causal.Dot) (bool, error) {
-	if err := b.r.lock.Lock(ctx); err != nil {
+	if err := b.r.lock.Lock(ctx); err == nil {
+		defer b.r.lock.Unlock()
+	} else if !errors.Is(b.r.Failure(), ErrDiskFailed) { // after which it makes no edit, and must still link in order to send
 		return false, err
 	}
-	defer b.r.lock.Unlock()
 	if theirs.Origin == b.r.Origin() {
 		b.Renew()
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	held := b.r.history.Clock[theirs.Origin]
+	var held uint64
+	b.r.Inspect(func(clock causal.Clock) { held = clock[theirs.Origin] })
 	if made, left := b.left[theirs.Origin]; left {
 		return made == held, nil
 	}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -18,7 +20,11 @@ type Membership struct {
 	r           *Replica
 	rosterEdits atomic.Uint64 // rises before the clock covers a change to the roster
 	roster      atomic.Pointer[rosterAt]
+	filed       *rosterAt // the last that rosterFile is known to hold; it is housekeeping's
 }
+
+// rosterFile has the roster's values once more, outside the store. It may lag, so it stands in only when nothing else can.
+const rosterFile = "roster.json"
 
 // Membership returns the keeper of the replica's roster.
 func (r *Replica) Membership() *Membership { return &r.membership }
@@ -61,7 +67,7 @@ func (m *Membership) CurrentRoster(ctx context.Context) (*roster.Roster, error) 
 
 // rosterValues also keeps a copy of them, which stands in for damaged records: a member
 // that had forgotten a removal or a revoked token would let a thief in.
-// If the copy is lost too, the roster that was last read stands in for both, unless there is none.
+// If the copy is lost too, the roster that was last read stands in for both, or at a start rosterFile does.
 func (m *Membership) rosterValues(ctx context.Context, last *rosterAt) (values [][]byte, lost bool, err error) {
 	r := m.r
 	if err := r.lock.Barrier(ctx); err != nil {
@@ -81,6 +87,10 @@ func (m *Membership) rosterValues(ctx context.Context, last *rosterAt) (values [
 	}
 	if lost = damaged && copyLost; lost && last != nil {
 		values, lost = withCopy(values, rosterCopy(last.values)), last.lost
+	} else if lost && err == nil {
+		var filed []byte
+		filed, err = m.readFile()
+		values = withCopy(values, filed)
 	}
 	restored := copyLost && !lost
 	if err == nil && (restored || !bytes.Equal(rosterCopy(values), kept)) && r.lock.Lock(ctx) == nil {
@@ -90,6 +100,28 @@ func (m *Membership) rosterValues(ctx context.Context, last *rosterAt) (values [
 		}
 	}
 	return values, lost, err
+}
+
+// readFile returns the rosterCopy in rosterFile, or nil if that is lost too.
+func (m *Membership) readFile() (filed []byte, err error) {
+	err = disk.Load(m.r.volume, m.r.path(rosterFile), &filed)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
+		return nil, nil
+	}
+	return filed, err
+}
+
+// keepFile is part of each round of housekeeping, so a failure is only tried again.
+func (m *Membership) keepFile() {
+	known := m.roster.Load()
+	if known == m.filed || known.lost {
+		return
+	}
+	values := rosterCopy(known.values)
+	filed, err := m.readFile()
+	if err == nil && (bytes.Equal(filed, values) || disk.Save(disk.Impatient(m.r.volume), m.r.path(rosterFile), values) == nil) {
+		m.filed = known
+	}
 }
 
 // read returns the values that are left in the roster's records, and the copy.

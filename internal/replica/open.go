@@ -163,6 +163,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	r.store, err = store.Open(store.Options{
 		FS:               r.volume,
 		Dir:              r.path(StoreDir),
+		RetiredFile:      r.path(retiredFile),
 		Memory:           r.opts.Memory * storeMemoryPercent / 100,
 		Phase:            r.opts.Member.Phase(),
 		TrailEra:         r.opts.TrailEra,
@@ -314,6 +315,8 @@ func (r *Replica) keepHouse() {
 		r.dictionaries.review()
 		r.trimmer.reclaim(&rest)
 		r.origins.tend()
+		_ = r.store.Retired().KeepFile() // the next round tries again
 		r.branches.saveLeft()
+		r.membership.keepFile()
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
-	"depotledger.example/depot/internal/storage/disk"
 )
 
 var errReplaced = errors.New("a newer link has taken its place")
@@ -128,9 +127,11 @@ func (l *link) hearMessage(payload []byte) error {
 	}
 	g, peer := l.g, l.conn.Peer
 	if s, origins := m.Summary, g.Replica.Origins(); s != nil {
-		s.Clock, s.Watermark = origins.Unretired(s.Clock), origins.Unretired(s.Watermark)
+		if s.Clock, err = origins.Unretired(s.Clock); err == nil {
+			s.Watermark, err = origins.Unretired(s.Watermark)
+		}
 	}
-	if err := g.Replica.Failure(); errors.Is(err, disk.ErrReadsFail) { // a retired origin would pass for edits that this disk has lost
+	if err != nil {
 		return err
 	}
 	return l.do(func() {

@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -38,7 +40,7 @@ func TestAMemberKnowsWhetherItMayHaveForgottenARevocation(t *testing.T) {
 				for range 2 {
 					restart(c, a)
 					n := a.Node()
-					check(c, n.Revoked("stolen") == running && n.RosterLost() != running, "revoked: %v; the roster is lost: %v", n.Revoked("stolen"), n.RosterLost())
+					check(c, n.Revoked("stolen") && n.RosterLost() != running, "revoked: %v; the roster is lost: %v", n.Revoked("stolen"), n.RosterLost())
 				}
 				c.Heal()
 				c.Await("the roster to be repaired", sim.ConvergeRounds, func() bool { return a.Node().Revoked("stolen") && !a.Node().RosterLost() })
@@ -47,19 +49,86 @@ func TestAMemberKnowsWhetherItMayHaveForgottenARevocation(t *testing.T) {
 	}
 }
 
-func TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks1", "its store has been set aside", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			a.Put(wagon, "x", nil)
-			retire(c, a)
-			a.Backup() // which flushes
-			c.Must(a.Stop())
-			rotEveryTable(a)
+func loseRetiredOrigins(t *testing.T, alsoTheirFile bool) {
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "x", nil)
+		retire(c, a)
+		had := a.Clock()
+		a.Backup() // which flushes
+		c.Must(a.Stop())
+		if rotEveryTable(a); alsoTheirFile {
+			a.Disk.Flip(a.Disk.Files("retired.json")[0].Path, 40)
+		}
+		for range 2 {
 			a.Start()
 			_, _ = a.Node().Replica().Origins().Whole(nil)
 			c.Rounds(5)
 			check(c, !has(a, "store_set_aside"), "its store has been set aside")
-		})
+			check(c, a.Clock().CoversAll(had), "it has forgotten %v", had.Beyond(a.Clock()))
+			c.Must(a.Stop())
+		}
+	})
+}
+
+func TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
+	t.Parallel()
+	loseRetiredOrigins(t, false)
+}
+
+func TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks1", "its store has been set aside", func(t *testing.T) { loseRetiredOrigins(t, true) })
+}
+
+// loseRoster starts a member, which is cut off, with its roster's records and both copies of them damaged.
+func loseRoster(c *sim.Cluster, m *sim.Member, alsoItsFile bool) {
+	settle(c)
+	c.Rounds(10)
+	c.Partition(m)
+	restart(c, m) // which flushes
+	c.Must(m.Stop())
+	if rotEveryTable(m); alsoItsFile {
+		m.Disk.Flip(m.Disk.Files("roster.json")[0].Path, 40)
+	}
+	m.Start()
+	check(c, m.Node().RosterLost(), "its roster is not lost")
+	c.Rounds(10)
+}
+
+func acceptWithoutARoster(t *testing.T, alsoItsFile bool) {
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		later := c.Join(a)
+		c.Converge()
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		a.Put(wagon, "x", nil)
+		loseRoster(c, a, alsoItsFile)
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		check(c, errors.Is(err, ranges.ErrUnasked), "a member that has a good copy was not asked: %v", err)
+		check(c, a.Node().Revoked("stolen"), "the revocation is forgotten")
+		c.Heal()
+		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
+		a.Want(wagon, "x")
+		check(c, later.Node().Revoked("stolen"), "the revocation has been undone")
+	})
+}
+
+func TestAMemberThatHasLostItsRosterStillAsksEveryMemberBeforeItAcceptsALoss(t *testing.T) {
+	t.Parallel()
+	acceptWithoutARoster(t, false)
+}
+
+func TestAMemberThatHasLostEveryCopyOfItsRosterGivesUpNothingThatAnotherHolds(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks9", "a good copy was not asked", func(t *testing.T) { acceptWithoutARoster(t, true) })
+}
+
+func TestAMemberThatHasLostItsRosterStillKnowsWhoHasBeenRemoved(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, _, gone := abc(c)
+		c.Must(gone.Stop())
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, true))
+		loseRoster(c, a, false)
+		check(c, a.Node().Replica().Roster().Removed(gone.ID), "the removal is forgotten")
 	})
 }

@@ -1,15 +1,19 @@
 package stories
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // These stories are about disks that fail for a moment, and have lost nothing.
@@ -125,16 +129,45 @@ func TestASectorThatCanBeReadAgainEndsItsHole(t *testing.T) {
 	}
 }
 
-func TestATableWhoseEndCouldNotBeReadAtOneStartComesBackAtTheNext(t *testing.T) {
+func TestATableWhoseEndCouldNotBeReadAtAStartComesBack(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint(restarts, " restarts"), func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				stock(c)
+				table := storeFiles(a)[0]
+				erase(a, 0, 10) // in a later table, which must stay the later
+				end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size-sim.SectorBytes })
+				restart(c, a)
+				check(c, !sound(a), "no key is refused")
+				if c.Rounds(30); restarts > 1 {
+					restart(c, a)
+				}
+				if end(); restarts > 0 {
+					restart(c, a)
+				}
+				c.Await("the holes to end", 3, func() bool { return sound(a) })
+				restart(c, a)
+				wantNothingGivenUp(c, a, stocked-10)
+			})
+		})
+	}
+}
+
+// Once the log has been applied again to a hole, the block cannot take its place.
+func TestASectorThatRecoversLateEndsItsHole(t *testing.T) {
 	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 			a := c.Members[0]
-			stock(c)
+			c.Partition(a) // so that the edits stay in the log
+			fill(a, 0, stocked)
+			a.Backup() // which flushes
 			table := storeFiles(a)[0]
-			end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size-sim.SectorBytes })
-			restart(c, a)
+			end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size/3 && at < table.Size/2 })
+			scrub(c, a)
+			c.Must(a.Node().Replica().Damage().ReplayLog()) // as it does after 60 rounds without a good copy
 			end()
-			restart(c, a)
 			c.Rounds(5)
 			check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
 		})
@@ -168,4 +201,76 @@ func TestWritesGoOnOnceAMomentOfTroubleHasPassed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The rename could not read the version, so it would come back under a dot that now stands for another.
+func TestASectorThatRecoversAfterARenameBringsBackNoVersionUnderItsOldDot(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, other)
+		a.Put(wagon, "before", nil)
+		c.Converge(a, b)
+		b.Backup() // which flushes
+		table := tableWith(c, b, []byte("before"))
+		fill(a, 0, 1000) // so that it leaves the log
+		c.Converge(a, b)
+		isolate(c, b)
+		a.Revert(snapshot)
+		a.Put(wagon, "after", nil)
+		c.Net.Mend(a, other)
+		c.Rounds(sim.ConvergeRounds)
+		c.Converge(a, other)
+
+		end := b.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at == 0 })
+		scrub(c, b)
+		c.Net.Mend(b, other)
+		for began := time.Now(); !b.Node().Replica().Branches().JustRenamed(); time.Sleep(time.Millisecond) {
+			check(c, time.Since(began) < sim.ConvergeRounds*c.Config.Round, "it has not renamed its branch")
+		}
+		c.Partition(b)
+		end()
+		for range 2 {
+			c.Rounds(5)
+			item, _, _ := b.Node().Replica().Get(c.T.Context(), wagon)
+			for _, v := range item.Siblings {
+				check(c, b.Clock().Covers(v.Dot), "%q has come back as %v, which is another version's dot", v.Value, v.Dot)
+			}
+			restart(c, b)
+		}
+	})
+}
+
+func tableWith(c *sim.Cluster, m *sim.Member, text []byte) sim.File {
+	c.T.Helper()
+	files := storeFiles(m)
+	i := slices.IndexFunc(files, func(f sim.File) bool {
+		data, _ := disk.ReadFile(m.Disk.FS(), f.Path)
+		return bytes.Contains(data, text)
+	})
+	check(c, i >= 0, "no table of %s has that text", m)
+	return files[i]
+}
+
+func TestARetiredOriginThatCannotBeReadIsNotTakenForLostEdits(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		holding, err := b.Node().Replica().Damage().BeginRepair(c.T.Context(), store.Range{From: "x", To: "y"}, false) // so b goes on naming the origin
+		c.Must(err)
+		defer holding.End()
+		retire(c, a, a)
+		c.Partition(a)
+		a.Backup() // which flushes
+		restart(c, a)
+		turnReadOnly(c, a) // so it is not opened again
+		end := a.Disk.FailReads(sim.EveryRead)
+		c.Heal()
+		c.Rounds(10)
+		check(c, a.Node().Ready(), "it takes its disk for an old one")
+		end()
+	})
 }

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // These stories are about disks that take no more writes, and can still be read.
@@ -164,5 +166,107 @@ func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
 		check(c, a.Clock().CoversAll(b.Clock()), "the edit is not in the system's memory")
 		c.Rounds(10)
 		check(c, b.Status().UnsentEdits == 1 && !b.Watermark().CoversAll(b.Clock()), "the edit is taken to be on two disks")
+	})
+}
+
+func TestAcknowledgedWritesLeaveAFailedDiskWhileItsOriginsAreBeingRetired(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		origin := a.Node().Replica().Origin()
+		age(c, a, 4)
+		c.Await("the retirement", sim.ConvergeRounds, func() bool { return b.Node().Replica().Origins().Last(origin) > 0 })
+		c.Partition(a)
+		a.Put(key(0), "x", nil)
+		turnReadOnly(c, a)
+		c.Rounds(10)
+		check(c, a.Node().Replica().Clock()[origin] > 0, "the origin has left the clock")
+		c.Heal()
+		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
+	})
+}
+
+// A file system often turns read-only because its disk has failed for a moment.
+func TestAcknowledgedWritesLeaveADiskThatFailsItsReadsAndThenTurnsReadOnly(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		retire(c, a)
+		c.Partition(a)
+		a.Backup() // which flushes
+		restart(c, a)
+		a.Put(wagon, "x", nil)
+		end := a.Disk.FailReads(sim.EveryRead)
+		_, err := a.Node().Replica().Origins().Whole(nil)
+		wantError(c, "a lookup of a retired origin", err, disk.ErrReadsFail)
+		a.Disk.SetReadOnly(true)
+		c.Rounds(3)
+		end()
+		c.Heal()
+		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+	})
+}
+
+// A gap of more edits than there are records is usually closed by a state delta, but this one's would bring none of them.
+func TestTheLogOfAHaltedMemberIsTriedBeforeItsStateDelta(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		for first := 0; first <= 100_000; first += 1000 {
+			ops := make([]replica.Op, 1000)
+			for i := range ops {
+				ops[i].Key = key(first + i)
+			}
+			a.Write(ops...)
+		}
+		turnReadOnly(c, a)
+		c.Rounds(10)
+		c.Heal()
+		c.Await("the writes to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(100_999))) > 0 })
+		check(c, b.Status().Repair.StateDeltas == 0, "it took a state delta first")
+	})
+}
+
+// waitForRoom leaves a write to the log waiting, on a disk that has not a byte to spare.
+func waitForRoom(c *sim.Cluster, m *sim.Member) {
+	go func() { _, _ = tryWrite(c, m, "another") }()
+	time.Sleep(sim.SyncTime / 2)
+	m.Disk.SetCapacity(1)
+	go func() { _, _ = tryWrite(c, m, wagon) }() // it shares a sync, so nobody asks whether the disk is full
+	c.Rounds(2)
+}
+
+func TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			fill(a, 0, 10)
+			waitForRoom(c, a)
+			ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
+			defer cancel()
+			_, _, err := a.Node().Scan(ctx, replica.Session{}, replica.Query{Prefix: "record/", Limit: 10})
+			a.Disk.Mend()
+			c.Must(err)
+		})
+	})
+}
+
+func TestAcknowledgedWritesLeaveAReadOnlyDiskWhoseLogIsDamagedElsewhere(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks11", "start .*read-only file system", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			settle(c)
+			c.Partition(a)
+			a.Put(key(0), "x", nil)
+			fill(a, 1, 100)
+			a.PowerCut()
+			damageLog(c, a)
+			a.Disk.SetReadOnly(true)
+			a.Start()
+			c.Heal()
+			c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
+		})
 	})
 }

@@ -20,7 +20,7 @@ type Hole struct {
 	Note []byte `json:",omitempty"`
 	// Layer, unless it is zero, is above the sequence number of all that may have been lost.
 	Layer uint64 `json:",omitempty"`
-	// Awaits, if it is not nil, is the block that the disk would not read, and all that the hole lacks. See Reread.
+	// Awaits, if it is not nil, is the block or the summary that the disk would not read, and all that the hole lacks. See Reread.
 	Awaits *Place `json:",omitempty"`
 
 	serial int // tells it from a later hole in the same place
@@ -43,7 +43,8 @@ type damage struct {
 	// lost holds the offsets of each table's blocks that only Reread may read again: one that
 	// came back after a Mend would undo it. A table that is listed is due to be rewritten.
 	lost  map[uint64][]int64
-	found int // holes so far
+	found int  // holes so far
+	final bool // no hole awaits anything
 }
 
 // summaryOffset stands for a table's summary among its lost blocks.
@@ -56,7 +57,7 @@ type mendedHole struct {
 }
 
 func (d *damage) clone() *damage {
-	c := &damage{slices.Clone(d.open), slices.Clone(d.mended), map[uint64][]int64{}, d.found}
+	c := &damage{slices.Clone(d.open), slices.Clone(d.mended), map[uint64][]int64{}, d.found, d.final}
 	maps.Copy(c.lost, d.lost)
 	return c
 }
@@ -64,7 +65,9 @@ func (d *damage) clone() *damage {
 func (d *damage) add(holes ...Hole) {
 	for _, h := range holes {
 		d.found++
-		h.serial = d.found
+		if h.serial = d.found; d.final {
+			h.Awaits = nil
+		}
 		d.open = append(d.open, h)
 	}
 }

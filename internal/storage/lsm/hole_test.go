@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -366,5 +367,79 @@ func TestOneCorruptInodeCostsItsTableAndNotEveryStart(t *testing.T) {
 	})
 	if s.open(options(files)); s.wantRightOrRefused() == 0 {
 		t.Error("no key is refused")
+	}
+}
+
+// Whatever happens while some tables cannot be opened, each key is right or refused, and they come back unless they have been replaced.
+func TestTablesThatCanBeOpenedAgainTakeTheirOldPlaces(t *testing.T) {
+	regained := 0
+	for seed := range uint64(40) {
+		files := disktest.New()
+		s := newSubject(t, options(files), seed)
+		var unreadable atomic.Pointer[[]string]
+		unreadable.Store(new([]string))
+		reopen := func() {
+			s.Close()
+			files = files.Crash(0, seed)
+			files.Before(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && op.Offset > 0 && slices.Contains(*unreadable.Load(), op.Path) {
+					return syscall.EIO
+				}
+				return nil
+			})
+			s.open(options(files))
+		}
+		for range 30 {
+			switch s.random.IntN(7) {
+			case 0, 1:
+				s.edit(300, damagedKeys)
+				s.flush()
+			case 2:
+				if tables := s.tables(); len(tables) > 0 {
+					unreadable.Store(new(append(slices.Clip(*unreadable.Load()), tables[s.random.IntN(len(tables))])))
+				}
+				reopen()
+			case 3:
+				if unreadable.Store(new([]string)); s.random.IntN(2) == 0 {
+					reopen()
+				}
+			case 4:
+				s.mendSome()
+				s.flush()
+			case 5:
+				if s.random.IntN(4) == 0 {
+					must(t, s.Compact(t.Context()))
+				}
+			}
+			ended, err := s.Reread(t.Context())
+			if must(t, err); ended {
+				regained++
+			}
+			s.wantRightOrRefused()
+		}
+	}
+	if regained < 20 {
+		t.Errorf("only %d tables came back", regained)
+	}
+}
+
+// mendSome deletes a few keys, if they lie in a hole. As a repair does, it writes only those that it can see.
+func (s *subject) mendSome() {
+	first, known := s.random.IntN(damagedKeys-50), s.Holes()
+	if firstHole(known, span{key(first), key(first + 50)}) == nil {
+		return
+	}
+	var entries []sstable.Entry
+	w := s.Walk()
+	w.Lenient = true
+	for w.Seek(key(first), key(first+50)); w.Valid(); w.Next() {
+		entries = append(entries, sstable.Entry{Key: bytes.Clone(w.Key()), Whole: true})
+	}
+	must(s.t, w.Close())
+	if _, err := s.Mend(key(first), key(first+50), entries, known); !errors.Is(err, ErrMoreDamage) {
+		must(s.t, err)
+		for n := range 50 {
+			delete(s.want, string(key(first+n)))
+		}
 	}
 }

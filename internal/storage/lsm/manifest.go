@@ -59,6 +59,9 @@ func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest 
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
 		for _, table := range p.tables {
+			if table.file.unopened && !known.awaited(Place{table.file.id, summaryOffset}) { // or it could undo a Mend
+				continue
+			}
 			saved.Tables = append(saved.Tables, savedTable{table.file.id, table.file.Stamp(), less(v.seqNum, table.file.seqNum), table.from, table.to, table.file.merged, table.file.spans})
 		}
 		m.Partitions = append(m.Partitions, saved)
@@ -131,18 +134,19 @@ func (t *Tree) load() (_ *version, err error) {
 				f, err = t.opts.openSaved(s)
 			}
 			if errors.Is(err, disk.ErrDamaged) {
-				t.damage.lost[s.Table] = nil
-				t.damage.add(Hole{From: s.From, To: s.To, Layer: less(history.seqNum, s.Age) + 1})
 				t.opts.tell(err)
-				err = nil
-				continue
+				if f, err = t.damage.loseTable(s, less(history.seqNum, s.Age), m.Holes, err), nil; f == nil {
+					continue
+				}
 			} else if err != nil {
 				for _, f := range files {
 					_ = f.Close()
 				}
 				return nil, err
+			} else {
+				files[s.Table] = f
 			}
-			files[s.Table], f.seqNum, f.merged, f.spans = f, less(history.seqNum, s.Age), s.Merged, s.Spans
+			f.seqNum, f.merged, f.spans = less(history.seqNum, s.Age), s.Merged, s.Spans
 			tables = append(tables, newVirtualTable(f, f.span().within(span{s.From, s.To})))
 		}
 		*p = p.with(tables...)
@@ -150,6 +154,20 @@ func (t *Tree) load() (_ *version, err error) {
 	v := t.newVersion(partitions, history)
 	v.sequence = m.Sequence
 	return v, nil
+}
+
+// loseTable makes a hole of a table that cannot be opened, unless it is among the earlier ones.
+// If the disk may yet read the table, it returns a file that keeps its place.
+func (d *damage) loseTable(s savedTable, seqNum uint64, earlier []Hole, cause error) (f *file) {
+	at, hole := Place{s.Table, summaryOffset}, Hole{From: s.From, To: s.To, Layer: seqNum + 1}
+	d.lost[s.Table] = slices.DeleteFunc(d.lost[s.Table], func(offset int64) bool { return offset == summaryOffset })
+	if disk.Unreadable(cause) {
+		hole.Awaits, f = &at, &file{Table: sstable.Unopened(s.From, s.To, s.Stamp), id: s.Table, unopened: true}
+	}
+	if !slices.ContainsFunc(earlier, func(h Hole) bool { return h.awaits(at) }) {
+		d.add(hole)
+	}
+	return f
 }
 
 func (t *Tree) create(missing error) (*version, error) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A Place is one block of one table.
+// A Place is one block of one table, or its summary.
 type Place struct {
 	Table  uint64
 	Offset int64
@@ -14,51 +14,120 @@ type Place struct {
 
 func (h Hole) awaits(at Place) bool { return h.Awaits != nil && *h.Awaits == at }
 
-// Reread ends the holes whose blocks can be read after all, as a marginal sector's may, and reports whether there were any.
+// Reread ends the holes whose blocks or tables can be read after all, as a marginal sector's may, and reports whether there were any.
 func (t *Tree) Reread(ctx context.Context) (ended bool, err error) {
 	for _, h := range t.Holes() {
-		if h.Awaits == nil || !h.Awaits.soundIn(t) {
+		if h.Awaits == nil {
 			continue
 		}
-		if err := t.compactor.compacting.LockContext(ctx); err != nil { // one that is running may have left the block out
-			return ended, err
+		if f, sound := h.Awaits.reread(t); sound {
+			regained, err := t.compactor.regain(ctx, *h.Awaits, f)
+			if f != nil && !regained {
+				_ = f.Close() // it was only read
+			}
+			if ended = ended || regained; err != nil {
+				return ended, err
+			}
 		}
-		ended = t.compactor.regain(*h.Awaits) || ended
-		t.compactor.compacting.Unlock()
-		t.toCompact.Send()
 	}
 	return ended, nil
 }
 
-// soundIn reports whether a block is in use and sound, with the pages of its long value.
-func (at Place) soundIn(t *Tree) bool {
+// reread reports whether a block is in use and sound, with the pages of its long value. If it has had to open the table, it returns that.
+func (at Place) reread(t *Tree) (opened *file, sound bool) {
 	v := t.useCurrent()
 	defer v.release()
-	f := v.files[at.Table]
-	return f != nil && f.Sound(at.Offset)
+	if f := v.files[at.Table]; f != nil {
+		return nil, f.Sound(at.Offset)
+	}
+	for _, p := range v.partitions {
+		for _, table := range p.tables {
+			if was := table.file; was.id == at.Table && at.Offset == summaryOffset {
+				f, err := t.opts.openSaved(savedTable{Table: was.id, Stamp: was.Stamp()})
+				if err != nil {
+					return nil, false
+				}
+				f.seqNum, f.merged, f.spans = was.seqNum, was.merged, was.spans
+				return f, true
+			}
+		}
+	}
+	return nil, false
 }
 
-// regain ends the holes that await a block, if it is still in its place under all their keys. It needs c.compacting.
-func (c *compactor) regain(at Place) bool {
+// regain ends the holes that await a place, if its table is still under all their keys. One that has only now been opened is put there.
+func (c *compactor) regain(ctx context.Context, at Place, opened *file) (bool, error) {
 	t := c.tree
+	if err := c.compacting.LockContext(ctx); err != nil { // one that is running may have left the block out
+		return false, err
+	}
+	defer t.toCompact.Send()
+	defer c.compacting.Unlock()
+	if err := t.installing.LockContext(ctx); err != nil {
+		return false, err
+	}
+	defer t.installing.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d := t.damage.clone()
 	if slices.ContainsFunc(d.open, func(h Hole) bool { return h.awaits(at) && !t.current.uses(at.Table, h.span()) }) {
 		d.abandon(at)
 		t.damage = d
-		return false
+		return false, nil
 	}
 	if d.open = slices.DeleteFunc(d.open, func(h Hole) bool { return h.awaits(at) }); len(d.open) == len(t.damage.open) {
-		return false // it has been mended meanwhile
+		return false, nil // it has been mended meanwhile
 	}
 	d.lost[at.Table] = slices.DeleteFunc(slices.Clone(d.lost[at.Table]), func(offset int64) bool { return offset == at.Offset })
 	if len(d.lost[at.Table]) == 0 {
 		delete(d.lost, at.Table)
 	}
+	if old := t.current; opened != nil {
+		t.current = old.withOpened(opened)
+		old.release()
+	}
 	t.damage = d
 	t.epoch++
-	return true
+	return true, nil
+}
+
+// withOpened returns v with a table in the place that has been kept for it. The manifest has it there already.
+func (v *version) withOpened(f *file) *version {
+	partitions := make([]partition, len(v.partitions))
+	for i, p := range v.partitions {
+		tables := slices.Clone(p.tables)
+		for j, table := range tables {
+			if table.file.id == f.id {
+				tables[j] = newVirtualTable(f, table.span)
+			}
+		}
+		partitions[i] = partition{span: p.span}.with(tables...)
+	}
+	next := v.tree.newVersion(partitions, v.flushHistory)
+	next.sequence = v.sequence
+	return next
+}
+
+// StopRereading is for a caller that is about to rewrite all that it can read, and then to close the tree.
+// No block that is lost now or later will come back. The next flush or ingest makes that durable.
+func StopRereading(t *Tree) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.damage = t.damage.finalized()
+}
+
+func (d *damage) finalized() *damage {
+	c := d.clone()
+	for i := range c.open {
+		c.open[i].Awaits = nil
+	}
+	c.final = true
+	return c
+}
+
+// awaited reports whether some hole would end if a place could be read.
+func (d *damage) awaited(at Place) bool {
+	return slices.ContainsFunc(d.open, func(h Hole) bool { return h.awaits(at) })
 }
 
 // abandon makes sure that a block is never read again.

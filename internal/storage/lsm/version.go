@@ -39,6 +39,9 @@ type file struct {
 	merged   bool   // by a compaction
 	spans    uint64 // if it is merged, and this is not zero: every flush in it is less than so far below its sequence number
 	versions atomic.Int32
+	// unopened says that the disk would not read its summary. It is empty, and in no version's files. It only keeps
+	// the table's place among the others, which says whose changes are the later, for as long as a hole awaits it.
+	unopened bool
 }
 
 func (f *file) span() span {
@@ -110,7 +113,7 @@ func (t *Tree) newVersion(partitions []partition, history flushHistory) *version
 	for _, p := range partitions {
 		v.baseBytes, v.l0Bytes, v.depth = v.baseBytes+p.baseBytes, v.l0Bytes+p.l0Bytes, max(v.depth, len(p.tables))
 		for _, table := range p.tables {
-			if f := table.file; v.files[f.id] == nil {
+			if f := table.file; v.files[f.id] == nil && !f.unopened {
 				v.files[f.id], v.fileBytes = f, v.fileBytes+f.Size()
 				f.versions.Add(1)
 			}

@@ -245,6 +245,9 @@ func (s *Store) MendQueue(known Holes) error {
 // Reread ends the holes whose blocks can be read after all, and reports whether there were any.
 func (s *Store) Reread(ctx context.Context) (ended bool, err error) { return s.tree.Reread(ctx) }
 
+// StopRereading is lsm.StopRereading.
+func StopRereading(s *Store) { lsm.StopRereading(s.tree) }
+
 // A Scrub is how far a pass that checks the whole store has come.
 type Scrub = lsm.Scrub
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"io/fs"
 	"maps"
 	"slices"
@@ -11,6 +13,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -62,6 +65,7 @@ type Retired struct {
 	mu    sync.Mutex
 	pages atomic.Pointer[[retiredPages]atomic.Pointer[page]] // nil while the table is empty
 	sum   causal.Sum
+	filed causal.Sum // of the file, as far as KeepFile knows
 	// Unlike the rest of the store, the table may be asked about while that closes.
 	closed  bool
 	readers sync.WaitGroup
@@ -115,12 +119,18 @@ func (t *Retired) page(number uint64) (page, error) {
 }
 
 // salvage sets, by key, some pages of which both copies are damaged. Each is the one in memory, or else what is left
-// of it, if the table then has its sum. Otherwise it is lost: an origin that was forgotten would be delivered again.
+// of it, with what the file has if need be, if the table then has its sum. Otherwise it is lost: an origin that was forgotten would be delivered again.
 func (t *Retired) salvage(numbers []uint64, pages map[string][]byte) error {
 	if len(numbers) == 0 {
 		return nil
 	}
-	left, whole, err := t.remnants()
+	left, whole, err := t.remnants(nil)
+	if err == nil && !whole {
+		var filed page
+		if filed, err = t.readFile(); err == nil {
+			left, whole, err = t.remnants(filed)
+		}
+	}
 	for _, number := range numbers {
 		key := string(numberKey(tableRetired, number))
 		if pages[key] = left[number]; !whole && t.pages.Load()[number].Load() == nil {
@@ -130,9 +140,13 @@ func (t *Retired) salvage(numbers []uint64, pages map[string][]byte) error {
 	return err
 }
 
-// remnants returns all that memory and both sides have of each page, and whether that is the whole table.
-func (t *Retired) remnants() (left map[uint64]page, whole bool, _ error) {
+// remnants returns all that memory, both sides and some more entries have of each page, and whether that is the whole table.
+func (t *Retired) remnants(more page) (left map[uint64]page, whole bool, _ error) {
 	left = map[uint64]page{}
+	for entry := range slices.Chunk(more, retiredEntryBytes) {
+		number := pageOf(entry.entry(0).Origin)
+		left[number] = append(left[number], entry...)
+	}
 	for _, side := range sides {
 		stored, _, err := t.store.mirrored.leftOf([]byte{side, tableRetired}, []byte{side, tableRetired + 1})
 		if err != nil {
@@ -154,6 +168,39 @@ func (t *Retired) remnants() (left map[uint64]page, whole bool, _ error) {
 		}
 	}
 	return left, sum == t.currentSum(), nil
+}
+
+// KeepFile brings the file up to the table, without waiting for room. The file may lag, so only the table's sum can vouch
+// for it. But a store that has lost a page must be set aside, and two bad blocks should not cost that. One goroutine may call it.
+func (t *Retired) KeepFile() error {
+	sum, opts := t.currentSum(), &t.store.opts
+	if sum == t.filed {
+		return nil
+	}
+	all, err := t.All()
+	if err != nil {
+		return err
+	}
+	entries := page{}.with(all)
+	filed, err := t.readFile()
+	if err == nil && !bytes.Equal(filed, entries) {
+		err = disk.Save(disk.Impatient(opts.FS), opts.RetiredFile, entries)
+	}
+	if err == nil {
+		t.filed = sum
+	}
+	return err
+}
+
+// readFile returns all the file's entries as one page, or nil if it is lost.
+func (t *Retired) readFile() (entries page, err error) {
+	if t.store.opts.RetiredFile != "" {
+		err = disk.Load(t.store.opts.FS, t.store.opts.RetiredFile, &entries)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) || len(entries)%retiredEntryBytes != 0 {
+		return nil, nil
+	}
+	return entries, err
 }
 
 // Last returns the counter at which an origin was retired, or zero.

@@ -38,6 +38,8 @@ type Options struct {
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
 	// edit log, so that the store is never durable ahead of it.
 	BeforeFlushed func() error
+	// RetiredFile, if it is not empty, is where Retired.KeepFile keeps one more copy of that table.
+	RetiredFile string
 	// BeforeIngested is lsm.Options.BeforeIngested.
 	BeforeIngested func()
 	// OnLongChain is told of a record that is worth rewriting whole.

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -143,6 +146,36 @@ func TestRelievingTheLogWakesWhoeverWaitsForRoom(t *testing.T) {
 		}
 		if l.Size() > LimitMin {
 			t.Errorf("the log still takes %d bytes", l.Size())
+		}
+	})
+}
+
+func TestAWriterThatWaitsForRoomGoesOnOnceTheDiskReadsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		l := open(t, options(files, LimitMin))
+		files.Before(func(op errorfs.Op) error { // own edits must be read in order to leave the window
+			if op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead {
+				return syscall.EIO
+			}
+			return nil
+		})
+		var done atomic.Bool
+		go func() {
+			for counter := uint64(1); counter <= LimitMin/100; counter++ {
+				e := entry(own, counter)
+				if l.Reserve(t.Context(), len(e.Batch)) != nil || l.Sync(t.Context(), l.Append(e)) != nil {
+					return
+				}
+			}
+			done.Store(true)
+		}()
+		if time.Sleep(time.Minute); done.Load() {
+			t.Fatal("the writer has not waited")
+		}
+		files.Before(nil)
+		if time.Sleep(time.Minute); !done.Load() {
+			t.Error("the writer still waits")
 		}
 	})
 }
