@@ -362,3 +362,4 @@ Its status is `Fixed` or `Open`.
 | [Disks9: a member that has lost every copy of its roster knows only the founders](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Open |
 | [Disks10: some reads wait for a write to the log that has no room](bug-disks10-reads-wait-for-the-log.md) | 2027-01-05 | Open |
 | [Disks11: a member cannot start on a read-only disk whose log is damaged](bug-disks11-read-only-and-damaged.md) | 2027-01-05 | Open |
+| [Disks12: a member says that it is syncing when its disk fails a read](bug-disks12-syncing-for-a-failed-read.md) | 2027-01-05 | Fixed |

@@ -128,6 +128,14 @@ func (in *incarnation) ready() bool {
 	return in.gossip.Ready() && !in.editRecovery.urgent.Load() && !reopens(in.replica.Failure()) && !in.readOnly
 }
 
+// whyUnready is what a client is told once ready has been false. A disk that fails is not catching up.
+func (in *incarnation) whyUnready() error {
+	if failure := in.replica.Failure(); in.readOnly || errors.Is(failure, disk.ErrReadsFail) {
+		return failure
+	}
+	return ErrSyncing
+}
+
 // reopens reports whether a replica that has failed in this way is about to be opened again.
 func reopens(failure error) bool {
 	_, forked := errors.AsType[replica.Forked](failure)

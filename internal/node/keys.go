@@ -14,11 +14,8 @@ import (
 // at the moment after.
 func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 	current := n.incarnation.Load()
-	if failure := current.replica.Failure(); current.readOnly || errors.Is(failure, disk.ErrReadsFail) {
-		return nil, failure
-	}
 	if current.gossip.Greeting.Wait(); !current.ready() {
-		return nil, ErrSyncing
+		return nil, current.whyUnready()
 	}
 	if after == (replica.Session{}) || after.Origin.Member() != n.Self().ID {
 		return current.replica, nil
@@ -28,7 +25,7 @@ func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 	}
 	// The client has seen more here than this disk holds, so the disk is old.
 	if current.gossip.Distrust(after); !current.ready() {
-		return nil, ErrSyncing
+		return nil, current.whyUnready()
 	}
 	return nil, replica.ErrSessionLost
 }

@@ -274,3 +274,21 @@ func TestARetiredOriginThatCannotBeReadIsNotTakenForLostEdits(t *testing.T) {
 		end()
 	})
 }
+
+func TestARequestThatWaitsOutAStartIsToldOfAReadThatFailsMeanwhile(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		retire(c, a)
+		c.Partition(a)
+		a.Backup() // which flushes
+		restart(c, a)
+		check(c, !a.Node().Ready(), "it is not waiting for its neighbour")
+		answer := make(chan error)
+		go func() { _, err := tryRead(c, a, replica.Session{}); answer <- err }()
+		time.Sleep(time.Millisecond)
+		defer a.Disk.FailReads(sim.EveryRead)()
+		_, _ = a.Node().Replica().Origins().Whole(nil)
+		wantError(c, "the read", <-answer, disk.ErrReadsFail)
+	})
+}
