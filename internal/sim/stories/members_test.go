@@ -439,7 +439,7 @@ func TestARemovedMemberSaysThatItHoldsWritesInALogSetAside(t *testing.T) {
 // Its drain is from before it lost its disk, so it names nothing of the first leaver's.
 func TestARemovedMemberSaysThatItHoldsAnEarlierLeaversWrites(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, RepairRate: 8 << 10}, func(c *sim.Cluster) {
+	inBothFormats(t, sim.Config{Members: 3, RepairRate: 8 << 10}, func(c *sim.Cluster) {
 		staying, second, first := abc(c)
 		c.Converge()
 		c.Partition(first)

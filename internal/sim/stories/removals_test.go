@@ -76,6 +76,35 @@ func TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain(t *testing.T)
 	})
 }
 
+// It has no edit of its own to owe, which would raise the condition anyway.
+func TestARemovedMemberSaysThatItHoldsOnlyAnotherRemovedMembersWrite(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		staying, leaving, author := abc(c)
+		witness := c.Members[3]
+		c.Converge()
+		remove(c, staying, leaving, false)()
+		c.Await("it to drain", 10, func() bool { _, drained := staying.Node().Replica().Roster().Drained(leaving.ID); return drained })
+		c.Converge()
+		c.Partition(staying)
+		c.Await("its links to close", sim.ConvergeRounds, func() bool { return has(staying, "no_peers") })
+		author.Put(wagon, "x", nil)
+		c.Converge(leaving, author, witness)
+		author.Wipe()
+		remove(c, witness, author, true)()
+		c.Converge(leaving, witness)
+		witness.Wipe()
+		remove(c, staying, author, true)()
+		c.Await("the removal", 3, remove(c, staying, leaving, false))
+
+		c.Heal()
+		c.Await("the operator to be told", sim.ConvergeRounds, func() bool {
+			check(c, !handedOver(leaving), "it says that its disk may go")
+			return has(staying, "removal_incomplete")
+		})
+	})
+}
+
 func TestARemovedMemberOwesNothingOfOriginsThatHaveSinceBeenRetired(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
