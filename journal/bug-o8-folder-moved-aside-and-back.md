@@ -9,3 +9,6 @@ a lost disk. The folder's own change time was rejected, since `chown` changes th
 
 `TestAFolderThatIsMovedAsideAndBackIsOldIfAnotherWasServedMeanwhile` shows it. It costs one empty file, and needs the member to be able to write beside its `data/`, as the package and the image let it.
 If the member's whole folder goes back, with that file in it, it is [an image](bug-p14-disk-with-no-trace.md).
+
+Release 1.0 does not keep that file up to date. So a member that goes back to it, and changes its data folder there, waits once more when it is upgraded again, since nothing says which folder was the later.
+`depot-lab check --binary` of release 1.0, with `--newer`, can count that wait against the promise about `syncing`.
