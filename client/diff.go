@@ -60,16 +60,33 @@ func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) 
 	}
 	patch := map[string]any{}
 	for name := range is {
-		if changed, err := d.diff(field{f.path + "/" + pointerEscaper.Replace(name), stored[name], was[name], is[name]}); err != nil {
+		path := f.path + "/" + pointerEscaper.Replace(name)
+		changed, err := d.diff(field{path, stored[name], was[name], is[name]})
+		if err != nil {
 			return nil, err
-		} else if changed != nil {
-			patch[name] = changed
+		} else if changed == nil {
+			continue
 		}
+		if other := twin(name, stored, was); other != "" {
+			return nil, fmt.Errorf("%s is stored as %q: %w", path, other, ErrUnseenField)
+		}
+		patch[name] = changed
 	}
 	if len(patch) == 0 && was != nil {
 		return nil, nil
 	}
 	return patch, nil
+}
+
+// twin returns a stored name that the type reads as name, since decoding ignores case, or "".
+// A patch of name would leave that field, and the next read could show it in place of the change.
+func twin(name string, stored, shown map[string]json.RawMessage) string {
+	for other := range stored {
+		if strings.EqualFold(other, name) && other != name && shown[other] == nil {
+			return other
+		}
+	}
+	return ""
 }
 
 // array returns an array that has changed, with the stored text of each element that has not.

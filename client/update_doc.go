@@ -13,6 +13,7 @@ var (
 	// conflicting values the caller was not shown. [Conflict.Patch] resolves one.
 	ErrUnseenConflict = errors.New("the field has conflicting values")
 	// ErrUnseenField says that it would have lost a field that the type does not declare, or a number that it rounds.
+	// A field whose stored name differs only in case from the type's is not declared either.
 	ErrUnseenField = errors.New("the change would lose a part of the value that its type does not hold")
 	// ErrPartial says that the caller would have been shown a part of the document as the whole.
 	ErrPartial = errors.New("the document is too large to read whole")

@@ -74,10 +74,11 @@ type oldWagon struct {
 	Readings       []any
 	Pair           [2]int
 	Defect         defect
+	Status         string
 }
 
 func (w oldWagon) MarshalJSON() ([]byte, error) {
-	fields := map[string]any{"Parts": w.Parts, "Removed": w.Removed, "Bays": w.Bays, "Readings": w.Readings, "Pair": w.Pair}
+	fields := map[string]any{"Parts": w.Parts, "Removed": w.Removed, "Bays": w.Bays, "Readings": w.Readings, "Pair": w.Pair, "Status": w.Status}
 	if w.Defect != (defect{}) {
 		fields["Defect"] = w.Defect
 	}
@@ -90,7 +91,7 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 		hose       = `{"kind":"hose","spare":800}`
 		readings   = `{"at":9007199254740993},{"mass":1.50},9007199254740993`
 		read       = `{"context":"seen","doc":{"Parts":[` + axle + `,` + pads + `,` + hose + `],"Readings":[` + readings + `],
-			"Bays":{"a":{"kind":"door","serial":"D-1"}},"Pair":[1,2,3],"Defect":{"Note":"cracked","photo":"p/991"}}}`
+			"Bays":{"a":{"kind":"door","serial":"D-1"}},"Pair":[1,2,3],"Defect":{"Note":"cracked","photo":"p/991"},"status":"fit"}}`
 	)
 	for name, c := range map[string]struct {
 		change func(*oldWagon)
@@ -115,6 +116,7 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 		"all of them move, and another comes":        {change: func(w *oldWagon) { w.Removed, w.Parts = append(w.Parts, part{}), nil }, err: client.ErrUnseenField},
 		"an entry is renamed":                        {change: func(w *oldWagon) { w.Bays = map[string]part{"b": w.Bays["a"]} }, err: client.ErrUnseenField},
 		"the type holds too few elements":            {change: func(w *oldWagon) { w.Pair[0] = 7 }, err: client.ErrUnseenField},
+		"a name is stored in another case":           {change: func(w *oldWagon) { w.Status = "stopped" }, err: client.ErrUnseenField},
 		"a counter in an array is added to":          {change: func(w *oldWagon) { w.Parts[3].Spare.Add(-4) }, err: client.ErrBadRequest},
 	} {
 		sent := make(chan string, 1)

@@ -38,6 +38,14 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 	}
 }
 
+// The other clients look at their clocks once they have a connection, and fetch has no such moment.
+func TestJavaScriptEndsARetryThatSleptWhateverItsTimeout(t *testing.T) {
+	t.Parallel()
+	project := installPackage(t)
+	run(t, ".", "cp", "testdata/sleep.mjs", project)
+	run(t, project, "node", "sleep.mjs")
+}
+
 func values(u *user) {
 	everyByte := make([]byte, 256)
 	for i := range everyByte {

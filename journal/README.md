@@ -363,3 +363,5 @@ Its status is `Fixed` or `Open`.
 | [Disks10: some reads wait for a write to the log that has no room](bug-disks10-reads-wait-for-the-log.md) | 2027-01-05 | Open |
 | [Disks11: a member cannot start on a read-only disk whose log is damaged](bug-disks11-read-only-and-damaged.md) | 2027-01-05 | Open |
 | [Disks12: a member says that it is syncing when its disk fails a read](bug-disks12-syncing-for-a-failed-read.md) | 2027-01-05 | Fixed |
+| [Clients4: UpdateDoc wrote beside the field that it had read](bug-clients4-name-in-another-case.md) | 2027-01-05 | Fixed |
+| [Clients5: The console and JavaScript could still repeat a write after a sleep](bug-clients5-sleep-while-connecting.md) | 2027-01-05 | Fixed |

@@ -8,6 +8,6 @@
 
 **Fix.** Each client goes by whichever clock has less time left, and looks after the wait. Go and Python look again once they have a connection. `fetch` has no such moment, so JavaScript ends an attempt by both clocks, which it reads every 50 ms.
 
-**Tests.** `pauses` in `TestEveryClientPassesTheSuite`, and `TestAWriteInDoubtIsNotSentOnAConnectionThatWasMadeTooLate`. No test changes a clock.
+**Tests.** `pauses` in `TestEveryClientPassesTheSuite`, and `TestAWriteInDoubtIsNotSentOnAConnectionThatWasMadeTooLate`. Only those of [Clients5](bug-clients5-sleep-while-connecting.md) change a clock.
 
 **Cost.** None. A client cannot recall bytes that it has already handed to its kernel, so a request that the network holds for ten minutes is still beyond it.

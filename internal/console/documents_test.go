@@ -250,3 +250,35 @@ func TestASaveInDoubtIsSentAgainOnlyAsItWasAndOnlyInTime(t *testing.T) {
 	b.press("Load the latest")
 	b.await(`document.querySelector(%q)?.value === "92"`, field("/count")+":enabled")
 }
+
+// The tablet sleeps while the connection is being made, and timers stand still meanwhile.
+func TestASaveInDoubtIsNotSentOnAConnectionThatWasMadeTooLate(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.patch("k", `{"count":100}`)
+	var posts atomic.Int32
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if r.Method == http.MethodPost && posts.Add(1) == 1 {
+			depot.ServeHTTP(httptest.NewRecorder(), r)
+			w.WriteHeader(http.StatusGatewayTimeout)
+			return
+		}
+		depot.ServeHTTP(w, r)
+	})
+	b.open(d.console("view=documents&key=k"))
+	b.press("Add to count")
+	b.replace(field("/count"), "", "-4")
+	b.press("Save 1 field")
+	b.see("[role=alert]", "504")
+	evaluate[bool](b, `((now, send) => Boolean(window.fetch = async (path, options) => {
+		if (options.method) {
+			Date.now = () => now() + 1200e3;
+			await new Promise((wake) => setTimeout(wake, 500));
+		}
+		return send(path, options);
+	}))(Date.now, fetch)`)
+	b.press("Save again")
+	b.await(`/Saved|Load the record to see/.test(document.querySelector(".record [role=status]").textContent)`)
+	if posts.Load() != 1 {
+		t.Error("it was sent again after the depot had forgotten it")
+	}
+}

@@ -6,7 +6,7 @@ export interface ClientOptions {
   token: string;
   /** How long a failing call is tried again: 30 seconds unless given, and five minutes at most. */
   retryForMs?: number;
-  /** The limit on each attempt: 30 seconds unless given. */
+  /** The limit on each attempt: 30 seconds unless given, and two minutes at most for a write that may have been made already. */
   timeoutMs?: number;
   /** Replaces the global fetch, for instance with one that trusts the cluster's authority. */
   fetch?: typeof fetch;
@@ -23,6 +23,9 @@ export interface Call {
 // A replica remembers an idempotency key for ten minutes. Retrying for half of
 // that leaves room for a last attempt that is slow to arrive.
 const retryForMaxMs = 300_000;
+
+// An attempt that repeats a write in doubt must end within the other half, whatever the timeout.
+const repeatMaxMs = 120_000;
 
 // A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
 const streamSilenceMs = 45_000;
@@ -106,7 +109,7 @@ export class Transport {
     const left = countdown(Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
     for (let failures = 0, inDoubt = false; ; failures++) {
       try {
-        return await this.#attempt(call);
+        return await this.#attempt(call, Math.min(this.#options.timeoutMs ?? 30_000, key && inDoubt ? repeatMaxMs : Infinity));
       } catch (thrown) {
         const error = this.#explain(thrown);
         inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared
@@ -124,8 +127,8 @@ export class Transport {
   }
 
   /** Makes one attempt. A timer stands still while a tablet sleeps, so it would let a connection that is made after that carry the write. */
-  async #attempt(call: Call) {
-    const [left, limit] = [countdown(this.#options.timeoutMs ?? 30_000), new AbortController()];
+  async #attempt(call: Call, timeoutMs: number) {
+    const [left, limit] = [countdown(timeoutMs), new AbortController()];
     const clock = setInterval(() => left() > 0 || limit.abort(new Error("the attempt timed out")), clockCheckMs);
     try {
       const response = await this.#send(call, limit.signal);

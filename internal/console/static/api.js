@@ -8,6 +8,9 @@ const answerPatienceMs = 30_000;
 // A depot remembers a write for ten minutes. Half of that leaves room for an attempt that is slow to arrive.
 const resendForMs = 300_000;
 
+// An attempt looks at the clock this often, which is sooner than a network comes back after a sleep.
+const clockCheckMs = 50;
+
 // A browser resolves these two keys in a path, however they are escaped.
 const isPathless = (key) => key === "." || key === "..";
 
@@ -39,12 +42,16 @@ class Write {
   async send() {
     if (this.forgotten) throw new Refusal("outcome_unknown", "It is too late to send this again: the depot might make it twice.");
     const headers = { "Idempotency-Key": this.#id, "Idempotency-First-Attempt": this.inDoubt ? "" : this.drawnAfter };
+    const late = new AbortController(); // the tablet may also sleep while the connection is being made
+    const clock = setInterval(() => this.forgotten && late.abort(), clockCheckMs);
     try {
-      await this.client.call("/v1/batch", { method: "POST", body: this.body, headers });
+      await this.client.call("/v1/batch", { method: "POST", body: this.body, headers, signal: late.signal });
     } catch (error) {
       // The depot makes session_lost, and any other 503, without looking for an attempt that the browser has repeated.
       this.inDoubt ||= error.code === "session_lost" || !(error.status < 500 || error.code === "disk_full");
       throw error;
+    } finally {
+      clearInterval(clock);
     }
   }
 }
