@@ -299,7 +299,7 @@ Its status is `Fixed` or `Open`.
 | [C8: Copies hide a fork, and each side drops the other's write](bug-c8-copies-hide-a-fork.md) | 2027-01-05 | Fixed |
 | [C9: A rename drops the only good copy of unsent writes](bug-c9-rename-drops-the-log.md) | 2027-01-05 | Fixed |
 | [R1: One large write could stop all of a depot's edits on a slow line](bug-r1-large-write-slow-line.md) | 2027-01-05 | Fixed |
-| [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Fixed |
+| [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Open |
 | [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |
 | [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |
 | [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |
@@ -330,7 +330,7 @@ Its status is `Fixed` or `Open`.
 | [K13: `import --skip-existing` left out a value of the file](bug-k13-skip-existing.md) | 2027-01-05 | Fixed |
 | [O15 D6: Import stopped for good at a document that export wrote](bug-o15-export-that-import-refuses.md) | 2027-01-05 | Fixed |
 | [Clients1: `depot verify` misjudged some documents](bug-clients1-verify-of-documents.md) | 2027-01-05 | Fixed |
-| [Clients2: A token that cannot read could find a count](bug-clients2-write-only-token-reads-counts.md) | 2027-01-05 | Fixed |
+| [Clients2: A token that cannot read could find a count](bug-clients2-write-only-token-reads-counts.md) | 2027-01-05 | Open |
 | [Clients3: The example archive missed some removals](bug-clients3-archive-misses-removals.md) | 2027-01-05 | Fixed |
 | [Forks1: A fork is missed or misplaced if no member in reach has its trail](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Open |
 | [Forks2: Damage after a rename uncovers trails and queue entries under their old names](bug-forks2-old-names-uncovered.md) | 2027-01-05 | Fixed |
@@ -365,3 +365,4 @@ Its status is `Fixed` or `Open`.
 | [Disks12: a member says that it is syncing when its disk fails a read](bug-disks12-syncing-for-a-failed-read.md) | 2027-01-05 | Fixed |
 | [Clients4: UpdateDoc wrote beside the field that it had read](bug-clients4-name-in-another-case.md) | 2027-01-05 | Fixed |
 | [Clients5: The console and JavaScript could still repeat a write after a sleep](bug-clients5-sleep-while-connecting.md) | 2027-01-05 | Fixed |
+| [Clients6: Export writes more siblings than an import takes](bug-clients6-more-siblings-than-import-takes.md) | 2027-01-05 | Open |

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
@@ -181,6 +182,23 @@ func TestAWriteOnlyTokenCannotFindACountByWhatOverflows(t *testing.T) {
 	scanner.patch("high", probe).is(200)
 	scanner.patch("high", probe).is(200)
 	d.doc("high").shows(`{"n":18446744073709551515}`)
+}
+
+func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {
+	bugtest.ExpectFailure(t, "Clients2", `its context tells`, func(t *testing.T) {
+		d := running(t)
+		scanner := d.as(d.sign(d.authority.NewGrant(token.Write)))
+		const probe = 9223372036854775707 // which overflows a sum of over 100
+		spellsProbe := func(sum int) bool {
+			key := fmt.Sprint(sum)
+			d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, sum)).is(200)
+			context, _ := base64.RawURLEncoding.DecodeString(scanner.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, probe)).is(200).Context)
+			return bytes.Contains(context, binary.AppendVarint(nil, probe))
+		}
+		if spellsProbe(100) != spellsProbe(101) {
+			t.Error("its context tells a sum of 100 from one of 101")
+		}
+	})
 }
 
 func TestSourcesSayWhoLastWroteEachField(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
 )
 
 var parallel = Options{Parallel: 4}
@@ -246,4 +247,21 @@ func TestExportRefusesByNameWhatAnImportCouldNotWrite(t *testing.T) {
 	depot, rest := startMember(t).client(t), strings.Fields(out.String())
 	mustImport(t, depot, rest, parallel, Tally{Imported: 1})
 	wantExport(t, depot, []string{`{"key":"full","doc":` + full + `}`})
+}
+
+// No one member can be made to hold more siblings than it allows, so its scan is stood in for.
+func TestEverySiblingThatExportWritesCanBeImported(t *testing.T) {
+	bugtest.ExpectFailure(t, "Clients6", `line 17, of crowded`, func(t *testing.T) {
+		m := member{API: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/kv" {
+				io.WriteString(w, `{"items":[]}`)
+				return
+			}
+			io.WriteString(w, `{"items":[{"key":"crowded","siblings":[`+strings.Repeat(`{"value":"v"},`, 16)+`{"value":"v"}]}]}`)
+		})}
+		var out strings.Builder
+		if _, err := Export(t.Context(), m.client(t), "", &out); err == nil || !strings.Contains(err.Error(), "crowded") {
+			mustImport(t, startMember(t).client(t), strings.Fields(out.String()), parallel, Tally{Imported: 17})
+		}
+	})
 }

@@ -8,10 +8,13 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"depotledger.example/depot/internal/bugtest"
 )
 
 func bufferConn(stream *bytes.Buffer) *Conn {
@@ -124,6 +127,36 @@ func TestFewHugeFramesAreHeldAtOnceAndASlowOneKeepsNoneOut(t *testing.T) {
 		if time.Sleep(2 * timeout); held.Load() != 3*hugeMax {
 			t.Errorf("only %d have come", held.Load())
 		}
+	})
+}
+
+// Each peer sends all but the end of a huge frame, and then a byte now and again.
+func TestManySlowPeersHoldNoMoreMemoryThanAFew(t *testing.T) {
+	bugtest.ExpectFailure(t, "Transfers2", `the bytes of 16 huge frames are held`, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const peers, frameBytes, slowBytes = 16, 5 << 20, 100
+			var e Endpoint
+			frame := append(binary.AppendUvarint([]byte{1}, frameBytes), make([]byte, frameBytes-slowBytes)...)
+			var running sync.WaitGroup
+			for range peers {
+				c, far := e.pipe(t)
+				running.Go(func() { _, _, _ = c.Receive(frameBytes); c.Close() })
+				running.Go(func() {
+					_, err := far.Write(frame)
+					for i := 0; i < slowBytes && err == nil; i++ {
+						time.Sleep(timeout / 2)
+						_, err = far.Write([]byte{0})
+					}
+				})
+			}
+			time.Sleep(peers * timeout)
+			var memory runtime.MemStats
+			runtime.GC()
+			if runtime.ReadMemStats(&memory); memory.HeapAlloc > 4*hugeMax*frameBytes {
+				t.Errorf("the bytes of %d huge frames are held: %d MiB", e.Traffic.Received.Load()/(frameBytes-slowBytes), memory.HeapAlloc>>20)
+			}
+			running.Wait()
+		})
 	})
 }
 

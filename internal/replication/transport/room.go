@@ -8,7 +8,7 @@ import (
 // A member takes in hugeMax frames of over hugeBytes at a time. The rest wait in their senders' sockets.
 const hugeBytes, hugeMax = 2 << 20, 2
 
-// A room bounds the memory that one member's huge frames take, since each is held whole, and twice while it is decoded.
+// A room keeps down the memory that one member's huge frames take, since each is held whole, and twice while it is decoded.
 type room struct {
 	once   sync.Once
 	places chan struct{}
