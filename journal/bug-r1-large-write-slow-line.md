@@ -16,7 +16,7 @@ Inwards, the depot took each silence for a fault and asked one more neighbour fo
 With real members behind a router, the 5 MiB crossed in 190 s, where one copy needs 42. Inwards, nine writes of 1 MiB took 38 to 82 s, where one copy needs 33.
 With the first rule alone, two of six had not come after 150 s.
 
-**Tests.** `TestALargeWriteLeavesADepotOnASlowLine`, `TestAMemberWhoseLineIsFullOfALargeFrameAsksNobodyElseForIt` and `TestALineThatHasLostASlowFrameIsPatientWithTheNext`.
+**Tests.** `TestALargeWriteLeavesADepotOnASlowLine`, which needs either the first rule or the third, `TestALargeWriteThatEveryLinkHasLostGoesAgainToFewAtOnce`, `TestAMemberWhoseLineIsFullOfALargeFrameAsksNobodyElseForIt` and `TestALineThatHasLostASlowFrameIsPatientWithTheNext`.
 
 **Cost, and what is left.** The first attempt still goes to all at once, so that a healthy member never waits, and a slow line carries some four copies. A real cut still loses the frame, so a line must stay up for as long as one batch takes.
 To resume within a batch would need a new kind of frame. A second cut within five minutes, in the middle of a slow frame, takes 30 s to notice.

@@ -95,6 +95,37 @@ func TestALargeWriteLeavesADepotOnASlowLine(t *testing.T) {
 	})
 }
 
+// Each neighbour has a line of its own here, so that who is sent the write does not depend on who silences whom.
+func TestALargeWriteThatEveryLinkHasLostGoesAgainToFewAtOnce(t *testing.T) {
+	t.Parallel()
+	const photoBytes, rate, rounds = 512 << 10, 20 << 10, 15
+	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
+		remote, others := c.Members[0], c.Members[1:]
+		settle(c)
+		for _, m := range others {
+			c.Net.Shape(remote, m, sim.Delay, rate)
+		}
+		photo := make([]byte, photoBytes)
+		rand.Read(photo)
+		remote.Put(wagon, string(photo), nil)
+		c.Rounds(2)
+		before := map[*sim.Member]int64{}
+		for _, m := range others {
+			c.Net.Reset(remote, m)
+			before[m] = c.Net.Sent(remote, m)
+		}
+		c.Rounds(rounds)
+		served := 0
+		for _, m := range others {
+			if c.Net.Sent(remote, m)-before[m] > photoBytes/8 {
+				served++
+			}
+		}
+		check(c, served > 0 && served <= len(others)/2, "it is going to %d neighbours at once", served)
+		c.Await("it to spread", sim.ConvergeRounds+2*photoBytes/rate, func() bool { return c.Level() })
+	})
+}
+
 // An offer goes by the average record, which is tiny here.
 func TestAStateDeltaThatOutgrowsItsOfferDoesNotFillTheDiskOverAndOver(t *testing.T) {
 	t.Parallel()
