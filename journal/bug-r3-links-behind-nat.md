@@ -10,4 +10,4 @@
 
 **Test.** `TestEveryDepotThatCanReachOnlyTheHubGetsALink`, in both directions.
 
-**Cost.** A hub has a link for each member that depends on it, and sends every edit down each. A hub that must do the calling finds one member a round. It closes a bridge after 60 rounds and dials it again, so more than 60 such members take turns.
+**Cost.** A hub has a link for each member that depends on it, and sends every edit down each. A hub that must do the calling finds one member a round, so 39 depots took 46 rounds to agree after its restart. It closes a bridge after 60 rounds and [dials it again](bug-transfers5-needed-bridge-closed.md).

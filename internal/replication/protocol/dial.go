@@ -13,9 +13,16 @@ type dialer struct {
 	members, neighbours []causal.MemberID
 	// untried is the rest of one pass over the members, in random order.
 	untried []causal.MemberID
+	lapsed  []lapsed
 	dueAt   time.Time
 	rounds  int
 	alone   int // how many it tried last round, with no link at all
+}
+
+// A lapsed bridge has been closed for its age. Whether it was needed shows only once the routes have settled.
+type lapsed struct {
+	peer causal.MemberID
+	at   time.Time
 }
 
 // stranger reports whether a member is no neighbour in the overlay, so that a link to it is a bridge.
@@ -44,6 +51,7 @@ func (d *dialer) look() {
 			c.ready.Dial = append(c.ready.Dial, n)
 		}
 	}
+	d.remakeBridges()
 	fresh := d.closeBridges(missing)
 	if len(c.links) > 0 {
 		d.alone = 0
@@ -78,9 +86,26 @@ func (d *dialer) closeBridges(missing int) (fresh int) {
 	outlived := func(l *link) bool { return c.now.Sub(l.opened) > c.BridgeLife }
 	if i := slices.IndexFunc(bridges, outlived); i >= 0 && len(bridges) > missing {
 		c.ready.Close = append(c.ready.Close, bridges[i].peer)
-		d.untried = append(d.untried, bridges[i].peer) // first to be tried, if it was needed
+		d.lapsed = append(d.lapsed, lapsed{bridges[i].peer, c.now})
 	}
 	return fresh
+}
+
+// remakeBridges dials the peers of lapsed bridges that there proves to be no other way to.
+func (d *dialer) remakeBridges() {
+	c := d.c
+	d.lapsed = slices.DeleteFunc(d.lapsed, func(b lapsed) bool { return c.now.Sub(b.at) > c.BridgeTrial })
+	for _, b := range d.lapsed {
+		if d.cutOff(b.peer) {
+			c.ready.Dial = append(c.ready.Dial, b.peer)
+		}
+	}
+}
+
+// cutOff reports whether m is a member, and a stranger, that there is no link or route to.
+func (d *dialer) cutOff(m causal.MemberID) bool {
+	_, reachable := d.c.routes.To(m)
+	return !reachable && d.c.link(m) == nil && d.stranger(m) && slices.Contains(d.members, m)
 }
 
 // search dials up to tries strangers that there is no route to.
@@ -91,8 +116,7 @@ func (d *dialer) search(tries int) {
 		c.rand.Shuffle(len(d.untried), func(i, j int) { d.untried[i], d.untried[j] = d.untried[j], d.untried[i] })
 	}
 	for ; tries > 0 && len(d.untried) > 0; d.untried = d.untried[:len(d.untried)-1] {
-		m := d.untried[len(d.untried)-1]
-		if _, reachable := c.routes.To(m); !reachable && c.link(m) == nil && d.stranger(m) && slices.Contains(d.members, m) {
+		if m := d.untried[len(d.untried)-1]; d.cutOff(m) {
 			c.ready.Dial = append(c.ready.Dial, m)
 			tries--
 		}

@@ -205,3 +205,28 @@ func TestEveryDepotThatCanReachOnlyTheHubGetsALink(t *testing.T) {
 		})
 	}
 }
+
+// Only the hub can call. It closes each bridge when that is old, to see whether there is another way by now.
+func TestABridgeThatIsClosedForItsAgeIsMadeAgainAtOnceIfItWasNeeded(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 20, Memory: tinyMemory}, func(c *sim.Cluster) {
+		hub, depots := c.Members[0], c.Members[1:]
+		for i, m := range depots {
+			for _, other := range depots[:i] {
+				c.Net.Cut(m, other)
+			}
+		}
+		behindNAT(c, hub)
+		c.Await("its links", 2*sim.ConvergeRounds, func() bool { return hub.Status().Neighbours == len(depots) })
+		away := map[*sim.Member]int{}
+		for range 150 {
+			c.Rounds(1)
+			for _, m := range depots {
+				if away[m]++; m.Status().Neighbours > 0 {
+					away[m] = 0
+				}
+				check(c, away[m] <= 3, "%s has had no link for %d rounds", m, away[m])
+			}
+		}
+	})
+}
