@@ -367,3 +367,4 @@ Its status is `Fixed` or `Open`.
 | [Clients5: The console and JavaScript could still repeat a write after a sleep](bug-clients5-sleep-while-connecting.md) | 2027-01-05 | Fixed |
 | [Clients6: Export writes more siblings than an import takes](bug-clients6-more-siblings-than-import-takes.md) | 2027-01-05 | Open |
 | [Transfers5: A needed bridge was closed, and not made again for many rounds](bug-transfers5-needed-bridge-closed.md) | 2027-01-05 | Fixed |
+| [Forks3: Edit recovery drops another life's writes that it cannot judge at once](bug-forks3-recovery-before-the-trails.md) | 2027-01-05 | Fixed |

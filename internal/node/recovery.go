@@ -32,6 +32,7 @@ type editRecovery struct {
 	levelRounds int  // in which no neighbour had own edits to bring
 	pause       int  // rounds until the next pass, unless the node has caught up since the last
 	caughtUp    bool // as of the last pass
+	doubts      bool // the last pass could not go on without the neighbours' trails
 	remains     []*wal.Remains
 }
 
@@ -61,20 +62,21 @@ func (f *folder) noteLogHeld(r *replica.Replica) error {
 func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	s := &current.editRecovery
 	defer s.discard(ctx, current.replica)
-	if len(s.logs) == 0 || n.folder.nodeState.Get().Refill {
+	if len(s.logs) == 0 || n.folder.nodeState.Get().Refill || s.doubts && current.replica.Trails().Unsettled() {
 		return
 	}
 	if s.pause--; current.gossip.LevelOnOwnEdits() {
 		s.levelRounds++
 	}
 	caughtUp := current.gossip.Ready()
-	pass := recoveryPass{ctx: ctx, replica: current.replica, salvage: current.replica.NewSalvage(), self: n.Self().ID, remake: caughtUp || s.levelRounds > recoveryRounds}
+	pass := recoveryPass{ctx: ctx, replica: current.replica, logs: s.logs, self: n.Self().ID, remake: caughtUp || s.levelRounds > recoveryRounds}
 	wanted := !s.begun || caughtUp || pass.remake && s.unfinished.Load()
 	if !wanted || s.pause > 0 && caughtUp == s.caughtUp {
 		return
 	}
-	remains, err := pass.run(s.logs)
-	if passing(err) || ctx.Err() != nil {
+	pass.salvage = current.replica.NewSalvage(pass.eachOwn, !s.acceptStale && len(current.replica.Roster().Members()) > 1)
+	remains, err := pass.run()
+	if s.doubts = errors.Is(err, replica.ErrAwaitsTrails); s.doubts || passing(err) || ctx.Err() != nil {
 		return // next round
 	}
 	if err = errors.Join(err, pass.refused); err != nil {
@@ -130,6 +132,7 @@ func (s *editRecovery) discard(ctx context.Context, r *replica.Replica) {
 type recoveryPass struct {
 	ctx     context.Context
 	replica *replica.Replica
+	logs    []wal.Quarantined
 	self    causal.MemberID
 	salvage *replica.Salvage
 	remake  bool
@@ -142,8 +145,8 @@ type recoveryPass struct {
 }
 
 // run returns what is left of the logs, unless it could not read them to their ends.
-func (s *recoveryPass) run(logs []wal.Quarantined) (all []*wal.Remains, _ error) {
-	for _, log := range logs {
+func (s *recoveryPass) run() (all []*wal.Remains, _ error) {
+	for _, log := range s.logs {
 		remains, err := log.Recover(s.putBack)
 		if err != nil {
 			return nil, err
@@ -151,6 +154,22 @@ func (s *recoveryPass) run(logs []wal.Quarantined) (all []*wal.Remains, _ error)
 		all = append(all, remains)
 	}
 	return all, nil
+}
+
+// eachOwn visits the batches that putBack will place.
+func (s *recoveryPass) eachOwn(visit func(causal.Batch) error) error {
+	for _, log := range s.logs {
+		_, err := log.Recover(func(_ wal.Entry, b causal.Batch) error {
+			if b.Retires() || b.First.Origin.Member() != s.self {
+				return nil
+			}
+			return visit(b)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *recoveryPass) covers(d causal.Dot) (covered bool) {

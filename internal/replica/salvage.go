@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,9 +15,25 @@ import (
 // replica may have their dots from its other life, so it goes by their marks. Such a batch comes back under another name (R15).
 type Salvage struct {
 	r *Replica
+	// batches visits them all again. patient says that there are neighbours to wait for.
+	batches func(visit func(causal.Batch) error) error
+	patient bool
+	// doubts is nil until a batch could not be judged, and those after it have been looked at.
+	doubts map[causal.Origin]doubt
 	// renamed has, for each origin whose latest batches are of another branch than has its name here, what that branch is called.
 	renamed map[causal.Origin]*salvagedBranch
 }
+
+// A doubt is about an origin's batches after the last that the replica is known to have.
+type doubt struct {
+	first  uint64 // counter
+	parted bool   // a later one is of another branch, which is taken to begin at first, as in a meeting
+}
+
+// ErrAwaitsTrails says that a pass must be made again, once the trails are no longer Unsettled.
+var ErrAwaitsTrails = errors.New("some recovered edits cannot be told from another life's until the gaps in the trails have been filled")
+
+var errUnsurveyed = errors.New("only the later batches can say which branch this is of")
 
 type salvagedBranch struct {
 	fork      causal.Fork
@@ -29,8 +46,10 @@ type salvagedDocument struct {
 	made [][]byte // its corrections so far
 }
 
-// NewSalvage begins a pass.
-func (r *Replica) NewSalvage() *Salvage { return &Salvage{r, map[causal.Origin]*salvagedBranch{}} }
+// NewSalvage begins a pass over some batches. If it is patient, it gives up no batch that the neighbours' trails may yet speak for.
+func (r *Replica) NewSalvage(batches func(visit func(causal.Batch) error) error, patient bool) *Salvage {
+	return &Salvage{r: r, batches: batches, patient: patient, renamed: map[causal.Origin]*salvagedBranch{}}
+}
 
 // A Salvaged batch is one as it must be put back.
 type Salvaged struct {
@@ -44,17 +63,65 @@ type Salvaged struct {
 
 // Place is given the batches in order. It may change what they point to.
 func (s *Salvage) Place(ctx context.Context, b causal.Batch) (Salvaged, error) {
+	placed, err := s.place(ctx, b)
+	if !errors.Is(err, errUnsurveyed) {
+		return placed, err
+	} else if err := s.survey(ctx); err != nil {
+		return Salvaged{}, err
+	}
+	return s.place(ctx, b)
+}
+
+// survey finds the doubts. A batch that the replica has speaks for all before it, since its hash takes those in.
+func (s *Salvage) survey(ctx context.Context) error {
+	r, doubts, seen := s.r, map[causal.Origin]doubt{}, causal.Clock{}
+	unsettled := r.trails.Unsettled() // first, since they may be filled meanwhile
+	err := s.batches(func(b causal.Batch) error {
+		made := b.Original(0)
+		if seen.Covers(made) { // more than one file may have it
+			return nil
+		} else if err := r.lock.Lock(ctx); err != nil {
+			return err
+		}
+		defer r.lock.Unlock()
+		seen.Raise(made)
+		d, doubted := doubts[made.Origin]
+		_, renamed := s.renamedBy(b)
+		switch finding := s.finding(b); {
+		case finding == causal.Common || renamed:
+			delete(doubts, made.Origin)
+		case finding == causal.Parted && doubted:
+			doubts[made.Origin] = doubt{d.first, true}
+		case finding == causal.Unknown && !doubted && r.history.Covers(made):
+			doubts[made.Origin] = doubt{first: made.Counter}
+		}
+		return nil
+	})
+	if s.doubts = doubts; err == nil && len(doubts) > 0 && unsettled && s.patient {
+		return ErrAwaitsTrails
+	}
+	return err
+}
+
+func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 	r := s.r
 	if err := r.lock.Lock(ctx); err != nil {
 		return Salvaged{}, err
 	}
 	defer r.lock.Unlock()
-	placed := Salvaged{Batch: b, Had: s.recognise(b)}
-	if branch := s.renamed[b.Original(0).Origin]; branch != nil {
+	finding, made := s.finding(b), b.Original(0)
+	if finding == causal.Unknown && r.history.Covers(made) && s.renamed[made.Origin] == nil {
+		if s.doubts == nil {
+			return Salvaged{}, errUnsurveyed
+		}
+		finding = s.presume(made)
+	}
+	placed := Salvaged{Batch: b, Had: s.recognise(b, finding)}
+	if branch := s.renamed[made.Origin]; branch != nil {
 		s.rename(&placed, branch)
 		if !placed.Had && r.history.Covers(placed.Of) {
 			if placed.Had = true; s.judge(placed.Batch, placed.Of) == causal.Parted {
-				return placed, fmt.Errorf("a third life of this machine has used the dot %s", b.Original(0))
+				return placed, fmt.Errorf("a third life of this machine has used the dot %s", made)
 			}
 		}
 	}
@@ -73,28 +140,60 @@ func (s *Salvage) loosen(b causal.Batch) {
 	}
 }
 
-// recognise reports whether the replica has b under its own name, or by a rename. It notes which branch the log is on.
-func (s *Salvage) recognise(b causal.Batch) bool {
+// finding says whether b is of the branch that has its name here.
+func (s *Salvage) finding(b causal.Batch) causal.Finding {
 	r, made := s.r, b.Original(0)
-	parted := r.history.Readiness(b) != causal.Early && !r.history.Covers(made) && !r.branches.admits(b)
-	if r.history.Covers(made) {
-		finding := s.judge(b, made)
-		if parted = finding == causal.Parted; finding == causal.Common {
-			delete(s.renamed, made.Origin)
-		} else if finding == causal.Unknown && s.renamed[made.Origin] == nil {
-			r.branches.Doubt(causal.Dot{Origin: made.Origin, Counter: made.Counter - 1})
+	if !r.history.Covers(made) {
+		if r.history.Readiness(b) != causal.Early && !r.branches.admits(b) {
+			return causal.Parted
 		}
+		return causal.Unknown
 	}
-	for _, f := range r.branches.forks {
-		if f.Doubles(made) && r.history.Delivered(f.Dot(made)) && s.judge(b, f.Dot(made)) == causal.Common {
-			s.follow(f)
-			return true
-		}
+	finding := s.judge(b, made)
+	// What showed the fork to an earlier pass may have been replaced by what that put back.
+	if twin := (causal.Dot{Origin: made.Origin.Twin(), Counter: made.Counter}); finding == causal.Unknown && r.history.Covers(twin) && s.judge(b, twin) == causal.Common {
+		return causal.Parted
 	}
-	if parted && s.renamed[made.Origin] == nil {
+	return finding
+}
+
+// presume stands in for the finding of a batch that only the survey speaks for.
+func (s *Salvage) presume(made causal.Dot) causal.Finding {
+	switch d, doubted := s.doubts[made.Origin]; {
+	case !doubted || made.Counter < d.first:
+	case d.parted:
+		return causal.Parted
+	default:
+		s.r.branches.Doubt(causal.Dot{Origin: made.Origin, Counter: d.first - 1})
+	}
+	return causal.Unknown
+}
+
+// recognise reports whether the replica has b under its own name, or by a rename. It notes which branch the log is on.
+func (s *Salvage) recognise(b causal.Batch, finding causal.Finding) bool {
+	made := b.Original(0)
+	if finding == causal.Common {
+		delete(s.renamed, made.Origin)
+	}
+	if f, renamed := s.renamedBy(b); renamed {
+		s.follow(f)
+		return true
+	}
+	if finding == causal.Parted && s.renamed[made.Origin] == nil {
 		s.follow(causal.Fork{Origin: made.Origin, Common: s.firstOfTwin(made) - 1, As: made.Origin.Twin()})
 	}
-	return r.history.Covers(made) && s.renamed[made.Origin] == nil
+	return s.r.history.Covers(made) && s.renamed[made.Origin] == nil
+}
+
+// renamedBy returns the fork under whose new name the replica has b, if there is one.
+func (s *Salvage) renamedBy(b causal.Batch) (causal.Fork, bool) {
+	made := b.Original(0)
+	for _, f := range s.r.branches.forks {
+		if f.Doubles(made) && s.r.history.Delivered(f.Dot(made)) && s.judge(b, f.Dot(made)) == causal.Common {
+			return f, true
+		}
+	}
+	return causal.Fork{}, false
 }
 
 func (s *Salvage) follow(f causal.Fork) {
@@ -113,9 +212,13 @@ func (s *Salvage) firstOfTwin(d causal.Dot) uint64 {
 	return d.Counter
 }
 
-// judge says whether b is what has come under a dot, by the trails or else by its first key's record.
+// judge says whether b is what has come under a dot, by the trails, or else by its origin's head or its first key's record.
 func (s *Salvage) judge(b causal.Batch, d causal.Dot) causal.Finding {
-	if finding := s.r.marks.judge(d, b.Mark()); finding != causal.Unknown {
+	finding := s.r.marks.judge(d, b.Mark())
+	if finding == causal.Unknown && s.r.history.Clock[d.Origin]-d.Counter < uint64(len(b.Edits)) {
+		finding = s.r.branches.digests[d.Origin].Link().Judge(b.Mark())
+	}
+	if finding != causal.Unknown {
 		return finding
 	}
 	switch s.r.marks.held(b.Edits[0].Key, d) {

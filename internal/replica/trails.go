@@ -128,6 +128,13 @@ func (t *Trails) Awaited(neighbours bool) bool {
 	return damaged || neighbours && t.owed.Load() != t.asked.Load() && t.r.writer.hashes()
 }
 
+// Unsettled reports whether the trails may yet have more than they do, however long the neighbours take to answer.
+func (t *Trails) Unsettled() bool {
+	damaged := t.Awaited(false)
+	_, owed := t.Owed()
+	return damaged || owed
+}
+
 // EndSearch says that the neighbours have been asked, and whether that is the end of it.
 func (t *Trails) EndSearch(ctx context.Context, search uint64, settled bool) error {
 	r := t.r

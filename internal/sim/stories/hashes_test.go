@@ -161,7 +161,16 @@ func TestAForkIsFoundThoughThePeersTablesWereRepaired(t *testing.T) {
 	})
 }
 
-// shortTrail has c take the first life's edits from b, by a state delta of so many origins that it has room for only the end
+// crowdTrails gives a member so many origins that a state delta from it has room for only the end of each one's trail.
+func crowdTrails(c *sim.Cluster, m *sim.Member) {
+	for i := range 1000 {
+		batch := causal.Batch{First: causal.Dot{Origin: replica.DrawOrigin(m.ID), Counter: 1}, Edits: []causal.Edit{{Key: key(1000 + i), Value: []byte("x")}}}
+		_, err := m.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
+		c.Must(err)
+	}
+}
+
+// shortTrail has c take the first life's edits from b, by a state delta that has room for only the end
 // of that life's trail. The second life has restarted, and is left cut off. If slow, c is slow to fetch the rest.
 func shortTrail(c *sim.Cluster, slow bool) {
 	a, b, newcomer := abc(c)
@@ -182,11 +191,7 @@ func shortTrail(c *sim.Cluster, slow bool) {
 	a.Put("second life", "x", nil)
 	a.PowerCut()
 	a.Start()
-	for i := range 1000 {
-		batch := causal.Batch{First: causal.Dot{Origin: replica.DrawOrigin(b.ID), Counter: 1}, Edits: []causal.Edit{{Key: key(1000 + i), Value: []byte("x")}}}
-		_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
-		c.Must(err)
-	}
+	crowdTrails(c, b)
 	fill(b, 2000, 400) // so that its log has none of those
 	c.Net.Mend(b, newcomer)
 	for began, last := time.Now(), b.Clock(); !newcomer.Clock().CoversAll(last); c.Sleep(time.Millisecond) {
@@ -251,6 +256,58 @@ func TestAForkIsFoundThoughNoMemberInReachHasItsTrail(t *testing.T) {
 			c.Rounds(4 * sim.ConvergeRounds)
 			mend(c)
 			newcomer.Want("second life", "x")
+		})
+	})
+}
+
+// loseTheOnlyTrail has a add 10 while it is cut off, and then 100 in its first life. That reaches only b, whose
+// log drops it, and whose trails are then damaged. The second life adds nothing, writes a key, and is left cut off.
+func loseTheOnlyTrail(c *sim.Cluster) {
+	a, b := c.Members[0], c.Members[1]
+	settle(c)
+	isolate(c, a)
+	a.Patch(wagon, `{"km":{"$inc":10}}`, nil)
+	snapshot := a.Snapshot()
+	c.Heal()
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	fill(a, 0, 400)
+	forgetLogs(c, b)
+	isolate(c, a)
+
+	b.Disk.Flip(storeFiles(b)[1].Path, 3) // only the records take more room
+	scrub(c, b)
+	c.Rounds(3)
+	_, owed := b.Node().Replica().Trails().Owed()
+	check(c, owed && sound(b), "the damage was not to the trails alone")
+	a.Revert(snapshot)
+	a.Put("second life", "acknowledged", nil)
+}
+
+func TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `"km":120`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			loseTheOnlyTrail(c)
+			mend(c)
+			c.Members[1].Want("second life", "acknowledged")
+			c.Members[1].WantDoc(wagon, `{"km":110}`)
+		})
+	})
+}
+
+func TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `"second life" at b is \[\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			loseTheOnlyTrail(c)
+			a.PowerCut()
+			damageStore(c, a)
+			a.Start()
+			c.Heal()
+			c.Rounds(3 * sim.ConvergeRounds)
+			c.Converge()
+			c.Members[1].Want("second life", "acknowledged")
 		})
 	})
 }

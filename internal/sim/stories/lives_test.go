@@ -54,6 +54,57 @@ func TestRecoveryKeepsTheWritesOfAResumedMachine(t *testing.T) {
 	}
 }
 
+// The state delta that refills the machine lacks the start of its first life's trail, which the neighbours then send slowly.
+func TestRecoveryWaitsForTheTrailsThatTellTwoLivesApart(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed, RetireAfter: 10_000}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		fill(a, 0, 4000)
+		c.Converge()
+		c.Partition(a)
+		crowdTrails(c, b)
+		a.Revert(snapshot)
+		a.Put("second life", "acknowledged", nil)
+		a.PowerCut()
+		damageStore(c, a)
+		a.Options.RepairRate = 2 << 10
+		a.Start()
+		c.Heal()
+		c.Await("the machine to answer", 10*sim.ConvergeRounds, func() bool { return a.Node().Ready() })
+		a.Want("second life", "acknowledged")
+		mend(c)
+		b.Want("second life", "acknowledged")
+	})
+}
+
+// Nobody has the trails any more. Only the second life's last write shows the fork, since the value that it replaced is still there.
+func TestRecoveryKeepsTheWritesThatPrecedeTheFirstSignOfAFork(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		seen := a.Put(wagon, "common", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		fill(a, 0, 30)
+		forgetTrails(c, b, other)
+		c.Partition(a)
+		a.Revert(snapshot)
+		a.Put("a new key", "acknowledged", nil)
+		a.Put(wagon, "second life", seen)
+		a.PowerCut()
+		damageStore(c, a)
+		a.Start()
+		c.Heal()
+		c.Rounds(3 * sim.ConvergeRounds)
+		c.Converge()
+		b.Want(wagon, "second life")
+		b.Want("a new key", "acknowledged")
+	})
+}
+
 // The first life of a machine recovers some edits from a damaged log, as copies. The machine is then resumed
 // from an earlier snapshot of its memory, and gives the dots of those edits to new writes. Both must be kept.
 func TestWritesSurviveThoughCopiesCarryTheirDots(t *testing.T) {
