@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -92,6 +93,22 @@ func TestALargeWriteLeavesADepotOnASlowLine(t *testing.T) {
 		remote.Put(wagon+"/photo", string(photo), nil)
 		remote.Put(wagon, "pad replaced", nil)
 		c.Await("both writes to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, every(others, func(m *sim.Member) bool { return len(m.Values(wagon)) > 0 }))
+	})
+}
+
+func TestABacklogLeavesADepotOnAVerySlowLine(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Transfers6", `rounds for the photo to spread`, func(t *testing.T) {
+		const photoBytes, rate = 256 << 10, 4 << 10
+		sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
+			remote, others := c.Members[0], c.Members[1:]
+			settle(c)
+			c.Net.ShareUplink(remote, others, rate)
+			photo := make([]byte, photoBytes)
+			rand.Read(photo)
+			remote.Put(wagon, string(photo), nil)
+			c.Await("the photo to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, func() bool { return c.Level() })
+		})
 	})
 }
 
