@@ -369,3 +369,4 @@ Its status is `Fixed` or `Open`.
 | [Transfers5: A needed bridge was closed, and not made again for many rounds](bug-transfers5-needed-bridge-closed.md) | 2027-01-05 | Fixed |
 | [Forks3: Edit recovery drops another life's writes that it cannot judge at once](bug-forks3-recovery-before-the-trails.md) | 2027-01-05 | Fixed |
 | [Transfers6: A backlog does not leave on a very slow line with many neighbours](bug-transfers6-very-slow-line.md) | 2027-01-05 | Open |
+| [Ancestors2: A write left a value that its context had named](bug-ancestors2-inherited-too-much.md) | 2027-01-05 | Fixed |

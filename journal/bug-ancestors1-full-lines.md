@@ -15,4 +15,4 @@ A line of 32, which would have kept all that the old one did, was tried first. I
 **The test.** `TestADeleteHidesTheLastValuesOfARecordWithALongPast`, `TestATabletThatWritesWhileCutOffStillHidesTheValueThatItFirstRead`, `TestTheContextOfManySiblingsWithLongLinesNamesEachOnesParent`,
 and for documents `TestAPatchsContextRemembersTheValueThatItWasShownInADocumentWithALongPast` and `TestOneFieldsLongPastDoesNotKeepAPatchFromCuttingAnothersLastValue`.
 
-**The cost.** A line of over 16 no longer keeps its 9th to 15th oldest, unless one is the last of its origin. Nor is a value kept for long that the same run went on to overwrite, if older ones come before it. Both are within C14. No format changes.
+**The cost.** A line of over 16 no longer keeps its 9th to 15th oldest, unless one is the last of its origin. What that leaves is within C14. No format changes.

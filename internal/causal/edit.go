@@ -113,6 +113,7 @@ const (
 	flagCut // and a cut follows, or a context's note
 	flagOwn
 	flagHash // and a version's follows
+	flagHeir // which release 1.0 passes over
 )
 
 func tombstoneFlag(tombstone bool) byte {

@@ -98,6 +98,7 @@ func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
 		}
 	}
 	version.Ancestors, effect.parents = line.kept(Context{{Ancestors: older}}), line.values
+	version.Heir = len(version.Ancestors) > 0 && !slices.ContainsFunc(e.Replaces, func(p Replaced) bool { return p.Unseen })
 	slices.SortFunc(effect.Change.Removes, Dot.Compare)
 	effect.Change.Adds = append(effect.Change.Adds, version)
 	h.Clock[carrier.Origin] = carrier.Counter

@@ -24,6 +24,8 @@ type Version struct {
 	Hash      Hash   // of its batch; zero in format 1
 	Author    []byte // who made the edit; decides nothing
 	Tombstone bool
+	// Heir is set in a change that has yet to meet its record, if the edit waits for all its ancestors (R3), and so may inherit theirs.
+	Heir      bool
 	Value     []byte
 	Ancestors []Marked
 	Cut       Cut // the parts of Value that have been replaced
@@ -139,22 +141,23 @@ func (c Change) Then(next Change) Change {
 	return c
 }
 
-// Inherit gives each version that c adds the ancestors of those among held that it removes. An edit names only its
+// Inherit gives each heir that c adds the ancestors of those among held that it removes. An edit names only its
 // parents, so this is how a replica that did not accept it comes to know the whole line. It leaves held as it is.
+// No other version inherits, since delivering it elsewhere need not remove what its parents had replaced.
 func (c Change) Inherit(held []Version) {
 	if len(c.Removes) == 0 {
 		return
 	}
 	for i := range c.Adds {
 		v := &c.Adds[i]
-		if len(v.Ancestors) >= AncestorsMax {
+		if !v.Heir || len(v.Ancestors) >= AncestorsMax {
 			continue
 		}
 		var parents Context
 		for _, a := range v.Ancestors {
 			at, found := findVersion(held, a.Dot)
 			if _, removed := slices.BinarySearchFunc(c.Removes, a.Dot, Dot.Compare); found && removed && !(Record{held}).Mistaken(a) {
-				parents = append(parents, Seen{Ancestors: held[at].Ancestors})
+				parents, v.Heir = append(parents, Seen{Ancestors: held[at].Ancestors}), v.Heir && held[at].Heir
 			}
 		}
 		if len(parents) > 0 {
@@ -175,18 +178,21 @@ func (v Version) append(b []byte) []byte {
 	return codec.AppendBytes(appendMarked(b, v.Ancestors), v.Value)
 }
 
-// appendState appends whether v is a tombstone, whether it has a hash, and its cut.
+// appendState appends whether v is a tombstone, whether it has a hash, whether it is an heir, and its cut.
 func (v Version) appendState(b []byte) []byte {
 	flags := tombstoneFlag(v.Tombstone)
 	if v.Hash != 0 {
 		flags |= flagHash
+	}
+	if v.Heir {
+		flags |= flagHeir
 	}
 	return appendFlags(b, flags, v.Cut)
 }
 
 func (v *Version) readState(r *codec.Reader) (hashed bool) {
 	flags, cut := readFlags(r)
-	v.Tombstone, v.Cut = flags&flagTombstone != 0, cut
+	v.Tombstone, v.Heir, v.Cut = flags&flagTombstone != 0, flags&flagHeir != 0, cut
 	return flags&flagHash != 0
 }
 

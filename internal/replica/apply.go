@@ -58,8 +58,8 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		effect := &g.effect
 		g.r.history.DeliverInto(effect, &b, i)
 		if idempotency != nil && len(effect.Change.Adds) > 0 {
-			// The accepting replica knows more of the lineage than the edit carries.
-			effect.Change.Adds[0].Ancestors = idempotency.results[i].Context[0].Ancestors
+			// The accepting replica knows more of the lineage than the edit carries, and than it waits for.
+			effect.Change.Adds[0].Ancestors, effect.Change.Adds[0].Heir = idempotency.results[i].Context[0].Ancestors, false
 		}
 		g.r.documents.narrow(&b.Edits[i], &effect.Change)
 		mistaken = append(mistaken, g.r.pending.meet(g.writes, b.Edits[i].Key, &effect.Change)...)

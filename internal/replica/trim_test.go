@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -195,5 +196,34 @@ func TestAnUnstableRecordsMetadataFollowsItsLastEditsAndNotTheMembers(t *testing
 	full := metadata(1+causal.AncestorsMax, 1+causal.AncestorsMax)
 	if few, many := metadata(6, 600), metadata(600, 600); few != full || many != full || full > 200 {
 		t.Errorf("%d bytes with 6 members, %d with 600, and %d with one full line", few, many, full)
+	}
+}
+
+// A context that does not name the first value leaves that at Crewe. Leeds must not then name it as an ancestor
+// of Crewe's write, since a replica that has delivered a version takes all its ancestors to have gone.
+func TestAWriteRemovesEveryAncestorThatItsContextNames(t *testing.T) {
+	for _, readsBetween := range []bool{false, true} {
+		york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+		seen := york.put(wagon, "first", nil)
+		crewe.replay(york)
+		seen = york.put(wagon, "second", seen)
+		leeds.replay(york)
+		if seen[0].Ancestors = nil; !readsBetween {
+			must(t, leeds.store.Flush(leeds.ctx))
+		}
+		for _, value := range []string{"third", "fourth"} {
+			seen = crewe.put(wagon, value, seen)
+			if leeds.deliver(crewe.lastBatch()); readsBetween {
+				leeds.get(wagon)
+			}
+		}
+		must(t, leeds.store.Flush(leeds.ctx))
+		seen = leeds.get(wagon).Context
+		crewe.put(wagon, "fifth", seen)
+		for _, v := range crewe.get(wagon).Siblings {
+			if slices.ContainsFunc(seen[0].Ancestors, func(a causal.Marked) bool { return a.Dot == v.Dot }) {
+				t.Errorf("it shows %q, which the context had named", v.Value)
+			}
+		}
 	}
 }
