@@ -146,6 +146,8 @@ func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	if w.made != nil && v.before.Covers(w.made.First) {
 		p.fail("a retry at %s made %s, beside %s", v, batch.First, w.made.First)
 	}
+	after = after.Clone()
+	after.Join(v.before) // which has the retired origins, whose tombstones may still be held
 	w.made, batch.MadeUnder = batch, after
 	if (unknown || !v.heard()) && slices.Contains(v.origins, batch.First.Origin) {
 		v.retries = append(v.retries, w)
