@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ var ErrDamaged = errors.New("this member's copy of that key is damaged, and is b
 type Damage struct {
 	r     *Replica
 	found atomic.Uint64
+	// foundBy covers all that those may have lost. It is nil for a moment after each.
+	foundBy atomic.Pointer[causal.Clock]
 	// changed is sent when there may be more to repair.
 	changed signal.Broadcast
 	// suspect says that a snapshot, whose tables are the store's own, has met damage.
@@ -41,6 +44,24 @@ func (r *Replica) Damage() *Damage { return &r.damage }
 // Ranges returns the keys that cannot be read or written now, in order.
 func (d *Damage) Ranges() []store.Range { return d.r.store.Holes().Ranges() }
 
+// Any reports whether the records may have lost some edit that the clock covers.
+func (d *Damage) Any() bool { return len(d.r.store.Holes().Damage().Records()) > 0 }
+
+// Doubted is Any, and also returns the counter of the last edit of an origin that they may have lost.
+func (d *Damage) Doubted(origin causal.Origin) (last uint64, damaged bool) {
+	holes := d.r.store.Holes().Damage().Records()
+	for _, h := range holes {
+		if h.Survey != nil {
+			last = max(last, h.Survey.Lost[origin])
+		} else if clock := d.foundBy.Load(); clock != nil {
+			last = max(last, (*clock)[origin])
+		} else {
+			last = math.MaxUint64
+		}
+	}
+	return last, len(holes) > 0
+}
+
 // Found counts the damaged files, blocks and records that this incarnation has come to.
 func (d *Damage) Found() uint64 { return d.found.Load() }
 
@@ -49,6 +70,7 @@ func (d *Damage) Changed() <-chan struct{} { return d.changed.Next() }
 
 func (d *Damage) note(err error) {
 	d.found.Add(1)
+	d.foundBy.Store(nil)
 	d.changed.Send()
 	if tell := d.r.opts.OnDamage; tell != nil {
 		tell(err)
@@ -92,6 +114,9 @@ func (d *Damage) Save(ctx context.Context) error {
 func (d *Damage) tend() {
 	for r := d.r; r.ctx.Err() == nil; {
 		changed := d.Changed()
+		if d.foundBy.Load() == nil {
+			d.foundBy.Store(new(r.Clock()))
+		}
 		err := errors.Join(d.recheck(), d.reread(), d.mendTables())
 		var again <-chan time.Time
 		if err != nil || len(d.Ranges()) > 0 {

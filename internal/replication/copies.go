@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/wire"
 )
@@ -23,9 +24,37 @@ const askEvery = 100 * time.Millisecond
 type acks struct {
 	answering atomic.Bool // a sync for the peer is under way
 
-	mu               sync.Mutex
-	question, answer causal.Dot // to be sent, unless zero
-	held             causal.Dot // the peer's last answer
+	mu       sync.Mutex
+	question causal.Dot // to be sent, unless zero
+	answer   ack        // likewise
+	held     ack        // the peer's last answer
+}
+
+// An ack names the last edit of an origin that is on a disk.
+type ack struct {
+	causal.Dot
+	// A damaged disk may have lost the edits up to the counter doubted (R14). Only format 2 says so.
+	damaged bool
+	doubted uint64
+}
+
+func (a ack) append(b []byte) []byte {
+	if b = a.Append(b); a.damaged {
+		b = codec.AppendUint(b, a.doubted)
+	}
+	return b
+}
+
+func readAck(r *codec.Reader) ack {
+	a := ack{Dot: causal.ReadDot(r)}
+	if a.damaged = r.More(); a.damaged {
+		a.doubted = r.Uint()
+	}
+	return a
+}
+
+func (a ack) includes(d causal.Dot) bool {
+	return a.Origin == d.Origin && a.doubted < d.Counter && d.Counter <= a.Counter
 }
 
 // AwaitCopies returns how many disks are known to hold an edit of this member's, as soon as that is
@@ -61,7 +90,7 @@ func (g *Gossip) countCopies(edit causal.Dot, ask bool) int {
 	defer g.mu.Unlock()
 	holders := g.tracker.Holders(edit)
 	for peer, l := range g.links {
-		if !holders[peer] && l.holds(edit, ask) {
+		if !holders[peer] && l.holds(edit, g.tracker.Damaged(peer), ask) {
 			holders[peer] = true
 		}
 	}
@@ -73,12 +102,11 @@ func (g *Gossip) unsent() stability.Unsent {
 	return g.tracker.Unsent(g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self }), time.Now())
 }
 
-func includes(upTo, d causal.Dot) bool { return upTo.Origin == d.Origin && upTo.Counter >= d.Counter }
-
-func (l *link) holds(edit causal.Dot, ask bool) bool {
+// holds passes over an answer from before the peer was damaged.
+func (l *link) holds(edit causal.Dot, damaged, ask bool) bool {
 	l.acks.mu.Lock()
 	defer l.acks.mu.Unlock()
-	held := includes(l.acks.held, edit)
+	held := l.acks.held.includes(edit) && (l.acks.held.damaged || !damaged)
 	if !held && ask {
 		l.acks.question = edit
 		l.toSend.Send()
@@ -87,16 +115,16 @@ func (l *link) holds(edit causal.Dot, ask bool) bool {
 }
 
 // take returns what is to be sent.
-func (a *acks) take() (question, answer causal.Dot) {
+func (a *acks) take() (question causal.Dot, answer ack) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	question, answer, a.question, a.answer = a.question, a.answer, causal.Dot{}, causal.Dot{}
+	question, answer, a.question, a.answer = a.question, a.answer, causal.Dot{}, ack{}
 	return question, answer
 }
 
 func (l *link) hearAck(kind byte, payload []byte) error {
 	r := codec.NewReader(payload)
-	d := causal.ReadDot(r)
+	d := readAck(r)
 	switch {
 	case r.Done() != nil:
 		return r.Done()
@@ -115,10 +143,13 @@ func (l *link) hearAck(kind byte, payload []byte) error {
 }
 
 func (l *link) answerHeld(origin causal.Origin) {
-	held := causal.Dot{Origin: origin}
+	held := ack{Dot: causal.Dot{Origin: origin}}
 	l.g.Replica.Inspect(func(clock causal.Clock) { held.Counter = clock[origin] })
 	if log := l.g.Replica.Log(); held.Counter == 0 || log.Sync(l.g.ctx, log.Head()) != nil {
 		return
+	}
+	if l.conn.Format >= format.Second {
+		held.doubted, held.damaged = l.g.Replica.Damage().Doubted(origin)
 	}
 	l.acks.mu.Lock()
 	defer l.acks.mu.Unlock()

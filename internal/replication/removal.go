@@ -54,8 +54,9 @@ func (g removal) turnAway(conn *transport.Conn) {
 	if len(owed) > 0 {
 		g.noteOwed(ctx, conn.Peer, owed)
 	}
-	if conn.Format >= format.Second {
-		_ = conn.Send(wire.KindOwed, owed.Append(nil)) // with no answer, it goes on saying that it owes
+	// With no answer, it goes on saying that it owes. So it should, if it may have the only good copy of some records.
+	if conn.Format >= format.Second && !g.Replica.Damage().Any() {
+		_ = conn.Send(wire.KindOwed, owed.Append(nil))
 	}
 }
 

@@ -88,6 +88,7 @@ func (g *Gossip) round(spare float64) error {
 		Software: g.software(), TellsWithheld: g.Endpoint.Format.InUse() >= format.Second,
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
 		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
+		Damaged: g.Endpoint.Format.InUse() >= format.Second && g.Replica.Damage().Any(), // after the clock, which may have come with a hole
 	}
 	g.change(func() {
 		g.setRoster(roster)
@@ -96,7 +97,7 @@ func (g *Gossip) round(spare float64) error {
 			g.logExpiries(g.NodeState.Get().Stability)
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
 		}
-		g.Replica.Unsent().Sent(g.unsent().Held)
+		g.Replica.Unsent().Sent(g.unsent().Left)
 		r := &g.rounds
 		if round.Watermark.CoversAll(clock) || r.clock != nil && round.Watermark.Total()+round.RetiredEdits > r.stable {
 			r.watermarkMoved = time.Now()

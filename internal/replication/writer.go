@@ -116,8 +116,8 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 			w.conn.Queue(wire.KindPing, nil)
 		}
 		w.queueRevoked(now)
-		w.queueDot(wire.KindHolds, question)
-		w.queueDot(wire.KindHeld, answer)
+		w.queueAck(wire.KindHolds, ack{Dot: question})
+		w.queueAck(wire.KindHeld, answer)
 		w.sentAt, err = now, w.conn.Flush()
 		w.turn.Unlock()
 		w.liveTurn.Sent(err)
@@ -128,9 +128,9 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 	return sends || p.Moved && !p.AwaitsSync, p, err
 }
 
-func (w *writer) queueDot(kind byte, d causal.Dot) {
-	if d.Counter > 0 {
-		w.conn.Queue(kind, d.Append(nil))
+func (w *writer) queueAck(kind byte, a ack) {
+	if a.Counter > 0 {
+		w.conn.Queue(kind, a.append(nil))
 	}
 }
 

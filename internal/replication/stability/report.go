@@ -59,6 +59,7 @@ type summary struct {
 	resynced  uint64 // rises with each full resync
 	waiting   bool   // the author does not answer clients, and vouches for nobody (R16)
 	stranded  bool   // its own edits have stopped leaving
+	damaged   bool   // it may have lost some of the edits in its clock (R14); since format 2
 	retention time.Duration
 	software  Software
 	verdicts  []verdict
@@ -70,6 +71,7 @@ type summary struct {
 const (
 	flagStranded = 1 << iota
 	flagWithheld
+	flagDamaged
 )
 
 // A verdict says that a member is expired until it claims a later resync.
@@ -128,6 +130,9 @@ func (s summary) appendFlags(b []byte) []byte {
 	if s.stranded {
 		flags = flagStranded
 	}
+	if s.damaged {
+		flags |= flagDamaged
+	}
 	if len(s.withheld) == 0 {
 		return codec.AppendUint(b, flags)
 	}
@@ -137,6 +142,7 @@ func (s summary) appendFlags(b []byte) []byte {
 func readSummary(r *codec.Reader) summary {
 	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint(), waiting: r.Bool()}
 	flags := r.Uint()
+	s.damaged = flags&flagDamaged != 0
 	if s.stranded = flags&flagStranded != 0; flags&flagWithheld != 0 {
 		s.withheld = causal.ReadClock(r)
 	}

@@ -239,7 +239,9 @@ type Round struct {
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
-	Software         Software
+	// Damaged says that it may have lost some of the edits in Clock (R14). It needs format 2.
+	Damaged  bool
+	Software Software
 }
 
 // unstable returns what this member claims beyond the watermark.
@@ -254,6 +256,7 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.retired, t.retiredEdits = r.Retired, r.RetiredEdits
 	t.noteWaiting(r.Waiting)
 	t.urgent, t.software = t.urgent || t.software.Pinned > 0 && t.software != r.Software, r.Software
+	t.urgent = t.urgent || r.Damaged != t.own.claims.damaged
 	t.reviewUnsent(r)
 	total := r.Clock.Total() + r.RetiredEdits
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
@@ -296,6 +299,7 @@ func (t *Tracker) report(r Round) {
 		resynced:  t.resynced,
 		waiting:   t.waiting,
 		stranded:  t.sending.stranded,
+		damaged:   r.Damaged,
 		retention: t.setting,
 		software:  t.software,
 	}

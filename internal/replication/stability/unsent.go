@@ -8,6 +8,7 @@ import (
 
 // This file says which other disks hold this member's edits. People destroy disks on its word, so it goes only by what each
 // member has said of itself. The watermark says nothing of a member that is expired, or was declared after it rose.
+// Nor does a damaged member count, since its clock covers what its holes have lost (R14).
 
 const (
 	// strandedRounds is how long own edits may wait with none of them leaving. Some
@@ -23,8 +24,8 @@ type Unsent struct {
 	// Waited is how long it is since some last left. Stranded says that this is too long.
 	Waited   time.Duration
 	Stranded bool
-	// Held is the rest of its edits.
-	Held causal.Clock
+	// Held is the rest of its edits. Left also has those that have reached only damaged members.
+	Held, Left causal.Clock
 }
 
 // A Receipt is what one other member has reported of this one's edits. A start goes by it until that member reports again.
@@ -67,11 +68,13 @@ func (t *Tracker) holdingOf(s statement) holding {
 
 // Unsent describes those of this member's edits, up to own, that no other member has reported.
 func (t *Tracker) Unsent(own causal.Clock, now time.Time) Unsent {
-	u := Unsent{Held: causal.Clock{}}
+	u := Unsent{Held: causal.Clock{}, Left: causal.Clock{}}
 	for _, m := range t.members {
-		u.Held.Join(m.holds.own)
+		if u.Left.Join(m.holds.own); !m.claims.damaged {
+			u.Held.Join(m.holds.own)
+		}
 	}
-	if u.Edits = u.Held.Lacks(own); u.Edits > 0 && len(t.members) > 0 && !t.sending.since.IsZero() {
+	if u.Edits = u.Held.Lacks(own); !u.Left.CoversAll(own) && len(t.members) > 0 && !t.sending.since.IsZero() {
 		u.Waited = now.Sub(t.sending.since)
 	}
 	u.Stranded = u.Waited > strandedRounds*t.round
@@ -82,7 +85,7 @@ func (t *Tracker) Unsent(own causal.Clock, now time.Time) Unsent {
 func (t *Tracker) reviewUnsent(r Round) {
 	s, own := &t.sending, r.Clock.OfMember(t.self)
 	u := t.Unsent(own, r.Now)
-	sent := own.Total() - u.Edits
+	sent := own.Total() - u.Left.Lacks(own)
 	if u.Waited == 0 || sent > s.sent {
 		s.since, u.Stranded = r.Now, false
 	}
@@ -93,13 +96,13 @@ func (t *Tracker) reviewUnsent(r Round) {
 // reviewReceipt takes the fullest now and then, and at once if the last is no longer borne out.
 func (t *Tracker) reviewReceipt(now time.Time) {
 	s := &t.sending
-	if m := t.members[s.receipt.Member]; m == nil || !m.holds.own.CoversAll(s.receipt.Holds) {
+	if m := t.members[s.receipt.Member]; m == nil || m.claims.damaged || !m.holds.own.CoversAll(s.receipt.Holds) {
 		s.receipt = Receipt{}
 	} else if now.Sub(s.receiptAt) < receiptRounds*t.round {
 		return
 	}
 	for id, m := range t.members {
-		if m.holds.own.Total() > s.receipt.Holds.Total() {
+		if !m.claims.damaged && m.holds.own.Total() > s.receipt.Holds.Total() {
 			s.receipt, s.receiptAt = Receipt{id, m.holds.own}, now
 		}
 	}
@@ -110,9 +113,12 @@ func (t *Tracker) Holders(own causal.Dot) map[causal.MemberID]bool {
 	holders := map[causal.MemberID]bool{}
 	retired := t.origins.retired != nil && own.Counter <= t.origins.retired.Last(own.Origin)
 	for id, m := range t.members {
-		if !m.Expired && m.holds.reported && (retired || m.holds.own.Covers(own)) {
+		if !m.Expired && !m.claims.damaged && m.holds.reported && (retired || m.holds.own.Covers(own)) {
 			holders[id] = true
 		}
 	}
 	return holders
 }
+
+// Damaged reports whether a member has said that it may have lost some of the edits that it covers.
+func (t *Tracker) Damaged(id causal.MemberID) bool { return t.latest(id).claims.damaged }

@@ -33,7 +33,7 @@ const (
 	KindSpool   // the same, for an endless subscription
 	KindEnd     // its ID, and whether it was refused
 	KindHolds   // an edit of the sender's own: is it on the peer's disk?
-	KindHeld    // the last edit of that origin which is
+	KindHeld    // the last edit of that origin which is; and since format 2, the last that its damage may have lost
 	KindAsk
 	KindOffer
 	KindPart

@@ -217,3 +217,61 @@ func TestAnAcceptanceLeavesNoMemberReadierToTakeHoles(t *testing.T) {
 		staySound(c, c.Members[1:], "its edits to leave", func() bool { return sound(a) && c.Level() })
 	})
 }
+
+// The hub and the other depot cover east's edits, and neither has those in the hole.
+func TestEditsThatCameWithAHoleCountAsNoCopy(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true}, func(c *sim.Cluster) {
+		hub, east, west := abc(c)
+		damageAHub(c, 50)
+		c.Net.Mend(hub, west)
+		c.Await("the edits to go on with the hole", sim.ConvergeRounds, func() bool { return c.Level(hub, west) })
+		c.Rounds(2)
+		c.Net.Shape(hub, east, c.Config.Round/10, 0) // so that reports come well before a repair can end
+		c.Heal()
+		for began := time.Now(); east.Status().UnsentEdits > 0; c.Sleep(10 * time.Millisecond) {
+			check(c, time.Since(began) < sim.ConvergeRounds*c.Config.Round, "its edits never count as held")
+		}
+		check(c, sound(hub) || sound(west), "it has the only good copy of some edits, and counts none as unsent")
+	})
+}
+
+func TestADamagedDiskCountsAsACopyOnlyOfWhatItCannotHaveLost(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		old := a.Put(key(stocked/2)+"+", "in the hole", nil)
+		stock(c)
+		check(c, awaitCopies(a, old, 2, c.Config.Round) == 2 && awaitCopies(a, a.Put("early", "x", nil), 2, c.Config.Round) == 2, "a sound disk does not count")
+		loseEverywhere(c)
+		c.Rounds(2)
+		check(c, awaitCopies(a, old, 2, 5*c.Config.Round) == 1, "a write in the peer's hole is said to be on its disk")
+		check(c, awaitCopies(a, a.Put(wagon, "x", nil), 2, c.Config.Round/3) == 2, "a later write is not said to be")
+		check(c, awaitCopies(a, old, 2, 5*c.Config.Round) == 1, "the answer about a later write counts for the one in the hole")
+		c.Rounds(sim.ConvergeRounds)
+		check(c, !has(a, "edits_not_leaving"), "it says that its edits do not leave")
+
+		_, err := b.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("its edits to count as held", sim.ConvergeRounds, func() bool { return sound(a) && a.Status().UnsentEdits == 0 })
+	})
+}
+
+func TestARemovedMemberIsNotToldByADamagedOneThatItsDiskMayGo(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		staying, leaving := c.Members[0], c.Members[1]
+		stock(c)
+		remove(c, staying, leaving, false)()
+		c.Await("it to drain", 10, func() bool { _, drained := staying.Node().Replica().Roster().Drained(leaving.ID); return drained })
+		c.Partition(leaving)
+		c.Await("the removal", 5, remove(c, staying, leaving, false))
+		rotAt(staying, 50)
+		scrub(c, staying)
+		c.Heal()
+		for range 30 {
+			c.Rounds(1)
+			check(c, !handedOver(leaving), "it has the only good copy of %q, and says that its disk may go", staying.Node().Damaged())
+		}
+	})
+}
