@@ -284,10 +284,10 @@ Its status is `Fixed` or `Open`.
 | [P6: No edit was called unsent while the only peers had expired](bug-p6-unsent-from-the-watermark.md) | 2027-01-05 | Fixed |
 | [O3: There was no unsent line while edits waited in a log that was set aside](bug-o3-unsent-in-a-set-aside-log.md) | 2027-01-05 | Fixed |
 | [O14: A scrub said that it found no damage after finding some in the log](bug-o14-scrub-and-the-log.md) | 2027-01-05 | Fixed |
-| [S8 K10 P7 P8: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed |
-| [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed |
-| [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed |
-| [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed |
+| [S8 K10 P7 P8: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed, but for Holes3 |
+| [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed, but for Holes4 |
 | [K5: An expired member with no room to resync never sent its writes](bug-k5-refused-member-keeps-edits.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
 | [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
@@ -312,7 +312,7 @@ Its status is `Fixed` or `Open`.
 | [C13: Marks that agree, and gaps in the trails](bug-c13-hashes-and-trails.md) | 2027-01-05 | Fixed |
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Open |
 | [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |
-| [P4: An accepted loss undid removals that were in no damaged block](bug-p4-acceptance-undoes-removals.md) | 2027-01-05 | Fixed |
+| [P4: An accepted loss undid removals that were in no damaged block](bug-p4-acceptance-undoes-removals.md) | 2027-01-05 | Open |
 | [A7: UpdateDoc erased fields that its type does not declare](bug-a7-undeclared-fields.md) | 2027-01-05 | Fixed |
 | [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
 | [A8: An update stored rounded numbers](bug-a8-rounded-numbers.md) | 2027-01-05 | Fixed |
@@ -371,3 +371,5 @@ Its status is `Fixed` or `Open`.
 | [Transfers6: A backlog does not leave on a very slow line with many neighbours](bug-transfers6-very-slow-line.md) | 2027-01-05 | Open |
 | [Ancestors2: A write left a value that its context had named](bug-ancestors2-inherited-too-much.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
+| [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Open |
+| [Holes4: A hole that has spread takes in the only good copy too](bug-holes4-late-good-copy.md) | 2027-01-05 | Open |

@@ -1,6 +1,6 @@
 # P4: An accepted loss undid removals that were in no damaged block
 
-2027-01-05. Fixed.
+2027-01-05. Open. The cases that were seen are fixed.
 
 **How it showed.** A delete was on two disks, in sound tables. An older block over the same keys was lost, and the loss was accepted. The deleted value was then back at every member.
 
@@ -13,4 +13,7 @@ Applying the log again had the same fault, as was suspected: it put back a versi
 `TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock`, `TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf` and `TestApplyingTheLogAgainBringsBackNoVersionThatCameAfterItsRemoval` show it.
 
 **What it costs.** While a hole lasts, each removal in it takes an entry on the disk, and the hole takes a clock in the manifest. Only format 2 sends the surveys with the remnants, so until the upgrade is finalized only the accepting member's counts.
-A survey needs the tables above the damage to be still apart. It notes at most 1,024 whole records in a hole, and no removal from its first wide record on. A removal that is known only in those ways can still be undone.
+
+**What is open.** A survey needs the tables above the damage to be still apart. It notes at most 1,024 whole records in a hole, since it is written with every flush, and it passes over a change of over 32 KiB, which has no bound.
+A removal that is known only in those ways can still be undone, inside a listed range. At first one wide change also hid all the removals after it, which is fixed.
+`TestAnAcceptedLossUndoesNoRemovalThatIsInAWideChange` shows what is left.

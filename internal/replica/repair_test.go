@@ -237,7 +237,13 @@ func TestAWatchIsResetWhenAnotherMemberAcceptsALossThatItShares(t *testing.T) {
 }
 
 // The member that accepts the loss has lost an overwrite. The other has lost only an older table, and still knows of it.
+// Release 1.0 sends neither surveys nor kept removals, so the result can undo a removal that such a member still knows of.
 func TestEveryMemberTakesTheResultOfAnAcceptedLossAsItIs(t *testing.T) {
+	t.Run("with surveys", func(t *testing.T) { takeTheResult(t, true) })
+	t.Run("with bare remnants", func(t *testing.T) { takeTheResult(t, false) })
+}
+
+func takeTheResult(t *testing.T, surveys bool) {
 	for _, crash := range []string{"nobody", "the member that accepts", "the other"} {
 		t.Run("a crash of "+crash, func(t *testing.T) {
 			knowing, forgetful, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3)
@@ -263,9 +269,15 @@ func TestEveryMemberTakesTheResultOfAnAcceptedLossAsItIs(t *testing.T) {
 			must(t, err)
 			p.Ask.BytesMax = RangeBytesMax
 			remnants, err := other.Damage().Copy(other.ctx, p.Ask)
+			if !surveys {
+				remnants.Holes, remnants.Pending = nil, nil
+			}
 			must(t, errors.Join(err, p.Add(remnants), p.Install(accepter.ctx)))
-			p.End()
-			accepter.want(wagon, "newer19")
+			if p.End(); surveys || accepter == knowing {
+				accepter.want(wagon, "newer19")
+			} else {
+				accepter.want(wagon, "newer19", "older19")
+			}
 			if crash == "the other" {
 				other = other.crash()
 				other.scrub()

@@ -117,7 +117,7 @@ func (d *Damage) surveyHole(keys store.Range, later *store.Later) (survey store.
 			removals = append(removals, causal.Pending{Key: key, Removal: removal})
 		}
 	})
-	if err != nil && !errors.Is(err, store.ErrUnlayered) { // a wide record ends the walk, and what has been found is still true
+	if err != nil && !errors.Is(err, store.ErrUnlayered) { // a wide change is passed over, and what has been found is still true
 		return survey, 0, err
 	}
 	if err := r.lock.Lock(r.ctx); err != nil {

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -59,6 +61,13 @@ func (d *depot) overwrite(value string) {
 	}
 }
 
+// wideValue makes its record wide, however it is compressed.
+func wideValue() string {
+	value := make([]byte, 80<<10)
+	_, _ = rand.Read(value)
+	return string(value)
+}
+
 // In each story the writer's disk is then gone. The stale member has the old value, and covers its removal only by way of a hole.
 func TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf(t *testing.T) {
 	for name, story := range map[string]func(writer, knowing, stale *depot){
@@ -77,6 +86,17 @@ func TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf(t *testing.T) {
 			writer.surround("spoilt")
 			knowing.transfer(writer)
 			stale.transfer(writer)
+			writer.overwrite("new")
+			knowing.transfer(writer)
+			knowing.rot("spoilt")
+		},
+		"a wide record comes before it": func(writer, knowing, stale *depot) {
+			writer.overwrite("old")
+			knowing.transfer(writer)
+			writer.surround("spoilt")
+			knowing.transfer(writer)
+			stale.transfer(writer)
+			writer.put("wagon/65", wideValue(), nil)
 			writer.overwrite("new")
 			knowing.transfer(writer)
 			knowing.rot("spoilt")
@@ -129,6 +149,49 @@ func TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The removal is in a sound table above the damage, as part of a change that no survey reads.
+func TestAnAcceptedLossUndoesNoRemovalThatIsInAWideChange(t *testing.T) {
+	bugtest.ExpectFailure(t, "P4", "the replaced value is back", func(t *testing.T) {
+		knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+		writer.overwrite("old")
+		knowing.transfer(writer)
+		writer.surround("spoilt")
+		knowing.transfer(writer)
+		stale.transfer(writer)
+		writer.overwrite("between")
+		writer.put(wagon, wideValue(), writer.get(wagon).Context)
+		knowing.transfer(writer)
+		knowing.rot("spoilt")
+		stale.transferWithHoles(knowing)
+		knowing.acceptLossWith(stale)
+		if len(knowing.get(wagon).Siblings) != 1 {
+			t.Error("the replaced value is back")
+		}
+	})
+}
+
+// The loss brings back a value whose removal only an old disk has. That disk's next write then travels in both ways.
+func TestAnOldDisksWriteInALostRangeHasOneResultHoweverItTravels(t *testing.T) {
+	bugtest.ExpectFailure(t, "Holes3", "siblings are not the other's", func(t *testing.T) {
+		replayed, transferred, old, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful), newDepot(t, 4, restful)
+		writer.overwrite("old")
+		replayed.transfer(writer)
+		writer.surround("spoilt")
+		writer.overwrite("new")
+		replayed.transfer(writer)
+		old.transfer(writer)
+		replayed.rot("spoilt")
+		replayed.acceptLossWith()
+		transferred.transfer(replayed)
+
+		old.put(wagon, "unsent", old.get(wagon).Context)
+		replayed.deliver(old.batches(old.log.Head())...)
+		old.transfer(transferred) // and so hears of the loss
+		transferred.transfer(old)
+		wantSame(t, replayed, transferred)
+	})
 }
 
 // A tablet wrote at one depot and deleted at this one, so the log has the removal before the version.

@@ -27,6 +27,7 @@ type depot struct {
 	doubtful     bool // that may have reached the file that says whether its disk is trusted
 	dismissed    bool
 	blank        bool // it started with no edits, and has not answered since, so it may wait for its peers'
+	startedBlank bool // it may ever have been syncing for that reason
 	saved        map[time.Duration]saved
 	spoiltTables atomic.Int32 // how many of its rots have struck a table
 
@@ -154,6 +155,7 @@ func (d *depot) began() {
 	defer d.Disk.Look()()
 	clock, _ := r.Origins().Whole(r.Clock())
 	d.blank = d.blank || len(clock) == 0
+	d.startedBlank = d.startedBlank || d.blank && len(d.origins) > 0
 	if lost := d.kept.Beyond(clock); len(lost) > 0 {
 		p.fail("%s has lost %v, which it had acknowledged or shown", d, lost.Dots())
 	}

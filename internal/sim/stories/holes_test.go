@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -195,26 +196,30 @@ func TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock(t *testing.T) {
 	}
 }
 
+// A member that is behind reaches only a damaged one, whose good copy comes back in reach two rounds later.
 func TestAnAcceptanceLeavesNoMemberReadierToTakeHoles(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, SpareUnsent: true}, func(c *sim.Cluster) {
-		a, b, _ := abc(c)
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true}, func(c *sim.Cluster) {
+		a, b, behind := abc(c)
 		stock(c)
 		loseEverywhere(c)
 		_, err := b.Node().AcceptLoss(c.T.Context())
 		c.Must(err)
 		c.Await("the others to copy the result", sim.ConvergeRounds, every(c.Members, sound))
-		c.Partition(a)
-		for range 4 { // so that the gap is longer than the store, and a state delta is asked for first
-			fill(a, stocked, stocked)
-		}
-		restart(c, a) // which flushes
-		c.Rounds(1)
-		rotAt(a, 50)
+		c.Partition(behind)
+		fill(b, stocked, stocked)
+		c.Converge(a, b)
+		c.Partition(b)
+		c.Rounds(5)
+		flipText(c, a, a.Get(key(stocked + 100)).Siblings[0].Value[:32])
 		scrub(c, a)
-		check(c, !sound(a), "it did not notice")
+		c.Net.Mend(a, behind)
+		staySound(c, c.Members[1:], "it to be refused", func() bool { return behind.EverRefusedForHoles() })
+		refused := time.Now()
+		staySound(c, c.Members[1:], "two rounds", func() bool { return time.Since(refused) > 2*c.Config.Round })
+		check(c, !sound(a), "the story needs damage")
 		c.Heal()
-		staySound(c, c.Members[1:], "its edits to leave", func() bool { return sound(a) && c.Level() })
+		staySound(c, c.Members[1:], "the edits to come", func() bool { return sound(a) && c.Level() })
 	})
 }
 
@@ -273,5 +278,27 @@ func TestARemovedMemberIsNotToldByADamagedOneThatItsDiskMayGo(t *testing.T) {
 			c.Rounds(1)
 			check(c, !handedOver(leaving), "it has the only good copy of %q, and says that its disk may go", staying.Node().Damaged())
 		}
+	})
+}
+
+// East has the only good copy of its edits. It comes back to a gap that no log has, and a hub that can backdate nothing.
+func TestAGoodCopyThatComesBackLateEndsAHoleThatHasSpread(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Holes4", "which had a good copy, refuses", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true}, func(c *sim.Cluster) {
+			hub, east, west := abc(c)
+			damageAHub(c, 50)
+			c.Net.Mend(hub, west)
+			c.Await("the edits to go on with the hole", sim.ConvergeRounds, func() bool { return c.Level(hub, west) })
+			fill(west, stocked, stocked)
+			c.Rounds(10)
+			hub.Wipe()
+			hub.Start()
+			c.Rounds(40)
+			c.Heal()
+			c.Rounds(3 * sim.ConvergeRounds)
+			check(c, sound(east), "%s, which had a good copy, refuses %q", east, east.Node().Damaged())
+			wantRepaired(c, 2250+stocked)
+		})
 	})
 }

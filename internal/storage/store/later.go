@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -61,13 +62,15 @@ func (l *Later) Outdated() bool {
 }
 
 // Each visits the changed records of a range, once. A whole change has replaced its record.
-func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole bool)) error {
+// It passes over wide changes, and then ends with ErrUnlayered.
+func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole bool)) (wide error) {
 	h, w := Hole{Range: keys}.inTree(), l.walk
 	known := len(w.Holes())
 	for w.Seek(h.From, h.To); w.Valid(); w.Next() {
 		if long := w.Long(); long != nil {
 			long.Close()
-			return ErrUnlayered
+			wide = ErrUnlayered
+			continue
 		}
 		var c causal.Change
 		if len(w.Value()) > 0 {
@@ -78,7 +81,7 @@ func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole b
 	if len(w.Holes()) > known { // the store does not note one in a table that it has since compacted away
 		return errors.Join(lsm.ErrMoreDamage, w.Err())
 	}
-	return w.Err()
+	return cmp.Or(w.Err(), wide)
 }
 
 // Close releases l.
