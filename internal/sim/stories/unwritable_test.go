@@ -125,8 +125,8 @@ func TestAStartOnAFullDiskNeedsToWriteNothing(t *testing.T) {
 	}
 }
 
-func TestReadsGoOnThoughTheDiskFillsDuringAnInstall(t *testing.T) {
-	t.Parallel()
+// readDuringAnInstall fills the disk at the install's first file, or else at its last.
+func readDuringAnInstall(t *testing.T, atItsEnd bool) {
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		a.Put(wagon, "x", nil)
@@ -138,17 +138,37 @@ func TestReadsGoOnThoughTheDiskFillsDuringAnInstall(t *testing.T) {
 		release := a.Disk.HangSyncs(replica.IncomingDir + "/retired") // which is the install's first file
 		c.Heal()
 		c.Await("the install to begin", sim.ConvergeRounds, func() bool { return len(a.Disk.Files(replica.IncomingDir+"/retired")) > 0 })
-		a.Disk.SetCapacity(1)
+		if atItsEnd {
+			a.Disk.SlowSyncs("MANIFEST.copy", time.Millisecond)
+			linked := false
+			a.Disk.FailAt(func(op sim.Op) bool { // which only watches
+				if linked = linked || sim.On("link", "")(op); linked && sim.On("write", "MANIFEST.copy")(op) {
+					go a.Disk.SetCapacity(1) // before its sync ends
+				}
+				return false
+			})
+		} else {
+			a.Disk.SetCapacity(1)
+		}
 		release()
 		c.Rounds(5)
 
 		ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
 		defer cancel()
 		_, _, err := a.Node().Get(ctx, replica.Session{}, wagon)
-		c.Must(err)
 		a.Disk.Mend()
+		c.Must(err)
 		c.Converge()
 	})
+}
+
+func TestReadsGoOnThoughTheDiskFillsDuringAnInstall(t *testing.T) {
+	t.Parallel()
+	readDuringAnInstall(t, false)
+}
+
+func TestReadsGoOnThoughTheDiskFillsAsAnInstallEnds(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) { readDuringAnInstall(t, true) })
 }
 
 func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
