@@ -22,12 +22,13 @@ func (r *Replica) Clock() (c causal.Clock) {
 	return c
 }
 
-// DurableClock returns a copy of the current clock once it is on the disk.
+// DurableClock returns a copy of the current clock once it is on the disk, without what a read-only start cannot vouch for.
 func (r *Replica) DurableClock(ctx context.Context) (causal.Clock, error) {
 	c := r.Clock()
 	if err := r.log.Sync(ctx, r.log.Head()); err != nil {
 		return nil, r.explain(err)
 	}
+	r.log.LeaveOutUnproven(c)
 	return c, nil
 }
 

@@ -143,9 +143,11 @@ func (l *link) hearAck(kind byte, payload []byte) error {
 }
 
 func (l *link) answerHeld(origin causal.Origin) {
-	held := ack{Dot: causal.Dot{Origin: origin}}
-	l.g.Replica.Inspect(func(clock causal.Clock) { held.Counter = clock[origin] })
-	if log := l.g.Replica.Log(); held.Counter == 0 || log.Sync(l.g.ctx, log.Head()) != nil {
+	clock, log := causal.Clock{}, l.g.Replica.Log()
+	l.g.Replica.Inspect(func(all causal.Clock) { clock[origin] = all[origin] })
+	log.LeaveOutUnproven(clock)
+	held := ack{Dot: causal.Dot{Origin: origin, Counter: clock[origin]}}
+	if held.Counter == 0 || log.Sync(l.g.ctx, log.Head()) != nil {
 		return
 	}
 	if l.conn.Format >= format.Second {

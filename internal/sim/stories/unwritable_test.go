@@ -177,7 +177,7 @@ func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
 		a, b := c.Members[0], c.Members[1]
 		settle(c)
 		release := a.Disk.HangSyncs(".log")
-		b.Put(wagon, "x", nil)
+		written := b.Put(wagon, "x", nil)
 		c.Rounds(2)
 		a.Disk.SetReadOnly(true)
 		release()
@@ -186,6 +186,9 @@ func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
 		check(c, a.Clock().CoversAll(b.Clock()), "the edit is not in the system's memory")
 		c.Rounds(10)
 		check(c, b.Status().UnsentEdits == 1 && !b.Watermark().CoversAll(b.Clock()), "the edit is taken to be on two disks")
+		check(c, awaitCopies(b, written, 2, 3*c.Config.Round) == 1, "a writer is told of a second copy")
+		durable, err := a.Node().Replica().DurableClock(c.T.Context())
+		check(c, err == nil && !durable.Covers(written[0].Dot), "a leaver would be told that its disk may go (%v)", err)
 	})
 }
 
