@@ -3,7 +3,7 @@
 2027-01-05. Open.
 
 Trails are now filled from the log and from the neighbours, and a member waits for that before it trusts a peer ([C13](bug-c13-hashes-and-trails.md)). But a part may be on no disk in reach: its only holder's was damaged after the log had dropped those edits,
-or a state delta's sender was lost before the rest had been fetched. A resumed machine that has since restarted then looks like an old disk, as it does past the horizon. Its new writes never spread, replicas differ under equal clocks, and it logs that it could not compare them.
+or a state delta's sender was lost before the rest had been fetched. Until the upgrade to format 2 is finalized no neighbour can be asked, so any gap that the log cannot fill will do. A resumed machine that has since restarted then looks like an old disk, as it does past the horizon. Its new writes never spread, replicas differ under equal clocks, and it logs that it could not compare them.
 If the fork is found all the same, it may be put too early, so that writes from before it show twice or again, and a counter counts them twice.
 And if the machine's store is lost as well, edit recovery takes its new writes for the first life's, logs that it could not compare them, and deletes their files.
 

@@ -102,7 +102,7 @@ func Rejoining(seed uint64) *Schedule {
 // that retire the machine's origins, a second life whose log is set aside, and damage to a store.
 func TroubledReverts(seed uint64) *Schedule {
 	p := planner{Schedule: []func(uint64) *Schedule{Reverting, Rejoining}[seed/2%2](seed), Rand: rand.New(rand.NewPCG(seed, 17))}
-	p.Config.SpareUnsent, p.Config.RetireAfter, p.Config.ScrubInterval = true, 2, oneOf(p.Rand, 2*time.Second, time.Hour)
+	p.Config.RetireAfter, p.Config.ScrubInterval = 2, oneOf(p.Rand, 2*time.Second, time.Hour)
 	readAt := p.between(time.Second, p.Length-5*time.Second)
 	p.add(readAt, func(s *play) { s.reverts.readCounter(s.depots[0]) }, "read the counter at a")
 	p.add(p.between(readAt, p.Length), func(s *play) { s.reverts.setCounter(s.depots[0]) }, "set the counter at a")
