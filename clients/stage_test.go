@@ -66,10 +66,10 @@ type proxy struct {
 	member http.Handler
 
 	mu      sync.Mutex
-	faults  []fault // for the next writes
-	reads   fault   // for every read, unless it is nil
-	body    []byte  // of the last write
-	firsts  []bool  // whether each write said that it was a first attempt
+	faults  []fault  // for the next writes
+	reads   fault    // for every read, unless it is nil
+	body    []byte   // of the last write
+	firsts  []string // what each write gave as its Idempotency-First-Attempt
 	streams context.Context
 	cut     context.CancelFunc
 }
@@ -102,7 +102,11 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if r.Method == http.MethodGet && p.reads != nil {
 		answer = p.reads
 	} else if r.Method != http.MethodGet && r.Method != http.MethodOptions {
-		p.firsts = append(p.firsts, r.Header.Get("Idempotency-First-Attempt") != "")
+		said := r.Header.Get("Idempotency-First-Attempt")
+		if said != "" && said == r.Header.Get("Depot-Session") {
+			said = "its session"
+		}
+		p.firsts = append(p.firsts, said)
 		p.body, _ = io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(p.body))
 		if len(p.faults) > 0 {
@@ -137,7 +141,7 @@ func (p *proxy) lastBody() (body string) {
 	return body
 }
 
-func (p *proxy) lastFirsts(n int) (firsts []bool) {
+func (p *proxy) lastFirsts(n int) (firsts []string) {
 	p.locked(func() { firsts = append(firsts, p.firsts[len(p.firsts)-n:]...) })
 	return firsts
 }
@@ -162,11 +166,14 @@ func cutAnswerShort(member http.Handler, w http.ResponseWriter, r *http.Request)
 	panic(http.ErrAbortHandler)
 }
 
-func overload(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
+func overload(_ http.Handler, w http.ResponseWriter, _ *http.Request) { unavailable(w, "overloaded") }
+func fillDisk(_ http.Handler, w http.ResponseWriter, _ *http.Request) { unavailable(w, "disk_full") }
+
+func unavailable(w http.ResponseWriter, code string) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 	w.Header().Set("Retry-After", "1")
-	http.Error(w, `{"status":503,"code":"overloaded"}`, http.StatusServiceUnavailable)
+	http.Error(w, `{"status":503,"code":"`+code+`"}`, http.StatusServiceUnavailable)
 }
 
 // answerWith stands in for a member in a state that is slow to reach.

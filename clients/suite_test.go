@@ -180,28 +180,34 @@ func conditions(u *user) {
 // In retries, increments are made and their answers lost. Each must count once.
 func retries(u *user) {
 	add := request{Call: "patch", Key: "stock", Patch: raw(`{"n":{"$inc":1}}`)}
-	u.do(request{Call: "get_doc", Key: "stock"}) // the JavaScript client says it by a session
+	inBrowser, first := strings.Contains(u.t.Name(), "/browser/"), "true"
+	if inBrowser || strings.Contains(u.t.Name(), "/node/") { // the JavaScript client cannot give its word
+		u.do(request{Call: "get_doc", Key: "stock"})
+		first = "its session"
+	}
 	u.proxy.next(loseAnswer, overload, cutAnswerShort)
 	u.do(add)
-	u.want("the attempts that say they are first", u.proxy.lastFirsts(4), []bool{true, false, false, false})
+	u.want("the attempts that say they are first", u.proxy.lastFirsts(4), []string{first, "", "", ""})
 
 	// A refusal after a lost answer does not mean that the write was not made.
 	u.proxy.next(loseAnswer, revoke)
 	add.Options.IdempotencyKey = "the second"
 	u.refused("outcome_unknown", add)
 	u.do(add)
-	u.want("the same, under the caller's key", u.proxy.lastFirsts(3), []bool{false, false, false})
+	u.want("the same, under the caller's key", u.proxy.lastFirsts(3), []string{"", "", ""})
 	u.want("the count", u.do(request{Call: "get_doc", Key: "stock"}).Doc, raw(`{"n":2}`))
 
 	u.connect(u.Token, impatience)
-	if !strings.Contains(u.t.Name(), "/browser/") {
+	if !inBrowser {
 		u.proxy.next(overload)
 		u.refused("overloaded", request{Call: "put", Key: "stock"})
 		return
 	}
 	// A browser sends a write again by itself, so a page sees only the refusal of the second.
-	u.proxy.next(hangUp, overload)
-	u.refused("outcome_unknown", request{Call: "put", Key: "stock"})
+	for _, refusal := range []fault{overload, fillDisk} {
+		u.proxy.next(hangUp, refusal)
+		u.refused("outcome_unknown", request{Call: "put", Key: "stock"})
+	}
 }
 
 func watches(u *user) {

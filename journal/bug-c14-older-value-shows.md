@@ -13,10 +13,10 @@ The record does not hold contexts, but the document was busy, and [a full line f
 
 Having every edit carry the line was tried first. It cures the same cases, but took the log and the links past three of their budgets.
 
-**What is left.** A value from the middle of a line of over 16 versions, more than 8 overwrites back, can still show, and so can one two generations back in a wide record or a document's field. No list of bounded length names them all.
+**What is left.** A value from the middle of a line of over 16 versions, more than 8 overwrites back, can still show, and so can one two generations back in a wide record, a document's field, or [behind some conflicts](bug-ancestors3-resolved-conflicts.md). No list of bounded length names them all.
 A context that carried its reader's clock would: all of the key that the clock covers was shown or replaced. That needs a new kind of removal, pending too, which must be right across forks, where a clock names two branches. It has not been built.
 
-**The test.** `TestADeleteHidesTheValuesBeforeTheOneThatWasReadAtAThirdDepot` passes. `TestADeleteHidesAValueFromTheMiddleOfALongLine` and `TestADeleteHidesAFieldsValueFromTwoPatchesBeforeTheOneThatWasRead` are expected to fail.
+**The test.** `TestADeleteHidesTheValuesBeforeTheOneThatWasReadAtAThirdDepot` passes. `TestADeleteHidesAValueFromTheMiddleOfALongLine`, `TestADeleteHidesTheValuesBeforeAConflictWithTheReadersOwnDepot` and `TestADeleteHidesAFieldsValueFromTwoPatchesBeforeTheOneThatWasRead` are expected to fail.
 
 **The cost.** Until it is stable, an overwritten record has up to 16 ancestors at every replica, and so has its context. No format changes.
 In the test of metadata that is 197 bytes in place of 29, with 6 members or 600, and 21 once it is stable.

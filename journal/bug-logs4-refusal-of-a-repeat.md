@@ -6,7 +6,7 @@
 
 **Cause.** Both took a refusal to speak for the only attempt.
 
-**Fix.** In a browser, `session_lost` and a 503 leave the outcome unknown, since the member makes them without looking for the key. `disk_full` comes after that look.
+**Fix.** In a browser, `session_lost` and a 503 leave the outcome unknown, since the member makes them without looking for the key. `disk_full` was [wrongly excepted](bug-logs7-full-disk-refuses-a-repeat.md).
 
 **Tests.** `TestASaveIsInDoubtThoughTheBrowsersRepeatOfItIsRefused`, and `retries` in the clients' suite. That demanded `overloaded` of a browser too, which cannot know it.
 

@@ -157,7 +157,8 @@ func (c Change) Inherit(held []Version) {
 		for _, a := range v.Ancestors {
 			at, found := findVersion(held, a.Dot)
 			if _, removed := slices.BinarySearchFunc(c.Removes, a.Dot, Dot.Compare); found && removed && !(Record{held}).Mistaken(a) {
-				parents, v.Heir = append(parents, Seen{Ancestors: held[at].Ancestors}), v.Heir && held[at].Heir
+				line := held[at].Ancestors
+				parents, v.Heir = append(parents, Seen{Ancestors: line}), v.Heir && (held[at].Heir || len(line) == 0)
 			}
 		}
 		if len(parents) > 0 {

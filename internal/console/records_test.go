@@ -135,6 +135,12 @@ func TestASaveThatTheBrowserRepeatsIsNotMadeTwiceByAMemberThatHasForgottenIt(t *
 }
 
 func TestASaveIsInDoubtThoughTheBrowsersRepeatOfItIsRefused(t *testing.T) {
+	for _, code := range []string{"syncing", "disk_full"} {
+		t.Run(code, func(t *testing.T) { refuseTheRepeatOfASave(t, code) })
+	}
+}
+
+func refuseTheRepeatOfASave(t *testing.T, code string) {
 	b, d, _ := start(t, 1)
 	var writes atomic.Int32
 	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
@@ -144,7 +150,7 @@ func TestASaveIsInDoubtThoughTheBrowsersRepeatOfItIsRefused(t *testing.T) {
 			depot.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		} else {
-			http.Error(w, `{"code":"syncing"}`, http.StatusServiceUnavailable)
+			http.Error(w, `{"code":"`+code+`"}`, http.StatusServiceUnavailable)
 		}
 	})
 	b.open(d.console("view=records&key=k"))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -95,6 +96,24 @@ func TestARetryGetsTheFirstAnswerForTenMinutesAndAcrossACrash(t *testing.T) {
 		time.Sleep(3 * idempotencyLife)
 		retry()
 		d.want(wagon, "x", "x") // idempotency records are not kept for ever
+	})
+}
+
+func TestDoubtEndsAndIdempotencyRecordsExpireThoughTheReplicaKeepsRestarting(t *testing.T) {
+	bugtest.ExpectFailure(t, "Logs6", "kept: true, and in doubt: true", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			d, request := newDepot(t, 1), named("once", wagon)
+			first := d.send(request)
+			d.store.Idempotency.Doubt()
+			must(t, d.store.Flush(d.ctx))
+			for range 10 {
+				time.Sleep(idempotencyLife / 2)
+				d = d.crash()
+			}
+			if kept := reflect.DeepEqual(d.send(request), first); kept || d.RetriesInDoubt() {
+				t.Errorf("after five times its life the record is kept: %v, and in doubt: %v", kept, d.RetriesInDoubt())
+			}
+		})
 	})
 }
 

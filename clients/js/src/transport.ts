@@ -69,10 +69,10 @@ function mayHaveLanded(error: DepotError): boolean {
   return worthRetrying(error) && !(error.status === 503 && error.code !== "http_error");
 }
 
-/** A browser sends a request again by itself if its connection closes. The replica makes these refusals without looking for the first. */
+/** A browser sends a request again by itself if its connection closes. The replica can make these refusals without looking for the first. */
 function mayHideRepeat(error: DepotError): boolean {
   const inBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
-  return inBrowser && (error.code === "session_lost" || (error.status === 503 && error.code !== "disk_full"));
+  return inBrowser && (error.code === "session_lost" || error.status === 503);
 }
 
 /** crypto.randomUUID is missing from pages that are served over plain HTTP. */

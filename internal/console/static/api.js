@@ -47,8 +47,8 @@ class Write {
     try {
       await this.client.call("/v1/batch", { method: "POST", body: this.body, headers, signal: late.signal });
     } catch (error) {
-      // The depot makes session_lost, and any other 503, without looking for an attempt that the browser has repeated.
-      this.inDoubt ||= error.code === "session_lost" || !(error.status < 500 || error.code === "disk_full");
+      // The depot can make session_lost, and any 503, without looking for an attempt that the browser has repeated.
+      this.inDoubt ||= error.code === "session_lost" || !(error.status < 500);
       throw error;
     } finally {
       clearInterval(clock);

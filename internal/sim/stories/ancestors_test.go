@@ -79,6 +79,50 @@ func TestATabletThatWritesWhileCutOffStillHidesTheValueThatItFirstRead(t *testin
 	})
 }
 
+// deleteAheadOfAResolvedConflict is deleteAheadOfAnOldValue for one overwrite and a write that resolves its conflict with a rival.
+// The rival and that write reach b's tables together, and later than the overwrite.
+func deleteAheadOfAResolvedConflict(t *testing.T, rival func(b *sim.Member, first causal.Context)) {
+	sim.Run(t, sim.Config{Members: 4, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, pinned, behind := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+		settle(c)
+		isolate(c, pinned)
+		first := a.Put(wagon, "fit", nil)
+		seen := a.Put(wagon, "pad worn", first)
+		c.Converge(a, b, behind)
+		isolate(c, behind)
+		a.Put(wagon, "pad ordered", seen)
+		c.Converge(a, b)
+		flush := func() {
+			c.Must(b.Stop())
+			b.Start()
+			c.Converge(a, b)
+		}
+		flush()
+		rival(b, first)
+		c.Converge(a, b)
+		a.Put(wagon, "pad replaced", a.Get(wagon).Context)
+		c.Converge(a, b)
+		flush()
+		pinned.Delete(wagon, b.Get(wagon).Context)
+
+		c.Net.Mend(pinned, behind)
+		c.Converge(pinned, behind)
+		pinned.Want(wagon)
+	})
+}
+
+func TestADeleteHidesTheValuesBeforeAConflictWithAWriteThatHadNoContext(t *testing.T) {
+	t.Parallel()
+	deleteAheadOfAResolvedConflict(t, func(b *sim.Member, _ causal.Context) { b.Put(wagon, "unseen", nil) })
+}
+
+// A depot's own version has ancestors that it does not wait for, so a write that has met it inherits nothing further.
+func TestADeleteHidesTheValuesBeforeAConflictWithTheReadersOwnDepot(t *testing.T) {
+	bugtest.ExpectFailure(t, "C14", `is \["pad worn"\]`, func(t *testing.T) {
+		deleteAheadOfAResolvedConflict(t, func(b *sim.Member, first causal.Context) { b.Put(wagon, "stale", first) })
+	})
+}
+
 func TestADeleteHidesAValueFromTheMiddleOfALongLine(t *testing.T) {
 	bugtest.ExpectFailure(t, "C14", `is \["pad worn"\]`, func(t *testing.T) {
 		deleteAheadOfAnOldValue(t, 2*causal.AncestorsMax, 2*causal.AncestorsMax)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -291,6 +292,27 @@ func TestARetryGetsItsFirstAnswerThoughTheDiskWasFullWhenItsLogWasSetAside(t *te
 
 		again, err := keyedWrite(c, a, "17", []byte("x"))
 		check(c, err == nil && again[0].Dot == first[0].Dot, "the first answer was %v, and the retry's is %v, %v", first, again, err)
+	})
+}
+
+func TestAcknowledgedWritesLeaveADiskWhoseLogIsDamagedAndThatHasNoRoomAtAll(t *testing.T) {
+	bugtest.ExpectFailure(t, "Logs5", "start .*no space left", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			settle(c)
+			c.Partition(a)
+			a.Put(key(0), "x", nil)
+			fill(a, 1, 100)
+			a.PowerCut()
+			damageLog(c, a)
+			for _, f := range a.Disk.Files("ballast") {
+				c.Must(a.Disk.FS().Remove(f.Path))
+			}
+			a.Disk.SetCapacity(a.Disk.Used())
+			a.Start()
+			c.Heal()
+			c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
+		})
 	})
 }
 
