@@ -373,6 +373,7 @@ Its status is `Fixed` or `Open`.
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
 | [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Open |
 | [Holes4: A hole that has spread takes in the only good copy too](bug-holes4-late-good-copy.md) | 2027-01-05 | Open |
+| [Check1: a member exits if its disk turns read-only while it starts](bug-check1-read-only-during-a-start.md) | 2027-01-05 | Fixed |
 | [Disks13: a read-only start counts as a copy of an edit that it may never have synced](bug-disks13-unproven-copy.md) | 2027-01-05 | Fixed |
 | [Ancestors3: A write that resolved a conflict forgot the values before it](bug-ancestors3-resolved-conflicts.md) | 2027-01-05 | Fixed |
 | [Logs5: A member cannot start with a damaged log and no room at all](bug-logs5-damaged-log-and-no-room.md) | 2027-01-05 | Open |

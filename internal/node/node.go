@@ -81,6 +81,10 @@ func Start(opts Options) (*Node, error) {
 	}
 	if err == nil {
 		err = n.open(opts.AcceptStaleData)
+		if disk.ReadOnly(err) && !n.folder.readOnly && n.folder.nodeState.Get().Used { // it has turned so during this start
+			n.folder.readOnly = true
+			err = n.open(opts.AcceptStaleData)
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Close())

@@ -38,7 +38,8 @@ type Disk struct {
 	hangs    []*hang
 	unhung   signal.Broadcast
 
-	readOnly bool
+	readOnly   bool
+	readOnlyAt func(Op) bool
 
 	hasBadSectors atomic.Bool
 	failingReads  atomic.Pointer[func(path string, offset int64) bool]
@@ -160,6 +161,13 @@ func (d *Disk) SetReadOnly(readOnly bool) {
 	d.readOnly = readOnly
 }
 
+// TurnReadOnlyAt makes the disk read-only just before the next chosen op.
+func (d *Disk) TurnReadOnlyAt(chosen func(Op) bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readOnlyAt = chosen
+}
+
 // FailReads makes the chosen reads fail with an I/O error, until end or Mend. No file is changed.
 func (d *Disk) FailReads(chosen func(path string, offset int64) bool) (end func()) {
 	d.failingReads.Store(&chosen)
@@ -191,7 +199,7 @@ func (d *Disk) Mend() {
 	defer d.mu.Unlock()
 	d.capacity, d.syncTime, d.traps, d.strays, d.hangs = Roomy, SyncTime, nil, nil, nil
 	clear(d.slowed)
-	d.readOnly = false
+	d.readOnly, d.readOnlyAt = false, nil
 	d.failingReads.Store(nil)
 	d.noDescriptors.Store(false)
 	d.noInodes.Store(false)
@@ -267,6 +275,9 @@ func (m *mount) do(op Op, bytes int, change func() error) error {
 	d := m.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.readOnlyAt != nil && d.files == m.MemFS && d.readOnlyAt(op) {
+		d.readOnly, d.readOnlyAt = true, nil
+	}
 	if d.readOnly && d.files == m.MemFS {
 		return syscall.EROFS
 	}

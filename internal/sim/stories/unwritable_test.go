@@ -2,6 +2,7 @@ package stories
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -228,6 +229,25 @@ func TestAcknowledgedWritesLeaveADiskThatFailsItsReadsAndThenTurnsReadOnly(t *te
 		c.Heal()
 		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
 	})
+}
+
+func TestAcknowledgedWritesLeaveADiskThatTurnsReadOnlyDuringAStart(t *testing.T) {
+	t.Parallel()
+	for n, overtaken := 1, true; overtaken && !t.Failed(); n++ {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			settle(c)
+			c.Partition(a)
+			a.Put(wagon, "x", nil)
+			a.PowerCut()
+			var ops atomic.Int64
+			a.Disk.TurnReadOnlyAt(func(sim.Op) bool { return ops.Add(1) == int64(n) })
+			a.Start()
+			overtaken = ops.Load() >= int64(n)
+			c.Heal()
+			c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+		})
+	}
 }
 
 // A gap of more edits than there are records is usually closed by a state delta, but this one's would bring none of them.
