@@ -22,13 +22,14 @@ const (
 // statuses gives those of the members that are staying, and whether all are ready, sound and level.
 func (r *run) statuses() (map[*rig.Member]*rig.Status, bool) {
 	all, level, digest := map[*rig.Member]*rig.Status{}, true, ""
+	damaged := r.faults.EverDamaged.Load() // otherwise a scrub is the routine one, which begins a minute after a start and may be very slow
 	for _, m := range r.c.Staying() {
 		s := r.c.Status(m)
 		all[m] = s
 		if s != nil && digest == "" {
 			digest = s.ClockDigest
 		}
-		level = level && s != nil && s.State == "ready" && s.ClockDigest == digest && s.Damage.Ranges == 0 && !s.Scrub.Running &&
+		level = level && s != nil && s.State == "ready" && s.ClockDigest == digest && s.Damage.Ranges == 0 && !(damaged && s.Scrub.Running) &&
 			len(s.Expired) == 0 && !s.Says("disk_full") && !s.Says("disk_failed")
 	}
 	return all, level
@@ -40,7 +41,7 @@ func (r *run) describe() string {
 		if s := r.c.Status(m); s == nil {
 			fmt.Fprintf(&text, "\n      %s does not answer", m.Name)
 		} else {
-			fmt.Fprintf(&text, "\n      %s %s clock=%.6s edits=%d damaged=%d %v", m.Name, s.State, s.ClockDigest, s.Edits, s.Damage.Ranges, s.Conditions)
+			fmt.Fprintf(&text, "\n      %s %s clock=%.6s edits=%d damaged=%d scrubbing=%v %v", m.Name, s.State, s.ClockDigest, s.Edits, s.Damage.Ranges, s.Scrub.Running, s.Conditions)
 		}
 	}
 	return text.String()

@@ -33,8 +33,13 @@ func (h *hand) fill(m *rig.Member, leave int64) (free func()) {
 	}
 }
 
+// awaitStart comes before a disk is filled, since an empty folder needs room for its first start.
+func (h *hand) awaitStart(m *rig.Member) {
+	rig.Within(2*time.Second, func() bool { return h.c.Status(m) != nil })
+}
+
 func full(h *hand, m *rig.Member) {
-	rig.Within(2*time.Second, func() bool { return h.c.Status(m) != nil }) // an empty folder needs room for its first start
+	h.awaitStart(m)
 	defer h.note("full", m, "")()
 	defer h.fill(m, []int64{0, 0, 40 << 10, 1 << 20, 17 << 20}[h.rng.IntN(5)])()
 	h.sleep(500, 2500)
@@ -50,6 +55,7 @@ func shortDisk(h *hand, m *rig.Member) {
 	if m.Leaving.Load() || !h.first("loss") {
 		return
 	}
+	h.awaitStart(m)
 	h.MayLose.Store(true)
 	h.Short.Store(true)
 	defer h.note("shortdisk", m, "")()

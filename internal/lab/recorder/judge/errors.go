@@ -60,16 +60,23 @@ const retryMemory = 10 * time.Minute
 // mayHaveForgotten says whether a write went to a member whose records of recent writes may have been damaged, or lost with a disk.
 // That member cannot tell a first attempt from a retry. Such errors are counted, since they cost availability.
 func (j *Judge) mayHaveForgotten(e *record.Entry) bool {
-	damaged := e.Kind == record.KindWrite && slices.ContainsFunc(j.events, func(d *record.Entry) bool {
+	if e.Kind != record.KindWrite || e.First {
+		return false
+	}
+	var answered int64 // only later damage can take the record of a write that has been answered
+	if acked := j.writes[e.Write].acked; acked != nil && acked.End < e.Start {
+		answered = acked.Start
+	}
+	damaged := slices.ContainsFunc(j.events, func(d *record.Entry) bool {
 		return d.Kind == record.KindDamage && (d.Member == "" || d.Member == e.Member) &&
-			d.Start <= e.End && e.Start-d.End < retryMemory.Microseconds()
+			d.End >= answered && d.Start <= e.End && e.Start-d.End < retryMemory.Microseconds()
 	})
 	if damaged {
 		j.Counts["excused unknown outcomes at a member that was damaged"]++
 		return true
 	}
 	life := j.lives[e.Life]
-	replaced := e.Kind == record.KindWrite && life.last != nil && e.Start-life.born.End < 2*retryMemory.Microseconds()
+	replaced := answered == 0 && life.last != nil && e.Start-life.born.End < 2*retryMemory.Microseconds()
 	if replaced {
 		j.Counts["excused unknown outcomes at a member whose disk was replaced"]++
 	}

@@ -287,6 +287,23 @@ var stories = map[string]func(s *story){
 		e := s.write("a", put("k", "x", nil))
 		e.Status, e.Code = 500, "outcome_unknown"
 	},
+	"error-outcome_unknown/first-attempt": func(s *story) {
+		s.event(record.KindDamage, "flip", "a")
+		e := s.write("a", put("k", "x", nil))
+		e.Status, e.Code, e.First = 500, "outcome_unknown", s.bad
+	},
+	"error-outcome_unknown/answered-since": func(s *story) {
+		s.event(record.KindDamage, "flip", "a")
+		retry := *s.write("a", put("k", "x", nil))
+		s.event(record.KindDamage, "flip", or(s, "a", "b"))
+		retry.Status, retry.Code = 500, "outcome_unknown"
+		s.log(&retry)
+	},
+	"error-outcome_unknown/replaced-disk": func(s *story) {
+		s.disk(or(s, "a", "b"), "wipe", 0)
+		e := s.write("a", put("k", "x", nil))
+		e.Status, e.Code = 500, "outcome_unknown"
+	},
 	"died": func(s *story) {
 		s.log(&record.Entry{Kind: or(s, record.KindFault, record.KindProblem), What: "died", Member: "a", Promise: "B16"})
 	},

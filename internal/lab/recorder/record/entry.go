@@ -60,6 +60,7 @@ type Entry struct {
 	Ops    []Op     `json:"ops,omitempty"`
 	Dots   []string `json:"dots,omitempty"`
 	Copies int      `json:"copies,omitempty"`
+	First  bool     `json:"first,omitempty"` // it said that no earlier attempt can have been made
 
 	From    int      `json:"from,omitempty"` // the backup that a life starts from
 	Ranges  []Range  `json:"ranges,omitempty"`

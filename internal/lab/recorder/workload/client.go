@@ -114,16 +114,15 @@ func (cl *Client) Page(p *rig.Process, docs bool, prefix, after string, limit in
 	return e
 }
 
-// Attempt sends a write once. It returns nil if the member is down, or the write may not be repeated.
+// Attempt sends a write once. It returns nil if the member is down.
 func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 	p := r.member.Process.Load()
-	if p == nil || p.Life != r.life || r.unkeyed && r.sent {
+	if p == nil || p.Life != r.life {
 		return nil, Context{}
 	}
-	r.sent = true
-	header := map[string]string{}
-	if !r.unkeyed {
-		header["Idempotency-Key"] = fmt.Sprintf("write-%d", r.Number)
+	header := map[string]string{"Idempotency-Key": fmt.Sprintf("write-%d", r.Number)}
+	if r.marked {
+		header["Idempotency-First-Attempt"] = "true"
 	}
 	if len(r.ops) == 1 && r.contexts[0] != "" {
 		header["Depot-Context"] = r.contexts[0]
@@ -131,8 +130,9 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 	if r.Copies > 0 {
 		header["Depot-Copies"] = strconv.Itoa(r.Copies)
 	}
-	e := &record.Entry{Kind: record.KindWrite, Write: r.Number, Ops: r.ops}
+	e := &record.Entry{Kind: record.KindWrite, Write: r.Number, Ops: r.ops, First: r.marked}
 	a := cl.send(p, e, r.method, r.path, r.body, header)
+	r.marked = r.marked && a.Status == 503
 	type result struct{ Dot, Context string }
 	var answer struct {
 		result
@@ -170,7 +170,7 @@ func (cl *Client) Write(m *rig.Member, r *Request) (last *record.Entry, c Contex
 	r.encode()
 	r.member, r.life, r.first = m, int(m.Life.Load()), time.Now()
 	if _, forgetful := cl.forgetful.Load(r.life); forgetful { // or that member would make no writes to judge
-		r.unkeyed = cl.Rng.IntN(20) > 0
+		r.marked = cl.Rng.IntN(20) > 0
 	}
 	for doubt, unknowns := false, 0; ; time.Sleep(rig.Round) {
 		e, c := cl.Attempt(r)
@@ -190,7 +190,7 @@ func (cl *Client) Write(m *rig.Member, r *Request) (last *record.Entry, c Contex
 		if unknowns == unknownsMax {
 			cl.forgetful.Store(r.life, true)
 		}
-		if !doubt || r.unkeyed || unknowns == unknownsMax || e != nil && e.Status/100 == 4 || int(m.Life.Load()) != r.life || cl.Stopped() || time.Since(r.first) > time.Minute {
+		if !doubt || unknowns == unknownsMax || e != nil && e.Status/100 == 4 || int(m.Life.Load()) != r.life || cl.Stopped() || time.Since(r.first) > time.Minute {
 			return last, c
 		}
 	}

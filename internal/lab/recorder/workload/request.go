@@ -23,8 +23,7 @@ type Request struct {
 	body         []byte
 	member       *rig.Member
 	life         int
-	unkeyed      bool // it has no idempotency key, and so is sent once
-	sent         bool
+	marked       bool // the next attempt says that it is the first
 	first        time.Time
 }
 
