@@ -379,3 +379,5 @@ Its status is `Fixed` or `Open`.
 | [Logs5: A member cannot start with a damaged log and no room at all](bug-logs5-damaged-log-and-no-room.md) | 2027-01-05 | Open |
 | [Logs6: Idempotency records never expire at a member that keeps restarting](bug-logs6-restarts-keep-records.md) | 2027-01-05 | Open |
 | [Logs7: A page took disk_full for proof that its write was not made](bug-logs7-full-disk-refuses-a-repeat.md) | 2027-01-05 | Fixed |
+| [Disks14: A read that failed during a start wiped acknowledged writes from the log](bug-disks14-failed-read-written-back.md) | 2027-01-05 | Fixed |
+| [Disks15: A read that failed during a start had a sound log set aside](bug-disks15-failed-read-sets-a-log-aside.md) | 2027-01-05 | Fixed |

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -291,4 +293,42 @@ func TestARequestThatWaitsOutAStartIsToldOfAReadThatFailsMeanwhile(t *testing.T)
 		_, _ = a.Node().Replica().Origins().Whole(nil)
 		wantError(c, "the read", <-answer, disk.ErrReadsFail)
 	})
+}
+
+// Only the log has the last writes, which shared a sync and are more than is read at once.
+// All reads fail for a round, from each of a start's reads of the log in turn.
+func TestReadsThatBeginToFailDuringAStartCostTheLogNothing(t *testing.T) {
+	t.Parallel()
+	const writes = 4
+	for _, keptPercent := range []int{0, 100} { // of the note that they were synced
+		for good, met := int64(0), true; met && !t.Failed(); good++ {
+			sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				a.Disk.Slow(10 * time.Millisecond)
+				var writers sync.WaitGroup
+				for i := range writes {
+					writers.Go(func() { a.Put(key(i), incompressible(70<<10), nil) })
+					c.Sleep(time.Millisecond)
+				}
+				writers.Wait()
+				a.PowerCutKeeping(keptPercent)
+
+				var reads atomic.Int64
+				end := a.Disk.FailReads(func(path string, _ int64) bool {
+					if strings.HasSuffix(path, ".log") {
+						reads.Add(1)
+					}
+					return reads.Load() > good
+				})
+				time.AfterFunc(c.Config.Round, end)
+				_ = a.TryStart() // which may fail, or wait
+				met = reads.Load() > good
+				if c.Rounds(2); !a.Up() {
+					a.Start()
+				}
+				check(c, !c.Said("stored data is damaged"), "it set its log aside when the reads failed after %d", good)
+				wantNothingGivenUp(c, a, writes)
+			})
+		}
+	}
 }

@@ -111,6 +111,9 @@ func (s *stream) load(seg *segment, follows uint64, w witness, stored uint64) (e
 	if !seg.readIndex(file, follows) {
 		v = seg.survey(file, follows, w)
 	}
+	if file.err != nil { // which is returned, and says nothing of what the file holds
+		return nil
+	}
 	if follows != unknown { // which is beyond its index, if a file is missing
 		seg.next, seg.damaged = follows, v.lost > 0 || seg.next != follows
 		return nil
@@ -121,10 +124,14 @@ func (s *stream) load(seg *segment, follows uint64, w witness, stored uint64) (e
 	if seg.damaged = v.lost > 0; v.lost > stored {
 		return fmt.Errorf("%s has lost entries that were synced: %w", s.path(seg), disk.ErrDamaged)
 	}
-	if seg.empty() || file.err != nil || s.readOnly {
+	if seg.empty() || s.readOnly {
 		return nil
 	}
-	return s.finish(seg, file.bytes(v.synced, int(v.end-v.synced)), v)
+	unsynced := file.bytes(v.synced, int(v.end-v.synced))
+	if file.err != nil { // so these are not its bytes, and must not be written over them
+		return nil
+	}
+	return s.finish(seg, unsynced, v)
 }
 
 // finish makes the segment that was being written durable. It writes what may not have been synced
