@@ -40,6 +40,10 @@ func TestSchedulesOfDictionaries(t *testing.T) {
 	playMany(t, schedule.Dictionaries, (*schedules+2)/3, schedule.NewDictionary, schedule.RangeRepair, schedule.StateDelta, schedule.FullResync)
 }
 
+func TestSchedulesOfUnfinalizedClusters(t *testing.T) {
+	playMany(t, schedule.Unfinalized, (*schedules+4)/5, schedule.Replay, schedule.StateDelta, schedule.FullResync, schedule.ExactDocument)
+}
+
 func TestSchedulesOfRottingDisks(t *testing.T) {
 	playMany(t, schedule.Rotting, (*schedules+1)/2, schedule.Damaged, schedule.RangeRepair)
 }

@@ -239,6 +239,25 @@ func TestFoundersThatAreAllInstalledFromCopiesBeginByThemselves(t *testing.T) {
 	}
 }
 
+// Members that are waiting expire nobody, so this is the guide's way out.
+func TestFoundersBeginWithoutOneThatNeverStartsOnceItIsRemoved(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, absent := abc(c)
+		for _, m := range c.Members {
+			installCopy(c, m)
+		}
+		a.Start()
+		b.Start()
+		staysSilent(c, sim.ConvergeRounds, a, b)
+		a.Options.AcceptStaleData = true
+		restart(c, a)
+		c.Await("the one to be ready", 5, a.Node().Ready)
+		c.Await("the removal", 3, remove(c, a, absent, true))
+		c.Await("the other to follow", 10, b.Node().Ready)
+	})
+}
+
 // Its peer's records show that this is no first start, and both have forgotten the member that joined.
 func TestACopyOfAFoundingFolderDoesNotBeginAClusterThatHasRecords(t *testing.T) {
 	t.Parallel()
