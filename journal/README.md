@@ -381,3 +381,4 @@ Its status is `Fixed` or `Open`.
 | [Logs7: A page took disk_full for proof that its write was not made](bug-logs7-full-disk-refuses-a-repeat.md) | 2027-01-05 | Fixed |
 | [Disks14: A read that failed during a start wiped acknowledged writes from the log](bug-disks14-failed-read-written-back.md) | 2027-01-05 | Fixed |
 | [Disks15: A read that failed during a start had a sound log set aside](bug-disks15-failed-read-sets-a-log-aside.md) | 2027-01-05 | Fixed |
+| [Logs8: A retry wrote again after another member's backup was restored](bug-logs8-retry-after-a-peers-backup.md) | 2027-01-05 | Fixed |

@@ -143,6 +143,10 @@ func (rc *recovery) beginIncarnation() error {
 	if err != nil {
 		return err
 	}
+	// Another member's backup has this one's writes, and none of their idempotency records.
+	if self := r.opts.Member; previous != 0 && previous.Member() != self && len(r.history.Clock.OfMember(self)) > 0 {
+		r.store.Idempotency.Doubt()
+	}
 	ctx, cancel := r.volume.UnlessFull(r.ctx)
 	defer cancel()
 	if err := r.store.Flush(ctx); err == nil || !disk.NoSpace(context.Cause(ctx)) {

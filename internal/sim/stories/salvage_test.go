@@ -374,6 +374,31 @@ func TestARetryOfAWriteThatHasComeBackFromAPeerWritesNothing(t *testing.T) {
 	}
 }
 
+// That backup has the write, so no peer brings it back, and it has none of a's idempotency records.
+func TestARetryWritesNothingAfterAnotherMembersBackupIsRestored(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		settle(c)
+		_, err := keyedWrite(c, a, "17", []byte("x"))
+		c.Must(err)
+		c.Converge()
+		backup := b.Backup()
+		a.PowerCut()
+		a.Restore(backup)
+		a.Start()
+		for range 2 {
+			c.Converge()
+			_, err = keyedWrite(c, a, "17", []byte("x"))
+			a.Want("job/17", "x")
+			wantError(c, "the retry", err, replica.ErrOutcomeUnknown)
+			a.PowerCut()
+			a.Start()
+		}
+		c.Await("the doubt to end", 11*60, func() bool { return !has(a, "retries_in_doubt") })
+	})
+}
+
 func TestARetryWhoseRecordMayBeLostWritesNothing(t *testing.T) {
 	t.Parallel()
 	value := noise()
