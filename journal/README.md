@@ -382,3 +382,4 @@ Its status is `Fixed` or `Open`.
 | [Disks14: A read that failed during a start wiped acknowledged writes from the log](bug-disks14-failed-read-written-back.md) | 2027-01-05 | Fixed |
 | [Disks15: A read that failed during a start had a sound log set aside](bug-disks15-failed-read-sets-a-log-aside.md) | 2027-01-05 | Fixed |
 | [Logs8: A retry wrote again after another member's backup was restored](bug-logs8-retry-after-a-peers-backup.md) | 2027-01-05 | Fixed |
+| [Disks16: the file of retired origins is of no use after a sweep that was not flushed](bug-disks16-retired-file-ahead.md) | 2027-01-05 | Fixed |

@@ -76,6 +76,28 @@ func TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
 	loseRetiredOrigins(t, false)
 }
 
+// A sweep is on the disk only after the next flush, so a start finds the file ahead of the table.
+func TestTheFileOfRetiredOriginsStandsInThoughAStartHasUndoneASweep(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		retire(c, a)
+		a.Backup() // which flushes
+		origin := a.Node().Replica().Origin()
+		retire(c, a)
+		c.Rounds(2)
+		had := a.Clock()
+		c.Must(a.Stop())
+		rotEveryTable(a)
+		a.Start()
+		check(c, a.Node().Replica().Clock()[origin] > 0, "the story needs a sweep that is undone")
+		_, _ = a.Node().Replica().Origins().Whole(nil)
+		c.Rounds(5)
+		check(c, !has(a, "store_set_aside"), "its store has been set aside")
+		check(c, a.Clock().CoversAll(had), "it has forgotten %v", had.Beyond(a.Clock()))
+	})
+}
+
 func TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
 	bugtest.ExpectFailure(t, "Disks1", "its store has been set aside", func(t *testing.T) { loseRetiredOrigins(t, true) })
 }

@@ -128,7 +128,7 @@ func (t *Retired) salvage(numbers []uint64, pages map[string][]byte) error {
 	if err == nil && !whole {
 		var filed page
 		if filed, err = t.readFile(); err == nil {
-			left, whole, err = t.remnants(filed)
+			left, whole, err = t.remnants(t.swept(filed))
 		}
 	}
 	for _, number := range numbers {
@@ -138,6 +138,15 @@ func (t *Retired) salvage(numbers []uint64, pages map[string][]byte) error {
 		}
 	}
 	return err
+}
+
+// swept returns the entries whose origins have left the clock. The file has others too
+// if a start has undone a sweep that was not flushed. It needs the store's mu.
+func (t *Retired) swept(filed page) page {
+	entries := causal.Clock{}
+	filed.addTo(entries)
+	maps.DeleteFunc(entries, func(o causal.Origin, n uint64) bool { return t.store.progress.Clock[o] == n })
+	return page{}.with(entries)
 }
 
 // remnants returns all that memory, both sides and some more entries have of each page, and whether that is the whole table.
