@@ -383,3 +383,4 @@ Its status is `Fixed` or `Open`.
 | [Disks15: A read that failed during a start had a sound log set aside](bug-disks15-failed-read-sets-a-log-aside.md) | 2027-01-05 | Fixed |
 | [Logs8: A retry wrote again after another member's backup was restored](bug-logs8-retry-after-a-peers-backup.md) | 2027-01-05 | Fixed |
 | [Disks16: the file of retired origins is of no use after a sweep that was not flushed](bug-disks16-retired-file-ahead.md) | 2027-01-05 | Fixed |
+| [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |

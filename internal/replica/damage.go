@@ -32,7 +32,6 @@ type Damage struct {
 
 	repair    *Repair // the one in progress; it needs the write lock
 	replay    logReplay
-	watermark atomic.Pointer[causal.Clock] // what has been put off until there is no hole
 	withheld  withholding
 	reapplied uint64                     // edits that replay has put back; it needs the write lock
 	mended    atomic.Pointer[causal.Dot] // this origin's last edit before the latest repair

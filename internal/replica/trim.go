@@ -57,13 +57,14 @@ func (t *trimmer) collapseSoon(key string) {
 
 // RaiseWatermark takes as stable each entry of w that the clock covers (R10). While there is a hole it puts that
 // off, since other members may cover edits that they have not got. Tombstones and old logs may then be all that tells of those (R14).
+// What it cannot take now is left to the next call, since a peer tells its watermark only once.
 func (r *Replica) RaiseWatermark(ctx context.Context, w causal.Clock) error {
-	if putOff := r.damage.watermark.Swap(nil); putOff != nil {
+	if putOff := r.putOff.Swap(nil); putOff != nil {
 		putOff.Join(w)
 		w = *putOff
 	}
 	if len(r.damage.Ranges()) > 0 {
-		r.damage.watermark.Store(new(w.Clone()))
+		r.putOff.Store(new(w.Clone()))
 		return nil
 	} else if r.Watermark().CoversAll(w) {
 		return nil
@@ -71,6 +72,7 @@ func (r *Replica) RaiseWatermark(ctx context.Context, w causal.Clock) error {
 	ctx, cancel := r.volume.UnlessFull(ctx) // an install may be holding the lock until there is room
 	defer cancel()
 	if err := r.lock.Lock(ctx); err != nil {
+		r.putOff.Store(new(w.Clone()))
 		return err
 	}
 	defer r.lock.Unlock()

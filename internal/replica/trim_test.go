@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +43,26 @@ func TestTombstonesGoOnceStableAndNoSooner(t *testing.T) {
 			t.Fatalf("%d records and %d tombstones are left", d.records(), d.Tombstones())
 		}
 		d.want("0", "back again")
+	})
+}
+
+// A peer tells its watermark once, and its reports then leave that out, so nothing would bring it again.
+func TestAWatermarkThatCannotBeRaisedNowIsRaisedByTheNextCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		d.delete("gone")
+		must(t, d.lock.Lock(t.Context()))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second) // as a full disk ends the wait
+		defer cancel()
+		err := d.RaiseWatermark(ctx, d.Clock())
+		if d.lock.Unlock(); err == nil {
+			t.Fatal("it was raised without the write lock")
+		}
+
+		must(t, d.RaiseWatermark(t.Context(), causal.Clock{}))
+		if d.records() != 0 || !d.Watermark().CoversAll(d.Clock()) {
+			t.Fatalf("%d records are left, and the watermark is %v", d.records(), d.Watermark())
+		}
 	})
 }
 
