@@ -144,6 +144,31 @@ func TestAMemberThatHasLostEveryCopyOfItsRosterGivesUpNothingThatAnotherHolds(t 
 	bugtest.ExpectFailure(t, "Disks9", "a good copy was not asked", func(t *testing.T) { acceptWithoutARoster(t, true) })
 }
 
+// Release 1.0 does not write the file, so it is as old as the last start of release 1.1.
+func TestAMemberWhoseRosterFileIsOldGivesUpNothingThatAnotherHolds(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks9", "a good copy was not asked", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+			a, path := c.Members[0], sim.DataDir+"/roster.json"
+			c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+			c.Rounds(3)
+			old, err := disk.ReadFile(a.Disk.FS(), path)
+			c.Must(err)
+			c.Join(a)
+			settle(c)
+			c.Rounds(10)
+			c.Partition(a)
+			restart(c, a) // which flushes
+			c.Must(a.Stop())
+			rotEveryTable(a)
+			c.Must(disk.WriteFile(a.Disk.FS(), path, old))
+			a.Start()
+			c.Rounds(10)
+			_, err = a.Node().AcceptLoss(c.T.Context())
+			check(c, errors.Is(err, ranges.ErrUnasked), "a member that has a good copy was not asked: %v", err)
+		})
+	})
+}
+
 func TestAMemberThatHasLostItsRosterStillKnowsWhoHasBeenRemoved(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
