@@ -211,7 +211,7 @@ To add an entry, name its file and its title for the decision. After the title p
 ## Bugs
 
 Each entry is one bug of release 1.0, or of a fix since: how it showed, what caused it, how it was fixed, and which test shows it. The letter and number are only its name, and are not a rule of the protocol.
-Its status is `Fixed` or `Open`.
+Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has gone.
 
 | bug | date | status |
 | --- | --- | --- |
@@ -384,3 +384,4 @@ Its status is `Fixed` or `Open`.
 | [Logs8: A retry wrote again after another member's backup was restored](bug-logs8-retry-after-a-peers-backup.md) | 2027-01-05 | Fixed |
 | [Disks16: the file of retired origins is of no use after a sweep that was not flushed](bug-disks16-retired-file-ahead.md) | 2027-01-05 | Fixed |
 | [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |
+| [D12: A restart forgot which counters to fold](bug-d12-quiet-counters.md) | 2027-01-05 | Withdrawn |
