@@ -2,12 +2,12 @@
 
 2027-01-05. In force.
 
-[The recorder](../docs/recorder.md) and [the outside check](../docs/check.md) ran on commits `7a0d337`, `b27a0c5` and `282ef59`, with each member its own process and nothing excused. All but three seeds were fresh.
+[The recorder](../docs/recorder.md) and [the outside check](../docs/check.md) ran on commits `7a0d337`, `b27a0c5`, `282ef59` and `7759b72`, with each member its own process and nothing excused. All but three seeds were fresh.
 Up to nine runs shared six cores, so most were short of processor time.
 
-| | runs | failed | calls | faults | runs on `282ef59` |
+| | runs | failed | calls | faults | runs on the last two commits |
 | --- | --- | --- | --- | --- | --- |
-| `depot-lab record` | 50 | 13 | 817,276 | 1,641 | 6, which passed |
+| `depot-lab record` | 53 | 13 | 871,268 | 1,735 | 9, which passed |
 | `depot-lab check`, in each mode, and upgrading from release 1.0 | 9 | 1 | 667,197 | 637 | 2, which passed |
 
 Apart from P14, no run gave a wrong answer, or lost a write beyond what the judge excuses for destroyed disks and accepted losses.
@@ -17,7 +17,7 @@ Apart from P14, no run gave a wrong answer, or lost a write beyond what the judg
 - **B7, B17, D33.** A disk image that is put back answers while it is cut off, in seeds 479292929 and 481056018. This is [P14](bug-p14-disk-with-no-trace.md).
 - **B15.** One member still counted one tombstone after 300 quiet rounds, and waited for nobody (`--faults all --duration 5m`, seed 368706521). It had been restored from an old backup as a loss was accepted.
   That was seen once, and once at `12efe16`. The cause is not known, and no test shows it. The tombstone may be real, or the count old, since a slow count is not repeated for a hundred times as long as it took.
-- **B9, D40, on a machine with no time to spare.** Of 333 surveys that needed no operator, 26 took over 20 rounds, and one of the outside check's took 24. Two runs took over 100 after the fault `stock`, and in one of them
+- **B9, D40, on a machine with no time to spare.** Of 355 surveys that needed no operator, 28 took over 20 rounds, and one of the outside check's took 24. Two runs took over 100 after the fault `stock`, and in one of them
   the delete of its 2,000 counters had no answer in 20 s (B16; seeds 981146829, 203964167). With cores to spare, one run of that fault agreed at once.
   After a lost dictionary an acceptance took up to two minutes, and often had to be repeated. With cores to spare and a small store it took under a second.
 
