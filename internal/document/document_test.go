@@ -465,6 +465,19 @@ func TestAFoldedSumThatHasForkedCountsOnce(t *testing.T) {
 	}
 }
 
+// The log has dropped the branch, and the trails have only a hash of the counter's path.
+func TestARenameFindsAHashedPathInTheRecord(t *testing.T) {
+	leeds := newDepot(t, 2)
+	leeds.write(`{"brake pads in stock":{"$inc":100}}`, nil)
+	b, _, _ := leeds.try(`{"brake pads in stock":{"$inc":20}}`, nil)
+	branch := document.NewBranch(causal.Fork{Origin: leeds.Origin, Common: 1, As: causal.NewOrigin(2, 70)})
+	branch.Learn(document.ShortSums(b.Edits[0].Sums))
+	branch.Rename(causal.Version{Dot: b.First, Value: b.Edits[0].Value})
+	if corrections := branch.Corrections(); len(corrections) != 1 || !strings.Contains(string(corrections[0]), "brake pads in stock") {
+		t.Errorf("the corrections are %q", corrections)
+	}
+}
+
 // The delete is lost with a log, so the patch after it is recovered as one that waits for nothing.
 func TestARecoveredPatchHidesTheValueThatItsWritersLostDeleteRemoved(t *testing.T) {
 	leeds, york := newDepot(t, 1), newDepot(t, 2)

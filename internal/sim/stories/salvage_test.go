@@ -459,3 +459,23 @@ func TestARetryWhoseRecordMayBeLostWritesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Only the damaged log says that there was such a write, since it has yet to come back.
+func TestARetryWritesNothingAtADamagedMemberThatIsToldToAnswerWhileCutOff(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, value := c.Members[0], noise()
+		_, err := keyedWrite(c, a, "17", value)
+		c.Must(err)
+		c.Converge()
+		c.Partition(a)
+		a.PowerCut()
+		flipEntryWith(c, a, value[:32])
+		a.Start()
+		override(c, a)
+		c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+		a.Want("job/17")
+		_, err = keyedWrite(c, a, "17", value)
+		wantError(c, "the retry", err, replica.ErrOutcomeUnknown)
+	})
+}
