@@ -217,145 +217,123 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | bug | date | status |
 | --- | --- | --- |
 | [A1: Reads pinned their request lines in memory](bug-a1-reads-pin-request-lines.md) | 2027-01-05 | Fixed |
+| [A4: Watches of documents stopped for good](bug-a4-watches-never-report.md) | 2027-01-05 | Fixed |
 | [A5: No budget counted the contexts of documents](bug-a5-contexts-outside-the-budget.md) | 2027-01-05 | Fixed |
 | [A6: A revoked token kept every connection](bug-a6-revoked-token-keeps-connections.md) | 2027-01-05 | Fixed |
-| [A15: A token that expired during a slow body still wrote](bug-a15-expired-token-writes.md) | 2027-01-05 | Fixed |
-| [A13: Requests for ranges took a member past its memory](bug-a13-ranges-of-the-console.md) | 2027-01-05 | Fixed |
+| [A7: UpdateDoc erased fields that its type does not declare](bug-a7-undeclared-fields.md) | 2027-01-05 | Fixed |
+| [A8: An update stored rounded numbers](bug-a8-rounded-numbers.md) | 2027-01-05 | Fixed |
+| [A9: The Go client retried after any pause](bug-a9-retry-after-a-pause.md) | 2027-01-05 | Fixed |
 | [A10 S6: Idle connections used up the descriptors](bug-a10-descriptors.md) | 2027-01-05 | Fixed |
-| [A4: Watches of documents stopped for good](bug-a4-watches-never-report.md) | 2027-01-05 | Fixed |
-| [P5: The feed listed puts with no value, and moved on](bug-p5-feed-drops-values.md) | 2027-01-05 | Fixed |
+| [A11, R6, P1: Depot-Copies counted disks that lacked the write](bug-a11-copies-from-the-watermark.md) | 2027-01-05 | Fixed |
+| [A12: Python's update overwrote a conflict that it did not show](bug-a12-numbered-fields.md) | 2027-01-05 | Fixed |
+| [A13: Requests for ranges took a member past its memory](bug-a13-ranges-of-the-console.md) | 2027-01-05 | Fixed |
+| [A14: Clients gave part of a document as the whole](bug-a14-partial-was-hidden.md) | 2027-01-05 | Fixed |
+| [A15: A token that expired during a slow body still wrote](bug-a15-expired-token-writes.md) | 2027-01-05 | Fixed |
+| [A16: The console counted an increment twice](bug-a16-console-counts-twice.md) | 2027-01-05 | Fixed |
 | [C1: A resumed full resync brought a deleted record back](bug-c1-resumed-resync.md) | 2027-01-05 | Fixed |
 | [C2: A full resync removed a sibling that nobody had replaced](bug-c2-key-before-split-record.md) | 2027-01-05 | Fixed |
-| [O2: A restore resumed the old store's transfer](bug-o2-transfer-of-another-store.md) | 2027-01-05 | Fixed |
-| [T2: One document with large cuts made every state delta fail](bug-t2-large-cuts.md) | 2027-01-05 | Fixed |
+| [C3: A log that was set aside was never replayed, so its good copies were given up](bug-c3-set-aside-log-never-replayed.md) | 2027-01-05 | Fixed |
+| [C4: An old disk after an accepted loss is taken for a fork](bug-c4-old-disk-after-a-loss.md) | 2027-01-05 | Fixed |
+| [C5: Two acceptances of one loss left replicas that differ](bug-c5-two-acceptances.md) | 2027-01-05 | Fixed |
+| [C6: Correcting the clock of a resumed machine loses its writes](bug-c6-corrected-clock.md) | 2027-01-05 | Fixed |
+| [C7: Edit recovery discards a resumed machine's writes](bug-c7-recovery-of-another-life.md) | 2027-01-05 | Fixed |
+| [C8: Copies hide a fork, and each side drops the other's write](bug-c8-copies-hide-a-fork.md) | 2027-01-05 | Fixed |
+| [C9: A rename drops the only good copy of unsent writes](bug-c9-rename-drops-the-log.md) | 2027-01-05 | Fixed |
+| [C10: A fork of a retired origin restarts its holders for ever](bug-c10-retired-fork.md) | 2027-01-05 | Fixed |
+| [C11: Deletes with carried contexts are dropped after a fork](bug-c11-removals-across-a-fork.md) | 2027-01-05 | Fixed |
+| [C12: Damage after a rename brings back a deleted value](bug-c12-damage-after-a-rename.md) | 2027-01-05 | Fixed |
+| [C13: Marks that agree, and gaps in the trails](bug-c13-hashes-and-trails.md) | 2027-01-05 | Fixed |
+| [C14 P15: A value shows after its descendant was replaced](bug-c14-older-value-shows.md) | 2027-01-05 | Open |
+| [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
+| [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
+| [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |
+| [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
+| [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Open |
 | [D3 P11: A sum that went on after its fold counted twice](bug-d3-sum-after-its-fold.md) | 2027-01-05 | Fixed |
 | [D4: A lost increment was taken off a stocktake](bug-d4-lost-increment.md) | 2027-01-05 | Fixed |
 | [D5: The context of an increment forgot what had been read](bug-d5-forgetful-context.md) | 2027-01-05 | Fixed |
 | [D7: A loss that took no increment left a counter with no total](bug-d7-null-after-a-loss.md) | 2027-01-05 | Fixed |
 | [D8: A fold overtook a slow write](bug-d8-fold-overtakes-a-write.md) | 2027-01-05 | Fixed |
-| [O13: A folder that ran twice cost a counter its total](bug-o13-folder-runs-twice.md) | 2027-01-05 | Fixed |
-| [P12: A counter that was made after a loss conflicted with null](bug-p12-new-counter-after-a-loss.md) | 2027-01-05 | Fixed |
-| [T1: A patch after a read spun on a core](bug-t1-patch-spins.md) | 2027-01-05 | Fixed |
-| [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
-| [S13: a mend during an install forgets retired origins](bug-s13-mend-during-an-install.md) | 2027-01-05 | Fixed |
-| [K9: Replicas differ when both branches of a fork are renamed](bug-k9-both-branches-renamed.md) | 2027-01-05 | Fixed |
-| [C11: Deletes with carried contexts are dropped after a fork](bug-c11-removals-across-a-fork.md) | 2027-01-05 | Fixed |
-| [C6: Correcting the clock of a resumed machine loses its writes](bug-c6-corrected-clock.md) | 2027-01-05 | Fixed |
-| [C10: A fork of a retired origin restarts its holders for ever](bug-c10-retired-fork.md) | 2027-01-05 | Fixed |
-| [C12: Damage after a rename brings back a deleted value](bug-c12-damage-after-a-rename.md) | 2027-01-05 | Fixed |
-| [C4: An old disk after an accepted loss is taken for a fork](bug-c4-old-disk-after-a-loss.md) | 2027-01-05 | Fixed |
-| [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |
-| [R2: A depot with a slow disk or line never finished a state delta](bug-r2-slow-transfers.md) | 2027-01-05 | Fixed |
-| [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
-| [R3: With many depots behind NAT, some never got a link](bug-r3-links-behind-nat.md) | 2027-01-05 | Fixed |
-| [R7: A depot on a slow line threw away a state delta from every neighbour](bug-r7-trying-every-sender.md) | 2027-01-05 | Fixed |
-| [O4: The install step let in another cluster's records](bug-o4-another-clusters-folder.md) | 2027-01-05 | Fixed |
-| [O5: A new member answered from a removed member's folder](bug-o5-another-members-folder.md) | 2027-01-05 | Fixed |
-| [O6: A backup from when the founder was alone answered at once](bug-o6-sole-founders-backup.md) | 2027-01-05 | Fixed |
-| [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
-| [K14: A set left the increment that its own context had seen](bug-k14-context-of-an-increment.md) | 2027-01-05 | Fixed |
-| [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
-| [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
-| [C5: Two acceptances of one loss left replicas that differ](bug-c5-two-acceptances.md) | 2027-01-05 | Fixed |
-| [O1: A drained member said that its disk could go while it had the only copy of another's writes](bug-o1-drain-leaves-others-writes.md) | 2027-01-05 | Fixed |
-| [K7: A removed member served deleted records to revoked tokens](bug-k7-removed-member-serves.md) | 2027-01-05 | Fixed |
-| [K8: A revocation never reached a member whose disk was full](bug-k8-revocation-and-full-disk.md) | 2027-01-05 | Fixed |
-| [K12: An identity that was never declared was a member that nobody could see or remove](bug-k12-undeclared-identity.md) | 2027-01-05 | Fixed |
-| [O11: A joiner never learned who a removed founder was](bug-o11-joiner-and-removed-founders.md) | 2027-01-05 | Fixed |
-| [O12: Two removals that crossed left a cluster that could never write again](bug-o12-crossed-removals.md) | 2027-01-05 | Fixed |
-| [O10: A certificate that was renewed during a rotation stopped the next start](bug-o10-renewal-during-rotation.md) | 2027-01-05 | Fixed |
 | [D9: Increments left whole paths in the trails](bug-d9-paths-in-trails.md) | 2027-01-05 | Fixed |
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Open |
-| [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
+| [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
+| [D12: A restart forgot which counters to fold](bug-d12-quiet-counters.md) | 2027-01-05 | Withdrawn |
+| [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [K3: After a bad bit in its log, a depot answered without writes that it could read](bug-k3-recovered-edits-hidden.md) | 2027-01-05 | Fixed |
+| [K4, A2: After a bad bit in the log, a retry wrote again](bug-k4-retry-after-damaged-log.md) | 2027-01-05 | Fixed |
+| [K5: An expired member with no room to resync never sent its writes](bug-k5-refused-member-keeps-edits.md) | 2027-01-05 | Fixed |
+| [K6: A rolled-back disk on slow links answered before its neighbours had](bug-k6-slow-links-at-a-start.md) | 2027-01-05 | Fixed |
+| [K7: A removed member served deleted records to revoked tokens](bug-k7-removed-member-serves.md) | 2027-01-05 | Fixed |
+| [K8: A revocation never reached a member whose disk was full](bug-k8-revocation-and-full-disk.md) | 2027-01-05 | Fixed |
+| [K9: Replicas differ when both branches of a fork are renamed](bug-k9-both-branches-renamed.md) | 2027-01-05 | Fixed |
+| [K11: reads hang if the disk fills during an install](bug-k11-reads-hang-in-an-install.md) | 2027-01-05 | Fixed |
+| [K12: An identity that was never declared was a member that nobody could see or remove](bug-k12-undeclared-identity.md) | 2027-01-05 | Fixed |
+| [K13: `import --skip-existing` left out a value of the file](bug-k13-skip-existing.md) | 2027-01-05 | Fixed |
+| [K14: A set left the increment that its own context had seen](bug-k14-context-of-an-increment.md) | 2027-01-05 | Fixed |
 | [M1: Trimming stopped while writes went on, and nothing said so](bug-m1-reports-never-counted.md) | 2027-01-05 | Fixed |
 | [M2: A healthy member stayed expired after a lost disk and a wrong clock](bug-m2-beats-gone-back.md) | 2027-01-05 | Fixed |
 | [M3: A stuck member never expired if the others restarted](bug-m3-restarts-forgive.md) | 2027-01-05 | Fixed |
 | [M4: A depot that was away for a tenth of the retention was refused](bug-m4-missed-return.md) | 2027-01-05 | Fixed |
 | [M5: An expired depot's slow resync stopped all trimming, unnamed](bug-m5-resync-holds-trimming.md) | 2027-01-05 | Fixed |
-| [R5: The only writer was expired](bug-r5-only-writer-expired.md) | 2027-01-05 | Fixed |
-| [P13: A refilled disk answered without a write that another member still held](bug-p13-refill-without-its-write.md) | 2027-01-05 | Fixed |
-| [O7: A restored disk answered without a peer that was waiting too](bug-o7-waiting-member-left-out.md) | 2027-01-05 | Fixed |
-| [C14 P15: A value shows after its descendant was replaced](bug-c14-older-value-shows.md) | 2027-01-05 | Open |
-| [K3: After a bad bit in its log, a depot answered without writes that it could read](bug-k3-recovered-edits-hidden.md) | 2027-01-05 | Fixed |
-| [C3: A log that was set aside was never replayed, so its good copies were given up](bug-c3-set-aside-log-never-replayed.md) | 2027-01-05 | Fixed |
-| [K4, A2: After a bad bit in the log, a retry wrote again](bug-k4-retry-after-damaged-log.md) | 2027-01-05 | Fixed |
-| [S2: A retry wrote again when both copies of its record were lost](bug-s2-retry-whose-record-is-lost.md) | 2027-01-05 | Fixed |
-| [S7: Writes that were lost with a missing log file were not named](bug-s7-missing-log-file.md) | 2027-01-05 | Fixed |
-| [A11, R6, P1: Depot-Copies counted disks that lacked the write](bug-a11-copies-from-the-watermark.md) | 2027-01-05 | Fixed |
-| [P6: No edit was called unsent while the only peers had expired](bug-p6-unsent-from-the-watermark.md) | 2027-01-05 | Fixed |
+| [O1: A drained member said that its disk could go while it had the only copy of another's writes](bug-o1-drain-leaves-others-writes.md) | 2027-01-05 | Fixed |
+| [O2: A restore resumed the old store's transfer](bug-o2-transfer-of-another-store.md) | 2027-01-05 | Fixed |
 | [O3: There was no unsent line while edits waited in a log that was set aside](bug-o3-unsent-in-a-set-aside-log.md) | 2027-01-05 | Fixed |
+| [O4: The install step let in another cluster's records](bug-o4-another-clusters-folder.md) | 2027-01-05 | Fixed |
+| [O5: A new member answered from a removed member's folder](bug-o5-another-members-folder.md) | 2027-01-05 | Fixed |
+| [O6: A backup from when the founder was alone answered at once](bug-o6-sole-founders-backup.md) | 2027-01-05 | Fixed |
+| [O7: A restored disk answered without a peer that was waiting too](bug-o7-waiting-member-left-out.md) | 2027-01-05 | Fixed |
+| [O8: A folder that was moved aside and back was trusted](bug-o8-folder-moved-aside-and-back.md) | 2027-01-05 | Fixed |
+| [O9: Import added a count to a counter that is in conflict](bug-o9-import-adds-to-a-conflict.md) | 2027-01-05 | Fixed |
+| [O10: A certificate that was renewed during a rotation stopped the next start](bug-o10-renewal-during-rotation.md) | 2027-01-05 | Fixed |
+| [O11: A joiner never learned who a removed founder was](bug-o11-joiner-and-removed-founders.md) | 2027-01-05 | Fixed |
+| [O12: Two removals that crossed left a cluster that could never write again](bug-o12-crossed-removals.md) | 2027-01-05 | Fixed |
+| [O13: A folder that ran twice cost a counter its total](bug-o13-folder-runs-twice.md) | 2027-01-05 | Fixed |
 | [O14: A scrub said that it found no damage after finding some in the log](bug-o14-scrub-and-the-log.md) | 2027-01-05 | Fixed |
-| [S8 K10 P7 P8: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed, but for Holes4 |
-| [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [O15 D6: Import stopped for good at a document that export wrote](bug-o15-export-that-import-refuses.md) | 2027-01-05 | Fixed |
+| [O16: Peers that had restarted did not expose a rolled-back disk](bug-o16-restarted-peers-forget-reports.md) | 2027-01-05 | Fixed |
 | [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed, but for Holes3 |
 | [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed, but for Holes4 |
-| [K5: An expired member with no room to resync never sent its writes](bug-k5-refused-member-keeps-edits.md) | 2027-01-05 | Fixed |
-| [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
-| [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
-| [K11: reads hang if the disk fills during an install](bug-k11-reads-hang-in-an-install.md) | 2027-01-05 | Fixed |
-| [S4: a read error that passes sets the whole store aside](bug-s4-store-set-aside-for-a-read-error.md) | 2027-01-05 | Fixed |
-| [Disks1: two bad blocks in the retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Open |
-| [S3: a revoked token works again once the roster and its copies are damaged](bug-s3-forgotten-revocation.md) | 2027-01-05 | Fixed |
-| [C7: Edit recovery discards a resumed machine's writes](bug-c7-recovery-of-another-life.md) | 2027-01-05 | Fixed |
-| [C8: Copies hide a fork, and each side drops the other's write](bug-c8-copies-hide-a-fork.md) | 2027-01-05 | Fixed |
-| [C9: A rename drops the only good copy of unsent writes](bug-c9-rename-drops-the-log.md) | 2027-01-05 | Fixed |
-| [R1: One large write could stop all of a depot's edits on a slow line](bug-r1-large-write-slow-line.md) | 2027-01-05 | Fixed |
-| [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Open |
-| [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |
-| [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |
-| [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |
-| [S12: A member on a full disk forgot that it must not answer](bug-s12-full-disk-forgets-its-wait.md) | 2027-01-05 | Fixed |
-| [O8: A folder that was moved aside and back was trusted](bug-o8-folder-moved-aside-and-back.md) | 2027-01-05 | Fixed |
-| [P14: An old disk answers while it is cut off](bug-p14-disk-with-no-trace.md) | 2027-01-05 | Open |
-| [K6: A rolled-back disk on slow links answered before its neighbours had](bug-k6-slow-links-at-a-start.md) | 2027-01-05 | Fixed |
-| [O16: Peers that had restarted did not expose a rolled-back disk](bug-o16-restarted-peers-forget-reports.md) | 2027-01-05 | Fixed |
-| [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
-| [C13: Marks that agree, and gaps in the trails](bug-c13-hashes-and-trails.md) | 2027-01-05 | Fixed |
-| [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Open |
-| [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |
 | [P4: An accepted loss undid removals that were in no damaged block](bug-p4-acceptance-undoes-removals.md) | 2027-01-05 | Open |
-| [A7: UpdateDoc erased fields that its type does not declare](bug-a7-undeclared-fields.md) | 2027-01-05 | Fixed |
-| [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
-| [A8: An update stored rounded numbers](bug-a8-rounded-numbers.md) | 2027-01-05 | Fixed |
-| [A12: Python's update overwrote a conflict that it did not show](bug-a12-numbered-fields.md) | 2027-01-05 | Fixed |
-| [A9: The Go client retried after any pause](bug-a9-retry-after-a-pause.md) | 2027-01-05 | Fixed |
-| [A14: Clients gave part of a document as the whole](bug-a14-partial-was-hidden.md) | 2027-01-05 | Fixed |
-| [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
+| [P5: The feed listed puts with no value, and moved on](bug-p5-feed-drops-values.md) | 2027-01-05 | Fixed |
+| [P6: No edit was called unsent while the only peers had expired](bug-p6-unsent-from-the-watermark.md) | 2027-01-05 | Fixed |
+| [P12: A counter that was made after a loss conflicted with null](bug-p12-new-counter-after-a-loss.md) | 2027-01-05 | Fixed |
+| [P13: A refilled disk answered without a write that another member still held](bug-p13-refill-without-its-write.md) | 2027-01-05 | Fixed |
+| [P14: An old disk answers while it is cut off](bug-p14-disk-with-no-trace.md) | 2027-01-05 | Open |
+| [R1: One large write could stop all of a depot's edits on a slow line](bug-r1-large-write-slow-line.md) | 2027-01-05 | Fixed |
+| [R2: A depot with a slow disk or line never finished a state delta](bug-r2-slow-transfers.md) | 2027-01-05 | Fixed |
+| [R3: With many depots behind NAT, some never got a link](bug-r3-links-behind-nat.md) | 2027-01-05 | Fixed |
+| [R5: The only writer was expired](bug-r5-only-writer-expired.md) | 2027-01-05 | Fixed |
+| [R7: A depot on a slow line threw away a state delta from every neighbour](bug-r7-trying-every-sender.md) | 2027-01-05 | Fixed |
+| [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
+| [S2: A retry wrote again when both copies of its record were lost](bug-s2-retry-whose-record-is-lost.md) | 2027-01-05 | Fixed |
+| [S3: a revoked token works again once the roster and its copies are damaged](bug-s3-forgotten-revocation.md) | 2027-01-05 | Fixed |
+| [S4: a read error that passes sets the whole store aside](bug-s4-store-set-aside-for-a-read-error.md) | 2027-01-05 | Fixed |
+| [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
+| [S7: Writes that were lost with a missing log file were not named](bug-s7-missing-log-file.md) | 2027-01-05 | Fixed |
+| [S8 K10 P7 P8: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed, but for Holes4 |
 | [S9 P9: A lost dictionary's values were never named, and stopped scans](bug-s9-lost-dictionary.md) | 2027-01-05 | Fixed |
-| [Disks2: a backdated repair passes over changes that it cannot read](bug-disks2-later-changes-passed-over.md) | 2027-01-05 | Fixed |
-| [Disks3: one corrupt inode stops every start](bug-disks3-corrupt-inode.md) | 2027-01-05 | Fixed |
-| [Disks4: a sector that recovers too late is not taken back](bug-disks4-sector-that-recovers-too-late.md) | 2027-01-05 | Open |
-| [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
-| [A16: The console counted an increment twice](bug-a16-console-counts-twice.md) | 2027-01-05 | Fixed |
-| [O9: Import added a count to a counter that is in conflict](bug-o9-import-adds-to-a-conflict.md) | 2027-01-05 | Fixed |
-| [K13: `import --skip-existing` left out a value of the file](bug-k13-skip-existing.md) | 2027-01-05 | Fixed |
-| [O15 D6: Import stopped for good at a document that export wrote](bug-o15-export-that-import-refuses.md) | 2027-01-05 | Fixed |
+| [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
+| [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
+| [S12: A member on a full disk forgot that it must not answer](bug-s12-full-disk-forgets-its-wait.md) | 2027-01-05 | Fixed |
+| [S13: a mend during an install forgets retired origins](bug-s13-mend-during-an-install.md) | 2027-01-05 | Fixed |
+| [T1: A patch after a read spun on a core](bug-t1-patch-spins.md) | 2027-01-05 | Fixed |
+| [T2: One document with large cuts made every state delta fail](bug-t2-large-cuts.md) | 2027-01-05 | Fixed |
+| [Ancestors1: A full line of ancestors forgot the latest values](bug-ancestors1-full-lines.md) | 2027-01-05 | Fixed |
+| [Ancestors2: A write left a value that its context had named](bug-ancestors2-inherited-too-much.md) | 2027-01-05 | Fixed |
+| [Ancestors3: A write that resolved a conflict forgot the values before it](bug-ancestors3-resolved-conflicts.md) | 2027-01-05 | Fixed |
+| [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
+| [Check1: a member exits if its disk turns read-only while it starts](bug-check1-read-only-during-a-start.md) | 2027-01-05 | Fixed |
 | [Clients1: `depot verify` misjudged some documents](bug-clients1-verify-of-documents.md) | 2027-01-05 | Fixed |
 | [Clients2: A token that cannot read could find a count](bug-clients2-write-only-token-reads-counts.md) | 2027-01-05 | Open |
 | [Clients3: The example archive missed some removals](bug-clients3-archive-misses-removals.md) | 2027-01-05 | Fixed |
-| [Forks1: A fork is missed or misplaced if no member in reach has its trail](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Open |
-| [Forks2: Damage after a rename uncovers trails and queue entries under their old names](bug-forks2-old-names-uncovered.md) | 2027-01-05 | Fixed |
-| [Removals1: A removal shut out the only good copy of damaged records](bug-removals1-only-good-copy.md) | 2027-01-05 | Fixed |
-| [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
-| [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
-| [Memory1: Idempotency records and lists of members were in no budget](bug-memory1-retries-and-members.md) | 2027-01-05 | Fixed |
-| [Refusals1: Two refusals told of an edit that a crash could take back](bug-refusals1-before-the-sync.md) | 2027-01-05 | Fixed |
-| [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
-| [Repairs1: A neighbour that could not be called held up repairs from the rest](bug-repairs1-uncallable-neighbour.md) | 2027-01-05 | Fixed |
-| [Trust3: A refilled disk answered without a write that changed hands while it waited](bug-trust3-write-that-changes-hands.md) | 2027-01-05 | Fixed |
-| [Trust4: A rebuilt founder answered before a slow call had brought its clock](bug-trust4-slow-call-to-a-rebuilt-founder.md) | 2027-01-05 | Fixed |
-| [Trust5: A copy of a founding folder of release 1.0 answered as an empty store](bug-trust5-founding-folder-of-release-1.md) | 2027-01-05 | Fixed |
-| [Trust6: A fresh member list made a member forget a removed founder](bug-trust6-fresh-list-forgets-a-founder.md) | 2027-01-05 | Fixed |
-| [Trust7: The lab's field kit waited for every machine](bug-trust7-field-kit-waits.md) | 2027-01-05 | Fixed |
-| [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
-| [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
-| [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |
-| [Logs3: A full disk lost the idempotency records of a log that was set aside](bug-logs3-records-lost-on-a-full-disk.md) | 2027-01-05 | Fixed |
-| [Trust8: A refilled disk answered without edits that a lease kept out of a report](bug-trust8-edits-that-a-lease-withholds.md) | 2027-01-05 | Fixed |
-| [Trust9: A member on a full disk forgot that it was removed, and a revocation](bug-trust9-full-disk-forgets-a-removal.md) | 2027-01-05 | Fixed |
-| [Logs4: A page was told that a write was refused, though it had been made](bug-logs4-refusal-of-a-repeat.md) | 2027-01-05 | Fixed |
-| [Ancestors1: A full line of ancestors forgot the latest values](bug-ancestors1-full-lines.md) | 2027-01-05 | Fixed |
+| [Clients4: UpdateDoc wrote beside the field that it had read](bug-clients4-name-in-another-case.md) | 2027-01-05 | Fixed |
+| [Clients5: The console and JavaScript could still repeat a write after a sleep](bug-clients5-sleep-while-connecting.md) | 2027-01-05 | Fixed |
+| [Clients6: Export writes more siblings than an import takes](bug-clients6-more-siblings-than-import-takes.md) | 2027-01-05 | Open |
 | [Counters1: A delete of a very large document left increments that it had seen](bug-counters1-idle-version.md) | 2027-01-05 | Fixed |
+| [Disks1: two bad blocks in the retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Open |
+| [Disks2: a backdated repair passes over changes that it cannot read](bug-disks2-later-changes-passed-over.md) | 2027-01-05 | Fixed |
+| [Disks3: one corrupt inode stops every start](bug-disks3-corrupt-inode.md) | 2027-01-05 | Fixed |
+| [Disks4: a sector that recovers too late is not taken back](bug-disks4-sector-that-recovers-too-late.md) | 2027-01-05 | Open |
 | [Disks5: a member that has lost its roster accepts a loss without asking the others](bug-disks5-loss-accepted-without-a-roster.md) | 2027-01-05 | Fixed |
 | [Disks6: a block that recovers after a rename brings back old dots](bug-disks6-block-that-comes-back-after-a-rename.md) | 2027-01-05 | Fixed |
 | [Disks7: a failed disk opens no link while one of its origins is being retired](bug-disks7-failed-disk-cannot-link.md) | 2027-01-05 | Fixed |
@@ -364,25 +342,47 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks10: some reads wait for a write to the log that has no room](bug-disks10-reads-wait-for-the-log.md) | 2027-01-05 | Open |
 | [Disks11: a member cannot start on a read-only disk whose log is damaged](bug-disks11-read-only-and-damaged.md) | 2027-01-05 | Open |
 | [Disks12: a member says that it is syncing when its disk fails a read](bug-disks12-syncing-for-a-failed-read.md) | 2027-01-05 | Fixed |
-| [Clients4: UpdateDoc wrote beside the field that it had read](bug-clients4-name-in-another-case.md) | 2027-01-05 | Fixed |
-| [Clients5: The console and JavaScript could still repeat a write after a sleep](bug-clients5-sleep-while-connecting.md) | 2027-01-05 | Fixed |
-| [Clients6: Export writes more siblings than an import takes](bug-clients6-more-siblings-than-import-takes.md) | 2027-01-05 | Open |
-| [Transfers5: A needed bridge was closed, and not made again for many rounds](bug-transfers5-needed-bridge-closed.md) | 2027-01-05 | Fixed |
+| [Disks13: a read-only start counts as a copy of an edit that it may never have synced](bug-disks13-unproven-copy.md) | 2027-01-05 | Fixed |
+| [Disks14: A read that failed during a start wiped acknowledged writes from the log](bug-disks14-failed-read-written-back.md) | 2027-01-05 | Fixed |
+| [Disks15: A read that failed during a start had a sound log set aside](bug-disks15-failed-read-sets-a-log-aside.md) | 2027-01-05 | Fixed |
+| [Disks16: the file of retired origins is of no use after a sweep that was not flushed](bug-disks16-retired-file-ahead.md) | 2027-01-05 | Fixed |
+| [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
+| [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
+| [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |
+| [Forks1: A fork is missed or misplaced if no member in reach has its trail](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Open |
+| [Forks2: Damage after a rename uncovers trails and queue entries under their old names](bug-forks2-old-names-uncovered.md) | 2027-01-05 | Fixed |
 | [Forks3: Edit recovery drops another life's writes that it cannot judge at once](bug-forks3-recovery-before-the-trails.md) | 2027-01-05 | Fixed |
-| [Transfers6: A backlog does not leave on a very slow line with many neighbours](bug-transfers6-very-slow-line.md) | 2027-01-05 | Open |
-| [Ancestors2: A write left a value that its context had named](bug-ancestors2-inherited-too-much.md) | 2027-01-05 | Fixed |
+| [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
 | [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Open |
 | [Holes4: A hole that has spread takes in the only good copy too](bug-holes4-late-good-copy.md) | 2027-01-05 | Open |
-| [Check1: a member exits if its disk turns read-only while it starts](bug-check1-read-only-during-a-start.md) | 2027-01-05 | Fixed |
-| [Disks13: a read-only start counts as a copy of an edit that it may never have synced](bug-disks13-unproven-copy.md) | 2027-01-05 | Fixed |
-| [Ancestors3: A write that resolved a conflict forgot the values before it](bug-ancestors3-resolved-conflicts.md) | 2027-01-05 | Fixed |
+| [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
+| [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
+| [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |
+| [Logs3: A full disk lost the idempotency records of a log that was set aside](bug-logs3-records-lost-on-a-full-disk.md) | 2027-01-05 | Fixed |
+| [Logs4: A page was told that a write was refused, though it had been made](bug-logs4-refusal-of-a-repeat.md) | 2027-01-05 | Fixed |
 | [Logs5: A member cannot start with a damaged log and no room at all](bug-logs5-damaged-log-and-no-room.md) | 2027-01-05 | Open |
 | [Logs6: Idempotency records never expire at a member that keeps restarting](bug-logs6-restarts-keep-records.md) | 2027-01-05 | Open |
 | [Logs7: A page took disk_full for proof that its write was not made](bug-logs7-full-disk-refuses-a-repeat.md) | 2027-01-05 | Fixed |
-| [Disks14: A read that failed during a start wiped acknowledged writes from the log](bug-disks14-failed-read-written-back.md) | 2027-01-05 | Fixed |
-| [Disks15: A read that failed during a start had a sound log set aside](bug-disks15-failed-read-sets-a-log-aside.md) | 2027-01-05 | Fixed |
 | [Logs8: A retry wrote again after another member's backup was restored](bug-logs8-retry-after-a-peers-backup.md) | 2027-01-05 | Fixed |
-| [Disks16: the file of retired origins is of no use after a sweep that was not flushed](bug-disks16-retired-file-ahead.md) | 2027-01-05 | Fixed |
+| [Memory1: Idempotency records and lists of members were in no budget](bug-memory1-retries-and-members.md) | 2027-01-05 | Fixed |
+| [Refusals1: Two refusals told of an edit that a crash could take back](bug-refusals1-before-the-sync.md) | 2027-01-05 | Fixed |
+| [Removals1: A removal shut out the only good copy of damaged records](bug-removals1-only-good-copy.md) | 2027-01-05 | Fixed |
+| [Repairs1: A neighbour that could not be called held up repairs from the rest](bug-repairs1-uncallable-neighbour.md) | 2027-01-05 | Fixed |
+| [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
+| [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
+| [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Open |
+| [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |
+| [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |
+| [Transfers5: A needed bridge was closed, and not made again for many rounds](bug-transfers5-needed-bridge-closed.md) | 2027-01-05 | Fixed |
+| [Transfers6: A backlog does not leave on a very slow line with many neighbours](bug-transfers6-very-slow-line.md) | 2027-01-05 | Open |
 | [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |
-| [D12: A restart forgot which counters to fold](bug-d12-quiet-counters.md) | 2027-01-05 | Withdrawn |
+| [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
+| [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |
+| [Trust3: A refilled disk answered without a write that changed hands while it waited](bug-trust3-write-that-changes-hands.md) | 2027-01-05 | Fixed |
+| [Trust4: A rebuilt founder answered before a slow call had brought its clock](bug-trust4-slow-call-to-a-rebuilt-founder.md) | 2027-01-05 | Fixed |
+| [Trust5: A copy of a founding folder of release 1.0 answered as an empty store](bug-trust5-founding-folder-of-release-1.md) | 2027-01-05 | Fixed |
+| [Trust6: A fresh member list made a member forget a removed founder](bug-trust6-fresh-list-forgets-a-founder.md) | 2027-01-05 | Fixed |
+| [Trust7: The lab's field kit waited for every machine](bug-trust7-field-kit-waits.md) | 2027-01-05 | Fixed |
+| [Trust8: A refilled disk answered without edits that a lease kept out of a report](bug-trust8-edits-that-a-lease-withholds.md) | 2027-01-05 | Fixed |
+| [Trust9: A member on a full disk forgot that it was removed, and a revocation](bug-trust9-full-disk-forgets-a-removal.md) | 2027-01-05 | Fixed |
