@@ -332,3 +332,39 @@ func TestReadsThatBeginToFailDuringAStartCostTheLogNothing(t *testing.T) {
 		}
 	}
 }
+
+// The rest of the disk works, so the sector is taken for damaged. It fails from each of a start's reads of the log in turn.
+func TestASectorOfTheLogThatFailsOnlyDuringAStartIsNotWrittenOver(t *testing.T) {
+	t.Parallel()
+	const writes = 4
+	for good, met := int64(0), true; met && !t.Failed(); good++ {
+		sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			settle(c)
+			c.Partition(a)
+			a.Disk.Slow(10 * time.Millisecond)
+			var writers sync.WaitGroup
+			for i := range writes {
+				writers.Go(func() { a.Put(key(i), incompressible(70<<10), nil) })
+				c.Sleep(time.Millisecond)
+			}
+			writers.Wait()
+			a.PowerCut()
+
+			var reads, sector atomic.Int64
+			end := a.Disk.FailReads(func(path string, at int64) bool {
+				if !strings.HasSuffix(path, ".log") {
+					return false
+				} else if reads.Add(1) == good+1 {
+					sector.Store(at / sim.SectorBytes)
+				}
+				return reads.Load() > good && at/sim.SectorBytes == sector.Load()
+			})
+			a.Start()
+			end()
+			met = reads.Load() > good
+			c.Heal()
+			c.Await("every write to leave", 2*sim.ConvergeRounds, func() bool { return len(b.Items()) == writes })
+		})
+	}
+}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math"
+	"slices"
 
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -131,19 +133,18 @@ func (s *stream) load(seg *segment, follows uint64, w witness, stored uint64) (e
 	if file.err != nil { // so these are not its bytes, and must not be written over them
 		return nil
 	}
-	return s.finish(seg, unsynced, v)
+	return s.finish(seg, unsynced, file.unreadable, v)
 }
 
 // finish makes the segment that was being written durable. It writes what may not have been synced
 // again, because after a failed sync the page cache can show bytes that the disk does not have.
-func (s *stream) finish(seg *segment, unsynced []byte, v survey) error {
+func (s *stream) finish(seg *segment, unsynced []byte, unreadable []int64, v survey) error {
 	f, err := disk.Impatient(s.files).OpenReadWrite(s.path(seg))
 	if err != nil {
 		return err
 	}
 	if len(unsynced) > 0 {
-		_, err = f.WriteAt(bytes.Clone(unsynced), v.synced)
-		err = errors.Join(err, f.SyncData())
+		err = errors.Join(writeAround(f, bytes.Clone(unsynced), v.synced, unreadable), f.SyncData())
 	}
 	if err == nil && v.end == seg.bytes && !seg.damaged {
 		// The index only saves the next start a survey, so a full disk can do without.
@@ -151,4 +152,18 @@ func (s *stream) finish(seg *segment, unsynced []byte, v survey) error {
 		seg.bytes += int64(n)
 	}
 	return errors.Join(err, f.Close())
+}
+
+// writeAround writes p at offset, but for the sectors that could not be read. Those may recover, and p has ones in their place.
+func writeAround(f io.WriterAt, p []byte, offset int64, unreadable []int64) error {
+	from, end := offset, offset+int64(len(p))
+	for _, sector := range append(slices.Sorted(slices.Values(unreadable)), end) {
+		if to := min(sector, end); from < to {
+			if _, err := f.WriteAt(p[from-offset:to-offset], from); err != nil {
+				return err
+			}
+		}
+		from = max(from, sector+sectorBytes)
+	}
+	return nil
 }

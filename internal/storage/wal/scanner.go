@@ -24,6 +24,8 @@ type scanner struct {
 
 	chunk   []byte
 	chunkAt int64
+	// unreadable has the offsets of the sectors for which ones have stood in.
+	unreadable []int64
 }
 
 // scan opens a segment's file. The scanner must be closed.
@@ -79,6 +81,7 @@ func (s *scanner) fill(p []byte, offset int64) {
 			step = toSector
 		default:
 			n, step = copy(p, bytes.Repeat([]byte{0xff}, toSector)), sectorBytes
+			s.unreadable = append(s.unreadable, offset-offset%sectorBytes)
 		}
 		p, offset = p[n:], offset+int64(n)
 	}
