@@ -368,3 +368,30 @@ func TestASectorOfTheLogThatFailsOnlyDuringAStartIsNotWrittenOver(t *testing.T) 
 		})
 	}
 }
+
+// Only the witness says that the disk has lost the log's last write.
+func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) {
+	t.Parallel()
+	for _, failures := range []int64{1, 20} {
+		sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			settle(c)
+			c.Partition(a)
+			a.Disk.LoseWriteAt(sim.On("write", "/window/"))
+			a.Put(wagon, "x", nil)
+			c.Rounds(5)
+			a.PowerCut()
+
+			var failed atomic.Int64
+			end := a.Disk.FailReads(func(path string, _ int64) bool {
+				return (strings.HasSuffix(path, "/synced") || failed.Load() > 0) && failed.Add(1) <= failures
+			})
+			_ = a.TryStart() // which may fail
+			if end(); !a.Up() {
+				a.Start()
+			}
+			c.Rounds(10)
+			check(c, failed.Load() > 0 && !a.Node().Ready(), "it answers without an acknowledged write, after %d failed reads", failures)
+		})
+	}
+}

@@ -88,7 +88,10 @@ func (q Quarantined) Held(position uint64) (causal.Clock, error) {
 		held.Join(f.held)
 		return err
 	})
-	if err != nil || !exact || !damaged || readWitness(q.FS, q.Dir).next > end {
+	if err != nil || !exact || !damaged {
+		return nil, err
+	}
+	if w, err := readWitness(q.FS, q.Dir); err != nil || w.next > end {
 		return nil, err
 	}
 	return held, nil

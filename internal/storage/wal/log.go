@@ -142,8 +142,10 @@ func Open(opts Options) (*Log, error) {
 		return &stream{files: opts.FS, dir: opts.FS.PathJoin(opts.Dir, name), segmentBytes: min(opts.Limit/16, segmentBytesMax), readOnly: opts.ReadOnly, onDamage: onDamage}
 	}
 	l.window, l.kept = newStream(windowDir), newStream(keptDir)
-	// The store has every edit that has left the window.
-	err := l.window.open(opts.First, readWitness(opts.FS, opts.Dir), opts.First-1)
+	w, err := readWitness(opts.FS, opts.Dir)
+	if err == nil {
+		err = l.window.open(opts.First, w, opts.First-1) // the store has every edit that has left the window
+	}
 	if err == nil {
 		err = l.openKept()
 	}
@@ -160,7 +162,7 @@ func Open(opts Options) (*Log, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	if l.stop = stop; opts.ReadOnly {
 		l.halt(ErrClosed)
-		if err := l.findUnproven(); err != nil {
+		if err := l.findUnproven(w); err != nil {
 			return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.Close())
 		}
 		return l, nil

@@ -20,8 +20,12 @@ const (
 // NoteMissing leaves a stand-in for each run of positions after stored that no file has.
 // It must come before any file is discarded, since that leaves a gap too.
 func (q Quarantined) NoteMissing(stored uint64) error {
+	w, err := readWitness(q.FS, q.Dir)
+	if err != nil {
+		return err
+	}
 	gaps, end, found := map[uint64]causal.Clock{}, stored+1, false
-	err := q.files(windowDir, func(f keptFile) error {
+	err = q.files(windowDir, func(f keptFile) error {
 		if end != unknown && f.first > end {
 			gaps[end] = nil
 		}
@@ -35,7 +39,7 @@ func (q Quarantined) NoteMissing(stored uint64) error {
 		}
 		return nil
 	})
-	if w := readWitness(q.FS, q.Dir); w.next > end && len(w.own) > 0 {
+	if w.next > end && len(w.own) > 0 {
 		gaps[end] = w.own
 	} else if w.next > end || w.next == 0 && !found {
 		gaps[end] = nil

@@ -29,7 +29,11 @@ type keptFile struct {
 
 // files visits those of one stream, in order.
 func (q Quarantined) files(name string, visit func(keptFile) error) error {
-	s, w := stream{files: q.FS, dir: q.FS.PathJoin(q.Dir, name)}, readWitness(q.FS, q.Dir)
+	w, err := readWitness(q.FS, q.Dir)
+	if err != nil {
+		return err
+	}
+	s := stream{files: q.FS, dir: q.FS.PathJoin(q.Dir, name)}
 	segments, err := listSegments(q.FS, s.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -149,9 +149,9 @@ func (l *Log) LeaveOutUnsynced(c causal.Clock) {
 // They may be in the system's memory alone, and such a log cannot make sure of them.
 func (l *Log) LeaveOutUnproven(c causal.Clock) { leaveOut(c, l.firstUnproven) }
 
-func (l *Log) findUnproven() error {
+func (l *Log) findUnproven(w witness) error {
 	l.firstUnproven = map[causal.Origin]uint64{}
-	for c := l.From(max(l.opts.First, readWitness(l.opts.FS, l.opts.Dir).next)); ; {
+	for c := l.From(max(l.opts.First, w.next)); ; {
 		entries, err := c.Next()
 		if errors.Is(err, ErrDropped) || err == nil && len(entries) == 0 { // the first is damage, which a replay reports
 			return nil

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"sync/atomic"
 
@@ -22,15 +23,24 @@ type witness struct {
 	own   causal.Clock // this member's last edits in it
 }
 
-func readWitness(files vfs.FS, dir string) witness {
-	data, _ := disk.ReadFile(files, files.PathJoin(dir, witnessName)) // one that is unreadable says nothing
+// readWitness fails only while the disk fails its reads. One that is missing or damaged says nothing.
+func readWitness(files vfs.FS, dir string) (witness, error) {
+	var data []byte
+	path := files.PathJoin(dir, witnessName)
+	err := disk.Insist(files, path, func() (err error) {
+		data, err = disk.ReadFile(files, path)
+		return err
+	})
+	if errors.Is(err, disk.ErrReadsFail) {
+		return witness{}, err
+	}
 	r := codec.NewReader(data)
 	body, crc := r.Bytes(), r.Rest()
 	if len(body) == 0 || len(crc) < 4 || binary.BigEndian.Uint32(crc) != crc32.Checksum(body, castagnoli) {
-		return witness{}
+		return witness{}, nil
 	}
 	r = codec.NewReader(body)
-	return witness{place{uint32(r.Uint()), int64(r.Uint())}, r.Uint(), causal.ReadClock(r)}
+	return witness{place{uint32(r.Uint()), int64(r.Uint())}, r.Uint(), causal.ReadClock(r)}, nil
 }
 
 // A witnessFile is written over after every sync, and is itself synced only once the log is
