@@ -348,6 +348,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks16: the file of retired origins is of no use after a sweep that was not flushed](bug-disks16-retired-file-ahead.md) | 2027-01-05 | Fixed |
 | [Disks17: A sector of the log that failed only during a start was written over](bug-disks17-bad-sector-written-over.md) | 2027-01-05 | Fixed |
 | [Disks18: A read that failed during a start hid a lost write](bug-disks18-witness-not-read.md) | 2027-01-05 | Fixed |
+| [Disks19: Edits do not leave a read-only disk that holds a branch to be renamed](bug-disks19-read-only-and-forked.md) | 2027-01-05 | Open |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
 | [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |
