@@ -222,3 +222,10 @@ func (d *depot) replaceDisk(s saved) {
 	d.disks, d.kept, d.origins, d.retries = d.disks+1, s.kept.Clone(), d.origins[:0], nil
 	clear(d.goodCopy)
 }
+
+// raise sets a flag of a depot's, which the calls in flight read when they end.
+func (p *play) raise(flag *bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	*flag = true
+}

@@ -43,9 +43,7 @@ func (p *play) recruit() {
 
 // dismiss removes a member. Unless by force, that strands none of its writes.
 func (p *play) dismiss(d *depot, force bool) {
-	p.mu.Lock()
-	d.dismissed = true
-	p.mu.Unlock()
+	p.raise(&d.dismissed)
 	p.addChore(func(ctx context.Context, n *node.Node) bool {
 		removed, _ := n.RemoveMember(ctx, d.Name, force)
 		p.mu.Lock()
