@@ -244,8 +244,12 @@ func TestASaveInDoubtIsSentAgainOnlyAsItWasAndOnlyInTime(t *testing.T) {
 	b.see(".good", "Saved")
 
 	takeFour("96", "504")
-	evaluate[bool](b, "(now => Boolean(Date.now = () => now() + 600e3))(Date.now)")
-	b.press("Save again")
+	// In one step, since the page takes the button away as soon as it is next drawn.
+	evaluate[bool](b, `((now, button) => {
+		Date.now = () => now() + 600e3;
+		button.click();
+		return true;
+	})(Date.now, [...document.querySelectorAll("button")].find((e) => e.textContent === "Save again"))`)
 	b.see("[role=alert]", "too late")
 	b.press("Load the latest")
 	b.await(`document.querySelector(%q)?.value === "92"`, field("/count")+":enabled")
