@@ -1,0 +1,13 @@
+# Tests1: Five tests failed now and then
+
+2027-01-05. Fixed.
+
+| test | cause | cure |
+| --- | --- | --- |
+| `TestACarriedContextRemovesWhatItSawThoughItMeetsTheOtherBranchFirst` | the product: K9 | K9's fix. It passed 200 of 200 on two cores |
+| `TestEveryBenchmarkRunsSmall`, in `storm --documents` | members folded its counter by edits of their own, after the load had ended | [no more folds are made](undo-folding.md) |
+| `TestARemovedMemberSaysThatItHoldsAnEarlierLeaversWrites` | it mended a cut before the links had closed, so bytes that were held in it told a member of the removal | it waits for them to close, and passed 1,000 of 1,000 |
+| `TestASaveInDoubtIsSentAgainOnlyAsItWasAndOnlyInTime` | it moved the page's clock, and then pressed a button that a redraw in between had rightly taken away | it does both in one step, and demands the same |
+| `TestSchedulesOfFalteringDisks`, under the race detector | a fault set a flag without the lock, while a write in flight read it | the flags are set under the lock |
+
+The product was at fault in two more: Repairs1 and Trimming1.
