@@ -1,4 +1,4 @@
-# Tests1: Five tests failed now and then
+# Tests1: Six tests failed now and then
 
 2027-01-05. Fixed.
 
@@ -9,5 +9,6 @@
 | `TestARemovedMemberSaysThatItHoldsAnEarlierLeaversWrites` | it mended a cut before the links had closed, so bytes that were held in it told a member of the removal | it waits for them to close, and passed 1,000 of 1,000 |
 | `TestASaveInDoubtIsSentAgainOnlyAsItWasAndOnlyInTime` | it moved the page's clock, and then pressed a button that a redraw in between had rightly taken away | it does both in one step, and demands the same |
 | `TestSchedulesOfFalteringDisks`, under the race detector | a fault set a flag without the lock, while a write in flight read it | the flags are set under the lock |
+| `TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged` | it damaged the second largest file of a store, and the manifest is about as large as the trails' table. That is inferred from their sizes, since it failed once | it chooses among the tables alone |
 
 The product was at fault in two more: Repairs1 and Trimming1.

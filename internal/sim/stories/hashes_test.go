@@ -274,7 +274,7 @@ func loseTheOnlyTrail(c *sim.Cluster) {
 	forgetLogs(c, b)
 	isolate(c, a)
 
-	b.Disk.Flip(storeFiles(b)[1].Path, 3) // only the records take more room
+	b.Disk.Flip(b.Disk.Files(disk.TableSuffix)[1].Path, 3) // of the tables, only that of the records is larger
 	scrub(c, b)
 	c.Rounds(3)
 	_, owed := b.Node().Replica().Trails().Owed()
