@@ -72,27 +72,42 @@ func TestTheWaitForAMemberEndsWhenThatExpiresOrIsRemoved(t *testing.T) {
 // The only whole member is the furthest behind.
 func TestARestoredDiskWaitsForWhatAnotherWaitingMemberHolds(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, RepairRate: 16 << 10}, func(c *sim.Cluster) {
-		a, moved, behind := abc(c)
-		seen := moved.Put(wagon, "deleted", nil)
-		settle(c)
-		backup := a.Backup()
-		c.Partition(behind)
-		fill(moved, 0, 2000)
-		moved.Delete(wagon, seen)
-		c.Converge(a, moved)
-		a.Want(wagon)
+	for name, scene := range map[string]struct {
+		makeWait func(*sim.Member)
+		// A log may be pushed, which the repair rate does not slow, and so arrive before its owner has reported.
+		hasLog bool
+	}{
+		"copied":   {func(m *sim.Member) { m.RollBack(m.Disk.Image().Copied()) }, true},
+		"restored": {func(m *sim.Member) { m.Restore(m.Backup()) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, RepairRate: 16 << 10}, func(c *sim.Cluster) {
+				a, holder, behind := abc(c)
+				seen := holder.Put(wagon, "deleted", nil)
+				settle(c)
+				backup := a.Backup()
+				c.Partition(behind)
+				fill(holder, 0, 2000)
+				holder.Delete(wagon, seen)
+				c.Converge(a, holder)
+				a.Want(wagon)
+				held := holder.Clock()
 
-		a.Restore(backup)
-		moved.RollBack(moved.Disk.Image().Copied())
-		c.Net.Mend(a, behind)
-		moved.Start()
-		a.Start()
-		c.Await("it to say whom it is behind", 10, func() bool { return saysOfItsWait(a, "yet to catch up with b") })
-		c.Await("it to be ready", 100, a.Node().Ready)
-		a.Want(wagon)
-		c.Await("all to be level", 100, func() bool { return c.Level() })
-	})
+				a.Restore(backup)
+				scene.makeWait(holder)
+				c.Net.Mend(a, behind)
+				holder.Start()
+				a.Start()
+				c.Await("it to say whom it is behind", 10, func() bool {
+					return saysOfItsWait(a, "yet to catch up with b") || scene.hasLog && a.Clock().CoversAll(held)
+				})
+				c.Await("it to be ready", 100, a.Node().Ready)
+				a.Want(wagon)
+				c.Await("all to be level", 100, func() bool { return c.Level() })
+			})
+		})
+	}
 }
 
 // The member has returned since, and the only other that knows has restarted, and so has no report of it to pass on.
