@@ -10,5 +10,8 @@
 | `TestASaveInDoubtIsSentAgainOnlyAsItWasAndOnlyInTime` | it moved the page's clock, and then pressed a button that a redraw in between had rightly taken away | it does both in one step, and demands the same |
 | `TestSchedulesOfFalteringDisks`, under the race detector | a fault set a flag without the lock, while a write in flight read it | the flags are set under the lock |
 | `TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged` | it damaged the second largest file of a store, and the manifest is about as large as the trails' table. That is inferred from their sizes, since it failed once | it chooses among the tables alone |
+| `TestARestoredDiskWaitsForWhatAnotherWaitingMemberHolds`, under the race detector | it counted on the repair rate to slow a transfer, but a log may be pushed instead, and arrive before its owner has reported. The answers were right | a second scene has no log to push, and there the wait must be named |
+
+The race detector also shuffles Go's scheduler, which is why such tests fail under it: that one failed 1 in 80 without the shuffle, and 1 in 7 with it.
 
 The product was at fault in two more: Repairs1 and Trimming1.

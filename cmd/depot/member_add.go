@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -38,6 +39,11 @@ func (c *memberAddCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 	}
 	if err := depot.AddMember(ctx, m.Name, uint32(m.ID), m.Address); err != nil {
 		return fmt.Errorf("declare %s: %w", m.Name, err)
+	}
+	for _, other := range members {
+		if err := node.NoteGrowth(c.member(other.Name).data()); err != nil {
+			return err
+		}
 	}
 	dir := c.member(m.Name)
 	if c.JSON {

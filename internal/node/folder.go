@@ -44,6 +44,29 @@ func FoundOn(files vfs.FS, dataDir string, inUse int) error {
 	return nodestate.New(files, dataDir, nodestate.State{Marker: marker, FoundedAt: time.Now().Unix()}).Save()
 }
 
+// NoteGrowth tells a founder's data folder that has never been served that the cluster has gained a member, which the
+// founder does not know of. A copy of the folder then begins no cluster (R16). Any other folder, or none, is left alone.
+func NoteGrowth(dataDir string) error {
+	unserved := func() (*nodestate.File, bool) {
+		file, err := nodestate.Load(vfs.Default, dataDir)
+		return file, err == nil && !file.Get().Used && file.Get().Stale == "" && !file.Get().Grown
+	}
+	if _, ok := unserved(); !ok {
+		return nil
+	}
+	lock, err := lockFolder(vfs.Default, dataDir)
+	if err != nil {
+		return nil // its first start is under way
+	}
+	defer lock.Close()
+	file, ok := unserved()
+	if !ok {
+		return nil
+	}
+	file.Change(func(s *nodestate.State) { s.Grown = true })
+	return file.Save()
+}
+
 // openFormat comes before anything judges or changes a folder, since a later format would look like damage.
 func openFormat(files vfs.FS, dir string, reads format.Range) (*format.Markers, error) {
 	was, err := nodestate.Load(files, dir)

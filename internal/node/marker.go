@@ -42,6 +42,8 @@ func (f *folder) checkMarker() error {
 		return nil
 	case !founding:
 		why = nodestate.Copied
+	case was.Grown:
+		why = nodestate.Overtaken
 	case was.FoundedAt != 0 && f.opts.WallClock().Sub(time.Unix(was.FoundedAt, 0)).Abs() > foundingLife:
 		why = nodestate.Outdated
 	}

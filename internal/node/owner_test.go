@@ -195,3 +195,16 @@ func TestAFoundingFolderOfRelease1IsNotTrusted(t *testing.T) {
 	must(t, errors.Join(os.Mkdir(m.data, 0o700), nodestate.New(vfs.Default, m.data, nodestate.State{}).Save()))
 	m.wantStale(owner, true)
 }
+
+func TestACopyOfAFoundingFolderBeginsNoClusterThatHasGrown(t *testing.T) {
+	owner, _ := founders(t)
+	issued, rebuilt := newMachine(t), newMachine(t)
+	must(t, errors.Join(node.NoteGrowth(issued.data), node.Found(issued.data), node.NoteGrowth(issued.data)))
+	must(t, os.CopyFS(rebuilt.data, os.DirFS(issued.data)))
+	must(t, rebuilt.serve(owner, func(*node.Node) {}))
+	state, err := nodestate.Load(vfs.Default, rebuilt.data)
+	if must(t, err); state.Get().Stale != nodestate.Overtaken {
+		t.Errorf("the copy is stale because %q", state.Get().Stale)
+	}
+	issued.wantStale(owner, false) // the original has no past
+}

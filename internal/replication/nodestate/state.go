@@ -60,6 +60,8 @@ type State struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// FoundedAt is when a founder's folder was made, in Unix seconds. Release 1.0 did not say.
 	FoundedAt int64 `json:"founded_at,omitempty"`
+	// Grown says that a member was added while this founder's folder lay unused.
+	Grown bool `json:"grown,omitempty"`
 	// Used says that the log and the store have been made.
 	Used bool `json:"used,omitempty"`
 	// Clear names folders that must be removed before the replica is opened.
