@@ -215,7 +215,7 @@ func (c *Client) shouldRetry(ctx context.Context, err error) bool {
 func mayHaveLanded(err error) bool {
 	if problem, ok := asType[*Error](err); ok {
 		refused := problem.Status == http.StatusServiceUnavailable && problem.Code != ""
-		return problem.Status >= 500 && !refused
+		return problem.InDoubt || problem.Status >= 500 && !refused
 	}
 	if op, ok := asType[*net.OpError](err); ok && op.Op == "dial" {
 		return false

@@ -194,6 +194,15 @@ func revoke(member http.Handler, w http.ResponseWriter, r *http.Request) {
 	member.ServeHTTP(w, r)
 }
 
+// repeatRevoked sends a write a second time, as a proxy does that has lost the first answer.
+func repeatRevoked(member http.Handler, w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	member.ServeHTTP(httptest.NewRecorder(), r)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	revoke(member, w, r)
+}
+
 // A request is one call of a client. Key is also the prefix of a scan, and After a session.
 type request struct {
 	Call      string          `json:"call"`

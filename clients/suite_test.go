@@ -26,7 +26,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
 				{"arrays", arrays}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
-				{"retries", retries}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
+				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
 			} {
 				t.Run(story.name, func(t *testing.T) {
 					u := &user{t, s, d}
@@ -207,6 +207,21 @@ func retries(u *user) {
 	for _, refusal := range []fault{overload, fillDisk} {
 		u.proxy.next(hangUp, refusal)
 		u.refused("outcome_unknown", request{Call: "put", Key: "stock"})
+	}
+}
+
+// A write is made, and then is sent again by a proxy or a browser, when its token has ended.
+func unseenRepeats(u *user) {
+	add := request{Call: "patch", Key: "repeated", Patch: raw(`{"n":{"$inc":1}}`)}
+	u.proxy.next(repeatRevoked)
+	u.refused("outcome_unknown", add)
+	u.want("the count", u.do(request{Call: "get_doc", Key: "repeated"}).Doc, raw(`{"n":1}`))
+	if !strings.Contains(u.t.Name(), "/browser/") {
+		return
+	}
+	for _, unmarked := range []fault{problem(401, "unauthenticated"), problem(403, "member_removed")} { // as from release 1.0
+		u.proxy.next(hangUp, unmarked)
+		u.refused("outcome_unknown", add)
 	}
 }
 

@@ -2,7 +2,7 @@
 
 2027-01-05. Fixed.
 
-**How it showed.** `RottingDisks` seed 300217. Every repair of one range failed with "more damage has been found meanwhile", and so did accepting its loss.
+**How it showed.** `RottingDisks` seed 300217. Every repair of one range failed with "more damage has been found meanwhile", and so did accepting its loss. `Documents` seed 63 met it in a few runs of a hundred.
 
 **The cause.** It came with [the rereading of blocks](bug-s1-read-error-that-passes.md). A repair gives up if a block that it went without has been read since, which it judged by the list of lost blocks. A start empties that list for a table that it cannot open.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A page gets `OutcomeUnknown` for some writes that were never made.
 
-**Limit.** A token that ends, or a member that is removed, between a request and the browser's repeat still gives a plain refusal.
+A token that ends, or a member that is removed, between a request and its repeat is [Clients7](bug-clients7-repeat-after-a-token-ends.md).

@@ -51,10 +51,12 @@ func (c *call) readBody(most int) ([]byte, error) {
 		case c.bodyRead:
 			return body, nil
 		case err != nil:
-			return nil, badRequest.with("the body was cut short, or came too slowly")
+			return nil, errCutShort
 		}
 	}
 }
+
+var errCutShort = badRequest.with("the body was cut short, or came too slowly")
 
 func bodyTooLarge(most int) error { return tooLarge.with("the body is over %d bytes", most) }
 

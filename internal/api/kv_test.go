@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/url"
@@ -14,6 +15,8 @@ import (
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
 )
 
 func TestAWriteReplacesExactlyWhatItsContextSaw(t *testing.T) {
@@ -137,6 +140,30 @@ func TestOnlyAFirstAttemptIsTakenWhileKeysMayBeForgotten(t *testing.T) {
 	repeated := d.do("PUT", "/v1/kv/k", "v", idempotencyHeader, "once", firstAttemptHeader, before)
 	repeated.refused(500, outcomeUnknown)
 	d.put("i", "v", idempotencyHeader, "newer", firstAttemptHeader, repeated.session())
+}
+
+// removing is a member that refuses writes, as one does that has been removed.
+type removing struct{ Node }
+
+func (removing) Write(context.Context, replica.Session, replica.Request) ([]replica.Result, replica.Session, error) {
+	return nil, replica.Session{}, node.ErrRemoved
+}
+
+func TestARefusalSaysWhenItMayHideAWriteThatWasRepeatedUnseen(t *testing.T) {
+	d := found(t)
+	d.wrap = func(n Node) Node { return removing{n} }
+	d.start()
+	for _, from := range [][]string{nil, {"Via", "1.1 gateway"}, {"Origin", "https://tablet.example"}} {
+		headers := append([]string{idempotencyHeader, "once"}, from...)
+		wantDoubt := func(r *reply, want bool) {
+			if got := strings.Contains(string(r.body), `"in_doubt":true`); got != want {
+				t.Errorf("with %q: %s", from, r.body)
+			}
+		}
+		wantDoubt(d.do("PUT", "/v1/kv/k", "v", headers...).refused(403, memberRemoved), from != nil)
+		wantDoubt(d.as("ended").do("PUT", "/v1/kv/k", "v", headers...).refused(401, unauthenticated), from != nil)
+		wantDoubt(d.do("PUT", "/v1/kv/%01", "v", headers...).refused(400, badKey), false)
+	}
 }
 
 func TestAnEmptyDiskNeverAnswersAboutKeys(t *testing.T) {

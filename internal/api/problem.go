@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,6 +115,8 @@ type problem struct {
 	// These let a client replace a value that cannot be decoded, or scan on after it.
 	Key     string `json:"key,omitempty"`
 	Context string `json:"context,omitempty"`
+	// InDoubt says that this may be a repeat, which the client has not seen, of a write that was made.
+	InDoubt bool `json:"in_doubt,omitempty"`
 }
 
 // problemOf gives a 5xx only the sentence of its cause. What is wrapped with
@@ -163,8 +166,24 @@ func (c *call) logFailure(err error) {
 	c.log.Error("a request failed", "method", c.r.Method, "path", c.r.URL.Path, "error", err)
 }
 
+// passing reports whether a refusal may have been made without a look for the idempotency key, and for a reason that an earlier attempt need not have met.
+func (p problem) passing(err error) bool {
+	return p.Status == http.StatusServiceUnavailable || p.Code == unauthenticated || p.Code == memberRemoved || p.Code == sessionLost || errors.Is(err, errCutShort)
+}
+
+// proxied reports whether the request shows that it has come through a proxy.
+func (c *call) proxied() bool {
+	return cmp.Or(c.r.Header.Get("Via"), c.r.Header.Get("Forwarded"), c.r.Header.Get("X-Forwarded-For")) != ""
+}
+
+// mayBeRepeat reports whether a proxy or a browser may have sent this write before, unknown to its client.
+func (c *call) mayBeRepeat() bool {
+	return c.r.Header.Get(idempotencyHeader) != "" && (c.proxied() || c.r.Header.Get("Origin") != "")
+}
+
 func (c *call) refuse(err error) {
 	p := c.explain(err)
+	p.InDoubt = p.passing(err) && c.mayBeRepeat()
 	c.metrics.CountError(string(p.Code))
 	switch p.Status {
 	case http.StatusServiceUnavailable:

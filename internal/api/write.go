@@ -102,7 +102,7 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 func (c writeCall) firstAttempt() (first bool, drawnAfter replica.Session) {
 	said := c.r.Header.Get(firstAttemptHeader)
 	if said == "true" {
-		return cmp.Or(c.r.Header.Get("Via"), c.r.Header.Get("Forwarded"), c.r.Header.Get("X-Forwarded-For")) == "", drawnAfter
+		return !c.proxied(), drawnAfter
 	}
 	if session, err := c.openSession(said); err == nil { // anything else says nothing
 		drawnAfter = session

@@ -165,6 +165,41 @@ func refuseTheRepeatOfASave(t *testing.T, code string) {
 	}
 }
 
+// The first attempt is made, and its token is revoked before the browser sends it again.
+func TestSigningOutSaysThatASaveMayHaveBeenMade(t *testing.T) {
+	b, d, _ := start(t, 1)
+	var made atomic.Bool
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if made.Load() {
+			r.Header.Del("Authorization")
+		} else if r.Method == http.MethodPost {
+			depot.ServeHTTP(httptest.NewRecorder(), r)
+			made.Store(true)
+			panic(http.ErrAbortHandler)
+		}
+		depot.ServeHTTP(w, r)
+	})
+	b.open(d.console("view=records&key=k"))
+	b.replace("textarea", "", "once")
+	b.press("Save")
+	b.see(".sign-in [role=alert]", "Your change to k may have been made")
+}
+
+func TestASaveIsInDoubtThoughItsMemberSaysThatItIsRemoved(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if r.Method == http.MethodPost {
+			http.Error(w, `{"code":"member_removed","in_doubt":true}`, http.StatusForbidden)
+		} else {
+			depot.ServeHTTP(w, r)
+		}
+	})
+	b.open(d.console("view=records&key=k"))
+	b.replace("textarea", "", "once")
+	b.press("Save")
+	b.see(".warning", "This may have been saved")
+}
+
 // The next key would otherwise go to the record's title, and be lost.
 func TestARecordLeavesTheFocusWhereItsUserHasSincePutIt(t *testing.T) {
 	b, d, _ := start(t, 1)

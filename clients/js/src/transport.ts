@@ -69,10 +69,16 @@ function mayHaveLanded(error: DepotError): boolean {
   return worthRetrying(error) && !(error.status === 503 && error.code !== "http_error");
 }
 
-/** A browser sends a request again by itself if its connection closes. The replica can make these refusals without looking for the first. */
+/** The refusals that the replica has marked `in_doubt`. */
+const marked = new WeakSet<DepotError>();
+
+/**
+ * A proxy or a browser sends a request again by itself if its connection closes, and the replica can make some refusals
+ * without looking for the first. It marks those, but release 1.0 does not, so in a browser they are known by their codes too.
+ */
 function mayHideRepeat(error: DepotError): boolean {
   const inBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
-  return inBrowser && (error.code === "session_lost" || error.status === 503);
+  return marked.has(error) || (inBrowser && (error.status === 503 || ["session_lost", "unauthenticated", "member_removed"].includes(error.code)));
 }
 
 /** crypto.randomUUID is missing from pages that are served over plain HTTP. */
@@ -81,9 +87,11 @@ function randomKey(): string {
 }
 
 async function problem(response: Response): Promise<DepotError> {
-  const { code, detail } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
+  const { code, detail, in_doubt } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
   const waitMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
-  return new DepotError(code ?? "http_error", detail ?? `HTTP ${response.status}`, response.status, waitMs);
+  const error = new DepotError(code ?? "http_error", detail ?? `HTTP ${response.status}`, response.status, waitMs);
+  if (in_doubt) marked.add(error);
+  return error;
 }
 
 export class Transport {
@@ -107,19 +115,20 @@ export class Transport {
     call = { ...call, headers };
     call.signal?.throwIfAborted();
     const left = countdown(Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
-    for (let failures = 0, inDoubt = false; ; failures++) {
+    for (let failures = 0, inDoubt = false, hidden = false; ; failures++) {
       try {
         return await this.#attempt(call, Math.min(this.#options.timeoutMs ?? 30_000, key && inDoubt ? repeatMaxMs : Infinity));
       } catch (thrown) {
         const error = this.#explain(thrown);
         inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared
+        hidden = mayHideRepeat(error) || (hidden && error.code === "http_error"); // only the replica can look for the key
         if (inDoubt) headers["Idempotency-First-Attempt"] = undefined;
         const wait = backoff(failures, error);
         if (worthRetrying(error) && wait < left()) {
           await sleep(wait, call.signal);
           if (!call.signal?.aborted && left() > 0) continue;
         }
-        if (key && (inDoubt || mayHideRepeat(error))) throw new OutcomeUnknown(error, key);
+        if (key && (inDoubt || hidden)) throw new OutcomeUnknown(error, key);
         call.signal?.throwIfAborted();
         throw error;
       }

@@ -15,10 +15,11 @@ const clockCheckMs = 50;
 const isPathless = (key) => key === "." || key === "..";
 
 export class Refusal extends Error {
-  constructor(code, detail, status) {
+  constructor(code, detail, status, inDoubt) {
     super(detail);
     this.code = code;
     this.status = status;
+    this.inDoubt = inDoubt; // the depot has not looked for an attempt that the browser may have repeated
   }
 }
 
@@ -31,6 +32,7 @@ class Write {
   // A browser may send a request again by itself, so no attempt can say more than that the key is newer than this session.
   constructor(client, op, session) {
     this.client = client;
+    this.key = op.key;
     this.drawnAfter = session;
     this.body = JSON.stringify({ ops: [op] });
   }
@@ -39,16 +41,23 @@ class Write {
     return Math.max(Date.now() - this.#began[0], performance.now() - this.#began[1]) > resendForMs;
   }
 
+  // settle is for when the user knows what came of the write.
+  settle() {
+    this.client.unsettled.delete(this);
+  }
+
   async send() {
     if (this.forgotten) throw new Refusal("outcome_unknown", "It is too late to send this again: the depot might make it twice.");
     const headers = { "Idempotency-Key": this.#id, "Idempotency-First-Attempt": this.inDoubt ? "" : this.drawnAfter };
     const late = new AbortController(); // the tablet may also sleep while the connection is being made
     const clock = setInterval(() => this.forgotten && late.abort(), clockCheckMs);
+    this.client.unsettled.add(this);
     try {
       await this.client.call("/v1/batch", { method: "POST", body: this.body, headers, signal: late.signal });
+      this.settle();
     } catch (error) {
-      // The depot can make session_lost, and any 503, without looking for an attempt that the browser has repeated.
-      this.inDoubt ||= error.code === "session_lost" || !(error.status < 500);
+      this.inDoubt ||= Boolean(error.inDoubt) || !(error.status < 500);
+      if (!this.inDoubt) this.settle();
       throw error;
     } finally {
       clearInterval(clock);
@@ -58,6 +67,7 @@ class Write {
 
 export class Client {
   behindSeconds = null; // as the last answer gave them, if it said that the replica is behind
+  unsettled = new Set(); // the writes that are on their way, or in doubt
   #session = "";
 
   constructor(token, onUnauthenticated) {
@@ -76,10 +86,17 @@ export class Client {
     const absent = response.status === 404 && !options.method && response.headers.get("Content-Type") === "application/json";
     if (response.ok || absent) return response;
     const problem = await response.json().catch(() => ({}));
-    const refusal = new Refusal(problem.code, `The depot answered ${response.status}: ${problem.detail ?? response.statusText}`, response.status);
-    if (refusal.code === "unauthenticated") this.onUnauthenticated(refusal);
+    const refusal = new Refusal(problem.code, `The depot answered ${response.status}: ${problem.detail ?? response.statusText}`, response.status, problem.in_doubt);
+    if (refusal.code === "unauthenticated") this.onUnauthenticated(this.#withDoubts(refusal));
     if (refusal.code === "session_lost") this.#session = "";
     throw refusal;
+  }
+
+  // Signing out takes the record off the screen, and with it any notice that its write may have been made.
+  #withDoubts(refusal) {
+    const keys = new Set(Array.from(this.unsettled, (write) => write.key));
+    if (keys.size === 0) return refusal;
+    return new Refusal(refusal.code, `${refusal.message}. Your change to ${[...keys].join(", ")} may have been made: look before you make it again.`, refusal.status);
   }
 
   async #text(path, { signal, ...options } = {}) {

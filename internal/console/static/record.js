@@ -46,6 +46,7 @@ export function Record({ api, route, docs, onRead, onWritten }) {
   };
   const write = (value) => send(api.newWrite(item, value), value);
   const startAfresh = () => {
+    if (outcome.doubt) outcome.doubt.attempt.settle();
     setOutcome({});
     setWrites(writes + 1);
   };

@@ -28,6 +28,10 @@ class NotSent(DepotError):
     """No connection could be made, so the request never left."""
 
 
+class InDoubt(DepotError):
+    """The replica refused a write that a proxy may have sent before."""
+
+
 def backoff(failures: int, error: DepotError) -> float:
     """Returns a wait with jitter, so that clients refused together do not return together."""
     return error.retry_after + min(0.025 * 2.0 ** min(failures, 16), 2) * random.uniform(0.5, 1)
@@ -48,17 +52,17 @@ def worth_retrying(error: DepotError) -> bool:
 
 def _may_have_landed(error: DepotError) -> bool:
     refused = error.status == 503 and error.code != "http_error"
-    return worth_retrying(error) and not refused and not isinstance(error, NotSent)
+    return isinstance(error, InDoubt) or (worth_retrying(error) and not refused and not isinstance(error, NotSent))
 
 
 def _problem(response: http.client.HTTPResponse) -> DepotError:
     try:
         problem = json.loads(response.read(64 << 10))
-        code, detail = problem["code"], problem.get("detail") or response.reason
+        code, detail, in_doubt = problem["code"], problem.get("detail") or response.reason, problem.get("in_doubt")
     except (*BROKEN, KeyError, TypeError):  # a proxy's own page, perhaps
-        code, detail = "http_error", f"HTTP {response.status} {response.reason}"
+        code, detail, in_doubt = "http_error", f"HTTP {response.status} {response.reason}", False
     wait = response.headers.get("Retry-After", "")
-    kind = SessionLost if code == "session_lost" else DepotError
+    kind = InDoubt if in_doubt else SessionLost if code == "session_lost" else DepotError
     return kind(code, detail, response.status, int(wait) if wait.isdigit() else 0)
 
 
