@@ -291,7 +291,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [O14: A scrub said that it found no damage after finding some in the log](bug-o14-scrub-and-the-log.md) | 2027-01-05 | Fixed |
 | [O15 D6: Import stopped for good at a document that export wrote](bug-o15-export-that-import-refuses.md) | 2027-01-05 | Fixed |
 | [O16: Peers that had restarted did not expose a rolled-back disk](bug-o16-restarted-peers-forget-reports.md) | 2027-01-05 | Fixed |
-| [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed, but for Holes3 |
+| [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed |
 | [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed, but for Holes4 |
 | [P4: An accepted loss undid removals that were in no damaged block](bug-p4-acceptance-undoes-removals.md) | 2027-01-05 | Open |
 | [P5: The feed listed puts with no value, and moved on](bug-p5-feed-drops-values.md) | 2027-01-05 | Fixed |
@@ -358,8 +358,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks3: Edit recovery drops another life's writes that it cannot judge at once](bug-forks3-recovery-before-the-trails.md) | 2027-01-05 | Fixed |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
-| [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Open |
+| [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Fixed |
 | [Holes4: A hole that has spread takes in the only good copy too](bug-holes4-late-good-copy.md) | 2027-01-05 | Open |
+| [Holes5: A tombstone that damage had uncovered was counted for ever](bug-holes5-uncovered-tombstone.md) | 2027-01-05 | Fixed |
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
 | [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
 | [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |

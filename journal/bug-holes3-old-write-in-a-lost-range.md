@@ -1,16 +1,22 @@
 # Holes3: An old disk's write in a lost range can leave replicas that differ
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** An accepted loss brings back a value whose overwrite was lost. A disk from before the loss, which still has that overwrite, then returns with an unsent write to the same key.
-A member that gets the write from a log keeps the old value beside it. One that gets it by a state delta removes the old value. They differ under equal clocks, until the key is next written with a context that has seen both.
+**How it showed.** An accepted loss brought back a value whose overwrite was lost. A disk from before the loss, which still had that overwrite, then returned with an unsent write to the same key.
+A member that got the write from a log kept the old value beside it. One that got it by a state delta removed the old value. They differed under equal clocks.
 
 **The cause.** A state delta removes what its sender covers and lacks. An edit removes only what it names. The two agree unless a loss has changed records by no edit.
-It was always so for a sender that had not yet heard of the loss. Since [P2](bug-p2-backup-after-a-loss.md) it is also so for one that has heard, and has not yet copied the result.
-A restored backup has no log, so its writes all travel in one way, and the members agree.
 
-**Why it is open.** No cure has been built, and each that was weighed fails. The asker cannot tell this removal from that of a value which the write itself replaced, since ancestors name both. Removing nothing differs in the other direction.
-Passing on the hole is P2 again, which needs only a backup, and makes every member refuse the range until a second acceptance. Trying the log first changes little, since a member's own edits already do.
-A cure would spread such a removal as an edit, and there is no edit that only removes.
+**The fix.** The asker cannot tell this removal from one that the write itself made, so it spreads both. Where its sender lacks the result of a loss, each record that loses a value gets a tombstone, under a new origin of the asker's.
+That is part of the install, so no crash can part the two. It is in no log, so the others get it by a state delta, which removes the same value, and brings the write with it. All end with the better answer: the old value is gone.
 
-`TestAnOldDisksWriteInALostRangeHasOneResultHoweverItTravels` shows it, with replicas alone. `depot verify` finds it.
+| other options | why not |
+| --- | --- |
+| remove nothing there | a value that the write did replace would stay at the asker alone |
+| pass on the hole | that is [P2](bug-p2-backup-after-a-loss.md) again |
+| make a delete in the log | it could arrive before the write, and show the key as missing; and a crash could part it from the install |
+
+`TestAnOldDisksWriteInALostRangeHasOneResultHoweverItTravels`, `TestAFullResyncFromADiskOfBeforeALossLeavesOneResult` and `TestMembersAgreeOnAnOldDisksWriteToAValueThatALossBroughtBack` show it.
+The first now has its two members exchange their edits before it compares them, since their clocks are no longer equal until then.
+
+**What it costs.** After such a transfer every other member takes one state delta, as it does for the edits of a restored backup. Only in format 2 does a sender that has heard of the loss say that it lacks the result.

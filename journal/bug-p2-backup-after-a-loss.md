@@ -1,6 +1,6 @@
 # P2: A backup from before an accepted loss kept its edits until a second one
 
-2027-01-05. Fixed, but for [Holes3](bug-holes3-old-write-in-a-lost-range.md).
+2027-01-05. Fixed.
 
 **How it showed.** A backup with an unsent edit was restored after a loss had been accepted. The member said `no_good_copy` beside sound peers, and none of its edits left.
 

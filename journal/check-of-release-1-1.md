@@ -16,7 +16,7 @@ Apart from P14, no run gave a wrong answer, or lost a write beyond what the judg
 
 - **B7, B17, D33.** A disk image that is put back answers while it is cut off, in seeds 479292929 and 481056018. This is [P14](bug-p14-disk-with-no-trace.md).
 - **B15.** One member still counted one tombstone after 300 quiet rounds, and waited for nobody (`--faults all --duration 5m`, seed 368706521). It had been restored from an old backup as a loss was accepted.
-  That was seen once, and once at `12efe16`. The cause is not known, and no test shows it. The tombstone may be real, or the count old, since a slow count is not repeated for a hundred times as long as it took.
+  That was seen once, and once at `12efe16`. It has since been traced, and fixed, as [Holes5](bug-holes5-uncovered-tombstone.md).
 - **B9, D40, on a machine with no time to spare.** Of 355 surveys that needed no operator, 28 took over 20 rounds, and one of the outside check's took 24. Two runs took over 100 after the fault `stock`, and in one of them
   the delete of its 2,000 counters had no answer in 20 s (B16; seeds 981146829, 203964167). With cores to spare, one run of that fault agreed at once.
   After a lost dictionary an acceptance took up to two minutes, and often had to be repeated. With cores to spare and a small store it took under a second.

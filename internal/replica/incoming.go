@@ -32,8 +32,9 @@ var ErrNoRoom = errors.New("the transfer would not fit on this disk")
 // One goroutine at a time may use it.
 type IncomingDelta struct {
 	IncomingState
-	r       *Replica
-	origins []causal.Origin // of the Offer's clock, in order
+	r        *Replica
+	origins  []causal.Origin // of the Offer's clock, in order
+	outdated []store.Range   // where its removals must be spread
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
 	table      *store.Table
@@ -42,6 +43,7 @@ type IncomingDelta struct {
 	joining    bool         // versions is set
 	queue      []byte       // encoded dots and keys, for the trimming queue
 	pending    []causal.Pending
+	spread     [][]byte // keys
 	chunkBytes int
 }
 
@@ -73,6 +75,7 @@ type IncomingProgress struct {
 	Complete      bool
 	Chunks        int
 	PendingChunks []int // those that have some of the sender's pending removals
+	SpreadChunks  []int // those that have removals to spread
 	// Holes are the sender's and any accepted losses, and Unread this replica's own. The incoming delta removes nothing in the first, and
 	// too little in the second, so all are holes here once it has been installed (R14).
 	Holes, Unread []store.Hole
@@ -273,6 +276,12 @@ func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cov
 	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) && !hasHole(s.Conceded, h.Range) }) {
 		change.Removes = nil
 	}
+	s.noteSpread(d.Key, held, change)
+	// The sender has trimmed a retired origin's tombstones, though damage may have uncovered one. No watermark would come for it.
+	change.Adds = slices.DeleteFunc(change.Adds, func(v causal.Version) bool {
+		carrier, _ := offered.Carrier(v.Dot)
+		return v.Tombstone && s.Offer.Clock[carrier.Origin] == 0 && s.Offer.Retired.Covers(carrier)
+	})
 	for _, v := range change.Adds {
 		carrier, _ := offered.Carrier(v.Dot)
 		if v.Tombstone {
@@ -289,8 +298,12 @@ func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cov
 }
 
 func (s *IncomingDelta) enqueue(d causal.Dot, key string) {
-	s.queue = codec.AppendBytes(d.Append(s.queue), key)
+	s.queue = appendQueued(s.queue, d, key)
 	s.chunkBytes += len(key)
+}
+
+func appendQueued(queue []byte, d causal.Dot, key string) []byte {
+	return codec.AppendBytes(d.Append(queue), key)
 }
 
 func (s *IncomingDelta) openChunk() (err error) {
@@ -304,6 +317,7 @@ func (s *IncomingDelta) openChunk() (err error) {
 			}
 		}
 	}
+	s.findOutdated()
 	s.held, s.joining, s.origins = s.r.store.Remnants(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
@@ -330,7 +344,7 @@ func (s *IncomingDelta) closeChunk() error {
 			s.Unread = withHole(s.Unread, store.Hole{Range: h.Range})
 		}
 	}
-	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue))
+	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue), s.saveSpread())
 	pending := s.pending
 	if s.table, s.held, s.queue, s.pending, s.chunkBytes = nil, nil, s.queue[:0], nil, 0; err == nil && len(pending) > 0 {
 		if err = s.r.store.Pending().Stage(s.chunkPath(s.Chunks, "pending"), pending); err == nil {

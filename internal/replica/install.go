@@ -47,6 +47,10 @@ func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 			return err
 		}
 	}
+	spread, err := s.stageSpread(ctx)
+	if err != nil {
+		return err
+	}
 	// Most of the flush that the ingest needs is done before anyone has to wait.
 	if err := r.reader.flushIncarnation(); err != nil {
 		return err
@@ -55,7 +59,7 @@ func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 		return err
 	}
 	defer r.lock.Unlock()
-	return r.transfers.install(s.tables(), s.IncomingState)
+	return r.transfers.install(s.tables(), s.IncomingState, spread)
 }
 
 func (s *IncomingDelta) fillQueue(ctx context.Context, chunk int) error {
@@ -63,6 +67,10 @@ func (s *IncomingDelta) fillQueue(ctx context.Context, chunk int) error {
 	if err := disk.Load(s.r.volume, s.chunkPath(chunk, "queue"), &queue); err != nil {
 		return err
 	}
+	return s.queueAll(ctx, queue)
+}
+
+func (s *IncomingDelta) queueAll(ctx context.Context, queue []byte) error {
 	for r := codec.NewReader(queue); r.More(); {
 		if err := s.r.lock.Lock(ctx); err != nil {
 			return err
@@ -80,18 +88,18 @@ func (s *IncomingDelta) fillQueue(ctx context.Context, chunk int) error {
 
 // dequeueUninstalled drops what an install queued before it failed. Those edits may
 // be lost with their author's disk, and no watermark would then reach them. Each
-// start does it too, for an install that a crash, a stop or a backup cut in two.
+// start does it too, for an install that a crash, a stop or a backup cut in two. Release 1.0 could also leave entries of retired origins.
 func (t *Transfers) dequeueUninstalled() error {
 	r := t.r
 	if r.ctx.Err() != nil {
 		return nil // the records may have been installed, and only a start can tell
 	}
-	return r.trimmer.dequeueBeyondClock(func(d causal.Dot) bool { return !r.history.Delivered(d) }) // or a client has just made it
+	return r.trimmer.dequeueBeyondClock(func(d causal.Dot) bool { return !r.history.Delivered(d) || r.origins.hasSwept(d) }) // a client may just have made it
 }
 
 // install needs the write lock. Readers go on while its files are written, which may wait for room. From then they wait, and for good if it fails
 // midway, since the records could then show a value that has been replaced.
-func (t *Transfers) install(tables []string, s IncomingState) error {
+func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head) error {
 	r := t.r
 	if err := r.branches.agree(s.Offer); err != nil {
 		return err
@@ -106,6 +114,9 @@ func (t *Transfers) install(tables []string, s IncomingState) error {
 	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
 	progress.Branches, progress.Trails, progress.Losses = s.Offer.Branches, s.Offer.Trails, s.Offer.Losses
 	progress.Stamp = uint32(xxhash.Sum64String(s.Offer.Clock.Digest()))
+	if spread.Counter > 0 {
+		tables, progress = append(tables, r.path(IncomingDir, spreadFile)), withSpread(progress, spread)
+	}
 	exact.Join(r.history.Clock)
 	var holes []store.Hole
 	offered := s.Offer.Clock.Clone()

@@ -31,11 +31,13 @@ type Ask struct {
 
 // An Offer describes the snapshot from which a state delta is sent.
 type Offer struct {
-	Snapshot  string
-	Clock     causal.Clock
-	Copies    causal.Copies
-	Branches  causal.Branches
-	Losses    store.Losses
+	Snapshot string
+	Clock    causal.Clock
+	Copies   causal.Copies
+	Branches causal.Branches
+	Losses   store.Losses
+	// Conceded are the ranges in which the sender has yet to copy the result of a loss (R14). Only format 2 sends them.
+	Conceded  store.Ranges
 	Trails    []causal.Trail // of the edits that the asker lacks (R15)
 	Watermark causal.Clock
 	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
@@ -187,6 +189,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 		Copies:    s.Copies,
 		Branches:  s.Branches,
 		Losses:    s.Losses,
+		Conceded:  s.store.Holes().Conceded().Ranges(),
 		Watermark: s.Watermark,
 		Retired:   s.retired,
 		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark) || !ask.Clock.CoversAll(s.retired),

@@ -172,28 +172,6 @@ func TestAnAcceptedLossUndoesNoRemovalThatIsInAWideChange(t *testing.T) {
 	})
 }
 
-// The loss brings back a value whose removal only an old disk has. That disk's next write then travels in both ways.
-func TestAnOldDisksWriteInALostRangeHasOneResultHoweverItTravels(t *testing.T) {
-	bugtest.ExpectFailure(t, "Holes3", "siblings are not the other's", func(t *testing.T) {
-		replayed, transferred, old, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful), newDepot(t, 4, restful)
-		writer.overwrite("old")
-		replayed.transfer(writer)
-		writer.surround("spoilt")
-		writer.overwrite("new")
-		replayed.transfer(writer)
-		old.transfer(writer)
-		replayed.rot("spoilt")
-		replayed.acceptLossWith()
-		transferred.transfer(replayed)
-
-		old.put(wagon, "unsent", old.get(wagon).Context)
-		replayed.deliver(old.batches(old.log.Head())...)
-		old.transfer(transferred) // and so hears of the loss
-		transferred.transfer(old)
-		wantSame(t, replayed, transferred)
-	})
-}
-
 // A tablet wrote at one depot and deleted at this one, so the log has the removal before the version.
 func TestApplyingTheLogAgainBringsBackNoVersionThatCameAfterItsRemoval(t *testing.T) {
 	for _, damaged := range []string{"the table that has both", "an older table"} {

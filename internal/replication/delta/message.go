@@ -26,7 +26,11 @@ func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 func appendOffer(b []byte, o replica.Offer) []byte {
 	b = o.Watermark.Append(o.Copies.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot))))
 	b = codec.AppendBytes(codec.AppendList(o.Losses.Append(b), o.Trails, causal.Trail.Append), o.Roster)
-	return codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Branches.Append(o.Retired.Append(b), o.Clock), o.Full), o.Records), o.Bytes)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Branches.Append(o.Retired.Append(b), o.Clock), o.Full), o.Records), o.Bytes)
+	if len(o.Conceded) > 0 {
+		b = codec.AppendList(b, o.Conceded, store.Range.Append)
+	}
+	return b
 }
 
 func parseOffer(payload []byte) (replica.Offer, error) {
@@ -36,6 +40,9 @@ func parseOffer(payload []byte) (replica.Offer, error) {
 		Losses: store.ReadLosses(r), Trails: codec.ReadList(r, 16, causal.ReadTrail), Roster: append([]byte(nil), r.Bytes()...), Retired: causal.ReadClock(r),
 	}
 	o.Branches, o.Full, o.Records, o.Bytes = causal.ReadBranches(r, o.Clock), r.Bool(), r.Uint(), int64(r.Uint()&(1<<63-1))
+	if r.More() {
+		o.Conceded = codec.ReadList(r, 2, store.ReadRange)
+	}
 	if o.Snapshot == "" || !o.Clock.CoversAll(o.Watermark) {
 		r.Fail()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/transport"
@@ -122,6 +123,9 @@ func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask
 	offer := snapshot.Offer(ask)
 	if !fresh {
 		offer.Trails = nil // the asker has them, and they could take all of each connection that a bad line allows
+	}
+	if conn.Format < format.Second {
+		offer.Conceded = nil
 	}
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
 		return nil, false, err

@@ -151,6 +151,52 @@ func TestABackupFromBeforeAnAcceptedLossSendsItsEditsAndNoHole(t *testing.T) {
 	})
 }
 
+// The loss brings back a value whose overwrite only an old disk has. Its unsent write then reaches one member
+// by a state delta, from a backup of it, and the other from its log.
+func TestMembersAgreeOnAnOldDisksWriteToAValueThatALossBroughtBack(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		old, replayed, transferred := abc(c)
+		replayed.Put(wagon, "old", nil)
+		stock(c)
+		replayed.Put(wagon, "=spoilt=", replayed.Get(wagon).Context)
+		fill(replayed, stocked, stocked/6) // more than the logs keep
+		settle(c)
+		c.Partition(old)
+		old.Put(wagon, "unsent", old.Get(wagon).Context)
+		backup, image := old.Backup(), old.Disk.Image()
+		old.Wipe()
+		c.Heal()
+		old.Start()
+		settle(c)
+		for _, m := range c.Members {
+			m.Backup() // which flushes
+			flipText(c, m, []byte("=spoilt="))
+		}
+		scrub(c, c.Members...)
+		_, err := replayed.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("the others to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+		transferred.Want(wagon, "old")
+
+		c.Partition(replayed)
+		old.Restore(backup)
+		old.Start()
+		c.Await("the write to come by a state delta", sim.ConvergeRounds, func() bool { return slices.Contains(transferred.Values(wagon), "unsent") })
+		old.RollBack(image)
+		c.Partition(transferred)
+		c.Net.Mend(old, replayed)
+		old.Start()
+		c.Await("the write to come from the log", sim.ConvergeRounds, func() bool { return slices.Contains(replayed.Values(wagon), "unsent") })
+		replayed.Want(wagon, "old", "unsent")
+		c.Heal()
+		c.Await("all to be sound", sim.ConvergeRounds, every(c.Members, sound))
+		settle(c)
+		replayed.Want(wagon, "unsent")
+		c.Await("the tombstone to go", sim.ConvergeRounds, every(c.Members, func(m *sim.Member) bool { return m.Status().Tombstones == 0 }))
+	})
+}
+
 // An old block is lost on every disk. The third member was away for the removals, and catches up by way of the hole.
 func TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock(t *testing.T) {
 	t.Parallel()

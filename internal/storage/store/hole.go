@@ -40,6 +40,22 @@ func ReadRange(from *codec.Reader) Range {
 	return r
 }
 
+// Ranges are a list of them that can be kept in a file of JSON, which would spoil a bound that ends inside a character.
+type Ranges []Range
+
+// MarshalText implements encoding.TextMarshaler.
+func (all Ranges) MarshalText() ([]byte, error) {
+	return hex.AppendEncode(nil, codec.AppendList(nil, all, Range.Append)), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (all *Ranges) UnmarshalText(text []byte) error {
+	encoded, err := hex.AppendDecode(nil, text)
+	r := codec.NewReader(encoded)
+	*all = codec.ReadList(r, 2, ReadRange)
+	return errors.Join(err, r.Done())
+}
+
 // A Hole is a range whose records may have lost versions, or regained replaced ones.
 type Hole struct {
 	Range
@@ -151,6 +167,11 @@ func (b *Batch) Survey(h lsm.Hole, survey Survey) {
 
 // Damage returns those that are not Conceded.
 func (holes Holes) Damage() Holes { return holes.without(func(h Hole) bool { return h.Conceded }) }
+
+// Conceded returns those among the records that an accepted loss has made.
+func (holes Holes) Conceded() Holes {
+	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return len(Holes{h}.Damage()) > 0 })
+}
 
 func (holes Holes) without(chosen func(Hole) bool) Holes {
 	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return slices.ContainsFunc(Holes{h}.Records(), chosen) })
