@@ -8,4 +8,4 @@
 
 **Fix.** A figure can be a promise, and a run that misses one fails after it has printed its figures.
 
-**Test.** `TestOnlyAMissedPromiseFailsARun`.
+**Tests.** `TestOnlyAMissedPromiseFailsARun`, and `TestABenchmarkThatMissesAPromisePrintsItsFiguresAndFails` for the command.

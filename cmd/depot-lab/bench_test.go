@@ -1,11 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"io"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/lab/cluster"
@@ -25,6 +28,34 @@ func wantFigures(t *testing.T, out, names string) {
 		if !regexp.MustCompile(`(?m)^` + name + `: -?[0-9]`).MatchString(out) {
 			t.Errorf("there is no number for %s in:\n%s", name, out)
 		}
+	}
+}
+
+// healing is a benchmark that takes as many rounds as it is told.
+type healing struct {
+	Rounds float64 `arg:""`
+}
+
+func (b healing) Measure(context.Context, io.Writer) (*report.Sheet, error) {
+	sheet := &report.Sheet{}
+	sheet.Add("rounds_beyond_transfer", b.Rounds, "rounds").Promise(20)
+	return sheet, nil
+}
+
+func TestABenchmarkThatMissesAPromisePrintsItsFiguresAndFails(t *testing.T) {
+	for rounds, want := range map[string]error{"20": nil, "20.1": report.ErrBrokenPromise} {
+		var grammar struct {
+			Split healing `cmd:""`
+		}
+		command, err := kong.Must(&grammar).Parse([]string{"split", rounds})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var out strings.Builder
+		if err := (benchCmd{}).Run(t.Context(), command, &out); !errors.Is(err, want) {
+			t.Errorf("after %s rounds the command returned %v, want %v", rounds, err, want)
+		}
+		wantFigures(t, out.String(), "rounds_beyond_transfer")
 	}
 }
 
