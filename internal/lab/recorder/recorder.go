@@ -86,9 +86,7 @@ func Make(opt Options) ([]*record.Entry, error) {
 			ok = r.survey(new(fault.Phase))
 		}
 	}
-	if ok {
-		r.checkTrimming()
-	}
+	ok = ok && r.checkTrimming()
 	r.end(opt.Keep || !ok)
 	entries := r.c.Record.Entries()
 	return entries, record.Save(filepath.Join(opt.Out, RecordName), entries)

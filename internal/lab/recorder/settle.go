@@ -16,23 +16,31 @@ import (
 
 const (
 	settleLimit = 60 * time.Second // 600 rounds
-	lateAfter   = 30 * rig.Round   // past the documented bound
+	lateAfter   = 20 * rig.Round   // the documented bound
 )
 
 // statuses gives those of the members that are staying, and whether all are ready, sound and level.
 func (r *run) statuses() (map[*rig.Member]*rig.Status, bool) {
-	all, level, digest := map[*rig.Member]*rig.Status{}, true, ""
+	all, sound := map[*rig.Member]*rig.Status{}, true
 	damaged := r.faults.EverDamaged.Load() // otherwise a scrub is the routine one, which begins a minute after a start and may be very slow
 	for _, m := range r.c.Staying() {
 		s := r.c.Status(m)
 		all[m] = s
-		if s != nil && digest == "" {
-			digest = s.ClockDigest
-		}
-		level = level && s != nil && s.State == "ready" && s.ClockDigest == digest && s.Damage.Ranges == 0 && !(damaged && s.Scrub.Running) &&
-			len(s.Expired) == 0 && !s.Says("disk_full") && !s.Says("disk_failed")
+		sound = sound && s != nil && s.Damage.Ranges == 0 && !(damaged && s.Scrub.Running) && !s.Says("disk_full") && !s.Says("disk_failed")
 	}
-	return all, level
+	return all, sound && areLevel(all)
+}
+
+// areLevel reports whether all are ready, with one clock and none expired.
+func areLevel(all map[*rig.Member]*rig.Status) bool {
+	digests := map[string]bool{}
+	for _, s := range all {
+		if s == nil || s.State != "ready" || len(s.Expired) > 0 {
+			return false
+		}
+		digests[s.ClockDigest] = true
+	}
+	return len(digests) == 1
 }
 
 func (r *run) describe() string {
@@ -128,9 +136,10 @@ func (r *run) checkReach(ph *fault.Phase, m *rig.Member) {
 	}
 }
 
-// settle waits until the members agree, doing what the runbook asks of an operator.
-func (r *run) settle(ph *fault.Phase) (rounds int, ok bool) {
+// settle waits until the members agree, doing what the runbook asks of an operator. It returns a survey's entry, with what that took.
+func (r *run) settle(ph *fault.Phase) (took record.Entry, ok bool) {
 	var first map[*rig.Member]*rig.Status
+	var wereLevel bool
 	var stuck time.Time
 	scrubbed := map[*rig.Process]bool{}
 	began, deadline := time.Now(), time.Now().Add(settleLimit)
@@ -145,8 +154,12 @@ func (r *run) settle(ph *fault.Phase) (rounds int, ok bool) {
 		if first == nil {
 			first = all
 		}
+		if !wereLevel {
+			took.Level, wereLevel = waitBetween(first, all), areLevel(all)
+		}
 		if r.finishMembership(ph, all) && level && (!r.faults.EverDamaged.Load() || !slices.ContainsFunc(r.c.Staying(), func(m *rig.Member) bool { return !scrubbed[m.Process.Load()] })) {
-			return roundsBetween(first, all), true
+			took.Wait = waitBetween(first, all)
+			return took, true
 		}
 		if time.Since(began) > lateAfter && r.late == "" {
 			r.late = r.describe()
@@ -169,18 +182,25 @@ func (r *run) settle(ph *fault.Phase) (rounds int, ok bool) {
 			stuck = time.Time{}
 		}
 	}
-	return 0, false
+	return took, false
 }
 
-// roundsBetween counts the rounds at the slowest member.
-func roundsBetween(first, all map[*rig.Member]*rig.Status) int {
-	rounds := -1
+// waitBetween compares two sets of statuses. A member that gave none at first was still starting.
+func waitBetween(first, all map[*rig.Member]*rig.Status) record.Wait {
+	rounds, bytes := -1, 0
 	for m, s := range all {
-		if was := first[m]; was != nil && s.Rounds >= was.Rounds && (rounds < 0 || s.Rounds-was.Rounds < rounds) {
-			rounds = s.Rounds - was.Rounds
+		switch was := first[m]; {
+		case s == nil:
+		case was == nil || s.Rounds < was.Rounds:
+			bytes = max(bytes, s.Received)
+		default:
+			bytes = max(bytes, s.Received-was.Received)
+			if rounds < 0 || s.Rounds-was.Rounds < rounds {
+				rounds = s.Rounds - was.Rounds
+			}
 		}
 	}
-	return max(rounds, 0)
+	return record.Wait{Rounds: max(rounds, 0), Bytes: bytes}
 }
 
 // checkNoGoodCopy demands a reason for a member to need an operator.

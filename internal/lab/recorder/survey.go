@@ -33,18 +33,18 @@ func (r *run) scanAll(cl *workload.Client, m *rig.Member) (pages []*record.Entry
 // survey settles the cluster and reads all of it, while no clock moves.
 func (r *run) survey(ph *fault.Phase) bool {
 	cl := r.load.NewClient("surveyor", r.opt.Seed, nil)
-	rounds := -1
-	for range 40 {
+	var first record.Entry
+	for try := range 40 {
 		took, ok := r.settle(ph)
 		if !ok {
 			r.c.Problem("B8 B9", "", "no-agreement", nil, fmt.Sprintf("the members did not agree within %v of the healing", settleLimit)+r.describe())
 			return false
 		}
-		if rounds < 0 {
-			rounds = took
+		if try == 0 {
+			first = took
 		}
 		before, level := r.statuses()
-		s := &record.Entry{Kind: record.KindSurvey, Start: r.c.Record.Now(), Rounds: rounds, Survey: r.surveys + 1}
+		s := &record.Entry{Kind: record.KindSurvey, Start: r.c.Record.Now(), Level: first.Level, Wait: first.Wait, Survey: r.surveys + 1}
 		members := r.c.Staying()
 		pages, whole := make([][]*record.Entry, len(members)), make([]bool, len(members))
 		rig.Each(len(members), func(i int) { pages[i], whole[i] = r.scanAll(cl, members[i]) })
@@ -80,7 +80,7 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 	s.Text, r.late = r.late, ""
 	r.c.Record.Add(s)
 	r.surveys++
-	r.c.Say("survey %d: %d members agreed after %d rounds %s", s.Survey, len(members), s.Rounds, s.What)
+	r.c.Say("survey %d: %d members were level after %d rounds and %d bytes, and sound after %d %s", s.Survey, len(members), s.Level.Rounds, s.Level.Bytes, s.Rounds, s.What)
 	rig.Each(len(members), func(i int) {
 		r.load.Follow(members[i]).Report(s.Survey, pages[i])
 		r.checkConflicts(members[i], pages[i])
@@ -131,7 +131,7 @@ func (r *run) checkConflicts(m *rig.Member, pages []*record.Entry) {
 	}
 }
 
-func (r *run) checkTrimming() {
+func (r *run) checkTrimming() bool {
 	var left []string
 	if !rig.Within(300*rig.Round, func() bool {
 		left = nil
@@ -144,4 +144,5 @@ func (r *run) checkTrimming() {
 	}) {
 		r.c.Problem("B15", "W16", "tombstones-stay", nil, fmt.Sprintf("tombstones after 300 quiet rounds with every member up: %q", left)+r.describe())
 	}
+	return left == nil
 }

@@ -231,7 +231,16 @@ var stories = map[string]func(s *story){
 	},
 	"slow-agreement": func(s *story) {
 		survey, _ := s.survey()
-		survey.Rounds = or(s, 20, 101)
+		survey.Rounds = or(s, 100, 101)
+	},
+	"bound-missed": func(s *story) {
+		survey, _ := s.survey()
+		survey.Level.Rounds = or(s, 20, 21)
+	},
+	"bound-missed/with bytes owed": func(s *story) {
+		survey, _ := s.survey()
+		survey.Level = record.Wait{Rounds: or(s, 220, 221), Bytes: 200 * roundBytes}
+		survey.Wait = survey.Level
 	},
 	"watch-missed": func(s *story) {
 		s.write("a", put("k", "y", s.write("a", put("k", "x", nil))))

@@ -73,13 +73,7 @@ func (j *Judge) compare() {
 	for _, s := range j.surveys {
 		j.Counts["check surveys"]++
 		if s.What != "operated" {
-			j.Counts["check most rounds to agree"] = max(j.Counts["check most rounds to agree"], s.Rounds)
-			if s.Rounds > 20 {
-				j.Counts["check surveys that took over 20 rounds"]++
-			}
-			if s.Rounds > 100 {
-				j.fail("B9 D40", "slow-agreement", "W15", strconv.Itoa(s.ID), fmt.Sprintf("agreeing took %d rounds, five times the bound", s.Rounds), s)
-			}
+			j.checkBound(s)
 		}
 		for _, docs := range []bool{false, true} {
 			first := record.Spell(pages[id{s.Survey, s.Lives[0]}], docs, "")
@@ -101,6 +95,28 @@ func (j *Judge) compare() {
 		case record.KindFeed:
 			j.checkFeed(e, survey)
 		}
+	}
+}
+
+const (
+	boundRounds = 20
+	soundRounds = 100 // no bound is promised for scrubs and repairs, but they are not to hang
+	// roundBytes prices "the time that the links need to carry the bytes owed". The rig's slowest carry 64 KiB in 15 ms.
+	roundBytes = 400 << 10
+)
+
+// beyondTransfer gives the rounds of a wait that its bytes do not explain.
+func beyondTransfer(w record.Wait) int { return w.Rounds - w.Bytes/roundBytes }
+
+// checkBound holds a survey that needed no operator to the bound of the fourth promise.
+func (j *Judge) checkBound(s *record.Entry) {
+	const most = "check most rounds to be level, beyond the transfer"
+	j.Counts[most] = max(j.Counts[most], beyondTransfer(s.Level))
+	if beyondTransfer(s.Level) > boundRounds {
+		j.fail("B9 D40", "bound-missed", "W15", strconv.Itoa(s.ID), fmt.Sprintf("the members took %d rounds to be level, with %d bytes owed", s.Level.Rounds, s.Level.Bytes), s)
+	}
+	if beyondTransfer(s.Wait) > soundRounds {
+		j.fail("B9 D35 D40", "slow-agreement", "", strconv.Itoa(s.ID), fmt.Sprintf("the members took %d rounds to be level and sound, with %d bytes owed", s.Rounds, s.Bytes), s)
 	}
 }
 

@@ -74,6 +74,7 @@ type Status struct {
 	State        string
 	ClockDigest  string  `json:"clock_digest"`
 	Rounds       int     `json:"gossip_rounds"`
+	Received     int     `json:"peer_bytes_received"`
 	Edits        int     `json:"edits_total"`
 	Unsent       int     `json:"unsent_edits"`
 	Tombstones   int     `json:"tombstones"`
