@@ -339,7 +339,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks6: a block that recovers after a rename brings back old dots](bug-disks6-block-that-comes-back-after-a-rename.md) | 2027-01-05 | Fixed |
 | [Disks7: a failed disk opens no link while one of its origins is being retired](bug-disks7-failed-disk-cannot-link.md) | 2027-01-05 | Fixed |
 | [Disks8: a disk that both fails its reads and turns read-only](bug-disks8-reads-fail-and-read-only.md) | 2027-01-05 | Fixed |
-| [Disks9: a member that has lost every copy of its roster knows only the founders](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Open |
+| [Disks9: a member that had lost its roster acted as if it knew it](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Fixed |
 | [Disks10: some reads wait for a write to the log that has no room](bug-disks10-reads-wait-for-the-log.md) | 2027-01-05 | Open |
 | [Disks11: a member cannot start on a read-only disk whose log is damaged](bug-disks11-read-only-and-damaged.md) | 2027-01-05 | Open |
 | [Disks12: a member says that it is syncing when its disk fails a read](bug-disks12-syncing-for-a-failed-read.md) | 2027-01-05 | Fixed |
@@ -350,6 +350,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks17: A sector of the log that failed only during a start was written over](bug-disks17-bad-sector-written-over.md) | 2027-01-05 | Fixed |
 | [Disks18: A read that failed during a start hid a lost write](bug-disks18-witness-not-read.md) | 2027-01-05 | Fixed |
 | [Disks19: Edits do not leave a read-only disk that holds a branch to be renamed](bug-disks19-read-only-and-forked.md) | 2027-01-05 | Open |
+| [Disks30: a store that was set aside took the revocations with it](bug-disks30-set-aside-forgets-bans.md) | 2027-01-05 | Fixed |
+| [Disks31: a lost write passed for a torn one when its witness was damaged](bug-disks31-damaged-witness.md) | 2027-01-05 | Fixed |
+| [Disks32: a failed read had sound log files noted as missing](bug-disks32-stand-ins-after-a-failed-read.md) | 2027-01-05 | Fixed |
+| [Disks33: a damaged neighbour's old answer counted in `Depot-Copies`](bug-disks33-copies-after-a-second-damage.md) | 2027-01-05 | Fixed |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
 | [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |

@@ -1,14 +1,19 @@
-# Disks9: a member that has lost every copy of its roster knows only the founders
+# Disks9: a member that had lost its roster acted as if it knew it
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** The roster's records, both copies in the store and `roster.json` are all damaged, and that is found at a start. Until a peer has repaired it, the member lets a removed member link, and any token ask for its status and accept a loss.
-An acceptance then asks only the founders. Later members give up their good copies of those keys, and the roster's facts if those are among them.
-A file that is missing or old does the same for the members that it lacks. Release 1.0 does not write it, so that is so at the first start after an upgrade.
+**How it showed.** The roster's records and both copies in the store were damaged, and that was found at a start, with `roster.json` damaged, missing or old. The member let any token ask for its status and accept a loss.
+An acceptance then asked only the members that it remembered, and the others gave up their good copies. It also sent all its records to a member that had been removed.
 
-**Cause.** Nothing on that disk names the others.
+**Cause.** It knew that its roster was lost, but only the API's other calls heeded that. [Disks5](bug-disks5-loss-accepted-without-a-roster.md) had added the file, which nothing vouches for.
 
-**What was tried.** [Disks5](bug-disks5-loss-accepted-without-a-roster.md) added the file. To refuse every acceptance without a roster would leave a cluster of one damaged for good. The clock names only the members that have written, and those that have been removed too.
-What is left to try is that a member which was not asked keeps its good copy, and that needs a loss to say who was asked.
+**Fix.** Whatever is left of the roster is now only a lower bound. Until a peer has repaired it, the member takes no token, accepts no loss, sends no state delta, vouches for no edit, lists no undeclared caller, and declines a caller that says it was removed.
+It reads the roster's facts from its log too, so it knows of a recent removal, and a member that was removed earlier needs the state delta that it is refused. It asks any caller for the repair, and not only those that it remembers.
+If no peer can repair it, `--accept-stale-data` makes it go by what is left.
 
-**Tests.** `TestAMemberThatHasLostEveryCopyOfItsRosterGivesUpNothingThatAnotherHolds` and `TestAMemberWhoseRosterFileIsOldGivesUpNothingThatAnotherHolds`, which are expected to fail.
+It still links with any certificate that it does not know to be removed, as an old disk does. It has no other way to learn, or to send its own writes.
+
+**Tests.** `TestAMemberThatHasLostEveryCopyOfItsRosterGivesUpNothingThatAnotherHolds`, `TestAMemberWhoseRosterFileIsOldGivesUpNothingThatAnotherHolds`, `TestAMemberThatHasLostItsRosterTakesNoTokenAndAcceptsNoLossUntilItIsToldTo`,
+`TestAMemberThatHasLostItsRosterGivesNoRecordsToOneThatWasRemoved` and `TestAMemberThatHasLostItsRosterFindsARecentRemovalInItsLog`.
+
+**Cost.** Such a member gives no status or metrics until it is repaired, and its start reads the whole log. A cluster of one needs the override once.

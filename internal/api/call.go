@@ -60,7 +60,11 @@ func (c *call) recycle() {
 // mendingPaths are all that the operator needs in order to end damage of which there is no good copy.
 var mendingPaths = []string{"/v1/status", "/v1/damage", "/v1/damage/accept"}
 
-var errRevoked = unauthenticated.with("the token has been revoked")
+var (
+	errRevoked    = unauthenticated.with("the token has been revoked")
+	errRosterLost = damaged.with("this member has lost its list of members and revoked tokens, and takes no token until a peer has repaired that; " +
+		"ask another member, or see \"Records are damaged\" in the runbook")
+)
 
 // authenticate checks the call's token. A call that may be long does so again at each step.
 func (c *call) authenticate() error {
@@ -82,11 +86,11 @@ func (c *call) verify() (*token.Grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.node.Revoked(grant.ID) {
+	switch lost, revoked := c.node.RosterLost(), c.node.Revoked(grant.ID); { // in that order, since a repair may come between
+	case lost && (revoked || !slices.Contains(mendingPaths, c.r.URL.Path)):
+		return nil, errRosterLost
+	case revoked:
 		return nil, errRevoked
-	}
-	if c.node.RosterLost() && !slices.Contains(mendingPaths, c.r.URL.Path) { // any token may be one that was revoked
-		return nil, replica.ErrDamaged
 	}
 	return grant, nil
 }

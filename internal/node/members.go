@@ -32,10 +32,11 @@ func (n *Node) MemberName(id causal.MemberID) string {
 	return n.incarnation.Load().replica.Roster().Name(id)
 }
 
-// Revoked reports whether the token with that ID has been revoked.
+// Revoked reports whether the token with that ID has been revoked, or may have been for all that this member can tell.
 func (n *Node) Revoked(tokenID string) bool {
-	_, heard := slices.BinarySearch(n.folder.nodeState.Get().Revoked, tokenID) // first, since it is dropped once the roster has it
-	return heard || n.roster().Revoked(tokenID)
+	unknown := n.incarnation.Load().gossip.RosterUnknown()                     // first, since it ends once the roster is whole
+	_, heard := slices.BinarySearch(n.folder.nodeState.Get().Revoked, tokenID) // likewise, it is dropped once the roster has it
+	return unknown || heard || n.roster().Revoked(tokenID)
 }
 
 // RosterLost reports whether damage may have made this member forget a revocation. That ends with its repair.
@@ -87,9 +88,21 @@ func admitAll(ctx context.Context, r *replica.Replica, members []roster.Member) 
 
 // listUndeclared admits those that have been let in on their certificates alone, so that they can be seen and removed.
 func listUndeclared(ctx context.Context, n *Node, current *incarnation) {
+	if n.RosterLost() { // it may only have forgotten them
+		return
+	}
 	callers := current.gossip.Undeclared.Overdue(n.roster())
 	if len(callers) > 0 && !n.departing() && admitAll(ctx, current.replica, callers) == nil { // each round tries again
 		n.opts.Logger.Warn("members that nobody had added have called, and are now listed", "members", callers, "action", "remove any that you do not know, with --force")
+	}
+}
+
+// recordBans spreads the revocations and forced removals that have outlived their records here.
+func recordBans(ctx context.Context, n *Node, current *incarnation) {
+	if current.hasOwnEdits() && !n.departing() {
+		ctx, cancel := context.WithTimeout(ctx, n.opts.GossipInterval)
+		defer cancel()
+		_ = current.replica.Membership().RecordBans(ctx) // each round tries again
 	}
 }
 

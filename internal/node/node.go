@@ -126,6 +126,7 @@ func (n *Node) keep(ctx context.Context) {
 			}
 		} else if n.recoverOwnEdits(ctx, current); current.gossip.Ready() {
 			listUndeclared(ctx, n, current)
+			recordBans(ctx, n, current)
 			drain(ctx, n, current)
 			n.train(ctx, current)
 			n.retireOrigins(ctx, current)

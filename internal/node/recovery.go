@@ -74,7 +74,7 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	if !wanted || s.pause > 0 && caughtUp == s.caughtUp {
 		return
 	}
-	pass.salvage = current.replica.NewSalvage(pass.eachOwn, !s.acceptStale && len(current.replica.Roster().Members()) > 1)
+	pass.salvage = current.replica.NewSalvage(pass.eachOwn, !s.acceptStale && (len(current.replica.Roster().Members()) > 1 || n.RosterLost()))
 	remains, err := pass.run()
 	if s.doubts = errors.Is(err, replica.ErrAwaitsTrails); s.doubts || passing(err) || ctx.Err() != nil {
 		return // next round

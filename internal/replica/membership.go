@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // Membership reads and writes the roster, which is kept in records under reserved keys.
@@ -23,7 +24,7 @@ type Membership struct {
 	filed       *rosterAt // the last that rosterFile is known to hold; it is housekeeping's
 }
 
-// rosterFile has the roster's values once more, outside the store. It may lag, so it stands in only when nothing else can.
+// rosterFile has the roster's values once more, outside the store. It may lag, so it never shows that a roster is whole.
 const rosterFile = "roster.json"
 
 // Membership returns the keeper of the replica's roster.
@@ -34,6 +35,8 @@ type rosterAt struct {
 	*roster.Roster
 	edits  uint64
 	values [][]byte
+	// unrecorded are those of the values that are bans, and whose records have gone, as with a store that was set aside.
+	unrecorded [][]byte
 	// lost says that it may lack facts, since its records and both copies of them are damaged.
 	lost bool
 }
@@ -55,24 +58,25 @@ func (m *Membership) CurrentRoster(ctx context.Context) (*roster.Roster, error) 
 		if known != nil && known.edits == edits {
 			return known.Roster, nil
 		}
-		values, lost, err := m.rosterValues(ctx, known)
+		fresh, err := m.load(ctx, known)
 		if err != nil {
 			return nil, err
 		}
-		if fresh := (&rosterAt{roster.New(m.r.opts.Founders, values), edits, values, lost}); m.roster.CompareAndSwap(known, fresh) {
+		if fresh.Roster, fresh.edits = roster.New(m.r.opts.Founders, fresh.values), edits; m.roster.CompareAndSwap(known, fresh) {
 			return fresh.Roster, nil
 		}
 	}
 }
 
-// rosterValues also keeps a copy of them, which stands in for damaged records: a member
-// that had forgotten a removal or a revoked token would let a thief in.
-// If the copy is lost too, the roster that was last read stands in for both, or at a start rosterFile does.
-func (m *Membership) rosterValues(ctx context.Context, last *rosterAt) (values [][]byte, lost bool, err error) {
+// load reads the roster's values. It also keeps a copy of them, which stands in for damaged
+// records: a member that had forgotten a removal or a revoked token would let a thief in.
+// If the copy is lost too, the roster that was last read stands in for both.
+func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err error) {
 	r := m.r
 	if err := r.lock.Barrier(ctx); err != nil {
-		return nil, false, err
+		return nil, err
 	}
+	var values [][]byte
 	var kept []byte
 	var damaged, copyLost bool
 	installs := r.installs.Load()
@@ -82,24 +86,60 @@ func (m *Membership) rosterValues(ctx context.Context, last *rosterAt) (values [
 		}
 		return r.log.Head(), err
 	})
+	lost := damaged && copyLost
+	if err == nil && last == nil {
+		last, err = m.recall(lost)
+	}
+	if err != nil {
+		return nil, err
+	}
 	if damaged {
 		values = withCopy(values, kept)
 	}
-	if lost = damaged && copyLost; lost && last != nil {
+	if lost {
 		values, lost = withCopy(values, rosterCopy(last.values)), last.lost
-	} else if lost && err == nil {
-		var filed []byte
-		filed, err = m.readFile()
-		values = withCopy(values, filed)
 	}
+	unrecorded := roster.BansBeyond(last.values, values)
+	values = append(values, unrecorded...)
 	restored := copyLost && !lost
-	if err == nil && (restored || !bytes.Equal(rosterCopy(values), kept)) && r.lock.Lock(ctx) == nil {
+	if (restored || !bytes.Equal(rosterCopy(values), kept)) && r.lock.Lock(ctx) == nil {
 		defer r.lock.Unlock()
 		if r.installs.Load() == installs { // or the copy may have inherited more since
 			m.saveCopy(values, restored)
 		}
 	}
-	return values, lost, err
+	return &rosterAt{values: values, unrecorded: unrecorded, lost: lost}, nil
+}
+
+// recall returns what a start has in place of the roster that was last read: rosterFile, and if the roster is lost, the facts in the log.
+func (m *Membership) recall(lost bool) (*rosterAt, error) {
+	filed, err := m.readFile()
+	last := &rosterAt{values: withCopy(nil, filed), lost: lost}
+	for cursor := m.r.log.Oldest(); lost && err == nil && cursor.Position() <= m.r.log.Head(); {
+		var entries []wal.Entry
+		if entries, err = cursor.Next(); errors.Is(err, wal.ErrDropped) {
+			cursor, err = m.r.log.Oldest(), nil
+		}
+		for _, entry := range entries {
+			b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it is a hole
+			for _, e := range b.Edits {
+				if !roster.Reserved(e.Key) {
+					continue
+				} else if key, isFact := roster.KeyOf(e.Value); isFact && key == e.Key {
+					last.values = append(last.values, bytes.Clone(e.Value))
+				}
+			}
+		}
+	}
+	return last, err
+}
+
+// RecordBans writes again the revocations and forced removals whose records have gone, so that the other members have them too.
+func (m *Membership) RecordBans(ctx context.Context) error {
+	if m.RosterChanged() { // they may just have come
+		return nil
+	}
+	return m.announce(ctx, m.roster.Load().unrecorded, store.Range{})
 }
 
 // readFile returns the rosterCopy in rosterFile, or nil if that is lost too.
@@ -145,8 +185,13 @@ func (m *Membership) restate(ctx context.Context, keys store.Range) error {
 	if err != nil || !damaged {
 		return err
 	}
+	return m.announce(ctx, withCopy(values, kept)[len(values):], keys)
+}
+
+// announce writes those of some facts whose records are in a range.
+func (m *Membership) announce(ctx context.Context, facts [][]byte, keys store.Range) (err error) {
 	var edits []causal.Edit
-	for _, value := range withCopy(values, kept)[len(values):] {
+	for _, value := range facts {
 		if key, known := roster.KeyOf(value); known && keys.Holds(key) {
 			edits = append(edits, causal.Edit{Key: key, Value: value})
 		}

@@ -96,13 +96,16 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 	case wire.KindLink:
 		return g.acceptLink(conn, request)
 	case wire.KindRemovedLink:
-		if g.NodeState.Get().Stale != "" {
+		if g.NodeState.Get().Stale != "" || g.RosterUnknown() {
 			return wire.RefusedStale.Send(conn)
 		}
 		return g.acceptLink(conn, request)
 	case wire.KindRange:
 		return rangePeers{g}.serve(conn, request)
 	case wire.KindTransfer, wire.KindResync:
+		if g.RosterUnknown() { // the asker may have been removed, or would take what is left of the roster for all of it
+			return wire.RefusedDamaged.Send(conn)
+		}
 		return g.sender.Serve(g.ctx, conn, string(request), kind == wire.KindResync, deltaHost{g}.asker)
 	}
 	return wire.Unexpected(kind)

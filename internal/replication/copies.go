@@ -28,6 +28,7 @@ type acks struct {
 	question causal.Dot // to be sent, unless zero
 	answer   ack        // likewise
 	held     ack        // the peer's last answer
+	heldAt   time.Time  // when that came
 }
 
 // An ack names the last edit of an origin that is on a disk.
@@ -62,9 +63,9 @@ func (a ack) includes(d causal.Dot) bool {
 func (g *Gossip) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int {
 	again := time.NewTicker(min(askEvery, g.Round))
 	defer again.Stop()
-	for ask := true; ; {
+	for ask, began := true, time.Now(); ; {
 		acked := g.acked.Next()
-		copies := g.countCopies(edit, ask)
+		copies := g.countCopies(edit, began, ask)
 		if copies >= wanted {
 			return copies
 		}
@@ -81,16 +82,18 @@ func (g *Gossip) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) i
 	}
 }
 
-// Copies is AwaitCopies with no wait. A later call has the answers to what this one asks.
-func (g *Gossip) Copies(edit causal.Dot) int { return g.countCopies(edit, true) }
+// Copies is AwaitCopies with no wait. A call in the next round has the answers to what this one asks.
+func (g *Gossip) Copies(edit causal.Dot) int {
+	return g.countCopies(edit, time.Now().Add(-2*g.Round), true)
+}
 
 // countCopies can also ask the neighbours that have yet to say.
-func (g *Gossip) countCopies(edit causal.Dot, ask bool) int {
+func (g *Gossip) countCopies(edit causal.Dot, since time.Time, ask bool) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	holders := g.tracker.Holders(edit)
 	for peer, l := range g.links {
-		if !holders[peer] && l.holds(edit, g.tracker.Damaged(peer), ask) {
+		if !holders[peer] && l.holds(edit, g.tracker.Damaged(peer), since, ask) {
 			holders[peer] = true
 		}
 	}
@@ -102,11 +105,15 @@ func (g *Gossip) unsent() stability.Unsent {
 	return g.tracker.Unsent(g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self }), time.Now())
 }
 
-// holds passes over an answer from before the peer was damaged.
-func (l *link) holds(edit causal.Dot, damaged, ask bool) bool {
+// holds passes over an answer from before the peer was damaged. Reports do not tell of further damage, so a damaged peer must have answered since a given time.
+func (l *link) holds(edit causal.Dot, damaged bool, since time.Time, ask bool) bool {
 	l.acks.mu.Lock()
 	defer l.acks.mu.Unlock()
-	held := l.acks.held.includes(edit) && (l.acks.held.damaged || !damaged)
+	current := !damaged
+	if l.acks.held.damaged {
+		current = !l.acks.heldAt.Before(since)
+	}
+	held := current && l.acks.held.includes(edit)
 	if !held && ask {
 		l.acks.question = edit
 		l.toSend.Send()
@@ -130,7 +137,7 @@ func (l *link) hearAck(kind byte, payload []byte) error {
 		return r.Done()
 	case kind == wire.KindHeld:
 		l.acks.mu.Lock()
-		l.acks.held = d
+		l.acks.held, l.acks.heldAt = d, time.Now()
 		l.acks.mu.Unlock()
 		l.g.acked.Send()
 	case l.acks.answering.CompareAndSwap(false, true): // otherwise it will ask again

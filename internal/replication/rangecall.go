@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/ranges"
@@ -16,14 +18,14 @@ func (g *Gossip) RangePeers() ranges.Peers { return rangePeers{g} }
 // A rangePeers is a Gossip as package ranges needs it.
 type rangePeers struct{ g *Gossip }
 
-func (p rangePeers) Linked() (linked []causal.MemberID) {
-	for _, peer := range p.g.View().Peers {
-		if peer.Linked {
-			linked = append(linked, peer.ID)
-		}
-	}
-	return linked
+// Linked has callers that the roster lacks too, since their admissions may be what is damaged.
+func (p rangePeers) Linked() []causal.MemberID {
+	p.g.mu.Lock()
+	defer p.g.mu.Unlock()
+	return slices.Sorted(maps.Keys(p.g.links))
 }
+
+func (p rangePeers) RosterUnknown() bool { return p.g.RosterUnknown() }
 
 func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request []byte) ([]byte, error) {
 	conn, hangUp, err := p.g.call(ctx, peer, wire.KindRange, request)

@@ -114,7 +114,8 @@ func (g *Gossip) round(spare float64) error {
 func (g *Gossip) rosterAt(clock causal.Clock) (*roster.Roster, causal.Clock) {
 	ctx, cancel := g.Replica.Volume().Patience(g.ctx, g.Round)
 	defer cancel()
-	if _, err := g.Replica.Membership().CurrentRoster(ctx); err == nil {
+	lost := g.Replica.Membership().RosterLost() // first, since only a start makes it so
+	if _, err := g.Replica.Membership().CurrentRoster(ctx); err == nil && !lost {
 		g.rounds.rostered = clock
 	}
 	claim := clock.Clone()

@@ -11,7 +11,7 @@ import (
 )
 
 // This file brings what peers and clients say to package nodestate, which decides
-// whether the member answers (R16). All but Ready, Distrust and saveNodeState need Gossip.mu.
+// whether the member answers (R16). All but Ready, RosterUnknown, Distrust and saveNodeState need Gossip.mu.
 
 // listeningTimeouts, in connect timeouts, is enough for a neighbour's call to time out, and for its next to bring its clock
 // over the slowest link on which a call connects at all.
@@ -26,6 +26,9 @@ type trust struct {
 
 // Ready reports whether this member may answer clients about keys.
 func (g *Gossip) Ready() bool { return g.ready.Load() }
+
+// RosterUnknown reports whether damage may have made this member forget who belongs to the cluster, and the operator has not said to go by what is left.
+func (g *Gossip) RosterUnknown() bool { return g.Replica.Membership().RosterLost() && !g.AcceptStale }
 
 // reviewNodeState follows every change. It reports whether the core must be told of one.
 func (g *Gossip) reviewNodeState() (changed bool) {

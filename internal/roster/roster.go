@@ -86,6 +86,26 @@ func KeyOf(value []byte) (key string, isFact bool) {
 	return key, isFact
 }
 
+// BansBeyond returns those of some values that revoke a token or remove a member by force, and whose keys no other value has.
+// Unlike a removal after a drain, which relies on the disk that took the leaver's edits, those hold whatever else is lost.
+func BansBeyond(values, others [][]byte) (bans [][]byte) {
+	held := map[string]bool{}
+	for _, value := range others {
+		key, _ := KeyOf(value)
+		held[key] = true
+	}
+	for _, value := range values {
+		var f Fact
+		if json.Unmarshal(value, &f) != nil || f.Revoked == "" && (f.Removed == 0 || f.Edits != nil) {
+			continue
+		}
+		if key, _ := f.Record(); !held[key] {
+			bans, held[key] = append(bans, value), true
+		}
+	}
+	return bans
+}
+
 // Reserved reports whether key belongs to the roster and not to clients.
 func Reserved(key string) bool { return strings.HasPrefix(key, Prefix) }
 

@@ -77,6 +77,9 @@ func (a *acceptance) giveUp(ctx context.Context, ranges []store.Range) error {
 	if len(ranges)+len(a.damage.Ranges()) == 0 {
 		return nil
 	}
+	if a.Peers.RosterUnknown() {
+		return fmt.Errorf("%w: this member has lost its list of them; accept the loss at another", ErrUnasked)
+	}
 	a.relays = map[causal.MemberID]causal.MemberID{}
 	defer clear(a.relays)
 	others, silent := a.findRelays(ctx, a.others())

@@ -45,6 +45,8 @@ var ErrUncallable = errors.New("it cannot be called, and did not call back")
 type Peers interface {
 	// Linked returns the members that have a live link to this one.
 	Linked() []causal.MemberID
+	// RosterUnknown reports whether there may be members that this one has forgotten.
+	RosterUnknown() bool
 	// AskRange sends a request to any member, and returns what Serve made of it there.
 	AskRange(ctx context.Context, peer causal.MemberID, request []byte) (reply []byte, err error)
 }
@@ -171,8 +173,11 @@ func (r *Repairer) callable() []causal.MemberID {
 	return slices.DeleteFunc(r.Peers.Linked(), func(m causal.MemberID) bool { return r.uncallable[m] })
 }
 
-func (r *Repairer) others() (others []causal.MemberID) {
-	for _, m := range r.Replica.Roster().Members() {
+// others returns the other members, with any that have a link and are not in the roster.
+func (r *Repairer) others() []causal.MemberID {
+	members := r.Replica.Roster()
+	others := slices.DeleteFunc(r.Peers.Linked(), func(id causal.MemberID) bool { _, known := members.Member(id); return known })
+	for _, m := range members.Members() {
 		if m.ID != r.Replica.Incarnation().Member() {
 			others = append(others, m.ID)
 		}

@@ -287,6 +287,26 @@ func TestEditsThatCameWithAHoleCountAsNoCopy(t *testing.T) {
 	})
 }
 
+func TestADamagedDiskNoLongerCountsAsACopyOfWhatASecondDamageTakes(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		stock(c)
+		loseEverywhere(c)
+		c.Rounds(2)
+		const value = "0q8Zk3vLx7Rw1TbYh5Ne9Jm2Ug6Cd4Fa"
+		written := a.Put(wagon, value, nil)
+		check(c, awaitCopies(a, written, 2, c.Config.Round) == 2, "a later write is not said to be on the peer's disk")
+		for _, m := range c.Members {
+			c.Must(m.Node().Replica().Damage().Save(c.T.Context()))
+			flipText(c, m, []byte(value))
+		}
+		scrub(c, a, b)
+		c.Rounds(5)
+		check(c, awaitCopies(a, written, 2, 5*c.Config.Round) == 1, "a write in the peer's second hole is said to be on its disk")
+	})
+}
+
 func TestADamagedDiskCountsAsACopyOnlyOfWhatItCannotHaveLost(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,14 +34,22 @@ func TestAMemberKnowsWhetherItMayHaveForgottenARevocation(t *testing.T) {
 				c.Rounds(10)
 				c.Partition(a)
 				restart(c, a) // which flushes
-				if rotEveryTable(a); running {
+				if running {
+					rotEveryTable(a)
 					scrub(c, a)
 					c.Rounds(1)
 				}
-				for range 2 {
-					restart(c, a)
+				if c.Must(a.Stop()); !running { // only now, or it might find that before it stops
+					rotEveryTable(a)
+				}
+				for starts := range 2 {
+					if starts > 0 {
+						c.Must(a.Stop())
+					}
+					a.Start()
 					n := a.Node()
 					check(c, n.Revoked("stolen") && n.RosterLost() != running, "revoked: %v; the roster is lost: %v", n.Revoked("stolen"), n.RosterLost())
+					check(c, slices.Contains(n.Revocations(), "stolen"), "the revocation is forgotten")
 				}
 				c.Heal()
 				c.Await("the roster to be repaired", sim.ConvergeRounds, func() bool { return a.Node().Revoked("stolen") && !a.Node().RosterLost() })
@@ -141,31 +150,31 @@ func TestAMemberThatHasLostItsRosterStillAsksEveryMemberBeforeItAcceptsALoss(t *
 }
 
 func TestAMemberThatHasLostEveryCopyOfItsRosterGivesUpNothingThatAnotherHolds(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks9", "a good copy was not asked", func(t *testing.T) { acceptWithoutARoster(t, true) })
+	t.Parallel()
+	acceptWithoutARoster(t, true)
 }
 
 // Release 1.0 does not write the file, so it is as old as the last start of release 1.1.
 func TestAMemberWhoseRosterFileIsOldGivesUpNothingThatAnotherHolds(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks9", "a good copy was not asked", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-			a, path := c.Members[0], sim.DataDir+"/roster.json"
-			c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
-			c.Rounds(3)
-			old, err := disk.ReadFile(a.Disk.FS(), path)
-			c.Must(err)
-			c.Join(a)
-			settle(c)
-			c.Rounds(10)
-			c.Partition(a)
-			restart(c, a) // which flushes
-			c.Must(a.Stop())
-			rotEveryTable(a)
-			c.Must(disk.WriteFile(a.Disk.FS(), path, old))
-			a.Start()
-			c.Rounds(10)
-			_, err = a.Node().AcceptLoss(c.T.Context())
-			check(c, errors.Is(err, ranges.ErrUnasked), "a member that has a good copy was not asked: %v", err)
-		})
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a, path := c.Members[0], sim.DataDir+"/roster.json"
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		c.Rounds(3)
+		old, err := disk.ReadFile(a.Disk.FS(), path)
+		c.Must(err)
+		c.Join(a)
+		settle(c)
+		c.Rounds(10)
+		c.Partition(a)
+		restart(c, a) // which flushes
+		c.Must(a.Stop())
+		rotEveryTable(a)
+		c.Must(disk.WriteFile(a.Disk.FS(), path, old))
+		a.Start()
+		c.Rounds(10)
+		_, err = a.Node().AcceptLoss(c.T.Context())
+		check(c, errors.Is(err, ranges.ErrUnasked), "a member that has a good copy was not asked: %v", err)
 	})
 }
 
@@ -177,5 +186,82 @@ func TestAMemberThatHasLostItsRosterStillKnowsWhoHasBeenRemoved(t *testing.T) {
 		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, true))
 		loseRoster(c, a, false)
 		check(c, a.Node().Replica().Roster().Removed(gone.ID), "the removal is forgotten")
+	})
+}
+
+func TestAMemberThatHasLostItsRosterTakesNoTokenAndAcceptsNoLossUntilItIsToldTo(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		loseRoster(c, a, false)
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		check(c, errors.Is(err, ranges.ErrUnasked), "it takes itself to be alone: %v", err)
+		check(c, a.Node().Revoked("another"), "it vouches for a token")
+		a.Options.AcceptStaleData = true
+		restart(c, a)
+		check(c, a.Node().Revoked("stolen") && !a.Node().Revoked("another"), "it does not go by what is left")
+		_, err = a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		a.Options.AcceptStaleData = false
+		restart(c, a)
+		check(c, !a.Node().RosterLost() && a.Node().Revoked("stolen") && !a.Node().Revoked("another"), "the acceptance has not mended the roster")
+	})
+}
+
+func TestAMemberThatHasLostItsRosterGivesNoRecordsToOneThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, gone := abc(c)
+		settle(c)
+		c.Must(gone.Stop())
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, true))
+		a.Put(wagon, "secret", nil)
+		retire(c, a, a, b) // by when the log has dropped the removal
+		loseRoster(c, a, true)
+		check(c, !a.Node().Replica().Roster().Removed(gone.ID), "the story needs a removal that is forgotten")
+		c.Must(b.Stop())
+		c.Heal()
+		gone.Start()
+		c.Rounds(100)
+		check(c, len(gone.Clock().OfMember(a.ID)) == 0, "the removed member has been sent %v", gone.Clock())
+		b.Start()
+		c.Await("the roster to be repaired", 2*sim.ConvergeRounds, func() bool { return a.Node().Replica().Roster().Removed(gone.ID) })
+	})
+}
+
+func TestAMemberThatHasLostItsRosterFindsARecentRemovalInItsLog(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, gone := abc(c)
+		settle(c)
+		c.Must(errors.Join(b.Stop(), gone.Stop())) // so the removal is not stable
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, true))
+		restart(c, a) // which flushes
+		c.Must(a.Stop())
+		rotEveryTable(a)
+		c.Must(disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/roster.json"))
+		a.Start()
+		check(c, a.Node().RosterLost() && a.Node().Replica().Roster().Removed(gone.ID), "the removal is forgotten")
+	})
+}
+
+func TestARevocationOutlivesAStoreThatIsSetAside(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		retire(c, a) // by when the log has dropped it
+		c.Must(a.Stop())
+		damageStore(c, a)
+		for _, a.Options.AcceptStaleData = range []bool{false, false, true} {
+			a.Start()
+			c.Rounds(5)
+			check(c, has(a, "store_set_aside") && a.Node().Revoked("stolen"), "the revocation is forgotten")
+			c.Must(a.Stop())
+		}
+		a.Start()
+		later := c.Join(a)
+		c.Await("a new member to have the revocation", 2*sim.ConvergeRounds, func() bool { return slices.Contains(later.Node().Revocations(), "stolen") })
 	})
 }

@@ -370,6 +370,30 @@ func TestASectorOfTheLogThatFailsOnlyDuringAStartIsNotWrittenOver(t *testing.T) 
 }
 
 // Only the witness says that the disk has lost the log's last write.
+func TestALostWriteIsNotTakenForATornOneWhenItsWitnessIsDamaged(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*sim.Disk, string, int64){"a bad sector": (*sim.Disk).Unreadable, "a flipped bit": (*sim.Disk).Flip} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				settle(c)
+				c.Partition(a)
+				a.Disk.LoseWriteAt(sim.On("write", "/window/"))
+				a.Put(wagon, "x", nil)
+				c.Rounds(5)
+				a.PowerCut()
+				spoil(a.Disk, a.Disk.Files("/synced")[0].Path, 3)
+				a.Start()
+				c.Rounds(10)
+				check(c, !a.Node().Ready(), "it answers without an acknowledged write")
+				c.Heal()
+				c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+				check(c, has(a, "log_unreadable"), "it does not name the loss")
+			})
+		})
+	}
+}
+
 func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) {
 	t.Parallel()
 	for _, failures := range []int64{1, 20} {

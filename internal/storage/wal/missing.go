@@ -39,6 +39,9 @@ func (q Quarantined) NoteMissing(stored uint64) error {
 		}
 		return nil
 	})
+	if err != nil { // the files that were not read would pass for missing
+		return err
+	}
 	if w.next > end && len(w.own) > 0 {
 		gaps[end] = w.own
 	} else if w.next > end || w.next == 0 && !found {
@@ -72,7 +75,9 @@ func (q Quarantined) missing() (map[string]causal.Clock, error) {
 	for _, name := range names {
 		if path := q.FS.PathJoin(q.Dir, name); strings.HasSuffix(name, missingSuffix) {
 			var own causal.Clock
-			if disk.Load(q.FS, path, &own) != nil || len(own) == 0 {
+			if err := disk.Load(q.FS, path, &own); err != nil && !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			} else if err != nil || len(own) == 0 {
 				own = nil
 			}
 			held[path] = own

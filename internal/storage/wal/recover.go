@@ -42,7 +42,7 @@ func (s *segment) survey(file *scanner, follows uint64, w witness) (v survey) {
 		if w.salt == s.salt && w.offset <= offset {
 			skip(w.offset, w.next)
 		}
-		return v.end < offset && v.end >= v.synced && follows == unknown && file.torn(v.end)
+		return v.end < offset && v.end >= v.synced && follows == unknown && !w.illegible && file.torn(v.end)
 	}
 	s.bytes = file.size
 	for _, b := range blocks {

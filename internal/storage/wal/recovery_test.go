@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -237,6 +238,32 @@ func TestAMissingSegmentIsDamage(t *testing.T) {
 	must(t, files.Remove(segmentPaths(t, files)[1]))
 	if _, err := readAll(options(files, 1<<20)); !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("reading gave: %v", err)
+	}
+}
+
+// A shortOfDescriptors cannot open one file.
+type shortOfDescriptors struct {
+	vfs.FS
+	path string
+}
+
+func (s shortOfDescriptors) Open(path string) (vfs.File, error) {
+	if path == s.path {
+		return nil, syscall.EMFILE
+	}
+	return s.FS.Open(path)
+}
+
+func TestAFileThatCannotBeReadForAMomentIsNotNotedAsMissing(t *testing.T) {
+	files := killed(t, LimitMin, 20)
+	for _, path := range append(segmentPaths(t, files), files.PathJoin(logDir, witnessName)) {
+		q := Quarantined{FS: shortOfDescriptors{files, path}, Dir: logDir, Member: own.Member()}
+		if err := q.NoteMissing(0); !errors.Is(err, syscall.EMFILE) {
+			t.Errorf("without %s, it gave: %v", path, err)
+		}
+		if missing, err := q.missing(); err != nil || len(missing) > 0 {
+			t.Fatalf("without %s, it has noted %v: %v", path, missing, err)
+		}
 	}
 }
 

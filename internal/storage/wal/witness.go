@@ -1,9 +1,11 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io/fs"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -21,9 +23,11 @@ type witness struct {
 	place              // where the synced part of a segment ends
 	next  uint64       // the position after it
 	own   causal.Clock // this member's last edits in it
+	// illegible says that it may have vouched for anything, but that damage has taken its word.
+	illegible bool
 }
 
-// readWitness fails only while the disk fails its reads. One that is missing or damaged says nothing.
+// readWitness fails if it cannot tell what the file holds. One that is missing, or has never been written, says nothing.
 func readWitness(files vfs.FS, dir string) (witness, error) {
 	var data []byte
 	path := files.PathJoin(dir, witnessName)
@@ -31,16 +35,16 @@ func readWitness(files vfs.FS, dir string) (witness, error) {
 		data, err = disk.ReadFile(files, path)
 		return err
 	})
-	if errors.Is(err, disk.ErrReadsFail) {
+	if err != nil && !disk.Unreadable(err) && !errors.Is(err, fs.ErrNotExist) {
 		return witness{}, err
 	}
 	r := codec.NewReader(data)
 	body, crc := r.Bytes(), r.Rest()
 	if len(body) == 0 || len(crc) < 4 || binary.BigEndian.Uint32(crc) != crc32.Checksum(body, castagnoli) {
-		return witness{}, nil
+		return witness{illegible: disk.Unreadable(err) || len(bytes.TrimLeft(data, "\x00")) > 0}, nil
 	}
 	r = codec.NewReader(body)
-	return witness{place{uint32(r.Uint()), int64(r.Uint())}, r.Uint(), causal.ReadClock(r)}, nil
+	return witness{place: place{uint32(r.Uint()), int64(r.Uint())}, next: r.Uint(), own: causal.ReadClock(r)}, nil
 }
 
 // A witnessFile is written over after every sync, and is itself synced only once the log is
