@@ -341,7 +341,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks8: a disk that both fails its reads and turns read-only](bug-disks8-reads-fail-and-read-only.md) | 2027-01-05 | Fixed |
 | [Disks9: a member that had lost its roster acted as if it knew it](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Fixed |
 | [Disks10: some reads wait for a write to the log that has no room](bug-disks10-reads-wait-for-the-log.md) | 2027-01-05 | Open |
-| [Disks11: a member cannot start on a read-only disk whose log is damaged](bug-disks11-read-only-and-damaged.md) | 2027-01-05 | Open |
+| [Disks11: a member cannot start on a read-only disk whose log is damaged](bug-disks11-read-only-and-damaged.md) | 2027-01-05 | Fixed |
 | [Disks12: a member says that it is syncing when its disk fails a read](bug-disks12-syncing-for-a-failed-read.md) | 2027-01-05 | Fixed |
 | [Disks13: a read-only start counts as a copy of an edit that it may never have synced](bug-disks13-unproven-copy.md) | 2027-01-05 | Fixed |
 | [Disks14: A read that failed during a start wiped acknowledged writes from the log](bug-disks14-failed-read-written-back.md) | 2027-01-05 | Fixed |
@@ -354,6 +354,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks31: a lost write passed for a torn one when its witness was damaged](bug-disks31-damaged-witness.md) | 2027-01-05 | Fixed |
 | [Disks32: a failed read had sound log files noted as missing](bug-disks32-stand-ins-after-a-failed-read.md) | 2027-01-05 | Fixed |
 | [Disks33: a damaged neighbour's old answer counted in `Depot-Copies`](bug-disks33-copies-after-a-second-damage.md) | 2027-01-05 | Fixed |
+| [Disks19: Edits do not leave a read-only disk that holds a branch to be renamed](bug-disks19-read-only-and-forked.md) | 2027-01-05 | Fixed |
+| [Stranded1: edits wait in a log that was set aside, on a disk that takes no writes](bug-stranded1-recovery-needs-room.md) | 2027-01-05 | Fixed |
+| [Stranded2: a rename that has no room holds back a member's edits](bug-stranded2-rename-needs-room.md) | 2027-01-05 | Fixed |
+| [Stranded3: a failed disk counts edits as unsent that have left](bug-stranded3-unsent-on-a-failed-disk.md) | 2027-01-05 | Fixed |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
 | [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |
@@ -370,7 +374,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |
 | [Logs3: A full disk lost the idempotency records of a log that was set aside](bug-logs3-records-lost-on-a-full-disk.md) | 2027-01-05 | Fixed |
 | [Logs4: A page was told that a write was refused, though it had been made](bug-logs4-refusal-of-a-repeat.md) | 2027-01-05 | Fixed |
-| [Logs5: A member cannot start with a damaged log and no room at all](bug-logs5-damaged-log-and-no-room.md) | 2027-01-05 | Open |
+| [Logs5: A member cannot start with a damaged log and no room at all](bug-logs5-damaged-log-and-no-room.md) | 2027-01-05 | Fixed |
 | [Logs6: Idempotency records never expire at a member that keeps restarting](bug-logs6-restarts-keep-records.md) | 2027-01-05 | Open |
 | [Logs7: A page took disk_full for proof that its write was not made](bug-logs7-full-disk-refuses-a-repeat.md) | 2027-01-05 | Fixed |
 | [Logs8: A retry wrote again after another member's backup was restored](bug-logs8-retry-after-a-peers-backup.md) | 2027-01-05 | Fixed |

@@ -1,11 +1,14 @@
 # Disks19: Edits do not leave a read-only disk that holds a branch to be renamed
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** A member holds one life of a resumed machine, its peers hold the other, and its disk turns read-only. Its own acknowledged writes do not leave, even after a restart. They are still on its disk.
+**How it showed.** A member held one life of a resumed machine, its peers held the other, and its disk turned read-only. Its own acknowledged writes did not leave, even after a restart.
 
 **Cause.** It must rename its branch before it exchanges edits with those peers, and a rename writes to the disk.
 
-**What was tried.** Nothing was built. It needs a way to send own edits across a fork that has not been put right.
+**Fix.** It renames the branch in a shadow, as in [Disks11](bug-disks11-read-only-and-damaged.md). If that does not fit in memory, it sends copies of the own edits in its log from a shadow that has no store, and so no branch.
+Making the other end give way would not do, since the branch may have been renamed elsewhere already.
 
-**Test.** `TestAcknowledgedWritesLeaveAReadOnlyDiskThatHoldsABranchToBeRenamed`, which is expected to fail.
+**Tests.** `TestAcknowledgedWritesLeaveAReadOnlyDiskThatHoldsABranchToBeRenamed` and `TestWritesLeaveADiskThatTakesNoRename`.
+
+**Cost.** A member whose disk has failed while it ran stops answering reads once it is in a shadow.

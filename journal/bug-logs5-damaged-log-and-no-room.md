@@ -1,11 +1,13 @@
 # Logs5: A member cannot start with a damaged log and no room at all
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** A start finds its log damaged, on a disk with 200 bytes free or less and no ballast, and exits with "no space left". With 600 it starts. Free some space, and start it again.
+**How it showed.** A start found its log damaged, on a disk with 200 bytes free or less and no ballast, and exited with "no space left".
 
 **Cause.** The decision to set the log aside must be on the disk before anything is moved, and the new log needs room too.
 
-**What was tried.** Nothing was built. Going on without that note would let a crash leave an old disk that is trusted. Like [Disks11](bug-disks11-read-only-and-damaged.md), it needs a way to send from a damaged log without a replica.
+**Fix.** It sends from a shadow, as in [Disks11](bug-disks11-read-only-and-damaged.md), and says `disk_full`. Once there is room it goes back to its disk by itself, and sets the log aside there.
 
-**Test.** `TestAcknowledgedWritesLeaveADiskWhoseLogIsDamagedAndThatHasNoRoomAtAll`, which is expected to fail.
+**Tests.** `TestAcknowledgedWritesLeaveADiskWhoseLogIsDamagedAndThatHasNoRoomAtAll` and `TestEveryReadableWriteLeavesADamagedDiskThatTakesNoMore`.
+
+**Cost.** As in Disks11.

@@ -99,6 +99,7 @@ type folder struct {
 	opts      *Options
 	nodeState *nodestate.File
 	readOnly  bool // as was found at the start, or on opening the replica again
+	inMemory  bool // it is a shadow
 }
 
 func (f *folder) path(names ...string) string {
@@ -141,7 +142,7 @@ func (f *folder) saveNodeStateAtStart() error {
 	if err == nil {
 		err = f.nodeState.Save()
 	}
-	switch used := f.nodeState.Get().Used; {
+	switch used := f.nodeState.Get().Used || refusesWrites(err) && f.hasServed(); {
 	case used && disk.NoSpace(err):
 		f.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
 	case used && disk.ReadOnly(err):
@@ -151,6 +152,13 @@ func (f *folder) saveNodeStateAtStart() error {
 		return err
 	}
 	return nil
+}
+
+// markUsed notes that a replica has been opened.
+func (f *folder) markUsed(r *replica.Replica) {
+	if !f.nodeState.Get().Used {
+		f.nodeState.Change(func(s *nodestate.State) { s.Used, s.NewLogFrom = true, r.Quarantined().NewLogFrom })
+	}
 }
 
 // acceptStaleData ends a wait for a peer before it has begun.
@@ -194,6 +202,8 @@ func (f *folder) clear() error {
 	folders := f.nodeState.Get().Clear
 	if len(folders) == 0 {
 		return nil
+	} else if err := f.nodeState.Save(); err != nil { // the disk may have had no room for the decision
+		return err
 	}
 	if err := f.setAside(replica.LogDir, quarantinedLogPrefix); err != nil {
 		return err

@@ -1,16 +1,17 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
-	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
@@ -25,24 +26,32 @@ type incarnation struct {
 	trainer      *replica.Trainer // while this member is the one to train dictionaries
 	stopped      causal.Dot       // the edit by which this member has said that it is leaving, if it has
 	readOnly     bool
+	shadow       *shadow // if it is not on the disk
 	closed       atomic.Bool
 }
 
-// open starts an incarnation, setting aside whatever it finds damaged.
+var errListen = errors.New("listen for peers (--peer-listen says where)")
+
+// open starts an incarnation: on the disk, or in a shadow if that would take a write which the disk refuses.
 func (n *Node) open(acceptStale bool) error {
-	const attempts = 3 // the log may be found damaged, and then the store
-	var r *replica.Replica
-	for attempt := 1; r == nil; attempt++ {
-		err := n.folder.clear()
-		if err == nil {
-			r, err = n.openReplica()
-		}
-		if errors.Is(err, disk.ErrDamaged) && attempt < attempts {
-			err = n.folder.quarantine(err)
-		}
-		if err != nil {
-			return err
-		}
+	err := openOnDisk(n, acceptStale)
+	if disk.ReadOnly(err) && !n.folder.readOnly && n.folder.nodeState.Get().Used { // it has only now turned so
+		n.folder.readOnly = true
+		err = openOnDisk(n, acceptStale)
+	}
+	if refusesWrites(err) && n.folder.hasServed() {
+		return (&shadow{n: n, full: !disk.ReadOnly(err), acceptStale: acceptStale}).begin()
+	}
+	return err
+}
+
+func openOnDisk(n *Node, acceptStale bool) error {
+	if f := &n.folder; f.readOnly && (!f.nodeState.Get().Used || len(f.quarantined(quarantinedLogPrefix)) > 0) {
+		return syscall.EROFS // there may be edits to recover
+	}
+	r, err := n.openReplica(&n.folder)
+	if err != nil {
+		return err
 	}
 	if err := n.folder.noteLogHeld(r); err != nil {
 		return errors.Join(fmt.Errorf("read the log that was set aside: %w", err), r.Close())
@@ -50,22 +59,27 @@ func (n *Node) open(acceptStale bool) error {
 	if acceptStale {
 		n.folder.acceptStaleData()
 	}
-	if !n.folder.nodeState.Get().Used {
-		n.folder.nodeState.Change(func(s *nodestate.State) { s.Used, s.NewLogFrom = true, r.Quarantined().NewLogFrom })
-	}
+	n.folder.markUsed(r)
 	if err := n.folder.saveNodeStateAtStart(); err != nil {
 		return errors.Join(err, r.Close())
 	}
 	current := &incarnation{replica: r, readOnly: n.folder.readOnly}
 	current.editRecovery.begin(r, acceptStale)
+	return startIncarnation(n, current, acceptStale)
+}
+
+// startIncarnation gives one that has a replica its gossip, and makes it the node's.
+func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
+	r := current.replica
 	ln, err := n.listen(r.Roster())
 	if err != nil {
-		return errors.Join(fmt.Errorf("listen for peers (--peer-listen says where): %w", err), r.Close())
+		return errors.Join(fmt.Errorf("%w: %w", errListen, err), r.Close())
 	}
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, RecoveringEdits: current.editRecovery.unfinished.Load,
+		InMemory: current.shadow != nil, Partial: current.shadow != nil && current.shadow.sent != nil,
 	}, ln)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
@@ -81,23 +95,36 @@ func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
 	return n.opts.Network.Listen()
 }
 
-func (n *Node) openReplica() (_ *replica.Replica, err error) {
-	opts := n.replicaOptions()
-	if opts.Quarantine, err = n.folder.quarantinedLogs(); err != nil {
-		return nil, err
+// openReplica sets aside whatever it finds damaged.
+func (n *Node) openReplica(f *folder) (*replica.Replica, error) {
+	const attempts = 3 // the log may be found damaged, and then the store
+	for attempt := 1; ; attempt++ {
+		err := f.clear()
+		opts := n.replicaOptions(f)
+		if err == nil {
+			opts.Quarantine, err = f.quarantinedLogs()
+		}
+		if err != nil {
+			return nil, err
+		}
+		r, err := replica.Open(opts)
+		if !errors.Is(err, disk.ErrDamaged) || attempt == attempts {
+			return r, err
+		} else if err := f.quarantine(err); err != nil {
+			return nil, err
+		}
 	}
-	return replica.Open(opts)
 }
 
-func (n *Node) replicaOptions() replica.Options {
+func (n *Node) replicaOptions(f *folder) replica.Options {
 	simulated := n.opts.Simulated
 	if n.incarnation.Load() != nil {
 		simulated.Resumed = 0 // only the first incarnation
 	}
 	return replica.Options{
-		FS: n.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: n.folder.nodeState.Get().Used,
+		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Simulated: simulated, ReadOnly: n.folder.readOnly, Began: n.folder.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
+		Simulated: simulated, ReadOnly: f.readOnly, InMemory: f.inMemory, RenameRoom: n.shadowing.renameRoom, Began: f.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
 		OnFailure: func(err error) {
 			if _, forked := errors.AsType[replica.Forked](err); !forked { // of which the renaming tells
 				n.opts.Logger.Error("the replica has stopped taking edits", "error", err)
@@ -130,11 +157,16 @@ func (in *incarnation) ready() bool {
 
 // whyUnready is what a client is told once ready has been false. A disk that fails is not catching up.
 func (in *incarnation) whyUnready() error {
-	if failure := in.replica.Failure(); in.readOnly || errors.Is(failure, disk.ErrReadsFail) {
+	if in.awaitsRoom() {
+		return replica.ErrDiskFull
+	} else if failure := in.replica.Failure(); in.readOnly || errors.Is(failure, disk.ErrReadsFail) {
 		return failure
 	}
 	return ErrSyncing
 }
+
+// awaitsRoom reports whether it is in a shadow only because its disk is full.
+func (in *incarnation) awaitsRoom() bool { return in.shadow != nil && in.shadow.full }
 
 // reopens reports whether a replica that has failed in this way is about to be opened again.
 func reopens(failure error) bool {
@@ -148,7 +180,7 @@ func (in *incarnation) hasOwnEdits() bool { return in.ready() && !in.editRecover
 // reopen quarantines what is damaged, and begins another incarnation.
 func (n *Node) reopen(damaged *incarnation, why error) error {
 	_ = damaged.close() // its files are about to go
-	if err := n.folder.quarantine(why); err != nil {
+	if err := n.folder.quarantine(why); err != nil && !refusesWrites(err) {
 		return err
 	}
 	return n.open(false) // nobody has yet been asked about this damage
@@ -165,15 +197,24 @@ const renamingShown = 24 * time.Hour
 // rename ends an incarnation whose replica holds a branch that must be renamed, and begins another (R15).
 // If the rename fails, the next link finds the fork again.
 func (n *Node) rename(old *incarnation, forked replica.Forked) error {
+	noteRenaming(n, old, forked)
+	_ = old.close() // it has failed already
+	err := replica.Rename(n.replicaOptions(&n.folder), forked)
+	if n.shadowing.renameRoom = 0; errors.Is(err, replica.ErrDiskFull) { // so it is not tried again in the same room
+		_ = disk.RemoveAll(n.opts.FS, n.folder.path(replica.IncomingDir)) // which the next start would do
+		n.shadowing.renameRoom = 2 * disk.NewVolume(context.Background(), n.opts.FS, n.opts.Dir).Room()
+	}
+	if err != nil {
+		n.opts.Logger.Error("cannot rename the branch", "error", err)
+	}
+	return n.open(n.opts.AcceptStaleData)
+}
+
+func noteRenaming(n *Node, old *incarnation, forked replica.Forked) {
 	member := old.replica.Roster().Name(forked.Origin.Member())
 	n.renamed.Store(&renaming{time.Now(), member})
 	n.opts.Logger.Error("a member was resumed from a snapshot of its memory, or has a clone; the writes of both are kept",
 		"of", member, "detail", forked.Error(), "action", "stop any clone")
-	_ = old.close() // it has failed already
-	if err := replica.Rename(n.replicaOptions(), forked); err != nil {
-		n.opts.Logger.Error("cannot rename the branch", "error", err)
-	}
-	return n.open(n.opts.AcceptStaleData)
 }
 
 // tellDoubt says so when a meeting has had to take some own edits for those that the peer holds under their dots (R15).

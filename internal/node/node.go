@@ -53,6 +53,7 @@ type Node struct {
 	// then, and answers only with errors.
 	incarnation atomic.Pointer[incarnation]
 	failure     signal.Nudge
+	shadowing   shadowing
 	stop        context.CancelFunc
 	keeper      sync.WaitGroup
 }
@@ -81,10 +82,6 @@ func Start(opts Options) (*Node, error) {
 	}
 	if err == nil {
 		err = n.open(opts.AcceptStaleData)
-		if disk.ReadOnly(err) && !n.folder.readOnly && n.folder.nodeState.Get().Used { // it has turned so during this start
-			n.folder.readOnly = true
-			err = n.open(opts.AcceptStaleData)
-		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Close())
@@ -110,21 +107,32 @@ func (n *Node) keep(ctx context.Context) {
 	var log conditionLog
 	for round := 1; ; round++ {
 		began, current := time.Now(), n.incarnation.Load()
-		if failure := current.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
+		if failure := current.replica.Failure(); current.shadow != nil && !current.closed.Load() {
+			if err := current.shadow.tend(ctx, current); err != nil {
+				n.opts.Logger.Error("cannot go on sending from a disk that takes no writes, and will try again", "error", err)
+			}
+		} else if errors.Is(failure, disk.ErrDamaged) {
 			if err := n.reopen(current, failure); err != nil {
 				n.opts.Logger.Error("cannot start afresh after damage", "error", err)
 			}
 		} else if errors.Is(failure, disk.ErrReadsFail) {
 			_ = current.close() // it has failed already, and nothing need be set aside
 			if err := n.open(n.opts.AcceptStaleData); err != nil {
-				n.folder.readOnly = n.folder.readOnly || disk.ReadOnly(err) // as a file system turns after such errors
 				n.opts.Logger.Error("cannot start again after a read has failed, and will go on trying", "error", err)
 			}
 		} else if forked, ok := errors.AsType[replica.Forked](failure); ok {
 			if err := n.rename(current, forked); err != nil {
 				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)
 			}
-		} else if n.recoverOwnEdits(ctx, current); current.gossip.Ready() {
+		} else if current.closed.Load() { // on the way into or out of a shadow
+			if err := n.open(current.editRecovery.acceptStale); err != nil {
+				n.opts.Logger.Error("cannot start again, and will go on trying", "error", err)
+			}
+		} else if n.recoverOwnEdits(ctx, current); n.shadowing.needed(n, current) {
+			if err := enterShadow(n, current); err != nil {
+				n.opts.Logger.Error("cannot send from a disk that takes no writes, and will try again", "error", err)
+			}
+		} else if current.gossip.Ready() {
 			listUndeclared(ctx, n, current)
 			recordBans(ctx, n, current)
 			drain(ctx, n, current)

@@ -136,8 +136,9 @@ type recoveryPass struct {
 	self    causal.MemberID
 	salvage *replica.Salvage
 	remake  bool
-	blocked bool  // it has left some own edit for a later pass
-	refused error // why the replica would not take one
+	sent    causal.Clock // as in a shadow
+	blocked bool         // it has left some own edit for a later pass
+	refused error        // why the replica would not take one
 
 	// The stretch of copies being made.
 	nextCopy, nextOriginal causal.Dot
@@ -190,13 +191,13 @@ func (s *recoveryPass) putBack(_ wal.Entry, b causal.Batch) error {
 		return nil
 	}
 	if b.First.Origin.Member() != s.self {
-		if s.readiness(b) != causal.Ready {
+		if s.readiness(b) != causal.Ready || s.sent != nil {
 			return nil
 		}
 		return s.deliver(b)
 	}
 	placed, err := s.salvage.Place(s.ctx, b)
-	if placed.Had || err != nil {
+	if placed.Had || err != nil || s.sent.Covers(placed.Original(len(b.Edits)-1)) {
 		return err
 	}
 	return s.putBackOwn(placed)
@@ -217,7 +218,7 @@ func (s *recoveryPass) putBackOwn(placed replica.Salvaged) error {
 	case (readiness != causal.Ready || placed.Renamed) && !remake:
 		s.blocked = true
 		return nil
-	case readiness == causal.Early || placed.Renamed:
+	case readiness == causal.Early || placed.Renamed || s.sent != nil:
 		if err := s.salvage.Correct(s.ctx, placed); err != nil {
 			return err
 		}

@@ -163,6 +163,9 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	if _, forked := errors.AsType[replica.Forked](f.Failure); forked {
 		f.Failure = nil // it has stopped to rename a branch
 	}
+	if current.awaitsRoom() {
+		f.Failure, f.DiskFull = nil, true
+	}
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 	}

@@ -19,12 +19,13 @@ import (
 // Branches tells whether a peer means the same edits by its dots as this replica does. It
 // may not, if a member was resumed from a snapshot of its memory, or has a clone (R15).
 type Branches struct {
-	r       *Replica
-	digests map[causal.Origin]causal.Digest // at the history's clock; needs the write lock
-	forks   causal.Forks                    // as in the store; needs the write lock
-	renamed bool                            // just before it was opened
-	local   *Source
-	doubt   atomic.Pointer[causal.Dot]
+	r         *Replica
+	digests   map[causal.Origin]causal.Digest // at the history's clock; needs the write lock
+	forks     causal.Forks                    // as in the store; needs the write lock
+	renamed   bool                            // just before it was opened
+	local     *Source
+	doubt     atomic.Pointer[causal.Dot]
+	postponed atomic.Pointer[Forked]
 
 	mu sync.Mutex
 	// left has the last counter that this process made of each origin that it gave up on a sign of a resume.

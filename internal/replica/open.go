@@ -48,7 +48,9 @@ func Open(opts Options) (*Replica, error) {
 	r.values.init(&r.dictionaries)
 	r.writer.jumps = jumpWatch{began: time.Now(), offset: r.writer.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
-	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
+	if r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir); opts.InMemory {
+		r.volume.NeverWait()
+	}
 	if r.volume.Spent() {
 		r.volume.DropBallast()
 	}
@@ -64,7 +66,9 @@ func Open(opts Options) (*Replica, error) {
 		return r, nil
 	}
 	r.dictionaries.review()
-	r.users.Go(r.keepHouse)
+	if !opts.InMemory {
+		r.users.Go(r.keepHouse)
+	}
 	return r, nil
 }
 
@@ -174,6 +178,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		BeforeCompaction: r.opts.BeforeCompaction,
 		MustExist:        r.opts.Used,
 		ReadOnly:         r.opts.ReadOnly,
+		NoCompaction:     r.opts.InMemory,
 		BeforeFlushed:    rc.syncLogFirst,
 		BeforeIngested:   r.reader.stop,
 		Budget:           r.opts.Budget,
@@ -227,6 +232,7 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 		First:     stored + 1,
 		VoidAt:    renamed,
 		ReadOnly:  r.opts.ReadOnly,
+		Unproven:  r.opts.ReadOnly && r.opts.InMemory,
 		Budget:    r.opts.Budget,
 		Stored:    rc.stored,
 		Spare:     r.unsent.spare,

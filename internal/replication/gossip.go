@@ -50,6 +50,9 @@ type Options struct {
 	RecoveringEdits func() bool
 	// AcceptStale says that no sign of an old disk stops this incarnation from answering.
 	AcceptStale bool
+	// InMemory says that the replica is not what the disk holds. The member then waits, and vouches for nobody, whatever comes (R16).
+	// Partial says that it also lacks much that the disk has, so that no peer can show the disk to be old.
+	InMemory, Partial bool
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
 }
@@ -109,7 +112,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
-		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
+		trust:  trust{blank: len(opts.Replica.Clock()) == 0 && !opts.Partial},
 		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts)},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())

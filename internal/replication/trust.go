@@ -33,10 +33,10 @@ func (g *Gossip) RosterUnknown() bool { return g.Replica.Membership().RosterLost
 // reviewNodeState follows every change. It reports whether the core must be told of one.
 func (g *Gossip) reviewNodeState() (changed bool) {
 	disk, before := g.NodeState.Get(), g.nodeState
-	g.ready.Store(disk.Whole())
+	g.ready.Store(disk.Whole() && !g.InMemory)
 	g.Greeting.Review(disk)
 	// An empty disk would take a removed member's copy for a current one.
-	g.nodeState = protocol.NodeState{Ready: disk.Whole() && !g.removed(), Refused: disk.NeedsResync()}
+	g.nodeState = protocol.NodeState{Ready: g.Ready() && !g.removed(), Refused: disk.NeedsResync()}
 	return g.nodeState != before
 }
 
@@ -73,7 +73,7 @@ func (g *Gossip) Distrust(seen replica.Session) {
 
 // markStale stops the node answering until it has caught up, unless the operator has accepted stale data.
 func (g *Gossip) markStale(why string) {
-	if disk := g.NodeState.Get(); g.AcceptStale || disk.Stale != "" && len(disk.LogHeld) == 0 {
+	if disk := g.NodeState.Get(); g.AcceptStale || g.Partial || disk.Stale != "" && len(disk.LogHeld) == 0 {
 		return
 	}
 	g.NodeState.Change(func(disk *nodestate.State) { disk.Stale, disk.LogHeld = why, nil })
@@ -83,7 +83,7 @@ func (g *Gossip) markStale(why string) {
 
 // refuse notes that this member needs a full resync, and what it lacks of a watermark (R11).
 func (g *Gossip) refuse(lacking causal.Clock) {
-	if disk := g.NodeState.Get(); !disk.Refused || !disk.Floor.CoversAll(lacking) {
+	if disk := g.NodeState.Get(); !g.Partial && (!disk.Refused || !disk.Floor.CoversAll(lacking)) {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.Refuse(lacking) })
 		g.toTell.Send()
 	}
@@ -117,7 +117,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 // judgeDisk ends a wait once the durable clock has caught up.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.NodeState.Get()
-	if g.trust.poll = (stability.Poll{}); before.Whole() {
+	if g.trust.poll = (stability.Poll{}); before.Whole() || g.InMemory {
 		return
 	}
 	e := nodestate.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}

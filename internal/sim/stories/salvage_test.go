@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -296,23 +295,22 @@ func TestARetryGetsItsFirstAnswerThoughTheDiskWasFullWhenItsLogWasSetAside(t *te
 }
 
 func TestAcknowledgedWritesLeaveADiskWhoseLogIsDamagedAndThatHasNoRoomAtAll(t *testing.T) {
-	bugtest.ExpectFailure(t, "Logs5", "start .*no space left", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a, b := c.Members[0], c.Members[1]
-			settle(c)
-			c.Partition(a)
-			a.Put(key(0), "x", nil)
-			fill(a, 1, 100)
-			a.PowerCut()
-			damageLog(c, a)
-			for _, f := range a.Disk.Files("ballast") {
-				c.Must(a.Disk.FS().Remove(f.Path))
-			}
-			a.Disk.SetCapacity(a.Disk.Used())
-			a.Start()
-			c.Heal()
-			c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
-		})
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		a.Put(key(0), "x", nil)
+		fill(a, 1, 100)
+		a.PowerCut()
+		damageLog(c, a)
+		for _, f := range a.Disk.Files("ballast") {
+			c.Must(a.Disk.FS().Remove(f.Path))
+		}
+		a.Disk.SetCapacity(a.Disk.Used())
+		a.Start()
+		c.Heal()
+		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
 	})
 }
 

@@ -83,6 +83,22 @@ func TestAcknowledgedWritesLeaveADiskThatTakesNoMore(t *testing.T) {
 	}
 }
 
+// Its edits become stable, and reports then leave them out.
+func TestAFailedDiskKnowsThatItsEditsHaveLeft(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		isolate(c, a)
+		written := a.Put(key(0), "x", nil)
+		turnReadOnly(c, a)
+		c.Heal()
+		c.Await("the write to be stable", sim.ConvergeRounds, func() bool { return b.Watermark().Covers(written[0].Dot) })
+		c.Rounds(10)
+		check(c, a.Status().UnsentEdits <= 1, "it counts %d unsent edits, and only its last write has failed", a.Status().UnsentEdits)
+	})
+}
+
 func TestAStartOnAFullDiskNeedsToWriteNothing(t *testing.T) {
 	t.Parallel()
 	for name, before := range map[string]func(*sim.Cluster, *sim.Member){
@@ -297,46 +313,44 @@ func TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom(t *testing.T) {
 }
 
 func TestAcknowledgedWritesLeaveAReadOnlyDiskWhoseLogIsDamagedElsewhere(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks11", "start .*read-only file system", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a, b := c.Members[0], c.Members[1]
-			settle(c)
-			c.Partition(a)
-			a.Put(key(0), "x", nil)
-			fill(a, 1, 100)
-			a.PowerCut()
-			damageLog(c, a)
-			a.Disk.SetReadOnly(true)
-			a.Start()
-			c.Heal()
-			c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
-		})
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		a.Put(key(0), "x", nil)
+		fill(a, 1, 100)
+		a.PowerCut()
+		damageLog(c, a)
+		a.Disk.SetReadOnly(true)
+		a.Start()
+		c.Heal()
+		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
 	})
 }
 
 // The holder has the second life, which is the branch that must be renamed, and a write of its own.
 func TestAcknowledgedWritesLeaveAReadOnlyDiskThatHoldsABranchToBeRenamed(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks19", "for the write to leave", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, b, holder := abc(c)
-			a.Put("common", "x", nil)
-			settle(c)
-			snapshot := a.Snapshot()
-			isolate(c, holder)
-			a.Put("first life", "x", nil)
-			c.Converge(a, b)
-			isolate(c, b)
-			a.Revert(snapshot)
-			a.Put("second life", "x", nil)
-			c.Net.Mend(a, holder)
-			c.Rounds(sim.ConvergeRounds)
-			isolate(c, holder)
-			holder.Put(wagon, "x", nil)
-			c.Must(holder.Stop())
-			holder.Disk.SetReadOnly(true)
-			holder.Start()
-			c.Net.Mend(b, holder)
-			c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
-		})
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, holder := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, holder)
+		a.Put("first life", "x", nil)
+		c.Converge(a, b)
+		isolate(c, b)
+		a.Revert(snapshot)
+		a.Put("second life", "x", nil)
+		c.Net.Mend(a, holder)
+		c.Rounds(sim.ConvergeRounds)
+		isolate(c, holder)
+		holder.Put(wagon, "x", nil)
+		c.Must(holder.Stop())
+		holder.Disk.SetReadOnly(true)
+		holder.Start()
+		c.Net.Mend(b, holder)
+		c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
 	})
 }

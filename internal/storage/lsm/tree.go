@@ -44,6 +44,8 @@ type Options struct {
 	// MustExist makes a missing tree an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
+	// NoCompaction is for a tree that takes only a few flushes, and has no room to be rewritten.
+	NoCompaction bool
 	// Fences, in order, part keys that are used so differently that they should
 	// never share a table.
 	Fences        [][]byte
@@ -136,7 +138,9 @@ func Open(opts Options) (_ *Tree, err error) {
 	}
 	t.toCompact.Send()
 	t.workers.Go(func() { t.work(t.toFlush, t.flushOldest) })
-	t.workers.Go(func() { t.work(t.toCompact, t.compactor.compactOnce) })
+	if !opts.NoCompaction {
+		t.workers.Go(func() { t.work(t.toCompact, t.compactor.compactOnce) })
+	}
 	return t, nil
 }
 
@@ -238,7 +242,7 @@ func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	if t.opts.ReadOnly { // nothing would end it
 		return eased, false
 	}
-	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
+	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax && !t.opts.NoCompaction
 }
 
 // memtablesBytes needs mu.

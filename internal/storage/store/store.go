@@ -44,6 +44,8 @@ type Options struct {
 	BeforeIngested func()
 	// OnLongChain is told of a record that is worth rewriting whole.
 	OnLongChain func(key string)
+	// NoCompaction is lsm.Options.NoCompaction.
+	NoCompaction bool
 	// BeforeCompaction is lsm.Options.BeforeCompaction.
 	BeforeCompaction func()
 	// Budget, if not nil, gives compaction its time while it is not behind.
@@ -100,7 +102,7 @@ func (s *Store) open() (err error) {
 		return wrongFormat(1)
 	}
 	s.tree, err = lsm.Open(lsm.Options{
-		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
+		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, NoCompaction: o.NoCompaction,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
 		SeqNum: seqNum, Remember: remember,

@@ -76,6 +76,8 @@ type Options struct {
 	VoidAt uint64
 	// ReadOnly makes a log that can only be read, and writes nothing to open.
 	ReadOnly bool
+	// Unproven says that no entry is known to be on a disk.
+	Unproven bool
 	// Stored returns the position up to which the store is durable without the
 	// log. If flush is set it first makes that as high as it can.
 	Stored func(flush bool) (uint64, error)

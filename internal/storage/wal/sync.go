@@ -147,7 +147,11 @@ func (l *Log) LeaveOutUnsynced(c causal.Clock) {
 
 // LeaveOutUnproven lowers a clock, if the log was opened read-only, by the entries that nothing shows to have been synced.
 // They may be in the system's memory alone, and such a log cannot make sure of them.
-func (l *Log) LeaveOutUnproven(c causal.Clock) { leaveOut(c, l.firstUnproven) }
+func (l *Log) LeaveOutUnproven(c causal.Clock) {
+	if leaveOut(c, l.firstUnproven); l.opts.Unproven {
+		clear(c)
+	}
+}
 
 func (l *Log) findUnproven(w witness) error {
 	l.firstUnproven = map[causal.Origin]uint64{}

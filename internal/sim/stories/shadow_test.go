@@ -1,0 +1,271 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// These stories are about edits that can leave only after a write which their disk will not take.
+
+// leaveFree fills a disk, and takes its ballast's room too.
+func leaveFree(c *sim.Cluster, m *sim.Member, bytes int64) {
+	for _, f := range m.Disk.Files("ballast") {
+		c.Must(m.Disk.FS().Remove(f.Path))
+	}
+	m.Disk.SetCapacity(m.Disk.Used() + bytes)
+}
+
+const readOnly = "read-only"
+
+func unwritableDisks() map[string]func(*sim.Cluster, *sim.Member) {
+	disks := map[string]func(*sim.Cluster, *sim.Member){
+		readOnly:        func(_ *sim.Cluster, m *sim.Member) { m.Disk.SetReadOnly(true) },
+		"out of inodes": func(_ *sim.Cluster, m *sim.Member) { m.Disk.UseUpInodes() },
+	}
+	for _, free := range []int64{0, 500, 1000, 2000} {
+		disks[fmt.Sprint(free, " bytes free")] = func(c *sim.Cluster, m *sim.Member) { leaveFree(c, m, free) }
+	}
+	return disks
+}
+
+// mendDisk gives a member its disk back. Only room is noticed without a restart.
+func mendDisk(c *sim.Cluster, m *sim.Member, was string) {
+	if m.Disk.Mend(); was == readOnly {
+		m.PowerCut()
+		m.Start()
+	}
+	c.Await("it to answer", 2*sim.ConvergeRounds, m.Node().Ready)
+}
+
+func TestEveryReadableWriteLeavesADamagedDiskThatTakesNoMore(t *testing.T) {
+	t.Parallel()
+	const written = 100
+	lose := func(c *sim.Cluster, m *sim.Member, value []byte) { flipEntryWith(c, m, value[:32]) }
+	for name, fault := range map[string]func(c *sim.Cluster, m *sim.Member, lost []byte){
+		"the log": lose,
+		"the log and both manifests": func(c *sim.Cluster, m *sim.Member, lost []byte) {
+			lose(c, m, lost)
+			damageStore(c, m)
+		},
+		"a log that has been set aside already": func(c *sim.Cluster, m *sim.Member, lost []byte) {
+			lose(c, m, lost)
+			m.Start()
+			c.Rounds(2)
+			m.PowerCut()
+		},
+		"a log that was being set aside": func(c *sim.Cluster, m *sim.Member, lost []byte) {
+			lose(c, m, lost)
+			m.Disk.CutPowerAt(sim.On("rename", "salvage-"), 0)
+			m.Start()
+			check(c, !m.Up(), "the power was not cut")
+		},
+	} {
+		for kind, spoil := range unwritableDisks() {
+			t.Run(name+", "+kind, func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+					a, b := c.Members[0], c.Members[1]
+					replaced, deleted := b.Put(wagon, "old", nil), b.Put("deleted", "x", nil)
+					settle(c)
+					isolate(c, a)
+					fill(a, 0, written/2)
+					lost := noise()
+					a.Write(replica.Op{Key: "lost", Value: lost})
+					fill(a, written/2, written/2)
+					a.Delete("deleted", deleted)
+					a.Put(wagon, "new", replaced)
+					a.PowerCut()
+					fault(c, a, lost)
+					spoil(c, a)
+					whole := func(m *sim.Member) {
+						m.Want(wagon, "new")
+						m.Want("deleted")
+						check(c, len(m.Items()) == written+1, "%s has %d records", m, len(m.Items()))
+						for _, item := range m.Items() {
+							check(c, len(item.Siblings) == 1, "%s has %d values of %s", m, len(item.Siblings), item.Key)
+						}
+					}
+
+					a.Start()
+					c.Rounds(5)
+					check(c, a.Status().UnsentEdits >= written, "it counts %d unsent edits", a.Status().UnsentEdits)
+					c.Heal()
+					for range 2 {
+						c.Await("the writes to leave", sim.ConvergeRounds, func() bool { return len(b.Items()) > written && len(b.Values("deleted")) == 0 })
+						c.Rounds(10)
+						whole(b)
+						_, err := tryRead(c, a, replica.Session{})
+						check(c, err != nil && has(a, "disk_failed") == (kind == readOnly), "a read gets %v, with the conditions %v", err, a.Status().Conditions)
+						a.PowerCut()
+						a.Start()
+					}
+					c.Rounds(10)
+					mendDisk(c, a, kind)
+					c.Converge()
+					whole(a)
+					check(c, has(a, "log_unreadable"), "the lost write is not named")
+				})
+			})
+		}
+	}
+}
+
+func TestWritesLeaveADiskThatHasNoRoomForItsRefill(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		overfill(b, "record/")
+		settle(c)
+		isolate(c, a)
+		a.Put(wagon, "x", nil)
+		a.PowerCut()
+		damageStore(c, a)
+		leaveFree(c, a, tinyMemory)
+		a.Start()
+		c.Heal()
+		c.Await("the write to leave", 2*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+		mendDisk(c, a, "short")
+		c.Converge()
+	})
+}
+
+func TestAMemberInAShadowVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		isolate(c, a)
+		strandTwo(c, a, func() {})
+		leaveFree(c, a, 0)
+		a.Start()
+		c.Heal()
+		c.Await("the writes to leave", sim.ConvergeRounds, func() bool { return len(b.Values("kept")) > 0 })
+		c.Rounds(sim.ConvergeRounds)
+		check(c, a.Clock().CoversAll(b.Clock()), "it is not level")
+		check(c, !b.Watermark().CoversAll(b.Clock()), "copies that are only in its memory have become stable")
+		check(c, has(a, "stale_disk"), "its wait has ended, though its disk has caught up with nothing: %v", a.Status().Conditions)
+		_, err := tryWrite(c, a, wagon)
+		wantError(c, "a write", err, replica.ErrDiskFull)
+	})
+}
+
+func TestMoreWritesLeaveAReadOnlyDiskThanItsMemberHasMemory(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		isolate(c, a)
+		written := overfill(a, "record/")
+		a.PowerCut()
+		damageStore(c, a)
+		a.Disk.SetReadOnly(true)
+		a.Start()
+		c.Heal()
+		c.Await("the writes to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Items()) == written })
+		mendDisk(c, a, readOnly)
+		c.Converge()
+	})
+}
+
+// overfill writes twice as much as tinyMemory, and returns the number of records.
+func overfill(m *sim.Member, prefix string) (written int) {
+	for bytes := 0; bytes < 2*tinyMemory; {
+		ops := make([]replica.Op, 16)
+		for i := range ops {
+			ops[i] = replica.Op{Key: fmt.Sprint(prefix, written), Value: noise()}
+			written, bytes = written+1, bytes+len(ops[i].Value)
+		}
+		m.Write(ops...)
+	}
+	return written
+}
+
+func TestWritesLeaveADiskThatTakesNoRename(t *testing.T) {
+	t.Parallel()
+	disks := unwritableDisks()
+	disks["filling"] = func(c *sim.Cluster, m *sim.Member) {
+		release := m.Disk.HangSyncs("renamed")
+		c.Net.Mend(c.Members[1], m)
+		c.Await("the rename to begin", 4*sim.ConvergeRounds, func() bool { return len(m.Disk.Files("renamed")) > 0 })
+		m.Disk.SetCapacity(1)
+		release()
+	}
+	disks["short"] = func(c *sim.Cluster, m *sim.Member) { leaveFree(c, m, 3*tinyMemory/2) }
+	for name, scene := range map[string]struct {
+		disk                  string
+		own, restarts, tooBig bool
+	}{
+		"it turns read-only":                          {disk: readOnly},
+		"it is full":                                  {disk: "0 bytes free"},
+		"it fills during the rename":                  {disk: "filling"},
+		"it has room, but not for the rename":         {disk: "short", tooBig: true},
+		"it is full, and restarts":                    {disk: "0 bytes free", restarts: true},
+		"the resumed machine's own is read-only":      {disk: readOnly, own: true, restarts: true},
+		"the resumed machine's own is full":           {disk: "0 bytes free", own: true},
+		"the branch is larger than the memory":        {disk: readOnly, tooBig: true, restarts: true},
+		"its own branch is larger than its memory is": {disk: readOnly, own: true, tooBig: true, restarts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4, Memory: tinyMemory}, func(c *sim.Cluster) {
+				a, b, holder := abc(c)
+				const stock, increment = "stock", `{"wheels":{"$inc":1}}`
+				other := c.Members[3]
+				a.Put("common", "x", nil)
+				a.Patch(stock, increment, nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				isolate(c, holder)
+				a.Put("first life", "x", nil)
+				a.Patch(stock, increment, nil)
+				c.Converge(a, b, other)
+				isolate(c, b, other) // which keep a link, so that they do not give way
+				a.Revert(snapshot)
+				a.Put("second life", "x", nil)
+				a.Patch(stock, increment, nil)
+				records := 4
+				if scene.tooBig {
+					records += overfill(a, "second life/")
+				}
+				stranded := a
+				if !scene.own {
+					stranded = holder
+					c.Net.Mend(a, holder)
+					c.Converge(a, holder)
+					isolate(c, holder)
+					a.PowerCut()
+				}
+				stranded.Put(wagon, "x", nil)
+				c.Rounds(2)
+				if disks[scene.disk](c, stranded); scene.restarts {
+					stranded.PowerCut()
+					stranded.Start()
+				}
+				c.Net.Mend(b, stranded)
+				c.Await("the write to leave", 4*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+				if scene.disk != readOnly && !scene.own { // a resumed machine must catch up first
+					c.Rounds(sim.ConvergeRounds)
+					for range 2 * sim.ConvergeRounds { // it is back on its disk, and stays there
+						c.Rounds(1)
+						stranded.Want(wagon, "x")
+					}
+				}
+
+				if c.Heal(); !a.Up() {
+					a.Start()
+				}
+				mendDisk(c, stranded, scene.disk)
+				c.Rounds(sim.ConvergeRounds)
+				c.Converge()
+				b.WantDoc(stock, `{"wheels":3}`)
+				check(c, len(b.Items()) == records, "there are %d records of %d", len(b.Items()), records)
+				for _, item := range b.Items() {
+					check(c, len(item.Siblings) == 1, "%s has %d values", item.Key, len(item.Siblings))
+				}
+			})
+		})
+	}
+}
