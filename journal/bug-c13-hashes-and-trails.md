@@ -12,6 +12,7 @@ A batch carries only the hash before it, and a link's ends work that out, so it 
 Until the neighbours have been asked, it refuses a new link whose heads it cannot judge.
 
 **Beyond the trails** a sign of a resume now outlasts a restart, so that machine keeps its writes. A member with no sign, whose last edits nobody can judge, says so in its log. [No design](trails-and-marks.md#what-no-design-can-do) can do more there.
+[Keeping such writes](bug-forks1-trail-out-of-reach.md) has since replaced this.
 
 `TestAContextSparesAnotherLifesWriteWhateverItsTime`, `TestAnEditOverOneBranchSparesTheOtherWhateverItsTime`, `TestAForkIsFoundThoughThePeersTablesWereRepaired`, `TestAForkIsFoundByAMemberThatHadItsEditsByAStateDelta` and `TestASignOfAResumeOutlastsARestart` show it.
 

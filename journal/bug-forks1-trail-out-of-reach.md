@@ -1,26 +1,27 @@
-# Forks1: A fork is missed or misplaced if no member in reach has its trail
+# Forks1: Writes that nobody can compare were dropped, and may now show twice
 
 2027-01-05. Open.
 
-Trails are now filled from the log and from the neighbours, and a member waits for that before it trusts a peer ([C13](bug-c13-hashes-and-trails.md)). But a part may be on no disk in reach: its only holder's was damaged after the log had dropped those edits,
-or a state delta's sender was lost before the rest had been fetched. Until the upgrade to format 2 is finalized no neighbour can be asked, so any gap that the log cannot fill will do. A resumed machine that has since restarted then looks like an old disk, as it does past the horizon. Its new writes never spread, replicas differ under equal clocks, and it logs that it could not compare them.
-If the fork is found all the same, it may be put too early, so that writes from before it show twice or again, and a counter counts them twice.
-And if the machine's store is lost as well, edit recovery takes its new writes for the first life's, logs that it could not compare them, and deletes their files.
+**How it showed.** A digest may be on no disk in reach: it is older than the trails, or its only holder's was damaged. A resumed machine that had since restarted then looked like an old disk.
+Its new writes were taken for the first life's, so they never spread and replicas differed. If its store was lost as well, edit recovery deleted them. Both are fixed.
 
-`TestAForkIsFoundThoughNoMemberInReachHasItsTrail` shows the first, `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged` the second, and `TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged` the third.
+**The rule.** A member learns that it has gone back in time when a peer has own edits that its disk never held. That needs no trail. Unless it knows why, it keeps under a new name every own edit that is not shown to be common, and logs that.
 
-`TestSchedulesOfTroubledReverts` meets it at six seeds of some 4,500. In each a flipped bit takes the trails of the first life's only holder, whose log has dropped those edits.
-Where the branches truly part was found by tracing:
+- It knows why if the disk is a backup, a copy of the folder, or a refill. It remembers which edits came that way, since the override or a restart would hide it.
+- An edit is common if it was stable, if the peer has it or a later one by its trails or its records, or if another member had confirmed it. The last counts only while the member has no other link: a neighbour that has seen nothing amiss may hold the same branch.
+- Where the log has dropped the keys to ask by, a pass over the records finds those of the versions that are left.
 
-| seed | they part after | what happens |
-| --- | --- | --- |
-| 1064 | 13 | recovery can judge none of 11 to 20, and drops them all |
-| 1936 | 56 | the fork is put after 21, the last that was stable |
-| 3120 | 15 | it is put after 0 |
-| 3458 | 11 | the machine puts it after 0, and two other holders after 11 |
-| 500160 | not traced | none of 1 to 23 can be judged, and no fork is found |
-| 500624 | 32 | it is put after 15, in one run of four. The holder had asked the first life for the rest, and was stopped two seconds later |
+This replaced the stored sign of a resume, which a restart no longer needs. And what a search of the trails fetches is now flushed, since a stop lost it.
 
-**What was tried.** Refilling from the log, asking the records about each batch, and looking for a head on a renamed branch under both names each cured some seeds, and are in. Waiting for every member would keep a connected set from converging, and would never end where the only copy is gone.
-Renaming whatever cannot be compared brings back deleted records after every old disk. A pass over the records for the hashes of the origin's surviving versions would settle more cases, and was not built.
-What a search fetches is durable only with the next flush. Flushing at its end might cure seed 500624, and was not tried.
+`TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItHasRestartedWithNoSign`, the other stories in `horizon_test.go`, `TestAForkIsFoundThoughNoMemberInReachHasItsTrail`,
+`TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged` and `TestTrailsThatHaveBeenFetchedOutlastAPowerCut` show it.
+
+**What is left, and what the rule costs.** A write that is kept may have been made before the snapshot, and have spread. If it has been replaced since, it shows again, and an increment counts twice.
+That now befalls an image of a disk too, which was right before: its unsent writes and about its last minute's, back to the latest that a peer still holds.
+
+**Why no design can end that.** Take a disk whose last write, *w*, nobody had confirmed. In one history it is an image taken after *w*, which then spread and was deleted. In another the machine was resumed from just before *w*, made it, and lost power.
+The disks are alike bit for bit. The peers differ only in the hash that they once had under that dot, which any later hash hides, and which a bounded or damaged disk forgets. One history needs *w* dropped and the other needs it kept, so we keep it.
+A running sum is no help: its total does not say which increments went into it. A second copy of the trails would outlast one flipped bit for 1.3 GB more, and not the horizon.
+
+`TestAnImagePastTheTrailsBringsBackNoWriteThatNobodyHadConfirmed` and `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged` show it, and are expected to fail.
+`TestSchedulesOfTroubledReverts` meets it where a flipped bit takes the trails of the first life's only holder, whose log has dropped those edits.

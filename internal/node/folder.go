@@ -243,7 +243,7 @@ func withPrefix(names []string, prefix string) []string {
 func (f *folder) quarantinedLogs() (replica.Quarantine, error) {
 	names, err := f.opts.FS.List(f.opts.Dir)
 	state := f.nodeState.Get()
-	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom}
+	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom, Own: state.LogsOwn}
 	for _, name := range withPrefix(names, quarantinedLogPrefix) {
 		q.Logs = append(q.Logs, f.path(name))
 	}
@@ -266,4 +266,19 @@ func (f *folder) setAside(name, prefix string) error {
 		return err
 	}
 	return disk.SyncDir(files, f.opts.Dir)
+}
+
+// noteProvenance remembers how own edits came to be on the disk, for when it is no longer stale, or some of its old logs have gone (R15).
+func (f *folder) noteProvenance(r *replica.Replica) {
+	f.nodeState.Change(func(s *nodestate.State) {
+		if s.LogsOwn = r.Quarantined().Own; s.Replaced() {
+			s.Inherited = r.Clock().OfMember(r.Origin().Member())
+		}
+	})
+}
+
+// provenance is what the replica needs of that.
+func (f *folder) provenance() replica.Provenance {
+	s := f.nodeState.Get()
+	return replica.Provenance{Replaced: s.Replaced(), Inherited: s.Inherited, Confirmed: s.Stability.Receipt.Holds}
 }

@@ -56,6 +56,7 @@ func openOnDisk(n *Node, acceptStale bool) error {
 	if err := n.folder.noteLogHeld(r); err != nil {
 		return errors.Join(fmt.Errorf("read the log that was set aside: %w", err), r.Close())
 	}
+	n.folder.noteProvenance(r)
 	if acceptStale {
 		n.folder.acceptStaleData()
 	}
@@ -124,7 +125,7 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 	return replica.Options{
 		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Simulated: simulated, ReadOnly: f.readOnly, InMemory: f.inMemory, RenameRoom: n.shadowing.renameRoom, Began: f.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
+		Provenance: f.provenance(), Simulated: simulated, ReadOnly: f.readOnly, InMemory: f.inMemory, RenameRoom: n.shadowing.renameRoom, Began: f.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
 		OnFailure: func(err error) {
 			if _, forked := errors.AsType[replica.Forked](err); !forked { // of which the renaming tells
 				n.opts.Logger.Error("the replica has stopped taking edits", "error", err)
@@ -213,14 +214,23 @@ func (n *Node) rename(old *incarnation, forked replica.Forked) error {
 func noteRenaming(n *Node, old *incarnation, forked replica.Forked) {
 	member := old.replica.Roster().Name(forked.Origin.Member())
 	n.renamed.Store(&renaming{time.Now(), member})
-	n.opts.Logger.Error("a member was resumed from a snapshot of its memory, or has a clone; the writes of both are kept",
-		"of", member, "detail", forked.Error(), "action", "stop any clone")
+	if forked.Presumed {
+		n.tellDoubt(&replica.Doubt{After: causal.Dot{Origin: forked.Origin, Counter: forked.Common}, Kept: true})
+	} else {
+		n.opts.Logger.Error("a member was resumed from a snapshot of its memory, or has a clone; the writes of both are kept",
+			"of", member, "detail", forked.Error(), "action", "stop any clone")
+	}
 }
 
-// tellDoubt says so when a meeting has had to take some own edits for those that the peer holds under their dots (R15).
-func (n *Node) tellDoubt(current *incarnation) {
-	if after := current.replica.Branches().TakeDoubt(); after != nil {
-		n.opts.Logger.Warn("this disk's last edits are too old to compare with the other members', and are taken to be the same", "after", after.String(),
+// tellDoubt says so when nothing could compare some own edits with those that the others hold under their dots (R15). doubt may be nil.
+func (n *Node) tellDoubt(doubt *replica.Doubt) {
+	switch {
+	case doubt == nil:
+	case doubt.Kept:
+		n.opts.Logger.Error("this member has gone back in time, and its last edits are too old to compare with the others', so they are kept", "after", doubt.After.String(),
+			"action", "if they had spread before, values that have since been replaced show again, and increments count twice; check what was last written here")
+	default:
+		n.opts.Logger.Warn("this disk's last edits are too old to compare with the other members', and are taken to be the same", "after", doubt.After.String(),
 			"action", "if this machine was resumed from a snapshot of its memory, enter again what was written to it since")
 	}
 }

@@ -143,7 +143,7 @@ func (n *Node) keep(ctx context.Context) {
 			n.folder.renewMarks()
 		}
 		log.update(n)
-		n.tellDoubt(current)
+		n.tellDoubt(current.replica.Branches().Doubts().Take())
 		if !n.failure.Await(ctx, n.opts.GossipInterval-time.Since(began)) {
 			return
 		}

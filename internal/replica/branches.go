@@ -1,15 +1,15 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
@@ -24,14 +24,7 @@ type Branches struct {
 	forks     causal.Forks                    // as in the store; needs the write lock
 	renamed   bool                            // just before it was opened
 	local     *Source
-	doubt     atomic.Pointer[causal.Dot]
 	postponed atomic.Pointer[Forked]
-
-	mu sync.Mutex
-	// left has the last counter that this process made of each origin that it gave up on a sign of a resume.
-	left causal.Clock
-	// saved is what the store has of that, from earlier processes too.
-	saved causal.Clock
 }
 
 // Branches returns what the replica knows of which edits its dots stand for.
@@ -199,39 +192,7 @@ func (b *Branches) Retired(o causal.Origin) causal.Head {
 // Renew is for any sign that the process was resumed from a snapshot of its memory, and so may have used its next
 // dots already (R1). A false alarm costs an entry in the clock.
 func (b *Branches) Renew() {
-	origin := causal.Origin(b.r.origin.Swap(uint64(DrawOrigin(b.r.opts.Member))))
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.r.Inspect(func(clock causal.Clock) { b.left[origin] = clock[origin] })
-}
-
-func (b *Branches) load() (err error) {
-	b.saved, err = b.r.store.Left()
-	return err
-}
-
-// saveLeft makes the signs of a resume outlast a restart, for as long as the edits that they cast doubt on are not stable. It is part of housekeeping.
-func (b *Branches) saveLeft() {
-	r := b.r
-	b.mu.Lock()
-	doubted := b.saved.Clone()
-	doubted.Join(b.left)
-	doubted = r.origins.With(r.Watermark()).Lacking(doubted)
-	known := b.saved.CoversAll(doubted)
-	b.mu.Unlock()
-	ctx, cancel := context.WithTimeout(r.ctx, r.opts.Round) // housekeeping must go on while the disk is full
-	defer cancel()
-	if known || r.lock.Lock(ctx) != nil {
-		return
-	}
-	writes := r.store.NewBatch()
-	writes.SaveLeft(doubted)
-	writes.Commit(0)
-	if r.lock.Unlock(); r.store.Flush(ctx) == nil {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.saved = doubted
-	}
+	b.r.doubts.leave(causal.Origin(b.r.origin.Swap(uint64(DrawOrigin(b.r.opts.Member)))))
 }
 
 // heed leaves the present origin on proof in a write's contexts: a dot of it that it has yet to make. It
@@ -248,34 +209,6 @@ func (b *Branches) heed(ops []Op) {
 		}
 	}
 }
-
-// Resumed is told how much a peer holds of an origin, when that is more than is held here, or the peer has seen it end. It reports whether
-// that proves that the process which made it was resumed, and that its last edits may be a branch of their own. This one then makes no more.
-func (b *Branches) Resumed(ctx context.Context, theirs causal.Dot) (bool, error) {
-	if err := b.r.lock.Lock(ctx); err == nil {
-		defer b.r.lock.Unlock()
-	} else if !errors.Is(b.r.Failure(), ErrDiskFailed) { // after which it makes no edit, and must still link in order to send
-		return false, err
-	}
-	if theirs.Origin == b.r.Origin() {
-		b.Renew()
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	var held uint64
-	b.r.Inspect(func(clock causal.Clock) { held = clock[theirs.Origin] })
-	if made, left := b.left[theirs.Origin]; left {
-		return made == held, nil
-	}
-	// This may be an old copy of the disk of a process that was only suspended, but then no peer would hold more.
-	return held > 0 && b.saved[theirs.Origin] == held && theirs.Counter > held, nil
-}
-
-// Doubt notes that nothing could say whether this member's edits after a dot are those that a peer holds.
-func (b *Branches) Doubt(after causal.Dot) { b.doubt.Store(&after) }
-
-// TakeDoubt returns the last that was noted, once, or nil.
-func (b *Branches) TakeDoubt() *causal.Dot { return b.doubt.Swap(nil) }
 
 // A Step is one batch of an origin, with what a peer could recognise it by, if its trails no longer have it.
 type Step struct {
@@ -296,22 +229,30 @@ func ReadStep(r *codec.Reader) Step {
 }
 
 // Steps visits an origin's history in order, as far as the trails and the log have it, up to a head.
-func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
+// One that the log lacks has a key only if it is among known.
+func (b *Branches) Steps(upTo causal.Head, known map[uint64]Step, visit func(Step) error) error {
 	if err := b.r.enter(); err != nil {
 		return err
 	}
 	defer b.r.leave()
 	var last uint64
+	head := func(h causal.Head) error {
+		s := known[h.Counter]
+		s.Head = h
+		return visit(s)
+	}
 	step := func(s Step) (err error) {
 		if s.Counter <= last || s.Counter > upTo.Counter {
 			return nil
 		}
 		if s.Key == "" { // the log may lack those before it
-			if err := b.eachHead(causal.Dot{Origin: s.Origin, Counter: last + 1}, s.Counter-1, func(h causal.Head) error { return visit(Step{Head: h}) }); err != nil {
+			if err := b.eachHead(causal.Dot{Origin: s.Origin, Counter: last + 1}, s.Counter-1, head); err != nil {
 				return err
 			}
 		}
-		last = s.Counter
+		if last = s.Counter; s.Key == "" {
+			return head(s.Head)
+		}
 		return visit(s)
 	}
 	err := b.eachBatch(upTo.Origin, func(e *wal.Entry) error {
@@ -327,6 +268,35 @@ func (b *Branches) Steps(upTo causal.Head, visit func(Step) error) error {
 		return err
 	}
 	return step(Step{Head: upTo})
+}
+
+// survivorsMax bounds the keys that Survivors keeps in memory.
+const survivorsMax = 1 << 14
+
+// Survivors returns, by their counters, what a peer could know an origin's versions by, from one counter to another. It is a pass over the records.
+// If there are too many it thins them out evenly.
+func (b *Branches) Survivors(after causal.Dot, last uint64) (map[uint64]Step, error) {
+	if err := b.r.enter(); err != nil {
+		return nil, err
+	}
+	defer b.r.leave()
+	found, every := map[uint64]Step{}, uint64(1)
+	task := budget.Task{Budget: b.r.opts.Budget, Priority: budget.Repair}
+	records := b.r.store.Remnants("")
+	for ; records.Valid() && b.r.ctx.Err() == nil; records.Next() {
+		c := records.Peek().Cursor()
+		for c.SkipThrough(after); c.Valid() && c.Head().Dot.Origin == after.Origin && c.Head().Dot.Counter <= last; {
+			if v, ok := c.Take(true); ok && (last-v.Dot.Counter)%every == 0 {
+				found[v.Dot.Counter] = Step{Key: records.Key(), Fingerprint: lastingPrint(records.Key(), v.Time, v.Value)}
+			}
+			if len(found) > survivorsMax {
+				every *= 2
+				maps.DeleteFunc(found, func(n uint64, _ Step) bool { return (last-n)%every != 0 })
+			}
+		}
+		task.Yield(b.r.ctx)
+	}
+	return found, errors.Join(records.Close(), b.r.ctx.Err())
 }
 
 // surelyRemoved returns a version that is gone wherever an edit has been delivered, or zero.

@@ -16,6 +16,8 @@ type Quarantine struct {
 	Fresh, StoreLost bool
 	// NewLogFrom is what Quarantined gave in the start that was fresh.
 	NewLogFrom uint64
+	// Own is what it last gave, since some of the files may have been discarded.
+	Own causal.Clock
 }
 
 // Quarantined is what a replica knows of the logs that had been set aside when it was opened. None of it may be changed.
@@ -44,6 +46,7 @@ func (rc *recovery) surveyQuarantined() error {
 		}
 		q.Logs = append(q.Logs, log)
 		q.Own.Join(own)
+		q.Own.Join(r.opts.Quarantine.Own)
 	}
 	return nil
 }

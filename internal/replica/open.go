@@ -39,7 +39,7 @@ func Open(opts Options) (*Replica, error) {
 	r.writer.retryLookups = make(chan struct{}, retryLookupsMax)
 	r.trimmer.init()
 	r.trails.r = r
-	r.branches.r, r.branches.left, r.branches.local = r, causal.Clock{}, &Source{r: r, common: causal.Clock{}}
+	r.doubts.r, r.branches.r, r.branches.local = r, r, &Source{r: r, common: causal.Clock{}}
 	r.documents = newDocuments(r)
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
@@ -98,7 +98,7 @@ func (rc *recovery) recover() error {
 		return blameStore(err)
 	}
 	r.conflicts.load()
-	if err := errors.Join(r.trails.load(), r.branches.load()); err != nil {
+	if err := r.trails.load(); err != nil {
 		return blameStore(err)
 	}
 	if err := rc.openLog(progress.Position, progress.Renamed); err != nil {
@@ -119,6 +119,7 @@ func (rc *recovery) recover() error {
 	if err := rc.inherit(); err != nil { // before the flush below
 		return fmt.Errorf("read the log that was set aside: %w", err)
 	}
+	r.doubts.load()
 	if err := rc.drawIncarnation(); err != nil {
 		return err
 	}
@@ -326,7 +327,6 @@ func (r *Replica) keepHouse() {
 		r.trimmer.reclaim(&rest)
 		r.origins.tend()
 		_ = r.store.Retired().KeepFile() // the next round tries again
-		r.branches.saveLeft()
 		r.membership.keepFile()
 	}
 }

@@ -90,7 +90,7 @@ func (s *Salvage) survey(ctx context.Context) error {
 		switch finding := s.finding(b); {
 		case finding == causal.Common || renamed:
 			delete(doubts, made.Origin)
-		case finding == causal.Parted && doubted:
+		case (finding == causal.Parted || s.outlives(b)) && doubted:
 			doubts[made.Origin] = doubt{d.first, true}
 		case finding == causal.Unknown && !doubted && r.history.Covers(made):
 			doubts[made.Origin] = doubt{first: made.Counter}
@@ -101,6 +101,12 @@ func (s *Salvage) survey(ctx context.Context) error {
 		return ErrAwaitsTrails
 	}
 	return err
+}
+
+// outlives reports whether b goes on from the end of a retired origin. The disk that retired that had no such batch, so this one has gone back in time.
+func (s *Salvage) outlives(b causal.Batch) bool {
+	last := s.r.history.Last(b.First.Origin)
+	return s.r.history.Clock[b.First.Origin] == 0 && b.First.Counter-1 <= last && last < b.Last().Counter && !b.IsCopy()
 }
 
 func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
@@ -163,8 +169,11 @@ func (s *Salvage) presume(made causal.Dot) causal.Finding {
 	case !doubted || made.Counter < d.first:
 	case d.parted:
 		return causal.Parted
-	default:
-		s.r.branches.Doubt(causal.Dot{Origin: made.Origin, Counter: d.first - 1})
+	default: // the cluster has more of the origin than these logs ever held only if the disk has gone back in time
+		wentBack := s.r.history.Last(made.Origin) > s.r.quarantined.Own[made.Origin]
+		if s.r.doubts.Note(Doubt{causal.Dot{Origin: made.Origin, Counter: d.first - 1}, wentBack}); wentBack {
+			return causal.Parted
+		}
 	}
 	return causal.Unknown
 }
@@ -212,18 +221,22 @@ func (s *Salvage) firstOfTwin(d causal.Dot) uint64 {
 	return d.Counter
 }
 
-// judge says whether b is what has come under a dot, by the trails, or else by its origin's head or its first key's record.
+// judge says whether b is what has come under a dot, by the trails, or else by its origin's head or its keys' records.
 func (s *Salvage) judge(b causal.Batch, d causal.Dot) causal.Finding {
 	finding := s.r.marks.judge(d, b.Mark())
 	if finding == causal.Unknown && s.r.history.Clock[d.Origin]-d.Counter < uint64(len(b.Edits)) {
 		finding = s.r.branches.digests[d.Origin].Link().Judge(b.Mark())
 	}
-	if finding != causal.Unknown {
-		return finding
+	for i := 0; i < len(b.Edits) && finding == causal.Unknown; i++ {
+		finding = s.judgeByRecord(b, i, causal.Dot{Origin: d.Origin, Counter: d.Counter + uint64(i)})
 	}
-	switch s.r.marks.held(b.Edits[0].Key, d) {
+	return finding
+}
+
+func (s *Salvage) judgeByRecord(b causal.Batch, edit int, d causal.Dot) causal.Finding {
+	switch e := b.Edits[edit]; s.r.marks.held(e.Key, d) {
 	case 0:
-		return s.r.branches.judgeByRecord(Step{Key: b.Edits[0].Key, Replaced: surelyRemoved(b.Edits[0])})
+		return s.r.branches.judgeByRecord(Step{Key: e.Key, Replaced: surelyRemoved(e)})
 	case b.Mark():
 		return causal.Common
 	}

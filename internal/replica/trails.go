@@ -18,6 +18,7 @@ type Trails struct {
 	r *Replica
 	// owed counts the times that gaps may have been left. asked and settled are what it was at the last search, and the last that needed no other.
 	owed, asked, settled atomic.Uint64
+	unsaved              atomic.Bool // some have been filled since the last Save
 }
 
 // Trails returns the replica's part in repairing its trails.
@@ -230,5 +231,20 @@ func (t *Trails) Fill(ctx context.Context, g store.Gap, trails []causal.Trail) (
 		}
 	}
 	b.Commit(0)
+	t.unsaved.Store(true)
 	return passed, g, nil
+}
+
+// Save makes what Fill has stored durable. No log has it, and the peer that sent it may not be there after a restart.
+func (t *Trails) Save(ctx context.Context) error {
+	r := t.r
+	if !t.unsaved.Swap(false) {
+		return nil
+	} else if err := r.enter(); err != nil {
+		return err
+	}
+	defer r.leave()
+	ctx, cancel := r.volume.Patience(ctx, r.opts.Round) // the flush goes on
+	defer cancel()
+	return r.store.Flush(ctx)
 }

@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -36,29 +37,41 @@ func (m *meeting) inquire() error {
 		return err
 	}
 	for _, h := range slices.Concat(m.mine, ended) {
-		if err := m.inquireInto(h.Origin, theirs[h.Origin], proven); err != nil {
+		if err := m.inquireInto(h.Origin, theirs[h.Origin], m.tailOf(h.Origin), proven); err != nil {
 			return err
 		}
 	}
 	// No head speaks for the peer's copies, and those cannot be renamed.
 	for _, h := range m.own.heads {
 		if m.peer.copied[h.Origin] > 0 && h.Counter > theirs[h.Origin] && h.Digest.IsHash() {
-			if err := m.inquireInto(h.Origin, theirs[h.Origin], possible); err != nil {
+			if err := m.inquireInto(h.Origin, theirs[h.Origin], m.tailOf(h.Origin), possible); err != nil {
 				return err
 			}
 		}
 	}
+	return m.inquireIntoOwn(theirs, retired)
+}
+
+// inquireIntoOwn looks into this member's origins that went on or ended without it.
+func (m *meeting) inquireIntoOwn(theirs, retired causal.Clock) error {
+	doubts := m.branches.Doubts()
+	wentBack := doubts.WentBack(theirs)
 	own, stable := m.replica.ClockOf(func(id causal.MemberID) bool { return id == m.self }), m.replica.Watermark()
 	own[m.replica.Origin()] += 0 // even if it has made nothing yet
 	for o, n := range own {
 		if theirs[o] <= n && retired[o] == 0 {
 			continue
 		}
-		resumed, err := m.branches.Resumed(m.ctx, causal.Dot{Origin: o, Counter: theirs[o]})
-		if resumed {
-			err = m.inquireInto(o, theirs[o], likely)
+		tail, err := doubts.Of(m.ctx, o)
+		if tail != nil && wentBack {
+			if m.own.links > 0 { // those have seen nothing amiss, so what was confirmed may be a branch that only they hold
+				tail.Confirmed = 0
+			}
+			if err = m.inquireInto(o, theirs[o], *tail, likely); err == nil {
+				doubts.Dismiss(o)
+			}
 		} else if err == nil && stable[o] < n {
-			err = m.inquireInto(o, theirs[o], possible)
+			err = m.inquireInto(o, theirs[o], m.tailOf(o), possible)
 		}
 		if err != nil {
 			return err
@@ -67,12 +80,17 @@ func (m *meeting) inquire() error {
 	return nil
 }
 
+// tailOf returns what is not stable of an origin.
+func (m *meeting) tailOf(o causal.Origin) replica.Tail {
+	return replica.Tail{Stable: m.replica.Watermark()[o]}
+}
+
 // A suspicion is how sure a fork is, before the inquiry.
 type suspicion int
 
 const (
-	possible suspicion = iota // as after any rollback of a disk, so it takes evidence to rename a branch
-	likely                    // this process was resumed, so it takes evidence to spare one
+	possible suspicion = iota // as on a disk that is known to be old, so it takes evidence to rename a branch
+	likely                    // the member has gone back in time and nothing else explains that, so it takes evidence to spare one
 	proven
 )
 
@@ -83,52 +101,52 @@ type inquiry struct {
 	// common is the last step that both are known to have, and first the one after it.
 	common, first causal.Head
 	parted        causal.Head // the first that the peer is known to lack
+	bare          bool        // some step between those had no key to be judged by
 }
 
 // note takes the steps in order. One that is stable is common, unless the peer says otherwise.
-func (q *inquiry) note(h causal.Head, finding causal.Finding) {
+func (q *inquiry) note(s replica.Step, finding causal.Finding) {
 	if q.parted.Counter > 0 {
 		return
 	}
-	if finding == causal.Common || finding == causal.Unknown && h.Counter <= q.stable {
-		q.common, q.first = h, causal.Head{}
+	if finding == causal.Common || finding == causal.Unknown && s.Counter <= q.stable {
+		q.common, q.first, q.bare = s.Head, causal.Head{}, false
 		return
 	}
 	if q.first.Counter == 0 {
-		q.first = h
+		q.first = s.Head
 	}
 	if finding == causal.Parted {
-		q.parted = h
+		q.parted = s.Head
+	} else if s.Key == "" {
+		q.bare = true
 	}
 }
 
-// inquireInto returns an error if the branch must be renamed. The peer holds the origin up to theirs.
-func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error {
+// inquireInto returns an error if the branch must be renamed. The peer holds the origin up to theirs. What is confirmed counts as stable.
+func (m *meeting) inquireInto(o causal.Origin, theirs uint64, tail replica.Tail, s suspicion) error {
 	heads := m.branches.Heads(causal.Clock{o: 1})
 	if len(heads) == 0 {
 		return nil
 	}
-	head, q := heads[0], inquiry{stable: m.replica.Watermark()[o]}
+	head, q := heads[0], inquiry{stable: max(tail.Stable, tail.Confirmed)}
 	if s == proven {
 		if q.proof = min(theirs, head.Counter); q.stable >= q.proof { // so the watermark has passed the fork, and says nothing
 			q.stable = 0
 		}
 	}
-	var page []replica.Step
-	pinger := wire.KeepOpen(m.ctx, m.conn, pingEvery)
-	err := m.branches.Steps(head, func(step replica.Step) (err error) {
-		if page = append(page, step); len(page) == stepsMax || step.Counter == head.Counter {
-			pinger()
-			page, err = page[:0], m.ask(&q, page, max(theirs, m.peer.copied[o]))
-			pinger = wire.KeepOpen(m.ctx, m.conn, pingEvery)
-		}
+	if err := m.askAll(&q, head, theirs, nil); err != nil {
 		return err
-	})
-	if pinger(); err != nil {
-		return err
+	} else if 0 < q.parted.Counter && q.parted.Counter <= tail.Confirmed { // by another holder of this branch
+		return m.inquireInto(o, theirs, replica.Tail{Stable: tail.Stable}, s)
 	}
 	if q.first.Counter > 0 && m.awaitsTrails() { // a gap would put the fork too early, and give the branch another name than its other holders do
 		return errTrails
+	}
+	if q.bare && (q.parted.Counter > 0 || s == likely) {
+		if err := m.askAboutSurvivors(&q, head, theirs); err != nil {
+			return err
+		}
 	}
 	if q.common.Counter < q.stable && q.stable < q.first.Counter { // the log does not reach back to what is stable
 		q.common = causal.Head{Dot: causal.Dot{Origin: o, Counter: q.stable}}
@@ -139,16 +157,43 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, s suspicion) error
 	case q.parted.Counter > 0:
 		return m.giveUp(causal.NewFork(q.common, q.first, q.parted))
 	case q.first.Counter > 0 && s == likely && q.common.Counter < theirs:
-		return m.giveUp(causal.NewFork(q.common, q.first, head))
+		return m.branches.GiveUp(replica.Forked{Fork: causal.NewFork(q.common, q.first, head), Presumed: true})
 	case s == proven:
 		return errors.New("the peer finds a fork, and then finds every step common")
 	case q.first.Counter > 0 && q.first.Counter <= theirs && o.Member() == m.self:
-		m.branches.Doubt(causal.Dot{Origin: o, Counter: q.common.Counter})
+		m.branches.Doubts().Note(replica.Doubt{After: causal.Dot{Origin: o, Counter: q.common.Counter}})
 	}
 	return nil
 }
 
 func (m *meeting) giveUp(f causal.Fork) error { return m.branches.GiveUp(replica.Forked{Fork: f}) }
+
+// askAll has the peer judge every step up to a head.
+func (m *meeting) askAll(q *inquiry, head causal.Head, theirs uint64, known map[uint64]replica.Step) error {
+	var page []replica.Step
+	pinger := wire.KeepOpen(m.ctx, m.conn, pingEvery)
+	defer func() { pinger() }()
+	return m.branches.Steps(head, known, func(step replica.Step) (err error) {
+		if page = append(page, step); len(page) == stepsMax || step.Counter == head.Counter {
+			pinger()
+			page, err = page[:0], m.ask(q, page, max(theirs, m.peer.copied[head.Origin]))
+			pinger = wire.KeepOpen(m.ctx, m.conn, pingEvery)
+		}
+		return err
+	})
+}
+
+// askAboutSurvivors makes an inquiry again, with keys from the records for the steps that the log has dropped. A
+// version that both ends still hold is common, and would show twice if it were renamed.
+func (m *meeting) askAboutSurvivors(q *inquiry, head causal.Head, theirs uint64) error {
+	stop := wire.KeepOpen(m.ctx, m.conn, pingEvery)
+	known, err := m.branches.Survivors(causal.Dot{Origin: head.Origin, Counter: q.common.Counter}, cmp.Or(q.parted.Counter, head.Counter))
+	if stop(); err != nil || len(known) == 0 {
+		return err
+	}
+	*q = inquiry{stable: q.stable, proof: q.proof}
+	return m.askAll(q, head, theirs, known)
+}
 
 // ask has the peer judge those of the steps that it may cover.
 func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {
@@ -168,7 +213,7 @@ func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {
 		if q.proof > 0 && s.Counter >= q.proof && findings[i] == byte(causal.Unknown) { // the peer may have less than all of this batch
 			findings[i] = byte(causal.Parted)
 		}
-		q.note(s.Head, causal.Finding(findings[i]))
+		q.note(s, causal.Finding(findings[i]))
 	}
 	return nil
 }

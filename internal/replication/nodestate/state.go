@@ -43,6 +43,10 @@ type State struct {
 	LogHeld causal.Clock `json:"log_held,omitempty"`
 	// NewLogFrom is the first position of the log that replaced one which was set aside.
 	NewLogFrom uint64 `json:"new_log_from,omitempty"`
+	// LogsOwn is the last own edits that the logs which are set aside have held.
+	LogsOwn causal.Clock `json:"logs_own,omitempty"`
+	// Inherited is the own edits that the disk had when it was last Replaced.
+	Inherited causal.Clock `json:"inherited,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

@@ -53,7 +53,7 @@ func (r *Repairer) searchTrails(ctx context.Context, peers []causal.MemberID) (u
 	}
 	for _, peer := range peers {
 		gaps, err = r.fillTrailsFrom(ctx, peer, gaps)
-		unsure = errors.Join(unsure, err)
+		unsure = errors.Join(unsure, err, r.Replica.Trails().Save(ctx))
 	}
 	if len(gaps) == 0 {
 		return nil

@@ -222,6 +222,27 @@ func TestAForkIsFoundByAMemberThatHadItsEditsByAStateDelta(t *testing.T) {
 	}
 }
 
+// The newcomer loses power just after it has fetched the trail, whose only other holder is then out of reach.
+func TestTrailsThatHaveBeenFetchedOutlastAPowerCut(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
+		_, _, newcomer := abc(c)
+		shortTrail(c, false)
+		for began := time.Now(); ; c.Sleep(time.Millisecond) {
+			if _, owed := newcomer.Node().Replica().Trails().Owed(); !owed {
+				break
+			}
+			check(c, time.Since(began) < time.Minute, "the search has not ended")
+		}
+		c.Partition(newcomer)
+		newcomer.PowerCut()
+		newcomer.Start()
+		gaps, err := newcomer.Node().Replica().Trails().Gaps(c.T.Context())
+		c.Must(err)
+		check(c, len(gaps) == 0, "its trails have %d gaps again", len(gaps))
+	})
+}
+
 // Nothing else tells it from an old disk, since the others have no digest left to compare.
 func TestASignOfAResumeOutlastsARestart(t *testing.T) {
 	t.Parallel()
@@ -247,16 +268,14 @@ func TestASignOfAResumeOutlastsARestart(t *testing.T) {
 
 func TestAForkIsFoundThoughNoMemberInReachHasItsTrail(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks1", `with equal clocks`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
-			a, b, newcomer := abc(c)
-			shortTrail(c, false)
-			isolate(c, b)
-			c.Net.Mend(a, newcomer)
-			c.Rounds(4 * sim.ConvergeRounds)
-			mend(c)
-			newcomer.Want("second life", "x")
-		})
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
+		a, b, newcomer := abc(c)
+		shortTrail(c, false)
+		isolate(c, b)
+		c.Net.Mend(a, newcomer)
+		c.Rounds(4 * sim.ConvergeRounds)
+		mend(c)
+		newcomer.Want("second life", "x")
 	})
 }
 
@@ -297,17 +316,15 @@ func TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged(t *testing.T) {
 
 func TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks1", `"second life" at b is \[\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			loseTheOnlyTrail(c)
-			a.PowerCut()
-			damageStore(c, a)
-			a.Start()
-			c.Heal()
-			c.Rounds(3 * sim.ConvergeRounds)
-			c.Converge()
-			c.Members[1].Want("second life", "acknowledged")
-		})
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		loseTheOnlyTrail(c)
+		a.PowerCut()
+		damageStore(c, a)
+		a.Start()
+		c.Heal()
+		c.Rounds(3 * sim.ConvergeRounds)
+		c.Converge()
+		c.Members[1].Want("second life", "acknowledged")
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -74,13 +73,4 @@ func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made ca
 			p.Copies[i].Of = f.Dot(p.Copies[i].Of)
 		}
 	})
-}
-
-// SaveLeft keeps the last dot of each own origin that was left on a sign of a resume.
-func (b *Batch) SaveLeft(left causal.Clock) { b.set([]byte{tableLeft}, left.Append(nil)) }
-
-// Left returns what SaveLeft last kept.
-func (s *Store) Left() (causal.Clock, error) {
-	value, err := s.mirrored.get([]byte{tableLeft})
-	return causal.ReadClock(codec.NewReader(value)), err
 }

@@ -1,0 +1,260 @@
+package stories
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/sim"
+)
+
+// pastTheTrails has a's first life go on until nobody has its digests. The second life writes a new key and adds
+// to a counter, neither of which any record can speak for, and loses power with no sign of its resume.
+func pastTheTrails(c *sim.Cluster) {
+	a, b, other := abc(c)
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	settle(c)
+	a.Put("common", "x", nil) // which is not stable in the snapshot
+	snapshot := a.Snapshot()
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	fill(a, 0, 30)
+	forgetTrails(c, b, other)
+	c.Partition(a)
+	a.Revert(snapshot)
+	a.Put("second life", "acknowledged", nil)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	a.PowerCut()
+}
+
+func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItHasRestartedWithNoSign(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){"nothing else": func(*sim.Cluster, *sim.Member) {}, "its store is lost": damageStore} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				pastTheTrails(c)
+				befall(c, a)
+				a.Start()
+				c.Heal()
+				c.Rounds(2 * sim.ConvergeRounds)
+				mend(c)
+				b.Want("second life", "acknowledged")
+				b.Want("common", "x")
+				b.WantDoc(wagon, `{"km":1320}`)
+				check(c, c.Said("too old to compare with the others', so they are kept"), "the operator is not told")
+			})
+		})
+	}
+}
+
+// retireTheFirstLife has the first life restart until its origin has been retired, and nobody has its digests.
+// The first had made five edits under it. The second makes some, and loses power.
+func retireTheFirstLife(c *sim.Cluster, edits int) {
+	a, b, other := abc(c)
+	origin := a.Put("common", "x", nil)[0].Dot.Origin
+	settle(c)
+	snapshot := a.Snapshot()
+	for i := range 3 {
+		fill(a, 5*i, 5)
+		forgetLogs(c, a, b, other)
+	}
+	forgetTrails(c, b, other)
+	c.Await("the origin to leave the clocks", 60, func() bool { return b.Node().Replica().Clock()[origin]+other.Node().Replica().Clock()[origin] == 0 })
+	c.Partition(a)
+	a.Revert(snapshot)
+	for i := range edits {
+		a.Put(key(1000+i), "x", nil)
+	}
+	a.PowerCut()
+}
+
+func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsOriginHasBeenRetired(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){"nothing else": func(*sim.Cluster, *sim.Member) {}, "its store is lost": damageStore} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				retireTheFirstLife(c, 10)
+				befall(c, a)
+				a.Start()
+				c.Heal()
+				c.Rounds(2 * sim.ConvergeRounds)
+				mend(c)
+				b.Want(key(1000), "x")
+				b.Want("common", "x")
+			})
+		})
+	}
+}
+
+func TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks4", `at b is \[\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
+			a, b, _ := abc(c)
+			retireTheFirstLife(c, 5)
+			damageStore(c, a)
+			a.Start()
+			c.Heal()
+			c.Rounds(3 * sim.ConvergeRounds)
+			b.Want(key(1000), "x")
+		})
+	})
+}
+
+// outliveALastWrite has a's last write before some copy of its disk spread, and be deleted and trimmed, until nobody has its digest.
+// The write is not stable in the copy, since the third member is away.
+func outliveALastWrite(c *sim.Cluster, cutOff bool, copyDisk func()) {
+	a, b, other := abc(c)
+	settle(c)
+	isolate(c, other)
+	if cutOff {
+		isolate(c, a)
+	}
+	seen := a.Put("deleted", "x", nil)
+	copyDisk()
+	c.Heal()
+	a.Delete("deleted", seen)
+	fill(a, 0, 30)
+	forgetTrails(c, b, other)
+	c.Partition(a)
+}
+
+// Each of these disks has some reason for what it lacks, so none is taken for a resumed machine's.
+func TestAnOldDiskPastTheTrailsBringsNothingBack(t *testing.T) {
+	t.Parallel()
+	config := sim.Config{Members: 3, TrailEra: 1}
+	end := func(c *sim.Cluster) {
+		mend(c)
+		c.Members[1].Want("deleted")
+		check(c, c.Members[1].Status().Forks == 0, "a branch was renamed")
+	}
+	for name, override := range map[string]bool{"a backup": false, "a backup that has been told to answer": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, config, func(c *sim.Cluster) {
+				a := c.Members[0]
+				var backup []byte
+				outliveALastWrite(c, true, func() { backup = a.Backup() })
+				a.Restore(backup)
+				a.Options.AcceptStaleData = override
+				a.Start()
+				c.Must(a.Stop())
+				a.Options.AcceptStaleData = false
+				a.Start()
+				end(c)
+			})
+		})
+	}
+	t.Run("an image whose last write a peer had confirmed", func(t *testing.T) {
+		t.Parallel()
+		sim.Run(t, config, func(c *sim.Cluster) {
+			a := c.Members[0]
+			var image sim.Image
+			outliveALastWrite(c, false, func() { c.Rounds(70); image = a.Disk.Image() })
+			a.RollBack(image)
+			a.Start()
+			end(c)
+		})
+	})
+}
+
+// The image is, bit for bit, the disk of a machine that was resumed just before its last write.
+func TestAnImagePastTheTrailsBringsBackNoWriteThatNobodyHadConfirmed(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			var image sim.Image
+			outliveALastWrite(c, true, func() { image = a.Disk.Image() })
+			a.RollBack(image)
+			a.Start()
+			mend(c)
+			c.Members[1].Want("deleted")
+		})
+	})
+}
+
+// Its log has dropped the write, so only its records say by which key a peer could know that.
+func TestAnImagePastTheTrailsDoesNotDoubleAWriteThatItsPeersStillHold(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 16, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		settle(c)
+		isolate(c, a)
+		a.Put(wagon, "x", nil)
+		fill(a, 0, 400)
+		erase(a, 0, 400)
+		c.Rounds(3)
+		image := a.Disk.Image()
+		c.Heal()
+		a.Put("later", "x", nil)
+		settle(c)
+		for range 200 {
+			b.Put("passing", "x", b.Get("passing").Context)
+		}
+		forgetTrails(c, b, other)
+		a.RollBack(image)
+		a.Start()
+		mend(c)
+		b.Want(wagon, "x")
+		b.Want(key(0))
+	})
+}
+
+// secondLifeOnAnIsland has the second life reach a member that the first never did, until the rest have no digest
+// of the first life's start. It leaves that member cut off, and the machine off.
+func secondLifeOnAnIsland(c *sim.Cluster) {
+	a, b, friend := abc(c)
+	a.Put("common", "x", nil)
+	settle(c)
+	snapshot := a.Snapshot()
+	isolate(c, friend)
+	a.Delete("first life", a.Put("first life", "x", nil))
+	fill(a, 0, 400)
+	for range 20 {
+		b.Put("passing", "x", b.Get("passing").Context)
+	}
+	c.Converge(a, b, c.Members[3])
+	for _, m := range []*sim.Member{b, c.Members[3]} {
+		c.Must(m.Stop())
+		m.Start()
+	}
+	c.Partition(a)
+	a.Revert(snapshot)
+	c.Net.Mend(a, friend)
+	a.Put("second life", "acknowledged", nil)
+	c.Converge(a, friend)
+	c.Rounds(70)
+	a.PowerCut()
+}
+
+func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsNeighbourHadConfirmedThem(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		secondLifeOnAnIsland(c)
+		a.Start()
+		c.Rounds(10)
+		c.Net.Mend(a, b)
+		c.Rounds(sim.ConvergeRounds)
+		mend(c)
+		b.Want("second life", "acknowledged")
+	})
+}
+
+func TestAForkPastTheTrailsIsFoundWithoutItsAuthor(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks4", `with equal clocks`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			secondLifeOnAnIsland(c)
+			c.Heal()
+			c.Rounds(sim.ConvergeRounds)
+			c.Converge()
+			c.Members[1].Want("second life", "acknowledged")
+		})
+	})
+}

@@ -1,0 +1,24 @@
+# Forks4: Past the trails, only its author finds a fork
+
+2027-01-05. Open.
+
+**How it shows.** A resumed machine's new writes reach a member that was cut off from its first life. That member meets the others before the machine does, or the machine is gone. If their trails no longer have the digest, it takes a state delta across the fork.
+It then shows writes that no other does, under equal clocks, or drops them. `depot verify` finds the difference.
+
+The machine can miss it too, if it loses its store, and its first life had retired the origin after exactly as many edits as the second made. Edit recovery then drops them, unless a record shows the fork. A digest in the table of retired origins would end that, for seven bytes each, and was not built.
+
+**Cause.** [Keeping what nobody can compare](bug-forks1-trail-out-of-reach.md) needs a reason to doubt, and only an author has one: nobody else should ever hold more of its edits than it does.
+A member that is behind on another's edits looks the same as every depot that returns from an outage of some hours.
+
+**Why no design can end it.** The returning member's last edit of that origin is either one that the others had and have replaced, or one that they never had. Only the hash that they once had under that dot can say which, and a bounded disk forgets it.
+Renaming in doubt would bring back replaced values of 600 origins at every long outage.
+
+**What would make it rarer,** and was weighed and not built:
+
+| option | why not |
+| --- | --- |
+| keep the trails of all that is not stable | exact for any member that has not expired, but 19 GB for each day that one depot is away at full load, and a seek for each 11 minutes of that in every lookup |
+| compare the hashes of the versions that the sender still holds | a pass over its whole store before each such state delta, which must cost the gap and not the store. It finds nothing once those have been replaced |
+| keep every thousandth digest for good | the usual second life falls between two |
+
+`TestAForkPastTheTrailsIsFoundWithoutItsAuthor` and `TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst` show it, and are expected to fail.
