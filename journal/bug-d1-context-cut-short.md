@@ -6,7 +6,7 @@
 
 **The cause.** A context stopped at 512 KiB, and what it left out counted as unseen.
 
-**The fix.** It names every version, and marks those whose amounts it has no room for. The write takes those from the record, or is refused if they are not there. Past 20,000 versions it is a digest of the record, and serves while that is unchanged. A delete's offsets may then pass what one value holds, so they go in further edits of the same batch.
+**The fix.** It names every version, and marks those whose amounts it has no room for. The write takes those from the record, or is refused if they are not there. Past 15,000 versions it has [a digest of the older ones](bug-counters2-busy-document-never-set.md), and serves while those are unchanged. A delete's offsets may then pass what one value holds, so they go in further edits of the same batch.
 
 **The test.** `TestAWriteReplacesAllThatWasReadThoughItsContextHasNoRoomForTheSums`, the two after it, and `TestADeleteReplacesThousandsOfCountersUnderALongPath`.
 

@@ -12,10 +12,12 @@ The growth remains. Folding bounded it, and [gave wrong totals](undo-folding.md)
 
 | running sums in one document | what happens | one counter of 600 depots that restart monthly | weekly |
 | --- | --- | --- | --- |
-| 20,000 patches, one for each sum | a write that replaces anything needs a document that is unchanged since its read | 33 months | 8 months |
 | about 37,000 in one patch | that set is refused; a delete is not | 5 years | 14 months |
 | about 56,000, ever | no run can begin another sum | 8 years | 22 months |
 
-**The test.** `TestASmallDocumentTakesIncrementsHoweverManyRunsHaveChangedIt` is expected to fail. `TestTheCureForADocumentOfTooManySumsWorks` and `TestADocumentThatManyDepotsOverfilledWithCountersIsDeletedInPieces` pass.
+A context has room for the amounts of 10,000 to 12,000 sums, [the likeliest to go on](bug-counters2-busy-document-never-set.md). If one of the others goes on between a read and a set or a delete, the amount that was read is gone from the record, and the write gets 428.
+So it does again and again where that many are changing all the time, or where a busy depot's clock makes its sums seem old. The error says to pause the other writers. The member could keep what each such read saw, but then reads would hold memory after they end.
+
+**The tests.** `TestASmallDocumentTakesIncrementsHoweverManyRunsHaveChangedIt` and `TestADocumentIsDeletedThoughMoreSumsChangeThanAContextHasRoomFor` are expected to fail. `TestTheCureForADocumentOfTooManySumsWorks` and `TestADocumentThatManyDepotsOverfilledWithCountersIsDeletedInPieces` pass.
 
 **The cost.** None.

@@ -15,8 +15,11 @@ const seenBytes = 26
 // Context returns what a reader of d has seen: a dot for each patch that still has a part.
 func (d *Document) Context(stable causal.Clock) causal.Context {
 	ctx, times := d.wholeContext(stable)
+	if len(ctx) > namedMax && !fits(ctx) {
+		return d.summarized(ctx)
+	}
 	// The latest sums are the likeliest to go on, and so to be gone from the record when the context is used.
-	return fit(ctx, func(i, j int) int { return cmp.Compare(times[j], times[i]) }, d.digest)
+	return fit(ctx, func(i, j int) int { return cmp.Compare(times[j], times[i]) })
 }
 
 // wholeContext is Context at any length, with the time of each of its versions.
@@ -145,5 +148,5 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 	if d.Patch != nil { // which may have left some of their fields
 		ctx = append(ctx, d.foreign...)
 	}
-	return fit(ctx, cmp.Compare, func() string { return "" })
+	return fit(ctx, cmp.Compare)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 )
 
@@ -19,6 +20,27 @@ func wornOut(t *testing.T) *depot {
 func TestASmallDocumentTakesIncrementsHoweverManyRunsHaveChangedIt(t *testing.T) {
 	bugtest.ExpectFailure(t, "D10", "kept as too many patches", func(t *testing.T) {
 		wornOut(t).write(`{"brake-pad-0000":{"$inc":1}}`, nil)
+	})
+}
+
+// Each of 30 depots goes on with all its 1,000 sums between every read and the delete.
+func TestADocumentIsDeletedThoughMoreSumsChangeThanAContextHasRoomFor(t *testing.T) {
+	bugtest.ExpectFailure(t, "D10", "read the document again", func(t *testing.T) {
+		d, others := newDepot(t, 1000), make([]*depot, 30)
+		addAll := func() {
+			for i := range others {
+				if others[i] == nil {
+					others[i] = newDepot(t, causal.MemberID(1+i))
+				}
+				others[i].write(eachPart(1000, `{"$inc":1}`), nil)
+			}
+			d.take(others...)
+		}
+		addAll()
+		ctx := d.readShort()
+		addAll()
+		d.write("", ctx)
+		d.wantField(partName(0), "30")
 	})
 }
 

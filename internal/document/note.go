@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 )
@@ -20,7 +18,7 @@ const (
 	noteSpelled = "\x00"
 	// noteUnspelled stands for all those of its version, whose amounts a write takes from the record.
 	noteUnspelled = "\x01"
-	// noteShort stands for a whole context, and is followed by the digest of the record that was read, if it came from a read.
+	// noteShort stands for its version and for others that are not named, and is followed by their summary, if it came from a read.
 	// Its zero ends the note for release 1.0.
 	noteShort = "\x02\x00"
 )
@@ -77,17 +75,22 @@ func noted(s causal.Seen) func(func(part, bool) bool) {
 	}
 }
 
-// fit cuts ctx down to contextBytesMax, in place. Room goes to every dot, and then to the notes, in the order of their places.
-func fit(ctx causal.Context, order func(i, j int) int, digest func() string) causal.Context {
-	room, wanted := contextBytesMax-seenBytes*len(ctx), 0
+func fits(ctx causal.Context) bool {
+	size := seenBytes * len(ctx)
 	for _, s := range ctx {
-		wanted += len(s.Note)
+		size += len(s.Note)
 	}
-	if wanted <= room {
+	return size <= contextBytesMax
+}
+
+// fit cuts ctx down to contextBytesMax, in place. Room goes to every dot, and then to the notes, in the order of their places.
+func fit(ctx causal.Context, order func(i, j int) int) causal.Context {
+	if fits(ctx) {
 		return ctx
 	}
+	room := contextBytesMax - seenBytes*len(ctx)
 	short := func() causal.Context {
-		ctx[0].Note = noteShort + digest()
+		ctx[0].Note = noteShort
 		return causal.Context{ctx[0]}
 	}
 	if room < 0 {
@@ -119,25 +122,12 @@ func hasShared(s causal.Seen) bool {
 	return false
 }
 
-// digest tells whether two reads have seen the same.
-func (d *Document) digest() string {
-	b := codec.AppendUint(nil, len(d.versions))
-	for _, v := range d.record.Versions {
-		b = codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), uint64(v.Time)^uint64(v.Hash)), v.Cut)
-	}
-	return string(codec.AppendFixed(nil, xxhash.Sum64(b)))
-}
-
 // spellOut returns a context with all that it had no room for, as far as the record still shows that.
 func (d *Document) spellOut(ctx causal.Context) causal.Context {
 	if !slices.ContainsFunc(ctx, func(s causal.Seen) bool { return !spelled(s) }) {
 		return ctx
 	}
-	if len(ctx) == 1 && ctx[0].Note == noteShort+d.digest() {
-		ctx, _ = d.wholeContext(nil)
-		return ctx
-	}
-	ctx = slices.Clone(ctx)
+	ctx = slices.Clone(d.expand(ctx))
 	for i, s := range ctx {
 		at, held := slices.BinarySearchFunc(d.versions, s.Dot, func(v *version, dot causal.Dot) int { return v.Dot.Compare(dot) })
 		if held && s.Note == noteUnspelled && !d.versions[at].idle && !s.Mark.Differs(d.versions[at].Mark()) {
@@ -163,7 +153,7 @@ func (d *draft) checkExact(ctx causal.Context, fields []field) error {
 		}
 	}
 	if unknown && slices.ContainsFunc(fields, d.mayReplace) || len(gone) > 0 && d.replacesAnySeries(gone) {
-		return fmt.Errorf("the context had no room for all that it saw, and this replica no longer holds just that: %w", ErrReadAgain)
+		return fmt.Errorf("the context had no room for all that it saw, and this replica no longer holds just that; if that keeps happening, pause the document's other writers: %w", ErrReadAgain)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package document_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,6 +51,7 @@ func (d *depot) hearFrom(runs int, patch string) {
 		record.Versions = append(record.Versions, causal.Version{Dot: dot, Time: int64(len(d.Clock)), Value: []byte(patch)})
 		d.Clock.Raise(dot)
 	}
+	slices.SortFunc(record.Versions, func(a, b causal.Version) int { return a.Dot.Compare(b.Dot) })
 	d.Records[key] = record
 }
 
@@ -91,15 +93,50 @@ func TestAContextWithNoRoomForItsSumsIsRefusedWhereTheyCannotBeFound(t *testing.
 	york.write(`{"note":"x"}`, ctx)
 }
 
-func TestAContextWithNoRoomForItsDotsServesWhileTheDocumentIsUnchanged(t *testing.T) {
+// Leeds's clock is years behind. Crewe has not changed the document before, and one more run begins after the read.
+func TestAContextWithNoRoomForItsDotsServesWhileOthersGoOnWriting(t *testing.T) {
+	for _, c := range []struct {
+		runs        int // the first leaves room for every dot, and hardly any amount
+		patch, want string
+	}{{20_100, "", `{"n":1111,"note":"new"}`}, {27_000, `{"n":5}`, `{"n":1116,"note":"new"}`}} {
+		d, leeds, crewe := newDepot(t, 1000), newDepot(t, 1), newDepot(t, 2)
+		d.now, leeds.now = 1<<40, -1<<40
+		leeds.write(`{"n":{"$inc":7}}`, nil)
+		d.take(leeds)
+		d.write(`{"n":{"$inc":7},"note":"old"}`, nil)
+		d.hearFrom(c.runs, `{"n":{"$inc":1}}`)
+		ctx := d.readShort()
+
+		d.write(`{"n":{"$inc":1},"note":"new"}`, d.readShort())
+		leeds.write(`{"n":{"$inc":10}}`, nil)
+		crewe.write(`{"n":{"$inc":100}}`, nil)
+		d.take(leeds)
+		d.take(crewe)
+		d.hearFrom(1, `{"n":{"$inc":1000}}`)
+		d.write(c.patch, ctx)
+		d.shows(c.want)
+	}
+}
+
+func TestAContextWithNoRoomForItsDotsIsRefusedWhereThoseHaveChanged(t *testing.T) {
 	d := newDepot(t, 1000)
+	d.hearFrom(1, `{"m":{"$inc":1}}`)
 	d.hearFrom(27_000, `{"n":{"$inc":1}}`)
 	old := d.readShort()
-	written := d.write(`{"n":{"$inc":1}}`, old)
+	newDepot(t, 1).mustReadAgain(`{"n":5}`, old)
+	d.mustReadAgain(`{"n":5}`, d.write(`{"n":{"$inc":1}}`, old))
+
+	// An increment comes late, from a run that ended among those which the context does not name.
+	late := causal.Version{Dot: causal.Dot{Origin: causal.NewOrigin(700, 0), Counter: 1}, Value: []byte(`{"n":{"$inc":1}}`)}
+	d.Change(key, causal.Change{Adds: []causal.Version{late}})
+	d.Clock.Raise(late.Dot)
 	d.mustReadAgain(`{"n":5}`, old)
-	d.mustReadAgain(`{"n":5}`, written)
+
+	old = d.readShort()
+	d.write(`{"m":3}`, old)
+	d.mustReadAgain(`{"n":5}`, old)
 	d.write(`{"n":5}`, d.readShort())
-	d.shows(`{"n":5}`)
+	d.shows(`{"m":3,"n":5}`)
 }
 
 func TestASetWithTheContextOfAnIncrementReplacesThatOrIsRefused(t *testing.T) {
