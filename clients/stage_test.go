@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -236,13 +237,13 @@ type options struct {
 type answer struct {
 	Error, Key, ETag, Kind, Next, Session string
 
-	Context          client.Context
-	Values           [][]byte
-	Authors, Keys    []string
-	Doc              json.RawMessage
-	Conflicts        map[string][]string
-	Siblings, Copies int
-	Behind, Partial  bool
+	Context                  client.Context
+	Values                   [][]byte
+	Authors, Keys            []string
+	Doc                      json.RawMessage
+	Conflicts                map[string][]string
+	Siblings, Copies         int
+	Behind, Partial, Rounded bool
 }
 
 type driver func(request) answer
@@ -291,6 +292,12 @@ func (u *user) wantValues(a answer, want ...string) {
 	if !slices.EqualFunc(a.Values, want, func(got []byte, want string) bool { return string(got) == want }) {
 		u.t.Errorf("%s holds %q, want %q", a.Key, a.Values, want)
 	}
+}
+
+func (u *user) writeOnlyToken() string {
+	token, err := u.Depot(u.t.Context(), "token", "create", "--cluster", u.AdminDir()+"/..", "--rights", "write")
+	must(u.t, err)
+	return strings.TrimSpace(string(token))
 }
 
 func (u *user) converge() { must(u.t, u.Converge(u.t.Context(), u.Members())) }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/shaper"
 )
 
@@ -25,7 +26,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				tell func(*user)
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
-				{"arrays", arrays}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
+				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
 			} {
 				t.Run(story.name, func(t *testing.T) {
@@ -178,6 +179,26 @@ func conditions(u *user) {
 }
 
 // In retries, increments are made and their answers lost. Each must count once.
+// A token that cannot read may take a count past 64 bits.
+func largeCounts(u *user) {
+	const key, most = "large", `{"n":{"$inc":9223372036854775807}}`
+	york, err := u.Client(u.york)
+	must(u.t, err)
+	_, err = york.Patch(u.t.Context(), key, raw(`{"n":{"$inc":1}}`), "")
+	must(u.t, err)
+	u.want("rounded, of a small count", u.do(request{Call: "get_doc", Key: key}).Rounded, false)
+	scanner, err := client.New(u.york.URL, client.Options{Token: u.writeOnlyToken()})
+	must(u.t, err)
+	for range 2 {
+		_, err = scanner.Patch(u.t.Context(), key, raw(most), "")
+		must(u.t, err)
+	}
+	u.do(request{Call: "update", Key: key, Patch: raw(`{"n":{"$inc":-2}}`)})
+	if read := u.do(request{Call: "get_doc", Key: key}); !read.Rounded && !strings.Contains(string(read.Doc), "18446744073709551613") {
+		u.t.Errorf("it reads %s, and does not say that this is rounded", read.Doc)
+	}
+}
+
 func retries(u *user) {
 	add := request{Call: "patch", Key: "stock", Patch: raw(`{"n":{"$inc":1}}`)}
 	inBrowser, first := strings.Contains(u.t.Name(), "/browser/"), "true"

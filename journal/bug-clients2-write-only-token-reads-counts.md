@@ -1,16 +1,18 @@
 # Clients2: A token that cannot read could find a count
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it showed.** Whether an increment was refused for overflow told whether the count was above any chosen number. The context of an increment also spelled out the depot's running sum, with other clients' increments in it.
+**How it showed.** In four ways. Whether an increment was refused for overflow told whether the count was above any chosen number. The context of an increment spelled out the depot's running sum, with other clients' increments in it.
+An increment that would take that sum past 64 bits began a new one, which its context showed, so trying amounts found the sum. And a patch that was padded to a limit was refused or not by the digits of the count, or the bytes of the sum.
 
-**Cause.** Neither looked at the writer's rights, and contexts are signed but not secret.
+**Cause.** Nothing looked at the writer's rights, and contexts are signed but not secret.
 
-**What was done.** Such a token's increment is never refused for overflow: the sum is exact, as it is for concurrent ones. A context leaves out the amount of a sum that its writer has seen only in part.
+**Fix.** Such a token's increment is never refused for overflow: the total is exact, as it is for concurrent ones. A context leaves out the amount of a sum that its writer has seen only in part.
+In format 2 a running sum has 128 bits, so no amount ends one. And for such a token every count and every sum is taken to be of the greatest length.
 
-**What is left.** An increment that would take the depot's running sum past 64 bits begins a new sum, and its context shows that. So such a token can try amounts, and take each back, until one does. That gives the sum of this run's increments at this depot, to within its step.
-A context must name its sums, or a set with it would give a wrong total. Hiding them needs contexts that are secret as well as signed, and a set's 428 would still tell.
+Readers of a count that has passed 64 bits get its exact digits. Go's `Counter` gives an error, and the JavaScript client, which rounded it in silence, says `rounded`.
 
-**Tests.** `TestAWriteOnlyTokenCannotFindARunningSumByItsContexts` is expected to fail. What was done is shown by `TestAWriteOnlyTokenCannotFindACountByWhatOverflows` and `TestTheContextOfAnIncrementShowsNoOtherClientsSumToATokenThatCannotRead`.
+**Tests.** `TestAWriteOnlyTokenCannotFindACountByWhatOverflows`, `TestTheContextOfAnIncrementShowsNoOtherClientsSumToATokenThatCannotRead`, `TestAWriteOnlyTokenCannotFindARunningSumByItsContexts`, `TestAWriteOnlyTokenCannotFindACountByWhatIsTooLarge`,
+`TestARunningSumThatWouldPass64BitsEndsOnlyInFormat1`, and `large counts` in the clients' suite.
 
-**Cost.** Such a token can take a counter past 64 bits.
+**Cost.** Such a token can take a counter past 64 bits, and meets the limits of size some tens of bytes sooner for each counter. A sum of over 64 bits is new in format 2, so until then it can still find a running sum. The limits still tell it how long a document's other values are.

@@ -6,9 +6,9 @@ let client, watch;
 const toBase64 = (bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
 const fromBase64 = (text = "") => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
 
-function record({ key, context, etag, siblings, doc, conflicts, partial }) {
+function record({ key, context, etag, siblings, doc, conflicts, partial, rounded }) {
   if (siblings) return { key, context, etag, partial, values: siblings.map((s) => toBase64(s.bytes)), authors: siblings.map((s) => s.author) };
-  return { key, context, etag, partial, doc, conflicts: Object.fromEntries(conflicts.map((c) => [c.path, c.values.map((v) => v.value)])) };
+  return { key, context, etag, partial, rounded, doc, conflicts: Object.fromEntries(conflicts.map((c) => [c.path, c.values.map((v) => v.value)])) };
 }
 
 function options(q) {

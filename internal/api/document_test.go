@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/auth/token"
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
@@ -185,20 +184,40 @@ func TestAWriteOnlyTokenCannotFindACountByWhatOverflows(t *testing.T) {
 }
 
 func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {
-	bugtest.ExpectFailure(t, "Clients2", `its context tells`, func(t *testing.T) {
-		d := running(t)
-		scanner := d.as(d.sign(d.authority.NewGrant(token.Write)))
-		const probe = 9223372036854775707 // which overflows a sum of over 100
-		spellsProbe := func(sum int) bool {
-			key := fmt.Sprint(sum)
-			d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, sum)).is(200)
-			context, _ := base64.RawURLEncoding.DecodeString(scanner.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, probe)).is(200).Context)
-			return bytes.Contains(context, binary.AppendVarint(nil, probe))
+	d := running(t)
+	scanner := d.as(d.sign(d.authority.NewGrant(token.Write)))
+	const probe = 9223372036854775707 // which overflows a sum of over 100
+	spellsProbe := func(sum int) bool {
+		key := fmt.Sprint(sum)
+		d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, sum)).is(200)
+		context, _ := base64.RawURLEncoding.DecodeString(scanner.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, probe)).is(200).Context)
+		return bytes.Contains(context, binary.AppendVarint(nil, probe))
+	}
+	if spellsProbe(100) != spellsProbe(101) {
+		t.Error("its context tells a sum of 100 from one of 101")
+	}
+}
+
+// Each patch is a little shorter than the last, so the first to be taken measures whatever else counts towards the limit.
+func TestAWriteOnlyTokenCannotFindACountByWhatIsTooLarge(t *testing.T) {
+	d := running(t)
+	scanner := d.as(d.sign(d.authority.NewGrant(token.Write)))
+	longestTaken := func(key string, count int64, before string) int {
+		d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d},"other":%q}`, count, before)).is(200)
+		for length := document.BytesMax - len(before) - 20; ; length -= 4 {
+			if r := scanner.patch(key, `{"n":{"$inc":1},"pad":"`+strings.Repeat("x", length)+`"}`); r.Code != tooLarge {
+				r.is(200)
+				return length
+			}
 		}
-		if spellsProbe(100) != spellsProbe(101) {
-			t.Error("its context tells a sum of 100 from one of 101")
+	}
+	// The limit of the document is met first if it holds more already, and otherwise that of the patch with its running sum.
+	for _, before := range []string{strings.Repeat("x", document.BytesMax-1000), ""} {
+		low, high := longestTaken(fmt.Sprint("low", len(before)), 1, before), longestTaken(fmt.Sprint("high", len(before)), 1<<62, before)
+		if low != high {
+			t.Errorf("beside %d bytes, a low count leaves room for %d and a high one for %d", len(before), low, high)
 		}
-	})
+	}
 }
 
 func TestSourcesSayWhoLastWroteEachField(t *testing.T) {

@@ -13,9 +13,27 @@ import (
 // Sums with the same first are one series, and the later includes the earlier.
 type sum struct {
 	first, last causal.Dot
-	amount      int64
+	amount      amount
 	generation  uint64 // of the counter, when the series began (R27)
 	began       uint32 // that moment, in Unix seconds at the origin; it can only show that a fold lacks the series (R28)
+}
+
+// An amount is low, plus 2^64 for each time that adding to it has wrapped. Only format 2 has any wraps.
+type amount struct{ low, wraps int64 }
+
+func (a amount) plus(n int64) amount {
+	if low := a.low + n; (low < a.low) != (n < 0) {
+		return amount{low, a.wraps + int64(cmp.Compare(n, 0))}
+	}
+	return amount{a.low + n, a.wraps}
+}
+
+func (a amount) big() *big.Int {
+	n := big.NewInt(a.low)
+	if a.wraps != 0 {
+		n.Add(n, new(big.Int).Lsh(big.NewInt(a.wraps), 64))
+	}
+	return n
 }
 
 func second(milliseconds int64) uint32 { return uint32(milliseconds / 1000) }
@@ -142,9 +160,9 @@ func (c *counter) settle() {
 		if !live {
 			continue
 		}
-		c.total.Add(&c.total, big.NewInt(e.sum.sum.amount)) // many sums of 64 bits need more
+		c.total.Add(&c.total, e.sum.sum.amount.big())
 		if c.newest = newer(c.newest, e.sum); e.offset != nil {
-			c.total.Sub(&c.total, big.NewInt(e.offset.sum.amount))
+			c.total.Sub(&c.total, e.offset.sum.amount.big())
 		}
 	}
 	if !c.cleared {
@@ -215,7 +233,7 @@ func (n *node) checkIncrement(f field, writeOnly bool) error {
 
 // increment makes p, a part of the edit being drafted, take up its origin's series in the open generation, or begin one (R22).
 func (d *draft) increment(p *part) {
-	p.kind, p.sum = kindSum, sum{first: d.Dot, last: d.Dot, amount: p.amount}
+	p.kind, p.sum = kindSum, sum{first: d.Dot, last: d.Dot, amount: amount{low: p.amount}}
 	c := d.doc.counterAt(p.path)
 	if c == nil {
 		return
@@ -226,10 +244,13 @@ func (d *draft) increment(p *part) {
 		if own.first.Origin != d.Dot.Origin || own.generation != c.open {
 			continue
 		}
-		if total := own.amount + p.amount; (total < own.amount) == (p.amount < 0) && !d.Loss.ends(own) {
+		if total := own.amount.plus(p.amount); (total.wraps == 0 || d.Wraps) && !d.Loss.ends(own) {
 			p.sum.first, p.sum.amount, p.sum.began = own.first, total, own.began
 			d.inherited[p.path] = !d.seen.sums.covers(p.path, own) && (e.live() || e.offset != nil && !d.seen.dots[e.offset.of.Dot])
-			d.continued = appendContinued(d.continued, p.path, own)
+			if d.continued = appendContinued(d.continued, p.path, own); d.WriteOnly {
+				d.padding.value += sumBytesMax - p.sum.bytes()
+				d.padding.sums += sumBytesMax - own.bytes()
+			}
 			for _, held := range e.parts {
 				d.spent[held] = held.kind == kindSum
 				d.needed[held.of] = true

@@ -161,6 +161,28 @@ func TestMergedSumsNeverWrap(t *testing.T) {
 	york.shows(`{"n":-9223372036854775807}`)
 }
 
+func TestARunningSumPasses64BitsOnlyWhereItsFormatLetsIt(t *testing.T) {
+	most, least := fmt.Sprintf(`{"n":{"$inc":%d}}`, math.MaxInt64), fmt.Sprintf(`{"n":{"$inc":%d}}`, math.MinInt64)
+	for _, wraps := range []bool{false, true} {
+		york, leeds := newDepot(t, 1), newDepot(t, 2)
+		york.wraps = wraps
+		for _, step := range []struct{ patch, want string }{{most, "9223372036854775807"}, {least, "-9223372036854775808"}} {
+			for range 5 { // Leeds sets the counter to 0, and York's sum goes on
+				york.write(step.patch, nil)
+				york.shows(`{"n":` + step.want + `}`)
+				leeds.take(york)
+				leeds.write(`{"n":0}`, leeds.read())
+				york.take(leeds)
+				york.shows(`{"n":0}`)
+			}
+			york.write(`{"n":{"$inc":0}}`, nil)
+			if versions := len(york.Records[key].Versions); (versions <= 3) != wraps {
+				t.Errorf("with wraps=%v, the counter has %d versions", wraps, versions)
+			}
+		}
+	}
+}
+
 func TestEqualValuesAreNoConflictHoweverTheyAreSpelled(t *testing.T) {
 	york, leeds := newDepot(t, 1), newDepot(t, 2)
 	york.write(`{"name":"é","list":[{"a":1,"b":2}]}`, nil)

@@ -20,6 +20,8 @@ type Write struct {
 	Blind bool
 	// WriteOnly says that the writer has no right to read, so that no refusal may depend on a count.
 	WriteOnly bool
+	// Wraps says that a running sum may pass 64 bits, which format 1 cannot store. There it ends, and another begins.
+	Wraps bool
 
 	Dot   causal.Dot // that the edit will have
 	Cover causal.Cover
@@ -44,6 +46,8 @@ type draft struct {
 	continued []byte
 	// inherited says of each counter that the edit adds to whether its sum includes increments that the context had not seen.
 	inherited map[string]bool
+	// padding is what the edit's running sums lack of their longest. It counts towards the limits of a writer who may not know how long they are.
+	padding struct{ value, sums int }
 	// sequels are those of [Drafted].
 	sequels [][]byte
 	// foreign has the versions that the context saw of another branch than is held here. Context leaves them out.
@@ -86,6 +90,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	mine := dr.version(text, fields)
 	drafted.edit, drafted.written, err = dr.edit(mine)
 	drafted.Sequels = dr.sequels
+	drafted.padding = dr.padding.value + dr.padding.sums
 	drafted.keepCounters(mine)
 	return drafted, err
 }
@@ -172,7 +177,7 @@ func (d *draft) thinMarkers(path string) {
 }
 
 func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
-	before, memory, contested := d.doc.size(), d.doc.memory, d.doc.Conflicted()
+	before, memory, contested := d.doc.size(d.WriteOnly), d.doc.memory, d.doc.Conflicted()
 	kept := map[causal.Dot]bool{}
 	replaces, err := d.cutAbsent(d.cutHeld(kept), kept)
 	if err != nil {
@@ -181,12 +186,12 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	slices.SortFunc(replaces, func(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) })
 	d.doc.add(mine)
 	d.doc.nodes[""].settle()
-	switch after := d.doc.size(); {
+	switch after, length := d.doc.size(d.WriteOnly), len(mine.Value)+d.padding.value; {
 	case after.fields > max(before.fields, FieldsMax):
 		err = fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
-	case len(mine.Value) > BytesMax && len(d.seen.sums) > 0 && len(d.Patch) < BytesMax/2:
+	case length > BytesMax && len(d.seen.sums) > 0 && len(d.Patch) < BytesMax/2:
 		err = fmt.Errorf("%w: the patch replaces too many running sums; set fewer counters at once, or %s", ErrTooLarge, moveIt)
-	case after.bytes > max(before.bytes, BytesMax) || len(mine.Value) > BytesMax:
+	case after.bytes > max(before.bytes, BytesMax) || length > BytesMax:
 		err = fmt.Errorf("%w: a document may have at most %d bytes", ErrTooLarge, BytesMax)
 	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
 		err = fmt.Errorf("%w: the document is kept as too many patches; %s", ErrTooLarge, d.doc.cure())

@@ -20,6 +20,7 @@ type Drafted struct {
 	parts     int
 	counters  map[int]part // the parts of its counters, by their numbers
 	textBytes int
+	padding   int
 	inherited map[string]bool
 }
 
@@ -42,7 +43,7 @@ func (d Drafted) Counts() bool { return len(d.counters) > 0 }
 // Size returns about how many bytes the edit and its answer take. They spell out whole
 // paths, and so can be a hundred times as long as the patch.
 func (d Drafted) Size() int {
-	size := len(d.edit.Value) + len(d.edit.Sums)
+	size := len(d.edit.Value) + len(d.edit.Sums) + d.padding
 	for _, value := range d.Sequels {
 		size += len(value)
 	}

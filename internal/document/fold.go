@@ -49,7 +49,7 @@ func (c *counter) next() fold {
 		if s.generation != f.before && !e.late {
 			continue
 		}
-		total.Add(total, big.NewInt(s.amount))
+		total.Add(total, s.amount.big())
 		f.steps, f.check, f.began = f.steps+s.steps(), f.check+uint32(xxhash.Sum64(s.last.Append(nil))), max(f.began, s.began)
 		if branch := e.late && c.folded.spans(s); branch && f.lateBefore <= c.replaced.before {
 			f.lateFrom, f.lateBefore = s.generation, f.before+1
@@ -170,7 +170,7 @@ func (c *counter) addFolded() {
 	left.Sub(left, c.replaced.total())
 	for _, e := range c.entries {
 		if e.offset != nil && !e.late && !c.replaced.spans(e.whole()) && e.generation() < c.folded.before {
-			left.Sub(left, big.NewInt(e.offset.sum.amount))
+			left.Sub(left, e.offset.sum.amount.big())
 			steps -= e.offset.sum.steps()
 		}
 	}

@@ -114,10 +114,14 @@ func (v *version) source() causal.Version {
 	return causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Author: v.Author}
 }
 
+// memory leaves the stored form of running sums to partBytes, so that it does not depend on their amounts.
 func (v *version) memory() int {
 	memory := len(v.Value)
 	for i := range v.parts {
-		memory += partBytes + len(v.parts[i].path)
+		p := &v.parts[i]
+		if memory += partBytes + len(p.path); p.sum.steps() > 1 {
+			memory -= p.sum.bytes()
+		}
 	}
 	return memory
 }
@@ -228,12 +232,20 @@ func (n *node) conflicted() bool { return len(n.values) > 1 || len(n.values) > 0
 // A size is what the limits of a document count.
 type size struct{ fields, bytes int }
 
-func (d *Document) size() (s size) {
+// countBytes is the length of the longest 64-bit count.
+const countBytes = len("-9223372036854775808")
+
+// size takes every count to be of one length if hidden is set, so that no refusal shows how many digits it has.
+func (d *Document) size(hidden bool) (s size) {
 	for _, n := range d.nodes {
 		if n.present() && n.path != "" {
 			s.fields, s.bytes = s.fields+1, s.bytes+len(n.path)-len(parent(n.path))
 			for _, v := range n.values {
-				s.bytes += len(v.JSON)
+				if hidden && v.counted {
+					s.bytes += countBytes
+				} else {
+					s.bytes += len(v.JSON)
+				}
 			}
 		}
 	}

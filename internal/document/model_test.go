@@ -21,13 +21,14 @@ type fataler interface{ Fatalf(string, ...any) }
 // A depot holds one document, whose values are stored as they are.
 type depot struct {
 	*causaltest.Depot
-	t    fataler
-	now  int64 // by its own clock, which may be wrong
-	loss *document.Loss
+	t     fataler
+	now   int64 // by its own clock, which may be wrong
+	loss  *document.Loss
+	wraps bool // as in format 2
 }
 
 func newDepot(t fataler, member causal.MemberID) *depot {
-	return &depot{causaltest.NewDepot(member), t, 0, nil}
+	return &depot{causaltest.NewDepot(member), t, 0, nil, false}
 }
 
 func (d *depot) merge() *document.Document {
@@ -45,7 +46,7 @@ func (d *depot) read() causal.Context {
 
 // try makes a patch, or a delete if that is empty.
 func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written causal.Context, err error) {
-	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024, Loss: d.loss}
+	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024, Loss: d.loss, Wraps: d.wraps}
 	if patch != "" {
 		if w.Patch, err = document.CheckPatch([]byte(patch)); err != nil {
 			return b, nil, err

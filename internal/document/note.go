@@ -45,7 +45,7 @@ func ownNote(parts []part, inherited map[string]bool) string {
 	parts = slices.Clone(parts)
 	for i := range parts {
 		if inherited[parts[i].path] {
-			parts[i].sum.amount = 0
+			parts[i].sum.amount = amount{}
 		}
 	}
 	note := noteOf(parts, func(p *part) bool { return !inherited[p.path] })

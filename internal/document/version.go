@@ -68,7 +68,7 @@ func parseVersion(v causal.Version) (*version, error) {
 	for _, f := range parser.fields {
 		p := part{field: f, of: parsed}
 		if f.kind == kindIncrement {
-			p.kind, p.sum = kindSum, sum{first: v.Dot, last: v.Dot, amount: f.amount, began: second(v.Time)}
+			p.kind, p.sum = kindSum, sum{first: v.Dot, last: v.Dot, amount: amount{low: f.amount}, began: second(v.Time)}
 		}
 		if f.isPart() {
 			parsed.parts = append(parsed.parts, p)
@@ -194,18 +194,35 @@ func validPath(path string) bool {
 	return strings.HasPrefix(path, "/") && len(path) <= PathBytesMax && strings.Count(path, "/") <= DepthMax
 }
 
+const (
+	// wrapped is added to the stored beginning of a sum whose wraps follow.
+	wrapped = 1 << 32
+	// sumBytesMax is the most that sum.append writes.
+	sumBytesMax = 5 * binary.MaxVarintLen64
+)
+
 // append leaves out the last dot, which readSum is given.
 func (s sum) append(b []byte) []byte {
-	b = codec.AppendInt(codec.AppendUint(b, s.last.Counter-s.first.Counter), s.amount)
-	return codec.AppendUint(codec.AppendUint(b, s.generation), s.began)
+	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, s.last.Counter-s.first.Counter), s.amount.low), s.generation)
+	if s.amount.wraps != 0 {
+		return codec.AppendInt(codec.AppendUint(b, wrapped|uint64(s.began)), s.amount.wraps)
+	}
+	return codec.AppendUint(b, s.began)
 }
+
+func (s sum) bytes() int { return len(s.append(make([]byte, 0, sumBytesMax))) }
 
 func readSum(r *codec.Reader, last causal.Dot) sum {
 	back := r.Uint()
 	if back >= last.Counter {
 		r.Fail()
 	}
-	return sum{causal.Dot{Origin: last.Origin, Counter: last.Counter - back}, last, r.Int(), r.Uint(), uint32(r.Uint())}
+	s := sum{first: causal.Dot{Origin: last.Origin, Counter: last.Counter - back}, last: last, amount: amount{low: r.Int()}, generation: r.Uint()}
+	began := r.Uint()
+	if s.began = uint32(began); began&wrapped != 0 {
+		s.amount.wraps = r.Int()
+	}
+	return s
 }
 
 func readFold(r *codec.Reader) *fold {

@@ -11,6 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
@@ -188,7 +189,8 @@ type preparedPatch struct {
 func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover, foreign func(causal.Marked) bool) *preparedPatch {
 	p := &preparedPatch{origin: origin}
 	p.Drafted, p.refusal = doc.Prepare(document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Dot: causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
+		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Wraps: d.r.opts.Format == nil || d.r.opts.Format() >= format.Second,
+		Dot:   causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
 		Cover: cover, Forks: d.r.branches.Forks(), Foreign: foreign, ValuesMax: d.r.opts.MaxSiblings, Loss: d.r.damage.lossOver(op.Key),
 	})
 	return p

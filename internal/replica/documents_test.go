@@ -12,6 +12,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/format"
 )
 
 func (d *depot) patch(patch string, ctx causal.Context) causal.Context {
@@ -154,6 +155,20 @@ func TestAPatchIsAnsweredThoughItsRecordBecameWideAfterARead(t *testing.T) {
 }
 
 // The offsets spell out whole paths, and so take more than one value may.
+// Release 1.0 would read only the low 64 bits of a running sum.
+func TestARunningSumThatWouldPass64BitsEndsOnlyInFormat1(t *testing.T) {
+	for inUse, sums := range map[int]int{format.First: 3, format.Second: 1} {
+		d := newDepot(t, 1, func(o *Options) { o.Format = func() int { return inUse } })
+		for range 3 {
+			d.write(Op{Key: worldDocument, Value: []byte(`{"n":{"$inc":9223372036854775807}}`), WriteOnly: true})
+		}
+		d = d.crash()
+		if d.wantDocument(`{"n":27670116110564327421}`); len(d.get(worldDocument).Context) != sums {
+			t.Errorf("in format %d it has %d sums", inUse, len(d.get(worldDocument).Context))
+		}
+	}
+}
+
 func TestADeleteReplacesThousandsOfCountersUnderALongPath(t *testing.T) {
 	d, peer := newDepot(t, 1), newDepot(t, 2)
 	peer.write(Op{Key: worldDocument, Value: sprawl(0, 4000, `{"$inc":7}`)})

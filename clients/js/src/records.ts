@@ -39,6 +39,8 @@ export interface Document {
   conflicts: Conflict[];
   /** Concurrent patches have made it too large to read at once, and some of them are left out. */
   partial: boolean;
+  /** It holds a number of 2^53 or more, such as a large count, which JavaScript may have rounded. */
+  rounded: boolean;
   etag?: string;
 }
 

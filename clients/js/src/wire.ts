@@ -44,7 +44,12 @@ export function parseItem({ key, context, siblings, partial = false }: any): Ite
 }
 
 export function parseDocument({ key, context, doc, conflicts, partial = false }: any): Document {
-  return { key, context, doc: doc ?? null, conflicts: conflicts ?? [], partial };
+  return { key, context, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded: holdsUnsafe(doc) || holdsUnsafe(conflicts) };
+}
+
+function holdsUnsafe(value: unknown): boolean {
+  if (typeof value === "number") return Math.abs(value) > Number.MAX_SAFE_INTEGER;
+  return typeof value === "object" && value !== null && Object.values(value).some(holdsUnsafe);
 }
 
 /** Groups the lines of a stream of server-sent events. */
