@@ -31,6 +31,8 @@ type Status struct {
 	Conflicts           int64   `json:"conflicts"`
 	ConflictsLagSeconds float64 `json:"conflicts_lag_seconds"`
 
+	SiblingLimits SiblingLimits `json:"sibling_limits"` // zero from release 1.0
+
 	LogBytes       int64 `json:"log_bytes"`
 	StoreBytes     int64 `json:"store_bytes"`
 	UnflushedBytes int64 `json:"unflushed_bytes"` // of changes that are in the log, and not yet in the store's files
@@ -103,4 +105,10 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 	err := json.Unmarshal(status.Document, &status)
 	return status, err
+}
+
+// SiblingLimits are how many siblings, and bytes of them, a member lets its own clients give one key.
+type SiblingLimits struct {
+	Count int64 `json:"count"`
+	Bytes int64 `json:"bytes"`
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Concurrent patches may pass limits that writes at one member may not.
 
-**Fix.** Export refuses each such document by name. Import goes on past any line that the member has no room for, and names it at the end. That covers older files, and keys with more siblings than the importing member is set to allow, which export cannot know.
+**Fix.** Export refuses each such document by name. Import goes on past any line that the member has no room for, and names it at the end. That covers older files, and keys with more siblings than the importing member is set to allow ([Clients6](bug-clients6-more-siblings-than-import-takes.md)).
 
 **Tests.** `TestExportRefusesByNameWhatAnImportCouldNotWrite` and `TestAnImportGoesOnPastLinesThatThereIsNoRoomFor`.
 

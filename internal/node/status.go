@@ -16,6 +16,12 @@ import (
 	"depotledger.example/depot/internal/roster"
 )
 
+// SiblingLimits are how many siblings, and bytes of them, this member lets its own clients give one key.
+type SiblingLimits struct {
+	Count int   `json:"count"`
+	Bytes int64 `json:"bytes"`
+}
+
 // Status is a node's account of itself. Counts are since this start.
 type Status struct {
 	Name          string       `json:"name"`
@@ -48,8 +54,9 @@ type Status struct {
 	UnflushedBytes      int64    `json:"unflushed_bytes"`
 	DiskFreeBytes       uint64   `json:"disk_free_bytes"`
 
-	Conflicts           int64   `json:"conflicts"`
-	ConflictsLagSeconds float64 `json:"conflicts_lag_seconds"`
+	Conflicts           int64         `json:"conflicts"`
+	ConflictsLagSeconds float64       `json:"conflicts_lag_seconds"`
+	SiblingLimits       SiblingLimits `json:"sibling_limits"`
 
 	FullResyncs uint64               `json:"full_resyncs"`
 	Forks       int                  `json:"forks"` // ever mended in the cluster (R15)
@@ -107,6 +114,7 @@ func (n *Node) Status() Status {
 		LogBytes: r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
 
 		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
+		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},
 
 		FullResyncs: c.FullResyncs.Load(), Forks: len(r.Branches().Forks()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),

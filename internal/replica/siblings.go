@@ -12,6 +12,9 @@ const (
 	siblingBytesMin    = 8 << 20
 )
 
+// SiblingBytesMax returns that share of a memory budget.
+func SiblingBytesMax(memory int64) int64 { return max(memory/siblingMemoryShare, siblingBytesMin) }
+
 // An amount is some siblings, and the bytes in their values.
 type amount struct{ siblings, bytes int64 }
 
@@ -50,7 +53,7 @@ func (w *writer) overfills(e causal.Edit, kept, replaced share) bool {
 	if kept.all.siblings == 0 {
 		return false
 	}
-	limit := amount{int64(w.r.opts.MaxSiblings), max(w.r.opts.Memory/siblingMemoryShare, siblingBytesMin)}
+	limit := amount{int64(w.r.opts.MaxSiblings), SiblingBytesMax(w.r.opts.Memory)}
 	written := amount{1, int64(wide.Length(e.Value))}
 	all, own := kept.all.plus(written), kept.own.plus(written)
 	growth, ownGrowth := written.minus(replaced.all), written.minus(replaced.own)

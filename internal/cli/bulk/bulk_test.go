@@ -10,12 +10,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/bugtest"
 )
 
 var parallel = Options{Parallel: 4}
@@ -250,18 +250,42 @@ func TestExportRefusesByNameWhatAnImportCouldNotWrite(t *testing.T) {
 }
 
 // No one member can be made to hold more siblings than it allows, so its scan is stood in for.
+// No one member can be made to hold siblings past its limits, so its scans are stood in for.
 func TestEverySiblingThatExportWritesCanBeImported(t *testing.T) {
-	bugtest.ExpectFailure(t, "Clients6", `line 17, of crowded`, func(t *testing.T) {
-		m := member{API: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != "/v1/kv" {
-				io.WriteString(w, `{"items":[]}`)
-				return
+	list := func(n int, each func(i int) string) string {
+		values := make([]string, n)
+		for i := range values {
+			values[i] = `{"value":` + each(i) + `}`
+		}
+		return "[" + strings.Join(values, ",") + "]"
+	}
+	siblings := func(n, bytes int) string {
+		return `"siblings":` + list(n, func(int) string { return `"` + strings.Repeat("v", bytes) + `"` })
+	}
+	conflict := func(n int) string {
+		return `"doc":{},"conflicts":[{"path":"/a","values":` + list(n, strconv.Itoa) + `}]`
+	}
+	for _, c := range []struct {
+		scan, record string
+		fits         bool
+	}{
+		{"/v1/kv", siblings(16, 1), true}, {"/v1/kv", siblings(17, 1), false},
+		{"/v1/kv", siblings(8, 1<<20), true}, {"/v1/kv", siblings(9, 1<<20), false},
+		{"/v1/docs", conflict(16), true}, {"/v1/docs", conflict(17), false},
+	} {
+		real := startMember(t)
+		source := member{token: real.token, API: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == c.scan {
+				io.WriteString(w, `{"items":[{"key":"crowded",`+c.record+`}]}`)
+			} else {
+				real.API.ServeHTTP(w, r)
 			}
-			io.WriteString(w, `{"items":[{"key":"crowded","siblings":[`+strings.Repeat(`{"value":"v"},`, 16)+`{"value":"v"}]}]}`)
 		})}
 		var out strings.Builder
-		if _, err := Export(t.Context(), m.client(t), "", &out); err == nil || !strings.Contains(err.Error(), "crowded") {
-			mustImport(t, startMember(t).client(t), strings.Fields(out.String()), parallel, Tally{Imported: 17})
+		_, exportErr := Export(t.Context(), source.client(t), "", &out)
+		_, importErr := Import(t.Context(), real.client(t), file(strings.Fields(out.String())), parallel)
+		if named := exportErr != nil && strings.Contains(exportErr.Error(), "crowded"); named == c.fits || (importErr == nil) != c.fits {
+			t.Errorf("of %.60s…, %d bytes long, export says %v and import %v", c.record, len(c.record), exportErr, importErr)
 		}
-	})
+	}
 }

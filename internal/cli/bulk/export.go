@@ -7,6 +7,7 @@ package bulk
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ const (
 
 // Export writes every value under prefix to w, then every document, and returns how many lines that took.
 // It leaves out each document that an import would not bring back, and ends with an error that names it.
+// That also names each conflict that is past the member's limits, but those are written, since another member may have room.
 func Export(ctx context.Context, depot *client.Client, prefix string, w io.Writer) (values int64, err error) {
 	type line struct {
 		Key string `json:"key"`
@@ -30,9 +32,10 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 	buffered := bufio.NewWriterSize(w, bufferBytes)
 	encoder := json.NewEncoder(buffered)
 	encoder.SetEscapeHTML(false)
+	crowds := newCrowds(ctx, depot)
 	for v, err := range depot.ScanValues(ctx, client.Query{Prefix: prefix, PageSize: exportPage}) {
 		if err == nil {
-			err = encoder.Encode(line{v.Key, client.NewJSONValue(v.Sibling.Value)})
+			err = cmp.Or(encoder.Encode(line{v.Key, client.NewJSONValue(v.Sibling.Value)}), crowds.addValue(v.Key, v.Sibling.Value))
 		}
 		if err != nil {
 			return values, err
@@ -42,7 +45,7 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 	var refused omissions
 	for doc, err := range depot.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: exportPage}) {
 		if err == nil {
-			err = exportDocument(encoder, doc, &values)
+			err = cmp.Or(crowds.addDocument(doc), exportDocument(encoder, doc, &values))
 		}
 		if errors.As(err, new(unfit)) {
 			refused.add(err)
@@ -50,5 +53,5 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 			return values, err
 		}
 	}
-	return values, errors.Join(buffered.Flush(), refused.err("documents"))
+	return values, errors.Join(buffered.Flush(), refused.err("documents"), crowds.err())
 }
