@@ -10,6 +10,12 @@
 
 The growth remains. Folding bounded it, and [gave wrong totals](undo-folding.md). Dropping the offset of an ended run would count its whole sum again if its backup came back. Packing offsets in every read would put the limit off a few times, but a run could no longer go on from its offset, so each stocktake would add a sum.
 
+**A second attempt** looked for a way without folds, and found none.
+
+- *No limit on increments.* That passes the test, and only moves the wall. Each increment merges the whole record, which took 40 ms at 20,000 sums, 150 ms at 56,000 and 290 ms at 120,000. Near 130,000 reads become partial, so the count is no longer whole. The limit is half of that to leave room for other depots' sums.
+- *A bounded record* cannot be exact while a sum is only a total. If a run had added a, and its backup brings a later sum s, the count must change by s − a. That may be asked of any run, so the record must hold every run's a.
+- *A sum that lists its last steps* would let the late sum supply a, so that a retired origin could be folded exactly. But an origin is retired at whichever edit had left its disk, so each sum would have to list all its steps that are not stable: without bound while one depot is away. Sets with older contexts and accepted losses would still need a.
+
 | running sums in one document | what happens | one counter of 600 depots that restart monthly | weekly |
 | --- | --- | --- | --- |
 | about 37,000 in one patch | that set is refused; a delete is not | 5 years | 14 months |
