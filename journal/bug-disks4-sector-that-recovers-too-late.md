@@ -1,17 +1,23 @@
 # Disks4: a sector that recovers too late is not taken back
 
-2027-01-05. Open.
+2027-01-05. Open. It is fixed but for a rename, and a state delta that no peer can repeat.
 
-**How it shows.** One sector stays unreadable while the rest of the disk works, and later recovers. Its hole does not end by itself if by then its table has been compacted, a branch has been renamed, a state delta has been installed on it,
-or the log has been replayed into it, which a member does after 60 rounds in which no peer has a good copy. A peer repairs it as usual. Where no peer can, the loss must be accepted.
-After a replay or a state delta the block is among the remnants again, so the acceptance keeps most of it. After a compaction or a rename it is only in the file that is kept.
+**How it shows.** One sector stays unreadable while the rest of the disk works, and later recovers. Its hole did not end by itself if by then its table had been compacted, a branch had been renamed, a state delta had been installed on it,
+or the log had been replayed into it, which a member does after 60 rounds in which no peer has a good copy. A peer repairs it as usual. Where no peer can, the loss must be accepted.
 
 **Cause.** A table's place among the others says which of its changes are the later. Once it has left the tree, or its keys have been rewritten, that place is gone.
 
-**What was fixed.** A table whose end could not be read at a start left the tree at once, with all its keys. It now keeps its place, in memory and in the manifest, for as long as a hole awaits it, and is opened again each round.
-`TestATableWhoseEndCouldNotBeReadAtAStartComesBack` and `TestTablesThatCanBeOpenedAgainTakeTheirOldPlaces` show that.
+**What was fixed.**
 
-**What is left.** A replay writes a record whole, from the remnants, which hides what the block has of that key. It could write changes, but would then put back a version that a state delta has removed, unless every hole had a survey. That was not built.
-A compaction cannot be put off for ever, since the store would stall.
+| what took its place | now | test |
+| --- | --- | --- |
+| a start that could not read the table's end | the table keeps its place, in the manifest too, and is opened again each round | `TestATableWhoseEndCouldNotBeReadAtAStartComesBack`, `TestTablesThatCanBeOpenedAgainTakeTheirOldPlaces` |
+| a replay of the log | in format 2 the edits are set aside in the store, and applied only if the loss is accepted. Applied at once, they could put back a version whose removal is in that block | `TestASectorThatRecoversLateEndsItsHole`, `TestAnAcceptedLossKeepsTheEditsThatTheLogHadOfAnUnreadableSector` |
+| a compaction | only the tables above it are merged, however much is written, and nothing is compacted at rest | `TestASectorThatRecoversEndsItsHoleHoweverMuchHasBeenWrittenMeanwhile` |
+| a state delta with the hole in it | the copies are [pieced together](bug-holes4-late-good-copy.md) | `TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere` |
 
-**Test.** `TestASectorThatRecoversLateEndsItsHole`, which is expected to fail.
+**What it costs.** While a block is awaited, its partition gives back no space from the tables under it. The exception is a table there whose own end is damaged: that must be rewritten before a restart loses all of it, and the block then goes.
+
+**What is left.** A state delta removes only the versions that it finds, so it leaves a hole over what it could not read, which needs a peer that has its edits. If none has, the block is among the remnants again, and the acceptance keeps it.
+A cure would keep all that the delta sent of those keys. A rename cannot rename what it cannot read, so it [gives the block up](bug-disks6-block-that-comes-back-after-a-rename.md), which is then only in the file that is kept.
+To wait for the sector would stop the member. `TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole` and `TestASectorThatRecoversAfterARenameEndsItsHole` are expected to fail.

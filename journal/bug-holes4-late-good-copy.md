@@ -1,13 +1,18 @@
 # Holes4: A hole that has spread takes in the only good copy too
 
-2027-01-05. Open.
+2027-01-05. Open. It is fixed, unless edits are recovered or renamed while the hole lasts.
 
 **How it shows.** A hub loses a block of a depot's edits while that depot is away, and the others [take its hole](bug-s8-a-hole-holds-back-edits.md). The depot returns to a gap that no log has, so it takes the hole too, and refuses keys that it had in good order.
 If the hub can backdate its repair, all ends by itself. If its disk has been replaced, every member says `no_good_copy` until the operator accepts a loss. That was tried, and lost no record, but it needs an answer from every member.
 
 **The cause.** It came with the rule that holes travel. A repair needs copies whose clocks together cover the asker's. A member that has taken a hole counts only for what it had before, so no copy counts for the edits made since.
 
-**Why it is open.** Each member can vouch for what it had before and for what came after its survey, so the remnants may between them be whole. A repair would have to prove that, origin by origin, and then join them as an acceptance does. That has not been built.
-The rule stays, since the old bug was worse: it held back all of a member's edits, or all that crossed a hub, and lost them if that disk died. This one only refuses keys.
+**The fix.** Each member knows in full the edits from before its hole, and those beyond its survey: it has their versions, and has kept their removals. A member that finds no good copy asks its neighbours for their remnants and holes, and adds its own.
+If, origin by origin, each edit is known in full to one of them, it joins them as an acceptance does, and no loss is declared. A state delta that is installed on any hole leaves its own edits unknown there, since it removes only what is held.
 
-`TestAGoodCopyThatComesBackLateEndsAHoleThatHasSpread` shows it.
+`TestAGoodCopyThatComesBackLateEndsAHoleThatHasSpread` and `TestAGoodCopyThatComesBackLateEndsTheHoleOfAHubThatHasCompacted` show it. `TestCopiesThatArePiecedTogetherAreGoodAndNoSurveyCostsAVersion` checks such repairs against a model.
+
+**What it costs.** It needs format 2. The late member still refuses the keys for some rounds. While there is no good copy, each member fetches one part of each damaged range from each neighbour every 16 rounds.
+
+**What is open.** A recovered or renamed edit can come under two dots, one in a hole and one after it, and the second then brings nothing. So the edits of such origins count only before a hole.
+If some arrive while the hole lasts, the loss must still be accepted, which keeps the good copy. `TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole` shows it.

@@ -9,7 +9,7 @@
 **Fix.** `disk.Insist` judges a failed read of a table, a log or a state file. If the disk reads nothing else either, or fails other reads now and then, the error is `ErrReadsFail`, which is not damage: the request gets a 503, and background work tries again.
 A block that fails while others are read is a hole, so that a peer repairs it at once. But the hole names the block, which is read again each round, and ends if it is sound.
 
-**What is left.** A sector that stays unreadable while the rest of the disk works, and recovers later, is not taken back if by then its table has been compacted, or a repair, a rename or a replay of the log has changed its keys. That is [Disks4](bug-disks4-sector-that-recovers-too-late.md).
+**What is left.** A sector that stays unreadable while the rest of the disk works, and recovers later, is not taken back if by then a rename, or a state delta that no peer can repeat, has changed its keys. That is [Disks4](bug-disks4-sector-that-recovers-too-late.md).
 
 **Tests.** `TestReadsThatFailForAMomentCostOnlyTheirRequests`, `TestADiskThatFailsSomeOfItsReadsAtRandomIsNotTakenToHaveLostAny`, `TestASectorThatCanBeReadAgainEndsItsHole`, `TestWritesGoOnOnceAMomentOfTroubleHasPassed`, `TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace`.
 

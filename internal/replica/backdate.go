@@ -24,7 +24,7 @@ func (p *Repair) Backdate(ctx context.Context) error {
 		return err
 	}
 	defer p.r.lock.Unlock()
-	if later := p.r.store.Later(p.Ask.Range, false); later != nil {
+	if later := p.r.store.Later(p.Ask.Range); later != nil {
 		p.back = &backdate{later, causal.Cover{Clock: later.Since, Copies: p.r.history.Copies, Retired: sweptOrigins{&p.r.origins}}, map[string]bool{}}
 		p.Ask.Clock = later.Since.Clone()
 		p.Ask.Clock.Join(later.Missed)

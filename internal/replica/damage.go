@@ -32,6 +32,7 @@ type Damage struct {
 
 	repair    *Repair // the one in progress; it needs the write lock
 	replay    logReplay
+	surveying signal.Mutex
 	withheld  withholding
 	reapplied uint64                     // edits that replay has put back; it needs the write lock
 	mended    atomic.Pointer[causal.Dot] // this origin's last edit before the latest repair
@@ -111,12 +112,18 @@ func (d *Damage) Save(ctx context.Context) error {
 
 // tend does the repairs that need no peer, until the replica stops.
 func (d *Damage) tend() {
+	swept := -1 // how many holes there were when their notes were last swept
 	for r := d.r; r.ctx.Err() == nil; {
 		changed := d.Changed()
 		if d.foundBy.Load() == nil {
 			d.foundBy.Store(new(r.Clock()))
 		}
 		err := errors.Join(d.recheck(), d.reread(), d.mendTables())
+		if holes := r.store.Holes().Records(); err == nil && len(holes) != swept {
+			if err = d.sweepNotes(false); err == nil {
+				swept = len(holes)
+			}
+		}
 		var again <-chan time.Time
 		if err != nil || len(d.Ranges()) > 0 {
 			again = time.After(r.opts.Round)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -126,7 +127,11 @@ func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head
 		holes = append(holes, store.Hole{Range: h.Range, Exact: exact, Conceded: hasHole(s.Conceded, h.Range), Survey: &store.Survey{Lost: offered}})
 	}
 	for _, h := range s.Unread {
-		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock, Survey: new(store.Survey)})
+		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock, Survey: &store.Survey{Before: exact}})
+	}
+	unnamed := slices.DeleteFunc(takenHoles(r.store), func(h store.Hole) bool { return hasHole(s.Holes, h.Range) })
+	for _, keys := range store.Union(unnamed) { // there too it has removed only what was held
+		holes = append(holes, store.Hole{Range: keys, Exact: exact, Missed: offered, Survey: new(store.Survey)})
 	}
 	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "retired"), progress, holes...)
 	r.reader.stop()

@@ -15,6 +15,9 @@ import (
 // A logReplay applies the log again to the records that this disk has lost, where no peer has
 // repaired them. That cannot end a hole, since the log may lack some of what was there. But it
 // puts among the remnants every write whose only good copy is in the log, before the log drops it.
+//
+// A version that is put back may have been removed, and only the lost block would say so. So where the disk may yet read
+// that block, the edits are only set aside, and the hole can still end by itself. Release 1.0 would not look for them there.
 type logReplay struct {
 	running signal.Mutex
 	found   atomic.Uint64 // Damage.Found as of the last, plus one
@@ -54,7 +57,7 @@ func (d *Damage) ReplayLog() error {
 			return err
 		}
 		// No removal may be left to come, or a version that has been put back would outlive it.
-		err, done = reapply(r, entries), len(entries) == 0 && cursor.Position() > r.log.Head()
+		err, done = reapply(r, entries, d.allKeepRemovals()), len(entries) == 0 && cursor.Position() > r.log.Head()
 		if r.lock.Unlock(); err != nil {
 			return err
 		}
@@ -64,6 +67,38 @@ func (d *Damage) ReplayLog() error {
 	}
 	l.found.Store(found)
 	return nil
+}
+
+// gatherRemnants is ReplayLog for when no block is waited for any longer.
+func (d *Damage) gatherRemnants() error {
+	if err := d.ReplayLog(); err != nil {
+		return err
+	}
+	return d.sweepNotes(true)
+}
+
+// sweepNotes drops what the store keeps for holes that have ended. With apply, it also applies the edits that have been set aside for the others.
+func (d *Damage) sweepNotes(apply bool) error {
+	r := d.r
+	if err := r.enter(); err != nil {
+		return err
+	}
+	defer r.leave()
+	if err := d.surveying.LockContext(r.ctx); err != nil {
+		return err
+	}
+	defer d.surveying.Unlock()
+	return store.NotesIn(r.store).Sweep(func(batch []byte) (done bool, err error) {
+		if !apply {
+			b, _ := causal.ParseBatch(batch)
+			holes := r.store.Holes()
+			return !slices.ContainsFunc(b.Edits, func(e causal.Edit) bool { return holes.Hold(e.Key) }), nil
+		} else if err := r.lock.Lock(r.ctx); err != nil {
+			return false, err
+		}
+		defer r.lock.Unlock()
+		return true, reapply(r, []wal.Entry{{Batch: batch}}, false)
+	}, d.commit)
 }
 
 // needsLog reports whether the log may have writes that the store has lost, and has not been given again.
@@ -80,7 +115,7 @@ func (d *Damage) replayBeforeVoid() error {
 	if err := records.Close(); err != nil {
 		return err
 	}
-	return d.ReplayLog()
+	return d.gatherRemnants()
 }
 
 // replayQuarantined does the same for the logs that were set aside, whose edits are the older. Such a log may stay
@@ -101,7 +136,7 @@ func replayQuarantined(r *Replica, task *budget.Task) error {
 			if !r.history.Delivered(b.Last()) {
 				return nil
 			}
-			return reapply(r, []wal.Entry{{Batch: b.Append(nil)}})
+			return reapply(r, []wal.Entry{{Batch: b.Append(nil)}}, r.damage.allKeepRemovals())
 		})
 		if err != nil {
 			return err
@@ -115,42 +150,63 @@ func ownHoles(s *store.Store) []store.Hole {
 	return slices.DeleteFunc(s.Holes().Records(), func(h store.Hole) bool { return len(h.Exact) > 0 })
 }
 
-// reapply needs the write lock. A change may add a dot only once, so it rewrites
-// a narrow record whole, and removes the dot from a wide one first.
-func reapply(r *Replica, entries []wal.Entry) error {
-	holes, own := ownHoles(r.store), r.damage.ownWitness(r.store.Holes().Records())
+// takenHoles returns those that came with a state delta, and are its sender's.
+func takenHoles(s *store.Store) []store.Hole {
+	return slices.DeleteFunc(s.Holes().Damage().Records(), func(h store.Hole) bool { return len(h.Exact) == 0 })
+}
+
+// reapply needs the write lock. With wait, it only sets aside the edits whose blocks may yet be read.
+func reapply(r *Replica, entries []wal.Entry, wait bool) error {
+	holes, awaiting, own := ownHoles(r.store), r.store.Holes().Awaiting(), r.damage.ownWitness(r.store.Holes().Records())
 	for _, entry := range entries {
 		b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it marks an install
+		aside := false
 		for i, e := range b.Edits {
-			in := slices.IndexFunc(holes, func(h store.Hole) bool { return h.Holds(e.Key) })
-			if in < 0 {
-				continue
+			if wait && awaiting.Hold(e.Key) {
+				aside = true
+			} else if in := slices.IndexFunc(holes, func(h store.Hole) bool { return h.Holds(e.Key) }); in >= 0 {
+				r.store.Unlayer(holes[in].Range, nil)
+				if err := putBack(r, b, i, own); err != nil {
+					return err
+				}
 			}
-			r.store.Unlayer(holes[in].Range, nil)
-			var left store.Record
-			held := r.store.Remnants(e.Key)
-			if held.Valid() && held.Key() == e.Key {
-				left = held.Record()
-			}
-			left.Close()
-			if err := held.Close(); err != nil {
-				return err
-			}
-			writes, redo := r.store.NewBatch(), b.Redo(i)
-			keepRemovals(writes, &e)               // their versions may come later in the log
-			if own.vouches(e.Key, b.Original(i)) { // so it is there, or has been removed by what may be in no log
-				redo.Adds = nil
-			}
-			if whole, narrow := left.Narrow(); narrow {
-				writes.Put(e.Key, whole.After(redo))
-			} else if len(redo.Adds) > 0 {
-				writes.Change(e.Key, causal.Change{Removes: []causal.Dot{b.Original(i)}}.Then(redo))
-			} else {
-				writes.Change(e.Key, redo)
-			}
-			r.damage.reapplied++
+		}
+		if aside {
+			writes := r.store.NewBatch()
+			writes.SetAside(b.First, entry.Batch)
 			writes.Commit(0)
 		}
 	}
+	return nil
+}
+
+// putBack applies one edit again. A change may add a dot only once, so it removes the dot first.
+// It never writes a record whole, which would pass for one that has lost nothing.
+func putBack(r *Replica, b causal.Batch, i int, own witness) error {
+	e := &b.Edits[i]
+	var left store.Record
+	held := r.store.Remnants(e.Key)
+	if held.Valid() && held.Key() == e.Key {
+		left = held.Record()
+	}
+	left.Close()
+	if err := held.Close(); err != nil {
+		return err
+	}
+	writes, redo := r.store.NewBatch(), b.Redo(i)
+	keepRemovals(writes, e)                // their versions may come later in the log
+	if own.vouches(e.Key, b.Original(i)) { // so it is there, or has been removed by what may be in no log
+		redo.Adds = nil
+	}
+	if whole, narrow := left.Narrow(); narrow {
+		redo = whole.To(whole.After(redo))
+	} else if len(redo.Adds) > 0 {
+		redo = causal.Change{Removes: []causal.Dot{b.Original(i)}}.Then(redo)
+	}
+	if !redo.Empty() {
+		writes.Change(e.Key, redo)
+	}
+	r.damage.reapplied++
+	writes.Commit(0)
 	return nil
 }

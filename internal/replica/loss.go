@@ -21,9 +21,11 @@ import (
 // lossKey is the reserved key of those edits. Each loss is one sibling.
 const lossKey = roster.Prefix + "~loss"
 
-// Concede begins to accept the loss of some ranges. Every member must have its edits before any gives its remnants.
+// Concede begins to accept the loss of some ranges, and follows ReplayLog. Every member must have its edits before any gives its remnants.
 func (d *Damage) Concede(ctx context.Context, ranges ...store.Range) error {
-	if err := d.r.Dictionaries().restate(ctx); err != nil {
+	if err := d.sweepNotes(true); err != nil {
+		return err
+	} else if err := d.r.Dictionaries().restate(ctx); err != nil {
 		return err
 	}
 	var edits []causal.Edit

@@ -43,7 +43,7 @@ func Open(opts Options) (*Replica, error) {
 	r.documents = newDocuments(r)
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
-	r.damage.r, r.damage.replay.running = r, signal.NewMutex()
+	r.damage.r, r.damage.replay.running, r.damage.surveying = r, signal.NewMutex(), signal.NewMutex()
 	r.dictionaries.r, r.unsent.r = r, r
 	r.values.init(&r.dictionaries)
 	r.writer.jumps = jumpWatch{began: time.Now(), offset: r.writer.unseen()}
@@ -177,6 +177,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		Phase:            r.opts.Member.Phase(),
 		TrailEra:         r.opts.TrailEra,
 		BeforeCompaction: r.opts.BeforeCompaction,
+		Surveyed:         true,
 		MustExist:        r.opts.Used,
 		ReadOnly:         r.opts.ReadOnly,
 		NoCompaction:     r.opts.InMemory,

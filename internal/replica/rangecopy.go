@@ -1,12 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -27,7 +28,7 @@ type RangeAsk struct {
 	AfterPending string
 	// Remnants asks for what is left of damaged records too, since their loss has been accepted.
 	Remnants bool
-	// Holes asks for the holes among those too. Only format 2 has it.
+	// Holes asks for the holes too. Without Remnants it asks for what is left all the same, to be pieced together. Only format 2 has it.
 	Holes bool
 }
 
@@ -43,7 +44,7 @@ type RangeCopy struct {
 	Pending []causal.Pending
 	// MorePending says that the range is of one key, whose pending removals go on. Its record comes with the last of them.
 	MorePending bool
-	// Holes are all in the range, unless they were not asked for or are too many.
+	// Holes are all in the range, if they were asked for.
 	Holes []store.Hole
 }
 
@@ -55,14 +56,29 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 		return c, err
 	}
 	defer r.leave()
-	if ask.Remnants {
-		if err := d.ReplayLog(); err != nil {
+	for {
+		found := d.Found()
+		if ask.Remnants {
+			err = d.gatherRemnants()
+		} else if ask.Holes {
+			err = d.survey()
+		}
+		if err == nil {
+			c, err = d.copyPart(ctx, ask)
+		}
+		if err != nil || d.Found() == found || !ask.Remnants && !ask.Holes { // or some hole is new, and nothing is known of it yet
 			return c, err
 		}
 	}
+}
+
+func (d *Damage) copyPart(ctx context.Context, ask RangeAsk) (c RangeCopy, err error) {
+	r := d.r
 	// A sender's hole has cost this replica nothing up to some clock, and that may be all that is asked for.
-	suffices := func(exact causal.Clock) bool { return ask.Remnants || len(exact) > 0 && exact.CoversAll(ask.Clock) }
-	lenient := ask.Remnants
+	suffices := func(exact causal.Clock) bool {
+		return ask.Remnants || ask.Holes || len(exact) > 0 && exact.CoversAll(ask.Clock)
+	}
+	lenient := ask.Remnants || ask.Holes
 	for wanted := ask.Range; ; ask.Range = (store.Range{From: ask.To, To: wanted.To}) {
 		even := d.evenPart(ask.Range)
 		holes := r.store.Holes()
@@ -101,14 +117,21 @@ func (d *Damage) Copy(ctx context.Context, ask RangeAsk) (c RangeCopy, err error
 		return c, errors.Join(err, records.Close())
 	}
 
+	known := records.Holes()
+	if ask.Holes {
+		if err := c.fillHoles(known, store.NotesIn(r.store)); err != nil {
+			return c, errors.Join(err, records.Close())
+		}
+	}
 	c.fill(records, ask)
 	holes := records.Holes()
 	damaged := lenient && len(overlapping(holes, c.Range)) > 0
 	if damaged {
 		c.Exact = d.exactIn(c.Range, holes)
 	}
-	if met := overlapping(holes, c.Range); ask.Holes && len(codec.AppendList(nil, met, store.AppendHole)) <= RangeBytesMax {
-		c.Holes = met
+	if ask.Holes {
+		c.Holes = slices.DeleteFunc(c.Holes, func(h store.Hole) bool { return !c.Holds(max(h.From, c.From)) })
+		c.Holes = append(c.Holes, overlapping(holes[len(known):], c.Range)...)
 	}
 	if err := records.Close(); err != nil && !store.IsHole(err) {
 		return c, err
@@ -139,6 +162,29 @@ func (c *RangeCopy) fillPending(table store.PendingTable, ask RangeAsk) (err err
 	}
 	if c.To = c.Pending[len(c.Pending)-1].Key; c.To == c.From {
 		c.To, c.MorePending = keyAfter(c.From), true
+	}
+	return nil
+}
+
+// fillHoles takes the holes of c's range, with their lists of whole records, and ends that early if they are many.
+func (c *RangeCopy) fillHoles(holes store.Holes, notes store.HoleNotes) (err error) {
+	met, size := overlapping(holes, c.Range), 0
+	slices.SortStableFunc(met, func(a, b store.Hole) int { return strings.Compare(a.From, b.From) })
+	for _, h := range met {
+		if !c.Holds(max(h.From, c.From)) {
+			break
+		} else if size > RangeBytesMax && h.From > c.From {
+			c.To = h.From
+			break
+		}
+		if h.Survey != nil && h.Survey.ID != 0 {
+			var next string
+			if h.Survey.Whole, next, err = notes.Whole(h.Survey, c.Range, partBytesMax); err != nil {
+				return err
+			}
+			c.To = cmp.Or(next, c.To)
+		}
+		c.Holes, size = append(c.Holes, h), size+len(store.AppendHole(h, nil))
 	}
 	return nil
 }

@@ -32,13 +32,14 @@ func (t *trimmer) reclaim(rest *restState) {
 	}
 	logBytes := r.log.Size()
 	r.log.KeepAfter(r.feed.keepAfter(time.Now(), r.log.Head()))
-	if len(r.damage.Ranges()) == 0 { // or the log may have the only good copy of a write
+	sound := len(r.damage.Ranges()) == 0 // or the log may have the only good copy of a write, and a block may yet be read
+	if sound {
 		// A retiring origin cannot leave the clock while the log has its edits, however few.
 		worthFlush := logBytes >= r.store.Size()/256 || len(*r.origins.retiring.Load()) > 0
 		r.log.Trim(stable, resting && allStable && logBytes > 0 && worthFlush)
 	}
 
-	if churn := changes - rest.compacted; resting && allStable && churn >= max(changesMin, r.store.Entries()/4) {
+	if churn := changes - rest.compacted; resting && allStable && sound && churn >= max(changesMin, r.store.Entries()/4) {
 		rest.compacted = changes
 		if err := r.store.Compact(r.ctx); err != nil && !errors.Is(err, disk.ErrReadsFail) {
 			r.fail(err)

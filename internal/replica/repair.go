@@ -115,7 +115,7 @@ func (p *Repair) End() {
 // Add takes an answer to p.Ask. After an error the repair can only be ended.
 func (p *Repair) Add(c RangeCopy) error {
 	covered, any := p.Ask.Within(c.Range)
-	if !any || !c.Clock.CoversAll(p.Ask.Clock) || !c.Clock.CoversAll(c.Watermark) || !p.Ask.Remnants && !c.Exact.Clock.CoversAll(p.Ask.Clock) {
+	if !any || !c.Clock.CoversAll(p.Ask.Clock) || !c.Clock.CoversAll(c.Watermark) || !p.Ask.Remnants && len(c.Holes) == 0 && !c.Exact.Clock.CoversAll(p.Ask.Clock) {
 		return codec.ErrMalformed
 	} else if p.pooled != nil && !p.gainsBy(c) {
 		return nil
@@ -145,7 +145,7 @@ func (p *Repair) Add(c RangeCopy) error {
 	}
 	var peer []witness
 	if len(c.Holes) > 0 {
-		peer = []witness{{causal.Cover{Clock: c.Clock, Copies: c.Exact.Copies}, c.Holes, p.r.branches.Forks()}}
+		peer = []witness{p.r.damage.peerWitness(c)}
 	}
 	for key, record := range p.records {
 		joined := causal.Remnant{Record: record, Exact: p.exact}.Join(causal.Remnant{Record: sent[key], Exact: c.Exact})
@@ -283,8 +283,8 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 		left.Versions = slices.DeleteFunc(slices.Clone(left.Versions), func(v causal.Version) bool { return sent.Holds(v.Dot) })
 	}
 	record, pending := causal.Remnant{Record: left}.Join(causal.Remnant{Record: sent, Exact: p.exact}), slices.Values(p.pending)
-	if p.Ask.Remnants {
-		record = sift(key, sift(key, record, sent, p.witnesses...), left, p.r.damage.ownWitness(p.damaged))
+	if record = sift(key, record, sent, p.witnesses...); p.Ask.Remnants {
+		record = sift(key, record, left, p.r.damage.ownWitness(p.damaged))
 		pending = p.r.pending.within(store.Range{From: key, To: keyAfter(key)}) // the answers' are among them
 	}
 	if p.back != nil {

@@ -7,15 +7,13 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
 )
 
 // An accepted loss keeps each version that any member has left, so it must know of every removal that any member does (R14).
 // A record shows a removal only by what it lacks, and in a hole that proves nothing. So there the removals are kept among
 // the pending ones until the hole ends, and each hole has a survey of what it may have lost. Anything else that is missing was removed.
-
-// wholeKeysMax bounds a survey, which is written with every flush.
-const wholeKeysMax = 1024
 
 // allKeepRemovals reports whether every member does this, which release 1.0 did not.
 func (d *Damage) allKeepRemovals() bool {
@@ -69,71 +67,116 @@ func (p *pendingRemovals) reviewKept() error {
 	return p.review()
 }
 
-// survey notes what the tables above this disk's damage still say, before a compaction or the log is applied to them.
-func (d *Damage) survey() error {
+// survey notes what the tables around this disk's damage still say. Compactions wait for that.
+func (d *Damage) survey() (err error) {
+	if err := d.surveying.LockContext(d.r.ctx); err != nil {
+		return err
+	}
+	defer d.surveying.Unlock()
+	for err == nil || errors.Is(err, lsm.ErrMoreDamage) {
+		holes := d.r.store.Holes().Unsurveyed()
+		if len(holes) == 0 {
+			return nil
+		}
+		err = d.surveyHoles(holes)
+	}
+	return err
+}
+
+func (d *Damage) surveyHoles(holes store.Holes) (err error) {
 	r := d.r
-	holes := r.store.Holes().Unsurveyed()
-	surveys, removals := map[int]store.Survey{}, 0
-	for i, h := range holes.Records() {
-		if later := r.store.Later(h.Range, true); later != nil {
-			survey, kept, err := d.surveyHole(h.Range, later)
-			if later.Close(); err != nil {
-				return err
-			}
-			surveys[i], removals = survey, removals+kept
+	if err := r.lock.Barrier(r.ctx); err != nil { // every later edit keeps its own removals
+		return err
+	}
+	surveys, s := make([]store.Survey, len(holes)), surveyor{r: r}
+	for i, h := range holes {
+		if surveys[i], err = s.survey(store.Inquire(r.store, h)); err != nil {
+			return err
 		}
 	}
-	if len(surveys) == 0 {
-		return nil
-	} else if removals > 0 { // or a survey could be on the disk without them
+	if s.saved { // or a survey could be on the disk without them
 		if err := r.store.Flush(r.ctx); err != nil {
 			return err
 		}
 	}
+	return d.commit(func(b *store.Batch) {
+		for i, survey := range surveys {
+			b.Survey(holes[i], survey)
+		}
+	})
+}
+
+// commit fills a batch and commits it, under the write lock.
+func (d *Damage) commit(fill func(*store.Batch)) error {
+	r := d.r
 	if err := r.lock.Lock(r.ctx); err != nil {
 		return err
 	}
 	defer r.lock.Unlock()
 	b := r.store.NewBatch()
-	for i, survey := range surveys {
-		b.Survey(holes[i], survey)
-	}
+	fill(b)
 	b.Commit(0)
 	return nil
 }
 
-// surveyHole returns a hole's survey, and how many removals it has kept.
-func (d *Damage) surveyHole(keys store.Range, later *store.Later) (survey store.Survey, kept int, err error) {
-	r := d.r
-	var removals []causal.Pending
-	err = later.Each(keys, func(key string, c causal.Change, whole bool) {
-		if whole && len(survey.Whole) < wholeKeysMax {
-			survey.Whole = append(survey.Whole, key)
-		}
-		for _, dot := range removedBy(c) {
-			c.Cuts = append(c.Cuts, causal.Removal{Dot: dot})
-		}
-		for _, removal := range c.Cuts {
-			removals = append(removals, causal.Pending{Key: key, Removal: removal})
-		}
+// A surveyor saves what it finds, a batch at a time.
+type surveyor struct {
+	r        *Replica
+	id       uint64 // of the survey in hand
+	whole    []string
+	removals []causal.Pending
+	unkept   bool // some removal of that survey's
+	saved    bool // anything, of any
+}
+
+func (s *surveyor) survey(q *store.Inquiry) (survey store.Survey, err error) {
+	r := s.r
+	s.id, s.unkept = uint64(DrawOrigin(r.opts.Member)), false
+	err = q.Whole(func(key string) error {
+		s.whole, survey.ID = append(s.whole, key), s.id
+		return s.save(trimBatch)
 	})
-	if err != nil && !errors.Is(err, store.ErrUnlayered) { // a wide change is passed over, and what has been found is still true
-		return survey, 0, err
+	if err == nil {
+		err = q.Removals(func(p causal.Pending) error {
+			s.removals = append(s.removals, p)
+			return s.save(trimBatch)
+		})
 	}
-	if err := r.lock.Lock(r.ctx); err != nil {
-		return survey, 0, err
+	if err = errors.Join(err, s.save(1)); err != nil {
+		return survey, err
 	}
-	defer r.lock.Unlock()
-	b, holes := r.store.NewBatch(), r.store.Holes()
-	for _, removal := range removals {
-		if holes.Hold(removal.Key) && r.history.Covers(removal.Dot) && !r.branches.forks.Doubles(removal.Dot) { // it has no mark (R15)
-			b.Pend(removal)
-			kept++
+	if q.Lost == nil || s.unkept {
+		q.Lost = r.Clock()
+	}
+	if survey.Lost, err = r.origins.Whole(q.Lost); err == nil && q.Before != nil {
+		survey.Before, err = r.origins.Whole(q.Before)
+	}
+	if q.Outdated() {
+		survey.Before = nil
+	}
+	return survey, err
+}
+
+// save stores what has been found, if that is at least so much.
+func (s *surveyor) save(least int) error {
+	r := s.r
+	if len(s.whole)+len(s.removals) < least {
+		return nil
+	}
+	return r.damage.commit(func(b *store.Batch) {
+		for _, key := range s.whole {
+			b.NoteWhole(s.id, key)
 		}
-	}
-	b.Commit(0)
-	survey.Lost, err = r.origins.Whole(later.Since)
-	return survey, kept, err
+		holes := r.store.Holes()
+		for _, removal := range s.removals {
+			if r.branches.forks.Doubles(removal.Dot) { // it has no mark (R15)
+				s.unkept = true
+			} else if holes.Hold(removal.Key) && r.history.Covers(removal.Dot) {
+				b.Pend(removal)
+			}
+		}
+		s.whole, s.removals, s.saved = nil, nil, true
+	})
 }
 
 // A witness is what a member that has holes knows of the versions that it lacks.
@@ -141,26 +184,43 @@ type witness struct {
 	has   causal.Cover
 	holes []store.Hole // all among the keys in question
 	forks causal.Forks
+	whole func(s *store.Survey, key string) bool
 }
 
 // ownWitness needs the write lock, for as long as it is used.
 func (d *Damage) ownWitness(holes []store.Hole) witness {
-	return witness{d.r.history.Cover, holes, d.r.branches.Forks()}
+	return witness{d.r.history.Cover, holes, d.r.branches.Forks(), store.NotesIn(d.r.store).IsWhole}
+}
+
+// peerWitness goes by a copy that has come with its holes. Its sender has every origin that has left the clock here (R17).
+func (d *Damage) peerWitness(c RangeCopy) witness {
+	has := causal.Cover{Clock: c.Clock, Copies: c.Exact.Copies, Retired: sweptOrigins{&d.r.origins}}
+	return witness{has, c.Holes, d.r.branches.Forks(), func(s *store.Survey, key string) bool {
+		_, listed := slices.BinarySearch(s.Whole, key)
+		return listed
+	}}
 }
 
 // vouches reports whether the member would hold a version, had it not been removed.
 func (w witness) vouches(key string, dot causal.Dot) bool {
 	covers := func(c causal.Clock) bool { return causal.Cover{Clock: c, Copies: w.has.Copies}.Covers(dot) }
 	renamed := slices.ContainsFunc(w.forks, func(f causal.Fork) bool { return f.As == dot.Origin }) // perhaps since a survey
-	return w.has.Covers(dot) && !slices.ContainsFunc(w.holes, func(h store.Hole) bool {
-		if !h.Holds(key) || covers(h.Exact) {
+	var rewritten, older bool
+	for _, h := range w.holes {
+		switch s := h.Survey; {
+		case !h.Holds(key) || covers(h.Exact):
+		case s == nil:
 			return false
-		} else if h.Survey == nil {
-			return true
+		case !renamed && !covers(s.Lost):
+		case w.whole(s, key):
+			rewritten = true
+		case !renamed && !w.forks.Doubles(dot) && covers(s.Before):
+			older = true
+		default:
+			return false
 		}
-		_, whole := slices.BinarySearch(h.Survey.Whole, key)
-		return !whole && (renamed || covers(h.Survey.Lost))
-	})
+	}
+	return w.has.Covers(dot) && !(rewritten && older) // or one hole may have taken the version, and the other its rewriting
 }
 
 // sift drops the versions that are not among those held, and that some witness to those vouches for.

@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -61,6 +62,23 @@ func (d *depot) overwrite(value string) {
 	}
 }
 
+func (d *depot) compact() {
+	d.t.Helper()
+	must(d.t, d.store.Compact(d.ctx))
+}
+
+// removeUnderDamage gives knowing a removal that stale lacks, and later a table around it that can be spoilt.
+func removeUnderDamage(writer, knowing, stale *depot, between func()) {
+	writer.overwrite("old")
+	knowing.transfer(writer)
+	stale.transfer(writer)
+	writer.overwrite("new")
+	knowing.transfer(writer)
+	between()
+	writer.surround("spoilt")
+	knowing.transfer(writer)
+}
+
 // wideValue makes its record wide, however it is compressed.
 func wideValue() string {
 	value := make([]byte, 80<<10)
@@ -117,6 +135,46 @@ func TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf(t *testing.T) {
 			must(knowing.t, knowing.store.Flush(knowing.ctx))
 			knowing.rot("spoilt")
 		},
+		"so have thousands before it": func(writer, knowing, stale *depot) {
+			writer.overwrite("old")
+			writer.surround("spoilt")
+			knowing.transfer(writer)
+			stale.transfer(writer)
+			writer.overwrite("new")
+			knowing.transfer(writer)
+			b := knowing.store.NewBatch()
+			for i := range 3000 { // which take several parts to list
+				b.Put(fmt.Sprintf("wagon/6/%0100d", i), causal.Record{})
+			}
+			record, err := knowing.store.Get(wagon)
+			must(knowing.t, err)
+			b.Put(wagon, record)
+			b.Commit(0)
+			knowing.rot("spoilt")
+		},
+		"a compaction comes to the damage first": func(writer, knowing, stale *depot) {
+			writer.overwrite("old")
+			knowing.transfer(writer)
+			knowing.compact()
+			writer.surround("spoilt")
+			knowing.put("z", "so that it is flushed with a clock of its own", nil)
+			knowing.transfer(writer)
+			stale.transfer(writer)
+			writer.overwrite("new")
+			knowing.transfer(writer)
+			knowing.stabilise() // so that it forgets its earlier clocks
+			knowing.rot("spoilt")
+			knowing.compact()
+		},
+		"the removal lies under the damage, and is stable": func(writer, knowing, stale *depot) {
+			removeUnderDamage(writer, knowing, stale, func() {})
+			knowing.stabilise()
+			knowing.rot("spoilt")
+		},
+		"the removal was compacted before the damage": func(writer, knowing, stale *depot) {
+			removeUnderDamage(writer, knowing, stale, knowing.compact)
+			knowing.rot("spoilt")
+		},
 		"the removal came into a sender's hole": func(writer, knowing, stale *depot) {
 			knowing.put("z", "so that it is not empty", nil)
 			writer.surround("spoilt")
@@ -151,25 +209,96 @@ func TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf(t *testing.T) {
 	}
 }
 
-// The removal is in a sound table above the damage, as part of a change that no survey reads.
+// The removal is in a sound table above the damage.
 func TestAnAcceptedLossUndoesNoRemovalThatIsInAWideChange(t *testing.T) {
+	knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	writer.overwrite("old")
+	knowing.transfer(writer)
+	writer.surround("spoilt")
+	knowing.transfer(writer)
+	stale.transfer(writer)
+	writer.overwrite("between")
+	writer.put(wagon, wideValue(), writer.get(wagon).Context)
+	knowing.transfer(writer)
+	knowing.rot("spoilt")
+	stale.transferWithHoles(knowing)
+	knowing.acceptLossWith(stale)
+	if len(knowing.get(wagon).Siblings) != 1 {
+		t.Error("the replaced value is back")
+	}
+}
+
+// The removal has left no entry in any table. Only a clock could say that the lost block never had the value.
+func TestAnAcceptedLossUndoesNoRemovalThatOnlyAnAbsenceShows(t *testing.T) {
+	for name, story := range map[string]func(writer, knowing, stale *depot){
+		"the member that has the value has expired": func(writer, knowing, stale *depot) {
+			removeUnderDamage(writer, knowing, stale, knowing.compact)
+			knowing.stabilise()
+			knowing.rot("spoilt")
+		},
+		"the damaged table was written while there was another hole": func(writer, knowing, stale *depot) {
+			writer.put("a", "harmed earlier", nil)
+			knowing.transfer(writer)
+			knowing.rot("harmed earlier")
+			must(knowing.t, knowing.Damage().survey())
+			removeUnderDamage(writer, knowing, stale, func() {
+				knowing.compact()
+				must(knowing.t, knowing.repairBackdated(writer))
+				knowing.surround("of its own")
+			})
+			knowing.rot("of its own")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bugtest.ExpectFailure(t, "P4", "the replaced value is back", func(t *testing.T) {
+				knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+				story(writer, knowing, stale)
+				stale.transferWithHoles(knowing)
+				if knowing.acceptLossWith(stale); len(knowing.get(wagon).Siblings) != 1 {
+					t.Error("the replaced value is back")
+				}
+			})
+		})
+	}
+}
+
+// A table names a removed version only by its dot, which here might stand for the edit of another branch (R15).
+func TestAnAcceptedLossUndoesNoRemovalOfADotThatWasUsedTwice(t *testing.T) {
 	bugtest.ExpectFailure(t, "P4", "the replaced value is back", func(t *testing.T) {
 		knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
 		writer.overwrite("old")
-		knowing.transfer(writer)
 		writer.surround("spoilt")
 		knowing.transfer(writer)
 		stale.transfer(writer)
-		writer.overwrite("between")
-		writer.put(wagon, wideValue(), writer.get(wagon).Context)
+		writer.overwrite("new")
 		knowing.transfer(writer)
 		knowing.rot("spoilt")
 		stale.transferWithHoles(knowing)
-		knowing.acceptLossWith(stale)
-		if len(knowing.get(wagon).Siblings) != 1 {
+		must(t, knowing.lock.Lock(knowing.ctx))
+		knowing.branches.forks = causal.Forks{{Origin: writer.Origin(), As: DrawOrigin(3)}}
+		knowing.lock.Unlock()
+		if knowing.acceptLossWith(stale); len(knowing.get(wagon).Siblings) != 1 {
 			t.Error("the replaced value is back")
 		}
 	})
+}
+
+// The damaged table is the one in which a repair had put an old version back, so its age proves nothing.
+func TestAnAcceptedLossKeepsAGoodCopyOfAVersionWhoseRepairWasLostInTurn(t *testing.T) {
+	d, other := newDepot(t, 1, restful), newDepot(t, 2, restful)
+	other.put(wagon, "kept", nil)
+	d.transfer(other)
+	d.rot("kept")
+	must(t, d.Damage().survey())
+	other.put("z", "so that a flush comes between", nil)
+	d.replay(other)
+	d.compact()
+	must(t, d.repairBackdated(other))
+	d.put("y", "so that the repair is flushed with a clock of its own", nil)
+	d.rot("kept")
+	other.replay(d)
+	d.acceptLossWith(other)
+	d.want(wagon, "kept")
 }
 
 // A tablet wrote at one depot and deleted at this one, so the log has the removal before the version.

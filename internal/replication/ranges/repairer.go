@@ -30,6 +30,8 @@ const (
 	stuckRounds = 4
 	// A peer that has lacked the edits for a good copy for behindRounds is taken to have none.
 	behindRounds = 10
+	// pieceRounds is the rest between attempts to piece a copy together, in which every neighbour sends a part.
+	pieceRounds = 16
 	// After patienceRounds with no good copy the log is applied again, before that drops what may be an only copy.
 	// It is not done sooner, since no repair of those keys can be backdated afterwards.
 	patienceRounds = 60
@@ -71,6 +73,7 @@ type Repairer struct {
 	stuck  atomic.Bool
 	// lackingSince is zero unless the last search found no good copy. Only Run's goroutine uses it.
 	lackingSince time.Time
+	pieced       time.Time // when it last tried that; likewise
 
 	busy       signal.Mutex // is held for a search, and guards the rest
 	partBytes  int
@@ -97,7 +100,7 @@ func (r *Repairer) Run(ctx context.Context) {
 		changed := r.damage.Changed()
 		if len(r.damage.Ranges()) == 0 {
 			r.stuck.Store(false)
-			r.lackingSince = time.Time{}
+			r.lackingSince, r.pieced = time.Time{}, time.Time{}
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -162,6 +165,9 @@ func (r *Repairer) search(ctx context.Context) (err error) {
 		r.lackingSince = time.Now()
 	}
 	r.stuck.Store(lacking && (behind+uncallable == 0 || time.Since(r.lackingSince) > behindRounds*r.Round))
+	if lacking && damaged > 0 && time.Since(r.pieced) > pieceRounds*r.Round {
+		r.pieced, err = time.Now(), errors.Join(err, r.repairFromPieces(ctx, slices.DeleteFunc(peers, func(m causal.MemberID) bool { return r.uncallable[m] })))
+	}
 	if lacking && time.Since(r.lackingSince) > patienceRounds*r.Round {
 		err = errors.Join(err, r.damage.ReplayLog())
 	}
@@ -195,8 +201,17 @@ func (r *Repairer) repairFromSeveral(ctx context.Context, peers []causal.MemberI
 	if len(peers) < 2 {
 		return nil
 	}
+	return r.pool(ctx, peers, (*replica.Repair).Pool)
+}
+
+// repairFromPieces takes all that this member and some peers have a good copy of between them, though each may have holes there.
+func (r *Repairer) repairFromPieces(ctx context.Context, peers []causal.MemberID) error {
+	return r.pool(ctx, peers, (*replica.Repair).Piece)
+}
+
+func (r *Repairer) pool(ctx context.Context, peers []causal.MemberID, begin func(*replica.Repair, context.Context) error) error {
 	return r.repairAll(ctx, func(repair *replica.Repair) (failures error) {
-		if err := repair.Pool(ctx); err != nil {
+		if err := begin(repair, ctx); err != nil {
 			return err
 		}
 		for _, peer := range peers {

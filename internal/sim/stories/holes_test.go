@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -350,21 +349,46 @@ func TestARemovedMemberIsNotToldByADamagedOneThatItsDiskMayGo(t *testing.T) {
 // East has the only good copy of its edits. It comes back to a gap that no log has, and a hub that can backdate nothing.
 func TestAGoodCopyThatComesBackLateEndsAHoleThatHasSpread(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Holes4", "which had a good copy, refuses", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true}, func(c *sim.Cluster) {
-			hub, east, west := abc(c)
-			damageAHub(c, 50)
-			c.Net.Mend(hub, west)
-			c.Await("the edits to go on with the hole", sim.ConvergeRounds, func() bool { return c.Level(hub, west) })
-			fill(west, stocked, stocked)
-			c.Rounds(10)
-			hub.Wipe()
-			hub.Start()
-			c.Rounds(40)
-			c.Heal()
-			c.Rounds(3 * sim.ConvergeRounds)
-			check(c, sound(east), "%s, which had a good copy, refuses %q", east, east.Node().Damaged())
-			wantRepaired(c, 2250+stocked)
-		})
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, SpareUnsent: true}, func(c *sim.Cluster) {
+		hub, east, west := abc(c)
+		damageAHub(c, 50)
+		c.Net.Mend(hub, west)
+		c.Await("the edits to go on with the hole", sim.ConvergeRounds, func() bool { return c.Level(hub, west) })
+		fill(west, stocked, stocked)
+		c.Rounds(10)
+		hub.Wipe()
+		hub.Start()
+		c.Rounds(40)
+		c.Heal()
+		c.Rounds(3 * sim.ConvergeRounds)
+		check(c, sound(east), "%s, which had a good copy, refuses %q", east, east.Node().Damaged())
+		wantRepaired(c, 2250+stocked)
+	})
+}
+
+// The hub has also made edits that reach west only with the hole, and has since folded its tables, so that it can backdate nothing.
+func TestAGoodCopyThatComesBackLateEndsTheHoleOfAHubThatHasCompacted(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		hub, east, west := abc(c)
+		west.Put(wagon, "x", nil)
+		settle(c)
+		c.Partition(west)
+		fill(east, 0, 1000)
+		c.Converge(hub, east)
+		c.Partition(east)
+		hub.Backup() // which flushes
+		flipText(c, hub, hub.Get(key(500)).Siblings[0].Value[:32])
+		scrub(c, hub)
+		for i := range 8 {
+			fill(hub, 1000+i*stocked, stocked)
+			c.Rounds(2)
+		}
+		c.Net.Mend(hub, west)
+		c.Await("the edits to go on with the hole", 3*sim.ConvergeRounds, func() bool { return c.Level(hub, west) })
+		check(c, !sound(west), "it has not taken the hole")
+		c.Heal()
+		c.Await("the damage to be repaired", 3*sim.ConvergeRounds, func() bool { return c.Level() && every(c.Members, sound)() })
+		wantRepaired(c, 1000+8*stocked+1)
 	})
 }

@@ -157,20 +157,116 @@ func TestATableWhoseEndCouldNotBeReadAtAStartComesBack(t *testing.T) {
 	}
 }
 
-// Once the log has been applied again to a hole, the block cannot take its place.
 func TestASectorThatRecoversLateEndsItsHole(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Partition(a) // so that the edits stay in the log
+		fill(a, 0, stocked)
+		a.Backup() // which flushes
+		table := storeFiles(a)[0]
+		end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size/3 && at < table.Size/2 })
+		scrub(c, a)
+		c.Must(a.Node().Replica().Damage().ReplayLog()) // as it does after 60 rounds without a good copy
+		end()
+		c.Rounds(5)
+		check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
+	})
+}
+
+// failSectors makes a stretch of a member's largest table unreadable for a time, and has it find that.
+func failSectors(c *sim.Cluster, m *sim.Member) (end func()) {
+	m.Backup() // which flushes
+	table := storeFiles(m)[0]
+	end = m.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size/3 && at < table.Size/2 })
+	scrub(c, m)
+	check(c, !sound(m), "no key is refused")
+	return end
+}
+
+func TestASectorThatRecoversEndsItsHoleHoweverMuchHasBeenWrittenMeanwhile(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		fill(a, 0, 1000)
+		settle(c)
+		c.Rounds(10)
+		end := failSectors(c, a)
+		const busy, valueBytes = 100, 2 << 10
+		for round := range 60 {
+			for i := range busy {
+				busyKey := fmt.Sprint(key(i), "+")
+				a.Put(busyKey, string(bytes.Repeat(noise(), valueBytes/len(noise())+1)), a.Get(busyKey).Context)
+			}
+			check(c, a.Disk.Used() < 6<<20, "after %d rounds it takes %d bytes", round, a.Disk.Used())
+			c.Rounds(1)
+		}
+		c.Rounds(10) // at rest
+		end()
+		c.Await("the holes to end", 3, func() bool { return sound(a) })
+		check(c, len(a.Items()) == 1000+busy, "%d records are left", len(a.Items()))
+	})
+}
+
+// The sector never recovers. Its edits were set aside while it might, and have since left the log.
+func TestAnAcceptedLossKeepsTheEditsThatTheLogHadOfAnUnreadableSector(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: 2 << 20}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Partition(a) // so that the edits stay in the log
+		fill(a, 0, stocked)
+		failSectors(c, a)
+		c.Must(a.Node().Replica().Damage().ReplayLog())
+		fill(a, stocked, 5*stocked)
+		restart(c, a)
+		c.Heal()
+		c.Await("the edits to leave", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		check(c, !sound(c.Members[1]), "the story needs a hole that has spread")
+		_, err := c.Members[1].Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		wantRepaired(c, 6*stocked)
+	})
+}
+
+// The other member takes the hole, and sends it back with edits of its own. Neither log has what the other lacks.
+func TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		b.Put(wagon, "x", nil)
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, stocked)
+		end := failSectors(c, a)
+		c.Heal()
+		c.Await("the edits to leave", sim.ConvergeRounds, func() bool { return c.Level() })
+		c.Partition(a)
+		fill(b, stocked, stocked)
+		c.Heal()
+		c.Await("the others to come", 2*sim.ConvergeRounds, func() bool { return c.Level() })
+		check(c, !sound(a) && !sound(b) && a.Status().Repair.StateDeltas > 0, "the story needs a state delta on the hole")
+		end()
+		c.Await("the holes to end", 2*sim.ConvergeRounds, every(c.Members, sound))
+		wantRepaired(c, 2*stocked+1)
+	})
+}
+
+// The state delta could not tell what to remove in the hole, and no other member has its edits.
+func TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole(t *testing.T) {
+	t.Parallel()
 	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			c.Partition(a) // so that the edits stay in the log
+		sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			settle(c)
+			c.Partition(a)
 			fill(a, 0, stocked)
-			a.Backup() // which flushes
-			table := storeFiles(a)[0]
-			end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size/3 && at < table.Size/2 })
-			scrub(c, a)
-			c.Must(a.Node().Replica().Damage().ReplayLog()) // as it does after 60 rounds without a good copy
+			fill(b, stocked, stocked)
+			end := failSectors(c, a)
+			c.Heal()
+			c.Await("the other's edits to come", 2*sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(b.Clock()) })
+			b.Wipe()
 			end()
-			c.Rounds(5)
+			c.Rounds(2 * sim.ConvergeRounds)
 			check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
 		})
 	})
@@ -208,6 +304,29 @@ func TestWritesGoOnOnceAMomentOfTroubleHasPassed(t *testing.T) {
 // The rename could not read the version, so it would come back under a dot that now stands for another.
 func TestASectorThatRecoversAfterARenameBringsBackNoVersionUnderItsOldDot(t *testing.T) {
 	t.Parallel()
+	recoverASectorAfterARename(t, func(c *sim.Cluster, b *sim.Member) {
+		for range 2 {
+			c.Rounds(5)
+			item, _, _ := b.Node().Replica().Get(c.T.Context(), wagon)
+			for _, v := range item.Siblings {
+				check(c, b.Clock().Covers(v.Dot), "%q has come back as %v, which is another version's dot", v.Value, v.Dot)
+			}
+			restart(c, b)
+		}
+	})
+}
+
+func TestASectorThatRecoversAfterARenameEndsItsHole(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) {
+		recoverASectorAfterARename(t, func(c *sim.Cluster, b *sim.Member) {
+			c.Rounds(5)
+			check(c, sound(b), "some keys are still refused: %q", b.Node().Damaged())
+		})
+	})
+}
+
+func recoverASectorAfterARename(t *testing.T, then func(*sim.Cluster, *sim.Member)) {
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
 		a.Put("common", "x", nil)
@@ -235,14 +354,7 @@ func TestASectorThatRecoversAfterARenameBringsBackNoVersionUnderItsOldDot(t *tes
 		}
 		c.Partition(b)
 		end()
-		for range 2 {
-			c.Rounds(5)
-			item, _, _ := b.Node().Replica().Get(c.T.Context(), wagon)
-			for _, v := range item.Siblings {
-				check(c, b.Clock().Covers(v.Dot), "%q has come back as %v, which is another version's dot", v.Value, v.Dot)
-			}
-			restart(c, b)
-		}
+		then(c, b)
 	})
 }
 

@@ -90,7 +90,7 @@ func (c *compactor) pick(v *version) job {
 		p := &v.partitions[i]
 		if layer := c.sparedLayer(p); layer == 0 {
 			candidates = append(candidates, p)
-		} else if top := p.topJob(layer); top.partition != nil {
+		} else if top := p.topJob(layer, c.tree.opts.MemtableBytes); top.partition != nil {
 			return top
 		}
 	}
@@ -253,12 +253,14 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 	p, first := j.partition, j.first
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}
 	out.operator, out.seqNum, out.merged = c.tree.opts.operatorUnder(c.tree.Metadata()), newestSeqNum(p.tables[first:]), true
+	out.plain = !slices.ContainsFunc(p.tables[first:], func(table virtualTable) bool { return !table.file.plain })
 	if first == 0 {
 		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
 	} else {
 		out.spans = out.seqNum - seqNumUnder(p.tables[first:])
 	}
-	if err := c.writeMerged(p.tables[first:], first == 0, out); err != nil || !j.asked && c.spares(p) { // it may just have found a hole
+	known := c.tree.Holes()
+	if err := c.writeMerged(p.tables[first:], first == 0, out); err != nil || c.overtaken(j, known) {
 		out.discard()
 		return err
 	}
@@ -267,6 +269,17 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], out.tables, now.tables[len(p.tables):])...)
 		return current
 	}})
+}
+
+// overtaken reports whether a job must be dropped for the sake of a hole, which it may just have found. It began with some that were known.
+func (c *compactor) overtaken(j job, known []Hole) bool {
+	switch layer := c.sparedLayer(j.partition); {
+	case layer == 0:
+		return false
+	case j.first > 0:
+		return !j.above(j.first, layer)
+	}
+	return !j.asked || c.awaitsSurvey(j.partition) || j.awaitsBlock(c.tree.Holes()) && !j.awaitsBlock(known)
 }
 
 func (c *compactor) writeMerged(tables []virtualTable, alone bool, out *output) (err error) {

@@ -20,6 +20,8 @@ type Hole struct {
 	Note []byte `json:",omitempty"`
 	// Layer, unless it is zero, is above the sequence number of all that may have been lost.
 	Layer uint64 `json:",omitempty"`
+	// Floor, unless it is zero, is no higher than the sequence number of any of that, all of which is plain.
+	Floor uint64 `json:",omitempty"`
 	// Awaits, if it is not nil, is the block or the summary that the disk would not read, and all that the hole lacks. See Reread.
 	Awaits *Place `json:",omitempty"`
 
@@ -128,6 +130,7 @@ func (h Hole) Annotate(t *Tree, note []byte) {
 			t.damage.open[i].Note = note
 		}
 	}
+	t.toCompact.Send()
 }
 
 // Spoil makes a hole of one key, whose value the caller or its MergeOperator cannot make sense of.
@@ -164,7 +167,7 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 		for _, p := range t.current.partitions {
 			for _, table := range p.tables {
 				if s := table.within(hole.span()); table.file == f && table.overlaps(hole.span()) {
-					t.damage.add(Hole{From: s.from, To: s.to, Layer: f.seqNum + 1, Awaits: awaits})
+					t.damage.add(Hole{From: s.from, To: s.to, Layer: f.seqNum + 1, Floor: f.floor(), Awaits: awaits})
 				}
 			}
 		}
@@ -220,7 +223,7 @@ func (t *Tree) Mend(from, to []byte, entries []sstable.Entry, known []Hole) (mem
 			}
 		}
 	}
-	t.damage = d
+	t.damage, t.active.mending = d, true
 	t.active.addAll(entries)
 	return t.active.bytes, nil
 }

@@ -91,7 +91,7 @@ func over(tables []virtualTable) func([]partition) []partition {
 // durable step. The tables are linked, and so must be on the tree's file system.
 // The memtables must be empty, and stay so meanwhile.
 func (t *Tree) Ingest(paths []string, metadata []byte, holes ...Hole) error {
-	out := output{tree: t, seqNum: t.opts.seqNum(metadata)}
+	out := output{tree: t, seqNum: t.opts.seqNum(metadata), plain: t.opts.Plain != nil && t.opts.Plain(t.Metadata(), metadata)}
 	for _, path := range paths {
 		id := out.newID()
 		err := vfs.LinkOrCopy(t.opts.FS, path, t.opts.path(tableName(id)))

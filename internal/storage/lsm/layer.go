@@ -62,6 +62,8 @@ func (w *Walk) Whole() bool { return w.above == nil || w.merge.stack.whole }
 func (w *Walk) tables() []virtualTable {
 	if w.above == nil {
 		return w.partition.tables
+	} else if w.over != nil {
+		return w.partition.tablesOver(*w.over, w.merge.lost)
 	}
 	return slices.DeleteFunc(slices.Clone(w.partition.tables), func(p virtualTable) bool { return p.file.seqNum <= *w.above })
 }
@@ -69,8 +71,11 @@ func (w *Walk) tables() []virtualTable {
 // sparedShare bounds a partition's flushes while they are kept apart: as a multiple of its base, or of a memtable.
 const sparedShare = 4
 
+// sparedDepthMax bounds their number, well before writes stall.
+const sparedDepthMax = depthMax * 3 / 2
+
 // spares reports whether p's older tables should be left alone, so as to keep the layers above a hole.
-// They are only while the tree can afford that, and not if one of them could not be opened again.
+// Unless the disk may yet read a block there, they are only while the tree can afford that. They are not if one of them could not be opened again.
 func (c *compactor) spares(p *partition) bool {
 	return c.sparedLayer(p) > 0
 }
@@ -79,24 +84,40 @@ func (c *compactor) spares(p *partition) bool {
 func (c *compactor) sparedLayer(p *partition) (layer uint64) {
 	v, known := c.tree.useKnown()
 	v.release()
+	awaited := c.awaitsSurvey(p)
 	for _, h := range known.open {
-		if h.Layer > 0 && h.span().overlaps(p.span) && !p.foldedAcross(h.span(), h.Layer-1) {
+		if h.Layer > 0 && h.span().overlaps(p.span) && (awaited || !p.foldedAcross(h.span(), h.Layer-1)) {
 			layer = max(layer, h.Layer)
 		}
 	}
 	unopenable := func(table virtualTable) bool { return slices.Contains(known.lost[table.file.id], summaryOffset) }
-	if layer == 0 || len(p.tables) > depthMax*3/2 || slices.ContainsFunc(p.tables, unopenable) ||
-		p.l0Bytes > sparedShare*max(p.baseBytes, c.tree.opts.MemtableBytes) {
+	costly := slices.ContainsFunc(p.tables, unopenable) || p.l0Bytes > sparedShare*max(p.baseBytes, c.tree.opts.MemtableBytes) && !p.awaitsBlock(known.open)
+	if layer == 0 || len(p.tables) > sparedDepthMax || costly && !awaited {
 		return 0
 	}
 	return layer
 }
 
-// topJob returns the compaction that keeps a spared partition from growing too deep, if one is due. It merges only the newest tables.
-func (p *partition) topJob(layer uint64) job {
-	first := len(p.tables) - depthMax/4
-	if len(p.tables) <= depthMax || seqNumUnder(p.tables[first:])+1 < layer {
+// awaitsBlock reports whether one of some holes is in p, and would end if the disk read its block after all.
+func (p *partition) awaitsBlock(holes []Hole) bool {
+	return slices.ContainsFunc(holes, func(h Hole) bool { return h.Awaits != nil && h.span().overlaps(p.span) })
+}
+
+// topJob returns the compaction that keeps a spared partition from growing too deep, or too large, if one is due. It merges only tables above a layer.
+func (p *partition) topJob(layer uint64, memtableBytes int64) job {
+	first, newer := len(p.tables), int64(0)
+	for ; first > 1 && p.above(first-1, layer); first-- {
+		newer += p.tables[first-1].bytes
+	}
+	if top := len(p.tables) - depthMax/4; len(p.tables) > depthMax && top >= first {
+		first = top
+	} else if len(p.tables)-first < 2 || newer <= max(2*p.tables[first].bytes, sparedShare*max(p.baseBytes, memtableBytes)) {
 		return job{}
 	}
 	return job{partition: p, first: first, asked: true}
+}
+
+// above reports whether p's tables from one on all came after a layer.
+func (p *partition) above(first int, layer uint64) bool {
+	return seqNumUnder(p.tables[first:])+1 >= layer
 }

@@ -45,8 +45,9 @@ type savedTable struct {
 	Age      uint64 `json:",omitempty"` // the metadata's sequence number, less the table's
 	From, To []byte
 	Merged   bool `json:",omitempty"`
-	// Spans is as in a file.
+	// Spans and Plain are as in a file.
 	Spans uint64 `json:",omitempty"`
+	Plain bool   `json:",omitempty"`
 }
 
 func tableName(id uint64) string { return fmt.Sprintf("%06d%s", id, disk.TableSuffix) }
@@ -62,7 +63,7 @@ func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest 
 			if table.file.unopened && !known.awaited(Place{table.file.id, summaryOffset}) { // or it could undo a Mend
 				continue
 			}
-			saved.Tables = append(saved.Tables, savedTable{table.file.id, table.file.Stamp(), less(v.seqNum, table.file.seqNum), table.from, table.to, table.file.merged, table.file.spans})
+			saved.Tables = append(saved.Tables, savedTable{table.file.id, table.file.Stamp(), less(v.seqNum, table.file.seqNum), table.from, table.to, table.file.merged, table.file.spans, table.file.plain})
 		}
 		m.Partitions = append(m.Partitions, saved)
 	}
@@ -146,7 +147,7 @@ func (t *Tree) load() (_ *version, err error) {
 			} else {
 				files[s.Table] = f
 			}
-			f.seqNum, f.merged, f.spans = less(history.seqNum, s.Age), s.Merged, s.Spans
+			f.seqNum, f.merged, f.spans, f.plain = less(history.seqNum, s.Age), s.Merged, s.Spans, s.Plain
 			tables = append(tables, newVirtualTable(f, f.span().within(span{s.From, s.To})))
 		}
 		*p = p.with(tables...)
@@ -160,6 +161,7 @@ func (t *Tree) load() (_ *version, err error) {
 // If the disk may yet read the table, it returns a file that keeps its place.
 func (d *damage) loseTable(s savedTable, seqNum uint64, earlier []Hole, cause error) (f *file) {
 	at, hole := Place{s.Table, summaryOffset}, Hole{From: s.From, To: s.To, Layer: seqNum + 1}
+	hole.Floor = (&file{seqNum: seqNum, merged: s.Merged, spans: s.Spans, plain: s.Plain}).floor()
 	d.lost[s.Table] = slices.DeleteFunc(d.lost[s.Table], func(offset int64) bool { return offset == summaryOffset })
 	if disk.Unreadable(cause) {
 		hole.Awaits, f = &at, &file{Table: sstable.Unopened(s.From, s.To, s.Stamp), id: s.Table, unopened: true}

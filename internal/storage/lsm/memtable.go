@@ -40,7 +40,8 @@ type memtable struct {
 	orders []order // of the keys between each two fences
 	bytes  int64
 
-	began time.Time
+	began   time.Time
+	mending bool // it has taken entries while there was a hole
 
 	// These are set when it is frozen.
 	metadata []byte

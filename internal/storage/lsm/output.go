@@ -27,6 +27,7 @@ type output struct {
 	seqNum   uint64                        // of the newest that it may hold
 	merged   bool                          // it is a compaction's
 	spans    uint64                        // as in a file
+	plain    bool                          // likewise
 	bytesMax int64                         // of a table, if not zero
 	rest     func(taken int) time.Duration // after a slice of work
 
@@ -100,7 +101,7 @@ func (o *output) open(id uint64) error {
 		_ = f.Close()
 		return o.tree.opts.FS.Remove(o.tree.opts.path(tableName(id)))
 	}
-	f.seqNum, f.merged, f.spans = o.seqNum, o.merged, o.spans
+	f.seqNum, f.merged, f.spans, f.plain = o.seqNum, o.merged, o.spans, o.plain
 	o.tables = append(o.tables, newVirtualTable(f, f.span()))
 	return nil
 }

@@ -99,6 +99,8 @@ type Walk struct {
 	Lenient bool
 
 	above       *uint64 // see Above
+	over        *Hole   // and Unfolded
+	unfolded    bool
 	operator    MergeOperator
 	version     *version
 	memtables   []*memView
@@ -144,7 +146,7 @@ func (w *Walk) Next() bool {
 		end := w.partition.to
 		switch last := end == nil || !isBelow(end, w.to); {
 		case last && w.merge.next(w.to), !last && w.merge.next(end):
-			if w.long = w.merge.tree.opts.Long.tooLong(&w.merge.stack); w.long {
+			if w.long = w.unfolded || w.merge.tree.opts.Long.tooLong(&w.merge.stack); w.long {
 				w.value, w.valid = nil, true
 				continue
 			}

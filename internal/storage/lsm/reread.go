@@ -47,7 +47,7 @@ func (at Place) reread(t *Tree) (opened *file, sound bool) {
 				if err != nil {
 					return nil, false
 				}
-				f.seqNum, f.merged, f.spans = was.seqNum, was.merged, was.spans
+				f.seqNum, f.merged, f.spans, f.plain = was.seqNum, was.merged, was.spans, was.plain
 				return f, true
 			}
 		}

@@ -61,6 +61,10 @@ type Options struct {
 	Remember func(past, earlier, metadata []byte) []byte
 	// Expired says that a compaction may drop a key. All that lie between two such keys are such too.
 	Expired func(key []byte) bool
+	// Plain reports whether an ingest that replaces earlier with metadata brings only what is newer than its SeqNum.
+	Plain func(earlier, metadata []byte) bool
+	// Unsurveyed chooses the holes whose tables no compaction may fold, until they are annotated.
+	Unsurveyed func(Hole) bool
 	// Check, if not nil, may refuse the tree by its metadata, before any file is changed.
 	Check func(metadata []byte) error
 	// BeforeFlushed is called before a flush becomes durable.
@@ -230,6 +234,7 @@ func (t *Tree) Apply(entries []sstable.Entry) (memtableBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.active.addAll(entries)
+	t.active.mending = t.active.mending || len(t.damage.open) > 0
 	return t.active.bytes
 }
 

@@ -34,10 +34,12 @@ func (s span) within(other span) span {
 // A file is a table of the tree's. It is closed when no version has it, and no Long.
 type file struct {
 	*sstable.Table
-	id       uint64
-	seqNum   uint64 // its blocks' ages count back from this
-	merged   bool   // by a compaction
-	spans    uint64 // if it is merged, and this is not zero: every flush in it is less than so far below its sequence number
+	id     uint64
+	seqNum uint64 // its blocks' ages count back from this
+	merged bool   // by a compaction
+	spans  uint64 // if it is merged, and this is not zero: every flush in it is less than so far below its sequence number
+	// plain says that it has nothing that was put back, as in a hole. Without it, the older tables show all that they did before it.
+	plain    bool
 	versions atomic.Int32
 	// unopened says that the disk would not read its summary. It is empty, and in no version's files. It only keeps
 	// the table's place among the others, which says whose changes are the later, for as long as a hole awaits it.

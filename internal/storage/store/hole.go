@@ -69,18 +69,12 @@ type Hole struct {
 	Survey *Survey
 }
 
-// A Survey says which versions a hole may have lost. One that the records lack and that it has not lost has been removed.
-type Survey struct {
-	Lost  causal.Clock // covers them, with the retired origins too
-	Whole []string     // keys that have lost none, in order
-}
-
 func (h Hole) note() []byte {
 	b := codec.AppendBool(h.Missed.Append(h.Exact.Append(nil)), h.Conceded)
 	if h.Survey == nil {
 		return b
 	}
-	return codec.AppendList(h.Survey.Lost.Append(b), h.Survey.Whole, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
+	return h.Survey.append(b)
 }
 
 // holeOf reads a note, which may end early or be empty.
@@ -88,8 +82,7 @@ func holeOf(keys Range, note []byte) Hole {
 	r := codec.NewReader(note)
 	h := Hole{Range: keys, Exact: causal.ReadClock(r), Missed: causal.ReadClock(r), Conceded: r.More() && r.Bool()}
 	if r.More() {
-		survey := Survey{causal.ReadClock(r), codec.ReadList(r, 1, func(r *codec.Reader) string { return string(r.Bytes()) })}
-		if r.Done() == nil {
+		if survey := readSurvey(r); r.Done() == nil {
 			h.Survey = &survey
 		}
 	}
@@ -154,10 +147,12 @@ func (holes Holes) Hold(key string) bool {
 
 // Unsurveyed returns those among the records that this disk's damage has made, and that have no Survey.
 func (holes Holes) Unsurveyed() Holes {
-	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool {
-		from, _ := within(h, tableRecords)
-		return from == nil || len(h.Note) > 0
-	})
+	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return !unsurveyed(h) })
+}
+
+// Awaiting returns those that will end if the disk reads their blocks after all.
+func (holes Holes) Awaiting() Holes {
+	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return h.Awaits == nil })
 }
 
 // Survey gives a survey to one of the Unsurveyed holes, at once. The next flush makes it durable.

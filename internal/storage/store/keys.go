@@ -14,6 +14,8 @@ const (
 	tableQueue     = 't' // dot -> key of a tombstone, to trim once it is stable
 	tableConflicts = 'u' // key of a record that has a conflict -> 1
 	tableTrails    = 'v' // era, last dot -> causal.Trail
+	tableWhole     = 'w' // survey, key of a record that its hole has not harmed -> 1
+	tableAside     = 'x' // first dot -> a batch of the log's that a hole may need
 )
 
 // These tables are kept twice, so in the tree their keys follow a side.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
@@ -25,11 +24,9 @@ type Later struct {
 var ErrUnlayered = errors.New("the damaged records' later changes are not known")
 
 // Later returns what has been done to a damaged range until now, or nil if it is not known. It must be closed.
-// With own it goes by the damage of this disk alone, and not by a sender's or an accepted loss.
-func (s *Store) Later(keys Range, own bool) *Later {
-	ignored := func(h Hole) bool { return own && len(h.Exact) > 0 }
+func (s *Store) Later(keys Range) *Later {
 	l, h := &Later{Missed: causal.Clock{}, walk: s.tree.Walk(), store: s}, Hole{Range: keys}.inTree()
-	doubt, layered := lsm.Doubt(Holes(l.walk.Holes()).without(ignored), h.From, h.To)
+	doubt, layered := lsm.Doubt(l.walk.Holes(), h.From, h.To)
 	metadata, past := s.tree.Past()
 	flushed := progressOf(metadata)
 	if l.Since, l.swept = flushed.Clock, flushed.swept; !layered || l.Outdated() {
@@ -62,15 +59,14 @@ func (l *Later) Outdated() bool {
 }
 
 // Each visits the changed records of a range, once. A whole change has replaced its record.
-// It passes over wide changes, and then ends with ErrUnlayered.
-func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole bool)) (wide error) {
+// It ends with ErrUnlayered at a wide change.
+func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole bool)) error {
 	h, w := Hole{Range: keys}.inTree(), l.walk
 	known := len(w.Holes())
 	for w.Seek(h.From, h.To); w.Valid(); w.Next() {
 		if long := w.Long(); long != nil {
 			long.Close()
-			wide = ErrUnlayered
-			continue
+			return ErrUnlayered
 		}
 		var c causal.Change
 		if len(w.Value()) > 0 {
@@ -81,7 +77,7 @@ func (l *Later) Each(keys Range, visit func(key string, c causal.Change, whole b
 	if len(w.Holes()) > known { // the store does not note one in a table that it has since compacted away
 		return errors.Join(lsm.ErrMoreDamage, w.Err())
 	}
-	return cmp.Or(w.Err(), wide)
+	return w.Err()
 }
 
 // Close releases l.

@@ -29,7 +29,7 @@ func TestLaterChangesThatCannotBeReadAreAnErrorThoughTheirTableHasBeenCompactedA
 	defer above.Close()
 
 	keys := s.Holes().Ranges()[0]
-	later := s.Later(keys, false)
+	later := s.Later(keys)
 	defer later.Close()
 	must(t, s.Compact(t.Context()))
 	_, err = above.WriteAt([]byte{0xff}, 0)

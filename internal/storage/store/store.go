@@ -33,6 +33,8 @@ type Options struct {
 	// MustExist makes a missing store an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
+	// Surveyed says that the owner will survey each hole, and has compactions wait for that.
+	Surveyed bool
 	// TrailEra, unless it is zero, shortens the eras of Trails to so many positions, for tests.
 	TrailEra uint64
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
@@ -105,7 +107,7 @@ func (s *Store) open() (err error) {
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, NoCompaction: o.NoCompaction,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
-		SeqNum: seqNum, Remember: remember,
+		SeqNum: seqNum, Remember: remember, Plain: plain, Unsurveyed: func(h lsm.Hole) bool { return o.Surveyed && unsurveyed(h) },
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)
 			s.position.Store(s.progress.Position)

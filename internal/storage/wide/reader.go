@@ -92,6 +92,9 @@ func (r *Reader) Next() bool {
 	return len(r.taken) > 0
 }
 
+// Dot returns the current dot.
+func (r *Reader) Dot() causal.Dot { return r.taken[0].dot }
+
 // Change returns what the operands do to the current dot, which may be nothing.
 // It has no value, and lasts until the reader moves.
 func (r *Reader) Change() causal.Change { return r.change }

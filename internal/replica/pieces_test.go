@@ -1,0 +1,254 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// piece makes one attempt to piece together the start of a range, and reports whether the copies were enough.
+func (d *depot) piece(keys store.Range, peers ...*depot) bool {
+	d.t.Helper()
+	p, err := d.Damage().BeginRepair(d.ctx, keys, false)
+	must(d.t, err)
+	defer p.End()
+	must(d.t, p.Piece(d.ctx))
+	for _, peer := range peers {
+		c, err := peer.Damage().Copy(d.ctx, p.Ask)
+		must(d.t, errors.Join(err, p.Add(c)))
+	}
+	if p.Lacking() {
+		return false
+	}
+	must(d.t, p.Install(d.ctx))
+	return true
+}
+
+// spreadAHole has the taker get the holder's edit only with a hub's hole.
+func spreadAHole(t *testing.T) (holder, hub, taker *depot) {
+	holder, hub, taker = newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	taker.put("z", "so that it is not empty", nil)
+	holder.put(wagon, "old", nil)
+	hub.transfer(holder)
+	hub.rot("old")
+	taker.transferWithHoles(hub)
+	return holder, hub, taker
+}
+
+func TestCopiesAreNotPiecedTogetherUnlessSomeMemberHasEachEdit(t *testing.T) {
+	holder, hub, taker := spreadAHole(t)
+	taker.put("y", "made since", nil)
+	hub.replay(taker)
+	keys := taker.Damage().Ranges()[0]
+	if taker.piece(keys, hub) {
+		t.Fatal("two copies that lack the same edit have passed for a good one")
+	}
+	if holder.transferWithHoles(taker); !taker.piece(keys, holder) {
+		t.Fatal("the holder's copy is of no use")
+	}
+	taker.want(wagon, "old")
+}
+
+// The taker has all of a recovered edit, which came after its hole. That might have been a second coming of one that the hole has lost.
+func TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole(t *testing.T) {
+	bugtest.ExpectFailure(t, "Holes4", "the holder's copy is of no use", func(t *testing.T) {
+		holder, _, taker := spreadAHole(t)
+		first, lost := causal.Dot{Origin: DrawOrigin(4), Counter: 1}, causal.Dot{Origin: DrawOrigin(4), Counter: 2}
+		taker.deliver(causal.Batch{First: first, Of: lost, Edits: []causal.Edit{{Key: "y", Value: []byte("recovered")}}}.Append(nil))
+		if holder.transferWithHoles(taker); !taker.piece(taker.Damage().Ranges()[0], holder) {
+			t.Error("the holder's copy is of no use")
+		}
+	})
+}
+
+// The holder has a version, and the taker has lost it with a sender's hole. Only the writer, which is gone, knew that its overwrite removes it.
+func TestCopiesAreNotPiecedTogetherWithoutARemovalThatAStateDeltaCouldNotMake(t *testing.T) {
+	holder, _, taker := spreadAHole(t)
+	writer := newDepot(t, 4, restful)
+	writer.transfer(holder)
+	writer.overwrite("new")
+	taker.transfer(writer)
+	holder.transferWithHoles(taker)
+	if holder.piece(holder.Damage().Ranges()[0], taker) {
+		holder.want(wagon, "new")
+	}
+}
+
+// A rottingWorld has depots whose tables are spoilt, and that pass on their holes. It knows what each write has replaced.
+type rottingWorld struct {
+	depots []*depot
+	writes []worldWrite
+	pieced *int
+}
+
+type worldWrite struct {
+	key      string
+	dot      causal.Dot
+	replaced causal.Context
+}
+
+var rottingKeys = []string{"wagon/1", "wagon/2", "wagon/3"}
+
+func (w *rottingWorld) any(t *rapid.T) *depot { return rapid.SampledFrom(w.depots).Draw(t, "depot") }
+
+func (w *rottingWorld) others(d *depot) []*depot {
+	return slices.DeleteFunc(slices.Clone(w.depots), func(other *depot) bool { return other == d })
+}
+
+// Write may carry its context from another depot. It writes so often that ancestors do not always tell of the removal.
+func (w *rottingWorld) Write(t *rapid.T) {
+	d, reader, key := w.any(t), w.any(t), rapid.SampledFrom(rottingKeys).Draw(t, "key")
+	for range rapid.SampledFrom([]int{1, 1, 3}).Draw(t, "times") {
+		if d.scrub(); d.store.Holes().Hold(key) || reader.store.Holes().Hold(key) {
+			return
+		}
+		seen := reader.get(key).Context
+		for i := range seen {
+			seen[i].Ancestors = nil
+		}
+		dot := d.write(Op{Key: key, Value: []byte("x"), Context: seen})[0].Dot
+		w.writes, reader = append(w.writes, worldWrite{key, dot, seen}), d
+	}
+}
+
+func (w *rottingWorld) WriteAgain(t *rapid.T) { w.Write(t) }
+
+func (w *rottingWorld) Replay(t *rapid.T) { w.any(t).replay(w.any(t)) }
+
+func (w *rottingWorld) Transfer(t *rapid.T) {
+	if d, sender := w.any(t), w.any(t); !d.Clock().CoversAll(sender.Clock()) {
+		d.transferWithHoles(sender)
+	}
+}
+
+func (w *rottingWorld) Flush(t *rapid.T) { d := w.any(t); must(t, d.store.Flush(d.ctx)) }
+
+func (w *rottingWorld) Compact(t *rapid.T) { w.any(t).compact() }
+
+func (w *rottingWorld) Survey(t *rapid.T) { must(t, w.any(t).Damage().survey()) }
+
+func (w *rottingWorld) ReplayLog(t *rapid.T) { must(t, w.any(t).Damage().ReplayLog()) }
+
+// Rot spoils one table of records.
+func (w *rottingWorld) Rot(t *rapid.T) {
+	d, nth := w.any(t), rapid.IntRange(0, 3).Draw(t, "table")
+	must(t, d.store.Flush(d.ctx))
+	names, err := d.files.List(d.path(StoreDir))
+	must(t, err)
+	for _, name := range slices.Backward(slices.Sorted(slices.Values(names))) {
+		data, _ := disk.ReadFile(d.files, d.path(StoreDir, name))
+		at := strings.Index(string(data), "rwagon/")
+		if !strings.HasSuffix(name, disk.TableSuffix) || at < 0 || at > 16 {
+			continue
+		} else if nth--; nth >= 0 {
+			continue
+		}
+		if f, err := d.files.OpenReadWrite(d.path(StoreDir, name)); err == nil { // or a compaction has just taken it
+			_, err = f.WriteAt([]byte{'?'}, int64(at))
+			must(t, errors.Join(err, f.Close()))
+		}
+		break
+	}
+	d.scrub()
+}
+
+func (w *rottingWorld) Piece(t *rapid.T) {
+	d := w.any(t)
+	peers := slices.DeleteFunc(w.others(d), func(peer *depot) bool { return !d.Clock().CoversAll(peer.Clock()) })
+	if ranges := d.Damage().Ranges(); len(ranges) > 0 && d.piece(ranges[0], peers...) {
+		*w.pieced++
+	}
+}
+
+// live returns the versions of a key that a clock covers, and that nothing which it covers has replaced.
+func (w *rottingWorld) live(key string, clock causal.Clock) (dots []causal.Dot) {
+	for _, write := range w.writes {
+		if write.key == key && clock.Covers(write.dot) && !slices.ContainsFunc(w.writes, func(later worldWrite) bool {
+			return clock.Covers(later.dot) && slices.ContainsFunc(later.replaced, func(s causal.Seen) bool { return s.Dot == write.dot })
+		}) {
+			dots = append(dots, write.dot)
+		}
+	}
+	slices.SortFunc(dots, causal.Dot.Compare)
+	return dots
+}
+
+// left returns the versions that a depot can read, in a hole too.
+func (d *depot) left(key string) (dots []causal.Dot) {
+	records := d.store.Remnants(key)
+	defer records.Close()
+	if records.Valid() && records.Key() == key {
+		whole, _ := records.Peek().Narrow()
+		for _, v := range whole.Versions {
+			dots = append(dots, v.Dot)
+		}
+	}
+	return dots
+}
+
+func (w *rottingWorld) Check(t *rapid.T) {
+	for _, d := range w.depots {
+		for _, key := range rottingKeys {
+			if got, want := d.left(key), w.live(key, d.Clock()); !d.store.Holes().Hold(key) && !slices.Equal(got, want) {
+				t.Fatalf("member %d has %v of %s, and should have %v", d.opts.Member, got, key, want)
+			}
+		}
+	}
+}
+
+// accept demands that an accepted loss keeps every version that nothing has replaced, and that some depot can read.
+func (w *rottingWorld) accept(t *rapid.T) {
+	d := w.depots[0]
+	for _, other := range w.others(d) {
+		d.transferWithHoles(other)
+	}
+	for _, other := range w.others(d) {
+		other.transferWithHoles(d)
+	}
+	readable := map[causal.Dot]bool{}
+	for _, key := range rottingKeys {
+		for _, each := range w.depots {
+			for _, dot := range each.left(key) {
+				readable[dot] = true
+			}
+		}
+	}
+	for len(d.Damage().Ranges()) > 0 {
+		d.acceptLossWith(w.others(d)...)
+	}
+	for _, key := range rottingKeys {
+		for _, dot := range w.live(key, d.Clock()) {
+			if readable[dot] && !slices.Contains(d.left(key), dot) {
+				t.Fatalf("%v of %s has been given up", dot, key)
+			}
+		}
+	}
+}
+
+func TestCopiesThatArePiecedTogetherAreGoodAndNoSurveyCostsAVersion(t *testing.T) {
+	t.Parallel()
+	pieced := 0
+	rapid.Check(t, func(t *rapid.T) {
+		w := &rottingWorld{pieced: &pieced}
+		for member := range causal.MemberID(3) {
+			d := newDepot(t, member+1, restful)
+			d.put(fmt.Sprint("z", member), "so that it is not empty", nil)
+			must(t, d.store.Flush(d.ctx))
+			w.depots = append(w.depots, d)
+		}
+		for range 3 {
+			t.Repeat(rapid.StateMachineActions(w))
+		}
+		w.accept(t)
+	})
+	t.Logf("%d copies were pieced together", pieced)
+}

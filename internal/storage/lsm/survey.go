@@ -1,0 +1,42 @@
+package lsm
+
+import "slices"
+
+// The tables around a damaged one still say much of what has been removed in its hole, and of what that cannot have lost.
+// The owner surveys them before a compaction folds that away.
+
+// floor returns the Floor of a hole in f.
+func (f *file) floor() uint64 {
+	if !f.plain || f.under() == 0 {
+		return 0
+	}
+	return f.under() + 1
+}
+
+// Unfolded makes a new walk give every key's entries as they are, by Long. With over, it leaves out
+// the tables that are not known to lie over that hole's damage.
+func (w *Walk) Unfolded(over *Hole) {
+	w.Above(0)
+	w.unfolded, w.over = true, over
+}
+
+// tablesOver returns those of p's that came after the damaged one. Some may have its sequence number.
+func (p *partition) tablesOver(h Hole, lost map[uint64][]int64) []virtualTable {
+	if h.Layer == 0 {
+		return nil
+	}
+	for i, table := range slices.Backward(p.tables) {
+		if _, worn := lost[table.file.id]; worn && table.file.seqNum == h.Layer-1 {
+			return p.tables[i+1:]
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(p.tables), func(table virtualTable) bool { return table.file.under() < h.Layer-1 })
+}
+
+// awaitsSurvey reports whether p's tables must stay apart until the owner has looked at them. They never do for so long that writes stall.
+func (c *compactor) awaitsSurvey(p *partition) bool {
+	unsurveyed := c.tree.opts.Unsurveyed
+	return unsurveyed != nil && len(p.tables) <= sparedDepthMax && slices.ContainsFunc(c.tree.Holes(), func(h Hole) bool {
+		return h.Layer > 0 && h.span().overlaps(p.span) && unsurveyed(h)
+	})
+}

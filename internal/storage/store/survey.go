@@ -1,0 +1,207 @@
+package store
+
+import (
+	"errors"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/wide"
+)
+
+// A Survey says which versions a hole may have lost. One that the records lack and that it has not lost has been removed.
+type Survey struct {
+	// Lost covers them, with the retired origins too. The removals of every edit beyond it have been kept.
+	Lost causal.Clock
+	// Before covers none of them.
+	Before causal.Clock
+	// ID, unless it is zero, names the store's list of the records that were written whole above the damage, and so have lost none.
+	ID uint64
+	// Whole is some of that list, in order. It is filled in only for a peer.
+	Whole []string
+}
+
+func (s *Survey) append(b []byte) []byte {
+	b = codec.AppendUint(s.Before.Append(s.Lost.Append(b)), s.ID)
+	return codec.AppendList(b, s.Whole, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
+}
+
+func readSurvey(r *codec.Reader) Survey {
+	return Survey{causal.ReadClock(r), causal.ReadClock(r), r.Uint(), codec.ReadList(r, 1, func(r *codec.Reader) string { return string(r.Bytes()) })}
+}
+
+// unsurveyed reports whether a hole is among the records, was made by this disk's damage, and has no Survey.
+func unsurveyed(h lsm.Hole) bool {
+	from, _ := within(h, tableRecords)
+	return from != nil && len(h.Note) == 0
+}
+
+// An Inquiry is what the tables say of one of the Unsurveyed holes.
+type Inquiry struct {
+	// Lost and Before are as in a Survey, but leave out the retired origins. Each is nil if it is not known.
+	Lost, Before causal.Clock
+
+	store *Store
+	hole  lsm.Hole
+	swept uint64
+	below bool // the tables under the damage can be believed too
+}
+
+// Inquire begins to survey a hole.
+func Inquire(s *Store, h lsm.Hole) *Inquiry {
+	w := s.tree.Walk()
+	defer w.Close()
+	metadata, past := s.tree.Past()
+	flushed := progressOf(metadata)
+	q := &Inquiry{store: s, hole: h, swept: flushed.swept, below: h.Floor > 0}
+	for _, other := range w.Holes() { // a repair, or the result of a loss, may have put back what they remove
+		q.below = q.below && (other.Floor > 0 || other.Layer <= 1 || !overlap([]lsm.Hole{other}, h.From, h.To))
+	}
+	then := flushed.Clock
+	for steps := parsePast(past, then); h.Layer > 0; steps = steps[1:] {
+		if seqNum := then.Total() + q.swept; seqNum+1 >= h.Layer && !w.FoldedAcross(h.From, h.To, seqNum) {
+			q.Lost = then.Clone()
+		} else if seqNum < h.Floor {
+			q.Before = then
+			break
+		}
+		if len(steps) == 0 {
+			break
+		}
+		steps[0].undo(then)
+	}
+	return q
+}
+
+// Outdated reports whether some origin has left the clock that Before may not have had all of (R17).
+func (q *Inquiry) Outdated() bool {
+	q.store.mu.Lock()
+	defer q.store.mu.Unlock()
+	return q.store.progress.swept != q.swept
+}
+
+// Whole visits the keys of the records that have been written whole above the damage.
+func (q *Inquiry) Whole(visit func(key string) error) error {
+	return q.each(&q.hole, func(key string, w *lsm.Walk) error {
+		if !w.Whole() {
+			return nil
+		}
+		return visit(key)
+	})
+}
+
+// Removals visits all that the tables still show to have been removed or cut. A version that one adds and another removes is among them.
+func (q *Inquiry) Removals(visit func(causal.Pending) error) error {
+	over := &q.hole
+	if q.below {
+		over = nil
+	}
+	return q.each(over, func(key string, w *lsm.Walk) (err error) {
+		changes := w.Long()
+		defer changes.Close()
+		r := wide.NewReader(operands(changes.Operands))
+		for err == nil && r.Next() {
+			if c := r.Change(); len(c.Cuts) > 0 {
+				err = visit(causal.Pending{Key: key, Removal: c.Cuts[0]})
+			} else if len(c.Adds) == 0 {
+				err = visit(causal.Pending{Key: key, Removal: causal.Removal{Dot: r.Dot()}})
+			}
+		}
+		if IsHole(r.Err()) {
+			return lsm.ErrMoreDamage
+		} else if errors.Is(r.Err(), codec.ErrMalformed) { // which makes a hole when its record is read
+			return err
+		}
+		return errors.Join(err, r.Err())
+	})
+}
+
+func (q *Inquiry) each(over *lsm.Hole, visit func(key string, w *lsm.Walk) error) (err error) {
+	w := q.store.tree.Walk()
+	w.Unfolded(over)
+	known := len(w.Holes())
+	from, to := within(q.hole, tableRecords)
+	for w.Seek(from, to); w.Valid() && err == nil; w.Next() {
+		err = visit(string(w.Key()[1:]), w)
+	}
+	if len(w.Holes()) > known {
+		err = errors.Join(err, lsm.ErrMoreDamage)
+	}
+	return errors.Join(err, w.Close())
+}
+
+// HoleNotes are what a store keeps for the sake of its holes, and that has no bound. They are read without their own holes, which are among those of the trimming queue.
+type HoleNotes struct{ store *Store }
+
+// NotesIn returns a store's notes on its holes.
+func NotesIn(s *Store) HoleNotes { return HoleNotes{s} }
+
+func wholeKey(survey uint64, key string) []byte { return append(numberKey(tableWhole, survey), key...) }
+
+// NoteWhole adds a key to a survey's list.
+func (b *Batch) NoteWhole(survey uint64, key string) { b.setOnce(wholeKey(survey, key), []byte{1}) }
+
+// IsWhole reports whether a survey is known to have listed a key.
+func (n HoleNotes) IsWhole(s *Survey, key string) bool {
+	if s.ID == 0 {
+		return false
+	}
+	value, _ := n.store.tree.Get(wholeKey(s.ID, key))
+	return value != nil
+}
+
+// Whole returns about bytesMax of the keys in a range that a survey has listed, and the next one if there are more.
+func (n HoleNotes) Whole(s *Survey, keys Range, bytesMax int) (whole []string, next string, err error) {
+	it, prefix := lenientWalk(n.store.tree), wholeKey(s.ID, "")
+	for it.Seek(wholeKey(s.ID, keys.From), wholeKey(s.ID+1, "")); it.Valid() && next == ""; it.Next() {
+		if key := string(it.Key()[len(prefix):]); !keys.Holds(key) {
+			break
+		} else if bytesMax <= 0 {
+			next = key
+		} else {
+			whole, bytesMax = append(whole, key), bytesMax-len(key)
+		}
+	}
+	return whole, next, it.Close()
+}
+
+// SetAside keeps an encoded batch of the log's, whose first dot is given.
+func (b *Batch) SetAside(first causal.Dot, batch []byte) { b.setOnce(dotKey(tableAside, first), batch) }
+
+// Sweep visits each batch that has been set aside, whose bytes last until visit returns. It drops those that visit has done with, and the lists of the holes that have ended.
+// No survey may be running. commit fills a batch, and commits it.
+func (n HoleNotes) Sweep(visit func(batch []byte) (done bool, err error), commit func(func(*Batch)) error) (err error) {
+	const dropsMax = 512
+	open := map[uint64]bool{}
+	for _, h := range n.store.Holes().Records() {
+		if h.Survey != nil {
+			open[h.Survey.ID] = true
+		}
+	}
+	var spent [][]byte
+	flush := func() error {
+		return commit(func(b *Batch) {
+			for _, key := range spent {
+				b.setOnce(key, nil)
+			}
+			spent = nil
+		})
+	}
+	it := lenientWalk(n.store.tree)
+	for it.Seek([]byte{tableWhole}, []byte{tableAside + 1}); it.Valid() && err == nil; it.Next() {
+		done := !open[codec.NewReader(it.Key()[1:]).Fixed()]
+		if it.Key()[0] == tableAside {
+			done, err = visit(it.Value())
+		}
+		if done && err == nil {
+			spent = append(spent, append([]byte(nil), it.Key()...))
+		}
+		if len(spent) == dropsMax {
+			err = flush()
+		}
+	}
+	if err == nil && len(spent) > 0 {
+		err = flush()
+	}
+	return errors.Join(err, it.Close())
+}
