@@ -1,4 +1,4 @@
-# Tests1: Six tests failed now and then
+# Tests1: Tests failed now and then
 
 2027-01-05. Fixed.
 
