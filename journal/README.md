@@ -402,3 +402,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust8: A refilled disk answered without edits that a lease kept out of a report](bug-trust8-edits-that-a-lease-withholds.md) | 2027-01-05 | Fixed |
 | [Trust9: A member on a full disk forgot that it was removed, and a revocation](bug-trust9-full-disk-forgets-a-removal.md) | 2027-01-05 | Fixed |
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
+| [Upgrade1: Some bugs remain until an upgrade is finalized](bug-upgrade1-before-the-finalization.md) | 2027-01-05 | Open |

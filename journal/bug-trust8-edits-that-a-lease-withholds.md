@@ -5,5 +5,5 @@
 A member that holds a snapshot for a peer reports no more than the snapshot's clock, and only a count of the rest. A restored disk that had as many edits from elsewhere took itself for level, and answered without
 records that it had shown. This is a twin of [P13](bug-p13-refill-without-its-write.md).
 
-A report now names those edits apart from its clock, so they count in a poll and still raise no watermark. `TestARefilledDiskWaitsForWhatAMemberHasMadeWhileItSendsASnapshot` shows it.
+A report now names those edits apart from its clock, so they count in a poll and still raise no watermark. `TestARefilledDiskWaitsForWhatAMemberHasMadeWhileItSendsASnapshot` and `TestARefilledDiskWaitsForTheEditsOfALeaseHolderOnASlowLine` show it.
 It costs up to one more clock in that member's reports. Release 1.0 would misread that, so the fix holds only once format 2 is in use.

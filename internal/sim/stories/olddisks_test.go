@@ -499,29 +499,48 @@ func TestAnOutdatedCopyOfAFoundingFolderBeginsNoClusterUntilItIsToldTo(t *testin
 	})
 }
 
-// The holder's reports leave out all that it has made since it began to send a snapshot, and others' edits make up the count.
+// restoreBehindALease restores a member without edits that the holder's reports leave out, since it made them after it began
+// to send a snapshot. Others' edits make up the count.
+func restoreBehindALease(c *sim.Cluster) (a, holder *sim.Member) {
+	a, holder, slow := abc(c)
+	other := c.Members[3]
+	fill(holder, 0, 3000)
+	settle(c)
+	slow.Wipe()
+	c.Partition(slow)
+	c.Partition(other)
+	c.Net.Mend(slow, holder)
+	slow.Start()
+	c.Rounds(5)
+	fill(holder, 3000, 2000)
+	holder.Put(wagon, "cracked wheel", nil)
+	fill(other, 5000, 5000)
+	c.Converge(a, holder)
+	a.Want(wagon, "cracked wheel")
+
+	a.Restore(other.Backup())
+	c.Net.Mend(a, other)
+	c.Net.Mend(a, slow)
+	return a, holder
+}
+
 func TestARefilledDiskWaitsForWhatAMemberHasMadeWhileItSendsASnapshot(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4, RepairRate: 16 << 10}, func(c *sim.Cluster) {
-		a, holder, slow := abc(c)
-		other := c.Members[3]
-		fill(holder, 0, 3000)
-		settle(c)
-		slow.Wipe()
-		c.Partition(slow)
-		c.Partition(other)
-		c.Net.Mend(slow, holder)
-		slow.Start()
-		c.Rounds(5)
-		fill(holder, 3000, 2000)
-		holder.Put(wagon, "cracked wheel", nil)
-		fill(other, 5000, 5000)
-		c.Converge(a, holder)
+		a, _ := restoreBehindALease(c)
+		a.Start()
+		showsOnly(c, a, "cracked wheel")
+		c.Await("it to be ready", 200, a.Node().Ready)
 		a.Want(wagon, "cracked wheel")
+	})
+}
 
-		a.Restore(other.Backup())
-		c.Net.Mend(a, other)
-		c.Net.Mend(a, slow)
+// The line is slow, so that the holder's reports come before its edits even if those are pushed.
+func TestARefilledDiskWaitsForTheEditsOfALeaseHolderOnASlowLine(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, RepairRate: 16 << 10}, func(c *sim.Cluster) {
+		a, holder := restoreBehindALease(c)
+		c.Net.Shape(a, holder, sim.Delay, 48<<10)
 		a.Start()
 		showsOnly(c, a, "cracked wheel")
 		c.Await("it to be ready", 200, a.Node().Ready)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
@@ -214,4 +215,32 @@ func TestAReleaseTooFarAheadIsRefusedAndMovesNobody(t *testing.T) {
 		install(c, newest, b)
 		check(c, has(b, "protocol_mismatch") && using(1, a, b, last)(), "its empty disk was let in")
 	})
+}
+
+func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	for bug, c := range map[string]struct {
+		test   func(*testing.T)
+		reason string
+	}{
+		"C13":     {TestAnEditOverOneBranchSparesTheOtherWhateverItsTime, `want "over it" and "second life"`},
+		"C8":      {TestWritesSurviveThoughCopiesCarryTheirDots, `lacks "first life"`},
+		"Holes2":  {TestEditsThatCameWithAHoleCountAsNoCopy, "counts none as unsent"},
+		"O1":      {TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain, "its disk may go"},
+		"P4":      {TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock, "the deleted record is back"},
+		"K1":      {TestAHubIsRepairedThoughOneDepotTookItsHoleWhileTheOtherWasAway, "for the damage to be repaired"},
+		"Trust8":  {TestARefilledDiskWaitsForTheEditsOfALeaseHolderOnASlowLine, "it answered from an old disk"},
+		"K8":      {TestARevocationReachesAFullMemberAndThoseBehindIt, "for the revocation"},
+		"Tokens1": {TestARestartForgetsNoRevocationThatCameWithoutItsRecord, "for the revocation"},
+		"M4":      {TestAMemberThatMissedADepotsReturnDoesNotCountFromTheOutageBefore, "cost it a resync"},
+		"D9":      {TestIncrementsLeaveLittleMoreInTheTrailsThanTheirOwnText, "bytes of patches have left"},
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			bugtest.ExpectFailure(t, "Upgrade1", c.reason, func(t *testing.T) {
+				sim.UseFormats(t, older)
+				t.Run("in format 1", c.test)
+			})
+		})
+	}
 }
