@@ -243,7 +243,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [C11: Deletes with carried contexts are dropped after a fork](bug-c11-removals-across-a-fork.md) | 2027-01-05 | Fixed |
 | [C12: Damage after a rename brings back a deleted value](bug-c12-damage-after-a-rename.md) | 2027-01-05 | Fixed |
 | [C13: Marks that agree, and gaps in the trails](bug-c13-hashes-and-trails.md) | 2027-01-05 | Fixed |
-| [C14 P15: A value shows after its descendant was replaced](bug-c14-older-value-shows.md) | 2027-01-05 | Open |
+| [C14 P15: A value shows after its descendant was replaced](bug-c14-older-value-shows.md) | 2027-01-05 | Fixed |
 | [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
 | [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
 | [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |

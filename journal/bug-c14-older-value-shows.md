@@ -1,6 +1,6 @@
 # C14 P15: A value shows after its descendant was replaced
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
 **How it showed.** A tablet read a record's third value at one depot, and deleted it at another that was cut off. That depot then got the first value from a third, and showed it. If the edits in between are lost with a disk, it stays for good.
 
@@ -9,14 +9,25 @@ The record does not hold contexts, but the document was busy, and [a full line f
 
 **The cause.** A write removes the dots that its context names. A version named only its parents, except where it was accepted, and never more than 16 ancestors.
 
-**What was done.** Each replica's store now hands a version's ancestors on to the one that replaces it, so a context read anywhere names the line, up to 16. That cures the first case for plain values.
+A counter did the same after one write: a delete with the context of a set left the sums that the set had replaced, since a sum is not removed by its dot.
 
-Having every edit carry the line was tried first. It cures the same cases, but took the log and the links past three of their budgets.
+**The fix** is R29. No list of bounded length names every ancestor, so a line now says where it ends, and a write is made only if its depot has the versions at those ends. They have removed the rest.
+Otherwise it is refused, and changes nothing. Whatever cannot keep a line, such as a wide record or a stable version, just leaves an end, and so costs a refusal and never a wrong answer.
 
-**What is left.** A value from the middle of a line of over 16 versions, more than 8 overwrites back, can still show, and so can one two generations back in a wide record, a document's field, or [behind some conflicts](bug-ancestors3-resolved-conflicts.md). No list of bounded length names them all.
-A context that carried its reader's clock would: all of the key that the clock covers was shown or replaced. That needs a new kind of removal, pending too, which must be right across forks, where a clock names two branches. It has not been built.
+To keep refusals rare, a line grows to 128 while it is narrow, and a patch inherits the lines of those that it finishes off. The flag for heirs, and the choice of which old ancestors to keep, are gone.
 
-**The test.** `TestADeleteHidesTheValuesBeforeTheOneThatWasReadAtAThirdDepot` passes. `TestADeleteHidesAValueFromTheMiddleOfALongLine`, `TestADeleteHidesTheValuesBeforeAConflictWithTheReadersOwnDepot` and `TestADeleteHidesAFieldsValueFromTwoPatchesBeforeTheOneThatWasRead` are expected to fail.
+**What else was weighed.**
 
-**The cost.** Until it is stable, an overwritten record has up to 16 ancestors at every replica, and so has its context. No format changes.
-In the test of metadata that is 197 bytes in place of 29, with 6 members or 600, and 21 once it is stable.
+| design | why not |
+| --- | --- |
+| Every edit carries its line | It was tried. It took the log and the links past three of their budgets, and is still bounded. |
+| A context carries its reader's clock, or a range of counters for each writer | It never refuses. But a range has no marks, so across a fork it removes the other life's writes, at some replicas and not at others. That trades a passing wrong answer for a lost write. |
+| Refuse every context that is ahead | A tablet could not carry an edit to a cut-off depot at all. |
+| Refuse reads while a removal is pending | That never ends if the awaited edit is lost. |
+
+**The test.** `TestADeleteHidesAValueFromTheMiddleOfALongLine`, `TestADeleteHidesTheValuesBeforeAConflictWithTheReadersOwnDepot` and `TestADeleteHidesAFieldsValueFromTwoPatchesBeforeTheOneThatWasRead` are made and hide it.
+`TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome` and `TestAnExpiredDepotRefusesADeleteOfAValueThatIsStableWithoutIt` have the refusals.
+The simulation's oracle, the slow model of documents and the recorder's judge now follow ancestors however far back.
+
+**The cost.** [The protocol](../docs/protocol.md#causality) lists the writes that are refused. Until it is stable, a record that is overwritten again and again has up to 128 ancestors of 19 or 20 bytes, and so has its context.
+Once stable it has none, with 6 members or 600. In format 2 an ancestor has two more bytes. Format 1 has no room for those, so a cluster has the whole fix only once its upgrade is finalized.

@@ -207,7 +207,7 @@ func TestAContextOfThousandsOfSiblingsFitsInAHeader(t *testing.T) {
 	for i := range seen {
 		seen[i].Dot = dot(i)
 		for j := range causal.AncestorsMax {
-			seen[i].Ancestors = append(seen[i].Ancestors, causal.Marked{Dot: dot(len(seen)*(j+1) + i)})
+			seen[i].Ancestors = append(seen[i].Ancestors, causal.Ancestor{Marked: causal.Marked{Dot: dot(len(seen)*(j+1) + i)}})
 		}
 	}
 	slices.SortFunc(seen, func(a, b causal.Seen) int { return a.Dot.Compare(b.Dot) })

@@ -11,6 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -73,7 +74,7 @@ var problems = []struct {
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
 	{tooLarge, 413, []error{document.ErrTooLarge}},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
-	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain}},
+	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, causal.ErrTooFarAhead}},
 	{syncing, 503, []error{node.ErrSyncing}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},

@@ -60,7 +60,8 @@ func (w *ColumnWriter) Add(d Delta) {
 		w.dot(v.Dot)
 		w.Shapes = codec.AppendUint(w.Shapes, len(v.Ancestors))
 		for _, a := range v.Ancestors {
-			w.marked(a)
+			w.marked(a.Marked)
+			w.Shapes = a.appendPlace(w.Shapes)
 		}
 		w.Numbers, w.time = codec.AppendInt(w.Numbers, v.Time-w.time), v.Time
 		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
@@ -157,7 +158,7 @@ func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Fa
 func (r *columnReader) version() Version {
 	v := Version{Dot: r.dot()}
 	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-		v.Ancestors = append(v.Ancestors, ReadCounter(r.numbers, r.origin()))
+		v.Ancestors = append(v.Ancestors, readPlace(r.shapes, ReadCounter(r.numbers, r.origin()), int(min(n-1, LineMax))))
 	}
 	hashed := v.readState(r.shapes)
 	v.Author = readAuthor(r.shapes)

@@ -17,7 +17,9 @@ type Seen struct {
 	Mark      Mark
 	// Ancestors are versions that this one replaced. A replica that has not
 	// heard of Dot yet needs them to know that they are overwritten too.
-	Ancestors []Marked
+	Ancestors []Ancestor
+	// Truncated says that Ancestors may lack some of its parents.
+	Truncated bool
 	// Note is what else a document's reader saw in it. The kernel only carries it.
 	Note string
 	// Own says that a document's client wrote this version, and has not read since. The kernel only carries that too.
@@ -36,7 +38,7 @@ func (c Context) Values() (n int) {
 
 // Memory estimates what c holds. A document's notes can be many times the size of the document.
 func (c Context) Memory() (bytes int) {
-	const seenBytes, ancestorBytes = 80, 24
+	const seenBytes, ancestorBytes = 80, 32
 	for _, s := range c {
 		bytes += seenBytes + ancestorBytes*len(s.Ancestors) + len(s.Note)
 	}
@@ -46,12 +48,9 @@ func (c Context) Memory() (bytes int) {
 // Without returns c less the versions and ancestors that are chosen, and leaves c as it is.
 func (c Context) Without(chosen func(Marked) bool) Context {
 	itself := func(s Seen) bool { return chosen(Marked{s.Dot, s.Mark}) }
-	if !slices.ContainsFunc(c, func(s Seen) bool { return itself(s) || slices.ContainsFunc(s.Ancestors, chosen) }) {
-		return c
-	}
 	c = slices.DeleteFunc(slices.Clone(c), itself)
 	for i := range c {
-		c[i].Ancestors = slices.DeleteFunc(slices.Clone(c[i].Ancestors), chosen)
+		c[i].forget(chosen)
 	}
 	return c
 }
@@ -70,7 +69,10 @@ func (c Context) Append(b []byte) []byte {
 		if s.Own {
 			flags |= flagOwn
 		}
-		b = appendMarked(appendFlags(Marked{s.Dot, s.Mark}.Append(b), flags, s.Note), s.Ancestors)
+		if s.Truncated {
+			flags |= flagTruncated
+		}
+		b = appendLine(appendFlags(Marked{s.Dot, s.Mark}.Append(b), flags, s.Note), s.Ancestors)
 	}
 	return b
 }
@@ -91,7 +93,10 @@ func ReadContext(r *codec.Reader) (c Context) {
 	for range count {
 		m := readMarked(r)
 		flags, note := readFlags(r)
-		c = append(c, Seen{Dot: m.Dot, Mark: m.Mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Own: flags&flagOwn != 0, Ancestors: p.readMarked(r)})
+		c = append(c, Seen{
+			Dot: m.Dot, Mark: m.Mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Own: flags&flagOwn != 0,
+			Ancestors: p.readLine(r), Truncated: flags&flagTruncated != 0,
+		})
 	}
 	return c
 }

@@ -82,11 +82,11 @@ func Replacing(ctx Context, held Record, cover Cover, foreign func(Marked) bool)
 		// One that has gone from here must not leave the trimming queue, where its dot may be another key's (R15).
 		_, here := findVersion(held.Versions, s.Dot)
 		replaces = append(replaces, Replaced{Dot: s.Dot, Mark: s.Mark, Unseen: unseen, Tombstone: s.Tombstone && (unseen || here)})
-		if !unseen {
-			continue // delivering it has already removed its ancestors
-		}
 		for _, a := range s.Ancestors {
-			replaces = append(replaces, Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: lacks(a), Inherited: true})
+			// Delivering a version has removed its ancestors, unless it was made in format 1 or has been recovered.
+			if unseen || held.Holds(a.Dot) {
+				replaces = append(replaces, Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: lacks(a.Marked), Inherited: true})
+			}
 		}
 	}
 	for _, v := range held.Versions {
@@ -112,8 +112,8 @@ const (
 	flagInherited
 	flagCut // and a cut follows, or a context's note
 	flagOwn
-	flagHash // and a version's follows
-	flagHeir // which release 1.0 passes over
+	flagHash      // and a version's follows
+	flagTruncated // which release 1.0 passes over
 )
 
 func tombstoneFlag(tombstone bool) byte {

@@ -55,7 +55,7 @@ func (f Fork) Rename(c Clock) {
 
 // Touches reports whether a version at such a replica names a dot of the branch.
 func (f Fork) Touches(v *Version) bool {
-	return f.Doubles(v.Dot) || slices.ContainsFunc(v.Ancestors, func(a Marked) bool { return f.Doubles(a.Dot) })
+	return f.Doubles(v.Dot) || slices.ContainsFunc(v.Ancestors, func(a Ancestor) bool { return f.Doubles(a.Dot) })
 }
 
 // Change returns the change that renames the versions of one record that name dots of the branch. The
@@ -123,7 +123,7 @@ func (f Forks) CoveredBy(c Cover, d Dot) bool {
 // held is the key's versions. A dot that may name two edits stands for the one that has its mark. If none has, that is still to come or has gone.
 func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
 	for _, s := range c {
-		s.Ancestors = slices.DeleteFunc(slices.Clone(s.Ancestors), func(a Marked) bool { return f.Doubles(a.Dot) })
+		s.forget(func(a Marked) bool { return f.Doubles(a.Dot) })
 		if !f.Doubles(s.Dot) {
 			resolved = append(resolved, s)
 			continue

@@ -35,7 +35,7 @@ func fuzzFormat[T interface{ Append([]byte) []byte }](f *testing.F, seed T, pars
 
 var (
 	someDots    = []causal.Dot{{Origin: 1, Counter: 2}, {Origin: 3, Counter: 400}}
-	someVersion = causal.Version{Dot: someDots[1], Time: 5, Hash: 1 << 40, Value: []byte("pad replaced"), Ancestors: []causal.Marked{{Dot: someDots[0], Mark: 7}, {Dot: someDots[0], Mark: 1 << 50}}, Cut: "\x06"}
+	someVersion = causal.Version{Dot: someDots[1], Time: 5, Hash: 1 << 40, Value: []byte("pad replaced"), Ancestors: []causal.Ancestor{{Marked: causal.Marked{Dot: someDots[0], Mark: 7}, Back: 2}, {Marked: causal.Marked{Dot: someDots[0], Mark: 1 << 50}, Back: 1, Reach: 2}}, Cut: "\x06"}
 	someCuts    = []causal.Removal{{Dot: someDots[0], Cut: "\x02"}, {Dot: someDots[1], Cut: causal.CutDescribed("a")}}
 )
 

@@ -55,7 +55,7 @@ type Effect struct {
 	// Retires has the last dot of each origin that the edit retires (R17).
 	Retires []Dot
 
-	parents []Marked // memory for the new version's ancestors
+	line []Ancestor // memory for the new version's ancestors
 }
 
 // Deliver advances h over the i-th edit of a Ready batch, and returns what
@@ -68,7 +68,7 @@ func (h *History) Deliver(b Batch, i int) (effect Effect) {
 
 // DeliverInto is Deliver for a caller that has done with the last effect, whose memory it uses again.
 func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
-	*effect = Effect{Change: Change{Adds: effect.Change.Adds[:0], Removes: effect.Change.Removes[:0]}, parents: effect.parents[:0]}
+	*effect = Effect{Change: Change{Adds: effect.Change.Adds[:0], Removes: effect.Change.Removes[:0]}, line: effect.line[:0]}
 	e, carrier, dot := &b.Edits[i], b.Dot(i), b.Original(i)
 	if b.IsCopy() && carrier.Counter == 1 {
 		h.Copies = h.Copies.With(Stretch{carrier.Origin, dot})
@@ -78,17 +78,8 @@ func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
 		return
 	}
 	effect.Retires = h.retires(e)
-	line := lineage{values: effect.parents}
-	var older []Marked
 	version := Version{Dot: dot, Time: b.Time, Hash: b.Hash, Author: b.Author, Tombstone: e.Tombstone, Value: e.Value}
 	for _, p := range e.Replaces {
-		if p.Cut != "" && p.Unseen {
-			// No ancestor: whoever reads this version may never have seen the rest of that one.
-		} else if p.Inherited {
-			older = append(older, Marked{p.Dot, p.Mark})
-		} else {
-			line.addParent(Marked{p.Dot, p.Mark}, p.Tombstone)
-		}
 		if !h.Covers(p.Dot) {
 			effect.Pends = append(effect.Pends, Pending{e.Key, Removal{p.Dot, p.Cut, p.Mark}})
 		} else if p.Cut == "" {
@@ -97,9 +88,33 @@ func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
 			effect.Change.cut(Removal{Dot: p.Dot, Cut: p.Cut})
 		}
 	}
-	version.Ancestors, effect.parents = line.kept(Context{{Ancestors: older}}), line.values
-	version.Heir = len(version.Ancestors) > 0 && !slices.ContainsFunc(e.Replaces, func(p Replaced) bool { return p.Unseen })
+	version.Ancestors, version.Truncated = effect.trace(e, b.IsCopy())
 	slices.SortFunc(effect.Change.Removes, Dot.Compare)
 	effect.Change.Adds = append(effect.Change.Adds, version)
 	h.Clock[carrier.Origin] = carrier.Counter
+}
+
+// trace returns the line that an edit names, and whether that may lack some of its parents. The store adds the lines of
+// the versions that the edit's origin had. Of any other the edit names all the parents (R29), unless it is a patch or has been recovered.
+func (f *Effect) trace(e *Edit, recovered bool) (line []Ancestor, truncated bool) {
+	traced := !recovered && !slices.ContainsFunc(e.Replaces, func(p Replaced) bool { return p.Cut != "" })
+	for _, p := range e.Replaces {
+		if p.Cut != "" && (p.Unseen || p.Inherited) { // whoever reads this version may never have seen the rest of that one
+			truncated = truncated || !p.Inherited
+			continue
+		}
+		a := Ancestor{Marked{p.Dot, p.Mark}, 1, Untraced}
+		if p.Inherited {
+			a.Back = 2
+		}
+		if p.Unseen && traced {
+			a.Reach = 2
+		}
+		f.line = append(f.line, a)
+	}
+	if len(f.line) == 0 {
+		return nil, truncated
+	}
+	line, tooMany := tidy(f.line, LineMax)
+	return line, truncated || tooMany
 }

@@ -84,8 +84,8 @@ func TestALongOfflineChainStillNamesItsOldestAncestor(t *testing.T) {
 	for i := range 3 * causal.AncestorsMax {
 		_, ctx = cutOff.write(wagon, fmt.Sprint(i), ctx)
 	}
-	if got := len(ctx[0].Ancestors); got != causal.AncestorsMax {
-		t.Errorf("the context has %d ancestors, want the cap", got)
+	if got := len(ctx[0].Ancestors); got != 3*causal.AncestorsMax {
+		t.Errorf("the context has %d ancestors, want them all", got)
 	}
 	next.write(wagon, "z", ctx)
 	next.want(t, "z")
@@ -126,7 +126,7 @@ func TestAWriteRemembersItsParentsBeforeTheirAncestors(t *testing.T) {
 	for parent := range causal.Origin(10) {
 		seen := causal.Seen{Dot: causal.Dot{Origin: 100 + parent, Counter: 9}}
 		for older := range uint64(8) {
-			seen.Ancestors = append(seen.Ancestors, causal.Marked{Dot: causal.Dot{Origin: 1 + parent, Counter: 1 + older}})
+			seen.Ancestors = append(seen.Ancestors, causal.Ancestor{Marked: causal.Marked{Dot: causal.Dot{Origin: 1 + parent, Counter: 1 + older}}})
 		}
 		ctx = append(ctx, seen)
 	}
@@ -137,9 +137,10 @@ func TestAWriteRemembersItsParentsBeforeTheirAncestors(t *testing.T) {
 	}
 	h := causal.NewHistory()
 	elsewhere := h.Deliver(sent, 0).Change.Adds[0].Ancestors
-	for where, line := range map[string][]causal.Marked{"where it was made": ctx.Lineage(), "elsewhere": elsewhere} {
+	own, _ := ctx.Lineage(causal.LineMax)
+	for where, line := range map[string][]causal.Ancestor{"where it was made": own, "elsewhere": elsewhere} {
 		for _, parent := range ctx {
-			if len(line) != causal.AncestorsMax || !slices.Contains(line, causal.Marked{Dot: parent.Dot}) {
+			if len(line) != causal.AncestorsMax || !names(line, parent.Dot) {
 				t.Fatalf("%s, its line is %v, without its parent %v", where, line, parent.Dot)
 			}
 		}
@@ -151,13 +152,17 @@ func TestTheContextOfManySiblingsWithLongLinesNamesEachOnesParent(t *testing.T) 
 	for sibling := range causal.Origin(100) {
 		v := causal.Version{Dot: causal.Dot{Origin: 1 + sibling, Counter: 1 + causal.AncestorsMax}}
 		for older := range uint64(causal.AncestorsMax) {
-			v.Ancestors = append(v.Ancestors, causal.Marked{Dot: causal.Dot{Origin: 1 + sibling, Counter: 1 + older}})
+			v.Ancestors = append(v.Ancestors, causal.Ancestor{Marked: causal.Marked{Dot: causal.Dot{Origin: 1 + sibling, Counter: 1 + older}}})
 		}
 		record.Versions = append(record.Versions, v)
 	}
 	for _, s := range record.Context(nil) {
-		if parent := (causal.Dot{Origin: s.Dot.Origin, Counter: causal.AncestorsMax}); !slices.Contains(s.Ancestors, causal.Marked{Dot: parent}) {
+		if parent := (causal.Dot{Origin: s.Dot.Origin, Counter: causal.AncestorsMax}); !names(s.Ancestors, parent) {
 			t.Fatalf("it names %v before %v, without the parent", s.Ancestors, s.Dot)
 		}
 	}
+}
+
+func names(line []causal.Ancestor, d causal.Dot) bool {
+	return slices.ContainsFunc(line, func(a causal.Ancestor) bool { return a.Dot == d })
 }

@@ -79,7 +79,7 @@ func TestAContextFitsInAHeaderHoweverLongItsHistory(t *testing.T) {
 	var record causal.Record
 	for i := range uint64(1024) {
 		dot := causal.Dot{Origin: causal.NewOrigin(causal.MaxMemberID, i), Counter: 1 << 30}
-		record.Versions = append(record.Versions, causal.Version{Dot: dot, Ancestors: slices.Repeat([]causal.Marked{{Dot: dot}}, causal.AncestorsMax)})
+		record.Versions = append(record.Versions, causal.Version{Dot: dot, Ancestors: slices.Repeat([]causal.Ancestor{{Marked: causal.Marked{Dot: dot}}}, causal.AncestorsMax)})
 	}
 	encoded := record.Context(nil).Append(nil)
 	if len(encoded) > 22<<10 {

@@ -1,21 +1,207 @@
 package causal
 
-import "slices"
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
 
-// Lineage returns the ancestors of a write made with c: what c's versions
-// replaced, then those versions.
-func (c Context) Lineage() []Marked {
-	var line lineage
-	for _, s := range c {
-		line.addParent(Marked{s.Dot, s.Mark}, s.Tombstone)
-	}
-	return line.kept(c)
+	"depotledger.example/depot/internal/codec"
+)
+
+const (
+	// AncestorsMax is how many ancestors a line has room for, and it has one more for each further generation that it has whole.
+	// So a record that is overwritten again and again has a long line, and each sibling of a storm a short one.
+	AncestorsMax = 16
+	// LineMax bounds the longest.
+	LineMax = 128
+	// ContextAncestorsMax keeps the context of a much-conflicted key small enough for an HTTP header.
+	ContextAncestorsMax = 256
+
+	// Untraced is the Reach of an ancestor whose parents the line may lack.
+	Untraced = math.MaxUint8
+)
+
+// ErrTooFarAhead refuses a write after which the replica could show a value that is older than one that it replaced (R29).
+var ErrTooFarAhead = errors.New("the context has seen edits that have not reached this member, and cannot name all that they replaced: " +
+	"read here and send the context that you get, or try again once they have come")
+
+// An Ancestor is a version that another replaced, itself or by way of others. A line is a list of them, the furthest back first.
+type Ancestor struct {
+	Marked
+	// Back is how many generations before the line's version it is, by the shortest way. A parent's is one.
+	Back uint8
+	// Reach is how many generations of the line it takes to have all of this one's parents.
+	Reach uint8
 }
 
-// Share divides room for so many ancestors among c's versions, a generation
-// at a time, so that one long line does not crowd out the others' parents.
-func (c Context) Share(room int) (shares []int) {
-	shares = make([]int, len(c))
+// Traces reports whether a write with c leaves no ancestor of its versions at a replica that lacks some edits (R29).
+// A version that has come has removed its own, so each way back from one that has not must end at one that has, or at a first value.
+func (c Context) Traces(lacks func(Marked) bool) bool {
+	traced := map[Marked]bool{}
+	for _, s := range c {
+		if !lacks(Marked{s.Dot, s.Mark}) {
+			continue
+		} else if s.Truncated {
+			return false
+		}
+		traced[Marked{s.Dot, s.Mark}] = true
+		for _, a := range s.Ancestors {
+			traced[a.Marked] = traced[a.Marked] || a.Reach != Untraced
+		}
+	}
+	for m, isTraced := range traced {
+		if !isTraced && lacks(m) {
+			return false
+		}
+	}
+	return true
+}
+
+// Lineage returns the line of a write that replaces c's versions, with at most room ancestors, and whether that lacks some of those versions.
+func (c Context) Lineage(room int) (line []Ancestor, truncated bool) {
+	for _, s := range c {
+		parent := Ancestor{Marked{s.Dot, s.Mark}, 1, Untraced}
+		if len(c) > AncestorsMax { // there is no room for any further back
+			line = append(line, parent)
+		} else {
+			line = graft(line, parent, s.Ancestors, s.Truncated)
+		}
+	}
+	return tidy(line, room)
+}
+
+// Inherit gives each version that c adds the lines of those ancestors among held that c removes. An edit names only its parents,
+// so this is how a replica that did not accept it comes to know the whole line. One that stays keeps its own. It leaves held as it is.
+func (c Change) Inherit(held []Version) {
+	if len(c.Removes)+len(c.Cuts) == 0 || len(held) == 0 {
+		return
+	}
+	room := max(LineMax/len(held), AncestorsMax) // or a document would have a long line for each field
+	for i := range c.Adds {
+		v := &c.Adds[i]
+		if v.Truncated {
+			continue
+		}
+		var found []Ancestor
+		for _, a := range v.Ancestors {
+			if a.Reach != Untraced && a.Mark.IsHash() { // format 1 does not say
+				continue
+			}
+			if at, holds := findVersion(held, a.Dot); holds && !a.Mark.Differs(held[at].Mark()) && c.ends(&held[at]) {
+				found = graft(found, a, held[at].Ancestors, held[at].Truncated)
+			}
+		}
+		if found != nil {
+			v.Ancestors, v.Truncated = tidy(append(found, v.Ancestors...), room)
+		}
+	}
+}
+
+// ends reports whether c leaves nothing of v.
+func (c Change) ends(v *Version) bool {
+	if i, cuts := findRemoval(c.Cuts, v.Dot); cuts {
+		_, all := v.Cut.With(c.Cuts[i].Cut)
+		return all
+	}
+	_, removes := slices.BinarySearchFunc(c.Removes, v.Dot, Dot.Compare)
+	return removes
+}
+
+// graft adds an ancestor to a line, and behind it the ancestor's own line.
+func graft(line []Ancestor, a Ancestor, own []Ancestor, truncated bool) []Ancestor {
+	further := func(generations uint8) uint8 {
+		if generations == 0 {
+			return 0
+		}
+		return uint8(min(int(generations)+int(a.Back), Untraced))
+	}
+	line = slices.Grow(line, len(own)+2)
+	for _, older := range own {
+		line = append(line, Ancestor{older.Marked, further(max(older.Back, 1)), further(older.Reach)})
+	}
+	if a.Reach = further(uint8(min(len(own), 1))); truncated {
+		a.Reach = Untraced
+	}
+	return append(line, a)
+}
+
+// tidy makes a line of ancestors that are in no order and may repeat, in their memory. It keeps the nearest that there is room for.
+func tidy(all []Ancestor, room int) (line []Ancestor, truncated bool) {
+	slices.SortFunc(all, func(a, b Ancestor) int {
+		if a.Dot != b.Dot {
+			return a.Dot.Compare(b.Dot)
+		}
+		return cmp.Compare(a.Mark, b.Mark)
+	})
+	line = all[:0]
+	for _, a := range all {
+		if last := len(line) - 1; last >= 0 && line[last].Marked == a.Marked {
+			line[last].Back, line[last].Reach = min(line[last].Back, a.Back), min(line[last].Reach, a.Reach)
+		} else {
+			line = append(line, a)
+		}
+	}
+	slices.SortFunc(line, func(a, b Ancestor) int {
+		if a.Back != b.Back {
+			return cmp.Compare(b.Back, a.Back)
+		}
+		return a.Dot.Compare(b.Dot)
+	})
+	n := 0
+	for n < min(len(line), room) && n < AncestorsMax+max(0, int(line[len(line)-1-n].Back)-2) {
+		n++
+	}
+	return nearest(line, n)
+}
+
+// nearest returns the last n of a line, which it leaves as it is, and whether that drops a parent.
+func nearest(line []Ancestor, n int) (_ []Ancestor, truncated bool) {
+	dropped := len(line) - n
+	if dropped <= 0 {
+		return line, false
+	}
+	broken := line[dropped-1].Back // the first generation that is not whole
+	line = append([]Ancestor(nil), line[dropped:]...)
+	for i, a := range line {
+		if a.Reach >= max(broken, 1) {
+			line[i].Reach = Untraced
+		}
+	}
+	return line, broken <= 1
+}
+
+// shorten keeps the nearest n of s's ancestors.
+func (s *Seen) shorten(n int) {
+	line, truncated := nearest(s.Ancestors, n)
+	s.Ancestors, s.Truncated = line, s.Truncated || truncated
+}
+
+// Trim drops the generations that lie behind stable versions, since every replica has those.
+func (s *Seen) Trim(stable Clock) {
+	if stable.Covers(s.Dot) {
+		s.shorten(0)
+		return
+	}
+	needed := 1
+	for _, a := range s.Ancestors {
+		if !a.Mark.IsHash() { // format 1 does not say what lies behind it
+			return
+		} else if stable.Covers(a.Dot) {
+			continue
+		}
+		if needed = max(needed, int(a.Back)); a.Reach != Untraced {
+			needed = max(needed, int(a.Reach))
+		}
+	}
+	if first := slices.IndexFunc(s.Ancestors, func(a Ancestor) bool { return int(a.Back) <= needed }); first > 0 {
+		s.shorten(len(s.Ancestors) - first)
+	}
+}
+
+// ShareRoom shortens c's lines to so many ancestors in all. They take turns, so that one long line does not crowd out the others' parents.
+func (c Context) ShareRoom(room int) {
+	shares := make([]int, len(c))
 	for before := -1; room > 0 && room != before; {
 		before = room
 		for i, s := range c {
@@ -25,63 +211,44 @@ func (c Context) Share(room int) (shares []int) {
 			}
 		}
 	}
-	return shares
-}
-
-// latest returns the end of a line, where the parents are.
-func latest(line []Marked, n int) []Marked { return line[len(line)-n:] }
-
-// A lineage is the parents that a version replaced. Of those and older ones it keeps AncestorsMax.
-type lineage struct{ values, tombstones []Marked }
-
-// addParent takes each dot once.
-func (l *lineage) addParent(d Marked, tombstone bool) {
-	if tombstone {
-		l.tombstones = append(l.tombstones, d)
-	} else if len(l.values) < AncestorsMax {
-		l.values = append(l.values, d)
+	for i, n := range shares {
+		c[i].shorten(n)
 	}
 }
 
-// kept returns the ancestors to keep, oldest first, of the parents and the lines in older. The parents
-// have the first claim on the room, and values before tombstones, which nobody sees linger.
-func (l *lineage) kept(older Context) []Marked {
-	if len(l.tombstones) == 0 && !slices.ContainsFunc(older, func(s Seen) bool { return len(s.Ancestors) > 0 }) {
-		return l.values
+// forget drops the ancestors that are chosen, and leaves their memory as it is.
+func (s *Seen) forget(chosen func(Marked) bool) {
+	if is := func(a Ancestor) bool { return chosen(a.Marked) }; slices.ContainsFunc(s.Ancestors, is) {
+		s.Ancestors, s.Truncated = slices.DeleteFunc(slices.Clone(s.Ancestors), is), true
 	}
-	return older.lengthen(addAncestors(slices.Clip(l.values), l.tombstones...), recentMax)
 }
 
-// lengthen returns a line with ancestors of c's versions before it, in their order. It chooses those that another
-// depot is likeliest to hold still: so many of the latest, the first of all, the last of each origin, and then the oldest.
-func (c Context) lengthen(line []Marked, recent int) []Marked {
-	chosen := append(make([]Marked, 0, AncestorsMax), line...)
-	for i, n := range c.Share(min(recent, AncestorsMax-len(line))) {
-		chosen = addAncestors(chosen, latest(c[i].Ancestors, n)...)
-	}
-	var older []Marked
-	for _, s := range c {
-		older = append(older, s.Ancestors...)
-	}
-	chosen = addAncestors(chosen, older[:min(1, len(older))]...)
-	for _, a := range slices.Backward(older) {
-		if !slices.ContainsFunc(chosen, func(m Marked) bool { return m.Dot.Origin == a.Dot.Origin && m.Dot.Counter >= a.Dot.Counter }) {
-			chosen = addAncestors(chosen, a)
-		}
-	}
-	chosen = addAncestors(chosen, older...)[len(line):]
-	older = slices.DeleteFunc(older, func(a Marked) bool { return !slices.Contains(chosen, a) })
-	return append(addAncestors(make([]Marked, 0, len(chosen)+len(line)), older...), line...)
+// ForgetAncestors drops v's line.
+func (v *Version) ForgetAncestors() {
+	v.Ancestors, v.Truncated = nil, v.Truncated || len(v.Ancestors) > 0
 }
 
-func addAncestors(line []Marked, dots ...Marked) []Marked {
-	for _, d := range dots {
-		if len(line) >= AncestorsMax {
-			break
-		}
-		if !slices.Contains(line, d) {
-			line = append(line, d)
-		}
+// appendPlace appends where a is in its line, unless it is of format 1, which has no room for that.
+func (a Ancestor) appendPlace(b []byte) []byte {
+	if !a.Mark.IsHash() {
+		return b
 	}
-	return line
+	return append(b, a.Back, a.Reach)
+}
+
+// readPlace reads what appendPlace wrote. One of format 1 is taken to be a generation of its own, with so many after it, and to be traced.
+func readPlace(r *codec.Reader, m Marked, after int) Ancestor {
+	if !m.Mark.IsHash() {
+		return Ancestor{Marked: m, Back: uint8(min(after+1, Untraced))}
+	}
+	place := r.Narrow(2)
+	return Ancestor{m, uint8(place >> 8), uint8(place)}
+}
+
+func appendLine(b []byte, line []Ancestor) []byte {
+	b = codec.AppendUint(b, len(line))
+	for _, a := range line {
+		b = a.appendPlace(a.Marked.Append(b))
+	}
+	return b
 }

@@ -77,11 +77,3 @@ func ReadCounter(r *codec.Reader, o Origin) Marked {
 }
 
 func readMarked(r *codec.Reader) Marked { return ReadCounter(r, Origin(r.Fixed())) }
-
-func appendMarked(b []byte, versions []Marked) []byte {
-	b = codec.AppendUint(b, len(versions))
-	for _, m := range versions {
-		b = m.Append(b)
-	}
-	return b
-}

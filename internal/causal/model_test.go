@@ -2,6 +2,7 @@ package causal_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -24,7 +25,8 @@ func (d *depot) write(key, value string, ctx causal.Context) (causal.Batch, caus
 	e := causal.Edit{Key: key, Value: []byte(value), Tombstone: value == "", Replaces: causal.Replacing(ctx, d.Records[key], d.Cover, nil)}
 	b := causal.Batch{First: d.NextDot(), Edits: []causal.Edit{e}}
 	d.Apply(b)
-	return b, causal.Context{{Dot: b.First, Tombstone: e.Tombstone, Ancestors: ctx.Lineage()}}
+	line, truncated := ctx.Lineage(causal.LineMax)
+	return b, causal.Context{{Dot: b.First, Tombstone: e.Tombstone, Ancestors: line, Truncated: truncated}}
 }
 
 func (d *depot) values(key string) (values []string) {
@@ -79,6 +81,9 @@ func (w *world) Write(t *rapid.T) {
 		if !past[p.Dot] && !w.tombstones[p.Dot] {
 			t.Fatalf("lost update: %s replaces %s, which its context never saw", b.First, p.Dot)
 		}
+	}
+	for _, p := range b.Edits[0].Replaces { // whoever reads it has seen what the tombstones that it took had deleted
+		maps.Copy(past, w.past[p.Dot])
 	}
 	w.past[b.First], w.tombstones[b.First] = past, value == ""
 }

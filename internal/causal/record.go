@@ -6,17 +6,6 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-const (
-	// AncestorsMax bounds what a version remembers of those it replaced. Past
-	// it, an overwritten sibling may linger until the missing edits arrive.
-	AncestorsMax = 16
-	// recentMax is how many of those are kept for its parents' latest, however long the record's past.
-	recentMax = 7
-	// ContextAncestorsMax keeps the context of a much-conflicted key small
-	// enough for an HTTP header.
-	ContextAncestorsMax = 256
-)
-
 // A Version is what one edit left in a record.
 type Version struct {
 	Dot       Dot
@@ -24,10 +13,10 @@ type Version struct {
 	Hash      Hash   // of its batch; zero in format 1
 	Author    []byte // who made the edit; decides nothing
 	Tombstone bool
-	// Heir is set in a change that has yet to meet its record, if the edit waits for all its ancestors (R3), and so may inherit theirs.
-	Heir      bool
+	// Truncated says that Ancestors may lack some of its parents.
+	Truncated bool
 	Value     []byte
-	Ancestors []Marked
+	Ancestors []Ancestor
 	Cut       Cut // the parts of Value that have been replaced
 }
 
@@ -50,19 +39,14 @@ func (r Record) Siblings() []Version {
 	return siblings
 }
 
-// Context returns what a reader of r has seen. Every replica has a stable
-// version, so its ancestors are left out.
+// Context returns what a reader of r has seen.
 func (r Record) Context(stable Clock) Context {
 	ctx := make(Context, len(r.Versions))
 	for i, v := range r.Versions {
-		ctx[i] = Seen{Dot: v.Dot, Mark: v.Mark(), Tombstone: v.Tombstone}
-		if !stable.Covers(v.Dot) {
-			ctx[i].Ancestors = v.Ancestors
-		}
+		ctx[i] = Seen{Dot: v.Dot, Mark: v.Mark(), Tombstone: v.Tombstone, Ancestors: v.Ancestors, Truncated: v.Truncated}
+		ctx[i].Trim(stable)
 	}
-	for i, n := range ctx.Share(ContextAncestorsMax) {
-		ctx[i].Ancestors = latest(ctx[i].Ancestors, n)
-	}
+	ctx.ShareRoom(ContextAncestorsMax)
 	return ctx
 }
 
@@ -92,7 +76,7 @@ func (r Record) Trim(stable Clock) Record {
 			if v.Tombstone {
 				continue
 			}
-			v.Ancestors = nil
+			v.ForgetAncestors()
 		}
 		kept = append(kept, v)
 	}
@@ -141,32 +125,6 @@ func (c Change) Then(next Change) Change {
 	return c
 }
 
-// Inherit gives each heir that c adds the ancestors of those among held that it removes. An edit names only its
-// parents, so this is how a replica that did not accept it comes to know the whole line. It leaves held as it is.
-// No other version inherits, since delivering it elsewhere need not remove what its parents had replaced.
-func (c Change) Inherit(held []Version) {
-	if len(c.Removes) == 0 {
-		return
-	}
-	for i := range c.Adds {
-		v := &c.Adds[i]
-		if !v.Heir || len(v.Ancestors) >= AncestorsMax {
-			continue
-		}
-		var parents Context
-		for _, a := range v.Ancestors {
-			at, found := findVersion(held, a.Dot)
-			if _, removed := slices.BinarySearchFunc(c.Removes, a.Dot, Dot.Compare); found && removed && !(Record{held}).Mistaken(a) {
-				line := held[at].Ancestors
-				parents, v.Heir = append(parents, Seen{Ancestors: line}), v.Heir && (held[at].Heir || len(line) == 0)
-			}
-		}
-		if len(parents) > 0 {
-			v.Ancestors = parents.lengthen(v.Ancestors, max(0, recentMax+1-len(v.Ancestors)))
-		}
-	}
-}
-
 func findVersion(versions []Version, d Dot) (int, bool) {
 	return slices.BinarySearchFunc(versions, d, func(v Version, d Dot) int { return v.Dot.Compare(d) })
 }
@@ -176,24 +134,24 @@ const versionBytes = dotBytes + 5
 func (v Version) append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(v.Dot.Append(b), v.Time), v.Author)
 	b = v.Hash.append(v.appendState(b))
-	return codec.AppendBytes(appendMarked(b, v.Ancestors), v.Value)
+	return codec.AppendBytes(appendLine(b, v.Ancestors), v.Value)
 }
 
-// appendState appends whether v is a tombstone, whether it has a hash, whether it is an heir, and its cut.
+// appendState appends whether v is a tombstone, whether it has a hash, whether its line is truncated, and its cut.
 func (v Version) appendState(b []byte) []byte {
 	flags := tombstoneFlag(v.Tombstone)
 	if v.Hash != 0 {
 		flags |= flagHash
 	}
-	if v.Heir {
-		flags |= flagHeir
+	if v.Truncated {
+		flags |= flagTruncated
 	}
 	return appendFlags(b, flags, v.Cut)
 }
 
 func (v *Version) readState(r *codec.Reader) (hashed bool) {
 	flags, cut := readFlags(r)
-	v.Tombstone, v.Heir, v.Cut = flags&flagTombstone != 0, flags&flagHeir != 0, cut
+	v.Tombstone, v.Truncated, v.Cut = flags&flagTombstone != 0, flags&flagTruncated != 0, cut
 	return flags&flagHash != 0
 }
 
@@ -212,7 +170,7 @@ func (c Change) Append(b []byte) []byte {
 // A Parser reads changes into memory that it uses again. The zero value is ready.
 type Parser struct {
 	dots     []Dot
-	marked   []Marked
+	lines    []Ancestor
 	versions []Version
 	cuts     []Removal
 }
@@ -220,7 +178,7 @@ type Parser struct {
 // Reset takes back the memory of all that has been parsed.
 func (p *Parser) Reset() {
 	clear(p.versions)
-	p.dots, p.marked, p.versions, p.cuts = p.dots[:0], p.marked[:0], p.versions[:0], p.cuts[:0]
+	p.dots, p.lines, p.versions, p.cuts = p.dots[:0], p.lines[:0], p.versions[:0], p.cuts[:0]
 }
 
 // Change reads what Change.Append wrote. It lasts until Reset, and its values alias data.
@@ -240,22 +198,22 @@ func (p *Parser) Change(data []byte) (Change, error) {
 		if v.readState(r) {
 			v.Hash = readHash(r)
 		}
-		v.Ancestors, v.Value = p.readMarked(r), r.Bytes()
+		v.Ancestors, v.Value = p.readLine(r), r.Bytes()
 		p.versions = append(p.versions, v)
 	}
 	return Change{Removes: removes, Cuts: tail(p.cuts, firstCut), Adds: tail(p.versions, first)}, r.Done()
 }
 
-func (p *Parser) readMarked(r *codec.Reader) []Marked {
+func (p *Parser) readLine(r *codec.Reader) []Ancestor {
 	count := r.Count(dotBytes + markBytes)
-	if count > cap(p.marked)-len(p.marked) {
-		p.marked = make([]Marked, 0, max(count, 2*cap(p.marked))) // as below
+	if count > cap(p.lines)-len(p.lines) {
+		p.lines = make([]Ancestor, 0, max(count, 2*cap(p.lines))) // as below
 	}
-	first := len(p.marked)
-	for range count {
-		p.marked = append(p.marked, readMarked(r))
+	first := len(p.lines)
+	for i := range count {
+		p.lines = append(p.lines, readPlace(r, readMarked(r), count-1-i))
 	}
-	return tail(p.marked, first)
+	return tail(p.lines, first)
 }
 
 func (p *Parser) readSoMany(r *codec.Reader, count int) []Dot {

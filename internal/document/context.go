@@ -26,13 +26,9 @@ func (d *Document) Context(stable causal.Clock) causal.Context {
 func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []int64) {
 	record := causal.Record{Versions: make([]causal.Version, 0, len(d.versions))}
 	notes, times := make([]string, 0, len(d.versions)), make([]int64, 0, len(d.versions))
-	named := make(map[causal.Dot]bool, len(d.record.Versions))
-	for _, v := range d.record.Versions {
-		named[v.Dot] = true
-	}
 	read := d.versions
 	for _, v := range d.record.Versions {
-		note := ""
+		note, truncated := "", v.Truncated
 		if !v.Tombstone {
 			if len(read) == 0 {
 				break
@@ -40,21 +36,22 @@ func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []
 			if note = noteOf(read[0].parts, func(p *part) bool { return !p.cut }); read[0].idle {
 				note = noteSpelled
 			}
-			read = read[1:]
+			truncated, read = truncated || replacesSums(read[0].parts), read[1:]
 		}
-		seen := causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Tombstone: v.Tombstone}
-		for _, a := range v.Ancestors {
-			if !named[a.Dot] { // most are still in the record, or another version's too
-				seen.Ancestors, named[a.Dot] = append(seen.Ancestors, a), true
-			}
-		}
+		seen := causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Tombstone: v.Tombstone, Ancestors: v.Ancestors, Truncated: truncated}
 		record.Versions, notes, times = append(record.Versions, seen), append(notes, note), append(times, v.Time)
 	}
 	ctx := record.Context(stable)
+	ctx.ShareRoom(causal.LineMax)
 	for i := range ctx {
 		ctx[i].Note = notes[i]
 	}
 	return ctx, times
+}
+
+// replacesSums reports whether a version has an offset. No line can stand for that, since a sum is not removed by its dot (R23, R29).
+func replacesSums(parts []part) bool {
+	return slices.ContainsFunc(parts, func(p part) bool { return !p.cut && (p.kind == kindOffset || p.kind == kindFoldOffset) })
 }
 
 // A sight is a context, arranged for looking things up.
@@ -114,12 +111,12 @@ func (s sight) series() []series {
 }
 
 // written returns the context that has seen the drafted edit, which comes first, and all that
-// the edit's own context had. What has gone from the record becomes the edit's ancestors, of which
+// the edit's own context had. What it cuts, or has gone from the record, becomes the edit's ancestors, of which
 // there are only so many. So a client can patch for ever without reading, and its context stays small.
-func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context {
+func (d *draft) written(mine *version, kept map[causal.Dot]bool, replaces []causal.Replaced) causal.Context {
 	ctx := causal.Context{{Dot: d.Dot, Tombstone: mine.Tombstone, Own: true, Note: ownNote(mine.parts, d.inherited)}}
 	passedOn := sightOf(ctx)
-	var gone causal.Context
+	var parents causal.Context
 	room := causal.AncestorsMax
 	for _, s := range d.Context {
 		needed, ended := kept[s.Dot] || !spelled(s), false
@@ -133,20 +130,19 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool) causal.Context 
 		if ended = ended && !needed && room > 0; ended {
 			room--
 		}
-		// Whoever reads the edit here takes its ancestors as seen, so they must have been delivered.
-		// The writer has seen the others too, and keeps them under the version that named them.
-		delivered := slices.DeleteFunc(slices.Clone(s.Ancestors), func(a causal.Marked) bool { return !d.Cover.Delivered(a.Dot) })
-		if needed || ended || len(delivered) < len(s.Ancestors) {
+		// Later patches must describe their cuts to each ancestor that is still to come, so those must not be crowded out.
+		if needed || ended || slices.ContainsFunc(s.Ancestors, func(a causal.Ancestor) bool { return !d.Cover.Delivered(a.Dot) }) {
 			ctx = append(ctx, s)
 		}
-		if !needed {
-			s.Ancestors = delivered
-			gone = append(gone, s)
+		if _, cut := slices.BinarySearchFunc(replaces, s.Dot, func(p causal.Replaced, dot causal.Dot) int { return p.Dot.Compare(dot) }); cut && d.scope.replaces() || !needed {
+			parents = append(parents, s)
 		}
 	}
-	ctx[0].Ancestors = gone.Lineage()
+	ctx[0].Ancestors, ctx[0].Truncated = append(parents, d.foreign...).Lineage(causal.AncestorsMax)
+	ctx[0].Truncated = ctx[0].Truncated || replacesSums(mine.parts)
 	if d.Patch != nil { // which may have left some of their fields
 		ctx = append(ctx, d.foreign...)
 	}
+	ctx[1:].ShareRoom(causal.LineMax)
 	return fit(ctx, cmp.Compare)
 }

@@ -77,7 +77,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	foreign := d.setForeignApart(&w, seen)
 	dr := newDraft(d, w, fields)
 	dr.foreign = foreign
-	if err := cmp.Or(dr.checkExact(seen, fields), dr.placeSums()); err != nil {
+	if err := cmp.Or(dr.checkExact(seen, fields), dr.placeSums(), dr.checkTraces(seen)); err != nil {
 		return Drafted{}, err
 	}
 	drafted := Drafted{Work: d.memory + len(text), textBytes: len(text), inherited: dr.inherited}
@@ -93,6 +93,18 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	drafted.padding = dr.padding.value + dr.padding.sums
 	drafted.keepCounters(mine)
 	return drafted, err
+}
+
+// checkTraces refuses a write that could leave a value which is older than one that it replaces (R29).
+func (d *draft) checkTraces(ctx causal.Context) error {
+	lacks := func(m causal.Marked) bool {
+		gone := d.Foreign != nil && d.Cover.Delivered(m.Dot) && !d.doc.record.Holds(m.Dot)
+		return !d.Cover.Covers(m.Dot) || d.doc.record.Mistaken(m) || gone && d.Foreign(m)
+	}
+	if d.scope.replaces() && !ctx.Traces(lacks) {
+		return causal.ErrTooFarAhead
+	}
+	return nil
 }
 
 // check passes a field that may be written to the document as it is here.
@@ -196,7 +208,7 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
 		err = fmt.Errorf("%w: the document is kept as too many patches; %s", ErrTooLarge, d.doc.cure())
 	}
-	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Sums: d.continued, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept), err
+	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Sums: d.continued, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept, replaces), err
 }
 
 const moveIt = "write its fields to a new document, and delete this one"
@@ -276,17 +288,18 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 		}
 		return p
 	}
-	cut := func(s causal.Seen) {
+	cut := func(s causal.Seen, inherited bool) {
 		if _, done := kept[s.Dot]; done {
 			return
 		}
 		p := removal(s)
+		p.Inherited = inherited
 		if kept[s.Dot] = p.Cut != "" && d.awaits(s.Dot); kept[s.Dot] || room > describedBytesMax/2 {
 			replaces, room = append(replaces, p), room-len(p.Cut)
 		}
 	}
 	for _, s := range d.Context {
-		cut(s)
+		cut(s, false)
 	}
 	for _, s := range d.foreign {
 		p := removal(s)
@@ -304,7 +317,7 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 			continue
 		}
 		if ahead := !d.Cover.Delivered(a.Dot) || !d.Cover.Delivered(a.of); ahead || doubted > 0 {
-			cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"})
+			cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"}, true)
 			if !ahead {
 				doubted--
 			}
@@ -316,7 +329,7 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 	return replaces, nil
 }
 
-// An ancestor is one that a context names, so many places before a version.
+// An ancestor is one that a context names, so many generations before a version.
 type ancestor struct {
 	causal.Marked
 	of   causal.Dot
@@ -327,12 +340,12 @@ type ancestor struct {
 // at a time, so that one field's long past does not crowd out another's last value.
 func nearestFirst(ctx causal.Context) (all []ancestor) {
 	for i, s := range ctx {
-		for j, a := range s.Ancestors {
-			back := len(s.Ancestors) - j
+		for _, a := range s.Ancestors {
+			back := int(a.Back)
 			if i == 0 && s.Own {
 				back = 0
 			}
-			all = append(all, ancestor{a, s.Dot, back})
+			all = append(all, ancestor{a.Marked, s.Dot, back})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b ancestor) int { return cmp.Compare(a.back, b.back) })

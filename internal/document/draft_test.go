@@ -15,7 +15,7 @@ func TestAPatchAheadOfItsParentCutsAnAncestorThatHasGoneFromHere(t *testing.T) {
 		t.Fatal(err)
 	}
 	edit, _, err := doc.Draft(Write{
-		Patch: []byte(`{"note":"new"}`), Context: causal.Context{{Dot: parent, Ancestors: []causal.Marked{{Dot: ancestor}}}},
+		Patch: []byte(`{"note":"new"}`), Context: causal.Context{{Dot: parent, Ancestors: []causal.Ancestor{{Marked: causal.Marked{Dot: ancestor}}}}},
 		Dot: causal.Dot{Origin: 3, Counter: 1}, Cover: causal.Cover{Clock: causal.Clock{1: 1}}, ValuesMax: 1,
 	})
 	if err != nil || !slices.ContainsFunc(edit.Replaces, func(r causal.Replaced) bool { return r.Dot == ancestor }) {

@@ -25,10 +25,19 @@ type depot struct {
 	now   int64 // by its own clock, which may be wrong
 	loss  *document.Loss
 	wraps bool // as in format 2
+	// hashes says that it writes format 2, in which lines say how far they can be traced.
+	hashes bool
 }
 
 func newDepot(t fataler, member causal.MemberID) *depot {
-	return &depot{causaltest.NewDepot(member), t, 0, nil, false}
+	return &depot{Depot: causaltest.NewDepot(member), t: t}
+}
+
+func (d *depot) follows() (link causal.Link) {
+	if d.hashes {
+		link = causal.FirstLink(d.Origin)
+	}
+	return link
 }
 
 func (d *depot) merge() *document.Document {
@@ -58,14 +67,11 @@ func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written c
 	}
 	e, written := drafted.As(w.Dot, d.now)
 	e.Key = key
-	if b, err = causal.ParseBatch(causal.Batch{First: w.Dot, Time: d.now, Edits: []causal.Edit{e}}.Append(nil)); err != nil {
+	if b, err = causal.ParseBatch(causal.Batch{First: w.Dot, Time: d.now, Follows: d.follows(), Edits: []causal.Edit{e}}.Append(nil)); err != nil {
 		return b, nil, err
 	}
-	effect := d.Deliver(b, 0)
-	for i := range effect.Change.Adds {
-		effect.Change.Adds[i].Ancestors = written[0].Ancestors // as the accepting replica does
-	}
-	d.Change(key, effect.Change)
+	written[0].Mark = b.Mark()
+	d.Apply(b)
 	for _, value := range drafted.Sequels {
 		d.Apply(causal.Batch{First: d.NextDot(), Time: d.now, Edits: []causal.Edit{{Key: key, Value: value}}})
 	}
@@ -83,7 +89,7 @@ func (d *depot) fold(unanimous func(causal.Dot) bool) (b causal.Batch, made bool
 		return b, false
 	}
 	f.Key = key
-	b, err := causal.ParseBatch(causal.Batch{First: d.NextDot(), Edits: []causal.Edit{f}}.Append(nil))
+	b, err := causal.ParseBatch(causal.Batch{First: d.NextDot(), Follows: d.follows(), Edits: []causal.Edit{f}}.Append(nil))
 	if err != nil {
 		d.t.Fatalf("fold: %v", err)
 	}
@@ -125,6 +131,7 @@ func (w *world) Write(t *rapid.T) {
 }
 
 func (d *depot) writeTo(batches *causaltest.Model) documenttest.Accept {
+	d.hashes = true
 	return func(patch string, ctx causal.Context) (causal.Context, error) {
 		b, written, err := d.try(patch, ctx)
 		if err == nil {
@@ -154,7 +161,9 @@ func (w *world) Mislay(t *rapid.T) {
 	}
 	if w.history.Offer(disk.read(), disk.Covers); !w.careless {
 		patch := rapid.SampledFrom([]string{`{"n":1000}`, `{"n":null}`, ""}).Draw(t, "patch")
+		before := len(w.batches)
 		w.history.Carry(t, patch, disk.read(), disk.Covers, d.Covers, d.writeTo(&w.batches))
+		w.wiped = w.wiped || len(w.batches) == before // it was refused (R29), so they have not been replaced
 	}
 }
 

@@ -22,6 +22,9 @@ func scopeOf(fields []field) scope {
 	return s
 }
 
+// replaces reports whether s can hold any value. That of a patch which only increments has just the root, which is always an object.
+func (s scope) replaces() bool { return len(s) > 1 || s[""] }
+
 func (s scope) covers(path string) bool {
 	_, covered := s[path]
 	for !covered && path != "" && len(s) > 0 {

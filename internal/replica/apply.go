@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -52,14 +53,18 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 	g.r.marks.note(b.First, len(b.Edits), b.Mark())
 	var mistaken []store.Waiting // they meant other edits, made under the same dots (R15)
 	for i := range b.Edits {
-		for _, p := range g.r.marks.aim(&b.Edits[i]) {
+		elsewhere := g.r.marks.aim(&b.Edits[i])
+		for _, p := range elsewhere {
 			g.r.pending.add(g.writes, p)
 		}
 		effect := &g.effect
 		g.r.history.DeliverInto(effect, &b, i)
-		if idempotency != nil && len(effect.Change.Adds) > 0 {
-			// The accepting replica knows more of the lineage than the edit carries, and than it waits for.
-			effect.Change.Adds[0].Ancestors, effect.Change.Adds[0].Heir = idempotency.results[i].Context[0].Ancestors, false
+		if adds := effect.Change.Adds; len(adds) > 0 && idempotency != nil && !document.IsKey(b.Edits[i].Key) {
+			// The accepting replica knows more of the line than the edit carries. That of a patch's context may name what no reader here has seen.
+			written := idempotency.results[i].Context[0]
+			adds[0].Ancestors, adds[0].Truncated = written.Ancestors, written.Truncated
+		} else if len(adds) > 0 && len(elsewhere) > 0 { // its line has no name for those
+			adds[0].Truncated = true
 		}
 		g.r.documents.narrow(&b.Edits[i], &effect.Change)
 		mistaken = append(mistaken, g.r.pending.meet(g.writes, b.Edits[i].Key, &effect.Change)...)

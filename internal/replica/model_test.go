@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -35,12 +36,31 @@ func (w *world) Write(t *rapid.T) {
 			Context: rapid.SampledFrom(w.contexts[key]).Draw(t, "context"),
 		})
 	}
-	for i, result := range d.write(ops...) {
+	results := d.writeUnlessAhead(ops...)
+	if results == nil {
+		return
+	}
+	for i, result := range results {
 		w.contexts[ops[i].Key] = append(w.contexts[ops[i].Key], result.Context)
 	}
 	b, err := causal.ParseBatch(d.batches(d.log.Head())[0])
 	must(t, err)
 	w.model = append(w.model, b)
+}
+
+// writeUnlessAhead returns nil if the write is refused, which it may be only for a context that has seen what d lacks (R29).
+func (d *depot) writeUnlessAhead(ops ...Op) []Result {
+	d.t.Helper()
+	before := d.Clock().Total()
+	results, _, err := d.Write(d.ctx, Request{Ops: ops})
+	ahead := func(op Op) bool {
+		return slices.ContainsFunc(op.Context, func(s causal.Seen) bool { return !d.covers(s.Dot) })
+	}
+	if errors.Is(err, causal.ErrTooFarAhead) && slices.ContainsFunc(ops, ahead) && d.Clock().Total() == before {
+		return nil
+	}
+	must(d.t, err)
+	return results
 }
 
 func (w *world) Deliver(t *rapid.T) {

@@ -324,7 +324,7 @@ func withoutAncestors(record causal.Record) causal.Record {
 	left := record
 	for _, v := range record.Versions {
 		for _, a := range v.Ancestors {
-			if !record.Mistaken(a) {
+			if !record.Mistaken(a.Marked) {
 				left = left.After(causal.Removal{Dot: a.Dot}.Change())
 			}
 		}

@@ -250,7 +250,7 @@ func takeTheResult(t *testing.T, surveys bool) {
 			for _, age := range []string{"older", "newer"} {
 				writer.put("wagon/6", "in the "+age+" table", nil)
 				writer.put("wagon/8", "and so is this", nil)
-				for i := range 20 { // so that the last names no version of the older table as an ancestor
+				for i := range causal.LineMax + 4 { // so that the last names no version of the older table as an ancestor
 					writer.put(wagon, fmt.Sprint(age, i), writer.get(wagon).Context)
 				}
 				knowing.transfer(writer) // so that no log has the edits
@@ -274,9 +274,9 @@ func takeTheResult(t *testing.T, surveys bool) {
 			}
 			must(t, errors.Join(err, p.Add(remnants), p.Install(accepter.ctx)))
 			if p.End(); surveys || accepter == knowing {
-				accepter.want(wagon, "newer19")
+				accepter.want(wagon, "newer131")
 			} else {
-				accepter.want(wagon, "newer19", "older19")
+				accepter.want(wagon, "newer131", "older131")
 			}
 			if crash == "the other" {
 				other = other.crash()

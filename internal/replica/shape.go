@@ -39,6 +39,18 @@ func (s shape) markOf(d causal.Dot) causal.Mark {
 	return s.tombstones.MarkOf(d)
 }
 
+// heads returns the tombstones and the listed siblings, with no values.
+func (s shape) heads() causal.Record {
+	heads := append(make([]causal.Version, 0, len(s.tombstones.Versions)+len(s.siblings)), s.tombstones.Versions...)
+	for _, v := range s.siblings {
+		heads = append(heads, causal.Version{Dot: v.dot})
+	}
+	if len(s.tombstones.Versions) > 0 {
+		slices.SortFunc(heads, func(a, b causal.Version) int { return a.Dot.Compare(b.Dot) })
+	}
+	return causal.Record{Versions: heads}
+}
+
 // quickShape returns a record's shape, unless that would be slow. It reads no file.
 func (c *shapeCache) quickShape(key string, record store.Record) shape {
 	if document.IsKey(key) {

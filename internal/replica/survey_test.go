@@ -57,7 +57,7 @@ func (d *depot) surround(value string) {
 // overwrite replaces the wagon's value so often that no later version has room to name the last as an ancestor.
 func (d *depot) overwrite(value string) {
 	d.t.Helper()
-	for range causal.AncestorsMax + 2 {
+	for range causal.LineMax + 2 {
 		d.put(wagon, value, d.get(wagon).Context)
 	}
 }

@@ -111,7 +111,11 @@ func (w *transferWorld) write(i int) {
 		}
 		w.contexts[key], ops = append(w.contexts[key], op.Context), append(ops, op)
 	}
-	for n, result := range d.write(ops...) {
+	results := d.writeUnlessAhead(ops...)
+	if results == nil {
+		return
+	}
+	for n, result := range results {
 		w.contexts[ops[n].Key] = append(w.contexts[ops[n].Key], result.Context)
 	}
 	w.log("%d writes", i)
@@ -318,13 +322,16 @@ func (w *transferWorld) busy(i int, work func()) {
 		for n := 0; n < 12 && !stopped(); n++ {
 			key := w.keys[r.IntN(len(w.keys))]
 			op := Op{Key: key, Delete: r.IntN(3) == 0, Context: contexts[key]}
-			if r.IntN(2) == 0 {
+			carried := r.IntN(2) != 0
+			if !carried {
 				op.Context = d.get(key).Context
 			}
 			if !op.Delete {
 				op.Value = []byte("busy")
 			}
-			d.write(op)
+			if _, _, err := d.Write(d.ctx, Request{Ops: []Op{op}}); !carried || !errors.Is(err, causal.ErrTooFarAhead) {
+				must(d.t, err)
+			}
 			_ = d.trimmer.collapse(w.keys[r.IntN(len(w.keys))])
 			time.Sleep(time.Duration(r.IntN(300)) * time.Microsecond)
 		}

@@ -214,8 +214,8 @@ func TestAnUnstableRecordsMetadataFollowsItsLastEditsAndNotTheMembers(t *testing
 		d.editInTurn(members, edits)
 		return d.metadataBytes()
 	}
-	full := metadata(1+causal.AncestorsMax, 1+causal.AncestorsMax)
-	if few, many := metadata(6, 600), metadata(600, 600); few != full || many != full || full > 200 {
+	full := metadata(1+causal.LineMax, 1+causal.LineMax)
+	if few, many := metadata(6, 600), metadata(600, 600); few != full || many != full || full > 22+11*causal.LineMax {
 		t.Errorf("%d bytes with 6 members, %d with 600, and %d with one full line", few, many, full)
 	}
 }
@@ -242,7 +242,7 @@ func TestAWriteRemovesEveryAncestorThatItsContextNames(t *testing.T) {
 		seen = leeds.get(wagon).Context
 		crewe.put(wagon, "fifth", seen)
 		for _, v := range crewe.get(wagon).Siblings {
-			if slices.ContainsFunc(seen[0].Ancestors, func(a causal.Marked) bool { return a.Dot == v.Dot }) {
+			if slices.ContainsFunc(seen[0].Ancestors, func(a causal.Ancestor) bool { return a.Dot == v.Dot }) {
 				t.Errorf("it shows %q, which the context had named", v.Value)
 			}
 		}

@@ -238,7 +238,7 @@ func TestTheLogLimitCountsIdempotencyRecords(t *testing.T) {
 		for i := range ops {
 			ops[i] = Op{Key: fmt.Sprint(i), Context: d.put(fmt.Sprint(i), string(noise(200)), nil)}
 			for range causal.AncestorsMax {
-				ops[i].Context[0].Ancestors = append(ops[i].Context[0].Ancestors, causal.Marked{Dot: causal.Dot{Origin: causal.Origin(rand.Uint64()), Counter: 1}})
+				ops[i].Context[0].Ancestors = append(ops[i].Context[0].Ancestors, causal.Ancestor{Marked: causal.Marked{Dot: causal.Dot{Origin: causal.Origin(rand.Uint64()), Counter: 1}}})
 			}
 		}
 		d.write(ops...)

@@ -11,7 +11,7 @@ import (
 var (
 	origin = causal.NewOrigin(7, 12345)
 	seen   = causal.Context{
-		{Dot: causal.Dot{Origin: origin, Counter: 3}, Ancestors: []causal.Marked{{Dot: causal.Dot{Origin: origin, Counter: 1}}}},
+		{Dot: causal.Dot{Origin: origin, Counter: 3}, Ancestors: []causal.Ancestor{{Marked: causal.Marked{Dot: causal.Dot{Origin: origin, Counter: 1}}}}},
 		{Dot: causal.Dot{Origin: origin, Counter: 9}, Tombstone: true},
 	}
 )

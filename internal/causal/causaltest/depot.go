@@ -39,6 +39,7 @@ func (d *Depot) NextDot() causal.Dot {
 
 // Change applies c to a record.
 func (d *Depot) Change(key string, c causal.Change) {
+	c.Inherit(d.Records[key].Versions)
 	d.Records[key] = causal.Record{Versions: causal.Change{Adds: slices.Clone(d.Records[key].Versions)}.Then(c).Adds}
 }
 

@@ -74,6 +74,8 @@ func (h *History) make(t *rapid.T, w Write, ctx causal.Context, shares, current 
 	written, err := accept(w.Patch, ctx)
 	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) || errors.Is(err, document.ErrReadAgain) && shares {
 		return
+	} else if errors.Is(err, causal.ErrTooFarAhead) && slices.ContainsFunc(ctx, func(s causal.Seen) bool { return !has(s.Dot) }) {
+		return
 	} else if err != nil {
 		t.Fatal(err)
 	}

@@ -228,13 +228,10 @@ func (m Model) Missing(has func(causal.Dot) bool, facts []string) (missing []str
 }
 
 // Lingering returns the strings that facts have, though one of the given writes replaced them and its client had been
-// shown them or had written them. No missing edit excuses that, until there are more writes than a context has ancestors.
+// shown them or had written them, or values that had replaced them in turn. No missing edit excuses that (R29).
 func (m Model) Lingering(has func(causal.Dot) bool, facts []string) (lingering []string) {
-	replaced := map[leaf]bool{}
-	for _, w := range m[:min(len(m), causal.AncestorsMax+1)] {
-		if !has(w.Dot) {
-			continue
-		}
+	older, replaced := map[leaf][]leaf{}, map[leaf]bool{}
+	for _, w := range m {
 		known := m.live(func(d causal.Dot) bool { return w.Read[d] })
 		for _, own := range m {
 			if w.Saw[own.Dot] && !w.Read[own.Dot] {
@@ -242,8 +239,13 @@ func (m Model) Lingering(has func(causal.Dot) bool, facts []string) (lingering [
 			}
 		}
 		for _, by := range w.leaves() {
+			line := map[leaf]bool{}
 			for _, l := range known {
-				replaced[l] = replaced[l] || by.covers(l)
+				for _, old := range append(slices.Clip(older[l]), l) {
+					if by.covers(l) && by.covers(old) && !line[old] {
+						line[old], older[by], replaced[old] = true, append(older[by], old), replaced[old] || has(w.Dot)
+					}
+				}
 			}
 		}
 	}

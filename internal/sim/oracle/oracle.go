@@ -175,6 +175,20 @@ func (o *Oracle) replacer(e *edit, clock causal.Clock) *edit {
 	return nil
 }
 
+// descendant returns an edit that clock covers and that replaced e, by way of any number that it may not cover, or nil (R29).
+// A context cannot say what lies behind a version of format 1.
+func (o *Oracle) descendant(e *edit, clock causal.Clock) *edit {
+	line := map[causal.Dot]bool{e.dot: true}
+	for _, later := range o.byKey[e.Key] { // each was asked for after those that it saw
+		if slices.ContainsFunc(later.Context, func(s causal.Seen) bool { return line[s.Dot] && s.Mark.IsHash() }) {
+			if line[later.dot] = true; clock.Covers(later.dot) {
+				return later
+			}
+		}
+	}
+	return nil
+}
+
 func (o *Oracle) checkSiblings(key string, siblings []causal.Version, m Moment) error {
 	copies, lost := o.good[key]
 	if !lost {
@@ -198,6 +212,8 @@ func (o *Oracle) checkVersions(key string, siblings []causal.Version, m Moment, 
 			return fmt.Errorf("it shows %s twice, or out of order", v.Dot)
 		case !m.After.Covers(v.Dot):
 			return fmt.Errorf("it shows %s, which its clock does not cover", v.Dot)
+		case !lost && o.descendant(e, m.Before) != nil:
+			return fmt.Errorf("it shows %s, though it has delivered %s, which descends from that", v.Dot, o.descendant(e, m.Before).dot)
 		case o.replacer(e, m.Before) != nil && (!lost || m.Before.Covers(v.Dot)):
 			return fmt.Errorf("it shows %s, though it has delivered %s, which replaced that", v.Dot, o.replacer(e, m.Before).dot)
 		}
@@ -231,8 +247,7 @@ func (o *Oracle) checkContext(item replica.Item, m Moment) error {
 				return fmt.Errorf("its context names %s, which it does not show", e.dot)
 			}
 		}
-		complete := !m.Watermark.Covers(e.dot) && len(seen.Ancestors) < causal.AncestorsMax && named < causal.ContextAncestorsMax
-		if err := o.checkAncestors(e, dotsOf(seen.Ancestors), complete); err != nil {
+		if err := o.checkAncestors(e, seen, named >= causal.ContextAncestorsMax); err != nil {
 			return err
 		}
 	}
@@ -256,9 +271,10 @@ func (o *Oracle) mayBeReplaced(tombstone *edit, clock causal.Clock) bool {
 }
 
 // checkAncestors holds a version's ancestors to being true, since a later write
-// will remove them. If complete, they must include all that its writer saw.
-func (o *Oracle) checkAncestors(e *edit, ancestors []causal.Dot, complete bool) error {
+// will remove them. They must have all the parents of each that does not say otherwise (R29).
+func (o *Oracle) checkAncestors(e *edit, seen causal.Seen, crowded bool) error {
 	var line map[causal.Dot]bool
+	ancestors := dotsOf(seen.Ancestors)
 	for _, a := range ancestors {
 		old := o.edits[a]
 		if old != nil && (old.Delete || slices.Contains(e.replaces, a)) {
@@ -270,9 +286,20 @@ func (o *Oracle) checkAncestors(e *edit, ancestors []causal.Dot, complete bool) 
 			return fmt.Errorf("%s claims to have replaced %s, which its writer never saw", e.dot, a)
 		}
 	}
-	for _, seen := range e.Context {
-		if complete && !slices.Contains(ancestors, seen.Dot) {
-			return fmt.Errorf("%s is not stable, and has forgotten that it replaced %s", e.dot, seen.Dot)
+	traced := []*edit{e}
+	if full := crowded || len(ancestors) >= causal.AncestorsMax; seen.Truncated || full && !seen.Mark.IsHash() { // format 1 cannot say
+		traced = nil
+	}
+	for _, a := range seen.Ancestors {
+		if old := o.edits[a.Dot]; old != nil && a.Mark.IsHash() && a.Reach != causal.Untraced {
+			traced = append(traced, old)
+		}
+	}
+	for _, child := range traced {
+		for _, parent := range child.Context {
+			if !slices.Contains(ancestors, parent.Dot) {
+				return fmt.Errorf("the line of %s has forgotten that %s replaced %s, and does not say so", e.dot, child.dot, parent.Dot)
+			}
 		}
 	}
 	return nil
@@ -317,20 +344,19 @@ func (o *Oracle) CheckResults(b *Batch, results []replica.Result) error {
 		if r.Dot != e.dot || len(r.Context) != 1 || r.Context[0].Dot != e.dot {
 			return fmt.Errorf("the write of %s was answered with %v", e.dot, r)
 		}
-		ancestors := dotsOf(r.Context[0].Ancestors)
-		for _, a := range ancestors { // only a store adds to a line, so an answer has no more than its request had
+		for _, a := range dotsOf(r.Context[0].Ancestors) { // only a store adds to a line, so an answer has no more than its request had
 			if !slices.Contains(e.replaces, a) {
 				return fmt.Errorf("the answer to %s claims that it replaced %s, which its context did not name", e.dot, a)
 			}
 		}
-		if err := o.checkAncestors(e, ancestors, len(ancestors) < causal.AncestorsMax); err != nil {
+		if err := o.checkAncestors(e, r.Context[0], false); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func dotsOf(versions []causal.Marked) (dots []causal.Dot) {
+func dotsOf(versions []causal.Ancestor) (dots []causal.Dot) {
 	for _, v := range versions {
 		dots = append(dots, v.Dot)
 	}

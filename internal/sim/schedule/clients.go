@@ -167,6 +167,7 @@ func (p *play) answered(v visit, err error) bool {
 		p.reached[DiskFull]++
 	case is(replica.ErrDiskFailed) && (v.mayFail || v.planted(err)), is(node.ErrRemoved) && v.dismissed:
 	case is(replica.ErrOverloaded, replica.ErrTooManySiblings, replica.ErrOutcomeUnknown):
+	case is(causal.ErrTooFarAhead): // which [play.write] has judged
 	case is(document.ErrContextRequired, document.ErrNotACounter) && p.schedule.Load.Documents:
 	default:
 		p.fail("%s answered: %v", v, err)

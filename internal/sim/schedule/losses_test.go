@@ -129,8 +129,10 @@ func (l *losses) request(m *sim.Member) {
 	w.request, w.wipes = replica.Request{Ops: []replica.Op{op}, IdempotencyKey: fmt.Sprint(len(l.writes))}, l.wipes
 	first := w.request
 	first.FirstAttempt = true
+	clock := m.Clock()
+	ahead := slices.ContainsFunc(v.context, func(s causal.Seen) bool { return !clock.Covers(s.Dot) })
 	results, _, err := m.Node().Write(ctx, replica.Session{}, first)
-	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] {
+	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] || ahead && errors.Is(err, causal.ErrTooFarAhead) {
 		return
 	}
 	l.Must(err)

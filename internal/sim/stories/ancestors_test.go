@@ -1,12 +1,14 @@
 package stories
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -116,38 +118,178 @@ func TestADeleteHidesTheValuesBeforeAConflictWithAWriteThatHadNoContext(t *testi
 	deleteAheadOfAResolvedConflict(t, func(b *sim.Member, _ causal.Context) { b.Put(wagon, "unseen", nil) })
 }
 
-// A depot's own version has ancestors that it does not wait for, so a write that has met it inherits nothing further.
 func TestADeleteHidesTheValuesBeforeAConflictWithTheReadersOwnDepot(t *testing.T) {
-	bugtest.ExpectFailure(t, "C14", `is \["pad worn"\]`, func(t *testing.T) {
-		deleteAheadOfAResolvedConflict(t, func(b *sim.Member, first causal.Context) { b.Put(wagon, "stale", first) })
-	})
+	t.Parallel()
+	deleteAheadOfAResolvedConflict(t, func(b *sim.Member, first causal.Context) { b.Put(wagon, "stale", first) })
 }
 
 func TestADeleteHidesAValueFromTheMiddleOfALongLine(t *testing.T) {
-	bugtest.ExpectFailure(t, "C14", `is \["pad worn"\]`, func(t *testing.T) {
-		deleteAheadOfAnOldValue(t, 2*causal.AncestorsMax, 2*causal.AncestorsMax)
+	t.Parallel()
+	deleteAheadOfAnOldValue(t, 2*causal.AncestorsMax, 2*causal.AncestorsMax)
+}
+
+// Each patch loses its fields one at a time, so no version takes the place of a whole one.
+func TestADeleteHidesAFieldsValueFromTwoPatchesBeforeTheOneThatWasRead(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, pinned, behind := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+		settle(c)
+		isolate(c, pinned)
+		a.Patch(wagon, `{"status":"pad worn","by":"Ann"}`, nil)
+		c.Converge(a, b, behind)
+		isolate(c, behind)
+		for _, patch := range []string{`{"status":"pad ordered","by":"Bob"}`, `{"status":"pad replaced"}`, `{"by":"Cy"}`} {
+			a.Patch(wagon, patch, a.Doc(wagon).Context)
+		}
+		c.Converge(a, b)
+		pinned.Delete(document.Prefix+wagon, b.Doc(wagon).Context)
+
+		c.Net.Mend(pinned, behind)
+		c.Converge(pinned, behind)
+		pinned.WantDoc(wagon, "")
 	})
 }
 
-// Each patch loses its fields one at a time, so no version takes the place of a whole one, and inherits its line.
-func TestADeleteHidesAFieldsValueFromTwoPatchesBeforeTheOneThatWasRead(t *testing.T) {
-	bugtest.ExpectFailure(t, "C14", `pad worn`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
-			a, b, pinned, behind := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
-			settle(c)
-			isolate(c, pinned)
-			a.Patch(wagon, `{"status":"pad worn","by":"Ann"}`, nil)
-			c.Converge(a, b, behind)
-			isolate(c, behind)
-			for _, patch := range []string{`{"status":"pad ordered","by":"Bob"}`, `{"status":"pad replaced"}`, `{"by":"Cy"}`} {
-				a.Patch(wagon, patch, a.Doc(wagon).Context)
-			}
-			c.Converge(a, b)
-			pinned.Delete(document.Prefix+wagon, b.Doc(wagon).Context)
+// A past is how a record gets the value that one depot is left with, and how it goes on until a tablet takes a context.
+type past struct {
+	key   string
+	old   func(a *sim.Member)
+	later func(c *sim.Cluster, a, b *sim.Member) causal.Context
+}
 
-			c.Net.Mend(pinned, behind)
-			c.Converge(pinned, behind)
-			pinned.WantDoc(wagon, "")
+func firstValue(a *sim.Member) { a.Put(wagon, "pad worn", nil) }
+
+func overwrite(m *sim.Member, times int, value func(int) string) (seen causal.Context) {
+	seen = m.Get(wagon).Context
+	for i := range times {
+		seen = m.Put(wagon, value(i), seen)
+	}
+	return seen
+}
+
+// wideValue makes its record wide, however it is compressed.
+func wideValue(seed int) string {
+	value := make([]byte, 40<<10)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(value)
+	return string(value)
+}
+
+func readAt(c *sim.Cluster, a, b *sim.Member, key string) causal.Context {
+	c.Converge(a, b)
+	return b.Get(key).Context
+}
+
+var longPasts = map[string]past{
+	"a line with no room": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		overwrite(a, causal.LineMax+1, key)
+		return readAt(c, a, b, wagon)
+	}},
+	"a writer who never reads": {wagon, firstValue, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+		return overwrite(a, causal.LineMax+1, key)
+	}},
+	"a wide record": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		overwrite(a, 3, wideValue)
+		return readAt(c, a, b, wagon)
+	}},
+	"a conflict of many": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		for i := range 2 * causal.AncestorsMax {
+			a.Put(wagon, key(i), nil)
+		}
+		overwrite(a, 2, key)
+		return readAt(c, a, b, wagon)
+	}},
+	"a field's line with no room": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, nil) }, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		for i := range causal.LineMax + 1 {
+			a.Patch(wagon, fmt.Sprintf(`{"status":%d}`, i), a.Doc(wagon).Context)
+		}
+		return readAt(c, a, b, document.Prefix+wagon)
+	}},
+	"a field whose writer never reads": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, nil) }, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+		seen := a.Doc(wagon).Context
+		for i := range 2 * causal.AncestorsMax {
+			seen = a.Patch(wagon, fmt.Sprintf(`{"status":%d}`, i), seen)
+		}
+		return seen
+	}},
+	"a counter that has been set": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"pads":{"$inc":21}}`, nil) }, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+		return readAt(c, a, b, document.Prefix+wagon)
+	}},
+	"a counter that the tablet has set": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"pads":{"$inc":21}}`, nil) }, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+		return a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+	}},
+}
+
+// deleteOrBeRefused has a tablet delete a record at a depot that is cut off. It reports whether that was made. If not, nothing has changed, and the depot takes other writes.
+func deleteOrBeRefused(c *sim.Cluster, m *sim.Member, key string, seen causal.Context) (made bool) {
+	before := m.Clock()
+	_, _, err := m.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{{Key: key, Delete: true, Context: seen}}})
+	if !errors.Is(err, causal.ErrTooFarAhead) {
+		c.Must(err)
+		return true
+	}
+	check(c, before.CoversAll(m.Clock()), "the refusal has made an edit")
+	m.Put("shed", "open", m.Put("shed", "shut", nil))
+	return false
+}
+
+func TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome(t *testing.T) {
+	for name, p := range longPasts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+				a, b, pinned, behind := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+				settle(c)
+				isolate(c, pinned)
+				p.old(a)
+				c.Converge(a, b, behind)
+				isolate(c, behind)
+				seen := p.later(c, a, b)
+				made := deleteOrBeRefused(c, pinned, p.key, seen)
+
+				c.Net.Mend(pinned, behind)
+				c.Converge(pinned, behind)
+				item, err := pinned.Get(p.key).Whole()
+				c.Must(err)
+				check(c, !made || !item.Exists(), "the tablet has deleted the record, and is shown an older value")
+
+				c.Heal()
+				c.Converge()
+				check(c, made || deleteOrBeRefused(c, pinned, p.key, seen), "it is refused though the edits have come")
+				check(c, !pinned.Get(p.key).Exists(), "the record is still there")
+			})
 		})
+	}
+}
+
+// A stable version has no line, since every member has it. One that has expired does not, and may not know.
+func TestAnExpiredDepotRefusesADeleteOfAValueThatIsStableWithoutIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		firstValue(a)
+		settle(c)
+		isolate(c, away)
+		overwrite(a, 2, key)
+		c.Await("those edits to be stable", 200, func() bool { return b.Watermark().CoversAll(a.Clock()) })
+		check(c, !deleteOrBeRefused(c, away, wagon, b.Get(wagon).Context), "it is deleted, and shows %q", away.Values(wagon))
+		away.Delete(wagon, away.Get(wagon).Context)
+		away.Want(wagon)
+	})
+}
+
+// Only the generations that a depot lacks count, however long the record's past.
+func TestADepotThatLacksOnlyTheLastValuesOfALongLineTakesAWriteOverThem(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, pinned, away := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+		settle(c)
+		isolate(c, away) // so nothing is stable
+		overwrite(a, 2*causal.LineMax, key)
+		c.Converge(a, b, pinned)
+		isolate(c, pinned)
+		overwrite(a, causal.LineMax, key)
+		pinned.Put(wagon, "fit", readAt(c, a, b, wagon))
+		pinned.Want(wagon, "fit")
 	})
 }

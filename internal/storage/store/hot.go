@@ -43,9 +43,6 @@ func (r result) then(reading lsm.Reading) (result, error) {
 		change.Inherit(held)
 		change = causal.Change{Adds: append(room, held...)}.Then(change)
 	}
-	for i := range change.Adds {
-		change.Adds[i].Heir = false
-	}
 	r.record.Versions = slices.Clip(change.Adds)
 	return r, damaged("record", err)
 }

@@ -58,9 +58,8 @@ func (f mergeOperator) fold(b []byte, changes [][]byte, whole bool) (_ []byte, u
 	if whole {
 		// Nobody needs a stable version's ancestors (R10), and they are a tenth of the disk.
 		for i := range folded.Adds {
-			v := &folded.Adds[i]
-			if v.Heir = false; len(v.Ancestors) > 0 && f.stable(v.Dot) {
-				v.Ancestors = nil
+			if v := &folded.Adds[i]; len(v.Ancestors) > 0 && f.stable(v.Dot) {
+				v.ForgetAncestors()
 			}
 		}
 	}

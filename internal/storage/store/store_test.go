@@ -262,7 +262,7 @@ func TestAVersionKeepsItsAncestorsUntilItIsStable(t *testing.T) {
 	b := s.NewBatch()
 	for counter := uint64(2); counter <= 3; counter++ {
 		c := change(counter)
-		c.Adds[0].Ancestors = []causal.Marked{{Dot: dot(1)}}
+		c.Adds[0].Ancestors = []causal.Ancestor{{Marked: causal.Marked{Dot: dot(1)}}}
 		b.Change("k", c)
 	}
 	b.RaiseWatermark(causal.Clock{origin: 2})
@@ -278,7 +278,7 @@ func TestNoAncestorIsDroppedByAWatermarkThatACrashWouldLose(t *testing.T) {
 	s := open(t, files)
 	for counter := uint64(2); counter <= 3; counter++ {
 		b, c := s.NewBatch(), change(counter)
-		c.Adds[0].Ancestors = []causal.Marked{{Dot: dot(1)}}
+		c.Adds[0].Ancestors = []causal.Ancestor{{Marked: causal.Marked{Dot: dot(1)}}}
 		b.Change("k", c)
 		b.Commit(0)
 		must(t, s.Flush(t.Context()))

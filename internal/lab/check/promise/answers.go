@@ -27,6 +27,7 @@ func checkAnswers(m *model, v *Verdict) {
 		case op.Flaw != "":
 			v.broken("%v: %s", op, op.Flaw)
 		case op.Code == "context_required" && op.Documents && m.forgotAttempt(op):
+		case op.Code == "context_required" && m.carriesContext(op):
 		case op.Code == "precondition_failed" && op.Status == http.StatusPreconditionFailed && op.Condition != nil:
 		case op.Code == "position_gone" && op.Status == http.StatusGone && op.Kind == history.Feed:
 		case op.Status != 0 && !op.Answered() && !slices.Contains(excuses[op.Status], op.Code):
@@ -47,6 +48,14 @@ func (m *model) forgotAttempt(op *history.Op) bool {
 	}
 	r := m.requestOf(op)
 	return r.mayPrecede(op.Start) && m.swappedBetween(op.Member, r.attempts[0].Start, op.End)
+}
+
+// carriesContext reports whether a write's context may have seen edits that its member lacks (R29). That of a patch has all that the patch's own had.
+func (m *model) carriesContext(op *history.Op) bool {
+	return slices.ContainsFunc(op.Writes, func(w history.Write) bool {
+		from := w.Source
+		return from != history.Source{} && (from.Member != op.Member || m.lostBetween(op.Member, from.Start, op.End) || op.Documents && !from.Read())
+	})
 }
 
 func wellFormed(page *history.Page, items []history.Item) bool {

@@ -46,12 +46,26 @@ func (j *Judge) checkError(e *record.Entry) {
 		// While the damage is being dealt with, an error is not a wrong answer. At a survey it is for good.
 		promise, excuse = "B3 B19 D36 D39", excuseIf(j.happened(e, "", 0, "dictionary"), "W7")
 		fine = e.Survey == 0 && excuse != ""
+	case "context_required":
+		promise, fine = "B13 D30", slices.ContainsFunc(e.Ops, func(op record.Op) bool { return j.carried(op, e.Life) })
+		j.Counts["writes refused for a context from further ahead"]++
 	case "bad_context":
 		promise = "D3"
 	}
 	if !fine {
 		j.fail(promise, "error-"+e.Code, excuse, e.Member, "nothing that was done to the member allows this answer", e)
 	}
+}
+
+// carried says whether an op's context has seen anything at another disk. That of a patch has all that the patch's own had.
+func (j *Judge) carried(op record.Op, life int) bool {
+	if op.Context == 0 {
+		return false
+	}
+	source := j.entry(op.Context)
+	return source.Life != life || op.Docs && slices.ContainsFunc(source.Ops, func(earlier record.Op) bool {
+		return earlier.Docs && earlier.Key == op.Key && j.carried(earlier, life)
+	})
 }
 
 // retryMemory is how long a member remembers a write's idempotency key.

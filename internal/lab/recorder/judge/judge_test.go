@@ -105,6 +105,15 @@ var stories = map[string]func(s *story){
 		s.get("b", "k=x")
 		s.get("b", or(s, "k=y", "k=x,y"))
 	},
+	"overwritten-shown/ancestor": func(s *story) { // of a value that never came here
+		s.write("a", put("k", "z", s.write("a", put("k", "y", s.write("a", put("k", "x", nil))))))
+		s.write("b", del("k", s.get("a", "k=z")))
+		s.get("b", or(s, "k=", "k=x"))
+	},
+	"error-context_required": func(s *story) {
+		e := s.write("b", put("k", "y", s.write(or(s, "a", "b"), put("k", "x", nil))))
+		e.Status, e.Code = 428, "context_required"
+	},
 	"overwritten-shown/field": func(s *story) {
 		s.write("a", set("f", "x", nil))
 		s.write("b", set("f", "y", s.field("a", "f", "x")))

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -84,9 +85,19 @@ func (j *Judge) apply(scope *knowledge, w *write, why string, e *record.Entry) {
 		}
 	}
 	for _, s := range w.removes {
-		if !s.doubtful && !lost(s.key) {
-			scope.lacks(s.version, fact{why: why, evidence: e, cause: w, excuse: excuseIf(s.inherited, "W13")})
+		if s.doubtful || lost(s.key) {
+			continue
 		}
+		removed := fact{why: why, evidence: e, cause: w}
+		scope.lacks(s.version, removed)
+		// What that had replaced goes too, though the disk may lack the writes in between. An accepted loss may undo those.
+		eachAncestor(s.version, func(old *version) bool {
+			if _, dead := scope.look(old.key).dead[old]; dead || j.lossOf(old.write, old.key, math.MaxInt64) != nil {
+				return false
+			}
+			scope.lacks(old, removed)
+			return true
+		})
 	}
 }
 

@@ -35,11 +35,10 @@ type remover struct {
 	by    *version
 }
 
-// A sight is a version that a context saw. It is inherited if that was by way of an earlier patch's context,
-// and doubtful if it was part of a total that could not be read.
+// A sight is a version that a context saw. It is doubtful if it was part of a total that could not be read.
 type sight struct {
 	*version
-	inherited, doubtful bool
+	doubtful bool
 }
 
 // sights gives what the context in an entry's answer had seen of a record.
@@ -69,10 +68,7 @@ func (j *Judge) sights(id int, key string) (seen []sight) {
 	}
 	for _, op := range e.Ops {
 		if op.Docs && record.StoreKey(true, op.Key) == key {
-			for _, s := range j.sights(op.Context, key) {
-				s.inherited = true
-				seen = append(seen, s)
-			}
+			seen = append(seen, j.sights(op.Context, key)...)
 		}
 	}
 	return seen
@@ -96,6 +92,15 @@ func (j *Judge) link() {
 					w.removes = append(w.removes, s)
 				}
 			}
+		}
+	}
+}
+
+// eachAncestor visits what a version's write removed from its place, and so on back, while visit returns true.
+func eachAncestor(v *version, visit func(*version) bool) {
+	for _, s := range v.write.removes {
+		if !s.doubtful && s.key == v.key && s.field == v.field && visit(s.version) {
+			eachAncestor(s.version, visit)
 		}
 	}
 }
