@@ -321,6 +321,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ancestors1: A full line of ancestors forgot the latest values](bug-ancestors1-full-lines.md) | 2027-01-05 | Fixed |
 | [Ancestors2: A write left a value that its context had named](bug-ancestors2-inherited-too-much.md) | 2027-01-05 | Fixed |
 | [Ancestors3: A write that resolved a conflict forgot the values before it](bug-ancestors3-resolved-conflicts.md) | 2027-01-05 | Fixed |
+| [Ancestors4: A recovered write shows beside the value before a lost one](bug-ancestors4-recovered-over-a-lost-write.md) | 2027-01-05 | Open |
 | [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
 | [Check1: a member exits if its disk turns read-only while it starts](bug-check1-read-only-during-a-start.md) | 2027-01-05 | Fixed |
 | [Clients1: `depot verify` misjudged some documents](bug-clients1-verify-of-documents.md) | 2027-01-05 | Fixed |

@@ -18,7 +18,7 @@ const (
 func FirstLink(o Origin) Link { return Link(hasher(o).add(0).sum()) }
 
 // Seal gives a finished batch its Hash, if it follows one. That leaves out what an edit recovery or a rename may
-// change: the flags, the dictionary's dot, and the origins. So a copy has the hash of its original.
+// change: the flags, the dictionary's dot, the origins, and the ancestors beyond an edit's parents. So a copy has the hash of its original.
 func (b *Batch) Seal() {
 	if b.Hash = 0; b.Follows < hashMin {
 		return
@@ -26,10 +26,14 @@ func (b *Batch) Seal() {
 	h := addBytes(hasher(b.Follows).add(0).add(uint64(b.Time)), b.Author)
 	for i := range b.Edits {
 		e := &b.Edits[i]
-		h = addBytes(addBytes(h, e.Key), e.Value).add(uint64(len(e.Replaces))<<8 | uint64(tombstoneFlag(e.Tombstone)))
+		h = addBytes(addBytes(h, e.Key), e.Value)
+		var parents uint64
 		for _, p := range e.Replaces {
-			h = addBytes(h.add(p.Dot.Counter).add(uint64(p.Mark)), p.Cut)
+			if !p.Inherited {
+				h, parents = addBytes(h.add(p.Dot.Counter).add(uint64(p.Mark)), p.Cut), parents+1
+			}
 		}
+		h = h.add(parents<<8 | uint64(tombstoneFlag(e.Tombstone)))
 	}
 	b.Hash = h.sum()
 }

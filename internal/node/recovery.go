@@ -186,7 +186,7 @@ func (s *recoveryPass) readiness(b causal.Batch) (readiness causal.Readiness) {
 // putBack delivers a batch as itself if it can. One that follows a lost edit
 // never can be (R2), so a copy is delivered in its place (R12).
 // Another member's is delivered only as itself, in case its own disk has gone too.
-func (s *recoveryPass) putBack(_ wal.Entry, b causal.Batch) error {
+func (s *recoveryPass) putBack(entry wal.Entry, b causal.Batch) error {
 	if b.Retires() { // if it has not spread, it is simply made again (R17)
 		return nil
 	}
@@ -196,6 +196,7 @@ func (s *recoveryPass) putBack(_ wal.Entry, b causal.Batch) error {
 		}
 		return s.deliver(b)
 	}
+	s.salvage.NameAncestors(b, entry.Note)
 	placed, err := s.salvage.Place(s.ctx, b)
 	if placed.Had || err != nil || s.sent.Covers(placed.Original(len(b.Edits)-1)) {
 		return err

@@ -61,6 +61,27 @@ type Salvaged struct {
 	corrections []causal.Edit
 }
 
+// NameAncestors makes each edit of b whose parent is missing remove its whole line, since that parent may be lost for good (R29).
+// The lines are in the note of b's log entry. Format 1 is left as it is, and so is a patch, which takes only some fields of its ancestors.
+func (s *Salvage) NameAncestors(b causal.Batch, note []byte) {
+	written, err := parseIdempotencyRecord(note)
+	if err != nil || len(written.results) != len(b.Edits) || b.Hash == 0 {
+		return
+	}
+	cover := s.r.origins.committed()
+	for i := range b.Edits {
+		e := &b.Edits[i]
+		if document.IsKey(e.Key) || !slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return !p.Unseen && !cover.Covers(p.Dot) }) {
+			continue
+		}
+		for _, a := range written.results[i].Context[0].Ancestors {
+			if at, named := findReplaced(e.Replaces, a.Dot); !named {
+				e.Replaces = slices.Insert(e.Replaces, at, causal.Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: true, Inherited: true})
+			}
+		}
+	}
+}
+
 // Place is given the batches in order. It may change what they point to.
 func (s *Salvage) Place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 	placed, err := s.place(ctx, b)

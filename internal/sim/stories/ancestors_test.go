@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
@@ -291,5 +292,45 @@ func TestADepotThatLacksOnlyTheLastValuesOfALongLineTakesAWriteOverThem(t *testi
 		overwrite(a, causal.LineMax, key)
 		pinned.Put(wagon, "fit", readAt(c, a, b, wagon))
 		pinned.Want(wagon, "fit")
+	})
+}
+
+// loseTheWriteBetween has a cut-off depot overwrite a value twice, and lose the first of those writes with a block of its log.
+func loseTheWriteBetween(t *testing.T, write func(m *sim.Member, value string), want func(m *sim.Member)) {
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		write(a, "pad worn")
+		settle(c)
+		isolate(c, a)
+		write(a, "pad ordered")
+		fill(a, 0, 500)
+		write(a, "pad replaced")
+		a.PowerCut()
+		flipEntryWith(c, a, []byte("pad ordered"))
+		c.Heal()
+		a.Start()
+		c.Await("it to answer", 100, a.Node().Ready)
+		c.Converge()
+		for _, m := range c.Members {
+			want(m)
+		}
+	})
+}
+
+func TestARecoveredWriteHidesTheValueBeforeOneThatWasLost(t *testing.T) {
+	t.Parallel()
+	loseTheWriteBetween(t, func(m *sim.Member, value string) { m.Put(wagon, value, m.Get(wagon).Context) }, func(m *sim.Member) { m.Want(wagon, "pad replaced") })
+}
+
+func TestARecoveredPatchHidesTheValueBeforeOneThatWasLost(t *testing.T) {
+	bugtest.ExpectFailure(t, "Ancestors4", "is in conflict", func(t *testing.T) {
+		patch := func(m *sim.Member, value string) {
+			m.Patch(wagon, fmt.Sprintf(`{"status":%q}`, value), m.Doc(wagon).Context)
+		}
+		loseTheWriteBetween(t, patch, func(m *sim.Member) {
+			if m.Doc(wagon).Conflicted() {
+				t.Errorf("at %s the field is in conflict with the value from two patches before", m)
+			}
+		})
 	})
 }
