@@ -168,6 +168,7 @@ func (p *play) answered(v visit, err error) bool {
 	case is(replica.ErrDiskFailed) && (v.mayFail || v.planted(err)), is(node.ErrRemoved) && v.dismissed:
 	case is(replica.ErrOverloaded, replica.ErrTooManySiblings, replica.ErrOutcomeUnknown):
 	case is(causal.ErrTooFarAhead): // which [play.write] has judged
+		p.reached[TooFarAhead]++
 	case is(document.ErrContextRequired, document.ErrNotACounter) && p.schedule.Load.Documents:
 	default:
 		p.fail("%s answered: %v", v, err)

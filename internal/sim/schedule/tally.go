@@ -31,6 +31,9 @@ const (
 	DrainedRemoval        Path = "members drained and removed"
 	ForcedRemoval         Path = "members removed by force"
 
+	// Any schedule may reach this, and those of documents and of wide records often do.
+	TooFarAhead Path = "writes refused for a context from too far ahead"
+
 	// Only the schedules of SplitRecords reach this.
 	SplitAmbush Path = "transfers struck with a record split across chunks"
 
@@ -80,7 +83,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, LifeRecovered, ExactDocument, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, LifeRecovered, ExactDocument, TooFarAhead, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()
