@@ -152,16 +152,15 @@ func (d *draft) checkExact(ctx causal.Context, fields []field) error {
 			unknown = unknown || s.Note != noteUnspelled || !d.Cover.Delivered(s.Dot) || d.doc.record.Holds(s.Dot) || d.doc.partial
 		}
 	}
-	if unknown && slices.ContainsFunc(fields, d.mayReplace) || len(gone) > 0 && d.replacesAnySeries(gone) {
+	if unknown && slices.ContainsFunc(fields, mayReplace) || len(gone) > 0 && d.replacesAnySeries(gone) {
 		return fmt.Errorf("the context had no room for all that it saw, and this replica no longer holds just that; if that keeps happening, pause the document's other writers: %w", ErrReadAgain)
 	}
 	return nil
 }
 
-// mayReplace reports whether a field of a patch may take the place of anything.
-func (d *draft) mayReplace(f field) bool {
-	n := d.doc.nodes[f.path]
-	return f.kind == kindValue || f.kind == kindNull || f.kind != kindIncrement && n != nil && len(n.values) > 0
+// mayReplace reports whether a field of a patch may take the place of anything. An object does so of a value, which this replica may lack.
+func mayReplace(f field) bool {
+	return f.kind == kindValue || f.kind == kindNull || f.kind != kindIncrement && f.path != ""
 }
 
 // replacesAnySeries reports whether the write replaces a counter that may have a series which began within a clock.

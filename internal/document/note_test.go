@@ -139,6 +139,19 @@ func TestAContextWithNoRoomForItsDotsIsRefusedWhereThoseHaveChanged(t *testing.T
 	d.shows(`{"m":3,"n":5}`)
 }
 
+// Leeds has yet to get the value that the object is to replace, and the context does not name it.
+func TestAnObjectReplacesAValueThatItsContextHasNoRoomForOrIsRefused(t *testing.T) {
+	york, leeds := newDepot(t, 700), newDepot(t, 1)
+	york.now = -1
+	york.write(`{"brakes":"none"}`, nil)
+	york.hearFrom(20_200, `{"n":{"$inc":1}}`)
+	ctx := york.readShort()
+	leeds.mustReadAgain(`{"brakes":{"pads":{"$inc":4}}}`, ctx)
+	leeds.write(`{"n":{"$inc":1}}`, ctx)
+	york.write(`{"brakes":{"pads":{"$inc":4}}}`, ctx)
+	york.shows(`{"brakes":{"pads":4},"n":20200}`)
+}
+
 func TestASetWithTheContextOfAnIncrementReplacesThatOrIsRefused(t *testing.T) {
 	york, leeds := newDepot(t, 1), newDepot(t, 2)
 	first := york.write(`{"n":{"$inc":5}}`, nil)
