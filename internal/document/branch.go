@@ -22,10 +22,14 @@ type Branch struct {
 	offsets latest
 	// paths has those of the record's counters, by their short forms.
 	paths map[string]string
+	// Holds, unless it is nil, reports whether an edit is of the branch. An offset that has a mark is renamed only then.
+	Holds func(causal.Marked) bool
 }
 
 // NewBranch returns a Branch that has learned nothing.
-func NewBranch(f causal.Fork) *Branch { return &Branch{f, latest{}, latest{}, map[string]string{}} }
+func NewBranch(f causal.Fork) *Branch {
+	return &Branch{fork: f, shared: latest{}, offsets: latest{}, paths: map[string]string{}}
+}
 
 // appendContinued adds to an edit's Sums the sum that it goes on from, which is of its own origin.
 func appendContinued(b []byte, path string, s sum) []byte {
@@ -85,7 +89,7 @@ func (b *Branch) Rename(stored causal.Version) (patch []byte) {
 		if !p.seenByDot() && len(b.shared) > 0 {
 			b.paths[shortPath(p.path)] = p.path
 		}
-		if p.kind == kindOffset && b.fork.Doubles(p.sum.last) {
+		if p.kind == kindOffset && b.fork.Doubles(p.sum.last) && (p.mark == 0 || b.Holds != nil && b.Holds(p.marked())) {
 			b.offsets.raise(p.path, p.sum)
 			p.sum, changed = b.renamed(p.sum), true
 		}
@@ -156,7 +160,7 @@ func (d *Document) setForeignApart(w *Write, seen causal.Context) (foreign causa
 }
 
 // placeSums makes sure that the offsets of a write are of the series that its context saw, though there has been a fork.
-// An offset has no mark, so it cannot be made for another branch.
+// It makes none for a branch that is known not to be held.
 func (d *draft) placeSums() error {
 	for key := range sightOf(d.foreign).sums {
 		if d.scope.covers(key.path) {

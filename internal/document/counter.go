@@ -244,7 +244,7 @@ func (d *draft) increment(p *part) {
 		if own.first.Origin != d.Dot.Origin || own.generation != c.open {
 			continue
 		}
-		if total := own.amount.plus(p.amount); (total.wraps == 0 || d.Wraps) && !d.Loss.ends(own) {
+		if total := own.amount.plus(p.amount); (total.wraps == 0 || d.Wraps) && !d.Loss.ends(own) && !e.unvouched() {
 			p.sum.first, p.sum.amount, p.sum.began = own.first, total, own.began
 			d.inherited[p.path] = !d.seen.sums.covers(p.path, own) && (e.live() || e.offset != nil && !d.seen.dots[e.offset.of.Dot])
 			if d.continued = appendContinued(d.continued, p.path, own); d.WriteOnly {
@@ -263,6 +263,7 @@ func (d *draft) increment(p *part) {
 // offsets returns the parts that record which sums the edit replaces (R23). An origin may be
 // adding to its sum at this moment, or long since, so a cut alone would bring the amount back.
 func (d *draft) offsets() (offsets []part) {
+	marks := d.unarrived()
 	for _, key := range d.seen.series() {
 		if !d.scope.covers(key.path) {
 			continue
@@ -278,7 +279,7 @@ func (d *draft) offsets() (offsets []part) {
 			d.spent[held] = d.seen.sums.covers(key.path, held.sum) && (!sealed || held.kind == kindOffset && !held.loose)
 			d.needed[held.of] = true
 		}
-		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, loose: !sealed || !known || !d.Cover.Covers(seen.last)})
+		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, mark: marks[seen.last], loose: !sealed || !known || !d.Cover.Covers(seen.last)})
 	}
 	return append(offsets, d.foldOffsets()...)
 }

@@ -156,6 +156,7 @@ func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
 			if waits {
 				waiting = append(waiting, causal.Pending{Key: e.Key, Removal: causal.Removal{Dot: p.Dot, Cut: p.Cut, Mark: p.Mark}})
 			}
+			m.r.strays.notice(e.Key, p.Dot, meant)
 			p.Dot = meant
 		}
 		if p.Dot != (causal.Dot{}) {
@@ -188,6 +189,22 @@ func (m *marks) find(key string, v causal.Marked) (meant causal.Dot, waits bool)
 		}
 	}
 	return meant, waits || meant == causal.Dot{}
+}
+
+// locate returns the dot under which a version is known to have come, or else zero, and whether its own has come as another edit's.
+func (m *marks) locate(key string, v causal.Marked) (at causal.Dot, taken bool) {
+	for _, name := range m.r.branches.forks.Names(v.Dot, m.r.history.Copies) {
+		if !m.r.history.Covers(name) {
+			continue
+		}
+		held := m.held(key, name)
+		finding := m.judge(name, v.Mark)
+		if held == v.Mark || finding == causal.Common {
+			return name, taken
+		}
+		taken = taken || name == v.Dot && (held != 0 || finding == causal.Parted)
+	}
+	return causal.Dot{}, taken
 }
 
 // held returns the mark of a key's version, or zero if none is known.

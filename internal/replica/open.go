@@ -40,7 +40,7 @@ func Open(opts Options) (*Replica, error) {
 	r.trimmer.init()
 	r.trails.r = r
 	r.doubts.r, r.branches.r, r.branches.local = r, r, &Source{r: r, common: causal.Clock{}}
-	r.documents = newDocuments(r)
+	r.documents, r.strays.r, r.strays.keys = newDocuments(r), r, map[string]bool{}
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
 	r.damage.r, r.damage.replay.running, r.damage.surveying = r, signal.NewMutex(), signal.NewMutex()
@@ -327,6 +327,7 @@ func (r *Replica) keepHouse() {
 		r.dictionaries.review()
 		r.trimmer.reclaim(&rest)
 		r.origins.tend()
+		r.strays.tend()
 		_ = r.store.Retired().KeepFile() // the next round tries again
 		r.membership.keepFile()
 	}

@@ -158,6 +158,7 @@ func TestAForkIsFoundThoughThePeersTablesWereRepaired(t *testing.T) {
 				}
 			}
 		}
+		wantNoDoubt(c)
 	})
 }
 
@@ -217,6 +218,7 @@ func TestAForkIsFoundByAMemberThatHadItsEditsByAStateDelta(t *testing.T) {
 				newcomer.Want("second life", "x")
 				mend(c)
 				a.Want("first life", "x")
+				wantNoDoubt(c)
 			})
 		})
 	}

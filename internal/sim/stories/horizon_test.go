@@ -7,6 +7,12 @@ import (
 	"depotledger.example/depot/internal/sim"
 )
 
+// wantNoDoubt demands that the lives were told apart. Writes that are only kept in doubt may show twice.
+func wantNoDoubt(c *sim.Cluster) {
+	c.T.Helper()
+	check(c, !c.Said("too old to compare"), "some writes could not be compared")
+}
+
 // pastTheTrails has a's first life go on until nobody has its digests. The second life writes a new key and adds
 // to a counter, neither of which any record can speak for, and loses power with no sign of its resume.
 func pastTheTrails(c *sim.Cluster) {

@@ -77,6 +77,7 @@ func TestRecoveryWaitsForTheTrailsThatTellTwoLivesApart(t *testing.T) {
 		a.Want("second life", "acknowledged")
 		mend(c)
 		b.Want("second life", "acknowledged")
+		wantNoDoubt(c)
 	})
 }
 
@@ -102,6 +103,7 @@ func TestRecoveryKeepsTheWritesThatPrecedeTheFirstSignOfAFork(t *testing.T) {
 		c.Converge()
 		b.Want(wagon, "second life")
 		b.Want("a new key", "acknowledged")
+		wantNoDoubt(c)
 	})
 }
 
@@ -328,23 +330,129 @@ func TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter(t *testing.T
 // The depot that takes the set holds neither life's edits, so nothing there says that its offset is for the branch that will be renamed.
 func TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "D2", `"km":25`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
-			a, b, away := abc(c)
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, away)
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		c.Converge(a, b, c.Members[3])
+		isolate(c, a)
+		a.Revert(snapshot)
+		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+		away.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
+		c.Net.Mend(a, b)
+		c.Rounds(sim.ConvergeRounds)
+		mend(c)
+		b.WantDoc(wagon, `{"km":105}`)
+	})
+}
+
+// setBetweenLives has a add 1000, and then 100 and 200 in its first life, which reaches all but away. The second adds 20, is read
+// for a set at away, and then adds 1. It leaves a and away cut off.
+func setBetweenLives(c *sim.Cluster) (a, b, away *sim.Member) {
+	a, b, away = abc(c)
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	settle(c)
+	snapshot := a.Snapshot()
+	isolate(c, away)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":200}}`, nil)
+	c.Converge(slices.Concat([]*sim.Member{a, b}, c.Members[3:])...)
+	isolate(c, a)
+	a.Revert(snapshot)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	away.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
+	a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+	return a, b, away
+}
+
+// Both lives have gone on from the dot that the set saw, so no record has that sum. Whoever has fewer links renames its branch.
+func TestASetAtADepotThatHoldsNeitherLifeIsExactWhicheverItMeetsFirst(t *testing.T) {
+	t.Parallel()
+	for name, meet := range map[string]func(c *sim.Cluster, a, b, away *sim.Member){
+		"the life that it saw": func(c *sim.Cluster, a, _, away *sim.Member) { c.Net.Mend(a, away) },
+		"the other":            func(c *sim.Cluster, _, b, away *sim.Member) { c.Net.Mend(b, away) },
+		"both, once mended":    func(c *sim.Cluster, a, b, _ *sim.Member) { c.Net.Mend(a, b) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+				a, b, away := setBetweenLives(c)
+				meet(c, a, b, away)
+				c.Rounds(sim.ConvergeRounds)
+				mend(c)
+				b.WantDoc(wagon, `{"km":306}`)
+			})
+		})
+	}
+}
+
+// The set saw the first life, which is the longer. Its offset reaches the second, which is then renamed.
+func TestARenameLeavesAnOffsetThatMeantTheOtherBranch(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, away)
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":200}}`, nil)
+		c.Converge(a, b, c.Members[3], c.Members[4])
+		away.Patch(wagon, `{"km":5}`, b.Doc(wagon).Context)
+		isolate(c, a)
+		a.Revert(snapshot)
+		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+		c.Net.Mend(a, away)
+		c.Converge(a, away)
+		c.Net.Mend(a, b)
+		c.Rounds(sim.ConvergeRounds)
+		mend(c)
+		b.WantDoc(wagon, `{"km":25}`)
+	})
+}
+
+// Nothing says how much of the sum that it saw is shared with the life that is left.
+func TestASetThatSawALostLifeIsAConflictUntilTheCounterIsSetAgain(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, _ := setBetweenLives(c)
+		a.Wipe()
+		a.Start()
+		mend(c)
+		conflicts := b.Doc(wagon).Document.Conflicts
+		check(c, len(conflicts) == 1 && slices.ContainsFunc(conflicts[0].Values, func(v document.Value) bool { return string(v.JSON) == "null" }), "b shows %s alone", b.Doc(wagon).Document.JSON)
+		a.Patch(wagon, `{"km":{"$inc":2}}`, nil)
+		c.Converge()
+		b.Patch(wagon, `{"km":7}`, b.Doc(wagon).Context)
+		a.Patch(wagon, `{"km":{"$inc":3}}`, nil)
+		forgetLogs(c, b)
+		mend(c)
+		b.WantDoc(wagon, `{"km":10}`)
+	})
+}
+
+// The life that is left ends before the dot that the set saw, so that dot never comes, as if it had only been lost.
+func TestASetThatSawALongerLostLifeSparesTheIncrementsOfTheOther(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "D2", `shows \{"km":5\} alone`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, _ := abc(c)
 			a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
 			settle(c)
 			snapshot := a.Snapshot()
-			isolate(c, away)
-			a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-			c.Converge(a, b, c.Members[3])
 			isolate(c, a)
+			for range 3 {
+				a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+			}
+			b.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
 			a.Revert(snapshot)
 			a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-			away.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
-			c.Net.Mend(a, b)
-			c.Rounds(sim.ConvergeRounds)
 			mend(c)
-			b.WantDoc(wagon, `{"km":105}`)
+			doc := b.Doc(wagon).Document
+			check(c, string(doc.JSON) == `{"km":25}` || len(doc.Conflicts) > 0, "b shows %s alone", doc.JSON)
 		})
 	})
 }
