@@ -45,7 +45,7 @@ type depot struct {
 	*client.Client
 }
 
-func newStage(t *testing.T, members int) (*stage, []depot) {
+func newStage(t *testing.T, members int, flags ...string) (*stage, []depot) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
@@ -54,7 +54,7 @@ func newStage(t *testing.T, members int) (*stage, []depot) {
 	s.Cluster, err = cluster.Found(ctx, cluster.Config{
 		Binary: depotBinary, Dir: filepath.Join(t.TempDir(), "cluster"), Members: members,
 		Links: &shaper.Links{RoundTrip: 20 * time.Millisecond},
-		Flags: []string{"--gossip-interval", "200ms", "--memory", "32MiB"},
+		Flags: append([]string{"--gossip-interval", "200ms", "--memory", "32MiB"}, flags...),
 	})
 	s.must(err)
 	t.Cleanup(s.close)
