@@ -155,10 +155,10 @@ func (r *run) settle(ph *fault.Phase) (took record.Entry, ok bool) {
 			first = all
 		}
 		if !wereLevel {
-			took.Level, wereLevel = waitBetween(first, all), areLevel(all)
+			took.Level, wereLevel = waitBetween(first, all, slices.Max), areLevel(all)
 		}
 		if r.finishMembership(ph, all) && level && (!r.faults.EverDamaged.Load() || !slices.ContainsFunc(r.c.Staying(), func(m *rig.Member) bool { return !scrubbed[m.Process.Load()] })) {
-			took.Wait = waitBetween(first, all)
+			took.Wait = waitBetween(first, all, slices.Min)
 			return took, true
 		}
 		if time.Since(began) > lateAfter && r.late == "" {
@@ -185,22 +185,22 @@ func (r *run) settle(ph *fault.Phase) (took record.Entry, ok bool) {
 	return took, false
 }
 
-// waitBetween compares two sets of statuses. A member that gave none at first was still starting.
-func waitBetween(first, all map[*rig.Member]*rig.Status) record.Wait {
-	rounds, bytes := -1, 0
+// waitBetween compares two sets of statuses, and chooses among the members' counts of rounds. One that gave no status at first was still starting.
+func waitBetween(first, all map[*rig.Member]*rig.Status, choose func([]int) int) (w record.Wait) {
+	var rounds []int
 	for m, s := range all {
 		switch was := first[m]; {
 		case s == nil:
 		case was == nil || s.Rounds < was.Rounds:
-			bytes = max(bytes, s.Received)
+			w.Bytes = max(w.Bytes, s.Received)
 		default:
-			bytes = max(bytes, s.Received-was.Received)
-			if rounds < 0 || s.Rounds-was.Rounds < rounds {
-				rounds = s.Rounds - was.Rounds
-			}
+			w.Bytes, rounds = max(w.Bytes, s.Received-was.Received), append(rounds, s.Rounds-was.Rounds)
 		}
 	}
-	return record.Wait{Rounds: max(rounds, 0), Bytes: bytes}
+	if rounds != nil {
+		w.Rounds = choose(rounds)
+	}
+	return w
 }
 
 // checkNoGoodCopy demands a reason for a member to need an operator.

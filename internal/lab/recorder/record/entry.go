@@ -65,8 +65,8 @@ type Entry struct {
 	From    int      `json:"from,omitempty"` // the backup that a life starts from
 	Ranges  []Range  `json:"ranges,omitempty"`
 	Lives   []int    `json:"lives,omitempty"` // those that a survey read
-	Level   Wait     `json:"level,omitzero"`  // from the healing until all were ready, with one clock
-	Wait             // and until every scrub and repair had ended too
+	Level   Wait     `json:"level,omitzero"`  // from the healing until all were ready, with one clock, by the fastest member, so that one whose rounds hang cannot hide that
+	Wait             // and until every scrub and repair had ended too, by the slowest
 	Listed  []string `json:"listed,omitempty"` // values in a feed, or the key of an entry that had none
 	Promise string   `json:"promise,omitempty"`
 	Excuse  string   `json:"excuse,omitempty"`
@@ -75,8 +75,8 @@ type Entry struct {
 
 // A Wait is what passed while the members came to agree.
 type Wait struct {
-	Rounds int `json:"rounds,omitempty"` // at the slowest member
-	Bytes  int `json:"bytes,omitempty"`  // the most that one member received from its peers
+	Rounds int `json:"rounds,omitempty"`
+	Bytes  int `json:"bytes,omitempty"` // the most that one member received from its peers
 }
 
 // An Item is a record as a read showed it. A plain value has the one field "".
