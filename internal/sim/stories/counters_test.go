@@ -44,6 +44,21 @@ func restartAndAwait(c *sim.Cluster, m *sim.Member) {
 	c.Await("it to answer", 10, m.Node().Ready)
 }
 
+func TestAWriterThatCannotReadIsNotShownWhereARunningSumOverflows(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		probe := func(key string, sum int) (noteBytes int) {
+			a.Patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, sum), nil)
+			op := replica.Op{Key: document.Prefix + key, Value: []byte(`{"n":{"$inc":9223372036854775707}}`), Blind: true, WriteOnly: true}
+			return len(a.Write(op)[0].Context[0].Note)
+		}
+		check(c, probe("low", 100) == probe("high", 101), "its context tells a sum of 100 from one of 101")
+		c.Converge()
+		b.WantDoc("high", `{"n":9223372036854775808}`)
+	})
+}
+
 func TestStocktakesThatWereReadLongAgoReplaceOnlyWhatTheySaw(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {

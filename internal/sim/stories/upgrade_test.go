@@ -223,18 +223,19 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		test   func(*testing.T)
 		reason string
 	}{
-		"C13":     {TestAnEditOverOneBranchSparesTheOtherWhateverItsTime, `want "over it" and "second life"`},
-		"C8":      {TestWritesSurviveThoughCopiesCarryTheirDots, `lacks "first life"`},
-		"D2":      {TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw, `"km":25`},
-		"Holes2":  {TestEditsThatCameWithAHoleCountAsNoCopy, "counts none as unsent"},
-		"O1":      {TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain, "its disk may go"},
-		"P4":      {TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock, "the deleted record is back"},
-		"K1":      {TestAHubIsRepairedThoughOneDepotTookItsHoleWhileTheOtherWasAway, "for the damage to be repaired"},
-		"Trust8":  {TestARefilledDiskWaitsForTheEditsOfALeaseHolderOnASlowLine, "it answered from an old disk"},
-		"K8":      {TestARevocationReachesAFullMemberAndThoseBehindIt, "for the revocation"},
-		"Tokens1": {TestARestartForgetsNoRevocationThatCameWithoutItsRecord, "for the revocation"},
-		"M4":      {TestAMemberThatMissedADepotsReturnDoesNotCountFromTheOutageBefore, "cost it a resync"},
-		"D9":      {TestIncrementsLeaveLittleMoreInTheTrailsThanTheirOwnText, "bytes of patches have left"},
+		"C13":      {TestAnEditOverOneBranchSparesTheOtherWhateverItsTime, `want "over it" and "second life"`},
+		"C8":       {TestWritesSurviveThoughCopiesCarryTheirDots, `lacks "first life"`},
+		"D2":       {TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw, `"km":25`},
+		"Holes2":   {TestEditsThatCameWithAHoleCountAsNoCopy, "counts none as unsent"},
+		"O1":       {TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain, "its disk may go"},
+		"P4":       {TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock, "the deleted record is back"},
+		"K1":       {TestAHubIsRepairedThoughOneDepotTookItsHoleWhileTheOtherWasAway, "for the damage to be repaired"},
+		"Trust8":   {TestARefilledDiskWaitsForTheEditsOfALeaseHolderOnASlowLine, "it answered from an old disk"},
+		"K8":       {TestARevocationReachesAFullMemberAndThoseBehindIt, "for the revocation"},
+		"Tokens1":  {TestARestartForgetsNoRevocationThatCameWithoutItsRecord, "for the revocation"},
+		"M4":       {TestAMemberThatMissedADepotsReturnDoesNotCountFromTheOutageBefore, "cost it a resync"},
+		"Clients2": {TestAWriterThatCannotReadIsNotShownWhereARunningSumOverflows, "its context tells"},
+		"D9":       {TestIncrementsLeaveLittleMoreInTheTrailsThanTheirOwnText, "bytes of patches have left"},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
