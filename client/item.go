@@ -7,7 +7,8 @@ import (
 )
 
 // A Context names the versions of one key that a read saw. It works at any
-// replica, however old it is. The empty context has seen nothing.
+// replica, however old it is. One that lacks too many of the edits behind it answers
+// [ErrContextRequired] until they have come. The empty context has seen nothing.
 type Context string
 
 // An Item is a key as one replica holds it. It has no siblings when the key has

@@ -225,6 +225,7 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 	}{
 		"C13":      {TestAnEditOverOneBranchSparesTheOtherWhateverItsTime, `want "over it" and "second life"`},
 		"C8":       {TestWritesSurviveThoughCopiesCarryTheirDots, `lacks "first life"`},
+		"C14":      {TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome, "is shown an older value"},
 		"D2":       {TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw, `"km":25`},
 		"Holes2":   {TestEditsThatCameWithAHoleCountAsNoCopy, "counts none as unsent"},
 		"O1":       {TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain, "its disk may go"},

@@ -41,7 +41,7 @@ var checkers = []struct {
 	{"authors", "a value names the token that wrote it", checkAuthors},
 	{"syncing", "a member is syncing only while an old disk or an expiry is made good", checkSyncing},
 	{"damage", "a flipped bit costs some keys until it is repaired, and no write", checkDamage},
-	{"answers", "answers have the documented form, and any context works anywhere", checkAnswers},
+	{"answers", "answers have the documented form, and a context works anywhere, unless it is too far ahead", checkAnswers},
 }
 
 // Check returns a verdict for every promise.
