@@ -379,7 +379,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Logs3: A full disk lost the idempotency records of a log that was set aside](bug-logs3-records-lost-on-a-full-disk.md) | 2027-01-05 | Fixed |
 | [Logs4: A page was told that a write was refused, though it had been made](bug-logs4-refusal-of-a-repeat.md) | 2027-01-05 | Fixed |
 | [Logs5: A member cannot start with a damaged log and no room at all](bug-logs5-damaged-log-and-no-room.md) | 2027-01-05 | Fixed |
-| [Logs6: Idempotency records never expire at a member that keeps restarting](bug-logs6-restarts-keep-records.md) | 2027-01-05 | Open |
+| [Logs6: Idempotency records never expire at a member that keeps restarting](bug-logs6-restarts-keep-records.md) | 2027-01-05 | Fixed |
 | [Logs7: A page took disk_full for proof that its write was not made](bug-logs7-full-disk-refuses-a-repeat.md) | 2027-01-05 | Fixed |
 | [Logs8: A retry wrote again after another member's backup was restored](bug-logs8-retry-after-a-peers-backup.md) | 2027-01-05 | Fixed |
 | [Memory1: Idempotency records and lists of members were in no budget](bug-memory1-retries-and-members.md) | 2027-01-05 | Fixed |

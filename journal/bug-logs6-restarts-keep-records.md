@@ -1,11 +1,15 @@
 # Logs6: Idempotency records never expire at a member that keeps restarting
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** A member that always restarts within ten minutes keeps every idempotency record, and any `retries_in_doubt` lasts as long. No answer is wrong. Both end once it has run for twenty minutes.
+**How it showed.** A member that always restarted within ten minutes kept every idempotency record, and any `retries_in_doubt` lasted as long.
+A quiet member whose log had been set aside also began its doubt again at every start.
 
-**Cause.** An era is ten minutes of one run, and each start counts from nothing. A new era is also only in memory until the store's next flush, so a crash can take it back.
+**Cause.** An era is ten minutes of running time, and each start counted from nothing. A new era was also only in memory until the store's next flush, so a crash could take it back.
 
-**What was tried.** Nothing was built. The wall clock will not do, since a jump would expire records early, and a retry would then write twice. The running time would have to be saved every minute or so, on an idle or full disk too, and a doubt that begins at a start could no longer end with its era.
+**Fix.** While a record or a doubt is waiting to expire, the member notes the era and its age in `era.json`, at gaps that double up to a minute. A start goes on from there, and begins again an era that a crash took back.
+It believes only a note of the store's last incarnation, so none outlives its store. A doubt that begins at a start sets the age back to nothing. The wall clock would not do, since a jump would expire records early.
 
-**Test.** `TestDoubtEndsAndIdempotencyRecordsExpireThoughTheReplicaKeepsRestarting`, which is expected to fail.
+**Tests.** `TestDoubtEndsAndIdempotencyRecordsExpireThoughTheReplicaKeepsRestarting`, `TestRestartsCutNoIdempotencyRecordsLifeShort` and `TestTheDoubtAfterADamagedLogLastsItsTimeHoweverOftenTheMemberRestarts`.
+
+**Cost.** One small synced file a minute, which release 1.0 ignores. Up to half of a short run goes uncounted, and all of one on a disk that has no room for the note, and so takes no new record either.

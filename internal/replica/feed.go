@@ -88,7 +88,7 @@ func (f *Feed) Read(ctx context.Context, q FeedQuery) (page FeedPage, session Se
 	if err := awaitApplied(ctx, f.r, f.showing.Load()); err != nil { // so that the last page lacks nothing that a client has read
 		return FeedPage{}, Session{}, f.r.explain(err)
 	}
-	gone, end := false, f.r.applied.Load()
+	gone, end := false, f.r.reader.end()
 	session, err = f.r.reader.view(ctx, func() (position uint64, err error) {
 		page, err = f.read(q)
 		if gone = errors.Is(err, wal.ErrDropped); gone {
@@ -106,7 +106,7 @@ func (f *Feed) Read(ctx context.Context, q FeedQuery) (page FeedPage, session Se
 
 // read returns wal.ErrDropped if the log lacks edits that follow the query's position.
 func (f *Feed) read(q FeedQuery) (FeedPage, error) {
-	p, end := pager{FeedQuery: q, values: &f.r.values}, f.r.applied.Load()
+	p, end := pager{FeedQuery: q, values: &f.r.values}, f.r.reader.end()
 	switch p.Next = q.After; {
 	case q.Now:
 		p.Next.Position = end

@@ -13,7 +13,7 @@ import (
 )
 
 // idempotencyLife is the least time for which a retry gets the first answer.
-// Idempotency records are kept by era, and an era is counted in running time, so neither a
+// Idempotency records are kept by era, and an era is counted in running time (eras.go), so neither a
 // restart nor a jump of the wall clock cuts that short.
 const idempotencyLife = 10 * time.Minute
 

@@ -53,11 +53,11 @@ func (rc *recovery) surveyQuarantined() error {
 
 // inherit takes over from a log that has just been set aside all that edit recovery will not bring back: its
 // idempotency records, and the unsent edits that the store has. Only now does the store say where that log had got to.
-// A full disk may have kept that start from flushing the records. It then applied nothing, so each start reads them until one has.
+// A full disk may have kept that start from flushing the records. It then applied nothing, so each start reads them until one has, as its eraNote shows.
 func (rc *recovery) inherit() error {
 	r, logs, q := rc.r, rc.r.quarantined.Logs, rc.r.opts.Quarantine
 	position := r.applied.Load()
-	if len(logs) == 0 || !q.Fresh && q.NewLogFrom != position+1 {
+	if len(logs) == 0 || !q.Fresh && (q.NewLogFrom != position+1 || r.eras.found.Incarnation != 0) {
 		return nil
 	}
 	old := logs[len(logs)-1]
@@ -71,7 +71,7 @@ func (rc *recovery) inherit() error {
 		return err
 	}
 	if !all || q.StoreLost {
-		r.store.Idempotency.Doubt()
+		r.eras.doubt()
 	}
 	if !q.Fresh {
 		return nil

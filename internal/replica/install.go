@@ -147,10 +147,13 @@ func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head
 	}
 	r.damage.changed.Send()
 	r.progressed.Send()
+	if err == nil {
+		err = r.log.Sync(r.ctx, r.reader.installed.Load())
+	}
 	return err
 }
 
-// takeInstalled brings what is in memory up to an ingest.
+// takeInstalled brings what is in memory up to an ingest. If its entry waits for room, readers need not.
 func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r := t.r
 	r.history.Clock.Join(offer.Clock)
@@ -165,7 +168,17 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	if err := r.pending.review(); err != nil {
 		return err
 	}
-	return t.markHole(r.ctx)
+	before := r.log.Head()
+	roomy, cancel := r.volume.UnlessFull(r.ctx)
+	defer cancel()
+	if err := t.markHole(roomy); err == nil || !disk.NoSpace(context.Cause(roomy)) {
+		return err
+	}
+	err := r.log.Sync(r.ctx, before) // as it has been, for the ingest's flush
+	if err == nil {
+		r.reader.installed.Store(before + 1)
+	}
+	return err
 }
 
 // markHole gives an install a position of its own, for sessions and watches.

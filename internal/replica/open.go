@@ -38,7 +38,7 @@ func Open(opts Options) (*Replica, error) {
 	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
 	r.writer.retryLookups = make(chan struct{}, retryLookupsMax)
 	r.trimmer.init()
-	r.trails.r = r
+	r.trails.r, r.eras.r = r, r
 	r.doubts.r, r.branches.r, r.branches.local = r, r, &Source{r: r, common: causal.Clock{}}
 	r.documents, r.strays.r, r.strays.keys = newDocuments(r), r, map[string]bool{}
 	r.feed.r, r.marks = r, newMarks(r)
@@ -98,7 +98,7 @@ func (rc *recovery) recover() error {
 		return blameStore(err)
 	}
 	r.conflicts.load()
-	if err := r.trails.load(); err != nil {
+	if err := errors.Join(r.trails.load(), r.eras.load()); err != nil {
 		return blameStore(err)
 	}
 	if err := rc.openLog(progress.Position, progress.Renamed); err != nil {
@@ -132,6 +132,9 @@ func (rc *recovery) recover() error {
 	if err := rc.beginIncarnation(); err != nil {
 		return err
 	}
+	if r.eras.owed() || len(r.quarantined.Logs) > 0 { // for inherit too
+		r.eras.save()
+	}
 	if err := rc.discardForeign(); err != nil { // only now does the store know where the last incarnation ended
 		return err
 	}
@@ -150,8 +153,9 @@ func (rc *recovery) beginIncarnation() error {
 	}
 	// Another member's backup has this one's writes, and none of their idempotency records.
 	if self := r.opts.Member; previous != 0 && previous.Member() != self && len(r.history.Clock.OfMember(self)) > 0 {
-		r.store.Idempotency.Doubt()
+		r.eras.doubt()
 	}
+	r.eras.resume()
 	ctx, cancel := r.volume.UnlessFull(r.ctx)
 	defer cancel()
 	if err := r.store.Flush(ctx); err == nil || !disk.NoSpace(context.Cause(ctx)) {
@@ -317,13 +321,9 @@ func (r *Replica) keepHouse() {
 	r.users.Go(r.trimmer.trim)
 	r.users.Go(r.conflicts.tend)
 	r.users.Go(r.damage.tend)
-	eraBegan := time.Now()
 	rest := restState{compacted: r.origins.Total(r.Clock())}
 	for r.volume.KeepBallast(); signal.Sleep(r.ctx, r.opts.Round); r.volume.KeepBallast() {
-		if time.Since(eraBegan) >= idempotencyLife {
-			eraBegan = time.Now()
-			r.writer.beginEra()
-		}
+		r.eras.tend()
 		r.dictionaries.review()
 		r.trimmer.reclaim(&rest)
 		r.origins.tend()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -23,10 +24,42 @@ type Session struct {
 type reader struct {
 	r                  *Replica
 	earlierIncarnation atomic.Pointer[Session] // the end of the incarnation before, until the store durably knows of this one
+	installed          atomic.Uint64           // the position of the last install whose entry has had to wait for room
+}
+
+// durable returns the last position that no crash can take back. A start gives an install its entry again, if that was lost.
+func (rd *reader) durable() uint64 { return max(rd.r.log.Synced(), rd.installed.Load()) }
+
+// end returns the position up to which to read the log. While a write waits for room, so would a reader of anything that is not durable.
+func (rd *reader) end() uint64 {
+	if rd.r.volume.Waiting() {
+		return min(rd.r.applied.Load(), rd.durable())
+	}
+	return rd.r.applied.Load()
+}
+
+// narrowed is given a position up to which edits may have changed some keys. While a write waits for room, it returns that of the last which has.
+func (rd *reader) narrowed(position uint64, shown func(key string) bool) (last uint64) {
+	if !rd.r.volume.Waiting() {
+		return position
+	}
+	for cursor := rd.r.log.From(rd.durable() + 1); cursor.Position() <= position; {
+		entries, err := cursor.Next()
+		if err != nil || len(entries) == 0 {
+			return position
+		}
+		for _, entry := range entries {
+			b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in
+			if entry.Position <= position && (entry.Hole() || slices.ContainsFunc(b.Edits, func(e causal.Edit) bool { return shown(e.Key) })) {
+				last = entry.Position
+			}
+		}
+	}
+	return last
 }
 
 // session returns a moment no earlier than anything shown so far.
-func (rd *reader) session() Session { return rd.sessionAt(rd.r.log.Synced()) }
+func (rd *reader) session() Session { return rd.sessionAt(rd.durable()) }
 
 func (rd *reader) sessionAt(position uint64) Session {
 	if end := rd.earlierIncarnation.Load(); end != nil {
@@ -81,7 +114,7 @@ func (r *Replica) Holds(s Session) (bool, error) {
 	}
 	defer r.leave()
 	if s.Origin == r.incarnation {
-		return s.Position <= r.log.Synced() && !r.reader.ofOtherLife(s), nil
+		return s.Position <= r.reader.durable() && !r.reader.ofOtherLife(s), nil
 	}
 	end, ran, err := r.store.IncarnationEnd(s.Origin)
 	var forgotten uint64
@@ -122,7 +155,7 @@ func (rd *reader) view(ctx context.Context, read func() (uint64, error)) (Sessio
 			continue
 		}
 		position, err := read()
-		if err == nil && position > r.log.Synced() {
+		if err == nil && position > rd.durable() {
 			err = r.log.Sync(ctx, position)
 		}
 		if err != nil {
@@ -155,7 +188,7 @@ func (rd *reader) readItem(ctx context.Context, key string) (item Item, position
 	if err != nil {
 		return Item{}, 0, err
 	}
-	position = rd.r.touched.slot(key).Load()
+	position = rd.narrowed(rd.r.touched.slot(key).Load(), func(edited string) bool { return edited == key })
 	item, err = rd.item(ctx, key, record, reading{at: &at})
 	return item, position, err
 }

@@ -87,7 +87,9 @@ func (rd *reader) scan(ctx context.Context, q Query) (_ Page, position uint64, e
 	case p.last != "" && (met || errors.As(err, new(Undecodable))):
 		p.page.Next, err = p.last, nil // the next page meets it, unless it has been repaired by then
 	}
-	return p.page, position, err
+	return p.page, rd.narrowed(position, func(key string) bool {
+		return key >= from && strings.HasPrefix(key, q.Prefix) && (p.page.Next == "" || key <= p.page.Next)
+	}), err
 }
 
 // A pageMaker makes one page.

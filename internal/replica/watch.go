@@ -60,7 +60,7 @@ func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watc
 	}
 	w := &Watcher{r: r, prefix: prefix}
 	_, err := r.reader.view(ctx, func() (uint64, error) {
-		w.done = r.applied.Load()
+		w.done = r.reader.end()
 		return w.done, nil
 	})
 	if err != nil {

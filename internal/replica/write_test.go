@@ -17,7 +17,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -100,20 +99,37 @@ func TestARetryGetsTheFirstAnswerForTenMinutesAndAcrossACrash(t *testing.T) {
 }
 
 func TestDoubtEndsAndIdempotencyRecordsExpireThoughTheReplicaKeepsRestarting(t *testing.T) {
-	bugtest.ExpectFailure(t, "Logs6", "kept: true, and in doubt: true", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			d, request := newDepot(t, 1), named("once", wagon)
-			first := d.send(request)
-			d.store.Idempotency.Doubt()
-			must(t, d.store.Flush(d.ctx))
-			for range 10 {
-				time.Sleep(idempotencyLife / 2)
-				d = d.crash()
+	synctest.Test(t, func(t *testing.T) {
+		d, request := newDepot(t, 1), named("once", wagon)
+		first := d.send(request)
+		d.store.Idempotency.Doubt()
+		must(t, d.store.Flush(d.ctx))
+		for range 10 {
+			time.Sleep(idempotencyLife / 2)
+			d = d.crash()
+		}
+		if kept := reflect.DeepEqual(d.send(request), first); kept || d.RetriesInDoubt() {
+			t.Errorf("after five times its life the record is kept: %v, and in doubt: %v", kept, d.RetriesInDoubt())
+		}
+	})
+}
+
+// Each run is shorter than the longest gap between two notes of the era's age, and the write comes at every age.
+func TestRestartsCutNoIdempotencyRecordsLifeShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const run = 50 * time.Second
+		d, firsts := newDepot(t, 1, func(o *Options) { o.Round = 5 * time.Second }), map[int][]Result{}
+		for i := range 60 {
+			firsts[i] = d.send(named(fmt.Sprint(i), wagon))
+			time.Sleep(run)
+			d = d.crash()
+			if old := i + 1 - int(idempotencyLife/run); old >= 0 && !reflect.DeepEqual(d.send(named(fmt.Sprint(old), wagon)), firsts[old]) {
+				t.Fatalf("write %d is forgotten within its life", old)
 			}
-			if kept := reflect.DeepEqual(d.send(request), first); kept || d.RetriesInDoubt() {
-				t.Errorf("after five times its life the record is kept: %v, and in doubt: %v", kept, d.RetriesInDoubt())
-			}
-		})
+		}
+		if reflect.DeepEqual(d.send(named("0", wagon)), firsts[0]) {
+			t.Error("the first record is still kept")
+		}
 	})
 }
 

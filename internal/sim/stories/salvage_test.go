@@ -314,6 +314,29 @@ func TestAcknowledgedWritesLeaveADiskWhoseLogIsDamagedAndThatHasNoRoomAtAll(t *t
 	})
 }
 
+// Nothing is written after the damage, so every start finds the store where the log was set aside.
+func TestTheDoubtAfterADamagedLogLastsItsTimeHoweverOftenTheMemberRestarts(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, Memory: unflushed}, func(c *sim.Cluster) {
+		a, lost := c.Members[0], noise()
+		_, err := keyedWrite(c, a, "16", []byte("x"))
+		c.Must(err)
+		time.Sleep(8 * time.Minute) // of an era
+		restart(c, a)
+		_, err = keyedWrite(c, a, "17", lost)
+		c.Must(err)
+		a.PowerCut()
+		flipEntryWith(c, a, lost[:32])
+		for minutes := 0; minutes <= 21; minutes += 3 {
+			a.Start()
+			doubts := has(a, "retries_in_doubt")
+			check(c, doubts && minutes < 18 || !doubts && minutes > 10, "after %d minutes it is in doubt: %t", minutes, doubts)
+			time.Sleep(3 * time.Minute)
+			a.PowerCut()
+		}
+	})
+}
+
 // pretendToSync makes a disk drop the log's next block, and the note that it was synced.
 func pretendToSync(m *sim.Member) {
 	m.Disk.LoseWriteAt(sim.On("write", "/window/"))

@@ -142,8 +142,10 @@ func TestAStartOnAFullDiskNeedsToWriteNothing(t *testing.T) {
 	}
 }
 
-// readDuringAnInstall fills the disk at the install's first file, or else at its last.
-func readDuringAnInstall(t *testing.T, atItsEnd bool) {
+// An installScene says when the disk fills: at the install's first file, or else at its last. The power may be cut before the read, or after it.
+type installScene struct{ atItsEnd, cutBefore, cutAfter bool }
+
+func readDuringAnInstall(t *testing.T, scene installScene) {
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		a.Put(wagon, "x", nil)
@@ -155,7 +157,7 @@ func readDuringAnInstall(t *testing.T, atItsEnd bool) {
 		release := a.Disk.HangSyncs(replica.IncomingDir + "/retired") // which is the install's first file
 		c.Heal()
 		c.Await("the install to begin", sim.ConvergeRounds, func() bool { return len(a.Disk.Files(replica.IncomingDir+"/retired")) > 0 })
-		if atItsEnd {
+		if scene.atItsEnd {
 			a.Disk.SlowSyncs("MANIFEST.copy", time.Millisecond)
 			linked := false
 			a.Disk.FailAt(func(op sim.Op) bool { // which only watches
@@ -168,24 +170,45 @@ func readDuringAnInstall(t *testing.T, atItsEnd bool) {
 			a.Disk.SetCapacity(1)
 		}
 		release()
-		c.Rounds(5)
+		if c.Rounds(5); scene.cutBefore {
+			a.PowerCut()
+			a.Start()
+			c.Rounds(5)
+		}
 
 		ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
 		defer cancel()
-		_, _, err := a.Node().Get(ctx, replica.Session{}, wagon)
+		item, session, err := a.Node().Get(ctx, replica.Session{}, wagon)
+		if scene.cutAfter {
+			a.PowerCut()
+		}
 		a.Disk.Mend()
 		c.Must(err)
+		if item.Close(); scene.cutAfter {
+			c.Partition(a)
+			a.Start()
+			check(c, a.Clock().CoversAll(b.Clock()), "the install was not durable")
+		}
+		_, err = tryRead(c, a, session)
+		c.Must(err)
+		c.Heal()
 		c.Converge()
 	})
 }
 
 func TestReadsGoOnThoughTheDiskFillsDuringAnInstall(t *testing.T) {
 	t.Parallel()
-	readDuringAnInstall(t, false)
+	readDuringAnInstall(t, installScene{})
 }
 
 func TestReadsGoOnThoughTheDiskFillsAsAnInstallEnds(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) { readDuringAnInstall(t, true) })
+	t.Parallel()
+	readDuringAnInstall(t, installScene{atItsEnd: true})
+	readDuringAnInstall(t, installScene{atItsEnd: true, cutAfter: true})
+}
+
+func TestReadsGoOnAfterARestartThoughTheDiskFilledAsAnInstallEnded(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) { readDuringAnInstall(t, installScene{atItsEnd: true, cutBefore: true}) })
 }
 
 func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
@@ -298,17 +321,16 @@ func waitForRoom(c *sim.Cluster, m *sim.Member) {
 }
 
 func TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			fill(a, 0, 10)
-			waitForRoom(c, a)
-			ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
-			defer cancel()
-			_, _, err := a.Node().Scan(ctx, replica.Session{}, replica.Query{Prefix: "record/", Limit: 10})
-			a.Disk.Mend()
-			c.Must(err)
-		})
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		fill(a, 0, 10)
+		waitForRoom(c, a)
+		ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
+		defer cancel()
+		_, _, err := a.Node().Scan(ctx, replica.Session{}, replica.Query{Prefix: "record/", Limit: 10})
+		a.Disk.Mend()
+		c.Must(err)
 	})
 }
 
@@ -352,5 +374,48 @@ func TestAcknowledgedWritesLeaveAReadOnlyDiskThatHoldsABranchToBeRenamed(t *test
 		holder.Start()
 		c.Net.Mend(b, holder)
 		c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+	})
+}
+
+func TestAKeyCanBeReadThoughAWriteToItWaitsForRoom(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			a.Put(wagon, "old", nil)
+			waitForRoom(c, a)
+			ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
+			defer cancel()
+			_, _, err := a.Node().Get(ctx, replica.Session{}, wagon)
+			a.Disk.Mend()
+			c.Must(err)
+		})
+	})
+}
+
+func TestNothingIsShownOfAWriteThatWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		fill(a, 0, 10)
+		waitForRoom(c, a)
+		defer a.Disk.Mend()
+		soon := func() context.Context {
+			ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
+			c.T.Cleanup(cancel)
+			return ctx
+		}
+		page, _, err := a.Node().Scan(soon(), replica.Session{}, replica.Query{Prefix: wagon, Limit: 10})
+		check(c, len(page.Items) == 0, "a scan shows it (%v)", err)
+		page, _, err = a.Node().Scan(soon(), replica.Session{}, replica.Query{After: "b", Limit: 5})
+		check(c, err == nil && len(page.Items) == 5, "a page that ends before its key has %d keys (%v)", len(page.Items), err)
+		feed, _, err := a.Node().Changes(soon(), replica.Session{}, replica.FeedQuery{Limit: 100})
+		check(c, err == nil && len(feed.Edits) == 11 && !feed.More, "the feed has %d edits, and 11 are on the disk (%v)", len(feed.Edits), err)
+		watch, _, err := a.Node().Watch(soon(), replica.Session{}, wagon, replica.Session{})
+		c.Must(err)
+		changes, _ := watch.Next(soon())
+		check(c, len(changes) == 0, "a watch shows it")
+		a.Disk.Mend()
+		changes, err = watch.Next(soon())
+		check(c, len(changes) == 1, "the watch has missed it (%v)", err)
 	})
 }

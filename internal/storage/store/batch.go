@@ -81,6 +81,7 @@ func (b *Batch) Dequeue(d causal.Dot) { b.setOnce(dotKey(tableQueue, d), nil) }
 
 // SaveIdempotencyRecord keeps the answer to an idempotent write.
 func (b *Batch) SaveIdempotencyRecord(era uint64, id, idempotency []byte) {
+	b.store.Idempotency.expiry.Store(era + 2)
 	b.set(idempotencyKey(era, id), idempotency)
 }
 

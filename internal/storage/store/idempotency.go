@@ -15,10 +15,14 @@ type Idempotency struct {
 	s         *Store
 	era       atomic.Uint64
 	doubtEnds atomic.Uint64 // as in tableDoubt
+	expiry    atomic.Uint64
 }
 
 // Era returns the era into which idempotency records are being written.
 func (i *Idempotency) Era() uint64 { return i.era.Load() }
+
+// Expiry returns the era in which all the records that have been saved since the store was opened will have expired.
+func (i *Idempotency) Expiry() uint64 { return i.expiry.Load() }
 
 // BeginEra starts an era, and forgets those before the previous one.
 func (i *Idempotency) BeginEra(era uint64) {

@@ -142,6 +142,11 @@ func LastIncarnation(opts Options) (causal.Origin, error) {
 		return 0, err
 	}
 	defer s.Close()
+	return Incarnation(s)
+}
+
+// Incarnation returns the one that began last, or zero if none has.
+func Incarnation(s *Store) (causal.Origin, error) {
 	number, err := s.getNumber([]byte{tableOrigin})
 	return causal.Origin(number), err
 }

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+const (
+	// eraFile says how long the present era of idempotency records has lasted, which the store could do only by a flush.
+	eraFile = "era.json"
+	// eraSaveGapMax bounds the running time that a crash leaves uncounted. The gaps double up to it, so that short runs count too.
+	eraSaveGapMax = time.Minute
+)
+
+// An eraNote is the content of eraFile. Without one an era's age starts from nothing, which only keeps records for longer.
+type eraNote struct {
+	// Incarnation wrote it. It is believed only if that was the store's last, since it may outlive a store.
+	Incarnation causal.Origin `json:"incarnation"`
+	Era         uint64        `json:"era"`
+	Age         time.Duration `json:"age"`
+	// Expiry is the era in which the last record will have expired.
+	Expiry uint64 `json:"expiry"`
+}
+
+// eras counts the running time of the eras, across restarts. It belongs to the start, and then to housekeeping.
+type eras struct {
+	r              *Replica
+	found          eraNote // at the start, if it is believed
+	began          time.Time
+	opened, saveAt time.Time
+}
+
+// load must come before the incarnation begins.
+func (e *eras) load() error {
+	r := e.r
+	if q := r.opts.Quarantine; q.Fresh && len(q.Logs) > 0 { // it was written before the damage
+		return disk.RemoveAll(r.volume, r.path(eraFile))
+	}
+	last, err := store.Incarnation(r.store)
+	var note eraNote
+	if err == nil && disk.Load(r.volume, r.path(eraFile), &note) == nil && note.Incarnation == last {
+		e.found = note
+	}
+	return err
+}
+
+// doubt is store.Idempotency.Doubt, whose era must then last a whole life.
+func (e *eras) doubt() {
+	e.r.store.Idempotency.Doubt()
+	e.found.Era, e.found.Age = 0, 0
+}
+
+// resume goes on with the era, once the log has been replayed, and before the flush that begins the incarnation.
+func (e *eras) resume() {
+	table := &e.r.store.Idempotency
+	e.opened, e.began = time.Now(), time.Now()
+	if era := table.Era(); e.found.Era > era { // a crash took its beginning back, and its records have been replayed into the one before
+		table.BeginEra(era + 1)
+	} else if e.found.Era == era {
+		e.began = e.began.Add(-e.found.Age)
+	}
+}
+
+// tend is part of housekeeping.
+func (e *eras) tend() {
+	ended, owed := time.Since(e.began) >= idempotencyLife, e.owed()
+	if ended {
+		e.r.writer.beginEra()
+		e.began = time.Now()
+	}
+	if owed && (ended || !time.Now().Before(e.saveAt)) {
+		e.save()
+	}
+}
+
+// owed reports whether a record or a doubt is waiting for an era to end.
+func (e *eras) owed() bool {
+	table := &e.r.store.Idempotency
+	return table.InDoubt() || e.expiry() > table.Era()
+}
+
+func (e *eras) expiry() uint64 { return max(e.found.Expiry, e.r.store.Idempotency.Expiry()) }
+
+func (e *eras) save() {
+	r := e.r
+	note := eraNote{r.incarnation, r.store.Idempotency.Era(), time.Since(e.began), e.expiry()}
+	_ = disk.Save(disk.Impatient(r.volume), r.path(eraFile), note) // the next is tried all the same
+	e.saveAt = time.Now().Add(min(time.Since(e.opened), eraSaveGapMax))
+}
