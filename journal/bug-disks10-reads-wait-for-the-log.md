@@ -3,14 +3,14 @@
 2027-01-05. Open.
 
 **How it shows.** Something else fills the disk in the middle of a write to the log, and takes the ballast's room too. Until there is room, reads of that write's keys get `disk_full`, and so do scans that pass them.
-If that write is the entry that gives an install its position ([K11](bug-k11-reads-hang-in-an-install.md)), and the member restarts, it sends its edits but answers every read with `disk_full`. No answer is wrong.
+No answer is wrong.
 
-**Cause.** A read shows nothing that is not on the disk (R5), and the store keeps no earlier form of a record. A start must write the install's entry before it drops what was staged.
+**Cause.** A read shows nothing that is not on the disk (R5), and the store keeps no earlier form of a record.
 
-**What is fixed.** Every scan used to wait, and so did the feed, a new watch, and every read after such an install. While a write waits for room, a reader now looks through the entries that are not durable, and waits only for those of its own keys.
+**What is fixed.** Every scan used to wait, with the feed and new watches, and so did every read if the write was the entry that gives an install its position ([K11](bug-k11-reads-hang-in-an-install.md)). A start then failed. While a write waits for room, a reader now looks through the entries that are not durable, and waits only for those of its own keys.
 The feed and a watch stop at what is durable. An install's position counts as durable with the install, since a start makes its entry again.
-`TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom`, `TestNothingIsShownOfAWriteThatWaitsForRoom` and `TestReadsGoOnThoughTheDiskFillsAsAnInstallEnds` show these.
+`TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom`, `TestNothingIsShownOfAWriteThatWaitsForRoom`, `TestReadsGoOnThoughTheDiskFillsAsAnInstallEnds` and `TestReadsGoOnAfterARestartThoughTheDiskFilledAsAnInstallEnded` show these.
 
 **What was tried.** Nothing was built for the rest. The key's earlier value would have to come from the last flush and a replay of the log, since a memtable folds changes together. Or the log would reserve its room before an edit is applied.
 
-**Tests.** `TestAKeyCanBeReadThoughAWriteToItWaitsForRoom` and `TestReadsGoOnAfterARestartThoughTheDiskFilledAsAnInstallEnded`, which are expected to fail.
+**Test.** `TestAKeyCanBeReadThoughAWriteToItWaitsForRoom`, which is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Readers are stopped only once the new manifest is durable, just before the tree shows it. Links and rounds do not wait for the install's lock on a full disk.
 
-**What is left.** After a restart, readers still wait for one entry of the log, which gives the install its position. That is [Disks10](bug-disks10-reads-wait-for-the-log.md).
+**What was left.** Readers still waited for one entry of the log, which gives the install its position. That was fixed as part of [Disks10](bug-disks10-reads-wait-for-the-log.md).
 
 **Test.** `TestReadsGoOnThoughTheDiskFillsDuringAnInstall`. **Cost:** none.

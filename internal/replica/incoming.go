@@ -395,13 +395,22 @@ func (s *IncomingDelta) Discard() error {
 		return disk.Save(r.volume, r.path(IncomingDir, termsFile), s.IncomingTerms)
 	}
 	// Delivery must not resume while a restart could still find the incoming delta.
-	if err := errors.Join(disk.RemoveAll(r.volume, r.path(IncomingDir, termsFile)), disk.RemoveAll(r.volume, r.path(IncomingDir))); err != nil {
-		r.fail(err)
+	if err := r.transfers.dropStaged(); err != nil {
 		return err
 	}
 	r.transfers.incoming.Store(nil)
 	r.trimmer.toTrim.Send()
 	return nil
+}
+
+// dropStaged removes an incoming delta's files, its terms first, or else stops the replica.
+func (t *Transfers) dropStaged() error {
+	r := t.r
+	err := errors.Join(disk.RemoveAll(r.volume, r.path(IncomingDir, termsFile)), disk.RemoveAll(r.volume, r.path(IncomingDir)))
+	if err != nil {
+		r.fail(err)
+	}
+	return err
 }
 
 func (rc *recovery) recoverIncoming() error {

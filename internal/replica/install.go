@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -153,7 +152,7 @@ func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head
 	return err
 }
 
-// takeInstalled brings what is in memory up to an ingest. If its entry waits for room, readers need not.
+// takeInstalled brings what is in memory up to an ingest.
 func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r := t.r
 	r.history.Clock.Join(offer.Clock)
@@ -168,13 +167,20 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	if err := r.pending.review(); err != nil {
 		return err
 	}
+	return t.markInstall()
+}
+
+// markInstall is markHole, but does not wait for room, and nor need readers. What was staged must then
+// stay until reader.installed is synced, so that a start would make the entry again.
+func (t *Transfers) markInstall() error {
+	r := t.r
 	before := r.log.Head()
 	roomy, cancel := r.volume.UnlessFull(r.ctx)
 	defer cancel()
 	if err := t.markHole(roomy); err == nil || !disk.NoSpace(context.Cause(roomy)) {
 		return err
 	}
-	err := r.log.Sync(r.ctx, before) // as it has been, for the ingest's flush
+	err := r.log.Sync(r.ctx, before) // as it has been, for the ingest's flush or by the start
 	if err == nil {
 		r.reader.installed.Store(before + 1)
 	}
@@ -198,10 +204,11 @@ func (rc *recovery) discardInstalled() error {
 		return nil
 	}
 	if s.Abandoned || len(r.history.Lacking(s.Offer.Clock)) == 0 {
-		ctx, cancel := r.volume.UnlessFull(r.ctx)
-		defer cancel()
-		if err := r.transfers.markHole(ctx); err != nil {
-			return fmt.Errorf("finish a state delta: %w", cmp.Or(context.Cause(ctx), err))
+		if err := r.transfers.markInstall(); err != nil {
+			return fmt.Errorf("finish a state delta: %w", err)
+		} else if r.reader.installed.Load() > 0 {
+			r.transfers.incoming.Store(nil)
+			return nil
 		}
 		return s.Discard()
 	}
@@ -210,5 +217,23 @@ func (rc *recovery) discardInstalled() error {
 			return s.Discard()
 		}
 	}
+	return nil
+}
+
+// dropStagedLater ends what discardInstalled had no room to. It holds the write lock until then, as the install did.
+func (rc *recovery) dropStagedLater() error {
+	r, position := rc.r, rc.r.reader.installed.Load()
+	if position == 0 {
+		return nil
+	} else if err := r.lock.Lock(r.ctx); err != nil {
+		return err
+	}
+	go func() {
+		defer r.lock.Unlock()
+		if r.log.Sync(r.ctx, position) != nil {
+			return // the replica has stopped
+		}
+		_ = r.transfers.dropStaged() // or it has now
+	}()
 	return nil
 }

@@ -138,7 +138,10 @@ func (rc *recovery) recover() error {
 	if err := rc.discardForeign(); err != nil { // only now does the store know where the last incarnation ended
 		return err
 	}
-	return r.transfers.dequeueUninstalled()
+	if err := r.transfers.dequeueUninstalled(); err != nil {
+		return err
+	}
+	return rc.dropStagedLater()
 }
 
 // beginIncarnation records the incarnation in the store, which sessions rely on. On a full disk it

@@ -193,6 +193,8 @@ func readDuringAnInstall(t *testing.T, scene installScene) {
 		c.Must(err)
 		c.Heal()
 		c.Converge()
+		c.Await("what was staged to go", 5, func() bool { return len(a.Disk.Files("/"+replica.IncomingDir+"/")) == 0 })
+		a.Put(key(0), "y", nil)
 	})
 }
 
@@ -208,7 +210,9 @@ func TestReadsGoOnThoughTheDiskFillsAsAnInstallEnds(t *testing.T) {
 }
 
 func TestReadsGoOnAfterARestartThoughTheDiskFilledAsAnInstallEnded(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) { readDuringAnInstall(t, installScene{atItsEnd: true, cutBefore: true}) })
+	t.Parallel()
+	readDuringAnInstall(t, installScene{atItsEnd: true, cutBefore: true})
+	readDuringAnInstall(t, installScene{atItsEnd: true, cutBefore: true, cutAfter: true})
 }
 
 func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
