@@ -98,8 +98,8 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 type folder struct {
 	opts      *Options
 	nodeState *nodestate.File
-	readOnly  bool // as was found at the start, or on opening the replica again
-	inMemory  bool // it is a shadow
+	readOnly  bool             // as was found at the start, or on opening the replica again
+	hearsay   *replica.Hearsay // is set only in a shadow
 }
 
 func (f *folder) path(names ...string) string {

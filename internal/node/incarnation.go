@@ -125,7 +125,7 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 	return replica.Options{
 		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Provenance: f.provenance(), Simulated: simulated, ReadOnly: f.readOnly, InMemory: f.inMemory, RenameRoom: n.shadowing.renameRoom, Began: f.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
+		Provenance: f.provenance(), Simulated: simulated, ReadOnly: f.readOnly, InMemory: f.hearsay != nil, Hearsay: f.hearsay, RenameRoom: n.shadowing.renameRoom, Began: f.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
 		OnFailure: func(err error) {
 			if _, forked := errors.AsType[replica.Forked](err); !forked { // of which the renaming tells
 				n.opts.Logger.Error("the replica has stopped taking edits", "error", err)

@@ -206,7 +206,7 @@ func (s *recoveryPass) putBack(entry wal.Entry, b causal.Batch) error {
 
 func (s *recoveryPass) putBackOwn(placed replica.Salvaged) error {
 	b := placed.Batch
-	remake := s.remake
+	remake := s.remake && !placed.Nameless
 	if remake && !s.covers(b.Needs) { // the dictionary's edit may be lost for good (R18)
 		var err error
 		if b.Needs, err = s.replica.Dictionaries().Supply(s.ctx, b); errors.Is(err, envelope.ErrUndecodable) {
@@ -216,7 +216,7 @@ func (s *recoveryPass) putBackOwn(placed replica.Salvaged) error {
 		}
 	}
 	switch readiness := s.readiness(b); {
-	case (readiness != causal.Ready || placed.Renamed) && !remake:
+	case (readiness != causal.Ready || placed.Renamed || s.sent != nil) && !remake:
 		s.blocked = true
 		return nil
 	case readiness == causal.Early || placed.Renamed || s.sent != nil:

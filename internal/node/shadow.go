@@ -15,6 +15,8 @@ import (
 const (
 	// fullRounds is how long a disk must have been full before a shadow is made, since each may cost a stretch of copies.
 	fullRounds = 3
+	// listenRounds is how long a shadow must have had a link before it makes copies, so that its neighbours have told of any fork.
+	listenRounds = 3
 	// doublingsMax keeps the pauses between shadows under a quarter of an hour.
 	doublingsMax = 8
 )
@@ -31,9 +33,11 @@ type shadow struct {
 	acceptStale bool  // for the disk's next incarnation
 	// sent is nil, unless the work has outgrown the memory. The store is then left out, and the own
 	// edits in the logs go as copies, as many at a time as fit. It has those that have gone.
-	sent   causal.Clock
-	cut    bool // the last pass did not put back them all
-	rounds int
+	sent                 causal.Clock
+	cut                  bool // the last pass did not put back them all
+	waits                bool // to make copies, until it has listened
+	hearsay              replica.Hearsay
+	rounds, linkedRounds int
 }
 
 // shadowing is what a node remembers from one shadow to the next. It belongs to the goroutine of Node.keep.
@@ -94,7 +98,7 @@ func (s *shadow) begin() error {
 		state.Stale, state.Used, state.Refill, state.Clear = nodestate.Damaged, false, true, replicaFolders(true)
 	}
 	opts.FS = vfs.Overlay(opts.FS, opts.Memory)
-	s.folder = folder{opts: &opts, nodeState: nodestate.New(opts.FS, opts.Dir, state), inMemory: true}
+	s.folder = folder{opts: &opts, nodeState: nodestate.New(opts.FS, opts.Dir, state), hearsay: &s.hearsay}
 	return s.orWithoutStore(s.open())
 }
 
@@ -123,22 +127,26 @@ func (s *shadow) open() error {
 	return startIncarnation(s.n, current, false)
 }
 
-// recoverEdits makes copies at once, since no original can come from a peer. What it has put back before any error is still sent.
+// recoverEdits does not wait for originals, since none can come from a peer. What it has put back before any error is still sent.
 func (s *shadow) recoverEdits(outcome *editRecovery) error {
 	r, err := s.n.openReplica(&s.folder)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
+	s.folder.noteProvenance(r)
 	s.folder.markUsed(r)
-	pass := recoveryPass{ctx: context.Background(), replica: r, logs: r.Quarantined().Logs, self: s.n.Self().ID, remake: true, sent: s.sent}
+	pass := recoveryPass{ctx: context.Background(), replica: r, logs: r.Quarantined().Logs, self: s.n.Self().ID, remake: s.linkedRounds >= listenRounds, sent: s.sent}
 	pass.salvage = r.NewSalvage(pass.eachOwn, true)
+	if err := pass.salvage.Heed(); err != nil {
+		return err
+	}
 	remains, err := pass.run()
 	_, unsynced := r.DurableClock(pass.ctx)
 	if err = errors.Join(err, unsynced); errors.Is(err, disk.ErrReadsFail) {
 		return err
 	}
-	s.cut, outcome.held = err != nil, r.Quarantined().Own
+	s.cut, s.waits, outcome.held = err != nil, pass.blocked && !pass.remake, r.Quarantined().Own
 	outcome.unfinished.Store(s.cut || pass.blocked || pass.refused != nil)
 	for _, log := range remains {
 		had := delivered(r)
@@ -151,8 +159,11 @@ func (s *shadow) recoverEdits(outcome *editRecovery) error {
 // tend is a round's work. It goes back to the disk once that has room, or can answer reads and has nothing left to send.
 func (s *shadow) tend(ctx context.Context, current *incarnation) error {
 	n, r := s.n, current.replica
-	fork, allSent := r.Branches().Postponed(), current.gossip.View().Unsent.Edits == 0
-	copied := r.Branches().Copied()
+	view, fork, copied := current.gossip.View(), r.Branches().Postponed(), r.Branches().Copied()
+	allSent := view.Unsent.Edits == 0 && !s.waits
+	if view.Links > 0 {
+		s.linkedRounds++
+	}
 	switch s.rounds++; {
 	case s.full && s.rounds >= n.shadowing.pause(1) && n.folder.hasRoom(ctx, s.roomWanted):
 	case fork != nil && s.sent == nil:
@@ -162,13 +173,16 @@ func (s *shadow) tend(ctx context.Context, current *incarnation) error {
 			return s.orWithoutStore(fmt.Errorf("rename a branch: %w", err))
 		}
 		return s.orWithoutStore(s.open())
+	case s.waits && s.linkedRounds >= listenRounds:
+		_ = current.close()
+		return s.orWithoutStore(s.open())
 	case allSent && s.cut && (s.sent == nil || !s.sent.CoversAll(copied)):
 		_ = current.close()
 		copied.Join(s.sent)
 		copied.Join(r.Clock())
 		s.sent = copied
 		return s.begin()
-	case allSent && s.full && s.holds != (edits{}) && current.gossip.View().Links > 0:
+	case allSent && s.full && s.holds != (edits{}) && view.Links > 0:
 		n.shadowing.handedOver = s.holds
 	default:
 		return nil

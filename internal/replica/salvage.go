@@ -22,6 +22,7 @@ type Salvage struct {
 	doubts map[causal.Origin]doubt
 	// renamed has, for each origin whose latest batches are of another branch than has its name here, what that branch is called.
 	renamed map[causal.Origin]*salvagedBranch
+	rumours []rumour
 }
 
 // A doubt is about an origin's batches after the last that the replica is known to have.
@@ -56,6 +57,8 @@ type Salvaged struct {
 	causal.Batch
 	// Had says that the replica has it already.
 	Had bool
+	// Nameless says that peers may hold it under another name, so that no copy must be made of it.
+	Nameless bool
 	// Renamed says that Of has its new name, so that it can be delivered only as a copy, and after Correct.
 	Renamed     bool
 	corrections []causal.Edit
@@ -143,7 +146,9 @@ func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 		}
 		finding = s.presume(made)
 	}
+	named := finding == causal.Common || s.followRumours(made)
 	placed := Salvaged{Batch: b, Had: s.recognise(b, finding)}
+	placed.Nameless = !named && (s.renamed[made.Origin] == nil || s.renamed[made.Origin].fork.As == made.Origin.Twin())
 	if branch := s.renamed[made.Origin]; branch != nil {
 		s.rename(&placed, branch)
 		if !placed.Had && r.history.Covers(placed.Of) {

@@ -114,6 +114,7 @@ func (m *meeting) hearHello() error {
 	if m.peer, err = parseHello(payload, m.conn.Format); err != nil {
 		return err
 	}
+	m.branches.Hear(m.peer.forks, m.peer.heads)
 	if err := m.followForks(); err != nil {
 		return err
 	}

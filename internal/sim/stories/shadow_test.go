@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
@@ -268,4 +269,85 @@ func TestWritesLeaveADiskThatTakesNoRename(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A resumedScene is a resumed machine whose disk is then damaged, and read-only.
+type resumedScene struct {
+	spread, storeLost bool // its second life reaches a member, which renames that; both manifests are damaged
+	allLost           bool // the log loses all of that life that has spread, and the next write
+}
+
+func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
+	const stock, increment = "stock", `{"wheels":{"$inc":1}}`
+	sim.Run(t, sim.Config{Members: 4, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, holder := abc(c)
+		other := c.Members[3]
+		a.Patch(stock, increment, nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, holder)
+		a.Patch(stock, increment, nil)
+		fill(a, 0, 5)
+		c.Converge(a, b, other)
+		isolate(c, b, other) // which keep a link, so that they do not give way
+		a.Revert(snapshot)
+
+		var lost [][]byte
+		writeLost := func() {
+			lost = append(lost, noise())
+			a.Write(replica.Op{Key: fmt.Sprint("lost ", len(lost)), Value: lost[len(lost)-1]})
+		}
+		writeKept := func() {
+			a.Patch(stock, increment, nil)
+			a.Put("second life", "x", nil)
+		}
+		if writeLost(); !scene.allLost {
+			writeKept()
+		}
+		if scene.spread {
+			c.Net.Mend(a, holder)
+			c.Converge(a, holder)
+		}
+		if isolate(c, a); scene.allLost {
+			writeLost()
+			writeKept()
+		}
+		a.Put(wagon, "x", nil)
+		a.PowerCut()
+		c.Net.Mend(holder, b)
+		c.Rounds(sim.ConvergeRounds)
+		c.Heal()
+		c.Converge(b, holder, other)
+
+		for _, value := range lost {
+			flipEntryWith(c, a, value[:32])
+		}
+		if scene.storeLost {
+			damageStore(c, a)
+		}
+		a.Disk.SetReadOnly(true)
+		a.Start()
+		c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+		c.Rounds(sim.ConvergeRounds)
+		mendDisk(c, a, readOnly)
+		c.Rounds(sim.ConvergeRounds)
+		c.Converge()
+		b.Want("second life", "x")
+		b.Want(wagon, "x")
+		b.WantDoc(stock, `{"wheels":3}`)
+		check(c, len(b.Values(key(4))) == 1, "the first life's write has %d values", len(b.Values(key(4))))
+	})
+}
+
+func TestAResumedMachinesWritesCountOnceThoughTheyLeaveFromAShadow(t *testing.T) {
+	t.Parallel()
+	for _, scene := range []resumedScene{{}, {spread: true}, {storeLost: true}, {spread: true, storeLost: true}} {
+		t.Run(fmt.Sprintf("%+v", scene), func(t *testing.T) { sendFromAResumedMachine(t, scene) })
+	}
+}
+
+func TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf(t *testing.T) {
+	bugtest.ExpectFailure(t, "Stranded4", "for the write to leave", func(t *testing.T) {
+		sendFromAResumedMachine(t, resumedScene{spread: true, allLost: true})
+	})
 }
