@@ -363,6 +363,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded3: a failed disk counts edits as unsent that have left](bug-stranded3-unsent-on-a-failed-disk.md) | 2027-01-05 | Fixed |
 | [Stranded4: edits stay in a damaged log that cannot show which life it is of](bug-stranded4-log-of-an-unknown-life.md) | 2027-01-05 | Open |
 | [Stranded5: a shadow sends a renamed branch again, under its old name](bug-stranded5-copies-under-the-old-name.md) | 2027-01-05 | Fixed |
+| [Stranded6: copies that end inside a batch of the other life never leave](bug-stranded6-copies-inside-a-batch.md) | 2027-01-05 | Fixed |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
 | [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |

@@ -107,7 +107,7 @@ func (n *Node) keep(ctx context.Context) {
 	var log conditionLog
 	for round := 1; ; round++ {
 		began, current := time.Now(), n.incarnation.Load()
-		if failure := current.replica.Failure(); current.shadow != nil && !current.closed.Load() {
+		if failure := current.replica.Failure(); current.shadow != nil {
 			if err := current.shadow.tend(ctx, current); err != nil {
 				n.opts.Logger.Error("cannot go on sending from a disk that takes no writes, and will try again", "error", err)
 			}
@@ -124,7 +124,7 @@ func (n *Node) keep(ctx context.Context) {
 			if err := n.rename(current, forked); err != nil {
 				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)
 			}
-		} else if current.closed.Load() { // on the way into or out of a shadow
+		} else if current.closed.Load() { // on the way into a shadow
 			if err := n.open(current.editRecovery.acceptStale); err != nil {
 				n.opts.Logger.Error("cannot start again, and will go on trying", "error", err)
 			}

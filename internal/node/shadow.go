@@ -114,12 +114,12 @@ func (s *shadow) orWithoutStore(err error) error {
 
 // open puts back the own edits, and then starts an incarnation that only sends.
 func (s *shadow) open() error {
-	current := &incarnation{readOnly: true, shadow: s, editRecovery: editRecovery{acceptStale: s.acceptStale}}
+	current := &incarnation{readOnly: true, shadow: s}
 	if err := s.recoverEdits(&current.editRecovery); err != nil {
 		return err
 	}
 	opts := s.n.replicaOptions(&s.folder)
-	opts.ReadOnly, opts.OnFailure = true, func(error) {} // it has failed from the start
+	opts.ReadOnly, opts.AwaitsRoom, opts.OnFailure = true, s.full, func(error) {} // it has stopped from the start
 	var err error
 	if current.replica, err = replica.Open(opts); err != nil {
 		return err
@@ -159,6 +159,9 @@ func (s *shadow) recoverEdits(outcome *editRecovery) error {
 // tend is a round's work. It goes back to the disk once that has room, or can answer reads and has nothing left to send.
 func (s *shadow) tend(ctx context.Context, current *incarnation) error {
 	n, r := s.n, current.replica
+	if current.closed.Load() { // and what was to follow has failed
+		return n.open(s.acceptStale)
+	}
 	view, fork, copied := current.gossip.View(), r.Branches().Postponed(), r.Branches().Copied()
 	allSent := view.Unsent.Edits == 0 && !s.waits
 	if view.Links > 0 {

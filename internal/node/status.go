@@ -152,7 +152,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.nodeState.Get()
 	f := health.Facts{
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
-		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
+		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full() || current.awaitsRoom(),
 		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unsent: current.editRecovery.unsent(current.replica, view.Unsent), Stranded: view.Unsent.Stranded,
 		Isolated: view.Links == 0 && len(view.Peers) > 0,
 		Leaving:  members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
@@ -170,9 +170,6 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	}
 	if _, forked := errors.AsType[replica.Forked](f.Failure); forked {
 		f.Failure = nil // it has stopped to rename a branch
-	}
-	if current.awaitsRoom() {
-		f.Failure, f.DiskFull = nil, true
 	}
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()

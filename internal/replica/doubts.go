@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -73,7 +72,7 @@ func (d *Doubts) Of(ctx context.Context, o causal.Origin) (*Tail, error) {
 	r := d.r
 	if err := r.lock.Lock(ctx); err == nil {
 		defer r.lock.Unlock()
-	} else if !errors.Is(r.Failure(), ErrDiskFailed) { // after which it makes no edit, and must still link in order to send
+	} else if !onlySends(r) { // after which it makes no edit, and must still link in order to send
 		return nil, err
 	}
 	if o == r.Origin() {

@@ -61,7 +61,10 @@ func Open(opts Options) (*Replica, error) {
 		_ = r.Close() // the first error is the one that explains
 		return nil, err
 	}
-	if opts.ReadOnly {
+	if opts.ReadOnly && opts.AwaitsRoom {
+		r.stop(ErrDiskFull)
+		return r, nil
+	} else if opts.ReadOnly {
 		r.fail(syscall.EROFS)
 		return r, nil
 	}

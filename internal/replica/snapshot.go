@@ -137,7 +137,7 @@ func (t *Transfers) DropSnapshot(name string) error {
 func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 	r := t.r
 	dir := r.path(SnapshotsDir, name)
-	if !disk.Exists(r.volume, dir) && (r.volume.Full() || errors.Is(r.Failure(), ErrDiskFailed)) {
+	if !disk.Exists(r.volume, dir) && (r.volume.Full() || onlySends(r)) {
 		dir = r.path(StoreDir)
 	}
 	db, err := store.Open(store.Options{

@@ -68,7 +68,7 @@ func (r *Replica) RaiseWatermark(ctx context.Context, w causal.Clock) error {
 		return nil
 	} else if r.Watermark().CoversAll(w) {
 		return nil
-	} else if errors.Is(r.Failure(), ErrDiskFailed) { // it trims nothing, but reports leave out what is stable, which would seem unsent
+	} else if onlySends(r) { // it trims nothing, but reports leave out what is stable, which would seem unsent
 		w = w.Clone()
 		r.Inspect(w.Meet)
 		r.publishWatermark(w)

@@ -87,7 +87,7 @@ func (g *Gossip) round(spare float64) error {
 		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
 		Software: g.software(), TellsWithheld: g.Endpoint.Format.InUse() >= format.Second,
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
-		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
+		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil || g.InMemory,
 		Damaged: g.Endpoint.Format.InUse() >= format.Second && g.Replica.Damage().Any(), // after the clock, which may have come with a hole
 	}
 	g.change(func() {

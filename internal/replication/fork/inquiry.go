@@ -134,6 +134,13 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, tail replica.Tail,
 		if q.proof = min(theirs, head.Counter); q.stable >= q.proof { // so the watermark has passed the fork, and says nothing
 			q.stable = 0
 		}
+	} else if copied := m.peer.copied[o]; copied > theirs { // the peer cannot judge a batch that its copies end inside, and need not
+		_, inside, err := m.branches.Compare([]causal.Head{{Dot: causal.Dot{Origin: o, Counter: copied}}}, false)
+		if err != nil {
+			return err
+		} else if len(inside) > 0 {
+			q.proof = copied
+		}
 	}
 	if err := m.askAll(&q, head, theirs, nil); err != nil {
 		return err

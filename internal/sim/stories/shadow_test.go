@@ -150,6 +150,7 @@ func TestAMemberInAShadowVouchesForNothing(t *testing.T) {
 		check(c, has(a, "stale_disk"), "its wait has ended, though its disk has caught up with nothing: %v", a.Status().Conditions)
 		_, err := tryWrite(c, a, wagon)
 		wantError(c, "a write", err, replica.ErrDiskFull)
+		c.Must(a.Node().Replica().Failure())
 	})
 }
 
@@ -344,6 +345,32 @@ func TestAResumedMachinesWritesCountOnceThoughTheyLeaveFromAShadow(t *testing.T)
 	for _, scene := range []resumedScene{{}, {spread: true}, {storeLost: true}, {spread: true, storeLost: true}} {
 		t.Run(fmt.Sprintf("%+v", scene), func(t *testing.T) { sendFromAResumedMachine(t, scene) })
 	}
+}
+
+// With no shadow: the member is told to answer, and so makes its copies while it is cut off.
+func TestAForkIsFoundThoughItsCopiesEndInsideABatchOfTheOtherLife(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, lost := c.Members[0], c.Members[1], noise()
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		fill(a, 0, 5)
+		c.Converge()
+		isolate(c, a)
+		a.Revert(snapshot)
+		a.Write(replica.Op{Key: "lost", Value: lost})
+		a.Put(wagon, "x", nil)
+		a.PowerCut()
+		flipEntryWith(c, a, lost[:32])
+		a.Options.AcceptStaleData = true
+		a.Start()
+		c.Await("it to answer with no link", 3, a.Node().Ready)
+		c.Heal()
+		c.Await("the write to leave", 2*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+		c.Converge()
+		check(c, len(a.Items()) == 7, "there are %d records of 7", len(a.Items()))
+	})
 }
 
 func TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf(t *testing.T) {
