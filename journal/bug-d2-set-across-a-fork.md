@@ -12,7 +12,7 @@ A set leaves an offset for each running sum that its context saw, and an offset 
   The set also leaves a pending removal of that sum, and whoever settles that under another name moves the offset there, by an ordinary edit. If the dot has come as another edit's and the sum has not, the offset becomes a conflict with `null`, until the sum comes or the counter is set.
   A rename leaves a marked offset of the other branch alone, and no origin goes on from one. `TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw`, `TestASetAtADepotThatHoldsNeitherLifeIsExactWhicheverItMeetsFirst`, `TestASetThatSawALostLifeIsAConflictUntilTheCounterIsSetAgain`.
 
-That costs seven bytes for each offset of a sum that has not arrived. The correction is made in the next round, as part of mending the fork, and a read before then can show the wrong total. Each member that makes one draws an origin for it.
+That costs seven bytes for each offset of a sum that has not arrived. The correction is made in the next round, and until the round after that a read there shows the conflict, even if the offset proves to be right. Each member that makes one draws an origin for it.
 
 **What is left.** The life that the context saw is lost, and the other ends before the dot that it saw. That dot then never comes, just as if its edit had only been lost with a disk, and the offset takes all of the other life's sum.
 `TestASetThatSawALongerLostLifeSparesTheIncrementsOfTheOther` shows 5 for 25.

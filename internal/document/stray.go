@@ -39,6 +39,16 @@ func (n *node) places(stray *part) bool {
 	return slices.ContainsFunc(n.parts, func(p *part) bool { return p.kind == kindOffset && !p.cut && p.mark == stray.mark })
 }
 
+// DoubtOffsets is for a reader, while PlaceOffsets may be due. Each counter that has an offset with a mark then conflicts with null.
+func (d *Document) DoubtOffsets() {
+	for _, n := range d.nodes {
+		i := slices.IndexFunc(n.parts, func(p *part) bool { return p.kind == kindOffset && p.mark != 0 })
+		if i >= 0 && len(n.values) > 0 && !slices.ContainsFunc(n.values, func(v Value) bool { return string(v.JSON) == "null" }) {
+			n.values = append(n.values, Value{JSON: []byte("null"), From: n.parts[i].of.source(), counted: true})
+		}
+	}
+}
+
 // PlaceOffsets returns the edits, without their keys and with their values not yet encoded, that move each offset to the branch of its sum.
 // One whose sum has not come, though its dot has, becomes a conflict with null until it does. Any number of replicas may make them.
 // locate returns the dot that a version has come under, or else zero, and whether its own has come as another edit's.

@@ -15,42 +15,46 @@ import (
 type strayOffsets struct {
 	r    *Replica
 	mu   sync.Mutex
-	keys map[string]bool // of the documents to look at
+	keys map[string]int // how often each document has been noticed, until it has been put right
+	done map[string]int // those that the last round put right; only housekeeping uses it
 }
 
 // notice is told of a removal of a version that its origin had not had, and the dot that it meant here, or zero. It needs the write lock.
 func (s *strayOffsets) notice(key string, named, meant causal.Dot) {
 	if document.IsKey(key) && (meant != named || s.r.branches.forks.Doubles(named)) {
-		s.note(key)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.keys[key]++
 	}
 }
 
-func (s *strayOffsets) note(key string) {
+// suspects reports whether a document may have an offset on the wrong branch.
+func (s *strayOffsets) suspects(key string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.keys[key] = true
+	return s.keys[key] > 0
 }
 
 // tend is part of each round of housekeeping. What fails, as in a hole, is tried again in the next.
 func (s *strayOffsets) tend() {
 	s.mu.Lock()
-	keys := slices.Sorted(maps.Keys(s.keys))
-	clear(s.keys)
+	maps.DeleteFunc(s.keys, func(key string, times int) bool { return s.done[key] == times }) // a round late, for readers that had the old record
+	noticed := maps.Clone(s.keys)
 	s.mu.Unlock()
+	s.done = nil
 	var edits []causal.Edit
-	for _, key := range keys {
+	for _, key := range slices.Sorted(maps.Keys(noticed)) {
 		more, err := s.corrections(key)
 		if edits = append(edits, more...); err != nil {
-			s.note(key)
+			delete(noticed, key)
 		}
 	}
-	if len(edits) == 0 {
-		return
-	} else if _, err := announce(s.r.ctx, s.r, edits...); err != nil {
-		for _, e := range edits {
-			s.note(e.Key)
+	if len(edits) > 0 {
+		if _, err := announce(s.r.ctx, s.r, edits...); err != nil {
+			return
 		}
 	}
+	s.done = noticed
 }
 
 func (s *strayOffsets) corrections(key string) (edits []causal.Edit, err error) {

@@ -40,7 +40,7 @@ func Open(opts Options) (*Replica, error) {
 	r.trimmer.init()
 	r.trails.r, r.eras.r = r, r
 	r.doubts.r, r.branches.r, r.branches.local = r, r, &Source{r: r, common: causal.Clock{}}
-	r.documents, r.strays.r, r.strays.keys = newDocuments(r), r, map[string]bool{}
+	r.documents, r.strays.r, r.strays.keys = newDocuments(r), r, map[string]int{}
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
 	r.damage.r, r.damage.replay.running, r.damage.surveying = r, signal.NewMutex(), signal.NewMutex()

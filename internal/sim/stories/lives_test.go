@@ -418,12 +418,20 @@ func TestARenameLeavesAnOffsetThatMeantTheOtherBranch(t *testing.T) {
 func TestASetThatSawALostLifeIsAConflictUntilTheCounterIsSetAgain(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
-		a, b, _ := setBetweenLives(c)
+		a, b, away := setBetweenLives(c)
+		wantConflict := func() {
+			doc, null := b.Doc(wagon).Document, func(v document.Value) bool { return string(v.JSON) == "null" }
+			check(c, len(doc.Conflicts) == 1 && slices.ContainsFunc(doc.Conflicts[0].Values, null), "b shows %s alone", doc.JSON)
+		}
 		a.Wipe()
 		a.Start()
+		c.Heal()
+		for began, set := time.Now(), away.Clock(); !b.Clock().CoversAll(set); c.Sleep(time.Millisecond) {
+			check(c, time.Since(began) < time.Minute, "the set has not come")
+		}
+		wantConflict() // at once
 		mend(c)
-		conflicts := b.Doc(wagon).Document.Conflicts
-		check(c, len(conflicts) == 1 && slices.ContainsFunc(conflicts[0].Values, func(v document.Value) bool { return string(v.JSON) == "null" }), "b shows %s alone", b.Doc(wagon).Document.JSON)
+		wantConflict()
 		a.Patch(wagon, `{"km":{"$inc":2}}`, nil)
 		c.Converge()
 		b.Patch(wagon, `{"km":7}`, b.Doc(wagon).Context)
