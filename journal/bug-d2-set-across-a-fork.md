@@ -10,7 +10,7 @@ A set leaves an offset for each running sum that its context saw, and an offset 
   `TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter`, `TestASetWithAStaleContextOfTheRenamedBranchIsRefused`.
 - A set was made at a member that had neither life's edits, so nothing there showed a fork, and its offset was taken off the other life's increments. In format 2 such an offset carries its sum's mark.
   The set also leaves a pending removal of that sum, and whoever settles that under another name moves the offset there, by an ordinary edit. If the dot has come as another edit's and the sum has not, the offset becomes a conflict with `null`, until the sum comes or the counter is set.
-  A rename leaves a marked offset of the other branch alone, and no origin goes on from one. `TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw`, `TestASetAtADepotThatHoldsNeitherLifeIsExactWhicheverItMeetsFirst`, `TestASetThatSawALostLifeIsAConflictUntilTheCounterIsSetAgain`.
+  Such a set cuts nothing that is held of the series, which may be the other life's (`TestASetThatSawALongerLifeCutsNoSumOfTheOther`). A rename leaves a marked offset of the other branch alone, and no origin goes on from one. `TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw`, `TestASetAtADepotThatHoldsNeitherLifeIsExactWhicheverItMeetsFirst`, `TestASetThatSawALostLifeIsAConflictUntilTheCounterIsSetAgain`.
 
 That costs seven bytes for each offset of a sum that has not arrived. The correction is made in the next round, and until the round after that a read there shows the conflict, even if the offset proves to be right. Each member that makes one draws an origin for it.
 

@@ -275,8 +275,9 @@ func (d *draft) offsets() (offsets []part) {
 		}
 		// A sealed generation may be being folded, and the record must go on showing which of its sums the fold has missed (R28).
 		sealed := c != nil && seen.generation < c.open
+		// And what is held of a series whose sum has not arrived may be another life's (R15).
 		for _, held := range c.entry(key.first).parts {
-			d.spent[held] = d.seen.sums.covers(key.path, held.sum) && (!sealed || held.kind == kindOffset && !held.loose)
+			d.spent[held] = marks[seen.last] == 0 && d.seen.sums.covers(key.path, held.sum) && (!sealed || held.kind == kindOffset && !held.loose)
 			d.needed[held.of] = true
 		}
 		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, mark: marks[seen.last], loose: !sealed || !known || !d.Cover.Covers(seen.last)})

@@ -389,28 +389,45 @@ func TestASetAtADepotThatHoldsNeitherLifeIsExactWhicheverItMeetsFirst(t *testing
 	}
 }
 
-// The set saw the first life, which is the longer. Its offset reaches the second, which is then renamed.
+// setOverAShorterLife has a's first life add 100 and 200, and its second 20, which reaches only away. That takes a set which saw
+// the first life, so its sum's dot has not come there. The second life is then renamed.
+func setOverAShorterLife(c *sim.Cluster, beforeItArrives bool) {
+	a, b, away := abc(c)
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	settle(c)
+	snapshot := a.Snapshot()
+	isolate(c, away)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":200}}`, nil)
+	c.Converge(a, b, c.Members[3], c.Members[4])
+	isolate(c, a)
+	a.Revert(snapshot)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	if !beforeItArrives {
+		c.Net.Mend(a, away)
+		c.Converge(a, away)
+	}
+	away.Patch(wagon, `{"km":5}`, b.Doc(wagon).Context)
+	c.Net.Mend(a, away)
+	c.Converge(a, away)
+	c.Net.Mend(a, b)
+	c.Rounds(sim.ConvergeRounds)
+	mend(c)
+}
+
 func TestARenameLeavesAnOffsetThatMeantTheOtherBranch(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
-		a, b, away := abc(c)
-		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
-		settle(c)
-		snapshot := a.Snapshot()
-		isolate(c, away)
-		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-		a.Patch(wagon, `{"km":{"$inc":200}}`, nil)
-		c.Converge(a, b, c.Members[3], c.Members[4])
-		away.Patch(wagon, `{"km":5}`, b.Doc(wagon).Context)
-		isolate(c, a)
-		a.Revert(snapshot)
-		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-		c.Net.Mend(a, away)
-		c.Converge(a, away)
-		c.Net.Mend(a, b)
-		c.Rounds(sim.ConvergeRounds)
-		mend(c)
-		b.WantDoc(wagon, `{"km":25}`)
+		setOverAShorterLife(c, true)
+		c.Members[1].WantDoc(wagon, `{"km":25}`)
+	})
+}
+
+func TestASetThatSawALongerLifeCutsNoSumOfTheOther(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+		setOverAShorterLife(c, false)
+		c.Members[1].WantDoc(wagon, `{"km":25}`)
 	})
 }
 
