@@ -24,6 +24,8 @@ const (
 	ballastName  = "ballast"
 	spentBytes   = 64 << 10
 	roomRetry    = 100 * time.Millisecond
+	// slowSync is from where a sync is slow: many times what a sound disk takes.
+	slowSync = time.Second
 )
 
 // A Volume is a file system on which a write that finds no space waits for
@@ -38,6 +40,8 @@ type Volume struct {
 	ballasted  atomic.Bool
 	wasFull    atomic.Bool
 	neverWaits bool
+	slowSyncs  atomic.Uint64
+	slowTime   atomic.Int64 // of the last of those
 }
 
 // NewVolume guards the disk that holds dir. Waiting writes fail when ctx ends.
@@ -101,6 +105,14 @@ func (v *Volume) DropBallast() {
 
 // Waiting reports whether some write is waiting for space.
 func (v *Volume) Waiting() bool { return v.waiting.Load() > 0 }
+
+// SlowSyncs counts the slow syncs that have ended. It tells a disk that is slow from one that hangs.
+func (v *Volume) SlowSyncs() uint64 { return v.slowSyncs.Load() }
+
+// SyncPatience returns a context that ends when a sync may be taken to hang. That allows for the one ahead of it too.
+func (v *Volume) SyncPatience(ctx context.Context, round time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, 2*(round+time.Duration(v.slowTime.Load())))
+}
 
 // UnlessFull returns a context that ends once some write is waiting for space. Whatever
 // waits for such a write can then give up, and leave it to go on by itself.
@@ -184,8 +196,10 @@ func (v *Volume) Open(name string) (f vfs.File, err error) {
 
 // OpenDir implements vfs.FS.
 func (v *Volume) OpenDir(name string) (f vfs.File, err error) {
-	err = v.withDescriptor(func() error { f, err = v.FS.OpenDir(name); return err })
-	return f, err
+	if err = v.withDescriptor(func() error { f, err = v.FS.OpenDir(name); return err }); err != nil {
+		return nil, err
+	}
+	return patientFile{f, v}, nil
 }
 
 // List implements vfs.FS.
@@ -218,6 +232,19 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+func (f patientFile) Sync() error     { return f.timed(f.File.Sync) }
+func (f patientFile) SyncData() error { return f.timed(f.File.SyncData) }
+
+func (f patientFile) timed(sync func() error) error {
+	began := time.Now()
+	err := sync()
+	if took := time.Since(began); took >= slowSync {
+		f.volume.slowSyncs.Add(1)
+		f.volume.slowTime.Store(int64(took))
+	}
+	return err
 }
 
 // Impatient returns files such that a write that finds no space fails at once.

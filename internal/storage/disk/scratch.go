@@ -1,0 +1,27 @@
+package disk
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// scratchNames is more than are ever made at once. They come round, so that no crash leaves an empty file for good.
+const scratchNames = 64
+
+var scratchesMade atomic.Uint32
+
+// Scratch returns a file with no name, or nil if the disk that holds dir cannot spare so many bytes. No write to it waits for room.
+func Scratch(files vfs.FS, dir string, bytes int) vfs.File {
+	if usage, err := files.GetDiskUsage(dir); err != nil || int64(usage.AvailBytes)-reserve(usage) < int64(bytes) {
+		return nil
+	}
+	path := files.PathJoin(dir, fmt.Sprint("scratch-", scratchesMade.Add(1)%scratchNames))
+	f, err := files.Create(path)
+	if err != nil {
+		return nil
+	}
+	_ = files.Remove(path) // or the next of that name does
+	return f
+}
