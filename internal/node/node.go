@@ -68,6 +68,7 @@ func Start(opts Options) (*Node, error) {
 	n.folder.opts = &n.opts
 	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,
+		NewSpill:       func(bytes int) transport.Spill { return disk.Scratch(opts.FS, opts.Dir, bytes) },
 		ConnectTimeout: max(opts.GossipInterval*19/10, 500*time.Millisecond), // it ends in time for the next round's calls
 		AnswerTimeout:  max(5*opts.GossipInterval, time.Second),
 		Timeout:        max(5*opts.GossipInterval, 3*time.Second),

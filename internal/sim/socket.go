@@ -100,10 +100,11 @@ func (s *socket) take(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (written int, err error) {
 	s.port.network.mu.Lock()
 	defer s.port.network.mu.Unlock()
-	for written < len(p) {
+	if len(p) == 0 && s.err == nil && passed(s.writeBy) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	for written < len(p) && s.err == nil {
 		switch room := bufferBytes - s.peer.buffered; {
-		case s.err != nil:
-			return written, s.err
 		case room > 0:
 			n := min(room, len(p)-written)
 			s.send(bytes.Clone(p[written : written+n]))
@@ -116,7 +117,22 @@ func (s *socket) Write(p []byte) (written int, err error) {
 			s.wait(s.in, s.writeBy)
 		}
 	}
-	return written, nil
+	return written, s.err
+}
+
+// Unacknowledged returns how many of the bytes written are still on their way, or held up by a cut.
+func (s *socket) Unacknowledged() (bytes int) {
+	s.port.network.mu.Lock()
+	defer s.port.network.mu.Unlock()
+	if s.err == net.ErrClosed {
+		return 0
+	}
+	for _, p := range s.peer.inbox {
+		if s.out.cut || s.peer.port.dead || !passed(p.arrives) {
+			bytes += len(p.data)
+		}
+	}
+	return bytes
 }
 
 func (s *socket) send(data []byte) {

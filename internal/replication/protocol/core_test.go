@@ -360,3 +360,18 @@ func TestAMemberWhoseLineIsFullOfALargeFrameAsksNobodyElseForIt(t *testing.T) {
 		t.Error("it asks nobody, though the frame has come and did not close the gap")
 	}
 }
+
+func TestALinkThatHasLatelyQueuedIsNotReplacedForAShortSilence(t *testing.T) {
+	for _, queued := range []time.Duration{0, time.Second / 2} {
+		r := newRig(t)
+		peer := r.dialer.neighbours[0]
+		r.connect(peer, Status{}, nil)
+		r.pass(2 * r.Round)
+		r.step(Received{peer, Message{SentAt: r.at.Sub(r.link(peer).opened) - queued}})
+		r.at = r.at.Add(4 * r.Round)
+		r.Step(r.at, Tick{Silence: func(causal.MemberID) time.Duration { return 4 * r.Round }})
+		if dialled := slices.Contains(r.Ready().Dial, peer); dialled != (queued == 0) {
+			t.Errorf("after a queue of %v, dialled: %t", queued, dialled)
+		}
+	}
+}

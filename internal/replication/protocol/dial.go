@@ -45,8 +45,8 @@ func (d *dialer) look() {
 	d.dueAt = c.now.Add(c.Round - c.Round/looksPerRound/2)
 	for _, n := range d.neighbours {
 		// A link that is only slow must not be replaced: handshakes cost processor
-		// time, and a lack of that is why every link would be slow at once.
-		if l := c.link(n); l == nil || l.quiet && l.silence > c.Timeout/2 && !c.load.patient() {
+		// time, and a lack of that is why every link would be slow at once. The same goes for their bytes, on a line with a queue.
+		if l := c.link(n); l == nil || l.quiet && l.silence > c.Timeout/2 && !c.load.patient() && c.now.After(l.lateUntil) {
 			missing++
 			c.ready.Dial = append(c.ready.Dial, n)
 		}

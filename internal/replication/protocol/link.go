@@ -27,6 +27,7 @@ type link struct {
 	quiet     bool // it has missed its heartbeats
 	delay     queueDelay
 	slowUntil time.Time
+	lateUntil time.Time
 	avoided   bool // as a relay, because its peer is overloaded
 	batches   int  // in the live lane, this second
 	steady    bool // it had so many in the last that it is never silent by chance
@@ -100,7 +101,9 @@ func (c *Core) linkDown(peer causal.MemberID) {
 
 func (c *Core) receive(l *link, m *Message) {
 	l.heardAt = c.now
-	l.delay.note(c.now.Sub(l.opened), m.SentAt)
+	if l.delay.note(c.now.Sub(l.opened), m.SentAt); l.delay.latest > c.LateAfter {
+		l.lateUntil = c.now.Add(c.Calm)
+	}
 	l.woken = l.woken || l.status.Phase.Paused() != m.Phase.Paused()
 	l.status = m.Status
 	c.priceLink(l)

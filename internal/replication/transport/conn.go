@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -32,8 +33,10 @@ type Conn struct {
 	// ahead goes before queued. It has the large payloads, which are not copied.
 	ahead [][]byte
 	room  *room
+	// newSpill is the Endpoint's.
+	newSpill func(bytes int) Spill
 	// leaveRoom, if set, ends the stay of the last frame.
-	leaveRoom func()
+	leaveRoom atomic.Pointer[func()]
 	// onCallBack, if set, is told when the peer asks to be called.
 	onCallBack func()
 }
@@ -88,10 +91,7 @@ func (c *Conn) Interject(kind byte) error {
 // Receive returns the next frame, whose payload the caller may keep. A frame
 // over bytesMax is an error, and memory is spent only as its bytes arrive.
 func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
-	if c.leaveRoom != nil {
-		c.leaveRoom()
-		c.leaveRoom = nil
-	}
+	c.leave()
 	if kind, err = c.readKind(); err != nil {
 		return 0, nil, err
 	}
@@ -102,19 +102,20 @@ func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
 	if length > uint64(bytesMax) {
 		return 0, nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", length, bytesMax)
 	}
-	if length > hugeBytes {
-		c.leaveRoom = c.room.enter(c.wire.timeout / 2)
-	}
 	if length >= bufferBytes {
 		c.wire.largeSince = time.Now()
 		defer func() { c.wire.endLarge(err) }()
 	}
-	payload, err = c.read(int(length))
+	if length > hugeBytes {
+		payload, err = c.readHuge(int(length))
+	} else {
+		payload, err = c.read(nil, int(length))
+	}
 	return kind, payload, err
 }
 
-// read returns n bytes, in a buffer that grows only as they arrive.
-func (c *Conn) read(n int) (buf []byte, _ error) {
+// read appends n bytes to a buffer, which grows only as they arrive.
+func (c *Conn) read(buf []byte, n int) ([]byte, error) {
 	for n > 0 {
 		step := min(n, max(bufferBytes, len(buf)))
 		buf = slices.Grow(buf, step)[:len(buf)+step]
@@ -134,6 +135,9 @@ func (c *Conn) Silence() time.Duration {
 	return c.wire.waiting()
 }
 
+// BearStalls lets a write wait for as long as Receive keeps hearing from the peer.
+func (c *Conn) BearStalls() { c.wire.bearsStalls.Store(true) }
+
 // Crawling reports whether a large frame is part-way in, and its bytes have been coming for some time.
 func (c *Conn) Crawling() bool { return c.wire.crawling.Load() }
 
@@ -152,5 +156,6 @@ func (c *Conn) CloseWith(ctx context.Context) func() {
 	return func() {
 		stop()
 		c.Close()
+		c.leave()
 	}
 }

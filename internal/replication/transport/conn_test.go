@@ -10,11 +10,13 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 func bufferConn(stream *bytes.Buffer) *Conn {
@@ -69,8 +71,10 @@ const timeout = 5 * time.Second
 func (e *Endpoint) pipe(t *testing.T) (near *Conn, far net.Conn) {
 	socket, far := net.Pipe()
 	t.Cleanup(func() { far.Close() })
-	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, timeout: timeout, opened: time.Now()}
-	return newConn(1, w, &e.room, w), far
+	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, timeout: timeout, opened: time.Now()}
+	near = newConn(1, w, &e.room, w)
+	near.newSpill = e.NewSpill
+	return near, far
 }
 
 func TestALineThatHasLostASlowFrameIsPatientWithTheNext(t *testing.T) {
@@ -132,32 +136,97 @@ func TestFewHugeFramesAreHeldAtOnceAndASlowOneKeepsNoneOut(t *testing.T) {
 
 // Each peer sends all but the end of a huge frame, and then a byte now and again.
 func TestManySlowPeersHoldNoMoreMemoryThanAFew(t *testing.T) {
-	bugtest.ExpectFailure(t, "Transfers2", `the bytes of 16 huge frames are held`, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const peers, frameBytes, slowBytes = 16, 5 << 20, 100
-			var e Endpoint
-			frame := append(binary.AppendUvarint([]byte{1}, frameBytes), make([]byte, frameBytes-slowBytes)...)
-			var running sync.WaitGroup
-			for range peers {
-				c, far := e.pipe(t)
-				running.Go(func() { _, _, _ = c.Receive(frameBytes); c.Close() })
-				running.Go(func() {
-					_, err := far.Write(frame)
-					for i := 0; i < slowBytes && err == nil; i++ {
-						time.Sleep(timeout / 2)
-						_, err = far.Write([]byte{0})
-					}
-				})
-			}
-			time.Sleep(peers * timeout)
-			var memory runtime.MemStats
-			runtime.GC()
-			if runtime.ReadMemStats(&memory); memory.HeapAlloc > 4*hugeMax*frameBytes {
-				t.Errorf("the bytes of %d huge frames are held: %d MiB", e.Traffic.Received.Load()/(frameBytes-slowBytes), memory.HeapAlloc>>20)
-			}
-			running.Wait()
-		})
+	synctest.Test(t, func(t *testing.T) {
+		const peers, frameBytes, slowBytes = 16, 5 << 20, 100
+		e := Endpoint{NewSpill: spillTo(t.TempDir())}
+		frame := append(binary.AppendUvarint([]byte{1}, frameBytes), make([]byte, frameBytes-slowBytes)...)
+		var running sync.WaitGroup
+		for range peers {
+			c, far := e.pipe(t)
+			running.Go(func() { _, _, _ = c.Receive(frameBytes); c.Close() })
+			running.Go(func() {
+				_, err := far.Write(frame)
+				for i := 0; i < slowBytes && err == nil; i++ {
+					time.Sleep(timeout / 2)
+					_, err = far.Write([]byte{0})
+				}
+			})
+		}
+		time.Sleep(peers * timeout)
+		var memory runtime.MemStats
+		runtime.GC()
+		if runtime.ReadMemStats(&memory); memory.HeapAlloc > 4*hugeMax*frameBytes {
+			t.Errorf("the bytes of %d huge frames are held: %d MiB", e.Traffic.Received.Load()/(frameBytes-slowBytes), memory.HeapAlloc>>20)
+		}
+		running.Wait()
 	})
+}
+
+func spillTo(dir string) func(int) Spill {
+	return func(bytes int) Spill { return disk.Scratch(vfs.Default, dir, bytes) }
+}
+
+// sendHuge sends one frame on a new connection, and returns the receiving end.
+func (e *Endpoint) sendHuge(t *testing.T, payload []byte) *Conn {
+	c, far := e.pipe(t)
+	go func() { _, _ = far.Write(append(binary.AppendUvarint([]byte{1}, uint64(len(payload))), payload...)) }()
+	return c
+}
+
+func TestWholeHugeFramesWaitOnTheDiskWhileOthersAreSlowToBeDealtWith(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := Endpoint{NewSpill: spillTo(t.TempDir())}
+		var held atomic.Int32
+		var running sync.WaitGroup
+		for range 3 * hugeMax {
+			c := e.sendHuge(t, make([]byte, hugeBytes+1))
+			running.Go(func() {
+				defer c.CloseWith(t.Context())()
+				if _, _, err := c.Receive(2 * hugeBytes); err != nil || held.Add(1) > hugeMax {
+					t.Errorf("%d are held at once: %v", held.Load(), err)
+				}
+				time.Sleep(20 * timeout)
+				held.Add(-1)
+			})
+		}
+		began := time.Now()
+		if running.Wait(); time.Since(began) != 3*20*timeout {
+			t.Errorf("they took %v", time.Since(began))
+		}
+	})
+}
+
+// A badSpill takes only some bytes, and may flip one of them.
+type badSpill struct {
+	bytes []byte
+	room  int
+	flip  byte
+}
+
+func (s *badSpill) Write(p []byte) (int, error) {
+	defer clear(p)
+	if len(s.bytes)+len(p) > s.room {
+		return 0, syscall.ENOSPC
+	}
+	s.bytes = append(s.bytes, p...)
+	s.bytes[0] |= s.flip
+	return len(p), nil
+}
+
+func (s *badSpill) ReadAt(p []byte, at int64) (int, error) { return copy(p, s.bytes[at:]), nil }
+func (s *badSpill) Close() error                           { return nil }
+
+func TestAHugeFrameIsWholeOrFailsWhateverTheDiskDoes(t *testing.T) {
+	payload := make([]byte, hugeBytes+1)
+	_, _ = rand.Read(payload[1:])
+	for _, spill := range []*badSpill{{room: 0}, {room: hugeBytes / 2}, {room: hugeBytes}, {room: 2 * hugeBytes}, {room: 2 * hugeBytes, flip: 1}} {
+		e := Endpoint{NewSpill: func(int) Spill { return spill }}
+		c := e.sendHuge(t, payload)
+		if _, got, err := c.Receive(2 * hugeBytes); (err != nil) != (spill.flip != 0) || err == nil && !bytes.Equal(got, payload) {
+			t.Errorf("with room for %d bytes, %d came: %v", spill.room, len(got), err)
+		}
+		c.leave()
+	}
 }
 
 func FuzzFrames(f *testing.F) {

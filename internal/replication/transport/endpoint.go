@@ -39,9 +39,12 @@ type Endpoint struct {
 	// caller's handshake, and the silence on a connection.
 	ConnectTimeout, AnswerTimeout, Timeout time.Duration
 	Traffic                                Traffic
+	// NewSpill, if set, returns a file for a frame of some size, or nil if the disk cannot take one.
+	NewSpill func(bytes int) Spill
 
 	answering, calling handshakes
 	strain             strain
+	uplink             uplink
 	room               room
 }
 
@@ -67,7 +70,7 @@ func (e *Endpoint) Dial(ctx context.Context, to roster.Member) (*Conn, error) {
 	defer e.calling.end(socket)
 	answering, cancel := context.WithTimeout(ctx, e.AnswerTimeout)
 	defer cancel()
-	return e.secure(answering, socket, tls.Client, e.Identity.PeerClientTLS(to.ID))
+	return e.secure(answering, socket, &e.calling.ration, tls.Client, e.Identity.PeerClientTLS(to.ID))
 }
 
 // Serve calls handle, in a goroutine of its own, with each member that
@@ -86,7 +89,7 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 		}
 		e.answering.begin(socket, answeringMax)
 		handlers.Go(func() {
-			conn, err := e.secure(ctx, socket, tls.Server, e.Identity.PeerServerTLS())
+			conn, err := e.secure(ctx, socket, &e.answering.ration, tls.Server, e.Identity.PeerServerTLS())
 			if e.answering.end(socket); err == nil {
 				handle(conn)
 			}
@@ -94,12 +97,13 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 	}
 }
 
-func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
+func (e *Endpoint) secure(ctx context.Context, socket net.Conn, r *ration, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	config = config.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = protocols(e.Format), true
-	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, timeout: e.Timeout, opened: time.Now()}
+	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, ration: r, timeout: e.Timeout, opened: time.Now()}
+	w.awaitPlace = func() error { return r.enter(ctx, e.Timeout) }
 	secured := side(w, config)
 	var peer causal.MemberID
 	err := secured.HandshakeContext(ctx)
@@ -113,10 +117,12 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, side func(net.Co
 		err = ErrOtherProtocol
 	}
 	if err != nil {
-		_ = socket.Close()
+		_ = w.Close()
 		return nil, err
 	}
+	w.secure(peer)
 	conn := newConn(peer, w, &e.room, inFormat(agreed, secured))
+	conn.newSpill = e.NewSpill
 	conn.Format, conn.PeerName = agreed, secured.ConnectionState().PeerCertificates[0].Subject.CommonName
 	return conn, nil
 }

@@ -2,4 +2,8 @@
 
 package transport
 
+import "net"
+
 func tune(int) (bbr bool) { return false }
+
+func unacknowledgedByTCP(net.Conn) int { return 0 }

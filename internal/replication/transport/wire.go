@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // writePatience is how many timeouts a write may take. A peer that is only slow
@@ -18,8 +20,12 @@ const (
 	framePatience, strainTimeouts = 6, 60
 )
 
-// A strain remembers that a member's line has lately lost a frame that crawled.
+// A strain remembers that a member's line has lately lost something by being slow.
 type strain struct{ until atomic.Pointer[time.Time] }
+
+func (s *strain) feel(timeout time.Duration) {
+	s.until.Store(new(time.Now().Add(strainTimeouts * timeout)))
+}
 
 func (s *strain) felt() bool {
 	until := s.until.Load()
@@ -38,10 +44,18 @@ type wire struct {
 	opened       time.Time
 	waitingSince atomic.Int64 // after opened; zero when not reading
 	waited       atomic.Int64 // in the reads that have ended
+	bearsStalls  atomic.Bool
 
 	strain     *strain
 	largeSince time.Time // zero unless a large frame is being read
 	crawling   atomic.Bool
+
+	ration     *ration
+	awaitPlace func() error // nil once the handshake's first bytes have gone
+	secured    atomic.Bool
+	uplink     *uplink
+	wrote      atomic.Int64 // after opened
+	window     window
 }
 
 func (w *wire) Read(p []byte) (n int, err error) {
@@ -55,6 +69,9 @@ func (w *wire) Read(p []byte) (n int, err error) {
 	if n, err = w.Conn.Read(p); n > 0 && !w.largeSince.IsZero() {
 		w.crawling.Store(time.Since(w.largeSince) >= w.timeout/crawlShare)
 	}
+	if n > 0 && w.bearsStalls.Load() {
+		_ = w.SetWriteDeadline(time.Now().Add(writePatience * w.timeout))
+	}
 	w.waitingSince.Store(0)
 	w.waited.Add(int64(time.Since(now)))
 	w.own.Received.Add(uint64(n))
@@ -67,7 +84,7 @@ func (w *wire) patient() bool { return w.crawling.Load() && w.strain.felt() }
 // endLarge is told how the reading of a large frame ended.
 func (w *wire) endLarge(err error) {
 	if err != nil && w.crawling.Load() {
-		w.strain.until.Store(new(time.Now().Add(strainTimeouts * w.timeout)))
+		w.strain.feel(w.timeout)
 	}
 	w.largeSince = time.Time{}
 	w.crawling.Store(false)
@@ -81,10 +98,41 @@ func (w *wire) waiting() time.Duration {
 	return 0
 }
 
+// secure is told that the handshake is over.
+func (w *wire) secure(peer causal.MemberID) {
+	w.window = w.uplink.add(w, peer)
+	w.secured.Store(true)
+}
+
 func (w *wire) Write(p []byte) (int, error) {
-	_ = w.SetWriteDeadline(time.Now().Add(writePatience * w.timeout))
+	if awaitPlace := w.awaitPlace; awaitPlace != nil {
+		if w.awaitPlace = nil; w.ration.strain.felt() {
+			return w.writeRationed(p, awaitPlace)
+		}
+	}
+	if w.window.bytes > 0 {
+		return w.writeInWindow(p)
+	}
+	return w.write(p)
+}
+
+func (w *wire) write(p []byte) (int, error) {
+	now := time.Now()
+	_ = w.SetWriteDeadline(now.Add(writePatience * w.timeout))
 	n, err := w.Conn.Write(p)
+	w.wrote.Store(int64(now.Sub(w.opened)))
 	w.own.Sent.Add(uint64(n))
 	w.total.Sent.Add(uint64(n))
 	return n, err
+}
+
+func (w *wire) wroteAt() time.Time { return w.opened.Add(time.Duration(w.wrote.Load())) }
+
+// Close first notes what is left on the line.
+func (w *wire) Close() error {
+	if !w.secured.Load() && time.Since(w.opened) >= w.timeout/2 && unacknowledged(w.Conn) > 0 && !w.uplink.passedSince(w.wroteAt()) {
+		w.ration.shrink(w.timeout)
+	}
+	w.uplink.remove(w)
+	return w.Conn.Close()
 }

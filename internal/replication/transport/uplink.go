@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// lostBytesMin is how much must be unacknowledged, when a connection ends, to be more than its last words.
+const lostBytesMin = 4 << 10
+
+// An uplink is what a member's connections have shown of the line that they share.
+type uplink struct {
+	mu   sync.Mutex
+	open map[*wire]causal.MemberID // those that are secure
+	// suspect are the peers to which a connection has ended with much on the line, until a window has grown out.
+	suspect map[causal.MemberID]bool
+}
+
+// add is told of a connection whose handshake is over, and returns its window. Only one to a suspect has any.
+func (u *uplink) add(w *wire, peer causal.MemberID) window {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.open == nil {
+		u.open, u.suspect = map[*wire]causal.MemberID{}, map[causal.MemberID]bool{}
+	}
+	if u.open[w] = peer; u.suspect[peer] {
+		return window{bytes: windowFirst}
+	}
+	return window{}
+}
+
+// remove is told of a connection that is about to be closed.
+func (u *uplink) remove(w *wire) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if peer, open := u.open[w]; open && unacknowledged(w.Conn) >= lostBytesMin {
+		u.suspect[peer] = true
+	}
+	delete(u.open, w)
+}
+
+// clear is told of a connection that needs its window no more.
+func (u *uplink) clear(w *wire) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	delete(u.suspect, u.open[w])
+}
+
+// passedSince reports whether bytes that were written after some time have arrived. If earlier ones have not, the line is not to blame.
+func (u *uplink) passedSince(t time.Time) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for w := range u.open {
+		if w.wroteAt().After(t) && unacknowledged(w.Conn) == 0 {
+			return true
+		}
+	}
+	return false
+}

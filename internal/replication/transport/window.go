@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"net"
+	"time"
+)
+
+const (
+	// A window begins at windowFirst and stays above windowMin, which are both less than a packet. At windowMax it has done its work.
+	windowMin, windowFirst, windowMax = 256, 1 << 10, 1 << 20
+	// A window is fitted so that its bytes queue for one part in queueShare of a timeout, and take no more than tripShares such parts in all.
+	queueShare, tripShares = 10, 4
+	// Bytes are late after one part in lateShare of a timeout. A short write then waits for those before it.
+	// What a link is owed is merged meanwhile, and so takes fewer packets the slower the line is.
+	lateShare = 25
+	// growthMax is by how much a window may grow at once.
+	growthMax = 4
+)
+
+// A window bounds the bytes that one connection has on the line. TCP's own never falls below a few packets, and on a slow line
+// those of many connections make a queue that is longer than the silence which any bears. All are then dropped, and begin again for ever.
+type window struct {
+	bytes    int // zero for no bound
+	quickest time.Duration
+	late     bool // the last bytes that a short write waited for were
+}
+
+// fit is told how long a full window took to be acknowledged.
+func (w *window) fit(took, timeout time.Duration) {
+	if took = max(took, 1); w.quickest == 0 || took < w.quickest {
+		w.quickest = took
+	}
+	aim := min(w.quickest+timeout/queueShare, tripShares*timeout/queueShare)
+	if w.bytes = max(windowMin, int(float64(w.bytes)*min(float64(aim)/float64(took), growthMax))); w.bytes >= windowMax {
+		w.bytes = 0
+	}
+}
+
+func (w *wire) writeInWindow(p []byte) (n int, _ error) {
+	late := func() bool { return time.Since(w.wroteAt()) >= w.timeout/lateShare }
+	if len(p) < windowMin && (w.window.late || late()) && unacknowledged(w.Conn) > 0 {
+		if err := w.drain(); err != nil {
+			return 0, err
+		}
+		w.window.late = late()
+	}
+	for w.window.bytes > 0 {
+		room := max(0, w.window.bytes-unacknowledged(w.Conn))
+		if len(p)-n <= room {
+			break
+		}
+		took, err := w.writeAndDrain(p[n : n+room])
+		if err != nil {
+			return n, err
+		}
+		n += room
+		if w.window.fit(took, w.timeout); w.window.bytes == 0 {
+			w.uplink.clear(w)
+		}
+	}
+	rest, err := w.write(p[n:])
+	return n + rest, err
+}
+
+func (w *wire) writeAndDrain(p []byte) (took time.Duration, err error) {
+	began := time.Now()
+	if _, err = w.write(p); err == nil {
+		err = w.drain()
+	}
+	return time.Since(began), err
+}
+
+// unacknowledged returns how many of the bytes written to a socket are not known to have arrived, or zero if it cannot tell.
+func unacknowledged(socket net.Conn) int {
+	if s, ok := socket.(interface{ Unacknowledged() int }); ok {
+		return s.Unacknowledged()
+	}
+	return unacknowledgedByTCP(socket)
+}
+
+// drain waits until all that has been written has arrived. The kernel has no call that waits for it.
+func (w *wire) drain() (err error) {
+	const pauseMin, pauseMax, pauseShare = time.Millisecond, 50 * time.Millisecond, 8
+	_ = w.SetWriteDeadline(time.Now().Add(writePatience * w.timeout))
+	for began := time.Now(); err == nil && unacknowledged(w.Conn) > 0; {
+		time.Sleep(min(max(time.Since(began)/pauseShare, pauseMin), pauseMax))
+		_, err = w.Conn.Write(nil) // which fails if the socket has, or its deadline has passed
+	}
+	return err
+}

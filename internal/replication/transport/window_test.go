@@ -1,0 +1,102 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A slowSocket takes any write at once, and passes it on at some bytes a second.
+type slowSocket struct {
+	net.Conn
+	rate int
+
+	mu       sync.Mutex
+	busyTill time.Time
+	longest  time.Duration // of its queues
+}
+
+func (s *slowSocket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	queue := max(0, time.Until(s.busyTill)) + time.Duration(len(p))*time.Second/time.Duration(s.rate)
+	s.busyTill, s.longest = time.Now().Add(queue), max(s.longest, queue)
+	return len(p), nil
+}
+
+func (s *slowSocket) Unacknowledged() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int(max(0, time.Until(s.busyTill)).Seconds() * float64(s.rate))
+}
+
+func (s *slowSocket) SetWriteDeadline(time.Time) error { return nil }
+func (s *slowSocket) Close() error                     { return nil }
+
+// slowWire returns a wire whose handshake has yet to begin.
+func (e *Endpoint) slowWire(rate int) (*wire, *slowSocket) {
+	s := &slowSocket{rate: rate}
+	return &wire{Conn: s, total: &e.Traffic, uplink: &e.uplink, ration: &e.calling.ration, timeout: timeout, opened: time.Now()}, s
+}
+
+// send writes some bytes on a new connection to one peer, and returns the longest queue that they made.
+func (e *Endpoint) send(rate, bytes int) time.Duration {
+	w, s := e.slowWire(rate)
+	defer w.Close()
+	w.secure(1)
+	_, _ = w.Write(make([]byte, bytes))
+	return s.longest
+}
+
+func TestOnlyAPeerThatWasLostBehindAQueueHasAWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow, fast, bytes = 2 << 10, 100 << 20, 64 << 10
+		var e Endpoint
+		if first, second := e.send(slow, bytes), e.send(slow, bytes); first < timeout || second > timeout/2 {
+			t.Errorf("the first queue took %v, and the second %v", first, second)
+		}
+		began := time.Now()
+		if e.send(fast, 4*windowMax); time.Since(began) > timeout/100 {
+			t.Errorf("on a fast line the window cost %v", time.Since(began))
+		}
+	})
+}
+
+func TestAShortWriteWaitsForBytesThatAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, bytes = 50, 50
+		var e Endpoint
+		e.send(rate, lostBytesMin)
+		w, s := e.slowWire(rate)
+		w.secure(1)
+		for range 10 {
+			_, _ = w.Write(make([]byte, bytes))
+			time.Sleep(timeout / 20)
+		}
+		if s.longest > 3*time.Second/2 {
+			t.Errorf("they queued for %v", s.longest)
+		}
+	})
+}
+
+// A path that drops large packets fails every handshake with one peer.
+func TestAHandshakeThatOthersOvertakeRationsNone(t *testing.T) {
+	for _, overtaken := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var e Endpoint
+			link, _ := e.slowWire(1 << 20)
+			link.secure(1)
+			stuck, _ := e.slowWire(1)
+			_, _ = stuck.Write(make([]byte, 1500))
+			if time.Sleep(timeout / 2); overtaken {
+				_, _ = link.Write([]byte("ping"))
+			}
+			time.Sleep(timeout / 2)
+			if _ = stuck.Close(); e.calling.ration.strain.felt() == overtaken {
+				t.Errorf("overtaken: %t, and rationed: %[1]t", overtaken)
+			}
+		})
+	}
+}
