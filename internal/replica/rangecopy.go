@@ -139,6 +139,8 @@ func (d *Damage) copyPart(ctx context.Context, ask RangeAsk) (c RangeCopy, err e
 		return c, ErrNoGoodCopy
 	}
 	if !damaged || !ask.Remnants {
+		ctx, cancel := r.volume.SyncPatience(r.ctx, r.opts.Round)
+		defer cancel()
 		return c, r.log.Sync(ctx, r.log.Head()) // R5
 	}
 	// This hole will be filled with what is left once the loss is accepted, which no edit tells a watch of.

@@ -43,8 +43,15 @@ func (p rangePeers) AskRange(ctx context.Context, peer causal.MemberID, request 
 }
 
 func (p rangePeers) serve(conn *transport.Conn, request []byte) error {
+	// The asker hears pings while the disk is slow and not hung, or while a member that is relayed to is answering.
+	pinging, cancel := p.g.Replica.Volume().SyncPatience(p.g.ctx, p.g.Round)
+	defer cancel()
+	if ranges.IsRelay(request) {
+		pinging = p.g.ctx
+	}
+	stopPings := wire.KeepOpen(pinging, conn, p.g.Round)
 	reply, err := ranges.Serve(p.g.ctx, p.g.Replica, p, p.g.Round, request)
-	if err != nil {
+	if stopPings(); err != nil {
 		return err
 	}
 	return conn.Send(wire.KindRange, reply)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"time"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -69,13 +68,9 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	return nil
 }
 
-// bePatient hangs up on an asker that has done nothing but ping for as long as a lease would wait for it, unless it is stopped.
-func (s *Sender) bePatient(conn *transport.Conn) (stop func() bool) {
-	return time.AfterFunc(leaseRounds*s.Round, conn.Close).Stop
-}
-
-// listen takes the asker's pings while the parts are sent. The function that it returns waits until the asker has installed them.
+// listen takes the asker's pings while the parts are sent, which it may be slow to take. The function that it returns waits until the asker has installed them.
 func (s *Sender) listen(conn *transport.Conn) (awaitDone func() error) {
+	conn.BearStalls()
 	heard := make(chan error, 1)
 	hear := func() error {
 		_, err := wire.Expect(conn, wire.KindDone, wire.FrameBytesMax)
@@ -83,7 +78,6 @@ func (s *Sender) listen(conn *transport.Conn) (awaitDone func() error) {
 	}
 	s.Go(func() { heard <- hear() })
 	return func() error {
-		defer s.bePatient(conn)()
 		if err := <-heard; !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
@@ -92,7 +86,6 @@ func (s *Sender) listen(conn *transport.Conn) (awaitDone func() error) {
 }
 
 func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) (ask replica.Ask, after string, err error) {
-	defer s.bePatient(conn)()
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return ask, "", err
 	}
@@ -130,7 +123,6 @@ func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
 		return nil, false, err
 	}
-	defer s.bePatient(conn)()
 	payload, err := wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
 	if err != nil {
 		return nil, false, err

@@ -161,7 +161,27 @@ func (r *Receiver) callSender(ctx context.Context, peer causal.MemberID, kind by
 		return nil, err
 	}
 	stopPings := wire.KeepOpen(ctx, conn, r.Round)
-	return &inbound{conn, func() { hangUp(); stopPings() }}, nil
+	ctx, cancel := context.WithCancel(ctx)
+	r.Go(func() { r.hangUpIfHung(ctx, conn) })
+	return &inbound{conn, func() { cancel(); hangUp(); stopPings() }}, nil
+}
+
+// hangUpIfHung frees the sender, which holds trimming for as long as it is pinged, once this member has
+// neither waited for it nor ended a slow sync for as long as a lease would wait.
+func (r *Receiver) hangUpIfHung(ctx context.Context, conn *transport.Conn) {
+	type signs struct {
+		waited          time.Duration
+		received, syncs uint64
+	}
+	for last, idle := (signs{}), 0; signal.Sleep(ctx, r.Round); {
+		now := signs{conn.Waited(), conn.Traffic().Received.Load(), r.Replica.Volume().SlowSyncs()}
+		if idle++; now != last {
+			last, idle = now, 0
+		} else if idle >= leaseRounds {
+			conn.Close()
+			return
+		}
+	}
 }
 
 func (in *inbound) ask(ask replica.Ask, after string) (replica.Offer, error) {

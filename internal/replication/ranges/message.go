@@ -40,7 +40,7 @@ func Serve(ctx context.Context, r *replica.Replica, peers Peers, round time.Dura
 	case requestTrails:
 		return serveTrails(r.Trails(), from)
 	case requestRelay:
-		return serveRelay(ctx, peers, round, from)
+		return serveRelay(ctx, peers, from)
 	}
 	return nil, codec.ErrMalformed
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -19,15 +18,16 @@ func appendRelay(b []byte, to causal.MemberID, request []byte) []byte {
 	return codec.AppendBytes(codec.AppendUint(append(b, requestRelay), to), request)
 }
 
-func serveRelay(ctx context.Context, peers Peers, round time.Duration, relay *codec.Reader) (reply []byte, err error) {
+// IsRelay reports whether a request is to be passed on to another member.
+func IsRelay(request []byte) bool { return codec.NewReader(request).Uint() == requestRelay }
+
+func serveRelay(ctx context.Context, peers Peers, relay *codec.Reader) (reply []byte, err error) {
 	to, request := causal.MemberID(relay.Uint()), relay.Bytes()
-	if relay.Done() != nil || codec.NewReader(request).Uint() == requestRelay {
+	if relay.Done() != nil || IsRelay(request) {
 		return nil, codec.ErrMalformed
 	} else if !slices.Contains(peers.Linked(), to) {
 		return nil, errNoRelay
 	}
-	ctx, cancel := context.WithTimeout(ctx, partRounds*round)
-	defer cancel()
 	return peers.AskRange(ctx, to, request)
 }
 

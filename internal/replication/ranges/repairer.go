@@ -24,7 +24,7 @@ import (
 const (
 	// A part starts at partBytesFirst. It doubles while answers come, and halves when they do not, as on a slow link.
 	partBytesMin, partBytesFirst = 4 << 10, 256 << 10
-	// Each end waits clockRounds for the other's edits, and a whole part may take partRounds.
+	// Each end waits clockRounds for the other's edits, and a whole part may at first take partRounds.
 	clockRounds, partRounds = 2, 20
 	// stuckRounds is the rest between searches once no peer in reach has a good copy.
 	stuckRounds = 4
@@ -74,13 +74,29 @@ type Repairer struct {
 	// lackingSince is zero unless the last search found no good copy. Only Run's goroutine uses it.
 	lackingSince time.Time
 	pieced       time.Time // when it last tried that; likewise
+	// forTrails is used only by the goroutine that fills them.
+	forTrails patience
 
 	busy       signal.Mutex // is held for a search, and guards the rest
 	partBytes  int
+	forParts   patience
 	nextAsk    time.Time                           // when Rate has paid for the last answer
 	relays     map[causal.MemberID]causal.MemberID // while a loss is being accepted
 	uncallable map[causal.MemberID]bool            // when each was last asked by itself
 	strangers  int                                 // how many have been tried
+}
+
+// A patience is how long an answer may take. It doubles when one that cannot be made smaller has
+// timed out, as a large value does on a slow line, or the same would be thrown away for ever.
+type patience struct{ doublings int }
+
+func (p *patience) double() {
+	const doublingsMax = 12 // about a day
+	p.doublings = min(p.doublings+1, doublingsMax)
+}
+
+func (p *patience) limit(ctx context.Context, round time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, partRounds*round<<p.doublings)
 }
 
 // New returns a repairer, which does nothing until it is Run.
@@ -297,13 +313,15 @@ func (r *Repairer) install(ctx context.Context, repair *replica.Repair) error {
 
 func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causal.MemberID) (answer replica.RangeCopy, err error) {
 	signal.Sleep(ctx, time.Until(r.nextAsk))
-	asking, cancel := context.WithTimeout(ctx, partRounds*r.Round)
+	asking, cancel := r.forParts.limit(ctx, r.Round)
 	defer cancel()
 	began := time.Now()
 	repair.Ask.BytesMax = r.partBytes
 	reply, err := r.ask(asking, peer, appendAsk(nil, repair.Ask))
 	if err != nil {
-		if asking.Err() != nil {
+		if asking.Err() != nil && r.partBytes == partBytesMin {
+			r.forParts.double()
+		} else if asking.Err() != nil {
 			r.partBytes = max(r.partBytes/4, partBytesMin)
 		}
 		return answer, err
@@ -313,7 +331,7 @@ func (r *Repairer) fetch(ctx context.Context, repair *replica.Repair, peer causa
 		return answer, err
 	}
 	if answer.Records.Size() >= r.partBytes && time.Since(began) < partRounds/4*r.Round {
-		r.partBytes = min(2*r.partBytes, replica.RangeBytesMax)
+		r.partBytes, r.forParts = min(2*r.partBytes, replica.RangeBytesMax), patience{}
 	}
 	r.nextAsk = began.Add(time.Duration(len(reply)) * time.Second / time.Duration(r.Rate))
 	return answer, nil

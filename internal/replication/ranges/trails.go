@@ -88,10 +88,13 @@ func (r *Repairer) fillTrailsFrom(ctx context.Context, peer causal.MemberID, gap
 
 // askTrails returns an answer for the first of the gaps, and perhaps for more. It then rests, to keep within the rate.
 func (r *Repairer) askTrails(ctx context.Context, peer causal.MemberID, gaps []store.Gap) ([]replica.Filling, error) {
-	asking, cancel := context.WithTimeout(ctx, partRounds*r.Round)
+	asking, cancel := r.forTrails.limit(ctx, r.Round)
 	defer cancel()
 	reply, err := r.Peers.AskRange(asking, peer, codec.AppendList([]byte{requestTrails}, gaps, store.Gap.Append))
 	if err != nil {
+		if asking.Err() != nil {
+			r.forTrails.double()
+		}
 		return nil, err
 	}
 	signal.Sleep(ctx, time.Duration(len(reply))*time.Second/time.Duration(r.Rate))

@@ -27,6 +27,63 @@ func TestADepotWithASlowDiskFinishesItsStateDelta(t *testing.T) {
 	})
 }
 
+// Each step takes it longer than a lease lasts, and the parts are more than the socket holds.
+func TestADepotWhoseEverySyncTakesOverAMinuteFinishesItsFirstResync(t *testing.T) {
+	t.Parallel()
+	const records, syncRounds, syncsMax = 1000, 70, 100
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		c.Partition(away)
+		fill(a, 0, records)
+		c.Rounds(90)
+		settle(c, a, b)
+		away.Disk.SlowSyncs("/", syncRounds*c.Config.Round)
+		defer away.Disk.SlowSyncs("/", 0)
+		c.Heal()
+		c.Await("its resync", syncsMax*syncRounds, func() bool { return c.Level() })
+		sent := total(c.Members, func(m *sim.Member) uint64 { return m.Status().Repair.DeltaRecordsSent })
+		check(c, sent == records && away.Status().Repair.Resumes == 0, "%d records were sent, with %d resumes", sent, away.Status().Repair.Resumes)
+	})
+}
+
+func TestALargeValueIsRepairedOverASlowLine(t *testing.T) {
+	t.Parallel()
+	const photoBytes, rate = 512 << 10, 8 << 10
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, damaged := c.Members[0], c.Members[1]
+		photo := randomValue(photoBytes)
+		a.Put(wagon, photo, nil)
+		stock(c)
+		flipText(c, damaged, []byte(photo[photoBytes/2:][:32]))
+		c.Net.Shape(a, damaged, sim.Delay, rate)
+		scrub(c, damaged)
+		check(c, !sound(damaged), "it has found no damage")
+		c.Await("the repair", 6*photoBytes/rate, func() bool { return sound(damaged) })
+		check(c, damaged.Values(wagon)[0] == photo, "it has another value")
+	})
+}
+
+// The peer always has some write that it must sync before it answers.
+func TestDamageIsRepairedFromABusyPeerWithASlowDisk(t *testing.T) {
+	t.Parallel()
+	const syncRounds = 7
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		slow, damaged := c.Members[0], c.Members[1]
+		stock(c)
+		slow.Disk.Slow(syncRounds * c.Config.Round)
+		for range 6 * syncRounds {
+			damaged.Put(wagon, "x", nil)
+			c.Sleep(c.Config.Round / 2)
+		}
+		rotAt(damaged, 30)
+		check(c, len(refusedKeys(c, damaged)) > 0, "it has found no damage")
+		c.Await("the repair", 10*syncRounds, func() bool {
+			damaged.Put(wagon, "x", nil)
+			return sound(damaged)
+		})
+	})
+}
+
 // The offer has the trails of many edits, and its end is still in the sender's socket when the sender begins to wait.
 func TestADepotOnASlowLineFinishesItsStateDelta(t *testing.T) {
 	t.Parallel()
@@ -98,18 +155,53 @@ func TestALargeWriteLeavesADepotOnASlowLine(t *testing.T) {
 
 func TestABacklogLeavesADepotOnAVerySlowLine(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Transfers6", `rounds for the photo to spread`, func(t *testing.T) {
-		const photoBytes, rate = 256 << 10, 4 << 10
-		sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
-			remote, others := c.Members[0], c.Members[1:]
+	const photoBytes, rate = 256 << 10, 4 << 10
+	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
+		remote, others := c.Members[0], c.Members[1:]
+		settle(c)
+		c.Net.ShareUplink(remote, others, rate)
+		photo := make([]byte, photoBytes)
+		rand.Read(photo)
+		remote.Put(wagon, string(photo), nil)
+		c.Await("the photo to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, func() bool { return c.Level() })
+	})
+}
+
+func TestAWriteCrossesALineThatIsTooSlowForAPromptHandshake(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Transfers7", `rounds for it to spread`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			remote, other := c.Members[0], c.Members[1]
 			settle(c)
-			c.Net.ShareUplink(remote, others, rate)
-			photo := make([]byte, photoBytes)
-			rand.Read(photo)
-			remote.Put(wagon, string(photo), nil)
-			c.Await("the photo to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, func() bool { return c.Level() })
+			c.Partition(remote)
+			c.Rounds(10)
+			remote.Put(wagon, "x", nil)
+			c.Net.Shape(remote, other, sim.Delay, 256)
+			c.Heal()
+			c.Await("it to spread", 300, func() bool { return c.Level() })
 		})
 	})
+}
+
+// Every neighbour is sent these, and some twice as routes change.
+func TestSmallWritesLeaveADepotOnAVerySlowLine(t *testing.T) {
+	t.Parallel()
+	const writes, writeBytes, rate = 32, 4 << 10, 4 << 10
+	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
+		remote, others := c.Members[0], c.Members[1:]
+		settle(c)
+		c.Net.ShareUplink(remote, others, rate)
+		for i := range writes {
+			remote.Put(key(i), randomValue(writeBytes), nil)
+		}
+		c.Await("them to spread", 6*len(others)*writes*writeBytes/rate, func() bool { return c.Level() })
+	})
+}
+
+func randomValue(bytes int) string {
+	value := make([]byte, bytes)
+	rand.Read(value)
+	return string(value)
 }
 
 // Each neighbour has a line of its own here, so that who is sent the write does not depend on who silences whom.
@@ -164,5 +256,52 @@ func TestAStateDeltaThatOutgrowsItsOfferDoesNotFillTheDiskOverAndOver(t *testing
 		check(c, received > 0 && received < photos*photoBytes && has(away, "transfer_too_large"), "it has received %d bytes", received)
 		away.Disk.Mend()
 		c.Converge()
+	})
+}
+
+// A sender with a full disk has no snapshot, and opens its store anew for each connection.
+// The asker loses power as its incoming delta ends, before a link can bring it the watermark.
+func TestAResyncDoesNotResumeFromAStoreThatHasBeenTrimmedMeanwhile(t *testing.T) {
+	t.Parallel()
+	const records, rate = 2500, 100 << 10
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention, RepairRate: rate}, func(c *sim.Cluster) {
+		sender, b, asker := abc(c)
+		c.Partition(asker)
+		fill(sender, 0, records)
+		seen := sender.Put(wagon, "x", nil)
+		c.Rounds(90)
+		settle(c, sender, b)
+		c.Net.Cut(sender, b) // which holds the watermark
+		deleted := sender.Write(replica.Op{Key: wagon, Context: seen, Delete: true})[0].Dot
+		sender.Stop()
+		sender.Start()
+		c.Await("it to be ready", sim.ConvergeRounds, sender.Node().Ready)
+		fillDisk := func() { sender.Disk.SetCapacity(sender.Disk.Used() * 11 / 10) }
+		fillDisk()
+
+		c.Net.Mend(sender, asker)
+		c.Await("some parts", sim.ConvergeRounds, func() bool { return asker.Status().Repair.DeltaBytes > 0 })
+		c.Partition(asker)
+		check(c, asker.Status().Repair.DeltaRecordsReceived < records/2 && !sender.Watermark().Covers(deleted), "the cut came too late")
+		check(c, len(sender.Node().Replica().Transfers().Snapshots()) == 0, "the sender has a snapshot")
+		sender.Disk.SetCapacity(sim.Roomy)
+		c.Net.Mend(sender, b)
+		settle(c, sender, b)
+		c.Rounds(5)
+		c.Must(sender.Node().Replica().Damage().Save(c.T.Context())) // which flushes the store
+		fillDisk()
+
+		asker.Disk.CutPowerAt(sim.On("remove", "stage.json"), 100)
+		c.Net.Mend(sender, asker)
+		c.Await("its incoming delta to end", 2*sim.ConvergeRounds, func() bool { return !asker.Up() })
+		c.Partition(asker)
+		asker.Start()
+		check(c, !asker.Clock().Covers(deleted) || asker.Watermark().Covers(deleted) || asker.Status().Tombstones > 0,
+			"it has neither the tombstone nor the watermark that lets it go")
+		sender.Disk.SetCapacity(sim.Roomy)
+		sender.Disk.Mend()
+		c.Heal()
+		c.Await("its resync", 2*sim.ConvergeRounds, func() bool { return c.Level() })
+		asker.Want(wagon)
 	})
 }
