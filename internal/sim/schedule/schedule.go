@@ -80,6 +80,20 @@ func Random(seed uint64) *Schedule {
 	return p.Schedule
 }
 
+// Interrupting returns the schedule of Random. For one seed in four, each member also loses power as it stages its first chunk.
+// A transfer there is over in a moment, so that its own ambushes seldom leave one to be resumed.
+func Interrupting(seed uint64) *Schedule {
+	s := Random(seed)
+	if seed%4 == 0 {
+		s.add(0, func(p *play) {
+			for _, m := range p.Members {
+				m.Disk.CutPowerAt(sim.On("create", "/stage/000000.sst"), 0)
+			}
+		}, "cut the power of each member as it stages its first chunk")
+	}
+	return s
+}
+
 // Dictionaries returns a schedule of one of three other kinds, whose values teach dictionaries, and then change in kind.
 func Dictionaries(seed uint64) *Schedule {
 	s := [...]func(uint64) *Schedule{SlowTransfers, Random, Rotting}[seed%3](seed)

@@ -24,7 +24,7 @@ var (
 )
 
 func TestRandomSchedules(t *testing.T) {
-	playMany(t, schedule.Random, *schedules, schedule.Paths...)
+	playMany(t, schedule.Interrupting, *schedules, schedule.Paths...)
 }
 
 // These cost more each, so there are fewer.
