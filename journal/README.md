@@ -391,11 +391,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Repairs1: A neighbour that could not be called held up repairs from the rest](bug-repairs1-uncallable-neighbour.md) | 2027-01-05 | Fixed |
 | [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
 | [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
-| [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Open |
+| [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Fixed |
 | [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |
 | [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |
 | [Transfers5: A needed bridge was closed, and not made again for many rounds](bug-transfers5-needed-bridge-closed.md) | 2027-01-05 | Fixed |
-| [Transfers6: A backlog does not leave on a very slow line with many neighbours](bug-transfers6-very-slow-line.md) | 2027-01-05 | Open |
+| [Transfers6: A backlog does not leave on a very slow line with many neighbours](bug-transfers6-very-slow-line.md) | 2027-01-05 | Fixed |
+| [Transfers7: No link is made on a line that is too slow for a prompt handshake](bug-transfers7-too-slow-for-a-handshake.md) | 2027-01-05 | Open |
+| [Transfers8: A depot with a very slow disk never finished a state delta](bug-transfers8-very-slow-disk.md) | 2027-01-05 | Fixed |
+| [Transfers9: Damage was never repaired over a slow line, or from a slow disk](bug-transfers9-slow-repairs.md) | 2027-01-05 | Fixed |
 | [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |
 | [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
 | [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |

@@ -19,4 +19,4 @@ With the first rule alone, two of six had not come after 150 s.
 **Tests.** `TestALargeWriteLeavesADepotOnASlowLine`, which needs either the first rule or the third, `TestALargeWriteThatEveryLinkHasLostGoesAgainToFewAtOnce`, `TestAMemberWhoseLineIsFullOfALargeFrameAsksNobodyElseForIt` and `TestALineThatHasLostASlowFrameIsPatientWithTheNext`.
 
 **Cost, and what is left.** The first attempt still goes to all at once, so that a healthy member never waits, and a slow line carries some four copies. A real cut still loses the frame, so a line must stay up for as long as one batch takes.
-To resume within a batch would need a new kind of frame. A second cut within five minutes, in the middle of a slow frame, takes 30 s to notice. [A line of 64 kbit/s](bug-transfers6-very-slow-line.md) is still too slow.
+To resume within a batch would need a new kind of frame. A second cut within five minutes, in the middle of a slow frame, takes 30 s to notice. [A line of 64 kbit/s](bug-transfers6-very-slow-line.md) needed more.

@@ -7,7 +7,7 @@
 **Cause.** The sender waited five seconds for the acceptance of its offer. The asker was silent while the offer arrived, and while it saved the terms.
 
 **Fix.** The asker pings from the start of a connection to the end of the install, and the sender from the ask to the last part. Release 1.0 accepts those pings. An asker that only pings is
-given 600 rounds at each step, so that a hung disk cannot hold a lease for ever. A resumed offer leaves out the trails, which the asker has.
+given 600 rounds at each step, so that a hung disk cannot hold a lease for ever. [Transfers8](bug-transfers8-very-slow-disk.md) has replaced that limit. A resumed offer leaves out the trails, which the asker has.
 
 **Tests.** `TestADepotWithASlowDiskFinishesItsStateDelta`, `TestADepotOnASlowLineFinishesItsStateDelta` and `TestAnAskerThatOnlyPingsDoesNotHoldItsSenderForEver`.
 

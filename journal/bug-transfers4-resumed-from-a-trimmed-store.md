@@ -2,9 +2,12 @@
 
 2027-01-05. Fixed.
 
-**Found by reading,** and not shown in a cluster. A sender with a full disk has no snapshot, and opens its store anew for each connection. A resume compared only the clocks.
+**Found by reading.** A sender with a full disk has no snapshot, and opens its store anew for each connection. A resume compared only the clocks.
 If trimming was flushed in between, the asker would lose tombstones without the watermark that allows it (R10).
 
 **Fix.** A resume compares the watermarks too, and begins again if they differ.
 
-**Test.** `TestAStoreThatHasBeenTrimmedSinceAnOfferIsNotTheSameMoment` shows the comparison. It costs such a transfer its progress.
+**Tests.** Without the fix, the asker in `TestAResyncDoesNotResumeFromAStoreThatHasBeenTrimmedMeanwhile` restarts with neither the tombstone nor its watermark.
+`TestAStoreThatHasBeenTrimmedSinceAnOfferIsNotTheSameMoment` shows the comparison.
+
+**Cost.** It costs such a transfer its progress.

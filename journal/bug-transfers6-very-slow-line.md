@@ -1,13 +1,27 @@
 # Transfers6: A backlog does not leave on a very slow line with many neighbours
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** A real member with 16 neighbours on 64 kbit/s saved 1 MiB, of which one copy needs 131 s. After 840 s it had sent 8.5 MiB, and no other member had the write. At 160 kbit/s it crossed in 246 s.
-In the simulation, with eight neighbours on 40 kbit/s or less, it had not spread in the time of twenty copies.
+**How it showed.** A real member with 16 neighbours on 64 kbit/s saved 1 MiB, of which one copy needs 131 s. After 840 s it had sent 8.5 MiB, and no other member had the write. In the simulation, small writes did no better.
 
-**Cause.** It is not the size of the frame, which [R1](bug-r1-large-write-slow-line.md) dealt with: in the simulation the same bytes in writes of 4 KiB do no better. The line's queue there is longer than the 5 s of silence that a link bears.
-So links are dropped with their bytes still queued, and their handshakes and repairs join the same queue.
+**Cause.** The line's queue was longer than the 5 s of silence that a link bears, so links were dropped with their bytes still queued. Three things then kept it so. Each new link filled the queue again.
+The handshakes alone were more than the line carries, and links that were only late were replaced. And the changes of route that all this caused were each a packet.
 
-**Why it is left.** The links would have to share one window, or their timeouts grow with the queue. Either changes how soon every cut is noticed, and neither has been tried.
+**Fix.** No timeout and no frame has changed, and nothing is different until something has been lost.
 
-**Test.** `TestABacklogLeavesADepotOnAVerySlowLine` is expected to fail.
+- A connection to a peer whose last one ended with much unacknowledged has a window, which may be smaller than a packet. It is fitted to keep the queue at half a round.
+- A short write there waits for earlier bytes that are late, so that a link's messages merge.
+- Handshakes take turns once one has timed out with its bytes on the line.
+- A link whose messages have lately queued is not replaced before it times out.
+
+| real members, 16 neighbours, 64 kbit/s | the 1 MiB |
+| --- | --- |
+| windows and turns | links kept failing; stopped after 300 s |
+| and late links are kept | a quarter of the packets were lost; stopped after 590 s |
+| and short writes wait for late bytes, all of them | 320 s |
+
+**Tests.** `TestABacklogLeavesADepotOnAVerySlowLine`, `TestSmallWritesLeaveADepotOnAVerySlowLine`, `TestALinkThatHasLatelyQueuedIsNotReplacedForAShortSilence`, and those in `transport/window_test.go`.
+
+**Cost, and what is left.** After a link is lost under load, the first MiB to that peer takes some five round trips more. A cut of a link that was queueing is redialled after five rounds, and not three.
+The first queue is still thrown away, and small writes still go to every neighbour. The kernel says what is unacknowledged, so a proxy that acknowledges for the peer hides the line.
+[About 10 kbit/s](bug-transfers7-too-slow-for-a-handshake.md) is still too slow.
