@@ -17,11 +17,13 @@ The handshakes alone were more than the line carries, and links that were only l
 | real members, 16 neighbours, 64 kbit/s | the 1 MiB |
 | --- | --- |
 | windows and turns | links kept failing; stopped after 300 s |
-| and late links are kept | a quarter of the packets were lost; stopped after 590 s |
-| and short writes wait for late bytes, all of them | 320 s |
+| and late links are kept, and only the first of several short writes waits | a quarter of the packets were lost; stopped after 590 s |
+| and every short write waits for late bytes | 303 s and 320 s |
+
+On that line 128 KiB in small writes took 331 s, since all 16 are sent them, and 512 KiB came inwards in 285 s.
 
 **Tests.** `TestABacklogLeavesADepotOnAVerySlowLine`, `TestSmallWritesLeaveADepotOnAVerySlowLine`, `TestALinkThatHasLatelyQueuedIsNotReplacedForAShortSilence`, and those in `transport/window_test.go`.
 
 **Cost, and what is left.** After a link is lost under load, the first MiB to that peer takes some five round trips more. A cut of a link that was queueing is redialled after five rounds, and not three.
 The first queue is still thrown away, and small writes still go to every neighbour. The kernel says what is unacknowledged, so a proxy that acknowledges for the peer hides the line.
-[About 10 kbit/s](bug-transfers7-too-slow-for-a-handshake.md) is still too slow.
+[32 kbit/s with 16 neighbours](bug-transfers7-too-slow-for-a-handshake.md) is still too slow.

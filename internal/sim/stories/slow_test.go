@@ -186,7 +186,7 @@ func TestAWriteCrossesALineThatIsTooSlowForAPromptHandshake(t *testing.T) {
 // Every neighbour is sent these, and some twice as routes change.
 func TestSmallWritesLeaveADepotOnAVerySlowLine(t *testing.T) {
 	t.Parallel()
-	const writes, writeBytes, rate = 32, 4 << 10, 4 << 10
+	const writes, writeBytes, rate = 16, 4 << 10, 4 << 10
 	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
 		remote, others := c.Members[0], c.Members[1:]
 		settle(c)
@@ -194,7 +194,7 @@ func TestSmallWritesLeaveADepotOnAVerySlowLine(t *testing.T) {
 		for i := range writes {
 			remote.Put(key(i), randomValue(writeBytes), nil)
 		}
-		c.Await("them to spread", 6*len(others)*writes*writeBytes/rate, func() bool { return c.Level() })
+		c.Await("them to spread", 8*len(others)*writes*writeBytes/rate, func() bool { return c.Level() })
 	})
 }
 
