@@ -74,8 +74,14 @@ func (w *wire) writeRationed(p []byte, awaitPlace func() error) (int, error) {
 		return 0, err
 	}
 	took, err := w.writeAndDrain(p)
-	if w.ration.leave(err == nil && took < w.timeout/promptShare); err != nil {
-		return 0, err
+	if err == nil {
+		w.ration.leave(took < w.timeout/promptShare)
+		return len(p), nil
 	}
-	return len(p), nil
+	var rest time.Duration
+	if w.clogged() {
+		rest = w.timeout // its bytes are still on the line
+	}
+	time.AfterFunc(rest, func() { w.ration.leave(false) })
+	return 0, err
 }

@@ -128,9 +128,14 @@ func (w *wire) write(p []byte) (int, error) {
 
 func (w *wire) wroteAt() time.Time { return w.opened.Add(time.Duration(w.wrote.Load())) }
 
+// clogged reports whether the line is to blame for a handshake whose bytes have not arrived.
+func (w *wire) clogged() bool {
+	return time.Since(w.opened) >= w.timeout/2 && !w.uplink.passedSince(w.wroteAt())
+}
+
 // Close first notes what is left on the line.
 func (w *wire) Close() error {
-	if !w.secured.Load() && time.Since(w.opened) >= w.timeout/2 && unacknowledged(w.Conn) > 0 && !w.uplink.passedSince(w.wroteAt()) {
+	if !w.secured.Load() && unacknowledged(w.Conn) > 0 && w.clogged() {
 		w.ration.shrink(w.timeout)
 	}
 	w.uplink.remove(w)
