@@ -335,6 +335,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Counters2: A busy document of 20,000 patches could never be set or deleted](bug-counters2-busy-document-never-set.md) | 2027-01-05 | Fixed |
 | [Counters3: An object left a value that its context had seen](bug-counters3-object-leaves-a-value.md) | 2027-01-05 | Fixed |
 | [Disks1: two bad blocks in the retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Open |
+| [Disks1: losing a page of retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Fixed |
 | [Disks2: a backdated repair passes over changes that it cannot read](bug-disks2-later-changes-passed-over.md) | 2027-01-05 | Fixed |
 | [Disks3: one corrupt inode stops every start](bug-disks3-corrupt-inode.md) | 2027-01-05 | Fixed |
 | [Disks4: a sector that recovers too late is not taken back](bug-disks4-sector-that-recovers-too-late.md) | 2027-01-05 | Open |

@@ -1,15 +1,18 @@
-# Disks1: two bad blocks in the retired origins set the store aside
+# Disks1: losing a page of retired origins set the store aside
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** Every copy of a page of retired origins is really damaged, and the page is not in memory. The store is set aside and the member is refilled. Records of which that store was the only copy, as in a cluster of one, are then only in the folder that was set aside.
+**How it showed.** Every copy of a page of retired origins was damaged, and the page was not in memory. The store was set aside and the member refilled. Records of which that store was the only copy, as in a cluster of one, were not served again.
 
-**Cause.** Without the page a replica cannot say which edits it has had, so it can neither deliver nor ask for a state delta.
+**Cause.** Without the page a replica cannot say which edits it has had. A third copy, in `retired.json`, only made that rarer.
 
-**What was fixed.** Two bad blocks no longer do it. The table is also in `retired.json`, outside the store. That file may lag by a round, so it is believed only if the table then has its stored sum.
-`TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord` shows that. It costs a read of the table and a write of 22 bytes an origin in each round in which some have been swept.
+**Fix.** The member rebuilds the lost pages with the least that covers its records and what its logs have waited for. That is all that its clients need, so it answers as before.
+What it has forgotten is the versions that were removed, and a peer that has yet to hear of a removal would give those back. So the removals in its log become pending again, and it takes a state delta only from a sender that has all its other edits.
+Until one has come it sends no state delta and repairs no hole, and it asks for a full resync as soon as a whole peer is linked. A member that is alone needs none.
 
-**What is left.** Damage to all three. The records give a lower bound for each origin, but a resync from that bound brings back a version that an unsent delete here has removed. The trails have only recent origins.
-What is left to try is a call that fetches a peer's table before the replica opens, and keeps the entries that make up the stored sum. That would not help a cluster of one.
+An entry that is rebuilt may lie within a batch, and a peer took that for another branch. A meeting now leaves such entries out.
 
-**Test.** `TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord`, which is expected to fail.
+**Tests.** `TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord`, and the others in `lost_origins_test.go`. The first used to damage the records too, and to demand the whole clock all the same. No bytes on that disk named those origins, and the sum is a one-way hash.
+It now makes that demand where the records have it, and also reads them.
+
+**Cost.** A pass over the records, and one full resync, during which the member does not answer. A bad sector that is known by then is not read again. If every member loses its table at once, one needs `--accept-stale-data`.

@@ -100,6 +100,8 @@ type folder struct {
 	nodeState *nodestate.File
 	readOnly  bool             // as was found at the start, or on opening the replica again
 	hearsay   *replica.Hearsay // is set only in a shadow
+	// originsLost says that the retired origins must be rebuilt before the replica is opened.
+	originsLost bool
 }
 
 func (f *folder) path(names ...string) string {
@@ -181,6 +183,11 @@ func replicaFolders(withStore bool) []string {
 // quarantine durably decides to set damaged folders aside. A store whose log is
 // damaged is only an old disk. A store that cannot be opened at all must be refilled from a peer.
 func (f *folder) quarantine(damage error) error {
+	if errors.Is(damage, replica.ErrOriginsLost) { // for which nothing need be set aside
+		f.opts.Logger.Error("some retired origins are lost, so the node rebuilds them from its records, and will resync from a peer", "error", damage)
+		f.originsLost = true
+		return nil
+	}
 	f.opts.Logger.Error("stored data is damaged, so the node will sync from a peer and keep its own edits that it can still read", "error", damage)
 	if err := disk.MakeDir(f.opts.FS, f.path(replica.LogDir)); err != nil { // so that a log which is missing is named too
 		return err
@@ -243,7 +250,7 @@ func withPrefix(names []string, prefix string) []string {
 func (f *folder) quarantinedLogs() (replica.Quarantine, error) {
 	names, err := f.opts.FS.List(f.opts.Dir)
 	state := f.nodeState.Get()
-	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom, Own: state.LogsOwn}
+	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, Recovering: state.Stale != "", NewLogFrom: state.NewLogFrom, Own: state.LogsOwn}
 	for _, name := range withPrefix(names, quarantinedLogPrefix) {
 		q.Logs = append(q.Logs, f.path(name))
 	}

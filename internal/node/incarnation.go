@@ -98,7 +98,7 @@ func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
 
 // openReplica sets aside whatever it finds damaged.
 func (n *Node) openReplica(f *folder) (*replica.Replica, error) {
-	const attempts = 3 // the log may be found damaged, and then the store
+	const attempts = 4 // the log may be found damaged, then the retired origins, and then the store
 	for attempt := 1; ; attempt++ {
 		err := f.clear()
 		opts := n.replicaOptions(f)
@@ -108,13 +108,24 @@ func (n *Node) openReplica(f *folder) (*replica.Replica, error) {
 		if err != nil {
 			return nil, err
 		}
-		r, err := replica.Open(opts)
+		r, err := f.openRebuilt(opts)
 		if !errors.Is(err, disk.ErrDamaged) || attempt == attempts {
 			return r, err
 		} else if err := f.quarantine(err); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// openRebuilt is replica.Open, after rebuilding the retired origins if they have been found lost.
+func (f *folder) openRebuilt(opts replica.Options) (*replica.Replica, error) {
+	if f.originsLost {
+		if err := replica.RebuildOrigins(opts); err != nil {
+			return nil, err
+		}
+		f.originsLost = false
+	}
+	return replica.Open(opts)
 }
 
 func (n *Node) replicaOptions(f *folder) replica.Options {

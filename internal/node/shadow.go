@@ -98,7 +98,7 @@ func (s *shadow) begin() error {
 		state.Stale, state.Used, state.Refill, state.Clear = nodestate.Damaged, false, true, replicaFolders(true)
 	}
 	opts.FS = vfs.Overlay(opts.FS, opts.Memory)
-	s.folder = folder{opts: &opts, nodeState: nodestate.New(opts.FS, opts.Dir, state), hearsay: &s.hearsay}
+	s.folder = folder{opts: &opts, nodeState: nodestate.New(opts.FS, opts.Dir, state), hearsay: &s.hearsay, originsLost: n.folder.originsLost}
 	return s.orWithoutStore(s.open())
 }
 

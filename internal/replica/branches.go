@@ -183,8 +183,10 @@ func (b *Branches) Retired(o causal.Origin) causal.Head {
 	defer b.r.leave()
 	last := causal.Head{Dot: causal.Dot{Origin: o, Counter: b.r.origins.Last(o)}}
 	if last.Counter > 0 {
-		end, _ := b.r.store.Trails.Reaching(last.Dot)
-		last.Digest = end.Digest
+		end, found := b.r.store.Trails.Reaching(last.Dot)
+		if last.Digest = end.Digest; found && end.Dot != last.Dot || b.r.origins.Rebuilt() { // an entry that was rebuilt may lie within a batch, as another branch's does
+			return causal.Head{}
+		}
 	}
 	return last
 }

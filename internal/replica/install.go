@@ -158,6 +158,7 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
 	r.branches.take(r.store.Progress().Branches)
+	r.store.Retired().Completed()
 	r.membership.rosterEdits.Add(1)
 	r.mu.Lock()
 	r.clock.join(offer.Clock)

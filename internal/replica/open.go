@@ -107,6 +107,11 @@ func (rc *recovery) recover() error {
 	if err := rc.openLog(progress.Position, progress.Renamed); err != nil {
 		return err
 	}
+	if r.opts.rebuild {
+		if err := rc.rebuildOrigins(); err != nil {
+			return err
+		}
+	}
 	if err := rc.recoverIncoming(); err != nil {
 		return err
 	}
@@ -129,6 +134,8 @@ func (rc *recovery) recover() error {
 	if _, err := r.membership.CurrentRoster(r.ctx); err != nil || r.opts.ReadOnly { // before the flush, which then holds its copy
 		return err
 	}
+	r.origins.completeIfAlone()
+	r.origins.storedPartial = r.origins.Rebuilt()
 	if err := rc.discardInstalled(); err != nil { // first, since an install's position must be one that sessions can name
 		return err
 	}
@@ -334,6 +341,7 @@ func (r *Replica) keepHouse() {
 		r.trimmer.reclaim(&rest)
 		r.origins.tend()
 		r.strays.tend()
+		r.origins.tendPartial()
 		_ = r.store.Retired().KeepFile() // the next round tries again
 		r.membership.keepFile()
 	}

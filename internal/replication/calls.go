@@ -103,7 +103,8 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 	case wire.KindRange:
 		return rangePeers{g}.serve(conn, request)
 	case wire.KindTransfer, wire.KindResync:
-		if g.RosterUnknown() { // the asker may have been removed, or would take what is left of the roster for all of it
+		// The asker may have been removed, or would take what is left of the roster or of the retired origins for all there is.
+		if g.RosterUnknown() || g.Replica.Origins().Rebuilt() && !g.AcceptStale {
 			return wire.RefusedDamaged.Send(conn)
 		}
 		return g.sender.Serve(g.ctx, conn, string(request), kind == wire.KindResync, deltaHost{g}.asker)

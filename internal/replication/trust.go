@@ -114,6 +114,15 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	g.Greeting.Heard(p.ID)
 }
 
+// judgeOrigins asks for the full resync that completes a partial table of retired origins, once a peer could send it (R17).
+func (g *Gossip) judgeOrigins() {
+	for p := range g.core.Peers {
+		if p.Ready && !p.Quiet && g.Replica.Origins().Rebuilt() {
+			g.refuse(nil)
+		}
+	}
+}
+
 // judgeDisk ends a wait once the durable clock has caught up.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.NodeState.Get()

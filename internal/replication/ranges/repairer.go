@@ -43,6 +43,9 @@ var ErrRemoved = errors.New("it has been removed from the cluster")
 // ErrUncallable says that a peer has a link to this member, but that no new connection can be made either way.
 var ErrUncallable = errors.New("it cannot be called, and did not call back")
 
+// errResyncFirst says that a peer's copy could have versions that this member no longer knows it has had (R17).
+var errResyncFirst = errors.New("this member must first complete a full resync")
+
 // Peers is what a Repairer needs of the network.
 type Peers interface {
 	// Linked returns the members that have a live link to this one.
@@ -268,6 +271,9 @@ func (r *Repairer) repairAll(ctx context.Context, step func(*replica.Repair) err
 
 // repairPart repairs as much of a range as one round of answers covers, and returns that. A step fetches those and installs them.
 func (r *Repairer) repairPart(ctx context.Context, keys store.Range, remnants bool, step func(*replica.Repair) error) (done store.Range, err error) {
+	if r.Replica.Origins().Rebuilt() && len(r.others()) > 0 {
+		return done, errResyncFirst
+	}
 	signal.Sleep(ctx, time.Until(r.nextAsk)) // before it begins, since a state delta would overtake it
 	repair, err := r.damage.BeginRepair(ctx, keys, remnants)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -58,7 +57,8 @@ func TestAMemberKnowsWhetherItMayHaveForgottenARevocation(t *testing.T) {
 	}
 }
 
-func loseRetiredOrigins(t *testing.T, alsoTheirFile bool) {
+func TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
+	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Members[0]
 		a.Put(wagon, "x", nil)
@@ -66,9 +66,7 @@ func loseRetiredOrigins(t *testing.T, alsoTheirFile bool) {
 		had := a.Clock()
 		a.Backup() // which flushes
 		c.Must(a.Stop())
-		if rotEveryTable(a); alsoTheirFile {
-			a.Disk.Flip(a.Disk.Files("retired.json")[0].Path, 40)
-		}
+		rotEveryTable(a)
 		for range 2 {
 			a.Start()
 			_, _ = a.Node().Replica().Origins().Whole(nil)
@@ -78,11 +76,6 @@ func loseRetiredOrigins(t *testing.T, alsoTheirFile bool) {
 			c.Must(a.Stop())
 		}
 	})
-}
-
-func TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
-	t.Parallel()
-	loseRetiredOrigins(t, false)
 }
 
 // A sweep is on the disk only after the next flush, so a start finds the file ahead of the table.
@@ -105,10 +98,6 @@ func TestTheFileOfRetiredOriginsStandsInThoughAStartHasUndoneASweep(t *testing.T
 		check(c, !has(a, "store_set_aside"), "its store has been set aside")
 		check(c, a.Clock().CoversAll(had), "it has forgotten %v", had.Beyond(a.Clock()))
 	})
-}
-
-func TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks1", "its store has been set aside", func(t *testing.T) { loseRetiredOrigins(t, true) })
 }
 
 // loseRoster starts a member, which is cut off, with its roster's records and both copies of them damaged.

@@ -58,7 +58,7 @@ func (p page) with(entries causal.Clock) (longer page) {
 	return longer
 }
 
-// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise, but for a Rename.
+// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise, but for a Rename or a Rebuild.
 type Retired struct {
 	store *Store
 	// mu keeps pages and sum in step. A lookup does without it.
@@ -66,6 +66,8 @@ type Retired struct {
 	pages atomic.Pointer[[retiredPages]atomic.Pointer[page]] // nil while the table is empty
 	sum   causal.Sum
 	filed causal.Sum // of the file, as far as KeepFile knows
+	// partial is nil unless the table has been rebuilt.
+	partial atomic.Pointer[causal.Clock]
 	// Unlike the rest of the store, the table may be asked about while that closes.
 	closed  bool
 	readers sync.WaitGroup
@@ -111,7 +113,7 @@ func (t *Retired) page(number uint64) (page, error) {
 		if err != nil {
 			return nil, err
 		} else if len(read)%retiredEntryBytes != 0 {
-			return nil, damaged("retired origins", codec.ErrMalformed)
+			return nil, ErrRetiredLost
 		}
 		pages[number].CompareAndSwap(nil, (*page)(&read)) // unless a newer one has come meanwhile
 	}
@@ -180,10 +182,10 @@ func (t *Retired) remnants(more page) (left map[uint64]page, whole bool, _ error
 }
 
 // KeepFile brings the file up to the table, without waiting for room. The file may lag, so only the table's sum can vouch
-// for it. But a store that has lost a page must be set aside, and two bad blocks should not cost that. One goroutine may call it.
+// for it. But a lost page costs a full resync, and two bad blocks should not. One goroutine may call it.
 func (t *Retired) KeepFile() error {
 	sum, opts := t.currentSum(), &t.store.opts
-	if sum == t.filed {
+	if sum == t.filed || t.partial.Load() != nil { // which it must not pass for whole
 		return nil
 	}
 	all, err := t.All()
@@ -220,16 +222,9 @@ func (t *Retired) Last(o causal.Origin) (uint64, error) {
 
 // All returns the whole table. It keeps none of the pages that it reads.
 func (t *Retired) All() (causal.Clock, error) {
-	all, sound := causal.Clock{}, true
-	err := t.read(func(s *Store) error {
-		return s.mirrored.between(s.tree.Walk, []byte{tableRetired}, []byte{tableRetired + 1}, func(_, value []byte) bool {
-			sound = sound && len(value)%retiredEntryBytes == 0
-			page(value).addTo(all)
-			return true
-		})
-	})
-	if err == nil && !sound {
-		err = damaged("retired origins", codec.ErrMalformed)
+	all, lost, err := t.Left()
+	if err == nil && len(lost) > 0 {
+		err = ErrRetiredLost
 	}
 	return all, err
 }

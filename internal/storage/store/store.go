@@ -8,6 +8,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -119,7 +120,7 @@ func (s *Store) open() (err error) {
 	}
 	s.retired.store = s
 	s.retired.take(&retiredChange{sum: s.progress.retired})
-	if err = s.Idempotency.load(); err != nil {
+	if err = errors.Join(s.Idempotency.load(), s.retired.loadPartial()); err != nil {
 		s.tree.Close()
 	}
 	return err

@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// This file is for a replica that has lost every copy of some of its retired origins (R17). It goes on with the least
+// that covers its records and its log, which is all that its clients need. But it has forgotten the versions
+// that have been removed, and would take them again from a peer that has yet to hear of that.
+
+var (
+	// ErrOriginsLost is the failure of such a replica. Its owner closes it, calls RebuildOrigins, and opens it again.
+	ErrOriginsLost = store.ErrRetiredLost
+	// errSenderBehind refuses a state delta that could bring such versions back.
+	errSenderBehind = errors.New("this member has forgotten some retired origins, so the sender must first have the edits that its log lacks")
+)
+
+// RebuildOrigins makes the table of retired origins usable in the replica in opts.Dir, which must be closed.
+// That is one pass over the records and the logs. The table is then partial.
+func RebuildOrigins(opts Options) error {
+	if opts.rebuild = true; opts.ReadOnly {
+		return syscall.EROFS
+	}
+	r, err := Open(opts)
+	if err != nil {
+		return err
+	}
+	return r.Close()
+}
+
+// Rebuilt reports whether the table has been rebuilt, and no peer has completed it yet. That takes a full resync.
+func (o *Origins) Rebuilt() bool {
+	_, partial := o.r.store.Retired().Partial()
+	return partial
+}
+
+// vet passes an offer whose sender has carried out every removal that this replica may have forgotten.
+func (o *Origins) vet(offer Offer) error {
+	if floor, _ := o.r.store.Retired().Partial(); len(offer.cover().Lacking(floor)) > 0 {
+		return errSenderBehind
+	}
+	return nil
+}
+
+// tendPartial is part of each round of housekeeping. It saves a table that has been completed, so that a restart costs no second resync.
+func (o *Origins) tendPartial() {
+	if o.completeIfAlone(); o.storedPartial && !o.Rebuilt() {
+		ctx, cancel := context.WithTimeout(o.r.ctx, o.r.opts.Round) // housekeeping must go on while the disk is full
+		defer cancel()
+		o.storedPartial = o.r.store.Flush(ctx) != nil
+	}
+}
+
+// completeIfAlone goes by this: with no other member, nobody has what has been forgotten.
+func (o *Origins) completeIfAlone() {
+	if r := o.r; o.Rebuilt() && !r.membership.RosterLost() && len(r.Roster().Members()) == 1 {
+		r.store.Retired().Completed()
+	}
+}
+
+// A rebuilding gathers the dots that a replica must have delivered.
+type rebuilding struct {
+	r       *Replica
+	had     causal.Cover // its clock follows the log, and its retired origins are the entries
+	entries causal.Clock
+	lost    store.LostPages
+	// The log has, without a gap, each origin's edits after unlogged and up to logged.
+	unlogged, logged causal.Clock
+}
+
+// rebuildOrigins comes before anything looks in the table.
+func (rc *recovery) rebuildOrigins() error {
+	r := rc.r
+	entries, lost, err := r.store.Retired().Left()
+	if err != nil || len(lost) == 0 {
+		return blameStore(err)
+	}
+	store.StopRereading(r.store) // a block that this pass cannot read would come back with dots that are not covered
+	b := rebuilding{r, causal.Cover{Clock: r.history.Clock.Clone(), Copies: r.history.Copies, Retired: entries}, entries, lost, causal.Clock{}, causal.Clock{}}
+	if err := errors.Join(b.readLog(), b.readRecords(), b.readQuarantined()); err != nil {
+		return fmt.Errorf("rebuild the retired origins: %w", err)
+	}
+	r.store.Retired().Rebuild(entries, lost, b.floor())
+	return nil
+}
+
+// forgotten reports whether an origin may have been in a lost page.
+func (b *rebuilding) forgotten(o causal.Origin) bool { return b.had.Clock[o] == 0 && b.lost.Include(o) }
+
+// delivered notes a dot that came as itself.
+func (b *rebuilding) delivered(d causal.Dot) {
+	if d.Counter > 0 && b.forgotten(d.Origin) {
+		b.entries.Raise(d)
+	}
+}
+
+// covered notes a dot that came as itself or as a copy. It prefers the copy, since the edits before the original may never have come.
+func (b *rebuilding) covered(d causal.Dot) {
+	if b.had.Covers(d) {
+		return
+	}
+	carrier := d
+	for _, s := range b.had.Copies {
+		if n := d.Counter - s.Of.Counter + 1; s.Of.Origin == d.Origin && s.Of.Counter <= d.Counter && n <= carrier.Counter && b.forgotten(s.Origin) {
+			carrier = causal.Dot{Origin: s.Origin, Counter: n}
+		}
+	}
+	b.delivered(carrier)
+}
+
+// readLog visits the entries that the store has, and then those that it lacks.
+func (b *rebuilding) readLog() error {
+	r := b.r
+	for cursor := r.log.Oldest(); ; {
+		entries, err := cursor.Next()
+		if errors.Is(err, wal.ErrDropped) {
+			cursor = r.log.Oldest()
+			continue
+		} else if err != nil || len(entries) == 0 && cursor.Position() > r.log.Head() {
+			return err
+		} else if !r.lock.awaitRoom(r.ctx) {
+			return context.Cause(r.ctx)
+		}
+		writes := r.store.NewBatch()
+		for _, entry := range entries {
+			batch, malformed := causal.ParseBatch(entry.Batch)
+			if malformed != nil { // it is a hole
+				continue
+			} else if entry.Position > r.applied.Load() {
+				b.waitedFor(batch)
+			} else if !r.Watermark().Covers(batch.Last()) {
+				b.keepRemovals(writes, batch)
+			}
+			if o := batch.First.Origin; b.logged[o]+1 != batch.First.Counter {
+				b.unlogged[o] = batch.First.Counter - 1
+			}
+			b.logged[batch.First.Origin] = batch.Last().Counter
+		}
+		writes.Commit(0)
+	}
+}
+
+// keepRemovals makes pending again those of a batch whose versions may have been forgotten. They then meet those, wherever they come from (R4).
+func (b *rebuilding) keepRemovals(writes *store.Batch, batch causal.Batch) {
+	for i := range batch.Edits {
+		if e := &batch.Edits[i]; slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return b.forgotten(p.Dot.Origin) }) {
+			keepRemovals(writes, e)
+		}
+	}
+}
+
+// floor returns the edits whose removals have not been kept: those that are stable, or that the log lacks.
+func (b *rebuilding) floor() causal.Clock {
+	floor := b.had.Clock.Beyond(b.logged)
+	for _, d := range slices.Concat(b.unlogged.Entries(), b.r.Watermark().Entries()) {
+		floor.Raise(d)
+	}
+	return floor
+}
+
+// waitedFor notes all that had come before a batch which the store lacks (R2, R3).
+func (b *rebuilding) waitedFor(batch causal.Batch) {
+	b.delivered(causal.Dot{Origin: batch.First.Origin, Counter: batch.First.Counter - 1})
+	b.delivered(batch.Needs)
+	for _, e := range batch.Edits {
+		for _, p := range e.Replaces {
+			if !p.Unseen {
+				b.delivered(p.Dot)
+			}
+		}
+	}
+	b.had.Clock.Raise(batch.Last())
+}
+
+func (b *rebuilding) readRecords() error {
+	records := b.r.store.Remnants("")
+	for ; records.Valid(); records.Next() {
+		for c := records.Peek().Cursor(); c.Valid(); c.Next() {
+			b.covered(c.Head().Dot)
+		}
+	}
+	return records.Close()
+}
+
+// readQuarantined notes the edits that have been recovered already, or that would be done again.
+// A log whose edits are still to come back has none of a retired origin.
+func (b *rebuilding) readQuarantined() error {
+	q := b.r.opts.Quarantine
+	if q.Recovering && len(q.Logs) > 0 {
+		q.Logs = q.Logs[:len(q.Logs)-1]
+	}
+	for _, dir := range q.Logs {
+		_, err := wal.RecoverBatches(b.r.volume, dir, b.r.opts.Member, func(batch causal.Batch) error {
+			b.covered(batch.Last())
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
