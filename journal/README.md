@@ -359,6 +359,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks32: a failed read had sound log files noted as missing](bug-disks32-stand-ins-after-a-failed-read.md) | 2027-01-05 | Fixed |
 | [Disks33: a damaged neighbour's old answer counted in `Depot-Copies`](bug-disks33-copies-after-a-second-damage.md) | 2027-01-05 | Fixed |
 | [Disks19: Edits do not leave a read-only disk that holds a branch to be renamed](bug-disks19-read-only-and-forked.md) | 2027-01-05 | Fixed |
+| [Disks34: the schedules excused failed reads for good](bug-disks34-faltering-excused-for-good.md) | 2027-01-05 | Fixed |
 | [Stranded1: edits wait in a log that was set aside, on a disk that takes no writes](bug-stranded1-recovery-needs-room.md) | 2027-01-05 | Fixed |
 | [Stranded2: a rename that has no room holds back a member's edits](bug-stranded2-rename-needs-room.md) | 2027-01-05 | Fixed |
 | [Stranded3: a failed disk counts edits as unsent that have left](bug-stranded3-unsent-on-a-failed-disk.md) | 2027-01-05 | Fixed |

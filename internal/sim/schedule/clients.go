@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -23,12 +24,13 @@ type visit struct {
 	client pinned // zero unless the call is the pinned client's
 	pins   bool
 	before causal.Clock
+	began  time.Time
 }
 
 func (d *depot) visit(pins bool) visit {
 	d.play.mu.Lock()
 	defer d.play.mu.Unlock()
-	v := visit{depot: d, node: d.Node(), pins: pins, before: d.Clock()}
+	v := visit{depot: d, node: d.Node(), pins: pins, before: d.Clock(), began: time.Now()}
 	if pins {
 		v.client = d.pinned
 	}
@@ -165,7 +167,7 @@ func (p *play) answered(v visit, err error) bool {
 		p.reached[Damaged]++
 	case is(replica.ErrDiskFull):
 		p.reached[DiskFull]++
-	case is(replica.ErrDiskFailed) && (v.mayFail || v.planted(err)), is(node.ErrRemoved) && v.dismissed:
+	case is(replica.ErrDiskFailed) && v.mayHaveFailed(err, v.began), is(node.ErrRemoved) && v.dismissed:
 	case is(replica.ErrOverloaded, replica.ErrTooManySiblings, replica.ErrOutcomeUnknown):
 	case is(causal.ErrTooFarAhead): // which [play.write] has judged
 		p.reached[TooFarAhead]++
@@ -179,6 +181,7 @@ func (p *play) answered(v visit, err error) bool {
 // shown notes that a client has seen some edits here. The member must not go
 // back on them, nor answer a pinned client from before what it has seen.
 func (p *play) shown(v visit, edits causal.Clock, session replica.Session) {
+	defer v.Disk.Look()()
 	v.kept.Join(edits)
 	if lacks := delivered(v.node.Replica()).Lacking(v.client.seen); len(lacks) > 0 && !v.clockIsGone() {
 		p.fail("%s answered a pinned client who had seen %v, which it lacks", v, lacks.Dots())

@@ -15,6 +15,9 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 )
 
+// reopenRounds is the wait for the next round, and the time that an opening takes.
+const reopenRounds = 2
+
 // A depot is a member, and what its clients are entitled to expect of it.
 type depot struct {
 	*sim.Member
@@ -22,7 +25,6 @@ type depot struct {
 
 	downUntil    time.Time
 	mayFail      bool // an error has been planted in its disk
-	faltered     bool // its reads have failed for a while, or it has run out of descriptors
 	rots         int  // how often its disk has broken its word, or is about to
 	doubtful     bool // that may have reached the file that says whether its disk is trusted
 	dismissed    bool
@@ -30,6 +32,9 @@ type depot struct {
 	startedBlank bool // it may ever have been syncing for that reason
 	saved        map[time.Duration]saved
 	spoiltTables atomic.Int32 // how many of its rots have struck a table
+
+	// faltersUntil is when its reads stop failing and it has descriptors again, or nil if neither has ever been amiss.
+	faltersUntil atomic.Pointer[time.Time]
 
 	disks    int             // how many times its disk has been replaced
 	origins  []causal.Origin // of its runs on this disk
@@ -92,18 +97,33 @@ func (d *depot) tend() bool {
 
 // mustStart allows only a planted error, or a plain refusal on a disk that is full.
 func (d *depot) mustStart(full bool) {
-	if err := d.start(); err != nil && !d.planted(err) && !(full && disk.NoSpace(err)) {
+	began := time.Now()
+	if err := d.start(); err != nil && !d.planted(err, began) && !(full && disk.NoSpace(err)) {
 		d.play.fail("%v", err)
 	}
 }
 
-func (d *depot) planted(err error) bool {
-	return d.mayFail && (errors.Is(err, syscall.EIO) || disk.ReadOnly(err)) || d.faltered && (errors.Is(err, disk.ErrReadsFail) || errors.Is(err, syscall.EMFILE))
+// planted reports whether a fault explains the error of something that began at a given time.
+func (d *depot) planted(err error, began time.Time) bool {
+	if d.blamesFaltering(err) {
+		return !began.After(*d.faltersUntil.Load())
+	}
+	return d.mayFail && (errors.Is(err, syscall.EIO) || disk.ReadOnly(err))
+}
+
+// blamesFaltering reports whether an error is of the kind that only such a fault excuses, if there has been one.
+func (d *depot) blamesFaltering(err error) bool {
+	return d.faltersUntil.Load() != nil && (errors.Is(err, disk.ErrReadsFail) || errors.Is(err, syscall.EMFILE))
+}
+
+// mayHaveFailed reports whether a fault explains a failed disk at a given time. A replica that a read has stopped is opened again in the next round.
+func (d *depot) mayHaveFailed(err error, at time.Time) bool {
+	return d.planted(err, at.Add(-reopenRounds*d.play.Config.Round)) || d.mayFail && !d.blamesFaltering(err)
 }
 
 // closedByReads reports whether a replica has stopped until its disk reads again. It then cannot say which origins it has retired.
 func (d *depot) closedByReads(r *replica.Replica) bool {
-	return d.faltered && errors.Is(r.Failure(), disk.ErrReadsFail)
+	return errors.Is(r.Failure(), disk.ErrReadsFail) && d.blamesFaltering(r.Failure())
 }
 
 func (d *depot) stop(lasting time.Duration) {
@@ -129,7 +149,7 @@ func (d *depot) checkFailure() {
 	if _, forked := errors.AsType[replica.Forked](err); forked && d.play.reverts != nil {
 		return
 	}
-	if err != nil && (!d.mayFail && !d.planted(err) || errors.Is(err, disk.ErrDamaged)) {
+	if err != nil && (!d.mayHaveFailed(err, time.Now()) || errors.Is(err, disk.ErrDamaged)) {
 		d.play.fail("%s has failed for no reason: %v", d, err)
 	}
 }

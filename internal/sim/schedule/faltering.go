@@ -25,7 +25,7 @@ func (p *planner) failReads(at time.Duration, w who) {
 	percent := oneOf(p.Rand, 100, 100, 70, 30)
 	p.add(at, func(s *play) {
 		d := s.depots[w]
-		s.raise(&d.faltered)
+		d.falter(lasting)
 		time.AfterFunc(lasting, d.Disk.FailReads(func(string, int64) bool { return rand.IntN(100) < percent }))
 	}, "fail %d%% of the reads of %s for %v", percent, w, lasting)
 }
@@ -34,7 +34,7 @@ func (p *planner) useUpDescriptors(at time.Duration, w who) {
 	lasting := p.lasting()
 	p.add(at, func(s *play) {
 		d := s.depots[w]
-		s.raise(&d.faltered)
+		d.falter(lasting)
 		time.AfterFunc(lasting, d.Disk.UseUpDescriptors())
 	}, "leave %s without descriptors for %v", w, lasting)
 }
@@ -47,4 +47,11 @@ func (p *planner) turnReadOnly(at time.Duration, w who) {
 		d.Disk.SetReadOnly(true)
 		time.AfterFunc(lasting, func() { d.Disk.SetReadOnly(false) })
 	}, "make the disk of %s read-only for %v", w, lasting)
+}
+
+// falter excuses failed reads for a while.
+func (d *depot) falter(lasting time.Duration) {
+	if until, known := time.Now().Add(lasting), d.faltersUntil.Load(); known == nil || until.After(*known) {
+		d.faltersUntil.Store(&until)
+	}
 }

@@ -48,6 +48,7 @@ func (p *play) dismiss(d *depot, force bool) {
 		removed, _ := n.RemoveMember(ctx, d.Name, force)
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		defer p.Members[0].Disk.Look()()
 		switch stranded := delivered(n.Replica()).Lacking(d.acked); {
 		case !removed:
 		case force:

@@ -108,7 +108,7 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	v.writing, v.awaited = false, nil
 	p.noteOutcome(v, w, batch, err)
 	// Nothing else would notice that, since first attempts are taken all the same.
-	if v.disks == 0 && v.rots == 0 && !v.faltered && !v.mayFail && v.node.Replica().RetriesInDoubt() {
+	if v.disks == 0 && v.rots == 0 && !v.mayFail && v.node.Replica().RetriesInDoubt() {
 		p.fail("%s has its retries in doubt, though its disk has lost nothing", v)
 	}
 	if errors.Is(err, causal.ErrTooFarAhead) && !slices.ContainsFunc(w.Ops, func(op replica.Op) bool { return isAhead(op.Context, v.before) }) {
