@@ -88,17 +88,25 @@ func (d *Damage) sweepNotes(apply bool) error {
 		return err
 	}
 	defer d.surveying.Unlock()
-	return store.NotesIn(r.store).Sweep(func(batch []byte) (done bool, err error) {
-		if !apply {
-			b, _ := causal.ParseBatch(batch)
-			holes := r.store.Holes()
-			return !slices.ContainsFunc(b.Edits, func(e causal.Edit) bool { return holes.Hold(e.Key) }), nil
+	notes := store.NotesIn(r.store)
+	return errors.Join(notes.DropLists(d.commit), notes.EachAside(func(first causal.Dot, batch []byte) error {
+		b, _ := causal.ParseBatch(batch)
+		if holes := r.store.Holes(); !apply && slices.ContainsFunc(b.Edits, func(e causal.Edit) bool { return holes.Hold(e.Key) }) {
+			return nil
 		} else if err := r.lock.Lock(r.ctx); err != nil {
-			return false, err
+			return err
 		}
 		defer r.lock.Unlock()
-		return true, reapply(r, []wal.Entry{{Batch: batch}}, false)
-	}, d.commit)
+		if apply {
+			if err := reapply(r, []wal.Entry{{Batch: batch}}, false); err != nil {
+				return err
+			}
+		}
+		writes := r.store.NewBatch()
+		writes.SetAside(first, nil)
+		writes.Commit(0)
+		return nil
+	}))
 }
 
 // needsLog reports whether the log may have writes that the store has lost, and has not been given again.

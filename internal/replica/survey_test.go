@@ -209,6 +209,40 @@ func TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf(t *testing.T) {
 	}
 }
 
+// The largest of values is among the edits.
+func TestTheNotesOnAHoleGoWithIt(t *testing.T) {
+	d := newDepot(t, 1, restful)
+	d.surround("spoilt")
+	d.rot("spoilt")
+	batch := causal.Batch{First: causal.Dot{Origin: DrawOrigin(2), Counter: 1}, Edits: []causal.Edit{{Key: wagon, Value: make([]byte, 2<<20)}}}.Append(nil)
+	survey, notes := &store.Survey{ID: 1}, store.NotesIn(d.store)
+	must(t, d.Damage().commit(func(b *store.Batch) {
+		b.SetAside(causal.Dot{Origin: 1, Counter: 1}, batch)
+		for i := range 1200 {
+			b.NoteWhole(survey.ID, fmt.Sprint(i))
+		}
+	}))
+	aside := func() (bytes int) {
+		must(t, notes.EachAside(func(_ causal.Dot, batch []byte) error { bytes += len(batch); return nil }))
+		return bytes
+	}
+	must(t, errors.Join(d.store.Flush(d.ctx), d.Damage().sweepNotes(false)))
+	if listed, _, err := notes.Whole(survey, store.Range{}, 1); len(listed) > 0 || err != nil || aside() != len(batch) {
+		t.Fatalf("it lists %q for no hole, or has %d of the %d bytes that one needs: %v", listed, aside(), len(batch), err)
+	}
+	must(t, d.repairBackdated(d.twin()))
+	if must(t, d.Damage().sweepNotes(false)); aside() > 0 {
+		t.Error("it keeps edits for a hole that has ended")
+	}
+}
+
+// twin returns a sound depot that has had all of this one's log.
+func (d *depot) twin() *depot {
+	twin := newDepot(d.t, d.opts.Member+1)
+	twin.replay(d)
+	return twin
+}
+
 // The removal is in a sound table above the damage.
 func TestAnAcceptedLossUndoesNoRemovalThatIsInAWideChange(t *testing.T) {
 	knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)

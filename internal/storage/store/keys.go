@@ -14,7 +14,6 @@ const (
 	tableQueue     = 't' // dot -> key of a tombstone, to trim once it is stable
 	tableConflicts = 'u' // key of a record that has a conflict -> 1
 	tableTrails    = 'v' // era, last dot -> causal.Trail
-	tableWhole     = 'w' // survey, key of a record that its hole has not harmed -> 1
 	tableAside     = 'x' // first dot -> a batch of the log's that a hole may need
 )
 
@@ -33,6 +32,7 @@ const (
 	tablePending      = 'p' // key, dot, hash -> pending removal
 	tableRetired      = 'q' // page number -> retired origins and their last counters
 	tableIncarnations = 's' // origin -> the position at which that incarnation ended
+	tableWhole        = 'w' // survey, key of a record that its hole has not harmed -> 1
 )
 
 // format is the version of the layout above, and of the log that goes with the store.

@@ -173,7 +173,7 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 			entries = append(entries, sstable.Entry{Key: []byte{side, tableRosterLost}, Value: codec.AppendUint(nil, uint64(1)), Whole: true})
 		}
 	}
-	if lostTwice(tablePending) || lostTwice(tablePendingDots) {
+	if lostTwice(tablePending) || lostTwice(tablePendingDots) || lostTwice(tableWhole) && len(Holes(known).lists()) > 0 { // which tell of removals too
 		s.tree.AddHole(Hole{}.inTree(), errors.New("both copies of some pending removals may be lost"))
 	}
 	_, err = s.tree.Mend(from, to, entries, known)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -130,7 +131,17 @@ func (q *Inquiry) each(over *lsm.Hole, visit func(key string, w *lsm.Walk) error
 	return errors.Join(err, w.Close())
 }
 
-// HoleNotes are what a store keeps for the sake of its holes, and that has no bound. They are read without their own holes, which are among those of the trimming queue.
+// lists returns the IDs of the holes' lists of whole records.
+func (holes Holes) lists() (ids []uint64) {
+	for _, h := range holes.Records() {
+		if h.Survey != nil && h.Survey.ID != 0 {
+			ids = append(ids, h.Survey.ID)
+		}
+	}
+	return ids
+}
+
+// HoleNotes are what a store keeps for the sake of its holes, and that has no bound: the surveys' lists, and edits that have been set aside.
 type HoleNotes struct{ store *Store }
 
 // NotesIn returns a store's notes on its holes.
@@ -139,69 +150,68 @@ func NotesIn(s *Store) HoleNotes { return HoleNotes{s} }
 func wholeKey(survey uint64, key string) []byte { return append(numberKey(tableWhole, survey), key...) }
 
 // NoteWhole adds a key to a survey's list.
-func (b *Batch) NoteWhole(survey uint64, key string) { b.setOnce(wholeKey(survey, key), []byte{1}) }
+func (b *Batch) NoteWhole(survey uint64, key string) { b.set(wholeKey(survey, key), []byte{1}) }
 
 // IsWhole reports whether a survey is known to have listed a key.
 func (n HoleNotes) IsWhole(s *Survey, key string) bool {
 	if s.ID == 0 {
 		return false
 	}
-	value, _ := n.store.tree.Get(wholeKey(s.ID, key))
+	value, _ := n.store.mirrored.get(wholeKey(s.ID, key))
 	return value != nil
 }
 
 // Whole returns about bytesMax of the keys in a range that a survey has listed, and the next one if there are more.
 func (n HoleNotes) Whole(s *Survey, keys Range, bytesMax int) (whole []string, next string, err error) {
-	it, prefix := lenientWalk(n.store.tree), wholeKey(s.ID, "")
-	for it.Seek(wholeKey(s.ID, keys.From), wholeKey(s.ID+1, "")); it.Valid() && next == ""; it.Next() {
-		if key := string(it.Key()[len(prefix):]); !keys.Holds(key) {
-			break
+	prefix := wholeKey(s.ID, "")
+	err = n.store.mirrored.between(n.store.tree.Walk, wholeKey(s.ID, keys.From), wholeKey(s.ID+1, ""), func(entry, _ []byte) bool {
+		key := string(entry[len(prefix):])
+		if !keys.Holds(key) {
+			return false
 		} else if bytesMax <= 0 {
 			next = key
-		} else {
-			whole, bytesMax = append(whole, key), bytesMax-len(key)
+			return false
 		}
-	}
-	return whole, next, it.Close()
+		whole, bytesMax = append(whole, key), bytesMax-len(key)
+		return true
+	})
+	return whole, next, err
 }
 
-// SetAside keeps an encoded batch of the log's, whose first dot is given.
+// DropLists drops the lists of the holes that have ended. No survey may be running. commit fills a batch, and commits it.
+func (n HoleNotes) DropLists(commit func(func(*Batch)) error) error {
+	const dropsMax = 512
+	open := n.store.Holes().lists()
+	for from := []byte{tableWhole}; ; {
+		var spent [][]byte
+		err := n.store.mirrored.between(n.store.tree.Walk, from, []byte{tableWhole + 1}, func(entry, _ []byte) bool {
+			if !slices.Contains(open, codec.NewReader(entry[1:]).Fixed()) {
+				spent = append(spent, slices.Clone(entry))
+			}
+			return len(spent) < dropsMax
+		})
+		if err != nil || len(spent) == 0 {
+			return err
+		}
+		from = spent[len(spent)-1]
+		if err := commit(func(b *Batch) {
+			for _, entry := range spent {
+				b.delete(entry)
+			}
+		}); err != nil {
+			return err
+		}
+	}
+}
+
+// SetAside keeps an encoded batch of the log's, whose first dot is given. An empty one undoes that.
 func (b *Batch) SetAside(first causal.Dot, batch []byte) { b.setOnce(dotKey(tableAside, first), batch) }
 
-// Sweep visits each batch that has been set aside, whose bytes last until visit returns. It drops those that visit has done with, and the lists of the holes that have ended.
-// No survey may be running. commit fills a batch, and commits it.
-func (n HoleNotes) Sweep(visit func(batch []byte) (done bool, err error), commit func(func(*Batch)) error) (err error) {
-	const dropsMax = 512
-	open := map[uint64]bool{}
-	for _, h := range n.store.Holes().Records() {
-		if h.Survey != nil {
-			open[h.Survey.ID] = true
-		}
-	}
-	var spent [][]byte
-	flush := func() error {
-		return commit(func(b *Batch) {
-			for _, key := range spent {
-				b.setOnce(key, nil)
-			}
-			spent = nil
-		})
-	}
+// EachAside visits the batches that have been set aside, whose bytes last until visit returns. Like the trimming queue, they are read without their holes.
+func (n HoleNotes) EachAside(visit func(first causal.Dot, batch []byte) error) (err error) {
 	it := lenientWalk(n.store.tree)
-	for it.Seek([]byte{tableWhole}, []byte{tableAside + 1}); it.Valid() && err == nil; it.Next() {
-		done := !open[codec.NewReader(it.Key()[1:]).Fixed()]
-		if it.Key()[0] == tableAside {
-			done, err = visit(it.Value())
-		}
-		if done && err == nil {
-			spent = append(spent, append([]byte(nil), it.Key()...))
-		}
-		if len(spent) == dropsMax {
-			err = flush()
-		}
-	}
-	if err == nil && len(spent) > 0 {
-		err = flush()
+	for it.Seek([]byte{tableAside}, []byte{tableAside + 1}); it.Valid() && err == nil; it.Next() {
+		err = visit(parseDotKey(it.Key()), it.Value())
 	}
 	return errors.Join(err, it.Close())
 }
