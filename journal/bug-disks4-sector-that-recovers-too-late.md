@@ -13,7 +13,7 @@ or the log had been replayed into it, which a member does after 60 rounds in whi
 | --- | --- | --- |
 | a start that could not read the table's end | the table keeps its place, in the manifest too, and is opened again each round | `TestATableWhoseEndCouldNotBeReadAtAStartComesBack`, `TestTablesThatCanBeOpenedAgainTakeTheirOldPlaces` |
 | a replay of the log | in format 2 the edits are set aside in the store, and applied only if the loss is accepted. Applied at once, they could put back a version whose removal is in that block | `TestASectorThatRecoversLateEndsItsHole`, `TestAnAcceptedLossKeepsTheEditsThatTheLogHadOfAnUnreadableSector` |
-| a compaction | only the tables above it are merged, however much is written, and nothing is compacted at rest | `TestASectorThatRecoversEndsItsHoleHoweverMuchHasBeenWrittenMeanwhile` |
+| a compaction | only the tables above it are merged, however much is written, and nothing is compacted at rest | `TestABlockKeepsItsPlaceInBoundedSpaceHoweverMuchIsWrittenOverIt`, `TestASectorThatRecoversEndsItsHoleThoughItsMemberHasComeToRest` |
 | a state delta with the hole in it | the copies are [pieced together](bug-holes4-late-good-copy.md) | `TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere` |
 
 **What it costs.** While a block is awaited, its partition gives back no space from the tables under it. The exception is a table there whose own end is damaged: that must be rewritten before a restart loses all of it, and the block then goes.

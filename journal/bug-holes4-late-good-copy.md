@@ -10,7 +10,7 @@ If the hub can backdate its repair, all ends by itself. If its disk has been rep
 **The fix.** Each member knows in full the edits from before its hole, and those beyond its survey: it has their versions, and has kept their removals. A member that finds no good copy asks its neighbours for their remnants and holes, and adds its own.
 If, origin by origin, each edit is known in full to one of them, it joins them as an acceptance does, and no loss is declared. A state delta that is installed on any hole leaves its own edits unknown there, since it removes only what is held.
 
-`TestAGoodCopyThatComesBackLateEndsAHoleThatHasSpread` and `TestAGoodCopyThatComesBackLateEndsTheHoleOfAHubThatHasCompacted` show it. `TestCopiesThatArePiecedTogetherAreGoodAndNoSurveyCostsAVersion` checks such repairs against a model.
+`TestAGoodCopyThatComesBackLateEndsAHoleThatHasSpread` and `TestAGoodCopyIsPiecedTogetherWithTheEditsOfADamagedHubThatHasCompacted` show it. `TestCopiesThatArePiecedTogetherAreGoodAndNoSurveyCostsAVersion` checks such repairs against a model.
 
 **What it costs.** It needs format 2. The late member still refuses the keys for some rounds. While there is no good copy, each member fetches one part of each damaged range from each neighbour every 16 rounds.
 

@@ -58,6 +58,18 @@ func TestCopiesAreNotPiecedTogetherUnlessSomeMemberHasEachEdit(t *testing.T) {
 	taker.want(wagon, "old")
 }
 
+// The hub's later edits have reached the holder only with the hole, and the hub can backdate nothing.
+func TestAGoodCopyIsPiecedTogetherWithTheEditsOfADamagedHubThatHasCompacted(t *testing.T) {
+	holder, hub, _ := spreadAHole(t)
+	must(t, hub.Damage().survey())
+	hub.put("y", "made since", nil)
+	hub.compact()
+	if holder.transferWithHoles(hub); !hub.piece(hub.Damage().Ranges()[0], holder) {
+		t.Fatal("the holder's copy is of no use")
+	}
+	hub.want(wagon, "old")
+}
+
 // The taker has all of a recovered edit, which came after its hole. That might have been a second coming of one that the hole has lost.
 func TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole(t *testing.T) {
 	bugtest.ExpectFailure(t, "Holes4", "the holder's copy is of no use", func(t *testing.T) {

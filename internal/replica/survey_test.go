@@ -245,20 +245,23 @@ func (d *depot) twin() *depot {
 
 // The removal is in a sound table above the damage.
 func TestAnAcceptedLossUndoesNoRemovalThatIsInAWideChange(t *testing.T) {
-	knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
-	writer.overwrite("old")
-	knowing.transfer(writer)
-	writer.surround("spoilt")
-	knowing.transfer(writer)
-	stale.transfer(writer)
-	writer.overwrite("between")
-	writer.put(wagon, wideValue(), writer.get(wagon).Context)
-	knowing.transfer(writer)
-	knowing.rot("spoilt")
-	stale.transferWithHoles(knowing)
-	knowing.acceptLossWith(stale)
-	if len(knowing.get(wagon).Siblings) != 1 {
-		t.Error("the replaced value is back")
+	for _, value := range []string{"under the damage", "in the damaged table"} {
+		knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+		if writer.overwrite("old"); value == "under the damage" {
+			knowing.transfer(writer)
+		}
+		writer.surround("spoilt")
+		knowing.transfer(writer)
+		stale.transfer(writer)
+		writer.overwrite("between")
+		writer.put(wagon, wideValue(), writer.get(wagon).Context)
+		knowing.transfer(writer)
+		knowing.rot("spoilt")
+		stale.transferWithHoles(knowing)
+		knowing.acceptLossWith(stale)
+		if len(knowing.get(wagon).Siblings) != 1 {
+			t.Errorf("the replaced value, which was %s, is back", value)
+		}
 	}
 }
 
@@ -349,6 +352,21 @@ func TestApplyingTheLogAgainBringsBackNoVersionThatCameAfterItsRemoval(t *testin
 		d.acceptLossWith()
 		d.want(wagon, "new")
 	}
+}
+
+// Here the line is so long, and has so many of the other depot's versions, that none names the first of those as an ancestor.
+func TestApplyingTheLogAgainBringsBackNoVersionThatOnlyItsRemovalNames(t *testing.T) {
+	d, other := newDepot(t, 1, restful), newDepot(t, 2)
+	d.surround("spoilt")
+	for range 2 {
+		d.overwrite("between")
+		d.put(wagon, "over both", append(d.get(wagon).Context, other.put(wagon, "removed before it came", nil)...))
+	}
+	d.overwrite("new")
+	d.replay(other)
+	d.rot("spoilt")
+	d.acceptLossWith()
+	d.want(wagon, "new")
 }
 
 // The removal's version is not among what the hub has left, so only the pending removal tells of it.

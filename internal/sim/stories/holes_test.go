@@ -154,6 +154,15 @@ func TestABackupFromBeforeAnAcceptedLossSendsItsEditsAndNoHole(t *testing.T) {
 // by a state delta, from a backup of it, and the other from its log.
 func TestMembersAgreeOnAnOldDisksWriteToAValueThatALossBroughtBack(t *testing.T) {
 	t.Parallel()
+	sendAnOldDisksWriteBothWays(t, false)
+}
+
+func TestMembersAgreeOnTheWriteOfAnOldDiskThatHasHeardOfALoss(t *testing.T) {
+	t.Parallel()
+	sendAnOldDisksWriteBothWays(t, true)
+}
+
+func sendAnOldDisksWriteBothWays(t *testing.T, heard bool) {
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
 		old, replayed, transferred := abc(c)
 		replayed.Put(wagon, "old", nil)
@@ -180,7 +189,16 @@ func TestMembersAgreeOnAnOldDisksWriteToAValueThatALossBroughtBack(t *testing.T)
 
 		c.Partition(replayed)
 		old.Restore(backup)
-		old.Start()
+		if heard {
+			transferred.Disk.SetCapacity(transferred.Disk.Used()) // so that it takes nothing in
+			c.Rounds(2)
+		}
+		if old.Start(); heard {
+			c.Await("it to hear of the loss", sim.ConvergeRounds, func() bool { return !sound(old) })
+			c.Rounds(2)
+			check(c, !slices.Contains(transferred.Values(wagon), "unsent"), "the story needs the write to leave later")
+			transferred.Disk.Mend()
+		}
 		c.Await("the write to come by a state delta", sim.ConvergeRounds, func() bool { return slices.Contains(transferred.Values(wagon), "unsent") })
 		old.RollBack(image)
 		c.Partition(transferred)
@@ -363,32 +381,5 @@ func TestAGoodCopyThatComesBackLateEndsAHoleThatHasSpread(t *testing.T) {
 		c.Rounds(3 * sim.ConvergeRounds)
 		check(c, sound(east), "%s, which had a good copy, refuses %q", east, east.Node().Damaged())
 		wantRepaired(c, 2250+stocked)
-	})
-}
-
-// The hub has also made edits that reach west only with the hole, and has since folded its tables, so that it can backdate nothing.
-func TestAGoodCopyThatComesBackLateEndsTheHoleOfAHubThatHasCompacted(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
-		hub, east, west := abc(c)
-		west.Put(wagon, "x", nil)
-		settle(c)
-		c.Partition(west)
-		fill(east, 0, 1000)
-		c.Converge(hub, east)
-		c.Partition(east)
-		hub.Backup() // which flushes
-		flipText(c, hub, hub.Get(key(500)).Siblings[0].Value[:32])
-		scrub(c, hub)
-		for i := range 8 {
-			fill(hub, 1000+i*stocked, stocked)
-			c.Rounds(2)
-		}
-		c.Net.Mend(hub, west)
-		c.Await("the edits to go on with the hole", 3*sim.ConvergeRounds, func() bool { return c.Level(hub, west) })
-		check(c, !sound(west), "it has not taken the hole")
-		c.Heal()
-		c.Await("the damage to be repaired", 3*sim.ConvergeRounds, func() bool { return c.Level() && every(c.Members, sound)() })
-		wantRepaired(c, 1000+8*stocked+1)
 	})
 }

@@ -184,27 +184,20 @@ func failSectors(c *sim.Cluster, m *sim.Member) (end func()) {
 	return end
 }
 
-func TestASectorThatRecoversEndsItsHoleHoweverMuchHasBeenWrittenMeanwhile(t *testing.T) {
+// Enough has been written for a compaction at rest.
+func TestASectorThatRecoversEndsItsHoleThoughItsMemberHasComeToRest(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		fill(a, 0, 1000)
-		settle(c)
-		c.Rounds(10)
+		stock(c)
+		fill(a, stocked, stocked)
+		c.Await("them to be stable", 3, func() bool { return a.Watermark().CoversAll(a.Clock()) })
 		end := failSectors(c, a)
-		const busy, valueBytes = 100, 2 << 10
-		for round := range 60 {
-			for i := range busy {
-				busyKey := fmt.Sprint(key(i), "+")
-				a.Put(busyKey, string(bytes.Repeat(noise(), valueBytes/len(noise())+1)), a.Get(busyKey).Context)
-			}
-			check(c, a.Disk.Used() < 6<<20, "after %d rounds it takes %d bytes", round, a.Disk.Used())
-			c.Rounds(1)
-		}
-		c.Rounds(10) // at rest
+		c.Must(a.Node().Replica().Damage().ReplayLog()) // which surveys the hole
+		c.Rounds(10)
 		end()
 		c.Await("the holes to end", 3, func() bool { return sound(a) })
-		check(c, len(a.Items()) == 1000+busy, "%d records are left", len(a.Items()))
+		check(c, len(a.Items()) == 2*stocked, "%d records are left", len(a.Items()))
 	})
 }
 

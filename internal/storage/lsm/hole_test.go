@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -318,6 +320,42 @@ func TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace(t *tes
 			}
 		})
 	}
+}
+
+func TestABlockKeepsItsPlaceInBoundedSpaceHoweverMuchIsWrittenOverIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		opts := options(files)
+		opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
+		s := newSubject(t, opts, 1)
+		rewrite := func() {
+			for n := range 900 {
+				s.want[string(key(n))] = fmt.Sprintf("%x%x;", s.random.Uint64(), s.random.Uint64())
+				s.Apply([]sstable.Entry{{Key: key(n), Value: []byte(s.want[string(key(n))]), Whole: true}})
+			}
+			s.flush()
+			time.Sleep(time.Minute) // for any compaction
+		}
+		rewrite()
+		must(t, s.Compact(t.Context()))
+		first := s.tables()[0]
+		files.Before(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == first {
+				return syscall.EIO
+			}
+			return nil
+		})
+		s.scrub()
+		for range 40 {
+			if rewrite(); len(s.tables()) > 20 {
+				t.Fatalf("it has %d tables", len(s.tables()))
+			}
+		}
+		files.Before(nil)
+		if ended, err := s.Reread(t.Context()); err != nil || !ended || s.wantRightOrRefused() > 0 {
+			t.Fatalf("Reread gave %v (%v), and left %v", ended, err, s.Holes())
+		}
+	})
 }
 
 func TestAHoleThatAwaitsABlockCanBeMendedThoughItsTableIsThenLost(t *testing.T) {

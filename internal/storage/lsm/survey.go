@@ -21,16 +21,22 @@ func (w *Walk) Unfolded(over *Hole) {
 }
 
 // tablesOver returns those of p's that came after the damaged one. Some may have its sequence number.
-func (p *partition) tablesOver(h Hole, lost map[uint64][]int64) []virtualTable {
+func (p *partition) tablesOver(h Hole, lost map[uint64][]int64) (over []virtualTable) {
 	if h.Layer == 0 {
 		return nil
 	}
-	for i, table := range slices.Backward(p.tables) {
-		if _, worn := lost[table.file.id]; worn && table.file.seqNum == h.Layer-1 {
-			return p.tables[i+1:]
+	last := len(p.tables) // that may be the damaged one
+	for i, table := range p.tables {
+		if _, worn := lost[table.file.id]; worn && table.file.seqNum == h.Layer-1 && table.overlaps(h.span()) {
+			last = i
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(p.tables), func(table virtualTable) bool { return table.file.under() < h.Layer-1 })
+	for i, table := range p.tables { // those of two partitions that have been joined are not in one order
+		if i > last || table.file.under() >= h.Layer-1 {
+			over = append(over, table)
+		}
+	}
+	return over
 }
 
 // awaitsSurvey reports whether p's tables must stay apart until the owner has looked at them. They never do for so long that writes stall.
