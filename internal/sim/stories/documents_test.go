@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -159,6 +160,27 @@ func TestAPatchsContextKeepsWhatItsReplicaNeverHad(t *testing.T) {
 			wantEverywhere(c, wagon, `{"pads":"new","status":"new"}`)
 		})
 	}
+}
+
+// The tablet's own patches would crowd the old value out of its line.
+func TestAPatchsContextKeepsWhatItsReplicaNeverHadHoweverOftenItIsUsed(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		york, crewe, leeds := abc(c)
+		settle(c)
+		isolate(c, crewe)
+		york.Patch(wagon, `{"status":"old"}`, nil)
+		c.Converge(york, leeds)
+		isolate(c, york)
+		york.Delete(document.Prefix+wagon, york.Doc(wagon).Context)
+		seen := york.Doc(wagon).Context
+		for range 2 * causal.AncestorsMax {
+			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
+		}
+		c.Net.Mend(crewe, leeds)
+		c.Converge(crewe, leeds)
+		leeds.Patch(wagon, `{"status":"new"}`, seen)
+		leeds.WantDoc(wagon, `{"pads":"new","status":"new"}`)
+	})
 }
 
 func TestAStocktakeReplacesASumThatWasGoneWhereItsContextPassed(t *testing.T) {
