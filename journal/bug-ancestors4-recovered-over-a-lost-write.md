@@ -12,5 +12,6 @@
 Having every patch cut its ancestors again, as one with a patch's context does, would put the line in every edit, which [cost too much](bug-c14-older-value-shows.md). Also left are a plain value whose whole line is lost, and format 1.
 
 **The test.** `TestARecoveredWriteHidesTheValueBeforeOneThatWasLost` passes. `TestARecoveredPatchHidesTheValueBeforeOneThatWasLost` is expected to fail.
+The slow model of documents found it too, so a history that has copies is held to one generation, as all were before.
 
 **The cost.** Such an edit is up to 128 dots longer.

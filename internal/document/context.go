@@ -130,8 +130,9 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool, replaces []caus
 		if ended = ended && !needed && room > 0; ended {
 			room--
 		}
-		// Later patches must describe their cuts to each ancestor that is still to come, so those must not be crowded out.
-		if needed || ended || slices.ContainsFunc(s.Ancestors, func(a causal.Ancestor) bool { return !d.Cover.Delivered(a.Dot) }) {
+		// Later patches must cut each ancestor that is still to come, or whose removal is, so those must not be crowded out.
+		awaited := func(a causal.Ancestor) bool { return !d.Cover.Delivered(s.Dot) || !d.Cover.Delivered(a.Dot) }
+		if needed || ended || slices.ContainsFunc(s.Ancestors, awaited) {
 			ctx = append(ctx, s)
 		}
 		if _, cut := slices.BinarySearchFunc(replaces, s.Dot, func(p causal.Replaced, dot causal.Dot) int { return p.Dot.Compare(dot) }); cut && d.scope.replaces() || !needed {

@@ -316,7 +316,7 @@ func TestEveryDepotShowsWhatTheSlowModelDoes(t *testing.T) {
 	for i := range 8 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
-			rapid.Check(t, world{copies: i%4 < 2, history: documenttest.History{Increments: i%4 > 0}, reached: &reached{}}.play)
+			rapid.Check(t, world{copies: i%4 < 2, history: documenttest.History{Increments: i%4 > 0, Recovered: i%4 < 2}, reached: &reached{}}.play)
 		})
 	}
 }

@@ -145,6 +145,7 @@ func (w *documentWorld) Copy(t *rapid.T) {
 	if w.Increments {
 		t.Skip() // see documenttest.History
 	}
+	w.Recovered = true
 	w.world.Copy(t)
 }
 

@@ -597,7 +597,7 @@ func newTransferWorld(t *rapid.T, reached map[string]int) *transferWorld {
 	}
 	for n := range w.IntN(2) * 3 {
 		key := fmt.Sprint(document.Prefix, n)
-		w.docKeys, w.docs[key] = append(w.docKeys, key), &documenttest.History{Increments: !w.copies && w.IntN(2) == 0}
+		w.docKeys, w.docs[key] = append(w.docKeys, key), &documenttest.History{Increments: !w.copies && w.IntN(2) == 0, Recovered: w.copies}
 	}
 	for member := range causal.MemberID(3 + w.IntN(2)) {
 		w.depots = append(w.depots, newDepot(t, member+1, quick))

@@ -18,6 +18,8 @@ type History struct {
 	// Increments lets patches have them. A running sum that comes as a copy (R12) brings
 	// increments that no clock covers, so the model cannot judge a history that has both.
 	Increments bool
+	// Recovered says that some writes may come as copies, ahead of those that they replaced (R12).
+	Recovered bool
 	// Counting makes nearly every write one of a counter.
 	Counting bool
 	// MayDoubt lets a counter be a conflict with null (R28), which only a fold that has missed a sum explains.
@@ -97,7 +99,7 @@ func (h *History) Judge(v document.View, has func(causal.Dot) bool) error {
 		for cause := range h.builtOn[i] {
 			if !had[w.Dot] || had[cause] {
 				continue
-			} else if lingering := h.model.Lingering(has, got); lingering != nil {
+			} else if lingering := h.model.Lingering(has, got, h.Recovered); lingering != nil {
 				return fmt.Errorf("it shows %.40q, though it has a write that replaced that", lingering)
 			}
 			return nil

@@ -229,9 +229,15 @@ func (m Model) Missing(has func(causal.Dot) bool, facts []string) (missing []str
 
 // Lingering returns the strings that facts have, though one of the given writes replaced them and its client had been
 // shown them or had written them, or values that had replaced them in turn. No missing edit excuses that (R29).
-func (m Model) Lingering(has func(causal.Dot) bool, facts []string) (lingering []string) {
+// A recovered patch does not wait for its parents, so if there are any it goes back one generation, and only while a context has room.
+func (m Model) Lingering(has func(causal.Dot) bool, facts []string, recovered bool) (lingering []string) {
 	older, replaced := map[leaf][]leaf{}, map[leaf]bool{}
-	for _, w := range m {
+	for i, w := range m {
+		if recovered && i > causal.AncestorsMax {
+			break
+		} else if recovered {
+			clear(older)
+		}
 		known := m.live(func(d causal.Dot) bool { return w.Read[d] })
 		for _, own := range m {
 			if w.Saw[own.Dot] && !w.Read[own.Dot] {

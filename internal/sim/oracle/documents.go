@@ -58,7 +58,7 @@ func (o *Oracle) checkDocument(key string, item replica.Item, m Moment) error {
 		return fmt.Errorf("it has lost %.40q, which it delivered and nothing replaced", missing)
 	}
 	if !exact {
-		if lingering := model.Lingering(m.After.Covers, got); lingering != nil {
+		if lingering := model.Lingering(m.After.Covers, got, false); lingering != nil {
 			return fmt.Errorf("it shows %.40q, though it has delivered a write that replaced that", lingering)
 		}
 	} else if want := model.Facts(m.After.Covers); !slices.Equal(got, want) {

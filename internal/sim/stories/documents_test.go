@@ -183,6 +183,21 @@ func TestAPatchsContextKeepsWhatItsReplicaNeverHadHoweverOftenItIsUsed(t *testin
 	})
 }
 
+func TestAPatchsContextRemembersAValueWhoseDeleteHasNotComeHoweverOftenItIsUsed(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		york, crewe, _ := abc(c)
+		seen := york.Patch(wagon, `{"status":"old"}`, nil)
+		settle(c)
+		isolate(c, crewe)
+		seen = york.Patch(wagon, `{"status":null}`, seen)
+		for range 2 * causal.AncestorsMax {
+			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
+		}
+		crewe.Patch(wagon, `{"status":"new"}`, seen)
+		crewe.WantDoc(wagon, `{"pads":"new","status":"new"}`)
+	})
+}
+
 func TestAStocktakeReplacesASumThatWasGoneWhereItsContextPassed(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		york, crewe, leeds := abc(c)
