@@ -373,6 +373,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks2: Damage after a rename uncovers trails and queue entries under their old names](bug-forks2-old-names-uncovered.md) | 2027-01-05 | Fixed |
 | [Forks3: Edit recovery drops another life's writes that it cannot judge at once](bug-forks3-recovery-before-the-trails.md) | 2027-01-05 | Fixed |
 | [Forks4: Past the trails, only its author finds a fork](bug-forks4-branch-without-its-author.md) | 2027-01-05 | Open |
+| [Forks5: A search of the trails ended before the install that had asked for it](bug-forks5-search-during-an-install.md) | 2027-01-05 | Fixed |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
 | [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Fixed |

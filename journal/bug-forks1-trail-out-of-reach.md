@@ -25,3 +25,4 @@ A running sum is no help: its total does not say which increments went into it. 
 
 `TestAnImagePastTheTrailsBringsBackNoWriteThatNobodyHadConfirmed` and `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged` show it, and are expected to fail.
 `TestSchedulesOfTroubledReverts` meets it where a flipped bit takes the trails of the first life's only holder, whose log has dropped those edits.
+Seeds 1064, 3120 and 500160 then count some increments twice, and 3120 shows a replaced value. Seeds 1936, 3458 and 500624, which failed before in some runs, have passed eight times each.

@@ -164,6 +164,9 @@ func (t *Trails) Gaps(ctx context.Context) ([]store.Gap, error) {
 		return nil, err
 	}
 	defer r.leave()
+	if err := r.lock.Barrier(ctx); err != nil { // an install owes a search before it has left its gaps
+		return nil, err
+	}
 	whole, err := r.origins.Whole(r.Clock())
 	if err != nil {
 		return nil, err

@@ -224,6 +224,21 @@ func TestAForkIsFoundByAMemberThatHadItsEditsByAStateDelta(t *testing.T) {
 	}
 }
 
+// The install is held until the search has begun, which must not end on finding no gap in the store as it was.
+func TestASearchOfTheTrailsWaitsForTheInstallThatOwesIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
+		_, _, newcomer := abc(c)
+		newcomer.Disk.SlowSyncs("-trails", c.Config.Round)
+		shortTrail(c, false)
+		trails := newcomer.Node().Replica().Trails()
+		c.Await("the search to end", sim.ConvergeRounds, func() bool { _, owed := trails.Owed(); return !owed })
+		gaps, err := trails.Gaps(c.T.Context())
+		c.Must(err)
+		check(c, len(gaps) == 0, "its trails have %d gaps", len(gaps))
+	})
+}
+
 // The newcomer loses power just after it has fetched the trail, whose only other holder is then out of reach.
 func TestTrailsThatHaveBeenFetchedOutlastAPowerCut(t *testing.T) {
 	t.Parallel()
