@@ -27,5 +27,5 @@ The README's other known issues were not met. Most need faults that these progra
 
 - [Check1](bug-check1-read-only-during-a-start.md), which is fixed.
 - Two runs reported that members with equal clocks did not agree. Surveys waited for the routine scrub that begins a minute after a start, and no longer do unless something has been damaged.
-- Five runs took over 100 rounds to refill a disk with about 50 MB. The recorder's links of 15 ms carry about 4 MB a second, and its limit allows nothing for the bytes owed. That is unchanged.
+- Five runs took over 100 rounds to refill a disk with about 50 MB. The recorder's links of 15 ms carry about 4 MB a second, and its limit allowed nothing for the bytes owed. [The second check](second-check-of-release-1-1.md) changed that.
 - The recorder excused every `outcome_unknown` at a damaged or replaced member, and sent it most writes with no key. It now marks first attempts, and excuses neither those nor the retry of a write that was answered since. None was refused in this way.
