@@ -3,7 +3,7 @@
 2027-01-05. Open.
 
 **How it shows.** A real member with 16 neighbours on 32 kbit/s each way lost its links under a write of 256 KiB, and after 330 s had none: their calls filled its line. On 64 kbit/s it recovers.
-In the simulation, where only the uplink is slow, a backlog leaves on 12 kbit/s and not on 8, and two members on 2 kbit/s never link.
+In the simulation, where only the uplink is slow, a backlog leaves on 12 kbit/s, but two members on 2 kbit/s never link.
 
 **Cause.** A handshake is about 2 KiB each way, and must end within five rounds. A member can ration its own, but each neighbour calls again as soon as its last call has failed.
 
