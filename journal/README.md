@@ -413,5 +413,6 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust7: The lab's field kit waited for every machine](bug-trust7-field-kit-waits.md) | 2027-01-05 | Fixed |
 | [Trust8: A refilled disk answered without edits that a lease kept out of a report](bug-trust8-edits-that-a-lease-withholds.md) | 2027-01-05 | Fixed |
 | [Trust9: A member on a full disk forgot that it was removed, and a revocation](bug-trust9-full-disk-forgets-a-removal.md) | 2027-01-05 | Fixed |
+| [Trust10: A founding folder answered as an empty store, though it knew that the cluster had grown](bug-trust10-founding-folder-left-behind.md) | 2027-01-05 | Fixed |
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
 | [Upgrade1: Some bugs remain until an upgrade is finalized](bug-upgrade1-before-the-finalization.md) | 2027-01-05 | Open |

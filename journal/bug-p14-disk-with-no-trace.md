@@ -16,8 +16,8 @@ is the purpose of the system, so it answers in the second. Only a counter that i
 The same argument covers the first start of a cluster. If every founder is rebuilt from its founding folder while all later members are out of reach, they see just what they saw on the first day. With one founder, that is one machine.
 Only the date differs, so the folder now has one, and a copy that is first started over a day later waits for a whole member. `TestAnOutdatedCopyOfAFoundingFolderBeginsNoClusterUntilItIsToldTo` shows it.
 A cluster whose founders are all installed that late needs `--accept-stale-data` once. That left a rebuild on the first day, or from a folder of release 1.0, which has no date. But the case needs a later member, and `depot member add` runs on the machine that keeps the founding folders.
-So it marks those that have never been served, and a copy of one that is marked waits for a whole member. `testdata/rebuilt_founder.txtar` shows it, and it costs nothing, since only a whole member takes an addition.
-What is left is a copy that was taken before the cluster grew and kept elsewhere, which is an image like any other.
+So it marks those that have never been served, and one that is marked waits for a whole member, [copy or not](bug-trust10-founding-folder-left-behind.md). `testdata/rebuilt_founder.txtar` shows it. That wait ends, since only a whole member takes an addition.
+What is left is a copy that was taken before the cluster grew and kept elsewhere, which is an image like any other. So is the operator's own folder, until it is marked: nothing tells it that a copy has been served.
 The only way out of that would be that no cluster whose founders are copied to their machines could begin by itself, as every such cluster must. The guide says to delete the founding `data/` once it has been installed.
 
 It also covers a disk that only pretended to sync its last writes before a power cut. On any such disk a retry of a lost write is made again, [until a peer has brought that back](bug-logs1-retry-after-a-lost-disk.md).

@@ -45,7 +45,7 @@ func FoundOn(files vfs.FS, dataDir string, inUse int) error {
 }
 
 // NoteGrowth tells a founder's data folder that has never been served that the cluster has gained a member, which the
-// founder does not know of. A copy of the folder then begins no cluster (R16). Any other folder, or none, is left alone.
+// founder does not know of. Neither the folder nor a copy of it then begins a cluster (R16). Any other folder, or none, is left alone.
 func NoteGrowth(dataDir string) error {
 	unserved := func() (*nodestate.File, bool) {
 		file, err := nodestate.Load(vfs.Default, dataDir)

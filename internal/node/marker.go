@@ -21,7 +21,7 @@ const markerRounds = 60
 // its age tells that from a machine that has been rebuilt, while the members that joined later are out of reach.
 const foundingLife = 24 * time.Hour
 
-// checkMarker notices a folder that is a copy.
+// checkMarker notices a folder that is a copy, or a founding one that the cluster has left behind.
 func (f *folder) checkMarker() error {
 	was := f.nodeState.Get()
 	if was.Stale != "" && was.Stale != nodestate.DamagedLog {
@@ -38,12 +38,12 @@ func (f *folder) checkMarker() error {
 	}
 	why := nodestate.Founding
 	switch {
+	case founding && was.Grown: // even the original, since a copy of it may have been served
+		why = nodestate.Outgrown
 	case !copied:
 		return nil
 	case !founding:
 		why = nodestate.Copied
-	case was.Grown:
-		why = nodestate.Overtaken
 	case was.FoundedAt != 0 && f.opts.WallClock().Sub(time.Unix(was.FoundedAt, 0)).Abs() > foundingLife:
 		why = nodestate.Outdated
 	}

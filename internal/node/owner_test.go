@@ -196,15 +196,17 @@ func TestAFoundingFolderOfRelease1IsNotTrusted(t *testing.T) {
 	m.wantStale(owner, true)
 }
 
-func TestACopyOfAFoundingFolderBeginsNoClusterThatHasGrown(t *testing.T) {
+// The operator's own folder has never been served, but a copy of it may have been.
+func TestAFoundingFolderBeginsNoClusterThatHasGrown(t *testing.T) {
 	owner, _ := founders(t)
 	issued, rebuilt := newMachine(t), newMachine(t)
 	must(t, errors.Join(node.NoteGrowth(issued.data), node.Found(issued.data), node.NoteGrowth(issued.data)))
 	must(t, os.CopyFS(rebuilt.data, os.DirFS(issued.data)))
-	must(t, rebuilt.serve(owner, func(*node.Node) {}))
-	state, err := nodestate.Load(vfs.Default, rebuilt.data)
-	if must(t, err); state.Get().Stale != nodestate.Overtaken {
-		t.Errorf("the copy is stale because %q", state.Get().Stale)
+	for name, m := range map[string]machine{"the copy": rebuilt, "the original": issued} {
+		must(t, m.serve(owner, func(*node.Node) {}))
+		state, err := nodestate.Load(vfs.Default, m.data)
+		if must(t, err); state.Get().Stale != nodestate.Outgrown {
+			t.Errorf("%s is stale because %q", name, state.Get().Stale)
+		}
 	}
-	issued.wantStale(owner, false) // the original has no past
 }

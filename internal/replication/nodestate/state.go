@@ -26,6 +26,7 @@ const (
 	Founding   = "the data folder is a copy of the one that it was founded with"
 	Overtaken  = "the data folder is a copy of the one that it was founded with, and the cluster has begun"
 	Outdated   = "the data folder is a copy of the one that it was founded with, over a day ago"
+	Outgrown   = "the cluster has begun, and has grown, while this founder's data folder lay unused"
 	PutBack    = "another data folder has been served here since this one"
 	Damaged    = "its data was damaged"
 	DamagedLog = "its log was damaged"
