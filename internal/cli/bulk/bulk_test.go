@@ -249,7 +249,6 @@ func TestExportRefusesByNameWhatAnImportCouldNotWrite(t *testing.T) {
 	wantExport(t, depot, []string{`{"key":"full","doc":` + full + `}`})
 }
 
-// No one member can be made to hold more siblings than it allows, so its scan is stood in for.
 // No one member can be made to hold siblings past its limits, so its scans are stood in for.
 func TestEverySiblingThatExportWritesCanBeImported(t *testing.T) {
 	list := func(n int, each func(i int) string) string {
@@ -283,9 +282,12 @@ func TestEverySiblingThatExportWritesCanBeImported(t *testing.T) {
 		})}
 		var out strings.Builder
 		_, exportErr := Export(t.Context(), source.client(t), "", &out)
-		_, importErr := Import(t.Context(), real.client(t), file(strings.Fields(out.String())), parallel)
+		tally, importErr := Import(t.Context(), real.client(t), file(strings.Fields(out.String())), parallel)
 		if named := exportErr != nil && strings.Contains(exportErr.Error(), "crowded"); named == c.fits || (importErr == nil) != c.fits {
 			t.Errorf("of %.60s…, %d bytes long, export says %v and import %v", c.record, len(c.record), exportErr, importErr)
+		}
+		if values := strings.Count(c.record, `"value":`); c.fits && tally.Imported < int64(values) {
+			t.Errorf("of the %d values in %.60s…, import did %+v", values, c.record, tally)
 		}
 	}
 }

@@ -99,10 +99,16 @@ func TestARestoredDiskWaitsForWhatAnotherWaitingMemberHolds(t *testing.T) {
 				c.Net.Mend(a, behind)
 				holder.Start()
 				a.Start()
+				ready := func() bool {
+					is := a.Node().Ready()
+					check(c, !is || a.Clock().CoversAll(held), "it answered from an old disk")
+					return is
+				}
 				c.Await("it to say whom it is behind", 10, func() bool {
+					ready()
 					return saysOfItsWait(a, "yet to catch up with b") || scene.hasLog && a.Clock().CoversAll(held)
 				})
-				c.Await("it to be ready", 100, a.Node().Ready)
+				c.Await("it to be ready", 100, ready)
 				a.Want(wagon)
 				c.Await("all to be level", 100, func() bool { return c.Level() })
 			})
