@@ -6,7 +6,7 @@ export interface ClientOptions {
   token: string;
   /** How long a failing call is tried again: 30 seconds unless given, and five minutes at most. */
   retryForMs?: number;
-  /** The limit on each attempt: 30 seconds unless given, and two minutes at most for a write that may have been made already. */
+  /** The limit on each attempt: 30 seconds unless given, two minutes at most for a write that may have been made already, and seven for any write in a browser. */
   timeoutMs?: number;
   /** Replaces the global fetch, for instance with one that trusts the cluster's authority. */
   fetch?: typeof fetch;
@@ -69,6 +69,14 @@ function mayHaveLanded(error: DepotError): boolean {
   return worthRetrying(error) && !(error.status === 503 && error.code !== "http_error");
 }
 
+const inBrowser = () => "document" in globalThis || "WorkerGlobalScope" in globalThis;
+
+/** Returns how long an attempt at a write may last, if no repeat is to outlast its key. A browser may repeat even the first. */
+function writeMaxMs(mayBeMade: boolean): number {
+  if (mayBeMade) return repeatMaxMs;
+  return inBrowser() ? retryForMaxMs + repeatMaxMs : Infinity;
+}
+
 /** The refusals that the replica has marked `in_doubt`. */
 const marked = new WeakSet<DepotError>();
 
@@ -77,8 +85,7 @@ const marked = new WeakSet<DepotError>();
  * without looking for the first. It marks those, but release 1.0 does not, so in a browser they are known by their codes too.
  */
 function mayHideRepeat(error: DepotError): boolean {
-  const inBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
-  return marked.has(error) || (inBrowser && (error.status === 503 || ["session_lost", "unauthenticated", "member_removed"].includes(error.code)));
+  return marked.has(error) || (inBrowser() && (error.status === 503 || ["session_lost", "unauthenticated", "member_removed"].includes(error.code)));
 }
 
 /** crypto.randomUUID is missing from pages that are served over plain HTTP. */
@@ -117,7 +124,7 @@ export class Transport {
     const left = countdown(Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
     for (let failures = 0, inDoubt = false, hidden = false; ; failures++) {
       try {
-        return await this.#attempt(call, Math.min(this.#options.timeoutMs ?? 30_000, key && inDoubt ? repeatMaxMs : Infinity));
+        return await this.#attempt(call, Math.min(this.#options.timeoutMs ?? 30_000, key ? writeMaxMs(inDoubt || hidden) : Infinity));
       } catch (thrown) {
         const error = this.#explain(thrown);
         inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared
