@@ -83,17 +83,22 @@ func TestAcknowledgedWritesLeaveADiskThatTakesNoMore(t *testing.T) {
 	}
 }
 
-// Its edits become stable, and reports then leave them out.
+// Its edits become stable, and the reports on a new link then leave them out.
 func TestAFailedDiskKnowsThatItsEditsHaveLeft(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
 		settle(c)
 		isolate(c, a)
+		fill(a, 1, 10)
 		written := a.Put(key(0), "x", nil)
 		turnReadOnly(c, a)
 		c.Heal()
 		c.Await("the write to be stable", sim.ConvergeRounds, func() bool { return b.Watermark().Covers(written[0].Dot) })
+		b.Put(key(0), "y", nil) // so that it has a new report to make
+		c.Rounds(5)
+		a.PowerCut()
+		a.Start()
 		c.Rounds(10)
 		check(c, a.Status().UnsentEdits <= 1, "it counts %d unsent edits, and only its last write has failed", a.Status().UnsentEdits)
 	})
