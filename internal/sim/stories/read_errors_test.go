@@ -265,6 +265,28 @@ func TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole(t *test
 	})
 }
 
+// Only a table that can be read shows that another's sector is bad, and not the whole disk.
+func TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Holes6", "the disk is failing its reads", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			a.Put(wagon, "x", nil)
+			settle(c)
+			a.Backup() // which flushes
+			c.Must(a.Stop())
+			for _, f := range storeFiles(a) {
+				if strings.HasSuffix(f.Path, disk.TableSuffix) {
+					a.Disk.Unreadable(f.Path, 0)
+					a.Disk.Unreadable(f.Path, f.Size-1)
+				}
+			}
+			c.Must(a.TryStart())
+			wantRepaired(c, 1)
+		})
+	})
+}
+
 // Flushes, compactions and the log all need to read or to open files.
 func TestWritesGoOnOnceAMomentOfTroubleHasPassed(t *testing.T) {
 	t.Parallel()
