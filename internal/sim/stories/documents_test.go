@@ -189,7 +189,7 @@ func TestAPatchsContextRemembersAValueWhoseDeleteHasNotComeHoweverOftenItIsUsed(
 		seen := york.Patch(wagon, `{"status":"old"}`, nil)
 		settle(c)
 		isolate(c, crewe)
-		seen = york.Patch(wagon, `{"status":null}`, seen)
+		seen = york.Delete(document.Prefix+wagon, seen)
 		for range 2 * causal.AncestorsMax {
 			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
 		}
