@@ -118,7 +118,8 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool, replaces []caus
 	passedOn := sightOf(ctx)
 	var parents causal.Context
 	room := causal.AncestorsMax
-	for _, s := range d.Context {
+	namedLast := lastPlaces(d.Context)
+	for i, s := range d.Context {
 		needed, ended := kept[s.Dot] || !spelled(s), false
 		for p, shared := range noted(s) {
 			if d.scope.covers(p.path) || p.kind == kindSum && (!d.seen.isLatest(p, shared) || passedOn.supersedes(p, shared)) {
@@ -131,7 +132,10 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool, replaces []caus
 			room--
 		}
 		// Later patches must cut each ancestor that is still to come, or whose removal is, so those must not be crowded out.
-		awaited := func(a causal.Ancestor) bool { return !d.Cover.Delivered(s.Dot) || !d.Cover.Delivered(a.Dot) }
+		// One version is enough to name each, or the context would keep every patch that is made meanwhile.
+		awaited := func(a causal.Ancestor) bool {
+			return !d.Cover.Delivered(s.Dot) || !d.Cover.Delivered(a.Dot) && namedLast[a.Dot] == i
+		}
 		if needed || ended || slices.ContainsFunc(s.Ancestors, awaited) {
 			ctx = append(ctx, s)
 		}
@@ -146,4 +150,16 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool, replaces []caus
 	}
 	ctx[1:].ShareRoom(causal.LineMax)
 	return fit(ctx, cmp.Compare)
+}
+
+// lastPlaces returns, for each dot that a context names, the place of the last version that has it or is it.
+func lastPlaces(ctx causal.Context) map[causal.Dot]int {
+	places := make(map[causal.Dot]int, len(ctx))
+	for i, s := range ctx {
+		places[s.Dot] = i
+		for _, a := range s.Ancestors {
+			places[a.Dot] = i
+		}
+	}
+	return places
 }

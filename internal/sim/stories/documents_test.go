@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -183,18 +185,25 @@ func TestAPatchsContextKeepsWhatItsReplicaNeverHadHoweverOftenItIsUsed(t *testin
 	})
 }
 
+// The delete has as many parents as a line has room for, so no line of the tablet's own has them all.
 func TestAPatchsContextRemembersAValueWhoseDeleteHasNotComeHoweverOftenItIsUsed(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		york, crewe, _ := abc(c)
-		seen := york.Patch(wagon, `{"status":"old"}`, nil)
+		var renewed []string
+		for i := range causal.AncestorsMax {
+			york.Patch(wagon, fmt.Sprintf(`{"axle%02d":"old"}`, i), nil)
+			renewed = append(renewed, fmt.Sprintf(`"axle%02d":"new"`, i))
+		}
 		settle(c)
 		isolate(c, crewe)
-		seen = york.Delete(document.Prefix+wagon, seen)
+		york.Delete(document.Prefix+wagon, york.Doc(wagon).Context)
+		seen := york.Doc(wagon).Context
 		for range 2 * causal.AncestorsMax {
 			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
 		}
-		crewe.Patch(wagon, `{"status":"new"}`, seen)
-		crewe.WantDoc(wagon, `{"pads":"new","status":"new"}`)
+		check(c, len(seen) <= 2, "the context has grown to %d versions", len(seen))
+		crewe.Patch(wagon, "{"+strings.Join(renewed, ",")+"}", seen)
+		crewe.WantDoc(wagon, "{"+strings.Join(renewed, ",")+`,"pads":"new"}`)
 	})
 }
 
