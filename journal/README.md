@@ -333,6 +333,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients6: Export writes more siblings than an import takes](bug-clients6-more-siblings-than-import-takes.md) | 2027-01-05 | Fixed |
 | [Clients7: A write that was made was reported as refused, since its unseen repeat was](bug-clients7-repeat-after-a-token-ends.md) | 2027-01-05 | Fixed |
 | [Clients8: After a sleep JavaScript could repeat a write that had been made unseen](bug-clients8-sleep-after-an-unseen-repeat.md) | 2027-01-05 | Fixed |
+| [Clients9: Every problem said `"in_doubt": false`, even one whose outcome is unknown](bug-clients9-doubt-denied.md) | 2027-01-05 | Fixed |
 | [Counters1: A delete of a very large document left increments that it had seen](bug-counters1-idle-version.md) | 2027-01-05 | Fixed |
 | [Counters2: A busy document of 20,000 patches could never be set or deleted](bug-counters2-busy-document-never-set.md) | 2027-01-05 | Fixed |
 | [Counters3: An object left a value that its context had seen](bug-counters3-object-leaves-a-value.md) | 2027-01-05 | Fixed |

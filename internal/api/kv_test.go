@@ -156,7 +156,7 @@ func TestARefusalSaysWhenItMayHideAWriteThatWasRepeatedUnseen(t *testing.T) {
 	for _, from := range [][]string{nil, {"Via", "1.1 gateway"}, {"Origin", "https://tablet.example"}} {
 		headers := append([]string{idempotencyHeader, "once"}, from...)
 		wantDoubt := func(r *reply, want bool) {
-			if got := strings.Contains(string(r.body), `"in_doubt":true`); got != want {
+			if got := strings.Contains(string(r.body), `"in_doubt":true`); got != want || strings.Contains(string(r.body), "in_doubt") != want {
 				t.Errorf("with %q: %s", from, r.body)
 			}
 		}

@@ -117,7 +117,7 @@ type problem struct {
 	Key     string `json:"key,omitempty"`
 	Context string `json:"context,omitempty"`
 	// InDoubt says that this may be a repeat, which the client has not seen, of a write that was made.
-	InDoubt bool `json:"in_doubt,omitempty"`
+	InDoubt bool `json:"in_doubt,omitzero"`
 }
 
 // problemOf gives a 5xx only the sentence of its cause. What is wrapped with
