@@ -14,6 +14,9 @@ A counter did the same after one write: a delete with the context of a set left 
 **The fix** is R29. No list of bounded length names every ancestor, so a line now says where it ends, and a write is made only if its depot has the versions at those ends. They have removed the rest.
 Otherwise it is refused, and changes nothing. Whatever cannot keep a line, such as a wide record or a stable version, just leaves an end, and so costs a refusal and never a wrong answer.
 
+A context that was read at the same depot must never be refused. One was, since the draft of a large document did not know of recovered copies. So that trails cannot cause that either, a version that has gone from
+the record counts as another life's only once its fork is known. Until then, a write across that fork may leave an older value until the edits arrive.
+
 To keep refusals rare, a line grows to 128 while it is narrow, and a patch inherits the lines of those that it finishes off. The flag for heirs, and the choice of which old ancestors to keep, are gone.
 
 **What else was weighed.**

@@ -98,8 +98,10 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 // checkTraces refuses a write that could leave a value which is older than one that it replaces (R29).
 func (d *draft) checkTraces(ctx causal.Context) error {
 	lacks := func(m causal.Marked) bool {
-		gone := d.Foreign != nil && d.Cover.Delivered(m.Dot) && !d.doc.record.Holds(m.Dot)
-		return !d.Cover.Covers(m.Dot) || d.doc.record.Mistaken(m) || gone && d.Foreign(m)
+		if d.doc.record.Holds(m.Dot) {
+			return d.doc.record.Mistaken(m)
+		}
+		return !d.Cover.Covers(m.Dot) || d.Forks.Doubles(m.Dot) && d.Foreign != nil && d.Foreign(m)
 	}
 	if d.scope.replaces() && !ctx.Traces(lacks) {
 		return causal.ErrTooFarAhead

@@ -188,3 +188,22 @@ func TestADeleteReplacesThousandsOfCountersUnderALongPath(t *testing.T) {
 		t.Errorf("beside an increment of each, it ends %s", got[len(got)-40:])
 	}
 }
+
+// A large document is drafted without the write lock, from a copy of what the replica covers.
+func TestALargeDocumentThatCameAsCopiesTakesThePatchOfItsOwnReader(t *testing.T) {
+	york, leeds, key := newDepot(t, 1), newDepot(t, 2), document.Prefix+wagon
+	var reads []causal.Context
+	for i := range uint64(4) {
+		york.put(key, fmt.Sprintf(`{"photo":"%x"}`, wideValue()), york.get(key).Context)
+		b, err := causal.ParseBatch(york.lastBatch())
+		must(t, err)
+		b.First, b.Of = causal.Dot{Origin: causal.NewOrigin(1, 7), Counter: i + 1}, b.First
+		for j := range b.Edits[0].Replaces {
+			b.Edits[0].Replaces[j].Unseen = true
+		}
+		leeds.deliver(b.Append(nil))
+		reads = append(reads, leeds.get(key).Context)
+	}
+	leeds.put(key, `{"photo":"none"}`, reads[2]) // which saw a patch that has gone
+	leeds.put(key, `{"photo":null}`, leeds.get(key).Context)
+}

@@ -165,6 +165,7 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 		return shape{}, err
 	}
 	cover, origin, sealings := r.origins.With(r.history.Clock.Clone()), r.Origin(), r.documents.sealings()
+	cover.Copies = r.history.Copies
 	record, err := r.store.Read(op.Key)
 	if r.lock.Unlock(); err != nil {
 		return shape{}, err
