@@ -17,7 +17,7 @@ func TestARecordedRunKeepsTheListedPromises(t *testing.T) {
 	if said, err := exec.CommandContext(t.Context(), "go", "build", "-o", lab, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	run := exec.CommandContext(t.Context(), lab, "record", "--seed=1", "--faults=plain,killall", "--members=4", "--rate=200", "--duration=15s", "--excuse=W15")
+	run := exec.CommandContext(t.Context(), lab, "record", "--seed=1", "--faults=plain,killall", "--members=4", "--rate=200", "--duration=15s", "--excuse=W15,Ancestors5")
 	run.Stdout, run.Stderr = t.Output(), t.Output()
 	if err := run.Run(); err != nil {
 		t.Fatal(err)

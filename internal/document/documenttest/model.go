@@ -248,9 +248,13 @@ func (m Model) Lingering(has func(causal.Dot) bool, facts []string, recovered bo
 			line := map[leaf]bool{}
 			for _, l := range known {
 				for _, old := range append(slices.Clip(older[l]), l) {
-					if by.covers(l) && by.covers(old) && !line[old] {
-						line[old], older[by], replaced[old] = true, append(older[by], old), replaced[old] || has(w.Dot)
+					if !by.covers(l) || !by.covers(old) {
+						continue
+					} else if !line[old] {
+						line[old], older[by] = true, append(older[by], old)
 					}
+					// An object is merged into an object, so its writer has replaced nothing there.
+					replaced[old] = replaced[old] || has(w.Dot) && !(by.object && l.object)
 				}
 			}
 		}

@@ -86,6 +86,8 @@ type Write struct {
 	// Saw lists the siblings that came with the context that was sent, or the write that returned it.
 	Saw    []WriteID `json:"saw,omitempty"`
 	Source Source    `json:"source,omitzero"`
+	// Way has every call that a document's context came through, from its read on. A field's Source is only one of those.
+	Way []Source `json:"way,omitempty"`
 }
 
 // Source is the call whose answer gave a context.

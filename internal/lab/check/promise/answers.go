@@ -3,6 +3,7 @@ package promise
 import (
 	"net/http"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/lab/check/history"
 )
@@ -27,7 +28,7 @@ func checkAnswers(m *model, v *Verdict) {
 		case op.Flaw != "":
 			v.broken("%v: %s", op, op.Flaw)
 		case op.Code == "context_required" && op.Documents && m.forgotAttempt(op):
-		case op.Code == "context_required" && m.carriesContext(op):
+		case op.Code == "context_required" && m.mayBeAhead(op):
 		case op.Code == "precondition_failed" && op.Status == http.StatusPreconditionFailed && op.Condition != nil:
 		case op.Code == "position_gone" && op.Status == http.StatusGone && op.Kind == history.Feed:
 		case op.Status != 0 && !op.Answered() && !slices.Contains(excuses[op.Status], op.Code):
@@ -50,11 +51,26 @@ func (m *model) forgotAttempt(op *history.Op) bool {
 	return r.mayPrecede(op.Start) && m.swappedBetween(op.Member, r.attempts[0].Start, op.End)
 }
 
-// carriesContext reports whether a write's context may have seen edits that its member lacks (R29). That of a patch has all that the patch's own had.
-func (m *model) carriesContext(op *history.Op) bool {
-	return slices.ContainsFunc(op.Writes, func(w history.Write) bool {
-		from := w.Source
-		return from != history.Source{} && (from.Member != op.Member || m.lostBetween(op.Member, from.Start, op.End) || op.Documents && !from.Read())
+// tooFarAhead tells the refusal of R29 from the others that have its code.
+const tooFarAhead = "edits that have not reached this member"
+
+// mayBeAhead reports whether a write was refused for a context that may have seen edits which its member lacks (R29).
+func (m *model) mayBeAhead(op *history.Op) bool {
+	mayLack := func(from history.Source) bool { return from != history.Source{} && !m.hasAllOf(op, from) }
+	return strings.Contains(op.Error, tooFarAhead) && slices.ContainsFunc(op.Writes, func(w history.Write) bool {
+		return mayLack(w.Source) || slices.ContainsFunc(w.Way, mayLack)
+	})
+}
+
+// hasAllOf reports whether an op's member must have every edit that an earlier call's had: it is the same, or they have been level since.
+func (m *model) hasAllOf(op *history.Op, earlier history.Source) bool {
+	kept := func(member string, from, until history.Time) bool { return !m.lostBetween(member, from, until) }
+	if earlier.Member == op.Member {
+		return kept(op.Member, earlier.Start, op.End)
+	}
+	return slices.ContainsFunc(m.Surveys, func(s *history.Survey) bool {
+		return s.Agreed && len(s.Absent) == 0 && earlier.Start < s.Start && s.End < op.Start &&
+			kept(earlier.Member, earlier.Start, s.End) && kept(op.Member, s.Start, op.End)
 	})
 }
 

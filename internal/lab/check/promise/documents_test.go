@@ -163,6 +163,12 @@ var documentStories = map[string]map[string]func(*story){
 		},
 	},
 	"answers": {
+		"a context is too far ahead, though every patch since its read was made here": func(s *story) {
+			op := aheadOfItsMember(s.write("a", to(parts, 1)))
+			read := op.Writes[0].Source
+			op.Documents, op.Writes[0].Way = true, []history.Source{read, {Kind: history.Patch, Member: either(s, "b", "a"), Start: read.Start}}
+			s.settleOn()
+		},
 		"a retry is told that its own field exists, though the disk was kept": func(s *story) {
 			unanswered(s.write("a", to(parts, 1)))
 			s.lose(either(s, "a", "b"), 0)

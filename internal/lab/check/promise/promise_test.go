@@ -376,6 +376,25 @@ var stories = map[string]map[string]func(*story){
 			fail(s.put("a", 1), either(s, 409, 400), either(s, "too_many_siblings", "bad_context"))
 			s.settle()
 		},
+		"a context is too far ahead of the member that gave it": func(s *story) {
+			carried(aheadOfItsMember(s.put("a", 1)), history.Get, either(s, "b", "a"))
+			s.settle()
+		},
+		"a context is too far ahead of a member that has been level since": func(s *story) {
+			read := s.get("b")
+			if !s.doctored {
+				s.lose("b", 0)
+			}
+			s.settle()
+			aheadOfItsMember(s.put("a", 1)).Writes[0].Source = history.Source{Kind: history.Get, Member: "b", Start: read.Start}
+			s.settle()
+		},
+		"a carried context is refused for another reason": func(s *story) {
+			op := aheadOfItsMember(s.put("a", 1))
+			carried(op, history.Get, "b")
+			op.Error = either(s, op.Error, "read the document again")
+			s.settle()
+		},
 		"a page overruns its limit": func(s *story) {
 			s.write("a", history.Write{ID: 1, Key: key}, history.Write{ID: 2, Key: other})
 			s.scan("a", 1, 2).Page.Limit = either(s, 2, 1)

@@ -114,6 +114,11 @@ func fail(op *history.Op, status int, code string) *history.Op {
 	return op
 }
 
+func aheadOfItsMember(op *history.Op) *history.Op {
+	op.Error = tooFarAhead
+	return fail(op, http.StatusPreconditionRequired, "context_required")
+}
+
 func unanswered(op *history.Op) *history.Op { return fail(op, 0, "") }
 
 func (s *story) lose(member string, kept history.Time) *history.Loss {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -100,13 +101,14 @@ type basis struct {
 
 	// A document's has what was seen of each field, by its path.
 	fields      map[string]basis
+	way         []history.Source
 	elements    []history.WriteID // of a field that is a set
 	incremented bool              // by a write since the document was read
 }
 
 // from returns b as given by source. A field that a patch left alone keeps the source that it had.
 func (b basis) from(source history.Source) basis {
-	b.source, b.fields = source, maps.Clone(b.fields)
+	b.source, b.way, b.fields = source, append(slices.Clip(b.way), source), maps.Clone(b.fields)
 	for path, f := range b.fields {
 		f.source = cmp.Or(f.source, source)
 		b.fields[path] = f

@@ -39,7 +39,7 @@ type patch struct {
 // newPatch deletes the document now and then. Otherwise it may remove something, and it changes up to three other fields.
 func (c *client) newPatch(on basis) *patch {
 	c.space.keys.writes.Add(1)
-	p := &patch{client: c, on: on, next: basis{key: on.key, fields: map[string]basis{}, incremented: on.incremented}}
+	p := &patch{client: c, on: on, next: basis{key: on.key, fields: map[string]basis{}, way: on.way, incremented: on.incremented}}
 	maps.Copy(p.next.fields, on.fields)
 	if c.random.IntN(15) == 0 && p.remove("") {
 		return p
@@ -108,6 +108,9 @@ func (p *patch) replace(f field, write history.Write) {
 
 func (p *patch) add(f field, write history.Write) {
 	write.Key, write.Counter, write.Source = history.FieldKey(p.on.key, f.path), f.kind == counter, p.on.fields[f.path].source
+	if len(p.writes) == 0 { // once is enough for the record
+		write.Way = p.on.way
+	}
 	p.writes = append(p.writes, write)
 }
 

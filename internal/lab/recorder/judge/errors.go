@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
@@ -47,8 +48,8 @@ func (j *Judge) checkError(e *record.Entry) {
 		promise, excuse = "B3 B19 D36 D39", excuseIf(j.happened(e, "", 0, "dictionary"), "W7")
 		fine = e.Survey == 0 && excuse != ""
 	case "context_required":
-		promise, fine = "B13 D30", slices.ContainsFunc(e.Ops, func(op record.Op) bool { return j.carried(op, e.Life) })
-		j.Counts["writes refused for a context from further ahead"]++
+		ahead := strings.Contains(e.Text, tooFarAhead) && slices.ContainsFunc(e.Ops, func(op record.Op) bool { return j.mayLack(e, op) })
+		promise, excuse = "B13 D3 D30", excuseIf(ahead, "Ancestors5")
 	case "bad_context":
 		promise = "D3"
 	}
@@ -57,14 +58,21 @@ func (j *Judge) checkError(e *record.Entry) {
 	}
 }
 
-// carried says whether an op's context has seen anything at another disk. That of a patch has all that the patch's own had.
-func (j *Judge) carried(op record.Op, life int) bool {
+// tooFarAhead tells the refusal of a context that is ahead of its member from the others that have its code.
+const tooFarAhead = "edits that have not reached this member"
+
+// mayLack says whether a call's disk may lack an edit that an op's context has seen. That of a patch has all that the patch's own had.
+func (j *Judge) mayLack(e *record.Entry, op record.Op) bool {
 	if op.Context == 0 {
 		return false
 	}
 	source := j.entry(op.Context)
-	return source.Life != life || op.Docs && slices.ContainsFunc(source.Ops, func(earlier record.Op) bool {
-		return earlier.Docs && earlier.Key == op.Key && j.carried(earlier, life)
+	level := source.Life == e.Life || slices.ContainsFunc(j.surveys, func(s *record.Entry) bool {
+		return source.End < s.Start && s.End < e.Start && slices.Contains(s.Lives, source.Life) && slices.Contains(s.Lives, e.Life)
+	})
+	damaged := func(member string) bool { return j.happened(e, member, source.Start, record.KindDamage) }
+	return !level || damaged(source.Member) || damaged(e.Member) || op.Docs && slices.ContainsFunc(source.Ops, func(earlier record.Op) bool {
+		return earlier.Docs && earlier.Key == op.Key && j.mayLack(e, earlier)
 	})
 }
 

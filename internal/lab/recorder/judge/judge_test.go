@@ -110,10 +110,6 @@ var stories = map[string]func(s *story){
 		s.write("b", del("k", s.get("a", "k=z")))
 		s.get("b", or(s, "k=", "k=x"))
 	},
-	"error-context_required": func(s *story) {
-		e := s.write("b", put("k", "y", s.write(or(s, "a", "b"), put("k", "x", nil))))
-		e.Status, e.Code = 428, "context_required"
-	},
 	"overwritten-shown/field": func(s *story) {
 		s.write("a", set("f", "x", nil))
 		s.write("b", set("f", "y", s.field("a", "f", "x")))
@@ -378,6 +374,24 @@ func TestOverlappingCallsOweEachOtherNothing(t *testing.T) {
 	write.End = s.get("a", "k=").End + 1
 	if j := Check(s.entries); len(j.Failures) > 0 {
 		t.Error(j.Failures[0].Text)
+	}
+}
+
+func TestARefusalOfAContextIsTheKnownIssueOnlyWhereTheMemberMayLackWhatItSaw(t *testing.T) {
+	for _, c := range []struct {
+		from, text, excuse string
+		level              bool
+	}{{"a", tooFarAhead, "Ancestors5", false}, {"b", tooFarAhead, "", false}, {"a", tooFarAhead, "", true}, {"a", "read it again", "", false}} {
+		s := newStory(false)
+		seen := s.write(c.from, put("k", "x", nil))
+		if c.level {
+			s.survey("k=x")
+		}
+		e := s.write("b", put("k", "y", seen))
+		e.Status, e.Code, e.Text = 428, "context_required", c.text
+		if got := Check(s.entries).Failures; len(got) != 1 || got[0].Excuse != c.excuse {
+			t.Errorf("%+v gives %+v", c, got)
+		}
 	}
 }
 
