@@ -14,8 +14,8 @@ A counter did the same after one write: a delete with the context of a set left 
 **The fix** is R29. No list of bounded length names every ancestor, so a line now says where it ends, and a write is made only if its depot has the versions at those ends. They have removed the rest.
 Otherwise it is refused, and changes nothing. Whatever cannot keep a line, such as a wide record or a stable version, just leaves an end, and so costs a refusal and never a wrong answer.
 
-A context that was read at the same depot must never be refused. One was, since the draft of a large document did not know of recovered copies. So that trails cannot cause that either, a version that has gone from
-the record counts as another life's only once its fork is known. Until then, a write across that fork may leave an older value until the edits arrive.
+A context that was read at the same depot must never be refused. One was, since the draft of a large document did not know of recovered copies. A version that the record holds now always counts as having come.
+Two more seemed to be, in real runs, but [the check had mistaken where they came from](bug-ancestors6-unknown-fork.md).
 
 To keep refusals rare, a line grows to 128 while it is narrow, and a patch inherits the lines of those that it finishes off. The flag for heirs, and the choice of which old ancestors to keep, are gone.
 
@@ -32,5 +32,5 @@ To keep refusals rare, a line grows to 128 while it is narrow, and a patch inher
 `TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome` and `TestAnExpiredDepotRefusesADeleteOfAValueThatIsStableWithoutIt` have the refusals.
 The simulation's oracle, the slow model of documents and the recorder's judge now follow ancestors however far back.
 
-**The cost.** A context is no longer good at every member at every moment, as [D3](../docs/promise-list.md) had it. [The protocol](../docs/protocol.md#causality) lists the writes that are refused. Until it is stable, a record that is overwritten again and again has up to 128 ancestors of 19 or 20 bytes, and so has its context.
+**The cost.** A context is no longer good at every member at every moment, as [D3](../docs/promise-list.md) has it, which is [Ancestors5](bug-ancestors5-context-refused.md). [The protocol](../docs/protocol.md#causality) lists the writes that are refused. Until it is stable, a record that is overwritten again and again has up to 128 ancestors of 19 or 20 bytes, and so has its context.
 Once stable it has none, with 6 members or 600. In format 2 an ancestor has two more bytes. A context of format 1 says nothing new, since a retry is known by its bytes: a flag there made 1.0 and 1.1 refuse each other's retries. Format 1 has no room for the two bytes either, so a cluster has the whole fix only once its upgrade is finalized.

@@ -7,7 +7,7 @@ import (
 )
 
 // A brief run, with the faults that need no root. Its rounds are too short for cores that are shared, so agreement
-// that takes over 20 is reported, and fails it at 100. Nothing else is excused. The recorder starts
+// that takes over 20 is reported, and fails it at 100. Nothing else is excused but a known issue. The recorder starts
 // its own program again, so it is built and not called.
 func TestARecordedRunKeepsTheListedPromises(t *testing.T) {
 	if testing.Short() {

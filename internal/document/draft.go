@@ -101,7 +101,7 @@ func (d *draft) checkTraces(ctx causal.Context) error {
 		if d.doc.record.Holds(m.Dot) {
 			return d.doc.record.Mistaken(m)
 		}
-		return !d.Cover.Covers(m.Dot) || d.Forks.Doubles(m.Dot) && d.Foreign != nil && d.Foreign(m)
+		return !d.Cover.Covers(m.Dot) || d.Foreign != nil && d.Foreign(m)
 	}
 	if d.scope.replaces() && !ctx.Traces(lacks) {
 		return causal.ErrTooFarAhead

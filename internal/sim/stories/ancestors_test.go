@@ -279,6 +279,48 @@ func TestAnExpiredDepotRefusesADeleteOfAValueThatIsStableWithoutIt(t *testing.T)
 	})
 }
 
+// The machine's next life has given the dots of the tablet's context to other records, and nobody knows of that fork yet.
+func TestAResumedMachineRefusesADeleteOverALongLineOfItsLostLife(t *testing.T) {
+	for name, p := range longPasts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				p.old(a)
+				settle(c)
+				snapshot := a.Snapshot()
+				isolate(c, a, b)
+				seen := p.later(c, a, b)
+				c.Converge(a, b)
+				isolate(c, a)
+				a.Revert(snapshot)
+				for i := 0; !a.Clock().CoversAll(b.Clock()); i++ {
+					check(c, i < 2*causal.LineMax, "the dots were not used twice")
+					a.Put(key(i), "next life", nil)
+				}
+				made := deleteOrBeRefused(c, a, p.key, seen)
+				check(c, !made || !a.Get(p.key).Exists(), "the tablet has deleted the record, and is shown an older value")
+				a.Delete(p.key, a.Get(p.key).Context)
+			})
+		})
+	}
+}
+
+// The price of R29. The promise is that a context is good at any member, and that one which is cut off takes writes.
+func TestADepotThatIsCutOffTakesAnyContext(t *testing.T) {
+	bugtest.ExpectFailure(t, "Ancestors5", "the context is refused", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, cutOff := abc(c)
+			p := longPasts["a counter that has been set"]
+			p.old(a)
+			settle(c)
+			isolate(c, cutOff)
+			check(c, deleteOrBeRefused(c, cutOff, p.key, p.later(c, a, b)), "the context is refused")
+			cutOff.WantDoc(wagon, "")
+		})
+	})
+}
+
 // Only the generations that a depot lacks count, however long the record's past.
 func TestADepotThatLacksOnlyTheLastValuesOfALongLineTakesAWriteOverThem(t *testing.T) {
 	t.Parallel()
