@@ -13,4 +13,4 @@ A patch's answer has all that the patch's own context had, so a depot may refuse
 **What was tried.** C14's entry has the designs. Those that never refuse either lose writes across a fork, or put a line of any length in every edit and context.
 
 **The test.** `TestADepotThatIsCutOffTakesAnyContext` is expected to fail. The recorder reports each refusal under this name. It and `depot-lab check` fail one that has no such cause:
-where the context has been at no other disk, or the two have been level since. The schedules and models know what each member has, and allow it only for a version that is missing there.
+where the context has been at no other disk, or the two have been level since. The schedules and models know what each member has, and allow it only if a version is missing there, and so is one at which its line ends.

@@ -53,9 +53,7 @@ func (d *depot) writeUnlessAhead(ops ...Op) []Result {
 	d.t.Helper()
 	before := d.Clock().Total()
 	results, _, err := d.Write(d.ctx, Request{Ops: ops})
-	ahead := func(op Op) bool {
-		return slices.ContainsFunc(op.Context, func(s causal.Seen) bool { return !d.covers(s.Dot) })
-	}
+	ahead := func(op Op) bool { return causaltest.MayRefuse(op.Context, d.covers) }
 	if errors.Is(err, causal.ErrTooFarAhead) && slices.ContainsFunc(ops, ahead) && d.Clock().Total() == before {
 		return nil
 	}

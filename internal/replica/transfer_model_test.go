@@ -322,14 +322,14 @@ func (w *transferWorld) busy(i int, work func()) {
 		for n := 0; n < 12 && !stopped(); n++ {
 			key := w.keys[r.IntN(len(w.keys))]
 			op := Op{Key: key, Delete: r.IntN(3) == 0, Context: contexts[key]}
-			carried := r.IntN(2) != 0
-			if !carried {
+			if r.IntN(2) == 0 {
 				op.Context = d.get(key).Context
 			}
 			if !op.Delete {
 				op.Value = []byte("busy")
 			}
-			if _, _, err := d.Write(d.ctx, Request{Ops: []Op{op}}); !carried || !errors.Is(err, causal.ErrTooFarAhead) {
+			ahead := causaltest.MayRefuse(op.Context, d.covers)
+			if _, _, err := d.Write(d.ctx, Request{Ops: []Op{op}}); !ahead || !errors.Is(err, causal.ErrTooFarAhead) {
 				must(d.t, err)
 			}
 			_ = d.trimmer.collapse(w.keys[r.IntN(len(w.keys))])

@@ -90,3 +90,11 @@ func Describe(versions []causal.Version) []string {
 	}
 	return described
 }
+
+// MayRefuse reports whether a replica that has some edits may refuse a context (R29): it lacks a version that was seen, and also one at which that version's line ends.
+func MayRefuse(ctx causal.Context, has func(causal.Dot) bool) bool {
+	missingEnd := func(a causal.Ancestor) bool { return a.Reach == causal.Untraced && !has(a.Dot) }
+	return slices.ContainsFunc(ctx, func(s causal.Seen) bool {
+		return !has(s.Dot) && (s.Truncated || slices.ContainsFunc(s.Ancestors, missingEnd))
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/document"
 )
 
@@ -76,7 +77,7 @@ func (h *History) make(t *rapid.T, w Write, ctx causal.Context, shares, current 
 	written, err := accept(w.Patch, ctx)
 	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) || errors.Is(err, document.ErrReadAgain) && shares {
 		return
-	} else if errors.Is(err, causal.ErrTooFarAhead) && slices.ContainsFunc(ctx, func(s causal.Seen) bool { return !has(s.Dot) }) {
+	} else if errors.Is(err, causal.ErrTooFarAhead) && causaltest.MayRefuse(ctx, has) {
 		return
 	} else if err != nil {
 		t.Fatal(err)

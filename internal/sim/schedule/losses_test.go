@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -129,8 +130,7 @@ func (l *losses) request(m *sim.Member) {
 	w.request, w.wipes = replica.Request{Ops: []replica.Op{op}, IdempotencyKey: fmt.Sprint(len(l.writes))}, l.wipes
 	first := w.request
 	first.FirstAttempt = true
-	clock := m.Clock()
-	ahead := slices.ContainsFunc(v.context, func(s causal.Seen) bool { return !clock.Covers(s.Dot) })
+	ahead := causaltest.MayRefuse(v.context, m.Clock().Covers)
 	results, _, err := m.Node().Write(ctx, replica.Session{}, first)
 	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] || ahead && errors.Is(err, causal.ErrTooFarAhead) {
 		return

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -111,8 +112,8 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	if v.disks == 0 && v.rots == 0 && !v.mayFail && v.node.Replica().RetriesInDoubt() {
 		p.fail("%s has its retries in doubt, though its disk has lost nothing", v)
 	}
-	if errors.Is(err, causal.ErrTooFarAhead) && !slices.ContainsFunc(w.Ops, func(op replica.Op) bool { return isAhead(op.Context, v.before) }) {
-		p.fail("%s has all that a write's contexts saw, and answered: %v", v, err)
+	if errors.Is(err, causal.ErrTooFarAhead) && !slices.ContainsFunc(w.Ops, func(op replica.Op) bool { return causaltest.MayRefuse(op.Context, v.before.Covers) }) {
+		p.fail("%s has every version at which the lines of a write's contexts end, and answered: %v", v, err)
 	}
 	if !p.answered(v, err) {
 		return
@@ -129,11 +130,6 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	}
 	v.acked.Raise(w.made.Last)
 	p.shown(v, causal.Clock{w.made.Last.Origin: w.made.Last.Counter}, session)
-}
-
-// isAhead reports whether a context has seen a version that a clock does not cover.
-func isAhead(ctx causal.Context, clock causal.Clock) bool {
-	return slices.ContainsFunc(ctx, func(s causal.Seen) bool { return !clock.Covers(s.Dot) })
 }
 
 // noteOutcome looks whether an attempt made its edits. A refusal must not have,
