@@ -15,4 +15,4 @@ If, origin by origin, each edit is known in full to one of them, it joins them a
 **What it costs.** It needs format 2. The late member still refuses the keys for some rounds. While there is no good copy, each member fetches one part of each damaged range from each neighbour every 16 rounds.
 
 **What is open.** A recovered or renamed edit can come under two dots, one in a hole and one after it, and the second then brings nothing. So the edits of such origins count only before a hole.
-If some arrive while the hole lasts, the loss must still be accepted, which keeps the good copy. `TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole` shows it.
+If some arrive while the hole lasts, the loss must still be accepted, which keeps the good copy. `TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole` and `TestCopiesArePiecedTogetherThoughRenamedEditsHaveComeSinceTheHole` show it.

@@ -1,11 +1,14 @@
 # Holes6: A member none of whose tables can be read never starts
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** `RottingDisks` seed 9200100, every time. A new member loses two sectors, in its tables, and its next start fails with "the disk is failing its reads". Nothing is lost or set aside, but its unsent edits stay on that disk.
+**How it showed.** `RottingDisks` seed 9200100, every time. A new member lost two sectors, in its tables, and its next start failed with "the disk is failing its reads". Nothing was lost or set aside, but its unsent edits stayed on that disk.
 
-**The cause.** [A failed read is believed](bug-s1-read-error-that-passes.md) only while some table can be read, at its first byte or its last. Where none can, the bad sectors pass for a failure of the whole disk, for ever.
+**The cause.** [A failed read was believed](bug-s1-read-error-that-passes.md) only while some table could be read, at its first byte or its last. Where none could, the bad sectors passed for a failure of the whole disk, for ever.
 
-**Why it is open.** No fix has been tried. The start could write a small table, and read that past the cache.
+**The fix.** If no table can be read, but another file in the same folder can, the member writes a table of one byte, and reads that past the cache. On a disk that is full or read-only the other file must do.
+A disk that fails all its reads is not written to, and nor is one with 16 tables or more, none of which can be read.
 
-`TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector` shows it.
+`TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector` and `TestAWriteLeavesADiskThatTakesNoMoreThoughEachOfItsTablesHasABadSector` show it.
+
+**What it costs.** One small synced write for each failed read, while no table can be read.

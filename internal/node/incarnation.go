@@ -15,6 +15,7 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // An incarnation is a replica and its gossip, from opening to closing.
@@ -50,7 +51,9 @@ func openOnDisk(n *Node, acceptStale bool) error {
 		return syscall.EROFS // there may be edits to recover
 	}
 	r, err := n.openReplica(&n.folder)
-	if err != nil {
+	if n.folder.readOnly && store.IsHole(err) { // in both copies of a table, which it would have to mend
+		return fmt.Errorf("%w: %w", syscall.EROFS, err)
+	} else if err != nil {
 		return err
 	}
 	if err := n.folder.noteLogHeld(r); err != nil {

@@ -125,6 +125,9 @@ func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head
 	for _, h := range s.Holes {
 		holes = append(holes, store.Hole{Range: h.Range, Exact: exact, Conceded: hasHole(s.Conceded, h.Range), Survey: &store.Survey{Lost: offered}})
 	}
+	for _, h := range ownHoles(r.store) { // one that has been found since may have been surveyed, without the delta's removals
+		s.Unread = withHole(s.Unread, store.Hole{Range: h.Range})
+	}
 	for _, h := range s.Unread {
 		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock, Survey: &store.Survey{Before: exact}})
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -82,6 +83,24 @@ func TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole(t *test
 	})
 }
 
+// The taker has all of an edit that came after its hole, under the name of a branch. Its hole might have lost that under the old one.
+func TestCopiesArePiecedTogetherThoughRenamedEditsHaveComeSinceTheHole(t *testing.T) {
+	bugtest.ExpectFailure(t, "Holes4", "the holder's copy is of no use", func(t *testing.T) {
+		holder, hub, taker := renamedHolder(t, life(100, "old")), newDepot(t, 2, restful), newDepot(t, 3, restful)
+		taker.transfer(holder)
+		holder.surround("spoilt")
+		hub.transfer(holder)
+		hub.rot("spoilt")
+		taker.transferWithHoles(hub)
+		next := causal.Dot{Origin: taker.Branches().Forks()[0].As, Counter: 2}
+		taker.deliver(causal.Batch{First: next, Edits: []causal.Edit{{Key: "y", Value: []byte("renamed")}}}.Append(nil))
+		holder.transferWithHoles(taker)
+		if !taker.piece(taker.Damage().Ranges()[0], holder) {
+			t.Error("the holder's copy is of no use")
+		}
+	})
+}
+
 // The holder has a version, and the taker has lost it with a sender's hole. Only the writer, which is gone, knew that its overwrite removes it.
 func TestCopiesAreNotPiecedTogetherWithoutARemovalThatAStateDeltaCouldNotMake(t *testing.T) {
 	holder, _, taker := spreadAHole(t)
@@ -93,6 +112,63 @@ func TestCopiesAreNotPiecedTogetherWithoutARemovalThatAStateDeltaCouldNotMake(t 
 	if holder.piece(holder.Damage().Ranges()[0], taker) {
 		holder.want(wagon, "new")
 	}
+}
+
+// shareOld gives a holder and a hub a value, which the hub has in a table that can be spoilt. The writer has replaced it since.
+func shareOld(t *testing.T) (holder, hub, writer *depot) {
+	holder, hub, writer = newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	writer.overwrite("old")
+	writer.surround("spoilt")
+	hub.transfer(writer)
+	holder.transfer(writer)
+	writer.overwrite("new")
+	return holder, hub, writer
+}
+
+// The delta was staged against sound records, so only its own table has the removal, and the survey has come before that.
+func TestAPiecedCopyUndoesNoRemovalOfAStateDeltaThatWasStagedBeforeTheDamage(t *testing.T) {
+	holder, hub, writer := shareOld(t)
+	incoming, parts := hub.ask(writer)
+	for _, p := range parts {
+		must(t, incoming.Add(p))
+	}
+	hub.rot("spoilt")
+	must(t, hub.Damage().survey())
+	hub.finish(nil)
+	if holder.transferWithHoles(hub); !hub.piece(hub.Damage().Ranges()[0], holder) {
+		must(t, hub.repairBackdated(writer))
+	}
+	hub.want(wagon, "new")
+}
+
+// passThroughFirstRelease does what a start of release 1.0 and its next flush do to a store with a hole:
+// it drops the removals that are kept there, and all of the hole that it does not know.
+func (d *depot) passThroughFirstRelease() *depot {
+	must(d.t, d.Damage().commit(func(b *store.Batch) { d.pending.dropKept(b, store.Range{}) }))
+	must(d.t, d.store.Flush(d.ctx))
+	d.stop()
+	for _, name := range []string{"MANIFEST", "MANIFEST.copy"} {
+		const format = 5
+		var m struct {
+			Sequence, Note, Past, Partitions, Lost json.RawMessage
+			Holes                                  []struct{ From, To, Note, Layer json.RawMessage }
+		}
+		must(d.t, disk.LoadUpTo(d.files, d.path(StoreDir, name), format, &m))
+		must(d.t, disk.SaveAs(d.files, d.path(StoreDir, name), format, m))
+	}
+	return d.on(d.files)
+}
+
+func TestAPiecedCopyUndoesNoRemovalThatRelease1DidNotKeep(t *testing.T) {
+	holder, hub, writer := shareOld(t)
+	hub.rot("spoilt")
+	must(t, hub.Damage().survey())
+	hub.replay(writer)
+	hub = hub.passThroughFirstRelease()
+	if holder.transferWithHoles(hub); !hub.piece(hub.Damage().Ranges()[0], holder) {
+		t.Fatal("the holder's copy is of no use")
+	}
+	hub.want(wagon, "new")
 }
 
 // A rottingWorld has depots whose tables are spoilt, and that pass on their holes. It knows what each write has replaced.

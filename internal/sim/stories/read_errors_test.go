@@ -268,23 +268,52 @@ func TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole(t *test
 // Only a table that can be read shows that another's sector is bad, and not the whole disk.
 func TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Holes6", "the disk is failing its reads", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			a.Put(wagon, "x", nil)
-			settle(c)
-			a.Backup() // which flushes
-			c.Must(a.Stop())
-			for _, f := range storeFiles(a) {
-				if strings.HasSuffix(f.Path, disk.TableSuffix) {
-					a.Disk.Unreadable(f.Path, 0)
-					a.Disk.Unreadable(f.Path, f.Size-1)
-				}
-			}
-			c.Must(a.TryStart())
-			wantRepaired(c, 1)
-		})
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "x", nil)
+		settle(c)
+		a.Backup() // which flushes
+		c.Must(a.Stop())
+		failBothEndsOfEveryTable(a)
+		c.Must(a.TryStart())
+		wantRepaired(c, 1)
 	})
+}
+
+func failBothEndsOfEveryTable(m *sim.Member) {
+	for _, f := range storeFiles(m) {
+		if strings.HasSuffix(f.Path, disk.TableSuffix) {
+			m.Disk.Unreadable(f.Path, 0)
+			m.Disk.Unreadable(f.Path, f.Size-1)
+		}
+	}
+}
+
+// It cannot write a table to compare them with.
+func TestAWriteLeavesADiskThatTakesNoMoreThoughEachOfItsTablesHasABadSector(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*sim.Disk){
+		"read-only": func(d *sim.Disk) { d.SetReadOnly(true) },
+		"full":      func(d *sim.Disk) { d.SetCapacity(d.Used()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				a.Put(wagon, "x", nil)
+				settle(c)
+				a.Backup() // which flushes
+				c.Partition(a)
+				a.Put("unsent", "x", nil)
+				c.Must(a.Stop())
+				failBothEndsOfEveryTable(a)
+				fault(a.Disk)
+				c.Heal()
+				c.Must(a.TryStart())
+				c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values("unsent")) > 0 })
+				b.Want(wagon, "x")
+			})
+		})
+	}
 }
 
 // Flushes, compactions and the log all need to read or to open files.

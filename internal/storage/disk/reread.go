@@ -56,7 +56,27 @@ func readsOthers(files vfs.FS, path string) bool {
 	if strings.HasSuffix(path, TableSuffix) {
 		p.suffix = TableSuffix
 	}
-	return p.folder(dir) && p.steady
+	if p.folder(dir) {
+		return p.steady
+	}
+	return p.suffix != "" && readsNewTable(p.files, files.PathDir(path))
+}
+
+// readsNewTable is for a store whose tables are so few and small that bad sectors may have taken them all. It writes
+// one more, if some other file in its folder can be read. On a disk that takes no writes that file must do.
+func readsNewTable(files vfs.FS, dir string) bool {
+	p := probe{files: files, left: probedFilesMax}
+	if !p.folder(dir) || !p.steady {
+		return false
+	}
+	path := files.PathJoin(dir, scratchName()+TableSuffix)
+	f, err := files.Create(path)
+	if err == nil {
+		defer files.Remove(path) // or the next start does
+		_, err = f.Write([]byte{0})
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
+	return ReadOnly(err) || NoSpace(err) || err == nil && p.file(path, 1) && p.steady
 }
 
 // A probe looks for one byte that can be read, in a file whose name has a suffix.

@@ -12,12 +12,14 @@ const scratchNames = 64
 
 var scratchesMade atomic.Uint32
 
+func scratchName() string { return fmt.Sprint("scratch-", scratchesMade.Add(1)%scratchNames) }
+
 // Scratch returns a file with no name, or nil if the disk that holds dir cannot spare so many bytes. No write to it waits for room.
 func Scratch(files vfs.FS, dir string, bytes int) vfs.File {
 	if usage, err := files.GetDiskUsage(dir); err != nil || int64(usage.AvailBytes)-reserve(usage) < int64(bytes) {
 		return nil
 	}
-	path := files.PathJoin(dir, fmt.Sprint("scratch-", scratchesMade.Add(1)%scratchNames))
+	path := files.PathJoin(dir, scratchName())
 	f, err := files.Create(path)
 	if err != nil {
 		return nil

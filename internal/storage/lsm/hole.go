@@ -16,8 +16,10 @@ import (
 // but they are not shown until Mend gives them all new values.
 type Hole struct {
 	From, To []byte
-	// Note is the caller's. If the tree's own damage made the hole, it is empty until Annotate.
+	// Note is the caller's. It is empty if the tree's own damage made the hole.
 	Note []byte `json:",omitempty"`
+	// Annotation is the caller's too. Release 1.0 drops it with the first change that it makes to the tree.
+	Annotation []byte `json:",omitempty"`
 	// Layer, unless it is zero, is above the sequence number of all that may have been lost.
 	Layer uint64 `json:",omitempty"`
 	// Floor, unless it is zero, is no higher than the sequence number of any of that, all of which is plain.
@@ -120,14 +122,14 @@ func (t *Tree) AddHole(h Hole, cause error) Hole {
 	return h
 }
 
-// Annotate gives a hole a note, unless it has been mended. The next flush makes that durable.
-func (h Hole) Annotate(t *Tree, note []byte) {
+// Annotate gives a hole an annotation, unless it has been mended. The next flush makes that durable.
+func (h Hole) Annotate(t *Tree, annotation []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.damage = t.damage.clone()
 	for i, open := range t.damage.open {
 		if open.serial == h.serial && open.span().overlaps(h.span()) {
-			t.damage.open[i].Note = note
+			t.damage.open[i].Annotation = annotation
 		}
 	}
 	t.toCompact.Send()

@@ -70,18 +70,22 @@ type Hole struct {
 }
 
 func (h Hole) note() []byte {
-	b := codec.AppendBool(h.Missed.Append(h.Exact.Append(nil)), h.Conceded)
-	if h.Survey == nil {
-		return b
-	}
-	return h.Survey.append(b)
+	return codec.AppendBool(h.Missed.Append(h.Exact.Append(nil)), h.Conceded)
 }
 
-// holeOf reads a note, which may end early or be empty.
-func holeOf(keys Range, note []byte) Hole {
+// annotation has the survey. That must not outlast a run of release 1.0, which keeps no removals.
+func (h Hole) annotation() []byte {
+	if h.Survey == nil {
+		return nil
+	}
+	return h.Survey.append(nil)
+}
+
+// holeOf reads a note, which may end early, and an annotation. Either may be empty.
+func holeOf(keys Range, note, annotation []byte) Hole {
 	r := codec.NewReader(note)
 	h := Hole{Range: keys, Exact: causal.ReadClock(r), Missed: causal.ReadClock(r), Conceded: r.More() && r.Bool()}
-	if r.More() {
+	if r = codec.NewReader(annotation); r.More() {
 		if survey := readSurvey(r); r.Done() == nil {
 			h.Survey = &survey
 		}
@@ -90,10 +94,12 @@ func holeOf(keys Range, note []byte) Hole {
 }
 
 // AppendHole appends all that is known of a hole to b.
-func AppendHole(h Hole, b []byte) []byte { return codec.AppendBytes(h.Append(b), h.note()) }
+func AppendHole(h Hole, b []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(h.Append(b), h.note()), h.annotation())
+}
 
 // ReadHole reads what AppendHole wrote.
-func ReadHole(r *codec.Reader) Hole { return holeOf(ReadRange(r), r.Bytes()) }
+func ReadHole(r *codec.Reader) Hole { return holeOf(ReadRange(r), r.Bytes(), r.Bytes()) }
 
 // MarshalText is for files of JSON, which would spoil a bound that ends inside a character.
 func (h Hole) MarshalText() ([]byte, error) {
@@ -114,7 +120,7 @@ func (h Hole) inTree() lsm.Hole {
 	if h.To != "" {
 		hole.To = appendRecordKey(nil, h.To)
 	}
-	if hole.Note = h.note(); len(h.Missed) > 0 {
+	if hole.Note, hole.Annotation = h.note(), h.annotation(); len(h.Missed) > 0 {
 		hole.Layer = 1 // it has lost nothing itself
 	}
 	return hole
@@ -130,7 +136,7 @@ func (s *Store) Holes() Holes { return s.tree.Holes() }
 func (holes Holes) Records() (found []Hole) {
 	for _, h := range holes {
 		if from, to := within(h, tableRecords); from != nil {
-			found = append(found, holeOf(Range{string(from[1:]), string(to[1:])}, h.Note))
+			found = append(found, holeOf(Range{string(from[1:]), string(to[1:])}, h.Note, h.Annotation))
 		}
 	}
 	return found
@@ -157,7 +163,7 @@ func (holes Holes) Awaiting() Holes {
 
 // Survey gives a survey to one of the Unsurveyed holes, at once. The next flush makes it durable.
 func (b *Batch) Survey(h lsm.Hole, survey Survey) {
-	h.Annotate(b.store.tree, Hole{Survey: &survey}.note())
+	h.Annotate(b.store.tree, survey.append(nil))
 }
 
 // Damage returns those that are not Conceded.

@@ -34,7 +34,7 @@ func readSurvey(r *codec.Reader) Survey {
 // unsurveyed reports whether a hole is among the records, was made by this disk's damage, and has no Survey.
 func unsurveyed(h lsm.Hole) bool {
 	from, _ := within(h, tableRecords)
-	return from != nil && len(h.Note) == 0
+	return from != nil && len(h.Note)+len(h.Annotation) == 0
 }
 
 // An Inquiry is what the tables say of one of the Unsurveyed holes.
