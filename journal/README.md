@@ -386,6 +386,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes7: A pieced copy undid the removals of a state delta that was staged before the damage](bug-holes7-delta-staged-before-the-damage.md) | 2027-01-05 | Fixed |
 | [Holes8: A survey outlived a run of release 1.0, which keeps no removals](bug-holes8-survey-outlives-release-1-0.md) | 2027-01-05 | Fixed |
 | [Holes9: A read-only disk did not start if both copies of a small table were damaged](bug-holes9-read-only-disk-with-a-table-lost-twice.md) | 2027-01-05 | Fixed |
+| [Holes10: A disk that takes no writes made no link once its trails were damaged](bug-holes10-trails-that-are-never-mended.md) | 2027-01-05 | Fixed |
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
 | [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
 | [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |

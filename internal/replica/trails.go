@@ -125,7 +125,8 @@ func (t *Trails) Owed() (search uint64, owed bool) {
 
 // Awaited reports whether the trails may soon have more than they do: from the log, or from neighbours that have yet to be asked, if there are any.
 func (t *Trails) Awaited(neighbours bool) bool {
-	damaged := t.r.store.Holes().InTrails() && !t.r.volume.WasFull() // first, since the search is owed before that ends
+	mends := !t.r.volume.WasFull() && !onlySends(t.r)
+	damaged := mends && t.r.store.Holes().InTrails() // first, since the search is owed before that ends
 	return damaged || neighbours && t.owed.Load() != t.asked.Load() && t.r.writer.hashes()
 }
 

@@ -301,9 +301,9 @@ func TestAWriteLeavesADiskThatTakesNoMoreThoughEachOfItsTablesHasABadSector(t *t
 				a, b := c.Members[0], c.Members[1]
 				a.Put(wagon, "x", nil)
 				settle(c)
-				a.Backup() // which flushes
-				c.Partition(a)
+				isolate(c, a)
 				a.Put("unsent", "x", nil)
+				a.Backup() // which flushes, so the trail of the peer's head is lost too
 				c.Must(a.Stop())
 				failBothEndsOfEveryTable(a)
 				fault(a.Disk)
