@@ -6,7 +6,7 @@
 
 **The cause.** [A failed read was believed](bug-s1-read-error-that-passes.md) only while some table could be read, at its first byte or its last. Where none could, the bad sectors passed for a failure of the whole disk, for ever.
 
-**The fix.** If no table can be read, but another file in the same folder can, the member writes a table of one byte, and reads that past the cache. On a disk that is full or read-only the other file must do.
+**The fix.** If no table can be read, but another file in the same folder can, the member writes a table of one byte, and reads that past the cache. If the write fails, as on a disk that is full or read-only, the other file must do.
 A disk that fails all its reads is not written to, and nor is one with 16 tables or more, none of which can be read.
 
 `TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector` and `TestAWriteLeavesADiskThatTakesNoMoreThoughEachOfItsTablesHasABadSector` show it.

@@ -63,7 +63,7 @@ func readsOthers(files vfs.FS, path string) bool {
 }
 
 // readsNewTable is for a store whose tables are so few and small that bad sectors may have taken them all. It writes
-// one more, if some other file in its folder can be read. On a disk that takes no writes that file must do.
+// one more, if some other file in its folder can be read. If the write fails, that file must do.
 func readsNewTable(files vfs.FS, dir string) bool {
 	p := probe{files: files, left: probedFilesMax}
 	if !p.folder(dir) || !p.steady {
@@ -76,7 +76,7 @@ func readsNewTable(files vfs.FS, dir string) bool {
 		_, err = f.Write([]byte{0})
 		err = errors.Join(err, f.Sync(), f.Close())
 	}
-	return ReadOnly(err) || NoSpace(err) || err == nil && p.file(path, 1) && p.steady
+	return err != nil || p.file(path, 1) && p.steady
 }
 
 // A probe looks for one byte that can be read, in a file whose name has a suffix.
