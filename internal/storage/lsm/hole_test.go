@@ -374,6 +374,7 @@ func TestABlockKeepsItsPlaceThoughAnotherTableCouldNotBeOpenedAgain(t *testing.T
 				}
 				s.flush()
 			}
+			synctest.Wait() // or a compaction could be choosing among the tables from before the last flush
 			older, awaited := s.tables()[0], s.tables()[1]
 			files.Before(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == awaited {
