@@ -12,4 +12,4 @@ A way to send from a damaged log without a replica would have been a second prot
 
 **Tests.** `TestAcknowledgedWritesLeaveAReadOnlyDiskWhoseLogIsDamagedElsewhere`, `TestEveryReadableWriteLeavesADamagedDiskThatTakesNoMore`, `TestMoreWritesLeaveAReadOnlyDiskThanItsMemberHasMemory` and `TestAMemberInAShadowVouchesForNothing`.
 
-**Cost.** A shadow takes up to `--memory` for its files, and as much again to read its log. Each one makes its copies anew, so each start adds an entry to every clock for each stretch of them.
+**Cost.** A shadow takes [half of `--memory`](bug-stranded11-memory-of-a-shadow.md) for its files, and as much again to read its log. Each one makes its copies anew, so each start adds an entry to every clock for each stretch of them.

@@ -10,4 +10,4 @@
 
 **Test.** `TestWritesLeaveADiskThatTakesNoRename`.
 
-**Cost.** It answers nothing about keys while it is in the shadow, which is until its edits have left or there is room.
+**Cost.** It answers nothing about keys while it is in the shadow, which is until its edits have left, there is room, or it has [no link](bug-stranded10-shadow-with-no-link.md).

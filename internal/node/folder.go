@@ -84,7 +84,7 @@ func markFormat(files vfs.FS, dir string, inUse int) error {
 }
 
 func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
-	if err := disk.MakeDir(files, dir); err != nil && !(disk.ReadOnly(err) && disk.Exists(files, dir)) {
+	if err := disk.MakeDir(files, dir); err != nil && !(disk.Exists(files, dir) && disk.Unwritable(files, dir, err)) {
 		return nil, err
 	}
 	lock, err := files.Lock(files.PathJoin(dir, lockName))
@@ -107,6 +107,11 @@ type folder struct {
 func (f *folder) path(names ...string) string {
 	return f.opts.FS.PathJoin(append([]string{f.opts.Dir}, names...)...)
 }
+
+func (f *folder) unwritable(err error) bool { return disk.Unwritable(f.opts.FS, f.opts.Dir, err) }
+
+// refusesWrites reports whether err came of a disk that is full, or unwritable.
+func (f *folder) refusesWrites(err error) bool { return disk.NoSpace(err) || f.unwritable(err) }
 
 // inspect loads the node's state, and notices an empty or copied disk.
 func (f *folder) inspect() (err error) {
@@ -144,11 +149,12 @@ func (f *folder) saveNodeStateAtStart() error {
 	if err == nil {
 		err = f.nodeState.Save()
 	}
-	switch used := f.nodeState.Get().Used || refusesWrites(err) && f.hasServed(); {
+	unwritable := f.unwritable(err)
+	switch used := f.nodeState.Get().Used || (unwritable || disk.NoSpace(err)) && f.hasServed(); {
 	case used && disk.NoSpace(err):
 		f.opts.Logger.Warn("the disk is full, so this member starts without writing to it, and refuses writes until there is room")
-	case used && disk.ReadOnly(err):
-		f.opts.Logger.Error("the disk is read-only, so this member starts only to send its edits to the others")
+	case used && unwritable:
+		f.opts.Logger.Error("the disk is read-only, or fails its writes, so this member starts only to send its edits to the others", "error", err)
 		f.readOnly = true
 	default:
 		return err

@@ -36,12 +36,14 @@ var errListen = errors.New("listen for peers (--peer-listen says where)")
 // open starts an incarnation: on the disk, or in a shadow if that would take a write which the disk refuses.
 func (n *Node) open(acceptStale bool) error {
 	err := openOnDisk(n, acceptStale)
-	if disk.ReadOnly(err) && !n.folder.readOnly && n.folder.nodeState.Get().Used { // it has only now turned so
+	if !n.folder.readOnly && n.folder.nodeState.Get().Used && n.folder.unwritable(err) { // it has only now turned so
 		n.folder.readOnly = true
-		err = openOnDisk(n, acceptStale)
+		if err = openOnDisk(n, acceptStale); errors.Is(err, disk.ErrReadsFail) { // it is out altogether, which may pass
+			n.folder.readOnly = false
+		}
 	}
-	if refusesWrites(err) && n.folder.hasServed() {
-		return (&shadow{n: n, full: !disk.ReadOnly(err), acceptStale: acceptStale}).begin()
+	if unwritable := n.folder.unwritable(err); (unwritable || disk.NoSpace(err)) && n.folder.hasServed() {
+		return (&shadow{n: n, full: !unwritable, acceptStale: acceptStale}).begin()
 	}
 	return err
 }
@@ -138,7 +140,7 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 	}
 	return replica.Options{
 		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
-		LogLimit: n.opts.LogLimit, Memory: n.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
+		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
 		Provenance: f.provenance(), Simulated: simulated, ReadOnly: f.readOnly, InMemory: f.hearsay != nil, Hearsay: f.hearsay, RenameRoom: n.shadowing.renameRoom, Began: f.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
 		OnFailure: func(err error) {
 			if _, forked := errors.AsType[replica.Forked](err); !forked { // of which the renaming tells
@@ -195,7 +197,7 @@ func (in *incarnation) hasOwnEdits() bool { return in.ready() && !in.editRecover
 // reopen quarantines what is damaged, and begins another incarnation.
 func (n *Node) reopen(damaged *incarnation, why error) error {
 	_ = damaged.close() // its files are about to go
-	if err := n.folder.quarantine(why); err != nil && !refusesWrites(err) {
+	if err := n.folder.quarantine(why); err != nil && !n.folder.refusesWrites(err) {
 		return err
 	}
 	return n.open(false) // nobody has yet been asked about this damage

@@ -17,6 +17,10 @@ const (
 	fullRounds = 3
 	// listenRounds is how long a shadow must have had a link before it makes copies, so that its neighbours have told of any fork.
 	listenRounds = 3
+	// unlinkedRounds is how long a shadow waits for a link, if the disk could answer reads meanwhile.
+	unlinkedRounds = 10
+	// shadowMemoryMin is below what a shadow does not halve the budget, since the largest batch must fit. Any process is allowed four times that.
+	shadowMemoryMin = 64 << 20
 	// doublingsMax keeps the pauses between shadows under a quarter of an hour.
 	doublingsMax = 8
 )
@@ -30,6 +34,7 @@ type shadow struct {
 	full        bool  // the disk only lacks room
 	roomWanted  int64 // is more than this
 	holds       edits // are the disk's own replica's, if that can be opened
+	answered    bool  // that replica did
 	acceptStale bool  // for the disk's next incarnation
 	// sent is nil, unless the work has outgrown the memory. The store is then left out, and the own
 	// edits in the logs go as copies, as many at a time as fit. It has those that have gone.
@@ -38,6 +43,7 @@ type shadow struct {
 	waits                bool // to make copies, until it has listened
 	hearsay              replica.Hearsay
 	rounds, linkedRounds int
+	linkedAt             int // the last of the rounds that had a link
 }
 
 // shadowing is what a node remembers from one shadow to the next. It belongs to the goroutine of Node.keep.
@@ -54,8 +60,6 @@ type edits struct{ delivered, quarantined uint64 }
 func ownEdits(r *replica.Replica) edits {
 	return edits{r.Clock().OfMember(r.Origin().Member()).Total() + 1, r.Quarantined().Own.Total()} // never the zero value
 }
-
-func refusesWrites(err error) bool { return disk.ReadOnly(err) || disk.NoSpace(err) }
 
 // pause returns some rounds, doubled for each shadow that has lately been left, so that no disk makes a member go to and fro.
 func (s *shadowing) pause(rounds int) int { return rounds << min(s.left, doublingsMax) }
@@ -83,7 +87,7 @@ func (s *shadowing) needed(n *Node, current *incarnation) bool {
 // enterShadow ends an incarnation on the disk, and begins one in a shadow.
 func enterShadow(n *Node, old *incarnation) error {
 	r := old.replica
-	s := &shadow{n: n, full: r.Failure() == nil, roomWanted: 2 * r.Volume().Room(), holds: ownEdits(r), acceptStale: old.editRecovery.acceptStale}
+	s := &shadow{n: n, full: r.Failure() == nil, roomWanted: 2 * r.Volume().Room(), holds: ownEdits(r), answered: old.ready(), acceptStale: old.editRecovery.acceptStale}
 	n.shadowing.heldFor = 0
 	_ = old.close() // its disk has failed, or is full
 	return s.begin()
@@ -97,6 +101,10 @@ func (s *shadow) begin() error {
 	} else {
 		state.Stale, state.Used, state.Refill, state.Clear = nodestate.Damaged, false, true, replicaFolders(true)
 	}
+	if s.folder.opts != nil { // the closed incarnation would keep it until the next is open
+		_ = s.folder.opts.FS.RemoveAll(opts.Dir)
+	}
+	opts.Memory = max(opts.Memory/2, min(opts.Memory, shadowMemoryMin)) // for its files, and as much for its replica
 	opts.FS = vfs.Overlay(opts.FS, opts.Memory)
 	s.folder = folder{opts: &opts, nodeState: nodestate.New(opts.FS, opts.Dir, state), hearsay: &s.hearsay, originsLost: n.folder.originsLost}
 	return s.orWithoutStore(s.open())
@@ -156,7 +164,7 @@ func (s *shadow) recoverEdits(outcome *editRecovery) error {
 	return nil
 }
 
-// tend is a round's work. It goes back to the disk once that has room, or can answer reads and has nothing left to send.
+// tend is a round's work. It goes back to the disk once that has room, or can answer reads and has nothing left to send, or nobody to send it to.
 func (s *shadow) tend(ctx context.Context, current *incarnation) error {
 	n, r := s.n, current.replica
 	if current.closed.Load() { // and what was to follow has failed
@@ -165,10 +173,11 @@ func (s *shadow) tend(ctx context.Context, current *incarnation) error {
 	view, fork, copied := current.gossip.View(), r.Branches().Postponed(), r.Branches().Copied()
 	allSent := view.Unsent.Edits == 0 && !s.waits
 	if view.Links > 0 {
-		s.linkedRounds++
+		s.linkedRounds, s.linkedAt = s.linkedRounds+1, s.rounds
 	}
 	switch s.rounds++; {
 	case s.full && s.rounds >= n.shadowing.pause(1) && n.folder.hasRoom(ctx, s.roomWanted):
+	case s.full && s.answered && s.rounds-s.linkedAt > n.shadowing.pause(unlinkedRounds): // the next meeting will find the fork again
 	case fork != nil && s.sent == nil:
 		noteRenaming(n, current, *fork)
 		_ = current.close() // it has written nothing

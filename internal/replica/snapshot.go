@@ -109,7 +109,7 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (err error) {
 		err = ErrDiskFull
 	} else if errors.Is(err, disk.ErrDamaged) {
 		err = errors.Join(ErrDamaged, err)
-	} else if disk.ReadOnly(err) {
+	} else if disk.Unwritable(files, r.opts.Dir, err) {
 		r.fail(err)
 		err = r.explain(err)
 	}

@@ -38,8 +38,9 @@ type Disk struct {
 	hangs    []*hang
 	unhung   signal.Broadcast
 
-	readOnly   bool
-	readOnlyAt func(Op) bool
+	refusal     error // of every change and every sync
+	refuseFrom  func(Op) bool
+	nextRefusal error
 
 	hasBadSectors atomic.Bool
 	failingReads  atomic.Pointer[func(path string, offset int64) bool]
@@ -158,14 +159,23 @@ func (d *Disk) SetCapacity(bytes int64) {
 func (d *Disk) SetReadOnly(readOnly bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.readOnly = readOnly
+	if d.refusal = nil; readOnly {
+		d.refusal = syscall.EROFS
+	}
 }
 
-// TurnReadOnlyAt makes the disk read-only just before the next chosen op.
-func (d *Disk) TurnReadOnlyAt(chosen func(Op) bool) {
+// FailWrites makes every change and every sync fail with an I/O error until Mend, as on a worn-out disk whose file system stays writable.
+func (d *Disk) FailWrites() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.readOnlyAt = chosen
+	d.refusal = syscall.EIO
+}
+
+// RefuseFrom makes every change and every sync fail with an error, from the next chosen op on.
+func (d *Disk) RefuseFrom(chosen func(Op) bool, refusal error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.refuseFrom, d.nextRefusal = chosen, refusal
 }
 
 // FailReads makes the chosen reads fail with an I/O error, until end or Mend. No file is changed.
@@ -199,7 +209,7 @@ func (d *Disk) Mend() {
 	defer d.mu.Unlock()
 	d.capacity, d.syncTime, d.traps, d.strays, d.hangs = Roomy, SyncTime, nil, nil, nil
 	clear(d.slowed)
-	d.readOnly, d.readOnlyAt = false, nil
+	d.refusal, d.refuseFrom = nil, nil
 	d.failingReads.Store(nil)
 	d.noDescriptors.Store(false)
 	d.noInodes.Store(false)
@@ -275,11 +285,11 @@ func (m *mount) do(op Op, bytes int, change func() error) error {
 	d := m.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.readOnlyAt != nil && d.files == m.MemFS && d.readOnlyAt(op) {
-		d.readOnly, d.readOnlyAt = true, nil
+	if d.refuseFrom != nil && d.files == m.MemFS && d.refuseFrom(op) {
+		d.refusal, d.refuseFrom = d.nextRefusal, nil
 	}
-	if d.readOnly && d.files == m.MemFS {
-		return syscall.EROFS
+	if d.refusal != nil && d.files == m.MemFS {
+		return d.refusal
 	}
 	for i, t := range d.traps {
 		if d.files != m.MemFS || !t.chosen(op) {
@@ -320,7 +330,9 @@ func (m *mount) Identify(path string) (string, error) {
 
 func (m *mount) Lock(name string) (lock io.Closer, err error) {
 	err = m.do(Op{"create", name}, 0, func() error { lock, err = m.MemFS.Lock(name); return err })
-	if err == syscall.EROFS { // a lock needs no write
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	if err != nil && err == m.disk.refusal { // a lock needs no write
 		return m.MemFS.Lock(name)
 	}
 	return lock, err

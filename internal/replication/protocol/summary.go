@@ -23,6 +23,9 @@ type round struct {
 func (c *Core) endRound(e Round) {
 	e.Now, e.Retired, c.halted = c.now, c.Retired, e.Stopped
 	c.forgetRetired()
+	if e.Stopped {
+		e.StableAt = c.ownStableAtLinks()
+	}
 	raised, reported := c.Tracker.Step(e.Round)
 	if reported {
 		c.passOn(c.Self)
@@ -57,6 +60,15 @@ func (c *Core) endRound(e Round) {
 	toSpace := time.Second * time.Duration(len(c.links)) / time.Duration(c.FramesMax)
 	r.linger, r.busy, r.sending = min(max(toFill, toSpace), c.longestLinger()), len(newEdits) > 0, e.Sending
 	r.before, r.clock, r.watermark = r.clock, e.Clock, watermark
+}
+
+// ownStableAtLinks is stability.Round.StableAt.
+func (c *Core) ownStableAtLinks() map[causal.MemberID]causal.Clock {
+	stable := map[causal.MemberID]causal.Clock{}
+	for _, l := range c.links {
+		stable[l.peer] = l.watermark.OfMember(c.Self)
+	}
+	return stable
 }
 
 // forgetRetired drops what was awaited of retired origins. A state delta can bring one without its ever entering the clock.

@@ -242,6 +242,8 @@ type Round struct {
 	// Damaged says that it may have lost some of the edits in Clock (R14). It needs format 2.
 	Damaged  bool
 	Software Software
+	// StableAt has this member's edits under the watermark of each neighbour, if this one cannot take that up until its disk is mended.
+	StableAt map[causal.MemberID]causal.Clock
 }
 
 // unstable returns what this member claims beyond the watermark.

@@ -41,6 +41,7 @@ type sending struct {
 	stranded  bool
 	receipt   Receipt
 	receiptAt time.Time
+	stableAt  map[causal.MemberID]causal.Clock // as in Round
 }
 
 // A holding is what a member's report shows of this one's edits.
@@ -69,9 +70,12 @@ func (t *Tracker) holdingOf(s statement) holding {
 // Unsent describes those of this member's edits, up to own, that no other member has reported.
 func (t *Tracker) Unsent(own causal.Clock, now time.Time) Unsent {
 	u := Unsent{Held: causal.Clock{}, Left: causal.Clock{}}
-	for _, m := range t.members {
-		if u.Left.Join(m.holds.own); !m.claims.damaged {
-			u.Held.Join(m.holds.own)
+	for id, m := range t.members {
+		// Its report leaves out what is under its own watermark, which it holds.
+		for _, held := range []causal.Clock{m.holds.own, t.sending.stableAt[id]} {
+			if u.Left.Join(held); !m.claims.damaged {
+				u.Held.Join(held)
+			}
 		}
 	}
 	if u.Edits = u.Held.Lacks(own); !u.Left.CoversAll(own) && len(t.members) > 0 && !t.sending.since.IsZero() {
@@ -84,6 +88,7 @@ func (t *Tracker) Unsent(own causal.Clock, now time.Time) Unsent {
 // reviewUnsent tells the others at once when this member's edits stop leaving, or start again.
 func (t *Tracker) reviewUnsent(r Round) {
 	s, own := &t.sending, r.Clock.OfMember(t.self)
+	s.stableAt = r.StableAt
 	u := t.Unsent(own, r.Now)
 	sent := own.Total() - u.Left.Lacks(own)
 	if u.Waited == 0 || sent > s.sent {

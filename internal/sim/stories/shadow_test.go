@@ -7,6 +7,7 @@ import (
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // These stories are about edits that can leave only after a write which their disk will not take.
@@ -172,6 +173,79 @@ func TestMoreWritesLeaveAReadOnlyDiskThanItsMemberHasMemory(t *testing.T) {
 	})
 }
 
+func TestAShadowKeepsToItsMembersMemory(t *testing.T) {
+	t.Parallel()
+	const large = 1 << 30
+	sim.Run(t, sim.Config{Members: 2, Memory: large}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		isolate(c, a)
+		strandTwo(c, a, func() {})
+		a.Disk.SetReadOnly(true)
+		a.Start()
+		room := a.Node().Replica().Volume().Room()
+		check(c, room <= large/2, "its files may take %d bytes, beside its replica's caches", room)
+	})
+	sim.Run(t, sim.Config{Members: 2, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		isolate(c, a)
+		written := overfill(a, "record/")
+		a.PowerCut()
+		damageStore(c, a)
+		a.Disk.SetReadOnly(true)
+		a.Start()
+		first := a.Node().Replica().Volume()
+		c.Heal()
+		c.Await("the writes to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Items()) == written })
+		check(c, !disk.Exists(first, sim.DataDir), "one part's files are kept while the next is made")
+	})
+}
+
+// Its edits become stable without it, so that reports leave them out, and it cannot take up the watermark.
+func TestAnExpiredMemberWhoseDiskTakesNoMoreKnowsThatItsEditsHaveLeft(t *testing.T) {
+	t.Parallel()
+	for name, inParts := range map[string]bool{"from its disk": false, "from a shadow, in parts": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, Memory: tinyMemory, Retention: shortRetention}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				settle(c)
+				isolate(c, a)
+				written := 1
+				if a.Put("unsent", "x", nil); inParts {
+					written += overfill(a, "record/")
+				}
+				if a.PowerCut(); inParts {
+					damageStore(c, a)
+				}
+				a.Disk.SetReadOnly(true)
+				missed := b.Put(wagon, "x", nil)
+				c.Await("it to expire", 200, func() bool { return b.Watermark().Covers(missed[0].Dot) })
+				c.Heal()
+				for range 2 {
+					a.Start()
+					c.Await("the writes to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Items()) == written+1 })
+					c.Rounds(sim.ConvergeRounds)
+					c.Await("it to know that", 3*sim.ConvergeRounds, func() bool { return a.Status().UnsentEdits == 0 && !has(a, "edits_not_leaving") })
+					a.PowerCut()
+				}
+
+				a.Start()
+				c.Rounds(sim.ConvergeRounds)
+				for _, m := range c.Members[1:] {
+					m.PowerCut()
+					m.Wipe()
+				}
+				b.Start()
+				c.Partition(a)
+				c.Rounds(10)
+				check(c, inParts || a.Status().UnsentEdits > 0, "it goes by the word of a disk that is gone")
+			})
+		})
+	}
+}
+
 // overfill writes twice as much as tinyMemory, and returns the number of records.
 func overfill(m *sim.Member, prefix string) (written int) {
 	for bytes := 0; bytes < 2*tinyMemory; {
@@ -270,6 +344,41 @@ func TestWritesLeaveADiskThatTakesNoRename(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFullDiskAnswersReadsAgainIfItsLinkGoesWhileItIsInAShadow(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, holder := abc(c)
+		other := c.Members[3]
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, holder)
+		a.Put("first life", "x", nil)
+		c.Converge(a, b, other)
+		isolate(c, b, other) // which keep a link, so that they do not give way
+		a.Revert(snapshot)
+		a.Put("second life", "x", nil)
+		c.Net.Mend(a, holder)
+		c.Converge(a, holder)
+		a.PowerCut()
+		isolate(c, holder)
+		holder.Put(wagon, "x", nil)
+		c.Rounds(2)
+		leaveFree(c, holder, 0)
+		c.Net.Mend(b, holder)
+		c.Await("it to find the fork", 2*sim.ConvergeRounds, func() bool { return holder.Node().Replica().Branches().Postponed() != nil })
+		c.Partition(holder)
+		c.Rounds(2 * sim.ConvergeRounds)
+		check(c, c.Said("mends its data in memory"), "it has been in no shadow")
+		for range sim.ConvergeRounds {
+			c.Rounds(1)
+			holder.Want(wagon, "x")
+		}
+		c.Net.Mend(b, holder)
+		c.Await("the write to leave", 4*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+	})
 }
 
 // A resumedScene is a resumed machine whose disk is then damaged, and read-only.
@@ -377,4 +486,53 @@ func TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf(t *testing.T) {
 	bugtest.ExpectFailure(t, "Stranded4", "for the write to leave", func(t *testing.T) {
 		sendFromAResumedMachine(t, resumedScene{spread: true, allLost: true})
 	})
+}
+
+// recoverBesideOneMember loses a second life's first write from the log of a resumed machine. It recovers the rest while the only
+// member in reach has the first life or neither, and knows nothing of the rename that others have made.
+func recoverBesideOneMember(t *testing.T, hasTheFirstLife bool) {
+	sim.Run(t, sim.Config{Members: 5, Memory: unflushed}, func(c *sim.Cluster) {
+		a, first, second := abc(c)
+		near, other, lost := c.Members[3], c.Members[4], noise()
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		if isolate(c, second); !hasTheFirstLife {
+			isolate(c, near)
+		}
+		fill(a, 0, 5)
+		if c.Converge(a, first, other); hasTheFirstLife {
+			c.Converge(a, near)
+		}
+		c.Partition(near)
+		isolate(c, first, other) // which keep a link, so that they do not give way
+		a.Revert(snapshot)
+		a.Write(replica.Op{Key: "lost", Value: lost})
+		a.Put("second life", "x", nil)
+		c.Net.Mend(a, second)
+		c.Converge(a, second)
+		isolate(c, a)
+		a.Put(wagon, "x", nil)
+		a.PowerCut()
+		c.Net.Mend(first, second)
+		c.Rounds(sim.ConvergeRounds)
+		c.Converge(first, second, other)
+
+		flipEntryWith(c, a, lost[:32])
+		a.Start()
+		c.Net.Mend(a, near)
+		c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(near.Values(wagon)) > 0 })
+		c.Heal()
+		c.Rounds(3 * sim.ConvergeRounds)
+		c.Converge()
+		first.Want("second life", "x")
+	})
+}
+
+func TestCopiesShowOnceThoughNobodyInReachKnewOfTheRename(t *testing.T) {
+	for _, hasTheFirstLife := range []bool{false, true} {
+		t.Run(fmt.Sprint("the first life is in reach: ", hasTheFirstLife), func(t *testing.T) {
+			bugtest.ExpectFailure(t, "Stranded7", `"second life" at b is \["x" "x"\]`, func(t *testing.T) { recoverBesideOneMember(t, hasTheFirstLife) })
+		})
+	}
 }

@@ -3,6 +3,7 @@ package stories
 import (
 	"context"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,6 +44,14 @@ func TestAcknowledgedWritesLeaveADiskThatTakesNoMore(t *testing.T) {
 		"a restart": func(c *sim.Cluster, m *sim.Member) {
 			turnReadOnly(c, m)
 			_ = m.Stop()
+			m.Start()
+			_, err := tryRead(c, m, replica.Session{})
+			wantError(c, "a read", err, replica.ErrDiskFailed)
+		},
+		"writes get I/O errors, and nobody writes again": func(_ *sim.Cluster, m *sim.Member) { m.Disk.FailWrites() },
+		"writes get I/O errors, and a restart": func(c *sim.Cluster, m *sim.Member) {
+			m.Disk.FailWrites()
+			m.PowerCut()
 			m.Start()
 			_, err := tryRead(c, m, replica.Session{})
 			wantError(c, "a read", err, replica.ErrDiskFailed)
@@ -281,6 +290,15 @@ func TestAcknowledgedWritesLeaveADiskThatFailsItsReadsAndThenTurnsReadOnly(t *te
 
 func TestAcknowledgedWritesLeaveADiskThatTurnsReadOnlyDuringAStart(t *testing.T) {
 	t.Parallel()
+	refuseWritesDuringAStart(t, syscall.EROFS)
+}
+
+func TestAcknowledgedWritesLeaveADiskThatBeginsToFailItsWritesDuringAStart(t *testing.T) {
+	t.Parallel()
+	refuseWritesDuringAStart(t, syscall.EIO)
+}
+
+func refuseWritesDuringAStart(t *testing.T, refusal error) {
 	for n, overtaken := 1, true; overtaken && !t.Failed(); n++ {
 		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 			a, b := c.Members[0], c.Members[1]
@@ -289,7 +307,7 @@ func TestAcknowledgedWritesLeaveADiskThatTurnsReadOnlyDuringAStart(t *testing.T)
 			a.Put(wagon, "x", nil)
 			a.PowerCut()
 			var ops atomic.Int64
-			a.Disk.TurnReadOnlyAt(func(sim.Op) bool { return ops.Add(1) == int64(n) })
+			a.Disk.RefuseFrom(func(sim.Op) bool { return ops.Add(1) == int64(n) }, refusal)
 			a.Start()
 			overtaken = ops.Load() >= int64(n)
 			c.Heal()
@@ -340,6 +358,23 @@ func TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom(t *testing.T) {
 		_, _, err := a.Node().Scan(ctx, replica.Session{}, replica.Query{Prefix: "record/", Limit: 10})
 		a.Disk.Mend()
 		c.Must(err)
+	})
+}
+
+func TestAcknowledgedWritesLeaveADiskThatFailsItsWritesWhoseLogIsDamagedElsewhere(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		strandTwo(c, a, func() {})
+		a.Disk.FailWrites()
+		a.Start()
+		c.Heal()
+		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values("kept")) > 0 })
+		mendDisk(c, a, readOnly)
+		c.Converge()
+		a.Want("kept", "x")
 	})
 }
 

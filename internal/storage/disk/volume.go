@@ -22,6 +22,7 @@ const (
 	// disk, so that edits already accepted can still be synced.
 	ballastBytes = 4 << 20
 	ballastName  = "ballast"
+	trialName    = "trial-write"
 	spentBytes   = 64 << 10
 	roomRetry    = 100 * time.Millisecond
 	// slowSync is from where a sync is slow: many times what a sound disk takes.
@@ -164,6 +165,17 @@ func NoSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.I
 
 // ReadOnly reports whether err says that the file system takes no more writes.
 func ReadOnly(err error) bool { return errors.Is(err, syscall.EROFS) }
+
+// Unwritable reports whether err came of a disk that takes no more writes, room or no room. One
+// I/O error may pass, so that counts only if a trial write in dir then fails too.
+func Unwritable(files vfs.FS, dir string, err error) bool {
+	if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrReadsFail) {
+		return ReadOnly(err)
+	}
+	files, trial := Impatient(files), files.PathJoin(dir, trialName)
+	err = errors.Join(WriteFile(files, trial, []byte{0}), RemoveAll(files, trial))
+	return errors.Is(err, syscall.EIO) || ReadOnly(err)
+}
 
 func (v *Volume) open(open func() (vfs.File, error)) (f vfs.File, err error) {
 	if err := v.patiently(func() error { f, err = open(); return err }); err != nil {
