@@ -366,7 +366,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded1: edits wait in a log that was set aside, on a disk that takes no writes](bug-stranded1-recovery-needs-room.md) | 2027-01-05 | Fixed |
 | [Stranded2: a rename that has no room holds back a member's edits](bug-stranded2-rename-needs-room.md) | 2027-01-05 | Fixed |
 | [Stranded3: a failed disk counts edits as unsent that have left](bug-stranded3-unsent-on-a-failed-disk.md) | 2027-01-05 | Fixed |
-| [Stranded4: edits stay in a damaged log that cannot show which life it is of](bug-stranded4-log-of-an-unknown-life.md) | 2027-01-05 | Open |
+| [Stranded4: edits stay in a damaged log that cannot show which life it is of](bug-stranded4-log-of-an-unknown-life.md) | 2027-01-05 | Fixed |
 | [Stranded5: a shadow sends a renamed branch again, under its old name](bug-stranded5-copies-under-the-old-name.md) | 2027-01-05 | Fixed |
 | [Stranded6: copies that end inside a batch of the other life never leave](bug-stranded6-copies-inside-a-batch.md) | 2027-01-05 | Fixed |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
@@ -430,3 +430,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded9: an expired member whose disk has failed counts edits as unsent for ever](bug-stranded9-unsent-on-an-expired-disk.md) | 2027-01-05 | Fixed |
 | [Stranded10: a sound member on a full disk answers no reads for a whole outage](bug-stranded10-shadow-with-no-link.md) | 2027-01-05 | Fixed |
 | [Stranded11: a shadow takes more memory than the guides allow](bug-stranded11-memory-of-a-shadow.md) | 2027-01-05 | Fixed |
+| [Stranded12: a fork is never found if the log has lost all that overlaps the other life](bug-stranded12-lives-that-do-not-overlap.md) | 2027-01-05 | Open |

@@ -1,12 +1,15 @@
 # Stranded4: edits stay in a damaged log that cannot show which life it is of
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** A machine was resumed from a snapshot, and other members have renamed one of its lives. Its disk then takes no writes, and its log has lost the fork's witness and the last batch that the peers hold of that life, and the batch after each.
-The edits that follow stay on the disk. The member says `salvage_waits`, and counts them as unsent. They leave once the disk is repaired, copied or has room.
+**How it showed.** A machine was resumed from a snapshot, and other members had renamed one of its lives. Its disk then took no writes, and its log had lost the fork's witness and the last batch that the peers hold of that life, and the batch after each.
+The edits that followed stayed on the disk until that was repaired.
 
-**Cause.** A copy must carry the name that the peers know its branch by ([Stranded5](bug-stranded5-copies-under-the-old-name.md)), and a shadow has only those two digests to tell by.
+**Cause.** A copy must carry the name that the peers know its branch by ([Stranded5](bug-stranded5-copies-under-the-old-name.md)), and a shadow had only those two digests to tell by.
 
-**What was tried.** Copies under the old name showed values twice. The peer could be asked about each batch, as in a meeting, but only about those that it covers, and here it covers none that is left.
+**Fix.** It asks its peers about the log's first batch after the fork, as they meet: under the new name if that branch reaches so far, and else under the old. One that is of neither is copied under the origin's twin.
+That is the name which a recovery on the disk comes to, so that recognises the copies. It needs the hashes of format 2. What nothing can tell is [Stranded12](bug-stranded12-lives-that-do-not-overlap.md), on any disk.
 
-**Test.** `TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf`, which is expected to fail.
+**Test.** `TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf`.
+
+**Cost.** Such copies leave three rounds later. A meeting has one more question, of a kind that it had already.

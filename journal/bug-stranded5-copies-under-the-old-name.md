@@ -7,7 +7,7 @@
 **Cause.** A shadow takes no edits, and so never learned of the fork. It made its copies at once, under the origin's old name.
 
 **Fix.** It makes copies only after three rounds with a link, and keeps what its peers say of forks as they meet it. It compares its logs with each fork's witness and with the peers' head of the renamed branch, and names its copies by that.
-If they show nothing it makes none, which is [Stranded4](bug-stranded4-log-of-an-unknown-life.md).
+If they show nothing it asks, which is [Stranded4](bug-stranded4-log-of-an-unknown-life.md).
 
 **Test.** `TestAResumedMachinesWritesCountOnceThoughTheyLeaveFromAShadow`.
 

@@ -146,8 +146,11 @@ func (s *shadow) recoverEdits(outcome *editRecovery) error {
 	s.folder.markUsed(r)
 	pass := recoveryPass{ctx: context.Background(), replica: r, logs: r.Quarantined().Logs, self: s.n.Self().ID, remake: s.linkedRounds >= listenRounds, sent: s.sent}
 	pass.salvage = r.NewSalvage(pass.eachOwn, true)
+	asked := s.hearsay.Questions()
 	if err := pass.salvage.Heed(); err != nil {
 		return err
+	} else if s.hearsay.Questions() > asked { // so it listens again
+		pass.remake, s.linkedRounds = false, 0
 	}
 	remains, err := pass.run()
 	_, unsynced := r.DurableClock(pass.ctx)

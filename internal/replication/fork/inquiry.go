@@ -27,6 +27,9 @@ func (m *meeting) inquire() error {
 			return m.giveUp(f)
 		}
 	}
+	if err := m.branches.Ask(m.judge); err != nil {
+		return err
+	}
 	theirs, retired := m.theirs(), causal.Clock{}
 	for _, h := range m.retiredThere {
 		retired.Raise(h.Dot)
@@ -207,10 +210,7 @@ func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {
 	covered := slices.DeleteFunc(slices.Clone(steps), func(s replica.Step) bool { return s.Counter > theirs })
 	findings := make([]byte, len(steps))
 	if len(covered) > 0 && q.parted.Counter == 0 {
-		if err := m.conn.Send(wire.KindSteps, codec.AppendList(nil, covered, replica.Step.Append)); err != nil {
-			return err
-		}
-		reply, err := wire.Expect(m.conn, wire.KindSteps, stepsMax)
+		reply, err := m.findings(covered...)
 		if err != nil {
 			return err
 		}
@@ -223,6 +223,23 @@ func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {
 		q.note(s, causal.Finding(findings[i]))
 	}
 	return nil
+}
+
+// findings returns what the peer says of some steps of one origin.
+func (m *meeting) findings(steps ...replica.Step) ([]byte, error) {
+	if err := m.conn.Send(wire.KindSteps, codec.AppendList(nil, steps, replica.Step.Append)); err != nil {
+		return nil, err
+	}
+	return wire.Expect(m.conn, wire.KindSteps, stepsMax)
+}
+
+// judge is findings for one step.
+func (m *meeting) judge(step replica.Step) (causal.Finding, error) {
+	reply, err := m.findings(step)
+	if err != nil || len(reply) == 0 {
+		return causal.Unknown, err
+	}
+	return causal.Finding(reply[0]), nil
 }
 
 func (m *meeting) answer(r *codec.Reader) error {

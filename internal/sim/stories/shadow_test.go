@@ -384,7 +384,10 @@ func TestAFullDiskAnswersReadsAgainIfItsLinkGoesWhileItIsInAShadow(t *testing.T)
 // A resumedScene is a resumed machine whose disk is then damaged, and read-only.
 type resumedScene struct {
 	spread, storeLost bool // its second life reaches a member, which renames that; both manifests are damaged
-	allLost           bool // the log loses all of that life that has spread, and the next write
+	// allLost says that the log loses all of that life that has spread, and the next write. endsLost says that it keeps only the middle of what has spread.
+	allLost, endsLost bool
+	writable          bool // so that there is no shadow
+	shorter           int  // so many of the first life's five last writes are left out
 }
 
 func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
@@ -397,7 +400,7 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 		snapshot := a.Snapshot()
 		isolate(c, holder)
 		a.Patch(stock, increment, nil)
-		fill(a, 0, 5)
+		fill(a, scene.shorter, 5-scene.shorter)
 		c.Converge(a, b, other)
 		isolate(c, b, other) // which keep a link, so that they do not give way
 		a.Revert(snapshot)
@@ -411,8 +414,14 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 			a.Patch(stock, increment, nil)
 			a.Put("second life", "x", nil)
 		}
-		if writeLost(); !scene.allLost {
+		if writeLost(); scene.endsLost {
+			writeLost()
+		}
+		if !scene.allLost {
 			writeKept()
+		}
+		if scene.endsLost {
+			writeLost()
 		}
 		if scene.spread {
 			c.Net.Mend(a, holder)
@@ -421,6 +430,8 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 		if isolate(c, a); scene.allLost {
 			writeLost()
 			writeKept()
+		} else if scene.endsLost {
+			writeLost()
 		}
 		a.Put(wagon, "x", nil)
 		a.PowerCut()
@@ -435,7 +446,7 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 		if scene.storeLost {
 			damageStore(c, a)
 		}
-		a.Disk.SetReadOnly(true)
+		a.Disk.SetReadOnly(!scene.writable)
 		a.Start()
 		c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
 		c.Rounds(sim.ConvergeRounds)
@@ -445,7 +456,7 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 		b.Want("second life", "x")
 		b.Want(wagon, "x")
 		b.WantDoc(stock, `{"wheels":3}`)
-		check(c, len(b.Values(key(4))) == 1, "the first life's write has %d values", len(b.Values(key(4))))
+		check(c, len(b.Values(key(4))) == min(1, 5-scene.shorter), "the first life's write has %d values", len(b.Values(key(4))))
 	})
 }
 
@@ -483,8 +494,16 @@ func TestAForkIsFoundThoughItsCopiesEndInsideABatchOfTheOtherLife(t *testing.T) 
 }
 
 func TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf(t *testing.T) {
-	bugtest.ExpectFailure(t, "Stranded4", "for the write to leave", func(t *testing.T) {
-		sendFromAResumedMachine(t, resumedScene{spread: true, allLost: true})
+	t.Parallel()
+	for _, scene := range []resumedScene{{allLost: true}, {allLost: true, storeLost: true}, {allLost: true, shorter: 4}, {endsLost: true}} {
+		scene.spread = true
+		t.Run(fmt.Sprintf("%+v", scene), func(t *testing.T) { sendFromAResumedMachine(t, scene) })
+	}
+}
+
+func TestIncrementsOfBothLivesCountThoughTheLogHasLostAllThatOverlaps(t *testing.T) {
+	bugtest.ExpectFailure(t, "Stranded12", `is \{"wheels":2\}`, func(t *testing.T) {
+		sendFromAResumedMachine(t, resumedScene{allLost: true, shorter: 5, writable: true})
 	})
 }
 
