@@ -129,7 +129,21 @@ func (m *Member) await(ctx context.Context, path string) error {
 }
 
 func (m *Member) notRunning() error {
-	return fmt.Errorf("%s is not running; its log ends:\n%s", m.Name, m.LogTail())
+	return fmt.Errorf("%s %s; its log ends:\n%s", m.Name, m.Fate(), m.LogTail())
+}
+
+// Fate says what has become of the member's last process. Its log cannot, since a signal leaves nothing there.
+func (m *Member) Fate() string {
+	run := m.run.Load()
+	switch {
+	case run == nil:
+		return "was never started"
+	case run.Running():
+		return fmt.Sprintf("is running, as process %d", run.PID())
+	case run.Wait() == nil:
+		return fmt.Sprintf("is not running: process %d stopped cleanly, as it does only for SIGTERM or SIGINT", run.PID())
+	}
+	return fmt.Sprintf("is not running: process %d ended with %v", run.PID(), run.Wait())
 }
 
 // Running reports whether the member has a process, paused or not.

@@ -67,12 +67,12 @@ func newStage(t *testing.T, members int, flags ...string) (*stage, []depot) {
 }
 
 func (s *stage) close() {
-	s.Close()
 	for _, m := range s.Members() {
 		if s.t.Failed() {
-			s.t.Logf("%s's log ends:\n%s", m.Name, m.LogTail())
+			s.t.Logf("%s %s; its log ends:\n%s", m.Name, m.Fate(), m.LogTail())
 		}
 	}
+	s.Close()
 }
 
 func (s *stage) pin(m *cluster.Member) depot {
