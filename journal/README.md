@@ -410,6 +410,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers7: No link is made on a line that is too slow for a prompt handshake](bug-transfers7-too-slow-for-a-handshake.md) | 2027-01-05 | Open |
 | [Transfers8: A depot with a very slow disk never finished a state delta](bug-transfers8-very-slow-disk.md) | 2027-01-05 | Fixed |
 | [Transfers9: Damage was never repaired over a slow line, or from a slow disk](bug-transfers9-slow-repairs.md) | 2027-01-05 | Fixed |
+| [Transfers10: An old disk with many own edits got no link](bug-transfers10-long-meetings.md) | 2027-01-05 | Fixed |
+| [Transfers11: A stranger could hold every turn for a handshake](bug-transfers11-strangers-hold-the-turns.md) | 2027-01-05 | Fixed |
+| [Transfers12: A window halved the speed of a long line after an ordinary cut](bug-transfers12-windows-on-long-lines.md) | 2027-01-05 | Fixed |
+| [Transfers13: A member waited for a slow frame that its other neighbours had](bug-transfers13-slow-frame-of-a-replay.md) | 2027-01-05 | Fixed |
+| [Transfers14: A backlog does not leave on a very slow line behind a proxy](bug-transfers14-slow-line-behind-a-proxy.md) | 2027-01-05 | Open |
 | [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |
 | [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
 | [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |

@@ -11,5 +11,5 @@ The resync now takes some 45 syncs, and sends each record once.
 
 **Tests.** `TestADepotWhoseEverySyncTakesOverAMinuteFinishesItsFirstResync`. `TestAnAskerThatOnlyPingsDoesNotHoldItsSenderForEver` is as it was.
 
-**Cost.** A slow asker holds trimming, and one of its sender's two places, for as long as it takes. One sync of over 600 rounds still counts as a hang.
-A member that is too slow to report within the retention, while others write, expires again after its resync.
+**Cost.** A slow asker holds trimming, and one of its sender's two places, for as long as it takes. The first sync of over 600 rounds counts as a hang; after it the asker also allows twice what its last slow sync took (`TestADepotFinishesItsResyncThoughOneSyncOutlastsALease`).
+A member that is too slow to report within the retention, while others write, expires again after its resync. That costs only time: in a trial its own write left at once, and it was level some 90 syncs after the writes stopped.

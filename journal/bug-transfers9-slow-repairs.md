@@ -8,6 +8,7 @@
 
 **Fix.** When the smallest part times out, the next is given twice as long, and so is an answer about trails. A peer waits for its log by what its last slow sync took, and pings meanwhile. A relay pings until it has the answer.
 
-**Tests.** `TestALargeValueIsRepairedOverASlowLine` and `TestDamageIsRepairedFromABusyPeerWithASlowDisk`. The trails' deadline and the relay were found by reading, and have none.
+**Tests.** `TestALargeValueIsRepairedOverASlowLine` and `TestDamageIsRepairedFromABusyPeerWithASlowDisk`. The second also has rounds of 100 ms, in which such syncs were not counted as slow, so a peer now waits for two seconds at least.
+`TestTrailsAreFetchedOverASlowLine` and `TestALossIsAcceptedThoughARelayedAnswerIsSlow` show the rest.
 
 **Cost.** The attempts that time out come first: the value took 191 s, where one copy needs 66. A peer whose disk hangs after one slow sync holds its asker for twice that sync's time.

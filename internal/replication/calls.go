@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -24,6 +25,7 @@ type dialer struct {
 }
 
 // dial starts a link to a member, unless that is already under way. It needs mu.
+// That lasts until the two have met, since a meeting can take many rounds, and more of them would only slow it.
 func (g *Gossip) dial(to causal.MemberID) {
 	if g.dialer.dialing[to] || g.ctx.Err() != nil {
 		return
@@ -34,6 +36,8 @@ func (g *Gossip) dial(to causal.MemberID) {
 		if g.removed() {
 			kind = wire.KindRemovedLink
 		}
+		dialed := sync.OnceFunc(func() { g.change(func() { delete(g.dialer.dialing, to) }) })
+		defer dialed()
 		ended := func() {}
 		defer func() { ended() }()
 		ctx := transport.WhenConnected(g.ctx, func() { ended = g.Greeting.Connected(to) })
@@ -44,14 +48,14 @@ func (g *Gossip) dial(to causal.MemberID) {
 			detail, err = wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
 		}
 		g.change(func() {
-			delete(g.dialer.dialing, to)
 			if g.dialer.otherProtocol[to] = errors.Is(err, transport.ErrOtherProtocol); err != nil {
 				g.Greeting.Missed(to)
 			}
 		})
 		if err == nil {
-			err = g.runLink(conn, true, "")
+			err = g.runLink(conn, true, "", dialed)
 		} else if errors.Is(err, wire.RefusedRemoved) {
+			dialed()
 			removal{g}.hearRemoved(conn, detail)
 		}
 		g.Logger.Debug("no link", "to", g.name(to), "error", err)
@@ -67,7 +71,7 @@ func (g *Gossip) acceptLink(conn *transport.Conn, address []byte) error {
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return err
 	}
-	return g.runLink(conn, false, string(address))
+	return g.runLink(conn, false, string(address), func() {})
 }
 
 // answer serves one call from a peer.

@@ -35,8 +35,8 @@ type link struct {
 	catchUpID     uint64
 }
 
-// runLink carries a link until it fails.
-func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string) error {
+// runLink carries a link until it fails. It calls opened once the link is up.
+func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, opened func()) error {
 	g.mu.Lock()
 	links := len(g.links)
 	g.mu.Unlock()
@@ -49,6 +49,7 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string) erro
 	if !l.open(dialed, clock) {
 		return wire.RefusedBusy
 	}
+	opened()
 	defer l.do(func() {
 		delete(g.links, conn.Peer)
 		g.core.Step(time.Now(), protocol.LinkDown{Peer: conn.Peer})

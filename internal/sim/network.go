@@ -28,6 +28,7 @@ type Network struct {
 	sockets map[*socket]bool
 	// uncallable members drop the calls that come to them.
 	uncallable map[*Member]bool
+	proxied    map[*Member]bool
 }
 
 // A path is one direction between two members.
@@ -46,7 +47,7 @@ type line struct {
 }
 
 func newNetwork() *Network {
-	return &Network{paths: map[[2]*Member]*path{}, ports: map[string]*port{}, sockets: map[*socket]bool{}, uncallable: map[*Member]bool{}}
+	return &Network{paths: map[[2]*Member]*path{}, ports: map[string]*port{}, sockets: map[*socket]bool{}, uncallable: map[*Member]bool{}, proxied: map[*Member]bool{}}
 }
 
 func (n *Network) path(from, to *Member) *path {
@@ -86,6 +87,13 @@ func (n *Network) SetUncallable(m *Member, uncallable bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.uncallable[m] = uncallable
+}
+
+// SetProxied has all that a member sends acknowledged at once, so that it cannot see what is still on its line.
+func (n *Network) SetProxied(m *Member, proxied bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.proxied[m] = proxied
 }
 
 // Shape sets the one-way delay between two members, and the bytes a second that

@@ -124,7 +124,7 @@ func (s *socket) Write(p []byte) (written int, err error) {
 func (s *socket) Unacknowledged() (bytes int) {
 	s.port.network.mu.Lock()
 	defer s.port.network.mu.Unlock()
-	if s.err == net.ErrClosed {
+	if s.err == net.ErrClosed || s.port.network.proxied[s.port.member] {
 		return 0
 	}
 	for _, p := range s.peer.inbox {

@@ -167,7 +167,7 @@ func (r *Receiver) callSender(ctx context.Context, peer causal.MemberID, kind by
 }
 
 // hangUpIfHung frees the sender, which holds trimming for as long as it is pinged, once this member has
-// neither waited for it nor ended a slow sync for as long as a lease would wait.
+// neither waited for it nor ended a slow sync for as long as a lease would wait, and twice what the last such sync took.
 func (r *Receiver) hangUpIfHung(ctx context.Context, conn *transport.Conn) {
 	type signs struct {
 		waited          time.Duration
@@ -177,7 +177,7 @@ func (r *Receiver) hangUpIfHung(ctx context.Context, conn *transport.Conn) {
 		now := signs{conn.Waited(), conn.Traffic().Received.Load(), r.Replica.Volume().SlowSyncs()}
 		if idle++; now != last {
 			last, idle = now, 0
-		} else if idle >= leaseRounds {
+		} else if idle >= leaseRounds+int(2*r.Replica.Volume().SlowSyncTime()/r.Round) {
 			conn.Close()
 			return
 		}

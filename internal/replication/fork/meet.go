@@ -210,7 +210,9 @@ func (m *meeting) endTurn() error {
 // listen answers the peer's questions, until its turn ends.
 func (m *meeting) listen() error {
 	for {
+		stop := wire.KeepOpenWhileHearing(m.ctx, m.conn, pingEvery) // the peer awaits the answer while its question is still on the line
 		kind, payload, err := wire.Receive(m.conn, wire.FrameBytesMax)
+		stop()
 		r := codec.NewReader(payload)
 		switch {
 		case err != nil:

@@ -361,6 +361,25 @@ func TestAMemberWhoseLineIsFullOfALargeFrameAsksNobodyElseForIt(t *testing.T) {
 	}
 }
 
+func TestAReplayWhoseFrameIsSlowIsAskedOfOneOtherPeer(t *testing.T) {
+	r := newRig(t)
+	has := causal.Clock{causal.NewOrigin(2, 1): 1}
+	r.connect(2, Status{}, has)
+	r.pass(3 * r.Round)
+	delete(r.peers, 2) // its link is full of the frame
+	r.connect(3, Status{}, has)
+	r.connect(4, Status{}, has)
+	for range 4 * r.Calm / (r.Round / looksPerRound) {
+		r.pass(r.Round / looksPerRound)
+		for peer := range r.asked {
+			delete(r.peers, peer)
+		}
+	}
+	if asked := r.sources(); len(asked) != 2 || asked[0] != 2 {
+		t.Errorf("it has asked %v", asked)
+	}
+}
+
 func TestALinkThatHasLatelyQueuedIsNotReplacedForAShortSilence(t *testing.T) {
 	for _, queued := range []time.Duration{0, time.Second / 2} {
 		r := newRig(t)

@@ -25,6 +25,8 @@ type repair struct {
 	records   map[causal.MemberID]*record
 	shortLogs int
 	undivided bool // a replay from several sources has fallen short
+	// leftSlowFrame is done only once, since the frame still comes, and it may be this member's line that is slow.
+	leftSlowFrame bool
 }
 
 // A replay is the catch-up subscriptions that close one gap together.
@@ -151,7 +153,7 @@ func (r *repair) mostSources(best source) int {
 
 // forget ends a run of repairs. If more is overdue, the next round says so again.
 func (r *repair) forget() {
-	r.overdue, r.shortLogs, r.undivided = causal.Clock{}, 0, false
+	r.overdue, r.shortLogs, r.undivided, r.leftSlowFrame = causal.Clock{}, 0, false, false
 	clear(r.records)
 	for _, l := range r.c.links {
 		l.record = r.recordOf(l.peer)
@@ -166,6 +168,10 @@ func (r *repair) watch() {
 		if in := l.intake; in != nil && c.now.Sub(in.heardAt) > c.Stall && (l.quiet || l.heardAt.Sub(in.heardAt) > c.Stall) {
 			l.cancel()
 			r.ended(l, true)
+		} else if in.isReplay() && c.now.Sub(in.heardAt) > c.Calm && !r.leftSlowFrame && r.hasPromptRival(l) {
+			r.leftSlowFrame = true
+			l.cancel()
+			r.ended(l, true)
 		}
 	}
 	if p := r.replay; p != nil && !r.interrupted && !c.now.Before(p.reviewAt) {
@@ -178,6 +184,14 @@ func (r *repair) watch() {
 			}
 		}
 	}
+}
+
+// hasPromptRival reports whether another peer has all that a link's replay is to bring, and its messages show no queue on this member's line.
+func (r *repair) hasPromptRival(slow *link) bool {
+	clock := r.clock()
+	return len(r.sources(clock, func(l *link) bool {
+		return l.intake == nil && !l.record.short && r.c.now.After(l.lateUntil) && l.ahead.CoversAll(slow.intake.Until.Beyond(clock))
+	})) > 0
 }
 
 // interrupt ends a replay. The next begins only when this one's last frames are in, or they would come twice.

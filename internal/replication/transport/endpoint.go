@@ -87,10 +87,13 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 			}
 			continue // probably out of file descriptors
 		}
-		e.answering.begin(socket, answeringMax)
+		ctx, cancel := context.WithCancel(ctx)
+		dropped := &droppable{socket, cancel}
+		e.answering.begin(dropped, answeringMax)
 		handlers.Go(func() {
+			defer cancel()
 			conn, err := e.secure(ctx, socket, &e.answering.ration, tls.Server, e.Identity.PeerServerTLS())
-			if e.answering.end(socket); err == nil {
+			if e.answering.end(dropped); err == nil {
 				handle(conn)
 			}
 		})
@@ -102,8 +105,7 @@ func (e *Endpoint) secure(ctx context.Context, socket net.Conn, r *ration, side 
 	defer cancel()
 	config = config.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = protocols(e.Format), true
-	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, ration: r, timeout: e.Timeout, opened: time.Now()}
-	w.awaitPlace = func() error { return r.enter(ctx, e.Timeout) }
+	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, ration: r, ended: ctx.Done(), timeout: e.Timeout, opened: time.Now()}
 	secured := side(w, config)
 	var peer causal.MemberID
 	err := secured.HandshakeContext(ctx)

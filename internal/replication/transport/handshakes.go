@@ -14,6 +14,17 @@ type handshakes struct {
 	sockets []net.Conn
 }
 
+// A droppable socket's handshake ends when it is closed, even while that waits for its turn and not for the socket.
+type droppable struct {
+	net.Conn
+	cancel func()
+}
+
+func (d *droppable) Close() error {
+	d.cancel()
+	return d.Conn.Close()
+}
+
 // begin drops the oldest if there are too many, so that idle sockets cannot keep members out.
 func (h *handshakes) begin(socket net.Conn, most int) {
 	h.mu.Lock()

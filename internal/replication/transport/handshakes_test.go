@@ -3,7 +3,13 @@ package transport
 import (
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/format"
 )
 
 type closeSpy struct {
@@ -27,4 +33,56 @@ func TestOneHandshakeTooManyDropsTheOldestThatHasNotEnded(t *testing.T) {
 	if want := []closeSpy{1: {closed: true}, 3: {}}; !slices.Equal(sockets, want) {
 		t.Errorf("the sockets are %v, want %v", sockets, want)
 	}
+}
+
+// A floodListener gives the calls of some strangers, each of whom sends garbage, and then waits until it is closed.
+type floodListener struct {
+	net.Listener
+	left   int
+	closed chan struct{}
+	ended  atomic.Int32
+}
+
+// A floodSocket is closed once when it is dropped, and again when its handshake has ended.
+type floodSocket struct {
+	net.Conn
+	closes atomic.Int32
+	ended  *atomic.Int32
+}
+
+func (s *floodSocket) Close() error {
+	if s.closes.Add(1) == 2 {
+		s.ended.Add(1)
+	}
+	return s.Conn.Close()
+}
+
+func (l *floodListener) Accept() (net.Conn, error) {
+	if synctest.Wait(); l.left == 0 {
+		<-l.closed
+		return nil, net.ErrClosed
+	}
+	l.left--
+	socket, stranger := net.Pipe()
+	go func() { _, _ = stranger.Write([]byte{22, 3, 1, 0, 4, 99, 0, 0, 0}) }()
+	return &floodSocket{Conn: socket, ended: &l.ended}, nil
+}
+
+func (l *floodListener) Close() error {
+	close(l.closed)
+	return nil
+}
+
+func TestAHandshakeThatIsDroppedNoLongerWaitsForItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const strangers = answeringMax + 10
+		e := Endpoint{Identity: new(identity.Identity), Format: new(format.Markers), Timeout: timeout}
+		e.answering.ration.strain.feel(timeout) // with no place
+		ln := &floodListener{left: strangers, closed: make(chan struct{})}
+		go e.Serve(t.Context(), ln, nil)
+		time.Sleep(timeout / 100)
+		if held := strangers - ln.ended.Load(); held != answeringMax {
+			t.Errorf("%d handshakes are held", held)
+		}
+	})
 }

@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"context"
+	"os"
 	"sync"
 	"time"
 
@@ -29,22 +29,21 @@ func (r *ration) shrink(timeout time.Duration) {
 	r.strain.feel(timeout)
 }
 
-// enter waits for a place, for half a timeout. One that came later would be wasted, since the peer is about to give up.
-// It then fails only when ctx ends, or the peer would at once call again.
-func (r *ration) enter(ctx context.Context, timeout time.Duration) error {
-	for began := time.Now(); time.Since(began) < timeout/2; {
+// enter waits for a place, until some time or the end of the handshake.
+func (r *ration) enter(ended <-chan struct{}, until time.Time) bool {
+	for late := time.After(time.Until(until)); time.Now().Before(until); {
 		freed := r.freed.Next()
 		if r.take() {
-			return nil
+			return true
 		}
 		select {
 		case <-freed:
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-late:
+		case <-ended:
+			return false
 		}
 	}
-	<-ctx.Done()
-	return ctx.Err()
+	return false
 }
 
 func (r *ration) take() bool {
@@ -69,10 +68,46 @@ func (r *ration) leave(prompt bool) {
 	r.freed.Send()
 }
 
-func (w *wire) writeRationed(p []byte, awaitPlace func() error) (int, error) {
-	if err := awaitPlace(); err != nil {
-		return 0, err
+// writeRationed sends a handshake's first bytes in their turn, or as soon as it is plain that the line is not what holds the others up.
+// A place that came after half a timeout would be wasted, since the peer is about to give up.
+// It then fails only when the handshake ends, or the peer would at once call again.
+func (w *wire) writeRationed(p []byte, ended <-chan struct{}) (n int, err error) {
+	began := time.Now()
+	if w.ration.enter(ended, began.Add(w.timeout/promptShare)) {
+		return w.writeInPlace(p)
 	}
+	overtook, err := w.overtakes(p[:1])
+	switch {
+	case err != nil:
+		return 0, err
+	case overtook:
+		n, err = w.write(p[1:])
+	case w.ration.enter(ended, began.Add(w.timeout/2)):
+		n, err = w.writeInPlace(p[1:])
+	default:
+		<-ended
+		err = os.ErrDeadlineExceeded
+	}
+	return 1 + n, err
+}
+
+// overtakes sends a probe, and reports whether that arrived promptly, and before the bytes of those that have the places.
+// Those are then held up by their own paths, or by strangers who call and take no answer.
+func (w *wire) overtakes(probe []byte) (bool, error) {
+	freed := w.ration.freed.Next()
+	took, err := w.writeAndDrain(probe)
+	if err != nil || took >= w.timeout/promptShare {
+		return false, err
+	}
+	select {
+	case <-freed:
+		return false, nil
+	case <-time.After(2 * drainPauseMax):
+		return true, nil
+	}
+}
+
+func (w *wire) writeInPlace(p []byte) (int, error) {
 	took, err := w.writeAndDrain(p)
 	if err == nil {
 		w.ration.leave(took < w.timeout/promptShare)

@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// A window begins at windowFirst and stays above windowMin, which are both less than a packet. At windowMax it has done its work.
-	windowMin, windowFirst, windowMax = 256, 1 << 10, 1 << 20
+	// A window begins at windowFirst and stays above windowMin, which are both less than a packet. A line that takes
+	// windowMax in time is fast enough for TCP's own, and a window would only leave it idle for a round trip after each.
+	windowMin, windowFirst, windowMax = 256, 1 << 10, 32 << 10
 	// A window is fitted so that its bytes queue for one part in queueShare of a timeout, and take no more than tripShares such parts in all.
 	queueShare, tripShares = 10, 4
 	// Bytes are late after one part in lateShare of a timeout. A short write then waits for those before it.
@@ -15,6 +16,8 @@ const (
 	lateShare = 25
 	// growthMax is by how much a window may grow at once.
 	growthMax = 4
+	// drainPauseMax is how long it may take to notice that bytes have arrived.
+	drainPauseMax = 50 * time.Millisecond
 )
 
 // A window bounds the bytes that one connection has on the line. TCP's own never falls below a few packets, and on a slow line
@@ -31,8 +34,10 @@ func (w *window) fit(took, timeout time.Duration) {
 		w.quickest = took
 	}
 	aim := min(w.quickest+timeout/queueShare, tripShares*timeout/queueShare)
-	if w.bytes = max(windowMin, int(float64(w.bytes)*min(float64(aim)/float64(took), growthMax))); w.bytes >= windowMax {
+	if w.bytes >= windowMax && took <= aim {
 		w.bytes = 0
+	} else {
+		w.bytes = min(max(windowMin, int(float64(w.bytes)*min(float64(aim)/float64(took), growthMax))), windowMax)
 	}
 }
 
@@ -80,10 +85,10 @@ func unacknowledged(socket net.Conn) int {
 
 // drain waits until all that has been written has arrived. The kernel has no call that waits for it.
 func (w *wire) drain() (err error) {
-	const pauseMin, pauseMax, pauseShare = time.Millisecond, 50 * time.Millisecond, 8
+	const pauseMin, pauseShare = time.Millisecond, 8
 	_ = w.SetWriteDeadline(time.Now().Add(writePatience * w.timeout))
 	for began := time.Now(); err == nil && unacknowledged(w.Conn) > 0; {
-		time.Sleep(min(max(time.Since(began)/pauseShare, pauseMin), pauseMax))
+		time.Sleep(min(max(time.Since(began)/pauseShare, pauseMin), drainPauseMax))
 		_, err = w.Conn.Write(nil) // which fails if the socket has, or its deadline has passed
 	}
 	return err

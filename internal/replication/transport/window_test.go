@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"net"
 	"sync"
 	"testing"
@@ -58,10 +59,22 @@ func TestOnlyAPeerThatWasLostBehindAQueueHasAWindow(t *testing.T) {
 			t.Errorf("the first queue took %v, and the second %v", first, second)
 		}
 		began := time.Now()
-		if e.send(fast, 4*windowMax); time.Since(began) > timeout/100 {
+		if e.send(fast, 4<<20); time.Since(began) > timeout/100 {
 			t.Errorf("on a fast line the window cost %v", time.Since(began))
 		}
 	})
+}
+
+// A window waits for each of its turns to be acknowledged, which leaves a long line idle for half of the time.
+func TestAWindowEndsOnALineThatIsFastEnoughWithoutOne(t *testing.T) {
+	const rate, roundTrip = 128 << 10, 600 * time.Millisecond
+	w := window{bytes: windowFirst}
+	for trips := 0; w.bytes > 0; trips++ {
+		if trips == 10 {
+			t.Fatalf("it is still there, and has %d bytes", w.bytes)
+		}
+		w.fit(roundTrip+time.Duration(w.bytes)*time.Second/rate, timeout)
+	}
 }
 
 func TestAShortWriteWaitsForBytesThatAreLate(t *testing.T) {
@@ -100,3 +113,47 @@ func TestAHandshakeThatOthersOvertakeRationsNone(t *testing.T) {
 		})
 	}
 }
+
+// Those that take no answer have the one place, and wait for it in numbers. On a line that is really slow, none may pass them.
+func TestStrangersWhoTakeNoAnswerKeepNoMemberFromItsHandshake(t *testing.T) {
+	const strangers, answerBytes = 20, 2 << 10
+	for _, rate := range []int{1 << 20, answerBytes / 3} {
+		synctest.Test(t, func(t *testing.T) {
+			var e Endpoint
+			e.calling.ration.shrink(timeout)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			answer := func(socket net.Conn) error {
+				w, _ := e.slowWire(1)
+				w.Conn, w.ended = socket, ctx.Done()
+				_, err := w.Write(make([]byte, answerBytes))
+				return err
+			}
+			var others sync.WaitGroup
+			defer others.Wait()
+			line := &slowSocket{rate: rate}
+			for range strangers {
+				if rate > answerBytes {
+					others.Go(func() { _ = answer(deafSocket{&slowSocket{rate: rate}, ctx}) })
+				} else {
+					others.Go(func() { _ = answer(line) })
+				}
+			}
+			synctest.Wait()
+			if err := answer(line); (err == nil) != (rate > answerBytes) {
+				t.Errorf("at %d bytes a second, the member's handshake gave: %v", rate, err)
+			}
+			<-ctx.Done()
+			time.Sleep(2 * timeout)
+		})
+	}
+}
+
+// A deafSocket's peer acknowledges nothing. It is closed when its handshake ends.
+type deafSocket struct {
+	*slowSocket
+	handshake context.Context
+}
+
+func (s deafSocket) Write(p []byte) (int, error) { return len(p), s.handshake.Err() }
+func (s deafSocket) Unacknowledged() int         { return 1 }

@@ -50,12 +50,12 @@ type wire struct {
 	largeSince time.Time // zero unless a large frame is being read
 	crawling   atomic.Bool
 
-	ration     *ration
-	awaitPlace func() error // nil once the handshake's first bytes have gone
-	secured    atomic.Bool
-	uplink     *uplink
-	wrote      atomic.Int64 // after opened
-	window     window
+	ration  *ration
+	ended   <-chan struct{} // is closed with the handshake, and nil once its first bytes have gone
+	secured atomic.Bool
+	uplink  *uplink
+	wrote   atomic.Int64 // after opened
+	window  window
 }
 
 func (w *wire) Read(p []byte) (n int, err error) {
@@ -105,9 +105,9 @@ func (w *wire) secure(peer causal.MemberID) {
 }
 
 func (w *wire) Write(p []byte) (int, error) {
-	if awaitPlace := w.awaitPlace; awaitPlace != nil {
-		if w.awaitPlace = nil; w.ration.strain.felt() {
-			return w.writeRationed(p, awaitPlace)
+	if ended := w.ended; ended != nil {
+		if w.ended = nil; w.ration.strain.felt() {
+			return w.writeRationed(p, ended)
 		}
 	}
 	if w.window.bytes > 0 {

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
@@ -46,6 +47,66 @@ func TestADepotWhoseEverySyncTakesOverAMinuteFinishesItsFirstResync(t *testing.T
 	})
 }
 
+// The first of those syncs is taken for a hang, and its sender lets go.
+func TestADepotFinishesItsResyncThoughOneSyncOutlastsALease(t *testing.T) {
+	t.Parallel()
+	const syncRounds = 700
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		c.Partition(away)
+		fill(a, 0, 10)
+		c.Rounds(90)
+		settle(c, a, b)
+		away.Disk.SlowSyncs("/"+replica.IncomingDir, syncRounds*c.Config.Round)
+		defer away.Disk.SlowSyncs("/"+replica.IncomingDir, 0)
+		c.Heal()
+		c.Await("its resync", 30*syncRounds, func() bool { return c.Level() })
+	})
+}
+
+// Neither can be called, so the one's requests to the other are relayed, and the relay's call takes longer than a connection may be silent.
+func TestALossIsAcceptedThoughARelayedAnswerIsSlow(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, relay := abc(c)
+		c.Net.SetUncallable(a, true)
+		c.Net.SetUncallable(b, true)
+		stock(c)
+		loseEverywhere(c)
+		c.Net.Shape(b, relay, 700*time.Millisecond, 0)
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+	})
+}
+
+// The state delta has room for only the end of a long trail, and one answer with the rest takes over 20 rounds.
+func TestTrailsAreFetchedOverASlowLine(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
+		a, b, newcomer := abc(c)
+		isolate(c, newcomer)
+		origin := replica.DrawOrigin(b.ID)
+		for i := range 8000 {
+			batch := causal.Batch{First: causal.Dot{Origin: origin, Counter: uint64(i + 1)}, Edits: []causal.Edit{{Key: key(i), Value: []byte("x")}}}
+			_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
+			c.Must(err)
+		}
+		crowdTrails(c, b)
+		c.Partition(a)
+		c.Rounds(2)
+		c.Net.Mend(b, newcomer)
+		for began, last := time.Now(), b.Clock(); !newcomer.Clock().CoversAll(last); c.Sleep(time.Millisecond) {
+			check(c, time.Since(began) < time.Minute, "no state delta has come")
+		}
+		c.Net.Shape(b, newcomer, sim.Delay, 2<<10)
+		trails := newcomer.Node().Replica().Trails()
+		c.Await("the search to end", 1000, func() bool { _, owed := trails.Owed(); return !owed })
+		gaps, err := trails.Gaps(c.T.Context())
+		c.Must(err)
+		check(c, len(gaps) == 0, "its trails have %d gaps", len(gaps))
+	})
+}
+
 func TestALargeValueIsRepairedOverASlowLine(t *testing.T) {
 	t.Parallel()
 	const photoBytes, rate = 512 << 10, 8 << 10
@@ -66,8 +127,14 @@ func TestALargeValueIsRepairedOverASlowLine(t *testing.T) {
 // The peer always has some write that it must sync before it answers.
 func TestDamageIsRepairedFromABusyPeerWithASlowDisk(t *testing.T) {
 	t.Parallel()
+	for _, round := range []time.Duration{time.Second, 100 * time.Millisecond} {
+		t.Run(fmt.Sprint("rounds of ", round), func(t *testing.T) { repairFromASlowDisk(t, round) })
+	}
+}
+
+func repairFromASlowDisk(t *testing.T, round time.Duration) {
 	const syncRounds = 7
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 2, Round: round}, func(c *sim.Cluster) {
 		slow, damaged := c.Members[0], c.Members[1]
 		stock(c)
 		slow.Disk.Slow(syncRounds * c.Config.Round)
@@ -137,6 +204,36 @@ func TestAnAskerThatOnlyPingsDoesNotHoldItsSenderForEver(t *testing.T) {
 	})
 }
 
+// Each new link begins by comparing all the edits of the origin that went on without it, which takes many rounds here.
+func TestAnOldDiskWithManyOwnEditsGetsALinkOnASlowLine(t *testing.T) {
+	t.Parallel()
+	const edits, editBytes, rate = 2000, 64, 8 << 10
+	for members, proxied := range map[int]bool{4: false, 2: true} {
+		t.Run(fmt.Sprint("behind a proxy: ", proxied), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: members}, func(c *sim.Cluster) {
+				old, others := c.Members[0], c.Members[1:]
+				c.Net.SetProxied(old, proxied)
+				settle(c)
+				c.Partition(old)
+				for i := range edits {
+					old.Put(key(i), "x", nil)
+				}
+				image := old.Disk.Image()
+				old.Put(wagon, "x", nil)
+				c.Heal()
+				settle(c)
+				old.PowerCut()
+				c.Net.ShareUplink(old, others, rate)
+				old.RollBack(image)
+				old.Start()
+				c.Await("it to catch up", 2*(sim.ConvergeRounds+2*len(others)*edits*editBytes/rate), func() bool { return c.Level() })
+				old.Want(wagon, "x")
+			})
+		})
+	}
+}
+
 // Sent to all its neighbours at once, the write leaves each link silent for longer than a link may be.
 func TestALargeWriteLeavesADepotOnASlowLine(t *testing.T) {
 	t.Parallel()
@@ -155,9 +252,14 @@ func TestALargeWriteLeavesADepotOnASlowLine(t *testing.T) {
 
 func TestABacklogLeavesADepotOnAVerySlowLine(t *testing.T) {
 	t.Parallel()
+	sendBacklog(t, false)
+}
+
+func sendBacklog(t *testing.T, proxied bool) {
 	const photoBytes, rate = 256 << 10, 4 << 10
 	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
 		remote, others := c.Members[0], c.Members[1:]
+		c.Net.SetProxied(remote, proxied)
 		settle(c)
 		c.Net.ShareUplink(remote, others, rate)
 		photo := make([]byte, photoBytes)
@@ -165,6 +267,11 @@ func TestABacklogLeavesADepotOnAVerySlowLine(t *testing.T) {
 		remote.Put(wagon, string(photo), nil)
 		c.Await("the photo to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, func() bool { return c.Level() })
 	})
+}
+
+func TestABacklogLeavesADepotOnAVerySlowLineBehindAProxy(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Transfers14", `rounds for the photo to spread`, func(t *testing.T) { sendBacklog(t, true) })
 }
 
 func TestAWriteCrossesALineThatIsTooSlowForAPromptHandshake(t *testing.T) {

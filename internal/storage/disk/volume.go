@@ -110,9 +110,13 @@ func (v *Volume) Waiting() bool { return v.waiting.Load() > 0 }
 // SlowSyncs counts the slow syncs that have ended. It tells a disk that is slow from one that hangs.
 func (v *Volume) SlowSyncs() uint64 { return v.slowSyncs.Load() }
 
-// SyncPatience returns a context that ends when a sync may be taken to hang. That allows for the one ahead of it too.
+// SlowSyncTime returns how long the last of those took.
+func (v *Volume) SlowSyncTime() time.Duration { return time.Duration(v.slowTime.Load()) }
+
+// SyncPatience returns a context that ends when a sync may be taken to hang. That allows for the one ahead of it too,
+// and for those that are not counted as slow, however short a round is.
 func (v *Volume) SyncPatience(ctx context.Context, round time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, 2*(round+time.Duration(v.slowTime.Load())))
+	return context.WithTimeout(ctx, 2*(max(round, slowSync)+v.SlowSyncTime()))
 }
 
 // UnlessFull returns a context that ends once some write is waiting for space. Whatever
