@@ -8,6 +8,8 @@ Its new writes were taken for the first life's, so they never spread and replica
 **The rule.** A member learns that it has gone back in time when a peer has own edits that its disk never held. That needs no trail. Unless it knows why, it keeps under a new name every own edit that is not shown to be common, and logs that.
 
 - It knows why if the disk is a backup, a copy of the folder, or a refill. It remembers which edits came that way, since the override or a restart would hide it.
+- It also knows why if its process was in touch when the disk ends, since a resume ends every link. That spares an image of a linked member, and a disk that has lost its end to damage or to a false sync. It leaves [Forks6](bug-forks6-resumed-and-cut-at-once.md).
+- Edit recovery doubts a log only until it has once finished with it ([Forks8](bug-forks8-doubt-after-ordinary-faults.md)).
 - An edit is common if it was stable, if the peer has it or a later one by its trails or its records, or if another member had confirmed it. The last counts only while the member has no other link: a neighbour that has seen nothing amiss may hold the same branch.
 - Where the log has dropped the keys to ask by, a pass over the records finds those of the versions that are left.
 
@@ -17,7 +19,12 @@ This replaced the stored sign of a resume, which a restart no longer needs. And 
 `TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged` and `TestTrailsThatHaveBeenFetchedOutlastAPowerCut` show it.
 
 **What is left, and what the rule costs.** A write that is kept may have been made before the snapshot, and have spread. If it has been replaced since, it shows again, and an increment counts twice.
-That now befalls an image of a disk too, which was right before: its unsent writes and about its last minute's, back to the latest that a peer still holds.
+That now befalls an image of a disk too, which was right before, if it was taken while the member was cut off: its unsent writes, back to the latest that a peer still holds.
+An image of a stopped member is spared. One that release 1.0 was running on has no record of its links, and counts as cut off. An operator can spare any image by deleting its marker, as the runbook says.
+The rule is kept for the rest, since without it a cut-off machine that was resumed loses every write since, and replicas differ.
+
+Members can also place one fork differently, and then differ. A holder whose own trails are damaged, and whose search has failed once, renames from the start of its gap, while another holder renames from the fork.
+Or a member that still has the digest follows a rename that was made in doubt against one that had not. Both were seen in random schedules or stories, and neither has a test of its own.
 
 **Why no design can end that.** Take a disk whose last write, *w*, nobody had confirmed. In one history it is an image taken after *w*, which then spread and was deleted. In another the machine was resumed from just before *w*, made it, and lost power.
 The disks are alike bit for bit. The peers differ only in the hash that they once had under that dot, which any later hash hides, and which a bounded or damaged disk forgets. One history needs *w* dropped and the other needs it kept, so we keep it.

@@ -5,7 +5,8 @@
 **How it shows.** A resumed machine's new writes reach a member that was cut off from its first life. That member meets the others before the machine does, or the machine is gone. If their trails no longer have the digest, it takes a state delta across the fork.
 It then shows writes that no other does, under equal clocks, or drops them. `depot verify` finds the difference.
 
-The machine can miss it too, if it loses its store, and its first life had retired the origin after exactly as many edits as the second made. Edit recovery then drops them, unless a record shows the fork. A digest in the table of retired origins would end that, for seven bytes each, and was not built.
+The machine could miss it too, if it lost its store, and its first life had retired the origin after exactly as many edits as the second made. That is fixed in format 2: the trails keep a retired origin's last digest for good, in about 50 bytes,
+and state deltas and searches carry it. `TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst` and `TestAnImageOfAStoppedMemberBringsNothingBackThoughItsOriginHasBeenRetired` show it.
 
 **Cause.** [Keeping what nobody can compare](bug-forks1-trail-out-of-reach.md) needs a reason to doubt, and only an author has one: nobody else should ever hold more of its edits than it does.
 A member that is behind on another's edits looks the same as every depot that returns from an outage of some hours.
@@ -21,4 +22,4 @@ Renaming in doubt would bring back replaced values of 600 origins at every long 
 | compare the hashes of the versions that the sender still holds | a pass over its whole store before each such state delta, which must cost the gap and not the store. It finds nothing once those have been replaced |
 | keep every thousandth digest for good | the usual second life falls between two |
 
-`TestAForkPastTheTrailsIsFoundWithoutItsAuthor` and `TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst` show it, and are expected to fail.
+`TestAForkPastTheTrailsIsFoundWithoutItsAuthor` shows what is left, and is expected to fail.

@@ -21,7 +21,12 @@ type Fork struct {
 // NewFork renames the branch that parts at common, and whose next batch ends at first.
 // Every replica that holds that branch comes to the same name.
 func NewFork(common, first, witness Head) Fork {
-	random := uint64(first.Origin) ^ uint64(first.Digest)<<8 ^ first.Counter&0xff
+	old := uint64(first.Origin)
+	if first.Digest.IsHash() { // or a second rename from that batch would undo the first. Format 1's program has the plain rule
+		const odd = 0x9e3779b97f4a7c15
+		old = old * odd >> 16
+	}
+	random := old ^ uint64(first.Digest)<<8 ^ first.Counter&0xff
 	return Fork{first.Origin, common.Counter, common.Digest, NewOrigin(first.Origin.Member(), random), witness}
 }
 

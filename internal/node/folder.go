@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -284,6 +285,10 @@ func (f *folder) setAside(name, prefix string) error {
 // noteProvenance remembers how own edits came to be on the disk, for when it is no longer stale, or some of its old logs have gone (R15).
 func (f *folder) noteProvenance(r *replica.Replica) {
 	f.nodeState.Change(func(s *nodestate.State) {
+		s.LoseTouch(causal.Dot{Origin: r.Origin()}) // a simulated resume keeps its origin, and finds its links dead at once
+		if s.RecoveredUnrecorded() {
+			s.Recovered = r.Quarantined().Own
+		}
 		if s.LogsOwn = r.Quarantined().Own; s.Replaced() {
 			s.Inherited = r.Clock().OfMember(r.Origin().Member())
 		}
@@ -293,5 +298,8 @@ func (f *folder) noteProvenance(r *replica.Replica) {
 // provenance is what the replica needs of that.
 func (f *folder) provenance() replica.Provenance {
 	s := f.nodeState.Get()
-	return replica.Provenance{Replaced: s.Replaced(), Inherited: s.Inherited, Confirmed: s.Stability.Receipt.Holds}
+	return replica.Provenance{
+		Replaced: s.Replaced(), Inherited: s.Inherited, Confirmed: s.Stability.Receipt.Holds,
+		InTouch: s.InTouch, Recovered: s.Recovered, AllRecovered: s.RecoveredUnrecorded(),
+	}
 }

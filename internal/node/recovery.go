@@ -88,6 +88,7 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	s.urgent.Store(s.urgent.Load() && !(caughtUp && (remains != nil || s.acceptStale)))
 	if caughtUp && !s.unfinished.Load() {
 		s.logs, s.remains = nil, remains
+		n.folder.nodeState.Change(func(disk *nodestate.State) { disk.Recovered = s.held })
 	}
 }
 

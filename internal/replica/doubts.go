@@ -16,6 +16,17 @@ type Provenance struct {
 	Inherited causal.Clock
 	// Confirmed has those that another member had said it holds.
 	Confirmed causal.Clock
+	// InTouch has those that were made before a live link was last heard from, which a resume would have ended.
+	InTouch causal.Clock
+	// Recovered has those that an edit recovery has finished with. Each start goes through a log that is kept, however old it has grown.
+	Recovered causal.Clock
+	// AllRecovered says that of every log that is set aside.
+	AllRecovered bool
+}
+
+// explains reports whether an edit in a log that was set aside needs no doubt, though the cluster has more of its origin.
+func (p Provenance) explains(d causal.Dot) bool {
+	return p.InTouch.Covers(d) || p.Recovered.Covers(d) || p.AllRecovered
 }
 
 // Doubts says which own edits must be kept if nobody can compare them (R15). A disk on which a peer has more of this member's
@@ -64,12 +75,15 @@ func (d *Doubts) WentBack(theirs causal.Clock) bool {
 type Tail struct {
 	// Stable is the last counter that is common for sure. Confirmed is the last that one other member had, which may hold this branch too.
 	Stable, Confirmed uint64
+	// Explained says that it is no likelier to be a branch than on a disk that is known to be old. Its process had a live link
+	// to the last, or it ends just where the peer's does, and has no hash that a retirement would have kept.
+	Explained bool
 }
 
-// Of is for an own origin that a peer holds more of, or has seen end. This process then makes no more of it.
+// Of is given a peer's last dot of an own origin that it holds more of, or has seen end. This process then makes no more of it.
 // It returns what is in doubt if the disk WentBack, or nil.
-func (d *Doubts) Of(ctx context.Context, o causal.Origin) (*Tail, error) {
-	r := d.r
+func (d *Doubts) Of(ctx context.Context, theirs causal.Dot) (*Tail, error) {
+	r, o := d.r, theirs.Origin
 	if err := r.lock.Lock(ctx); err == nil {
 		defer r.lock.Unlock()
 	} else if !onlySends(r) { // after which it makes no edit, and must still link in order to send
@@ -87,9 +101,18 @@ func (d *Doubts) Of(ctx context.Context, o causal.Origin) (*Tail, error) {
 	case left && made == held:
 		return &Tail{Stable: r.Watermark()[o]}, nil
 	case !left && d.found[o] > 0 && held <= max(d.found[o], r.quarantined.Own[o]):
-		return &Tail{d.stable[o], r.opts.Provenance.Confirmed[o]}, nil
+		p := r.opts.Provenance
+		if p.InTouch[o] > held || theirs.Counter == held && !d.hashed(o) {
+			return &Tail{d.stable[o], p.Confirmed[o], true}, nil
+		}
+		return &Tail{d.stable[o], max(p.Confirmed[o], p.InTouch[o]), false}, nil
 	}
 	return nil, nil
+}
+
+func (d *Doubts) hashed(o causal.Origin) bool {
+	heads := d.r.branches.Heads(causal.Clock{o: 1})
+	return len(heads) > 0 && heads[0].Digest.IsHash()
 }
 
 // Dismiss says that a peer has gone on from the last edit that this disk was found with.

@@ -99,6 +99,7 @@ type Gossip struct {
 	formatMin int // of a connection that may stay open
 	dialer    dialer
 	trust     trust
+	touch     touch
 	rounds    lastRound
 }
 
@@ -150,6 +151,7 @@ func (g *Gossip) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.tracker.RememberReports()
+	g.touch.lose(g) // a resumed machine may stop before its links have been silent for long
 	g.NodeState.Change(func(s *nodestate.State) { s.Stability = g.tracker.Memory() })
 }
 

@@ -65,12 +65,15 @@ func (m *meeting) inquireIntoOwn(theirs, retired causal.Clock) error {
 		if theirs[o] <= n && retired[o] == 0 {
 			continue
 		}
-		tail, err := doubts.Of(m.ctx, o)
+		tail, err := doubts.Of(m.ctx, causal.Dot{Origin: o, Counter: theirs[o]})
 		if tail != nil && wentBack {
+			s := likely
 			if m.own.links > 0 { // those have seen nothing amiss, so what was confirmed may be a branch that only they hold
 				tail.Confirmed = 0
+			} else if tail.Explained {
+				s = possible
 			}
-			if err = m.inquireInto(o, theirs[o], *tail, likely); err == nil {
+			if err = m.inquireInto(o, theirs[o], *tail, s); err == nil {
 				doubts.Dismiss(o)
 			}
 		} else if err == nil && stable[o] < n {

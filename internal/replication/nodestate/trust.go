@@ -20,6 +20,9 @@ func (s State) Replaced() bool {
 	return !slices.Contains([]string{"", DamagedLog, PeerAhead, PeerHeard, ClientSeen}, s.Stale)
 }
 
+// RecoveredUnrecorded reports whether any log that is set aside is one that release 1.0 has finished with, which kept no record of that.
+func (s State) RecoveredUnrecorded() bool { return s.Used && s.Stale == "" && len(s.LogsOwn) == 0 }
+
 // NeedsResync reports whether the member must exchange no edits until a full resync is installed.
 func (s State) NeedsResync() bool { return s.Refill || s.Refused }
 

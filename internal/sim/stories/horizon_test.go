@@ -4,6 +4,10 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -96,18 +100,22 @@ func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsOriginHasBeenRetired
 	}
 }
 
+func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsOriginWasRetiredWithNoHash(t *testing.T) {
+	t.Parallel()
+	sim.UseFormats(t, older)
+	t.Run("in format 1", TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsOriginHasBeenRetired)
+}
+
 func TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks4", `at b is \[\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
-			a, b, _ := abc(c)
-			retireTheFirstLife(c, 5)
-			damageStore(c, a)
-			a.Start()
-			c.Heal()
-			c.Rounds(3 * sim.ConvergeRounds)
-			b.Want(key(1000), "x")
-		})
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		retireTheFirstLife(c, 5)
+		damageStore(c, a)
+		a.Start()
+		c.Heal()
+		c.Rounds(3 * sim.ConvergeRounds)
+		b.Want(key(1000), "x")
 	})
 }
 
@@ -155,6 +163,18 @@ func TestAnOldDiskPastTheTrailsBringsNothingBack(t *testing.T) {
 			})
 		})
 	}
+	t.Run("an image whose marker has been deleted", func(t *testing.T) {
+		t.Parallel()
+		sim.Run(t, config, func(c *sim.Cluster) {
+			a := c.Members[0]
+			var image sim.Image
+			outliveALastWrite(c, true, func() { image = a.Disk.Image() })
+			a.RollBack(image)
+			c.Must(nodestate.New(a.Disk.FS(), sim.DataDir, nodestate.State{}).RemoveMarkers(""))
+			a.Start()
+			end(c)
+		})
+	})
 	t.Run("an image whose last write a peer had confirmed", func(t *testing.T) {
 		t.Parallel()
 		sim.Run(t, config, func(c *sim.Cluster) {
@@ -165,6 +185,206 @@ func TestAnOldDiskPastTheTrailsBringsNothingBack(t *testing.T) {
 			a.Start()
 			end(c)
 		})
+	})
+}
+
+// lastWrites makes two that no record will speak for, once the first has been deleted and the counter has gone on.
+func lastWrites(a *sim.Member) (deleted causal.Context) {
+	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	return a.Put("deleted", "x", nil)
+}
+
+// outliveLastWrites has another member replace them, until nobody has their digests.
+func outliveLastWrites(c *sim.Cluster, deleted causal.Context, rest ...*sim.Member) {
+	rest[0].Delete("deleted", deleted)
+	fill(rest[0], 0, 30)
+	forgetTrails(c, rest...)
+}
+
+func wantNothingBack(c *sim.Cluster, doc string) {
+	c.T.Helper()
+	c.Heal()
+	c.Rounds(2 * sim.ConvergeRounds)
+	mend(c)
+	b := c.Members[1]
+	b.Want("deleted")
+	b.WantDoc(wagon, doc)
+	check(c, b.Status().Forks == 0, "a branch was renamed")
+}
+
+// Each image is taken before any peer has confirmed the last writes. A disk that pretends to sync goes back in the same way.
+func TestAnImageOfALinkedMemberBringsNothingBackPastTheTrails(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){
+		"nothing else":      func(*sim.Cluster, *sim.Member) {},
+		"its store is lost": damageStore,
+		"it restarts alone": func(c *sim.Cluster, a *sim.Member) { a.Start(); c.Rounds(10); c.Must(a.Stop()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				settle(c)
+				c.Rounds(2)
+				deleted := lastWrites(a)
+				image := a.Disk.Image()
+				a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+				outliveLastWrites(c, deleted, b, other)
+				c.Partition(a)
+				a.RollBack(image)
+				befall(c, a)
+				a.Start()
+				wantNothingBack(c, `{"km":120}`)
+			})
+		})
+	}
+}
+
+// Damage hides where the log ended, so the cluster has more of its origin than it is known to have held, and it is kept.
+// Each start goes through it again, also once that origin has been retired.
+func TestADamagedLogThatIsKeptBringsNothingBackPastTheTrails(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		settle(c)
+		isolate(c, other) // so that the log keeps them
+		deleted := lastWrites(a)
+		a.Put("in the damage", "x", nil)
+		c.Rounds(3)
+		a.PowerCut()
+		last := largestSegment(a)
+		a.Disk.Flip(last.Path, last.Size-3)
+		a.Disk.Flip(sim.DataDir+"/"+replica.LogDir+"/synced", 2)
+		a.Start()
+		mend(c)
+		for i := range 3 {
+			fill(a, 100+5*i, 5)
+			forgetLogs(c, a, b, other)
+		}
+		c.Await("the origin to leave the clock", 60, func() bool { return a.Node().Replica().Clock()[deleted[0].Dot.Origin] == 0 })
+		outliveLastWrites(c, deleted, b, other, a)
+		forgetLogs(c, a)
+		check(c, len(a.Disk.Files("salvage-")) > 0, "the log is not kept")
+		wantNothingBack(c, `{"km":20}`)
+
+		c.Must(a.Stop())
+		standing, err := nodestate.Load(a.Disk.FS(), sim.DataDir)
+		c.Must(err)
+		standing.Change(func(s *nodestate.State) { s.LogsOwn, s.Recovered, s.InTouch = nil, nil, nil }) // as release 1.0 leaves it
+		c.Must(standing.Save())
+		a.Start()
+		wantNothingBack(c, `{"km":20}`)
+	})
+}
+
+// The link ends after the peers have confirmed the last writes, and long before the next receipt is due.
+func TestAnImageOfACutOffMemberBringsBackNothingThatWasConfirmed(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		isolate(c, other) // so that they are not stable
+		deleted := lastWrites(a)
+		c.Await("a peer to confirm them", 20, func() bool { return a.Status().UnsentEdits == 0 })
+		isolate(c, a)
+		image := a.Disk.Image()
+		c.Heal()
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		outliveLastWrites(c, deleted, b, other)
+		a.RollBack(image)
+		a.Start()
+		wantNothingBack(c, `{"km":120}`)
+	})
+}
+
+// The member is cut off, so only the digest that its origin was retired with speaks for its last writes.
+// The peer that it meets may have had that by a full resync.
+func TestAnImageOfAStoppedMemberBringsNothingBackThoughItsOriginHasBeenRetired(t *testing.T) {
+	t.Parallel()
+	for name, scene := range map[string]struct {
+		refilled bool
+		formats  format.Range
+	}{"at a peer that saw that": {}, "at a peer that was refilled since": {refilled: true}, "in format 1, which keeps no such digest": {formats: older}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2, Formats: scene.formats}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				settle(c)
+				isolate(c, a)
+				deleted := lastWrites(a)
+				c.Must(a.Stop())
+				image := a.Disk.Image()
+				a.Start()
+				c.Heal()
+				for i := range 3 {
+					fill(a, 100+5*i, 5)
+					forgetLogs(c, a, b, other)
+				}
+				swept := func() bool { return b.Node().Replica().Clock()[deleted[0].Dot.Origin] == 0 }
+				c.Await("the origin to leave the clock", 60, swept)
+				outliveLastWrites(c, deleted, b, other)
+				if scene.refilled {
+					b.Wipe()
+					b.Start()
+					mend(c)
+					c.Rounds(30)
+					forgetTrails(c, b, other)
+				}
+				c.Partition(a)
+				a.RollBack(image)
+				a.Start()
+				c.Net.Mend(a, b)
+				c.Rounds(sim.ConvergeRounds)
+				wantNothingBack(c, `{"km":20}`)
+			})
+		})
+	}
+}
+
+// secondLifeOnSilentLinks has a machine that is resumed see no end of its links, which Revert would show it at once.
+// So the second life is played first, up to its end, and its disk is put back once the first life is past the trails.
+func secondLifeOnSilentLinks(c *sim.Cluster, end func(*sim.Member)) {
+	a, b, other := abc(c)
+	a.Put("common", "x", nil)
+	settle(c)
+	c.Rounds(2)
+	snapshot := a.Snapshot()
+	c.Partition(a)
+	a.Put("second life", "acknowledged", nil)
+	end(a)
+	image := a.Disk.Image()
+	c.Rounds(7) // until its peers have given up the links that the write was sent on
+	a.Revert(snapshot)
+	c.Heal()
+	fill(a, 0, 30)
+	forgetTrails(c, b, other)
+	a.RollBack(image)
+	a.Start()
+	c.Rounds(2 * sim.ConvergeRounds)
+	b.Want("second life", "acknowledged")
+}
+
+func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsLinksOnlyFellSilent(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*sim.Cluster, *sim.Member){
+		"it is stopped at once":         func(c *sim.Cluster, a *sim.Member) { c.Must(a.Stop()) },
+		"it loses power 5 rounds later": func(c *sim.Cluster, a *sim.Member) { c.Rounds(5); a.PowerCut() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+				secondLifeOnSilentLinks(c, func(a *sim.Member) { end(c, a) })
+			})
+		})
+	}
+}
+
+// Its disk is, bit for bit, an image of a linked member.
+func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItLosesPowerBeforeItMissesItsPeers(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks6", `"second life" at b is \[\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) { secondLifeOnSilentLinks(c, (*sim.Member).PowerCut) })
 	})
 }
 
@@ -262,5 +482,32 @@ func TestAForkPastTheTrailsIsFoundWithoutItsAuthor(t *testing.T) {
 			c.Converge()
 			c.Members[1].Want("second life", "acknowledged")
 		})
+	})
+}
+
+// The second life's first write is deleted, so that nothing speaks for it when the third life's branch is renamed from there again.
+func TestABranchThatIsRenamedTwiceFromOneBatchDoesNotGetItsOldNameBack(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		a.Put("common", "x", nil)
+		settle(c)
+		first := a.Snapshot()
+		a.Put("first life", "acknowledged", nil)
+		settle(c)
+		isolate(c, a)
+		a.Revert(first)
+		a.Put("deleted", "x", nil)
+		second := a.Snapshot()
+		fill(a, 0, 3)
+		mend(c)
+		b.Delete("deleted", b.Get("deleted").Context)
+		forgetTrails(c, b, other)
+		isolate(c, a)
+		a.Revert(second)
+		a.Put("third life", "acknowledged", nil)
+		mend(c)
+		b.Want("first life", "acknowledged")
+		b.Want("third life", "acknowledged")
 	})
 }

@@ -228,6 +228,8 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"Stranded4": {TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf, "for the write to leave"},
 		"C14":       {TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome, "is shown an older value"},
 		"D2":        {TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw, `"km":25`},
+		"Forks4":    {TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst, `at b is \[\]`},
+		"Forks7":    {TestABranchThatIsRenamedTwiceFromOneBatchDoesNotGetItsOldNameBack, "with equal clocks"},
 		"Holes2":    {TestEditsThatCameWithAHoleCountAsNoCopy, "counts none as unsent"},
 		"O1":        {TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain, "its disk may go"},
 		"P4":        {TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock, "the deleted record is back"},

@@ -76,7 +76,7 @@ func (t *Trails) Gaps(ctx context.Context, task *budget.Task, of causal.Clock) (
 		reached.Raise(causal.Dot{Origin: trail.Origin, Counter: trail.Last})
 	}
 	w := lenientWalk(t.s.tree)
-	for w.Seek(numberKey(tableTrails, t.firstEra()), []byte{tableTrails + 1}); w.Valid() && ctx.Err() == nil; w.Next() {
+	for w.Seek(numberKey(tableTrails, t.firstEra()), numberKey(tableTrails, lastingEra)); w.Valid() && ctx.Err() == nil; w.Next() {
 		if trail, ok := parseTrail(w.Value()); ok {
 			note(codec.NewReader(w.Key()[1:]).Fixed(), trail)
 		}
@@ -98,6 +98,9 @@ func (t *Trails) Gaps(ctx context.Context, task *budget.Task, of causal.Clock) (
 func (b *Batch) FillGap(g Gap, trail causal.Trail) (before, beyond Gap) {
 	e := trailEntry(g.era, trail)
 	b.setOnce(e.Key, e.Value)
+	if end, found := trail.Reaching(g.Anchor.Counter); found && g.Anchor.Digest == 0 { // of a retired origin
+		b.KeepEnd(end)
+	}
 	before, beyond = g, g
 	before.Last, beyond.After = trail.After, trail.Last
 	return before, beyond

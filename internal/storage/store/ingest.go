@@ -87,7 +87,7 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		return err
 	}
 	tables = slices.Concat(tables, Sides(scratch))
-	if trails := s.Trails.taken(p.Trails, own); len(trails) > 0 {
+	if trails := s.Trails.taken(p.Trails, own, ended); len(trails) > 0 {
 		tables = append(tables, scratch+"-trails"+disk.TableSuffix)
 		if err := s.Trails.stage(tables[len(tables)-1], trails); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"depotledger.example/depot/internal/budget"
@@ -20,6 +21,8 @@ const (
 	// The table keeps trailEras whole eras, each of so many positions in the log: some 750 MB, without notes.
 	// New trails all go to the last era, so compactions seldom copy the others.
 	trailEras, trailEraPositions = 8, 1 << 24
+	// lastingEra never expires. It has the last digest of each retired origin, as a trail of one edit.
+	lastingEra = math.MaxUint64
 )
 
 // Trails keeps the digest after every batch, whatever the log drops (R15), and the stamps of the log's positions. A trail that is
@@ -38,6 +41,14 @@ func (t *Trails) era() uint64 {
 
 func (t *Trails) firstEra() uint64 { return max(t.era(), trailEras) - trailEras }
 
+// eras returns those that have not expired, in order.
+func (t *Trails) eras() (eras []uint64) {
+	for era := t.firstEra(); era <= t.era(); era++ {
+		eras = append(eras, era)
+	}
+	return eras
+}
+
 func (t *Trails) expired(key []byte) bool {
 	return len(key) > 0 && key[0] == tableTrails && codec.NewReader(key[1:]).Fixed() < t.firstEra()
 }
@@ -48,6 +59,19 @@ func trailKey(era uint64, last causal.Dot) []byte {
 
 func trailEntry(era uint64, t causal.Trail) sstable.Entry {
 	return sstable.Entry{Key: trailKey(era, causal.Dot{Origin: t.Origin, Counter: t.Last}), Value: t.Append(nil), Whole: true}
+}
+
+// KeepEnd keeps for good the head at which an origin was retired, so that a disk which ends there can always be compared.
+func (b *Batch) KeepEnd(end causal.Head) { b.entries = appendEnd(b.entries, end) }
+
+// appendEnd leaves out a digest of format 1, since that format's program would leave it behind in a rename.
+func appendEnd(entries []sstable.Entry, end causal.Head) []sstable.Entry {
+	if !end.Digest.IsHash() {
+		return entries
+	}
+	trail := causal.NewTrail(causal.Dot{Origin: end.Origin, Counter: end.Counter - 1})
+	trail.Extend(end, nil)
+	return append(entries, trailEntry(lastingEra, trail))
 }
 
 // extend takes in a batch. It needs the store's mu.
@@ -92,9 +116,11 @@ func (t *Trails) Recent(o causal.Origin) (trail causal.Trail) {
 func (t *Trails) From(d causal.Dot, visit func(causal.Trail) bool) error {
 	recent, more := t.Recent(d.Origin), true
 	if recent.Last == 0 || d.Counter <= recent.After {
-		err := t.stored(d, func(_ uint64, trail causal.Trail) bool {
-			if trail = t.believed(trail); trail.Last >= max(d.Counter, trail.After+1) {
-				more = visit(trail)
+		var reached uint64
+		err := t.stored(d, func(era uint64, trail causal.Trail) bool {
+			repeats := era == lastingEra && (trail.Last <= reached || recent.Last > 0 && trail.Last > recent.After)
+			if trail = t.believed(trail); trail.Last >= max(d.Counter, trail.After+1) && !repeats {
+				more, reached = visit(trail), trail.Last
 			}
 			return more
 		})
@@ -132,12 +158,15 @@ func (t *Trails) ReachingEach(dots []causal.Dot) map[causal.Dot]causal.Head {
 	}
 	// The open trails come first, since a flush may move them into the tree.
 	dots = slices.DeleteFunc(slices.SortedFunc(slices.Values(dots), causal.Dot.Compare), func(d causal.Dot) bool { return has(t.Recent(d.Origin), d) })
-	for era := t.era() + 1; era > t.firstEra() && len(dots) > 0; era-- {
+	for _, era := range slices.Backward(append([]uint64{lastingEra}, t.eras()...)) {
+		if len(dots) == 0 {
+			break
+		}
 		var trail causal.Trail
 		w := lenientWalk(t.s.tree)
 		dots = slices.DeleteFunc(dots, func(d causal.Dot) bool {
 			if trail.Origin != d.Origin || trail.Last < d.Counter { // the walk cannot go back to the one that it stands at
-				trail = firstTrail(w, era-1, d)
+				trail = firstTrail(w, era, d)
 			}
 			return has(t.believed(trail), d)
 		})
@@ -163,7 +192,7 @@ func seekTrails(w *lsm.Walk, era uint64, d causal.Dot) {
 // stored is From for those in the tree, each with its era.
 func (t *Trails) stored(d causal.Dot, visit func(era uint64, _ causal.Trail) bool) error {
 	w := lenientWalk(t.s.tree)
-	for era := t.firstEra(); era <= t.era(); era++ {
+	for _, era := range append(t.eras(), lastingEra) {
 		for seekTrails(w, era, d); w.Valid(); w.Next() {
 			if trail, ok := parseTrail(w.Value()); ok && !visit(era, trail) {
 				return w.Close()
@@ -205,9 +234,12 @@ func (t *Trails) Between(from, to causal.Clock, bytesMax int) (trails []causal.T
 	return trails, err
 }
 
-// taken returns the entries that add a state delta's trails, apart from what a clock has.
-func (t *Trails) taken(trails []causal.Trail, own causal.Clock) (entries []sstable.Entry) {
+// taken returns the entries that add a state delta's trails, apart from what a clock has. It keeps the ends of the origins that it brings as retired.
+func (t *Trails) taken(trails []causal.Trail, own, ended causal.Clock) (entries []sstable.Entry) {
 	for _, trail := range trails {
+		if end, _ := trail.Reaching(ended[trail.Origin]); end.Counter == ended[trail.Origin] {
+			entries = appendEnd(entries, end)
+		}
 		if _, trail = trail.Split(own[trail.Origin]); trail.Last > trail.After {
 			entries = append(entries, trailEntry(t.era(), trail))
 		}
