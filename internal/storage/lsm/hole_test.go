@@ -359,6 +359,32 @@ func TestABlockKeepsItsPlaceInBoundedSpaceHoweverMuchIsWrittenOverIt(t *testing.
 	})
 }
 
+// The flushes are too small to be merged for their size.
+func TestTheTablesOverAHoleAreKeptApartFromItHoweverManyTheyAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		opts := options(files)
+		opts.MemtableBytes = 1 << 20
+		opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
+		s := newSubject(t, opts, 1)
+		flush := func() {
+			s.Apply([]sstable.Entry{{Key: key(1), Value: []byte("x")}})
+			s.flush()
+			time.Sleep(time.Minute) // for any compaction
+		}
+		flush()
+		hole := s.AddHole(Hole{From: key(0), To: key(2), Layer: uint64(noted(s.Tree)) + 1}, nil)
+		for range 2 * sparedDepthMax {
+			flush()
+		}
+		w := s.Walk()
+		defer w.Close()
+		if w.FoldedAcross(hole.From, hole.To, hole.Layer-1) {
+			t.Error("they have been folded into it")
+		}
+	})
+}
+
 // A table whose end is damaged, or that has lost its name, must be rewritten before a restart loses all of it, and the whole partition is rewritten with it.
 func TestABlockKeepsItsPlaceThoughAnotherTableCouldNotBeOpenedAgain(t *testing.T) {
 	bugtest.ExpectFailure(t, "Disks4", "the block has lost its place", func(t *testing.T) {
