@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -209,4 +210,24 @@ func TestAFoundingFolderBeginsNoClusterThatHasGrown(t *testing.T) {
 			t.Errorf("%s is stale because %q", name, state.Get().Stale)
 		}
 	}
+}
+
+// Release 1.0 leaves the served note as it is. So does a run in another place, which stands for it here.
+func TestAFolderThatRelease1PutInPlaceAndServedLastIsNotTakenForAnOldOne(t *testing.T) {
+	bugtest.ExpectFailure(t, "Upgrade2", "the latest folder is doubted", func(t *testing.T) {
+		id, _ := founders(t)
+		here, unnoted := newMachine(t), newMachine(t)
+		for _, m := range []machine{here, unnoted} {
+			must(t, node.Found(m.data))
+			m.wantStale(id, false)
+		}
+		if t.Failed() {
+			return
+		}
+		must(t, os.RemoveAll(here.data))
+		must(t, os.Rename(unnoted.data, here.data))
+		if here.wantStale(id, false); t.Failed() {
+			t.Log("the latest folder is doubted")
+		}
+	})
 }
