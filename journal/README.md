@@ -440,3 +440,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded11: a shadow takes more memory than the guides allow](bug-stranded11-memory-of-a-shadow.md) | 2027-01-05 | Fixed |
 | [Stranded12: a fork is never found if the log has lost all that overlaps the other life](bug-stranded12-lives-that-do-not-overlap.md) | 2027-01-05 | Open |
 | [Upgrade2: An upgrade takes a sound folder for an old one](bug-upgrade2-needless-wait.md) | 2027-01-05 | Open |
+| [Disks35: a member with a damaged roster could not remove one that was gone](bug-disks35-removal-beside-a-damaged-roster.md) | 2027-01-05 | Fixed |
+| [Disks36: damage that edit recovery met left a writable disk for a shadow](bug-disks36-shadow-on-a-sound-disk.md) | 2027-01-05 | Fixed |
+| [Disks37: a rebuilt table covered edits that were still to be put back](bug-disks37-rebuilt-table-covers-a-log.md) | 2027-01-05 | Fixed |
+| [Disks38: lost retired origins stranded the writes on a disk that took no more](bug-disks38-lost-origins-on-an-unwritable-disk.md) | 2027-01-05 | Fixed |
+| [Disks39: release 1.0 would take a rebuilt table for a whole one](bug-disks39-older-release-and-a-rebuilt-table.md) | 2027-01-05 | Fixed |
+| [Disks40: a log that ended cleanly was trusted beside a damaged witness](bug-disks40-short-log-and-a-damaged-witness.md) | 2027-01-05 | Fixed |
+| [Disks41: an accepted, rebuilt table can bring a deleted value back](bug-disks41-accepted-rebuilt-table.md) | 2027-01-05 | Open |
+| [Disks42: a rebuilt table can claim copies that were never made](bug-disks42-rebuilt-table-claims-copies.md) | 2027-01-05 | Open |
+| [Disks43: a member that has lost its roster links with a removed certificate](bug-disks43-lost-roster-links-with-a-thief.md) | 2027-01-05 | Open |

@@ -6,7 +6,7 @@
 
 **Cause.** A witness that could not be read was taken to say nothing, like one that was never written.
 
-**Fix.** Beside a damaged witness no block counts as torn, so the log is set aside and the loss is named. Any other error in reading the file fails the start.
+**Fix.** Beside a damaged witness no block counts as torn, so the log is set aside and the loss is named. Any other error in reading the file fails the start. [Disks40](bug-disks40-short-log-and-a-damaged-witness.md) doubts a clean end too.
 
 **Tests.** `TestALostWriteIsNotTakenForATornOneWhenItsWitnessIsDamaged`, and `TestAFileThatCannotBeReadForAMomentIsNotNotedAsMissing`.
 

@@ -171,4 +171,5 @@ func TestAMemberThatHasLostItsRosterTrustsNoToken(t *testing.T) {
 	}
 	d.do("GET", "/v1/status", "").is(200)
 	d.do("GET", "/v1/damage", "").is(200)
+	d.do("DELETE", "/v1/members/nobody?force=true", "").refused(404, notFound)
 }

@@ -57,8 +57,12 @@ func (c *call) recycle() {
 	}
 }
 
-// mendingPaths are all that the operator needs in order to end damage of which there is no good copy.
-var mendingPaths = []string{"/v1/status", "/v1/damage", "/v1/damage/accept"}
+// mends reports whether the operator needs a request in order to end damage of which there is no good copy.
+// That waits for every member, so one that is gone must be removed.
+func mends(r *http.Request) bool {
+	return slices.Contains([]string{"/v1/status", "/v1/damage", "/v1/damage/accept"}, r.URL.Path) ||
+		r.Method == http.MethodDelete && strings.HasPrefix(r.URL.Path, "/v1/members/")
+}
 
 var (
 	errRevoked    = unauthenticated.with("the token has been revoked")
@@ -87,7 +91,7 @@ func (c *call) verify() (*token.Grant, error) {
 		return nil, err
 	}
 	switch lost, revoked := c.node.RosterLost(), c.node.Revoked(grant.ID); { // in that order, since a repair may come between
-	case lost && (revoked || !slices.Contains(mendingPaths, c.r.URL.Path)):
+	case lost && (revoked || !mends(c.r)):
 		return nil, errRosterLost
 	case revoked:
 		return nil, errRevoked

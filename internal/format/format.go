@@ -9,6 +9,7 @@ package format
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -48,6 +49,25 @@ const (
 	inUsePrefix  = "format-in-use-"
 )
 
+// barName is a pin that can be taken back, and that binds no other member. Release 1.0 takes it for a marker, and so keeps out.
+const barName = pinnedPrefix + "02"
+
+// Bar durably keeps release 1.0 out of a folder that it would misread for the time being.
+func Bar(files vfs.FS, dir string) error {
+	if Barred(files, dir) {
+		return nil
+	}
+	return disk.WriteFile(files, files.PathJoin(dir, barName), nil)
+}
+
+// Barred reports whether Bar is in force.
+func Barred(files vfs.FS, dir string) bool { return disk.Exists(files, files.PathJoin(dir, barName)) }
+
+// Unbar undoes Bar.
+func Unbar(files vfs.FS, dir string) error {
+	return disk.RemoveAll(files, files.PathJoin(dir, barName))
+}
+
 // Markers are the formats of one data folder. They only rise, and are safe for concurrent use.
 type Markers struct {
 	// Reads is the running program's range.
@@ -70,6 +90,8 @@ func Open(files vfs.FS, dir string, reads Range, holdsData bool) (*Markers, erro
 	pinned := max(inUse, highest(names, pinnedPrefix))
 	if pinned > reads.Newest {
 		err = reads.Check(pinned)
+	} else if slices.Contains(names, barName) && reads.Newest < Second {
+		err = reads.Check(Second)
 	} else if holdsData {
 		err = reads.Check(inUse)
 	}
@@ -85,7 +107,7 @@ func Open(files vfs.FS, dir string, reads Range, holdsData bool) (*Markers, erro
 func highest(names []string, prefix string) int {
 	found := First
 	for _, name := range names {
-		if digits, ok := strings.CutPrefix(name, prefix); ok {
+		if digits, ok := strings.CutPrefix(name, prefix); ok && name != barName {
 			n, _ := strconv.Atoi(digits) // a file that was never renamed into place counts as 0
 			found = max(found, n)
 		}

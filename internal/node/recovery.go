@@ -61,6 +61,7 @@ func (f *folder) noteLogHeld(r *replica.Replica) error {
 // though the node still waits for others (R16). The last is made when it has caught up, and only then does it answer.
 func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	s := &current.editRecovery
+	defer s.notePutBack(ctx, &n.folder, current.replica)
 	defer s.discard(ctx, current.replica)
 	if len(s.logs) == 0 || n.folder.nodeState.Get().Refill || s.doubts && current.replica.Trails().Unsettled() {
 		return
@@ -89,6 +90,19 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	if caughtUp && !s.unfinished.Load() {
 		s.logs, s.remains = nil, remains
 		n.folder.nodeState.Change(func(disk *nodestate.State) { disk.Recovered = s.held })
+	}
+}
+
+// notePutBack remembers the logs that stay though their edits are back, for a rebuilding of the retired origins (R17).
+// The store must have those first, since the log in use may be set aside too.
+func (s *editRecovery) notePutBack(ctx context.Context, f *folder, r *replica.Replica) {
+	if len(s.remains) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.opts.GossipInterval) // each round tries again
+	defer cancel()
+	if logs := f.quarantined(quarantinedLogPrefix); !slices.Equal(logs, f.nodeState.Get().LogsPutBack) && r.Damage().Save(ctx) == nil {
+		f.nodeState.Change(func(s *nodestate.State) { s.LogsPutBack = logs })
 	}
 }
 

@@ -68,8 +68,10 @@ func (s *shadowing) pause(rounds int) int { return rounds << min(s.left, doublin
 func (s *shadowing) needed(n *Node, current *incarnation) bool {
 	r, fork := current.replica, current.replica.Branches().Postponed()
 	recovers := current.editRecovery.urgent.Load() && current.editRecovery.unfinished.Load()
-	if errors.Is(r.Failure(), replica.ErrDiskFailed) {
-		return recovers || fork != nil
+	if failure := r.Failure(); reopens(failure) { // which this round's recovery may have met
+		return false
+	} else if errors.Is(failure, replica.ErrDiskFailed) {
+		return recovers || fork != nil || r.Origins().Unusable() // without which it makes no link
 	}
 	// Recovery waits for a refill, which may not fit. And under a forked origin's dots, peers may have reported the other life's edits.
 	recovers = recovers && (r.Volume().Full() || current.gossip.View().NoRoom != nil)

@@ -241,14 +241,17 @@ func withCopy(values [][]byte, copied []byte) [][]byte {
 func (m *Membership) Declare(ctx context.Context, fact roster.Fact) error {
 	key, value := fact.Record()
 	item, _, err := m.r.Get(ctx, key)
-	if err != nil {
-		return err
+	if err == nil {
+		item.Close()
+		_, _, err = m.r.Write(ctx, Request{Ops: []Op{{Key: key, Value: value, Context: item.Context}}})
+	} else if errors.Is(err, ErrDamaged) && fact.Bans() { // which replaces nothing, and may be what the end of the damage waits for
+		if err = m.announce(ctx, [][]byte{value}, store.Range{}); err == nil {
+			_, err = m.r.DurableClock(ctx)
+		}
 	}
-	item.Close()
-	if _, _, err := m.r.Write(ctx, Request{Ops: []Op{{Key: key, Value: value, Context: item.Context}}}); err != nil {
-		return err
+	if err == nil {
+		_, err = m.CurrentRoster(ctx)
 	}
-	_, err = m.CurrentRoster(ctx)
 	return err
 }
 

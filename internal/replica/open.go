@@ -111,6 +111,10 @@ func (rc *recovery) recover() error {
 		if err := rc.rebuildOrigins(); err != nil {
 			return err
 		}
+	} else if r.opts.InMemory { // which is then only read, so what is lost must be found now
+		if _, err := r.origins.Whole(nil); err != nil {
+			return err
+		}
 	}
 	if err := rc.recoverIncoming(); err != nil {
 		return err
@@ -134,8 +138,7 @@ func (rc *recovery) recover() error {
 	if _, err := r.membership.CurrentRoster(r.ctx); err != nil || r.opts.ReadOnly { // before the flush, which then holds its copy
 		return err
 	}
-	r.origins.completeIfAlone()
-	r.origins.storedPartial = r.origins.Rebuilt()
+	r.origins.loadPartial()
 	if err := rc.discardInstalled(); err != nil { // first, since an install's position must be one that sessions can name
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -33,7 +35,12 @@ func RebuildOrigins(opts Options) error {
 	if err != nil {
 		return err
 	}
-	return r.Close()
+	ctx, cancel := r.volume.UnlessFull(r.ctx)
+	defer cancel()
+	if err = r.store.Flush(ctx); err != nil && ctx.Err() != nil { // a start does not wait for room, but no log could make this again
+		err = context.Cause(ctx)
+	}
+	return errors.Join(err, r.Close())
 }
 
 // Rebuilt reports whether the table has been rebuilt, and no peer has completed it yet. That takes a full resync.
@@ -50,12 +57,23 @@ func (o *Origins) vet(offer Offer) error {
 	return nil
 }
 
+// bar keeps out release 1.0, which would take a partial table for a whole one.
+func (o *Origins) bar() error { return format.Bar(disk.Impatient(o.r.volume), o.r.opts.Dir) }
+
+// loadPartial is part of a start. A backup may have brought a partial table, and a crash may have left the bar.
+func (o *Origins) loadPartial() {
+	if o.completeIfAlone(); o.Rebuilt() {
+		_ = o.bar() // a full disk must still start
+	}
+	o.storedPartial = o.Rebuilt() || format.Barred(o.r.volume, o.r.opts.Dir)
+}
+
 // tendPartial is part of each round of housekeeping. It saves a table that has been completed, so that a restart costs no second resync.
 func (o *Origins) tendPartial() {
 	if o.completeIfAlone(); o.storedPartial && !o.Rebuilt() {
 		ctx, cancel := context.WithTimeout(o.r.ctx, o.r.opts.Round) // housekeeping must go on while the disk is full
 		defer cancel()
-		o.storedPartial = o.r.store.Flush(ctx) != nil
+		o.storedPartial = o.r.store.Flush(ctx) != nil || format.Unbar(o.r.volume, o.r.opts.Dir) != nil
 	}
 }
 
@@ -82,6 +100,9 @@ func (rc *recovery) rebuildOrigins() error {
 	entries, lost, err := r.store.Retired().Left()
 	if err != nil || len(lost) == 0 {
 		return blameStore(err)
+	}
+	if err := r.origins.bar(); err != nil {
+		return err
 	}
 	store.StopRereading(r.store) // a block that this pass cannot read would come back with dots that are not covered
 	b := rebuilding{r, causal.Cover{Clock: r.history.Clock.Clone(), Copies: r.history.Copies, Retired: entries}, entries, lost, causal.Clock{}, causal.Clock{}}
@@ -191,13 +212,9 @@ func (b *rebuilding) readRecords() error {
 }
 
 // readQuarantined notes the edits that have been recovered already, or that would be done again.
-// A log whose edits are still to come back has none of a retired origin.
+// Those of any other log may be still to come back, and would be lost if they were covered.
 func (b *rebuilding) readQuarantined() error {
-	q := b.r.opts.Quarantine
-	if q.Recovering && len(q.Logs) > 0 {
-		q.Logs = q.Logs[:len(q.Logs)-1]
-	}
-	for _, dir := range q.Logs {
+	for _, dir := range b.r.opts.Quarantine.PutBack {
 		_, err := wal.RecoverBatches(b.r.volume, dir, b.r.opts.Member, func(batch causal.Batch) error {
 			b.covered(batch.Last())
 			return nil

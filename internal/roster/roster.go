@@ -78,6 +78,9 @@ func (f Fact) Record() (key string, value []byte) {
 	return Prefix + key, value
 }
 
+// Bans reports whether f revokes a token or removes a member by force.
+func (f Fact) Bans() bool { return f.Revoked != "" || f.Removed != 0 && f.Edits == nil }
+
 // KeyOf returns the key of the record that has a value, if that is a Fact.
 func KeyOf(value []byte) (key string, isFact bool) {
 	var f Fact
@@ -96,7 +99,7 @@ func BansBeyond(values, others [][]byte) (bans [][]byte) {
 	}
 	for _, value := range values {
 		var f Fact
-		if json.Unmarshal(value, &f) != nil || f.Revoked == "" && (f.Removed == 0 || f.Edits != nil) {
+		if json.Unmarshal(value, &f) != nil || !f.Bans() {
 			continue
 		}
 		if key, _ := f.Record(); !held[key] {

@@ -48,6 +48,8 @@ type State struct {
 	LogsOwn causal.Clock `json:"logs_own,omitempty"`
 	// Recovered is what LogsOwn was when an edit recovery last finished.
 	Recovered causal.Clock `json:"recovered,omitempty"`
+	// LogsPutBack names those of the logs of which the store has had all that can be read.
+	LogsPutBack []string `json:"logs_put_back,omitempty"`
 	// Inherited is the own edits that the disk had when it was last Replaced.
 	Inherited causal.Clock `json:"inherited,omitempty"`
 	// InTouch is how far each own origin had been confirmed when its process last had a live link. It is unbounded while that still has one.

@@ -3,15 +3,19 @@ package stories
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // These stories are about damage to every copy of some retired origins.
@@ -23,21 +27,57 @@ func firstOfRun(i int) string { return fmt.Sprint("first/", i) }
 
 func lastOfRun(i int) string { return fmt.Sprint("last/", i) }
 
+// endedRun returns all that some earlier run of a member wrote, without the values.
+func endedRun(m *sim.Member, keys ...string) causal.Batch {
+	b := causal.Batch{First: causal.Dot{Origin: replica.DrawOrigin(m.ID), Counter: 1}}
+	for _, key := range keys {
+		b.Edits = append(b.Edits, causal.Edit{Key: key})
+	}
+	return b
+}
+
+// deliverRuns writes "x" under a key, and then durably delivers some batches with that value, as it is encoded.
+func deliverRuns(c *sim.Cluster, m *sim.Member, key string, batches []causal.Batch) {
+	r := m.Node().Replica()
+	before := r.Log().Head()
+	written := m.Put(key, "x", nil)
+	entries, err := r.Log().From(before + 1).Next()
+	c.Must(err)
+	model, err := causal.ParseBatch(entries[slices.IndexFunc(entries, func(e wal.Entry) bool { return e.First == written[0].Dot })].Batch)
+	c.Must(err)
+	var encoded [][]byte
+	for _, b := range batches {
+		for i := range b.Edits {
+			b.Edits[i].Value = model.Edits[0].Value
+		}
+		b.Time = model.Time
+		encoded = append(encoded, b.Append(nil))
+	}
+	_, err = r.Deliver(c.T.Context(), encoded)
+	c.Must(err)
+	_, err = r.DurableClock(c.T.Context())
+	c.Must(err)
+}
+
+// someRuns are enough that one of their origins is in a lost page.
+const someRuns = 60
+
+// writeInSomeRuns writes that many keys, each under an origin of its own.
+func writeInSomeRuns(c *sim.Cluster, m *sim.Member) {
+	var batches []causal.Batch
+	for i := range someRuns {
+		batches = append(batches, endedRun(m, key(i)))
+	}
+	deliverRuns(c, m, "model", batches)
+}
+
 // retireMany gives a member many ended origins, each of which has written two keys, and waits until the members have swept them, but for one whose log keeps them for an hour.
 func retireMany(c *sim.Cluster, m *sim.Member) {
-	written := m.Put(wagon, "x", nil) // whose value, as it is encoded, theirs copy
-	entries, err := m.Node().Replica().Log().Of(written[0].Dot.Origin).Next()
-	c.Must(err)
-	model, err := causal.ParseBatch(entries[0].Batch)
-	c.Must(err)
-	var batches [][]byte
+	var batches []causal.Batch
 	for i := range manyRuns {
-		b := causal.Batch{First: causal.Dot{Origin: replica.DrawOrigin(m.ID), Counter: 1}, Time: model.Time}
-		b.Edits = []causal.Edit{{Key: firstOfRun(i), Value: model.Edits[0].Value}, {Key: lastOfRun(i), Value: model.Edits[0].Value}}
-		batches = append(batches, b.Append(nil))
+		batches = append(batches, endedRun(m, firstOfRun(i), lastOfRun(i)))
 	}
-	_, err = m.Node().Replica().Deliver(c.T.Context(), batches)
-	c.Must(err)
+	deliverRuns(c, m, wagon, batches)
 	c.Converge()
 	c.Await("the origins to leave the clocks", 100, every(c.Members, func(m *sim.Member) bool {
 		return len(m.Node().Replica().Clock()) < 10 || m.Options.KeepChanges == time.Hour
@@ -292,5 +332,173 @@ func TestMembersThatHaveAllLostTheirRetiredOriginsGoOnOnceOneIsToldTo(t *testing
 		for _, m := range c.Members {
 			wantOnly(c, m, firstOfRun, 1)
 		}
+	})
+}
+
+// loseAWriteAfterSomeRuns stops a member whose log is damaged, and has edits on both sides of that which its store lacks.
+func loseAWriteAfterSomeRuns(c *sim.Cluster, m *sim.Member) {
+	writeInSomeRuns(c, m)
+	lost := randomValue(64)
+	m.Put("lost", lost, nil)
+	m.Put("after", "x", nil)
+	m.PowerCut()
+	flipEntryWith(c, m, []byte(lost)[:32])
+}
+
+// Whether the start or the recovery comes to a lost page first is up to the origin that is drawn.
+func TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetiredOriginsAreLost(t *testing.T) {
+	t.Parallel()
+	for name, twice := range map[string]bool{"one log": false, "two logs": true} {
+		t.Run(name, func(t *testing.T) {
+			for range 4 {
+				sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+					a := c.Members[0]
+					retireMany(c, a)
+					c.Partition(a)
+					a.Backup() // which flushes
+					if loseAWriteAfterSomeRuns(c, a); twice {
+						a.Start()
+						c.Rounds(3)
+						a.PowerCut()
+						damageLog(c, a)
+					}
+					rotRetiredOrigins(c, a)
+					startWithoutOrigins(c, a)
+					c.Heal()
+					awaitWholeTable(c, a)
+					c.Await("it to answer", 3*sim.ConvergeRounds, a.Node().Ready)
+					c.Converge()
+					for _, m := range c.Members {
+						m.Want("after", "x")
+						for i := range someRuns {
+							m.Want(key(i), "x")
+						}
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestEditsThatWerePutBackLongAgoStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		loseAWriteAfterSomeRuns(c, a)
+		a.Start()
+		override(c, a)
+		c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+		erase(a, 0, someRuns)
+		restart(c, a)
+		c.Await("it to answer again", sim.ConvergeRounds, a.Node().Ready)
+		retireMany(c, a)
+		a.Backup() // which flushes
+		check(c, has(a, "log_unreadable"), "the story needs a log that is still there")
+		c.Must(a.Stop())
+		rotRetiredOrigins(c, a)
+		startWithoutOrigins(c, a)
+		a.Want("after", "x")
+		for i := range someRuns {
+			a.Want(key(i))
+		}
+	})
+}
+
+func TestWritesLeaveADiskThatTakesNoMoreThoughItsRetiredOriginsAreLost(t *testing.T) {
+	t.Parallel()
+	const whileRunning = "read-only while it runs"
+	disks := unwritableDisks()
+	disks[whileRunning] = func(c *sim.Cluster, m *sim.Member) {
+		m.Start()
+		turnReadOnly(c, m)
+	}
+	for name, spoil := range disks {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				retireMany(c, a)
+				c.Partition(a)
+				a.Backup() // which flushes
+				a.Put("only here", "x", nil)
+				writeInSomeRuns(c, b) // whose origins a link must look up
+				a.PowerCut()
+				spoil(c, a)
+				if rotRetiredOrigins(c, a); name != whileRunning {
+					a.Start()
+				}
+				c.Heal()
+				c.Await("the write", 3*sim.ConvergeRounds, func() bool { return len(b.Values("only here")) > 0 })
+				a.Disk.Mend()
+				a.PowerCut()
+				startWithoutOrigins(c, a)
+				awaitWholeTable(c, a)
+				c.Converge()
+			})
+		})
+	}
+}
+
+func TestAMemberCannotGoBackToTheOlderReleaseWhileItsRetiredOriginsAreRebuilt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Formats: older}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		install(c, newer, c.Members...)
+		retireMany(c, a)
+		c.Partition(a)
+		a.Backup() // which flushes
+		c.Must(a.Stop())
+		rotRetiredOrigins(c, a)
+		startWithoutOrigins(c, a)
+		wantError(c, "the older release", tryInstall(a, older), format.ErrUnreadable)
+		install(c, newer, a)
+		c.Heal()
+		awaitWholeTable(c, a)
+		c.Rounds(5)
+		install(c, older, c.Members...)
+		c.Converge()
+	})
+}
+
+func TestAcceptingARebuiltTableBringsNoDeletedVersionBack(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks41", "a deleted value has come back", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+			a, b, _ := abc(c)
+			forgetDeletedVersions(c, false, false)
+			c.Rounds(15)
+			override(c, a)
+			awaitWholeTable(c, a)
+			c.Converge(a, b)
+			for i := range manyRuns {
+				check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
+			}
+		})
+	})
+}
+
+// In each run the second edit came as a copy, and then all three came as themselves.
+func TestARebuiltTableClaimsNoCopyThatWasNeverMade(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks42", "it claims edits that were never made", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			var batches []causal.Batch
+			for i := range 4 * someRuns {
+				run, copied := endedRun(a, key(3*i), key(3*i+1), key(3*i+2)), endedRun(a, key(3*i+1))
+				copied.Of = run.Dot(1)
+				batches = append(batches, copied, run)
+			}
+			deliverRuns(c, a, "model", batches)
+			retireMany(c, a)
+			c.Partition(a)
+			a.Backup() // which flushes
+			had := a.Clock()
+			c.Must(a.Stop())
+			rotRetiredOrigins(c, a)
+			startWithoutOrigins(c, a)
+			c.Heal()
+			awaitWholeTable(c, a)
+			for origin, n := range had {
+				check(c, a.Node().Replica().Origins().Last(origin) <= n, "it claims edits that were never made")
+			}
+		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -125,9 +126,11 @@ func acceptWithoutARoster(t *testing.T, alsoItsFile bool) {
 		loseRoster(c, a, alsoItsFile)
 		_, err := a.Node().AcceptLoss(c.T.Context())
 		check(c, errors.Is(err, ranges.ErrUnasked), "a member that has a good copy was not asked: %v", err)
-		check(c, a.Node().Revoked("stolen"), "the revocation is forgotten")
+		check(c, a.Node().Revoked("stolen"), "the token is taken")
+		check(c, alsoItsFile || slices.Contains(a.Node().Revocations(), "stolen"), "the revocation is forgotten")
 		c.Heal()
 		c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
+		check(c, slices.Contains(a.Node().Revocations(), "stolen"), "the revocation has not come back")
 		a.Want(wagon, "x")
 		check(c, later.Node().Revoked("stolen"), "the revocation has been undone")
 	})
@@ -252,5 +255,94 @@ func TestARevocationOutlivesAStoreThatIsSetAside(t *testing.T) {
 		a.Start()
 		later := c.Join(a)
 		c.Await("a new member to have the revocation", 2*sim.ConvergeRounds, func() bool { return slices.Contains(later.Node().Revocations(), "stolen") })
+	})
+}
+
+// The acceptance waits for the member that is gone, and the record of its removal belongs among those that are damaged.
+func TestAMemberWhoseRosterIsDamagedCanRemoveOneThatIsGoneAndRevokeAToken(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]bool{"it has a copy": false, "it has none": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a, gone := c.Members[0], c.Members[1]
+				c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+				if lost {
+					loseRoster(c, a, false)
+					override(c, a)
+				} else {
+					settle(c)
+					c.Rounds(10)
+					c.Partition(a)
+					restart(c, a) // which flushes
+					rotEveryTable(a)
+					scrub(c, a)
+				}
+				c.Must(gone.Stop())
+				check(c, remove(c, a, gone, true)(), "it is not removed")
+				c.Must(a.Node().Revoke(c.T.Context(), "later"))
+				_, err := a.Node().AcceptLoss(c.T.Context())
+				c.Must(err)
+				restart(c, a)
+				n := a.Node()
+				check(c, sound(a) && !n.RosterLost() && n.Replica().Roster().Forced(gone.ID) && len(n.Revocations()) == 2, "its roster is not mended: %v", n.Revocations())
+			})
+		})
+	}
+}
+
+func TestAMemberThatHasForgottenTheOthersTakesNoEditForStable(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		later := c.Join(a)
+		retire(c, a) // by when the log has dropped the admission
+		loseRoster(c, a, true)
+		_, known := a.Node().Replica().Roster().Member(later.ID)
+		check(c, !known, "the story needs a member that is forgotten")
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		c.Rounds(10)
+		check(c, !a.Watermark().CoversAll(a.Clock()), "it takes an edit for stable that no other member has")
+		c.Heal()
+		c.Await("the damage to be repaired", 2*sim.ConvergeRounds, func() bool { return sound(a) })
+		c.Converge()
+	})
+}
+
+// linksWithOneThatWasRemoved reports whether a member does so once it has lost its roster, and its log has dropped the removal.
+func linksWithOneThatWasRemoved(c *sim.Cluster, force bool) bool {
+	a, b, gone := abc(c)
+	if settle(c); force {
+		c.Must(gone.Stop())
+	}
+	if c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, force)); !force {
+		c.Await("it to hear", sim.ConvergeRounds, func() bool { return has(gone, "member_removed") })
+		c.Must(gone.Stop())
+	}
+	retire(c, a, a, b)
+	loseRoster(c, a, true)
+	check(c, !a.Node().Replica().Roster().Removed(gone.ID), "the story needs a removal that is forgotten")
+	c.Must(b.Stop())
+	c.Heal()
+	gone.Start()
+	for range 2 * sim.ConvergeRounds {
+		if c.Rounds(1); a.Status().Neighbours > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAMemberThatHasLostItsRosterDeclinesACallerThatSaysItWasRemoved(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		check(c, !linksWithOneThatWasRemoved(c, false), "it links with a removed member")
+	})
+}
+
+func TestAMemberThatHasLostItsRosterDoesNotLinkWithOneThatWasRemovedByForce(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks43", "it links with a removed member", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			check(c, !linksWithOneThatWasRemoved(c, true), "it links with a removed member")
+		})
 	})
 }

@@ -525,7 +525,6 @@ func TestASectorOfTheLogThatFailsOnlyDuringAStartIsNotWrittenOver(t *testing.T) 
 	}
 }
 
-// Only the witness says that the disk has lost the log's last write.
 func TestALostWriteIsNotTakenForATornOneWhenItsWitnessIsDamaged(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*sim.Disk, string, int64){"a bad sector": (*sim.Disk).Unreadable, "a flipped bit": (*sim.Disk).Flip} {
@@ -550,6 +549,7 @@ func TestALostWriteIsNotTakenForATornOneWhenItsWitnessIsDamaged(t *testing.T) {
 	}
 }
 
+// Only the witness says that the disk has lost the log's last write.
 func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) {
 	t.Parallel()
 	for _, failures := range []int64{1, 20} {
@@ -574,4 +574,30 @@ func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) 
 			check(c, failed.Load() > 0 && !a.Node().Ready(), "it answers without an acknowledged write, after %d failed reads", failures)
 		})
 	}
+}
+
+func TestALogThatEndsCleanlyIsNotTrustedBesideADamagedWitness(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		c.Partition(a)
+		a.Put("kept", "x", nil)
+		c.Rounds(3)
+		segment := largestSegment(a)
+		short, err := disk.ReadFile(a.Disk.FS(), segment.Path)
+		c.Must(err)
+		a.Put(wagon, "x", nil)
+		c.Rounds(5)
+		a.PowerCut()
+		c.Must(disk.WriteFile(a.Disk.FS(), segment.Path, short))
+		a.Disk.Flip(a.Disk.Files("/synced")[0].Path, 3)
+		a.Start()
+		c.Rounds(10)
+		check(c, !a.Node().Ready(), "it answers without an acknowledged write")
+		c.Heal()
+		c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+		check(c, has(a, "log_unreadable"), "it does not name the loss")
+		a.Want("kept", "x")
+	})
 }

@@ -3,8 +3,10 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
@@ -38,8 +40,8 @@ func (m *mirrored) fromEither(read func(side byte) error) (err error) {
 				return err
 			}
 		}
-		if m.s.opts.ReadOnly {
-			return err
+		if m.s.opts.ReadOnly { // so it cannot be mended here
+			return fmt.Errorf("%w: %w", syscall.EROFS, err)
 		}
 		if _, err := m.mend(); err != nil {
 			return err

@@ -91,7 +91,7 @@ func (q Quarantined) Held(position uint64) (causal.Clock, error) {
 	if err != nil || !exact || !damaged {
 		return nil, err
 	}
-	if w, err := readWitness(q.FS, q.Dir); err != nil || w.next > end {
+	if w, err := readWitness(q.FS, q.Dir); err != nil || w.next > end || w.illegible {
 		return nil, err
 	}
 	return held, nil

@@ -44,7 +44,7 @@ func (q Quarantined) NoteMissing(stored uint64) error {
 	}
 	if w.next > end && len(w.own) > 0 {
 		gaps[end] = w.own
-	} else if w.next > end || w.next == 0 && !found {
+	} else if w.next > end || w.next == 0 && !found || w.illegible && end != unknown {
 		gaps[end] = nil
 	}
 	for first, held := range gaps {

@@ -123,6 +123,9 @@ func (s *stream) load(seg *segment, follows uint64, w witness, stored uint64) (e
 	if w.next > seg.next { // the last file is missing
 		seg.next, v.lost = w.next, max(v.lost, w.next-1)
 	}
+	if w.illegible { // so anything may have followed
+		v.lost = unknown
+	}
 	if seg.damaged = v.lost > 0; v.lost > stored {
 		return fmt.Errorf("%s has lost entries that were synced: %w", s.path(seg), disk.ErrDamaged)
 	}

@@ -1,0 +1,13 @@
+# Disks40: a log that ended cleanly was trusted beside a damaged witness
+
+2027-01-05. Fixed.
+
+**How it showed.** The log's last file had lost its end at the edge of a block, and `log/synced` was damaged. The member answered without an acknowledged write, and said nothing.
+
+**Cause.** [Disks31](bug-disks31-damaged-witness.md) doubted only a bad block at the end.
+
+**Fix.** A start that finds the witness damaged sets the log aside, puts its edits back, and names a possible loss. One that is missing or all zeros is no sign, since a power cut can leave it so: that is [P14](bug-p14-disk-with-no-trace.md).
+
+**Test.** `TestALogThatEndsCleanlyIsNotTrustedBesideADamagedWitness`.
+
+**Cost.** Damage to that file alone, between its last write and a start, makes the member wait for the others and say `log_unreadable`.
