@@ -105,7 +105,7 @@ func TestAMachineOfARunServesThoughAnotherNeverStarts(t *testing.T) {
 	kit, self := filepath.Join(dir, "kit"), filepath.Join(dir, "depot-lab")
 	built, err := exec.Command("go", "build", "-o", self).CombinedOutput()
 	must(string(built), err)
-	port := 10_000 + rand.IntN(9_000) // apart from the other run's
+	port := 10_000 + rand.IntN(7_000) // below the other run's, and those of the lab's clusters, since a peer port is taken on every address
 	must(lab(t, fmt.Sprint("field found --hosts 127.0.0.1,127.0.0.1 --each 1 --records 100 --seed 9 --port ", port), kit,
 		"--depot", must(cluster.Build(t.Context(), dir)), "--lab", self))
 	first := []string{kit, "--machine", "0", "--data", filepath.Join(dir, "data")}
@@ -116,7 +116,9 @@ func TestAMachineOfARunServesThoughAnotherNeverStarts(t *testing.T) {
 	defer machine.Wait()
 	defer stop()
 	args := append(strings.Fields(fmt.Sprint("field run --start ", time.Now().Unix()+120)), first...)
-	machine.Go(func() { _ = run(ctx, append(args, "--out", filepath.Join(dir, "results")), io.Discard, io.Discard) }) // it is stopped before its load
+	machine.Go(func() { // it is stopped before its load
+		t.Logf("the machine at port %d ended with: %v", port, run(ctx, append(args, "--out", filepath.Join(dir, "results")), io.Discard, io.Discard))
+	})
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		if answer, err := http.Get(fmt.Sprintf("http://127.0.0.1:%d/readyz", port+2)); err == nil {
 			if answer.Body.Close(); answer.StatusCode == http.StatusOK {

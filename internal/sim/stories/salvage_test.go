@@ -97,6 +97,7 @@ func TestADamagedLogWaitsForAnAbsentMemberOnlyIfThatMayHoldWhatItLost(t *testing
 					a.RollBack(image)
 				}
 				flipEntryWith(c, a, value[:32])
+				c.Net.Reset(a, b) // or the edits that the cut has held up could still arrive
 				c.Heal()
 				a.Start()
 				c.Rounds(sim.ConvergeRounds)
