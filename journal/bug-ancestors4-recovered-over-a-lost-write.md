@@ -3,15 +3,21 @@
 2027-01-05. Open.
 
 **How it showed.** A cut-off depot overwrote a value twice, and the first of those writes was lost with a block of its log. The second was recovered, and every member then showed the original value beside it, for good.
+A field did the same, and a recovered delete of a document left its old fields.
 
 **The cause.** An edit names only its parents, and waits for them. A recovered one cannot wait for a parent that is lost, and that parent's removals went with it.
 
-**What was done.** The log's entry has the line that the write was answered with. A recovered edit whose parent is missing now removes all of that. A batch's hash leaves out such ancestors, so that a copy keeps its original's.
+**What was done.** The log's entry has the line that the write was answered with. A recovered edit of a plain value whose parent is missing now removes all of that. A batch's hash leaves out such ancestors, so that a copy keeps its original's.
 
-**What is left.** A patch, if its context was from a read. It takes only some fields of its ancestors, and a member that gets the original in place of the copy need not have the edits that cut those. The two would then differ under equal clocks.
-Having every patch cut its ancestors again, as one with a patch's context does, would put the line in every edit, which [cost too much](bug-c14-older-value-shows.md). Also left are a plain value whose whole line is lost, and format 1.
+A patch cannot cut its whole line like that. A member that gets the original in place of the copy need not have other members' edits that cut those, and the two would differ under equal clocks.
+So where the missing parent is of its own origin, it cuts only what the recovering member still shows at its paths. Only a lost edit can have cut that, and whoever has the original has its origin's earlier edits.
+The two could differ only if an edit of another origin, which had cut the same part, is missing at both as well, and only until it comes.
 
-**The test.** `TestARecoveredWriteHidesTheValueBeforeOneThatWasLost` passes. `TestARecoveredPatchHidesTheValueBeforeOneThatWasLost` is expected to fail.
-The slow model of documents found it too, so a history that has copies is held to one generation, as all were before.
+**What is left.** A counter. The lost set had the offsets, and a later one has none, so the increments before both are added to it: 21, set to 100 and then to 5, shows 26. A cut cannot stand for an offset (R23), since the series may go on or be folded.
+An offset added to the copy would change its value, and so its hash. Having each set repeat the offsets of the one before would cure it, but those are kept for good ([D10](bug-d10-too-many-sums.md)).
+Also left are a value from further back than the line goes, a patch whose lost parent was of another origin, and format 1.
 
-**The cost.** Such an edit is up to 128 dots longer.
+**The test.** `TestARecoveredWriteHidesTheValueBeforeOneThatWasLost`, `TestARecoveredPatchHidesTheValueBeforeOneThatWasLost` and those beside it pass. `TestARecoveredSetHidesTheIncrementsBeforeOneThatWasLost` is expected to fail.
+The slow model of documents makes its copies without a log, so a history that has them is held to one generation, as all were before.
+
+**The cost.** Such an edit is up to 128 dots longer, and the recovery of such a patch reads its document.

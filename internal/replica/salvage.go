@@ -65,24 +65,51 @@ type Salvaged struct {
 }
 
 // NameAncestors makes each edit of b whose parent is missing remove its whole line, since that parent may be lost for good (R29).
-// The lines are in the note of b's log entry. Format 1 is left as it is, and so is a patch, which takes only some fields of its ancestors.
+// The lines are in the note of b's log entry. Format 1 is left as it is.
 func (s *Salvage) NameAncestors(b causal.Batch, note []byte) {
 	written, err := parseIdempotencyRecord(note)
 	if err != nil || len(written.results) != len(b.Edits) || b.Hash == 0 {
 		return
 	}
 	cover := s.r.origins.committed()
+	missing := func(p causal.Replaced) bool { return !p.Unseen && !cover.Covers(p.Dot) }
+	missingOwn := func(p causal.Replaced) bool { return p.Dot.Origin == b.First.Origin && missing(p) }
 	for i := range b.Edits {
-		e := &b.Edits[i]
-		if document.IsKey(e.Key) || !slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return !p.Unseen && !cover.Covers(p.Dot) }) {
-			continue
+		e, line := &b.Edits[i], written.results[i].Context[0].Ancestors
+		var more []causal.Replaced
+		if document.IsKey(e.Key) && slices.ContainsFunc(e.Replaces, missingOwn) {
+			more = s.outlived(e, line)
+		} else if !document.IsKey(e.Key) && slices.ContainsFunc(e.Replaces, missing) {
+			for _, a := range line {
+				more = append(more, causal.Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: true, Inherited: true})
+			}
 		}
-		for _, a := range written.results[i].Context[0].Ancestors {
-			if at, named := findReplaced(e.Replaces, a.Dot); !named {
-				e.Replaces = slices.Insert(e.Replaces, at, causal.Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: true, Inherited: true})
+		for _, p := range more {
+			if at, named := findReplaced(e.Replaces, p.Dot); !named {
+				e.Replaces = slices.Insert(e.Replaces, at, p)
 			}
 		}
 	}
+}
+
+// outlived returns what a document still shows here of the fields that an edit had replaced by way of others. Only a lost edit
+// can have cut those, and a member that has the original of this one has its origin's earlier edits too, so the two agree.
+func (s *Salvage) outlived(e *causal.Edit, line []causal.Ancestor) (cuts []causal.Replaced) {
+	value, err := []byte("null"), error(nil) // as a delete is
+	if !e.Tombstone {
+		value, err = s.r.values.Decode(e.Value)
+	}
+	if err != nil {
+		return nil
+	}
+	record, err := s.r.store.Read(e.Key)
+	if err != nil {
+		return nil
+	}
+	defer record.Close()
+	// A record that cannot be read must not hold the edit back.
+	_ = s.r.documents.merge(s.r.ctx, Op{Key: e.Key}, record, func(doc *document.Document) { cuts = doc.Outlived(value, line) })
+	return cuts
 }
 
 // Place is given the batches in order. It may change what they point to.

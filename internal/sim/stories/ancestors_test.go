@@ -365,14 +365,47 @@ func TestARecoveredWriteHidesTheValueBeforeOneThatWasLost(t *testing.T) {
 }
 
 func TestARecoveredPatchHidesTheValueBeforeOneThatWasLost(t *testing.T) {
-	bugtest.ExpectFailure(t, "Ancestors4", "is in conflict", func(t *testing.T) {
-		patch := func(m *sim.Member, value string) {
-			m.Patch(wagon, fmt.Sprintf(`{"status":%q}`, value), m.Doc(wagon).Context)
+	t.Parallel()
+	patch := func(m *sim.Member, value string) {
+		m.Patch(wagon, fmt.Sprintf(`{"status":%q}`, value), m.Doc(wagon).Context)
+	}
+	loseTheWriteBetween(t, patch, func(m *sim.Member) {
+		if m.Doc(wagon).Conflicted() {
+			t.Errorf("at %s the field is in conflict with the value from two patches before", m)
 		}
-		loseTheWriteBetween(t, patch, func(m *sim.Member) {
-			if m.Doc(wagon).Conflicted() {
-				t.Errorf("at %s the field is in conflict with the value from two patches before", m)
-			}
-		})
+		m.WantDoc(wagon, `{"status":"pad replaced"}`)
+	})
+}
+
+// loseThePatchBetween is loseTheWriteBetween for three given patches. An empty one is a delete.
+func loseThePatchBetween(t *testing.T, first, lost, last, want string) {
+	patches := map[string]string{"pad worn": first, "pad ordered": lost, "pad replaced": last}
+	loseTheWriteBetween(t, func(m *sim.Member, step string) {
+		if seen := m.Doc(wagon).Context; patches[step] == "" {
+			m.Delete(document.Prefix+wagon, seen)
+		} else {
+			m.Patch(wagon, patches[step], seen)
+		}
+	}, func(m *sim.Member) { m.WantDoc(wagon, want) })
+}
+
+func TestARecoveredPatchLeavesTheFieldsThatOnlyALostOneHadReplaced(t *testing.T) {
+	t.Parallel()
+	loseThePatchBetween(t, `{"by":"Ann","status":"pad worn"}`, `{"by":"Bob","status":"pad ordered"}`, `{"status":"fit"}`, `{"by":"Ann","status":"fit"}`)
+}
+
+func TestARecoveredDeleteHidesTheFieldsBeforeAPatchThatWasLost(t *testing.T) {
+	t.Parallel()
+	loseThePatchBetween(t, `{"by":"Ann","status":"pad worn"}`, `{"by":"Bob","status":"pad ordered"}`, "", "")
+}
+
+func TestARecoveredNullHidesTheValueBeforeOneThatWasLost(t *testing.T) {
+	t.Parallel()
+	loseThePatchBetween(t, `{"by":"Ann","status":"pad worn"}`, `{"status":"pad ordered"}`, `{"status":null}`, `{"by":"Ann"}`)
+}
+
+func TestARecoveredSetHidesTheIncrementsBeforeOneThatWasLost(t *testing.T) {
+	bugtest.ExpectFailure(t, "Ancestors4", `is \{"pads":26\}`, func(t *testing.T) {
+		loseThePatchBetween(t, `{"pads":{"$inc":21}}`, `{"pads":100,"status":"pad ordered"}`, `{"pads":5}`, `{"pads":5}`)
 	})
 }
