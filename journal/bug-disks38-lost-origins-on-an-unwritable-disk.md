@@ -8,4 +8,4 @@
 
 **Fix.** Each of those now leads to a shadow, which reads the whole table first and rebuilds it in memory.
 
-**Test.** `TestWritesLeaveADiskThatTakesNoMoreThoughItsRetiredOriginsAreLost`.
+**Test.** `TestWritesLeaveADiskThatTakesNoMoreThoughItsRetiredOriginsAreLost`. The third cause was found by reading: that story's write leaves without its fix too.
