@@ -22,8 +22,8 @@ const (
 	Untraced = math.MaxUint8
 )
 
-// ErrTooFarAhead refuses a write after which the replica could show a value that is older than one that it replaced (R29).
-var ErrTooFarAhead = errors.New("the context has seen edits that have not reached this member, and cannot name all that they replaced: " +
+// ErrTooFarAhead refuses a write after which the replica could show a value that is older than one that it replaced (R29), or a wrong total (R23).
+var ErrTooFarAhead = errors.New("the context has seen edits that have not reached this member, and this write cannot be made exactly without them: " +
 	"read here and send the context that you get, or try again once they have come")
 
 // An Ancestor is a version that another replaced, itself or by way of others. A line is a list of them, the furthest back first.

@@ -22,14 +22,10 @@ type Branch struct {
 	offsets latest
 	// paths has those of the record's counters, by their short forms.
 	paths map[string]string
-	// Holds, unless it is nil, reports whether an edit is of the branch. An offset that has a mark is renamed only then.
-	Holds func(causal.Marked) bool
 }
 
 // NewBranch returns a Branch that has learned nothing.
-func NewBranch(f causal.Fork) *Branch {
-	return &Branch{fork: f, shared: latest{}, offsets: latest{}, paths: map[string]string{}}
-}
+func NewBranch(f causal.Fork) *Branch { return &Branch{f, latest{}, latest{}, map[string]string{}} }
 
 // appendContinued adds to an edit's Sums the sum that it goes on from, which is of its own origin.
 func appendContinued(b []byte, path string, s sum) []byte {
@@ -89,7 +85,7 @@ func (b *Branch) Rename(stored causal.Version) (patch []byte) {
 		if !p.seenByDot() && len(b.shared) > 0 {
 			b.paths[shortPath(p.path)] = p.path
 		}
-		if p.kind == kindOffset && b.fork.Doubles(p.sum.last) && (p.mark == 0 || b.Holds != nil && b.Holds(p.marked())) {
+		if p.kind == kindOffset && b.fork.Doubles(p.sum.last) {
 			b.offsets.raise(p.path, p.sum)
 			p.sum, changed = b.renamed(p.sum), true
 		}
@@ -150,7 +146,7 @@ func (d *Document) setForeignApart(w *Write, seen causal.Context) (foreign causa
 	apart := map[causal.Marked]bool{}
 	for _, s := range seen {
 		m := causal.Marked{Dot: s.Dot, Mark: s.Mark}
-		gone := w.Foreign != nil && w.Cover.Delivered(s.Dot) && !d.record.Holds(s.Dot)
+		gone := w.Foreign != nil && w.Cover.Covers(s.Dot) && !d.record.Holds(s.Dot)
 		if d.record.Mistaken(m) || gone && w.Foreign(m) || w.Forks.Doubles(s.Dot) && !w.Cover.Covers(s.Dot) {
 			foreign, apart[m] = append(foreign, s), true
 		}
@@ -159,8 +155,24 @@ func (d *Document) setForeignApart(w *Write, seen causal.Context) (foreign causa
 	return foreign
 }
 
+// checkArrived refuses a write that would replace a running sum which has not come (R23). That may be of a life
+// that never comes, and its offset would then be taken off the increments that another life has made under the same dots.
+func (d *draft) checkArrived() error {
+	for _, s := range d.Context {
+		if d.doc.record.Holds(s.Dot) || d.Cover.Covers(s.Dot) {
+			continue
+		}
+		for p := range noted(s) {
+			if p.kind == kindSum && d.scope.covers(p.path) {
+				return fmt.Errorf("the write replaces increments of %q, and %w", p.path, causal.ErrTooFarAhead)
+			}
+		}
+	}
+	return nil
+}
+
 // placeSums makes sure that the offsets of a write are of the series that its context saw, though there has been a fork.
-// It makes none for a branch that is known not to be held.
+// An offset has no mark, so it cannot be made for another branch.
 func (d *draft) placeSums() error {
 	for key := range sightOf(d.foreign).sums {
 		if d.scope.covers(key.path) {

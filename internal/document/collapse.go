@@ -72,7 +72,7 @@ func (v *version) spare() (n int) {
 func (v *version) shrunk() (b []byte) {
 	from := 0
 	for _, p := range v.parts {
-		if p.dead && p.kind == kindValue && !p.stray {
+		if p.dead && p.kind == kindValue {
 			b, from = append(append(b, v.Value[from:p.end-len(p.text)]...), '0'), p.end
 		}
 	}

@@ -244,7 +244,7 @@ func (d *draft) increment(p *part) {
 		if own.first.Origin != d.Dot.Origin || own.generation != c.open {
 			continue
 		}
-		if total := own.amount.plus(p.amount); (total.wraps == 0 || d.Wraps) && !d.Loss.ends(own) && !e.unvouched() {
+		if total := own.amount.plus(p.amount); (total.wraps == 0 || d.Wraps) && !d.Loss.ends(own) {
 			p.sum.first, p.sum.amount, p.sum.began = own.first, total, own.began
 			d.inherited[p.path] = !d.seen.sums.covers(p.path, own) && (e.live() || e.offset != nil && !d.seen.dots[e.offset.of.Dot])
 			if d.continued = appendContinued(d.continued, p.path, own); d.WriteOnly {
@@ -263,7 +263,6 @@ func (d *draft) increment(p *part) {
 // offsets returns the parts that record which sums the edit replaces (R23). An origin may be
 // adding to its sum at this moment, or long since, so a cut alone would bring the amount back.
 func (d *draft) offsets() (offsets []part) {
-	marks := d.unarrived()
 	for _, key := range d.seen.series() {
 		if !d.scope.covers(key.path) {
 			continue
@@ -275,12 +274,11 @@ func (d *draft) offsets() (offsets []part) {
 		}
 		// A sealed generation may be being folded, and the record must go on showing which of its sums the fold has missed (R28).
 		sealed := c != nil && seen.generation < c.open
-		// And what is held of a series whose sum has not arrived may be another life's (R15).
 		for _, held := range c.entry(key.first).parts {
-			d.spent[held] = marks[seen.last] == 0 && d.seen.sums.covers(key.path, held.sum) && (!sealed || held.kind == kindOffset && !held.loose)
+			d.spent[held] = d.seen.sums.covers(key.path, held.sum) && (!sealed || held.kind == kindOffset && !held.loose)
 			d.needed[held.of] = true
 		}
-		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, mark: marks[seen.last], loose: !sealed || !known || !d.Cover.Covers(seen.last)})
+		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, loose: !sealed || !known || !d.Cover.Covers(seen.last)})
 	}
 	return append(offsets, d.foldOffsets()...)
 }

@@ -223,6 +223,7 @@ func FuzzVersion(f *testing.F) {
 		d.write(`{"a":{"n":{"$inc":1},"b":[1],"c":{}},"d":null}`, d.read())
 	}
 	other := newDepot(f, 2)
+	other.ahead = true
 	other.write("", d.read())
 	for _, v := range append(other.Records[key].Versions, d.Records[key].Versions...) {
 		f.Add(v.Value, string(v.Cut))
@@ -246,6 +247,7 @@ func TestTidyingLeavesASumThatAnOffsetHasReplaced(t *testing.T) {
 	york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
 	leeds.write(`{"n":{"$inc":1}}`, nil)
 	leeds.write(`{"n":{"$inc":1}}`, nil)
+	crewe.ahead = true
 	crewe.write(`{"n":null}`, leeds.read())
 	leeds.take(crewe)
 	york.take(leeds)
@@ -264,6 +266,26 @@ func TestAContextHasNotSeenTheRestOfAPatchThatWasCutFromUnseen(t *testing.T) {
 	york.write(`{"note":null}`, york.read())
 	york.take(leeds)
 	york.shows(`{"note":"hot axle box","status":"fit"}`)
+}
+
+func TestAWriteIsRefusedOnlyIfItReplacesASumThatHasNotArrived(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	leeds.write(`{"a":{"n":{"$inc":1}},"m":{"$inc":2},"by":"leeds"}`, nil)
+	york.take(leeds)
+	leeds.write(`{"a":{"n":{"$inc":10}}}`, nil)
+	seen := leeds.read()
+	added := york.write(`{"a":{"n":{"$inc":100}},"m":7,"by":"york"}`, seen)
+	for _, patch := range []string{`{"a":{"n":5}}`, `{"a":{"n":null}}`, `{"a":{"n":{"x":1}}}`, `{"a":5}`, `{"a":null}`, ""} {
+		for _, ctx := range []causal.Context{seen, added} {
+			if _, _, err := york.try(patch, ctx); !errors.Is(err, causal.ErrTooFarAhead) {
+				t.Errorf("%q: %v", patch, err)
+			}
+		}
+	}
+	york.shows(`{"a":{"n":101},"by":"york","m":7}`)
+	york.take(leeds)
+	york.write(`{"a":{"n":5}}`, seen)
+	york.shows(`{"a":{"n":105},"by":"york","m":7}`)
 }
 
 // Only its origin can know that a sum has ended.
@@ -360,6 +382,7 @@ func TestAReplacedIncrementStaysReplacedThoughItArrivesAfterItsFold(t *testing.T
 		leeds.write(`{"n":{"$inc":300}}`, nil)
 		york.take(leeds)
 		leeds.write(`{"n":{"$inc":21}}`, nil)
+		york.ahead = true
 		york.write(`{"n":1000}`, leeds.read())
 		york.crowdAndFold(1)
 		york.crowdAndFold(1)

@@ -64,7 +64,10 @@ func newDraft(d *Document, w Write, fields []field) *draft {
 // Prepare drafts the edit that a write makes, without its key and with its value not yet encoded.
 // Its dot may yet become a later one of the same origin, so a large document can be drafted
 // while that origin goes on with other keys. Afterwards d is of no further use.
-func (d *Document) Prepare(w Write) (Drafted, error) {
+func (d *Document) Prepare(w Write) (Drafted, error) { return d.prepare(w, (*draft).checkArrived) }
+
+// prepare takes the check that release 1.0 lacks, so that tests can make the edits which that still sends.
+func (d *Document) prepare(w Write, checkArrived func(*draft) error) (Drafted, error) {
 	text := w.Patch
 	if text == nil {
 		text = []byte("null")
@@ -77,7 +80,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	foreign := d.setForeignApart(&w, seen)
 	dr := newDraft(d, w, fields)
 	dr.foreign = foreign
-	if err := cmp.Or(dr.checkExact(seen, fields), dr.placeSums(), dr.checkTraces(seen)); err != nil {
+	if err := cmp.Or(dr.checkExact(seen, fields), dr.placeSums(), checkArrived(dr), dr.checkTraces(seen)); err != nil {
 		return Drafted{}, err
 	}
 	drafted := Drafted{Work: d.memory + len(text), textBytes: len(text), inherited: dr.inherited}

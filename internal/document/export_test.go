@@ -11,3 +11,8 @@ func (d *Document) Draft(w Write) (causal.Edit, causal.Context, error) {
 	e, written := drafted.As(w.Dot, 0)
 	return e, written, nil
 }
+
+// PrepareAhead is Prepare, but replaces running sums that have not arrived, as release 1.0 does.
+func (d *Document) PrepareAhead(w Write) (Drafted, error) {
+	return d.prepare(w, func(*draft) error { return nil })
+}

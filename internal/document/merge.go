@@ -163,12 +163,12 @@ func (n *node) settle() (newest *part) {
 	distinct := distinctValues{values: n.oneValue[:0]}
 	counted := false
 	for _, p := range n.parts {
-		if p.dead || p.stray && n.places(p) {
+		if p.dead {
 			continue
 		} else if p.kind == kindMarker {
 			n.object = newer(n.object, p)
 		} else if p.kind == kindValue {
-			v := Value{JSON: p.text, From: p.of.source(), counted: p.stray}
+			v := Value{JSON: p.text, From: p.of.source()}
 			if lastIncrement != nil {
 				if base, ok := integer(p.text); ok {
 					v.JSON, v.counted, counted = new(big.Int).Add(big.NewInt(base), &n.counter.total).Append(nil, 10), true, true

@@ -27,6 +27,8 @@ type depot struct {
 	wraps bool // as in format 2
 	// hashes says that it writes format 2, in which lines say how far they can be traced.
 	hashes bool
+	// ahead says that it replaces running sums that have not arrived, as release 1.0 does.
+	ahead bool
 }
 
 func newDepot(t fataler, member causal.MemberID) *depot {
@@ -61,7 +63,11 @@ func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written c
 			return b, nil, err
 		}
 	}
-	drafted, err := d.merge().Prepare(w)
+	prepare := (*document.Document).Prepare
+	if d.ahead {
+		prepare = (*document.Document).PrepareAhead
+	}
+	drafted, err := prepare(d.merge(), w)
 	if err != nil {
 		return b, nil, err
 	}
@@ -127,11 +133,11 @@ func (w *world) Read(t *rapid.T) {
 func (w *world) Write(t *rapid.T) {
 	d := w.depot(t)
 	d.now = 1000 * int64(len(w.batches)+rapid.IntRange(0, 9).Draw(t, "skew"))
-	w.history.Write(t, d.read(), d.Covers, d.writeTo(&w.batches))
+	w.history.Write(t, d.read(), d.Covers, w.writeTo(d, &w.batches))
 }
 
-func (d *depot) writeTo(batches *causaltest.Model) documenttest.Accept {
-	d.hashes = true
+func (w *world) writeTo(d *depot, batches *causaltest.Model) documenttest.Accept {
+	d.hashes, d.ahead = true, w.history.Counting // since those that fold are of release 1.0
 	return func(patch string, ctx causal.Context) (causal.Context, error) {
 		b, written, err := d.try(patch, ctx)
 		if err == nil {
@@ -154,15 +160,15 @@ func (w *world) Mislay(t *rapid.T) {
 	w.restart(d)
 	for range rapid.IntRange(1, 2).Draw(t, "edits") {
 		if w.wiped = w.wiped || w.careless; w.careless {
-			w.history.Write(t, disk.read(), disk.Covers, disk.writeTo(&w.mislaid))
+			w.history.Write(t, disk.read(), disk.Covers, w.writeTo(disk, &w.mislaid))
 		} else {
-			w.history.Carry(t, `{"n":{"$inc":512}}`, disk.read(), disk.Covers, disk.Covers, disk.writeTo(&w.mislaid))
+			w.history.Carry(t, `{"n":{"$inc":512}}`, disk.read(), disk.Covers, disk.Covers, w.writeTo(disk, &w.mislaid))
 		}
 	}
 	if w.history.Offer(disk.read(), disk.Covers); !w.careless {
 		patch := rapid.SampledFrom([]string{`{"n":1000}`, `{"n":null}`, ""}).Draw(t, "patch")
 		before := len(w.batches)
-		w.history.Carry(t, patch, disk.read(), disk.Covers, d.Covers, d.writeTo(&w.batches))
+		w.history.Carry(t, patch, disk.read(), disk.Covers, d.Covers, w.writeTo(d, &w.batches))
 		w.wiped = w.wiped || len(w.batches) == before // it was refused (R29), so they have not been replaced
 	}
 }

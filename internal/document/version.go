@@ -22,10 +22,6 @@ type part struct {
 	cut, dead bool
 	restored  bool // it is a sum that two branches share, and no increment of this patch (R15)
 	loose     bool // it is an offset, and may be the only sign of increments that a fold lacks (R28)
-	// mark is that of an offset's sum, if that had not arrived where the offset was made, and so may be of either branch (R15).
-	mark causal.Mark
-	// stray says that it is no value of the patch, but a null that stands for such an offset, whose branch is not held.
-	stray bool
 }
 
 func (p *part) generation() uint64 {
@@ -120,7 +116,7 @@ func appendCounters(b []byte, parts []part) []byte {
 	count := 0
 	for i, p := range parts {
 		switch {
-		case p.seenByDot() && !p.stray:
+		case p.seenByDot():
 		case p.kind != kindSum || p.restored:
 			others = p.append(others)
 		case p.sum.steps() > 1 || p.sum.generation > 0:
@@ -152,11 +148,6 @@ func (p *part) append(b []byte) []byte {
 	k := p.kind
 	if k == kindSum && !p.restored {
 		k = kindIncrement
-	} else if p.stray {
-		k = kindNull
-	}
-	if p.mark != 0 {
-		k |= kindMarked
 	}
 	if p.loose {
 		k |= kindLoose
@@ -164,8 +155,6 @@ func (p *part) append(b []byte) []byte {
 	switch b = codec.AppendBytes(codec.AppendUint(b, k), p.path); {
 	case k == kindIncrement:
 		return p.sum.append(b)
-	case p.mark != 0:
-		return p.mark.Append(p.sum.append(p.sum.last.Append(b)))
 	case p.fold == nil:
 		return p.sum.append(p.sum.last.Append(b))
 	case k == kindSeal:
@@ -176,8 +165,8 @@ func (p *part) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(b, p.fold.lateFrom), p.fold.lateBefore)
 }
 
-// These are added to the stored kind of a part that has a mark, or is loose.
-const kindMarked, kindLoose kind = 1 << 5, 1 << 6
+// kindLoose is added to the stored kind of a part that is loose.
+const kindLoose kind = 1 << 6
 
 // readPart reads what part.append wrote, in the version with that dot.
 func readPart(r *codec.Reader, dot causal.Dot) (p part) {
@@ -188,10 +177,6 @@ func readPart(r *codec.Reader, dot causal.Dot) (p part) {
 		p.kind, p.sum = kindSum, readSum(r, dot)
 	case kindSum, kindOffset:
 		p.sum = readSum(r, causal.ReadDot(r))
-	case kindOffset | kindMarked:
-		p.kind, p.sum, p.mark = kindOffset, readSum(r, causal.ReadDot(r)), causal.ReadMark(r, true)
-	case kindNull | kindMarked:
-		p = strayOf(part{field: p.field, sum: readSum(r, causal.ReadDot(r)), mark: causal.ReadMark(r, true)})
 	case kindSeal:
 		p.fold = &fold{before: r.Uint()}
 	case kindFold, kindFoldOffset:

@@ -121,10 +121,6 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 		defer d.r.wideKeys.unlock(key)
 	}
 	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
-		suspect := d.r.strays.suspects(key)
-		if suspect {
-			doc.DoubtOffsets()
-		}
 		if item = (Item{Key: key, Document: doc.View()}); !how.stored {
 			item.Context = doc.Context(stable)
 		}
@@ -134,7 +130,7 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 		if doc.Collapsible(stable) {
 			d.r.trimmer.collapseSoon(key)
 		}
-		if small && how.at != nil && !suspect {
+		if small && how.at != nil {
 			d.read.keep(key, doc, *how.at)
 		}
 	})

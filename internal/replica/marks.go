@@ -91,8 +91,9 @@ func (m *marks) foreign(seen causal.Marked, held causal.Mark) bool {
 }
 
 // foreignByTrails is foreign for a version that the record does not hold. It needs no lock.
-func (m *marks) foreignByTrails(seen causal.Marked) bool {
-	end, _ := m.r.store.Trails.Reaching(seen.Dot)
+func (m *marks) foreignByTrails(seen causal.Marked, cover causal.Cover) bool {
+	carrier, _ := cover.Carrier(seen.Dot)
+	end, _ := m.r.store.Trails.Reaching(carrier)
 	return doubtful(seen, end.Digest.Link().Judge(seen.Mark), m.r.branches.Forks())
 }
 
@@ -156,7 +157,6 @@ func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
 			if waits {
 				waiting = append(waiting, causal.Pending{Key: e.Key, Removal: causal.Removal{Dot: p.Dot, Cut: p.Cut, Mark: p.Mark}})
 			}
-			m.r.strays.notice(e.Key, p.Dot, meant)
 			p.Dot = meant
 		}
 		if p.Dot != (causal.Dot{}) {
@@ -189,22 +189,6 @@ func (m *marks) find(key string, v causal.Marked) (meant causal.Dot, waits bool)
 		}
 	}
 	return meant, waits || meant == causal.Dot{}
-}
-
-// locate returns the dot under which a version is known to have come, or else zero, and whether its own has come as another edit's.
-func (m *marks) locate(key string, v causal.Marked) (at causal.Dot, taken bool) {
-	for _, name := range m.r.branches.forks.Names(v.Dot, m.r.history.Copies) {
-		if !m.r.history.Covers(name) {
-			continue
-		}
-		held := m.held(key, name)
-		finding := m.judge(name, v.Mark)
-		if held == v.Mark || finding == causal.Common {
-			return name, taken
-		}
-		taken = taken || name == v.Dot && (held != 0 || finding == causal.Parted)
-	}
-	return causal.Dot{}, taken
 }
 
 // held returns the mark of a key's version, or zero if none is known.

@@ -40,7 +40,7 @@ func Open(opts Options) (*Replica, error) {
 	r.trimmer.init()
 	r.trails.r, r.eras.r = r, r
 	r.doubts.r, r.branches.r, r.branches.local = r, r, &Source{r: r, common: causal.Clock{}}
-	r.documents, r.strays.r, r.strays.keys = newDocuments(r), r, map[string]int{}
+	r.documents = newDocuments(r)
 	r.feed.r, r.marks = r, newMarks(r)
 	r.conflicts.init(r)
 	r.damage.r, r.damage.replay.running, r.damage.surveying = r, signal.NewMutex(), signal.NewMutex()
@@ -343,7 +343,6 @@ func (r *Replica) keepHouse() {
 		r.dictionaries.review()
 		r.trimmer.reclaim(&rest)
 		r.origins.tend()
-		r.strays.tend()
 		r.origins.tendPartial()
 		_ = r.store.Retired().KeepFile() // the next round tries again
 		r.membership.keepFile()

@@ -134,7 +134,6 @@ func (p *pendingRemovals) meet(b *store.Batch, key string, change *causal.Change
 		}
 		if w.Key == key {
 			p.addCut(&sum, w)
-			p.r.strays.notice(key, v.Dot, v.Dot)
 		}
 		if met <= settleMax && !p.r.store.Holes().Hold(key) { // the next review drops the rest
 			b.Unpend(w)
@@ -174,7 +173,7 @@ func (p *pendingRemovals) settle(b *store.Batch, due []store.Waiting) {
 			n++
 		}
 		meant, waits := p.r.marks.find(first.Key, first.Marked)
-		if p.r.strays.notice(first.Key, first.Dot, meant); meant != (causal.Dot{}) {
+		if meant != (causal.Dot{}) {
 			p.carryOut(b, due[:n], meant)
 		}
 		if !waits && !p.r.store.Holes().Hold(first.Key) {

@@ -174,7 +174,7 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	if document.IsKey(op.Key) {
 		var s shape
 		err := r.documents.merge(ctx, op, record, func(doc *document.Document) {
-			s.patch = r.documents.prepare(op, doc, origin, cover, r.marks.foreignByTrails)
+			s.patch = r.documents.prepare(op, doc, origin, cover, func(seen causal.Marked) bool { return r.marks.foreignByTrails(seen, cover) })
 			s.patch.sealings = sealings
 		})
 		return s, err

@@ -1,11 +1,11 @@
 package stories
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
@@ -315,9 +315,7 @@ func TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter(t *testing.T
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		seen := forkedCounter(c)
-		set := replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"km":5}`), Context: seen}
-		_, _, err := a.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{set}})
-		wantError(c, "the set", err, document.ErrReadAgain)
+		refusesSet(c, a, seen, document.ErrReadAgain)
 		a.Patch(wagon, `{"by":"tablet"}`, seen)
 		mend(c)
 		b.WantDoc(wagon, `{"at":"second life","by":"tablet","km":1120}`)
@@ -327,8 +325,17 @@ func TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter(t *testing.T
 	})
 }
 
-// The depot that takes the set holds neither life's edits, so nothing there says that its offset is for the branch that will be renamed.
-func TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw(t *testing.T) {
+// refusesSet checks that a member refuses to set the counter with a context, and changes nothing.
+func refusesSet(c *sim.Cluster, m *sim.Member, seen causal.Context, why error) {
+	before := m.Doc(wagon).Document.JSON
+	set := replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"km":5}`), Context: seen}
+	_, _, err := m.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{set}})
+	wantError(c, "the set", err, why)
+	m.WantDoc(wagon, string(before))
+}
+
+// The depot holds neither life's edits, so nothing there would say which of them the set's offset is for.
+func TestASetAtADepotThatHoldsNeitherLifeIsRefusedUntilItsSumHasCome(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
 		a, b, away := abc(c)
@@ -341,18 +348,22 @@ func TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw(t *testing.T) {
 		isolate(c, a)
 		a.Revert(snapshot)
 		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-		away.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
+		seen := a.Doc(wagon).Context
+		refusesSet(c, away, seen, causal.ErrTooFarAhead)
 		c.Net.Mend(a, b)
 		c.Rounds(sim.ConvergeRounds)
 		mend(c)
+		b.WantDoc(wagon, `{"km":1120}`)
+		away.Patch(wagon, `{"km":5}`, seen)
+		c.Converge()
 		b.WantDoc(wagon, `{"km":105}`)
 	})
 }
 
 // setBetweenLives has a add 1000, and then 100 and 200 in its first life, which reaches all but away. The second adds 20, is read
-// for a set at away, and then adds 1. It leaves a and away cut off.
-func setBetweenLives(c *sim.Cluster) (a, b, away *sim.Member) {
-	a, b, away = abc(c)
+// for a set that away refuses, and then adds 1. It leaves a and away cut off, and returns what was read.
+func setBetweenLives(c *sim.Cluster) causal.Context {
+	a, b, away := abc(c)
 	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
 	settle(c)
 	snapshot := a.Snapshot()
@@ -363,122 +374,123 @@ func setBetweenLives(c *sim.Cluster) (a, b, away *sim.Member) {
 	isolate(c, a)
 	a.Revert(snapshot)
 	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-	away.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
+	seen := a.Doc(wagon).Context
+	refusesSet(c, away, seen, causal.ErrTooFarAhead)
 	a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
-	return a, b, away
+	return seen
 }
 
-// Both lives have gone on from the dot that the set saw, so no record has that sum. Whoever has fewer links renames its branch.
-func TestASetAtADepotThatHoldsNeitherLifeIsExactWhicheverItMeetsFirst(t *testing.T) {
+// Both lives have gone on from the dot that the set saw, so no record has that sum.
+func TestASetAtADepotThatHeldNeitherLifeIsExactOnceItHasTheOneThatItSaw(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		seen := setBetweenLives(c)
+		c.Net.Mend(a, away)
+		c.Converge(a, away)
+		away.Patch(wagon, `{"km":5}`, seen)
+		c.Converge(a, away)
+		mend(c)
+		b.WantDoc(wagon, `{"km":306}`)
+	})
+}
+
+// The set is tried again after each meeting. Whoever has fewer links renames its branch.
+func TestASetAtADepotThatHeldNeitherLifeIsExactOrRefusedWhicheverItMeetsFirst(t *testing.T) {
 	t.Parallel()
 	for name, meet := range map[string]func(c *sim.Cluster, a, b, away *sim.Member){
-		"the life that it saw": func(c *sim.Cluster, a, _, away *sim.Member) { c.Net.Mend(a, away) },
-		"the other":            func(c *sim.Cluster, _, b, away *sim.Member) { c.Net.Mend(b, away) },
-		"both, once mended":    func(c *sim.Cluster, a, b, _ *sim.Member) { c.Net.Mend(a, b) },
+		"the other":         func(c *sim.Cluster, _, b, away *sim.Member) { c.Net.Mend(b, away) },
+		"both, once mended": func(c *sim.Cluster, a, b, _ *sim.Member) { c.Net.Mend(a, b) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
-				a, b, away := setBetweenLives(c)
+				a, b, away := abc(c)
+				set := replica.Request{Ops: []replica.Op{{Key: document.Prefix + wagon, Value: []byte(`{"km":5}`), Context: setBetweenLives(c)}}}
 				meet(c, a, b, away)
 				c.Rounds(sim.ConvergeRounds)
+				_, _, err := away.Node().Write(c.T.Context(), replica.Session{}, set)
+				check(c, errors.Is(err, document.ErrReadAgain) || errors.Is(err, causal.ErrTooFarAhead), "without the life that it saw, the set got %v", err)
 				mend(c)
-				b.WantDoc(wagon, `{"km":306}`)
+				want := `{"km":306}`
+				if _, _, err = away.Node().Write(c.T.Context(), replica.Session{}, set); err != nil {
+					wantError(c, "the set", err, document.ErrReadAgain)
+					want = `{"km":1321}`
+				}
+				c.Converge()
+				b.WantDoc(wagon, want)
 			})
 		})
 	}
 }
 
-// setOverAShorterLife has a's first life add 100 and 200, and its second 20, which reaches only away. That takes a set which saw
-// the first life, so its sum's dot has not come there. The second life is then renamed.
-func setOverAShorterLife(c *sim.Cluster, beforeItArrives bool) {
-	a, b, away := abc(c)
-	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
-	settle(c)
-	snapshot := a.Snapshot()
-	isolate(c, away)
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-	a.Patch(wagon, `{"km":{"$inc":200}}`, nil)
-	c.Converge(a, b, c.Members[3], c.Members[4])
-	isolate(c, a)
-	a.Revert(snapshot)
-	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-	if !beforeItArrives {
-		c.Net.Mend(a, away)
-		c.Converge(a, away)
-	}
-	away.Patch(wagon, `{"km":5}`, b.Doc(wagon).Context)
-	c.Net.Mend(a, away)
-	c.Converge(a, away)
-	c.Net.Mend(a, b)
-	c.Rounds(sim.ConvergeRounds)
-	mend(c)
-}
-
-func TestARenameLeavesAnOffsetThatMeantTheOtherBranch(t *testing.T) {
+// Nothing says how much of the sum that it saw is shared with the life that is left.
+func TestASetThatSawALostLifeIsRefusedUntilItsClientReadsAgain(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
-		setOverAShorterLife(c, true)
-		c.Members[1].WantDoc(wagon, `{"km":25}`)
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		seen := setBetweenLives(c)
+		a.Wipe()
+		a.Start()
+		mend(c)
+		refusesSet(c, away, seen, document.ErrReadAgain)
+		b.WantDoc(wagon, `{"km":1300}`)
+		away.Patch(wagon, `{"km":7}`, away.Doc(wagon).Context)
+		a.Patch(wagon, `{"km":{"$inc":3}}`, nil)
+		c.Converge()
+		b.WantDoc(wagon, `{"km":10}`)
 	})
 }
 
+// The first life adds 100 and 200, and the second 20, which reaches only away. So the dot that the set saw has not come there.
 func TestASetThatSawALongerLifeCutsNoSumOfTheOther(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
-		setOverAShorterLife(c, false)
-		c.Members[1].WantDoc(wagon, `{"km":25}`)
-	})
-}
-
-// Nothing says how much of the sum that it saw is shared with the life that is left.
-func TestASetThatSawALostLifeIsAConflictUntilTheCounterIsSetAgain(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
-		a, b, away := setBetweenLives(c)
-		wantConflict := func() {
-			doc, null := b.Doc(wagon).Document, func(v document.Value) bool { return string(v.JSON) == "null" }
-			check(c, len(doc.Conflicts) == 1 && slices.ContainsFunc(doc.Conflicts[0].Values, null), "b shows %s alone", doc.JSON)
-		}
-		a.Wipe()
-		a.Start()
-		c.Heal()
-		for began, set := time.Now(), away.Clock(); !b.Clock().CoversAll(set); c.Sleep(time.Millisecond) {
-			check(c, time.Since(began) < time.Minute, "the set has not come")
-		}
-		wantConflict() // at once
+		a, b, away := abc(c)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, away)
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":200}}`, nil)
+		c.Converge(a, b, c.Members[3], c.Members[4])
+		seen := b.Doc(wagon).Context
+		isolate(c, a)
+		a.Revert(snapshot)
+		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+		refusesSet(c, away, seen, causal.ErrTooFarAhead)
+		c.Net.Mend(a, away)
+		c.Converge(a, away)
+		refusesSet(c, away, seen, causal.ErrTooFarAhead)
+		c.Net.Mend(a, b)
+		c.Rounds(sim.ConvergeRounds)
 		mend(c)
-		wantConflict()
-		a.Patch(wagon, `{"km":{"$inc":2}}`, nil)
+		away.Patch(wagon, `{"km":5}`, seen)
 		c.Converge()
-		b.Patch(wagon, `{"km":7}`, b.Doc(wagon).Context)
-		a.Patch(wagon, `{"km":{"$inc":3}}`, nil)
-		forgetLogs(c, b)
-		mend(c)
-		b.WantDoc(wagon, `{"km":10}`)
+		b.WantDoc(wagon, `{"km":25}`)
 	})
 }
 
 // The life that is left ends before the dot that the set saw, so that dot never comes, as if it had only been lost.
 func TestASetThatSawALongerLostLifeSparesTheIncrementsOfTheOther(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "D2", `shows \{"km":5\} alone`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, b, _ := abc(c)
-			a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
-			settle(c)
-			snapshot := a.Snapshot()
-			isolate(c, a)
-			for range 3 {
-				a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-			}
-			b.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
-			a.Revert(snapshot)
-			a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-			mend(c)
-			doc := b.Doc(wagon).Document
-			check(c, string(doc.JSON) == `{"km":25}` || len(doc.Conflicts) > 0, "b shows %s alone", doc.JSON)
-		})
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, a)
+		for range 3 {
+			a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		}
+		seen := a.Doc(wagon).Context
+		refusesSet(c, b, seen, causal.ErrTooFarAhead)
+		b.Patch(wagon, `{"km":5}`, b.Doc(wagon).Context)
+		a.Revert(snapshot)
+		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+		mend(c)
+		refusesSet(c, b, seen, causal.ErrTooFarAhead)
+		b.WantDoc(wagon, `{"km":25}`)
 	})
 }
 
@@ -492,8 +504,6 @@ func TestASetWithAStaleContextOfTheRenamedBranchIsRefused(t *testing.T) {
 		seen := a.Doc(wagon).Context
 		a.Patch(wagon, `{"km":{"$inc":2}}`, nil)
 		mend(c)
-		set := replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"km":5}`), Context: seen}
-		_, _, err := b.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{set}})
-		wantError(c, "the set", err, document.ErrReadAgain)
+		refusesSet(c, b, seen, document.ErrReadAgain)
 	})
 }

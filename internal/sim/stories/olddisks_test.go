@@ -351,6 +351,16 @@ func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
 			again, err := keyedWrite(c, a, "17", []byte("x"))
 			check(c, err != nil || again[0].Dot == first[0].Dot, "it answered from an old disk, and wrote again")
 		}},
+		"the founding folder itself, after a copy has served": {3, func(c *sim.Cluster) {
+			a := c.Members[0]
+			a.Put(wagon, "x", nil)
+			settle(c)
+			a.Wipe() // its disk stands for the copy, and the folder that follows for the original
+			c.Must(node.FoundOn(a.Disk.FS(), sim.DataDir, c.Config.Formats.Newest))
+			c.Partition(a)
+			a.Start()
+			showsOnly(c, a, "x")
+		}},
 		"every founder is rebuilt": {1, func(c *sim.Cluster) { showsOnly(c, rebuildSoleFounder(c, true), "x") }},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -228,7 +228,6 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"Stranded4":  {TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf, "for the write to leave"},
 		"C14":        {TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome, "is shown an older value"},
 		"Ancestors4": {TestARecoveredPatchHidesTheValueBeforeOneThatWasLost, "is in conflict"},
-		"D2":         {TestASetAtADepotThatHoldsNeitherLifeReplacesWhatItSaw, `"km":25`},
 		"Forks4":     {TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst, `at b is \[\]`},
 		"Forks7":     {TestABranchThatIsRenamedTwiceFromOneBatchDoesNotGetItsOldNameBack, "with equal clocks"},
 		"Holes2":     {TestEditsThatCameWithAHoleCountAsNoCopy, "counts none as unsent"},
