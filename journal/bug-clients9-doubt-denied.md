@@ -7,5 +7,6 @@
 **Cause.** [Clients7's fix](bug-clients7-repeat-after-a-token-ends.md) used a tag by which this JSON encoder does not leave out `false`.
 
 **Fix.** The field is left out unless it is true. `TestARefusalSaysWhenItMayHideAWriteThatWasRepeatedUnseen` now demands that.
+The list of members had the same tag, and gave formats of 0 for one that had not reported. `TestMembersAreAddedAndRemoved` shows that.
 
 **Cost.** None.

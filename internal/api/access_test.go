@@ -100,6 +100,8 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	d.do("POST", "/v1/members", `{"name":"c","id":77,"address":"127.0.0.1:3"}`).is(200)
 	if list := d.do("GET", "/v1/members", "").is(200).body; !bytes.Contains(list, []byte(`"127.0.0.1:3"`)) {
 		t.Errorf("c is not in %s", list)
+	} else if bytes.Contains(list, []byte(`_format":0`)) {
+		t.Errorf("c has not reported, and has formats in %s", list)
 	}
 	d.do("POST", "/v1/members", `{"name":"c","id":78,"address":"127.0.0.1:4"}`).refused(409, conflict)
 	d.do("POST", "/v1/members", `{"name":"d","id":77,"address":"127.0.0.1:4"}`).refused(409, conflict)

@@ -18,8 +18,8 @@ type MemberStatus struct {
 	HoldingBackSeconds float64         `json:"holding_back_seconds"`
 	// These are absent until the member has reported them.
 	Version      string `json:"version,omitempty"`
-	ReadsFormat  int    `json:"reads_format,omitempty"`
-	PinnedFormat int    `json:"pinned_format,omitempty"`
+	ReadsFormat  int    `json:"reads_format,omitzero"`
+	PinnedFormat int    `json:"pinned_format,omitzero"`
 }
 
 // Members returns every member, past ones too, in the order of their IDs.
