@@ -17,5 +17,5 @@ A set leaves an offset for each running sum that its context saw, and an offset 
 **What was tried first.** Such an offset carried its sum's hash, and was moved to the right branch by a later edit, or became a conflict with `null`. That took some 250 lines and a change of format.
 It still showed 5 for 25 if the life that was left ended before the dot that the set saw, since that dot never comes. It has been deleted.
 
-**Cost.** A stocktake that a tablet carries from a cut-off depot gets 428, with no fault at all, if it saw any increment of that counter which has not come. So does a delete of the document. The refusal changes nothing, and ends when those increments come, or with the context of a read at that depot.
+**Cost.** A stocktake that a tablet carries from a cut-off depot gets 428, with no fault at all, if it saw any increment of that counter which has not come. So does a delete of the document. [The refusal](bug-ancestors5-context-refused.md) changes nothing, and ends when those increments come, or with the context of a read at that depot.
 If they are lost for good, only the read ends it. The context of a patch has all that the patch's own had, so it may be refused at the depot that gave it. Increments, and writes to other fields, are taken as before. A member that still runs release 1.0 refuses nothing.

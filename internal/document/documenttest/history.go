@@ -1,6 +1,7 @@
 package documenttest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -77,7 +78,7 @@ func (h *History) make(t *rapid.T, w Write, ctx causal.Context, shares, current 
 	written, err := accept(w.Patch, ctx)
 	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) || errors.Is(err, document.ErrReadAgain) && shares {
 		return
-	} else if errors.Is(err, causal.ErrTooFarAhead) && causaltest.MayRefuse(ctx, has) {
+	} else if errors.Is(err, causal.ErrTooFarAhead) && (causaltest.MayRefuse(ctx, has) || w.ReplacesMissingSum(ctx, has)) {
 		return
 	} else if err != nil {
 		t.Fatal(err)
@@ -86,6 +87,15 @@ func (h *History) make(t *rapid.T, w Write, ctx causal.Context, shares, current 
 	t.Logf("%s with %v: %.200s", w.Dot, w.Saw, w.Patch)
 	h.model, h.builtOn = append(h.model, w), append(h.builtOn, builtOn)
 	h.contexts = slices.Insert(h.contexts, 0, held{written, w.Saw.With(w.Dot), w.Read, shares || !current && w.Increments()})
+}
+
+// ReplacesMissingSum reports whether a replica that has some edits may refuse w for a counter (R23): it lacks a
+// version that the context saw, whose note names a path that w replaces.
+func (w Write) ReplacesMissingSum(ctx causal.Context, has func(causal.Dot) bool) bool {
+	return slices.ContainsFunc(w.leaves(), func(l leaf) bool {
+		missing := func(s causal.Seen) bool { return !has(s.Dot) && strings.Contains(s.Note, cmp.Or(l.path, "/")) }
+		return l.increment == "" && (l.path != "" || !l.object) && slices.ContainsFunc(ctx, missing)
+	})
 }
 
 // Judge holds what a replica shows to the model: exactly, if it has every write on which one that it has was built.

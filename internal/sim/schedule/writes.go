@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/document/documenttest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
@@ -112,8 +113,8 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	if v.disks == 0 && v.rots == 0 && !v.mayFail && v.node.Replica().RetriesInDoubt() {
 		p.fail("%s has its retries in doubt, though its disk has lost nothing", v)
 	}
-	if errors.Is(err, causal.ErrTooFarAhead) && !slices.ContainsFunc(w.Ops, func(op replica.Op) bool { return causaltest.MayRefuse(op.Context, v.before.Covers) }) {
-		p.fail("%s has every version at which the lines of a write's contexts end, and answered: %v", v, err)
+	if errors.Is(err, causal.ErrTooFarAhead) && !slices.ContainsFunc(w.Ops, func(op replica.Op) bool { return mayRefuse(op, v.before) }) {
+		p.fail("%s has every version at which the lines of a write's contexts end, and every sum that it replaces, and answered: %v", v, err)
 	}
 	if !p.answered(v, err) {
 		return
@@ -130,6 +131,12 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	}
 	v.acked.Raise(w.made.Last)
 	p.shown(v, causal.Clock{w.made.Last.Origin: w.made.Last.Counter}, session)
+}
+
+// mayRefuse reports whether a member with a clock may say that an op's context is too far ahead (R23, R29).
+func mayRefuse(op replica.Op, clock causal.Clock) bool {
+	return causaltest.MayRefuse(op.Context, clock.Covers) ||
+		document.IsKey(op.Key) && documenttest.Write{Patch: string(op.Value)}.ReplacesMissingSum(op.Context, clock.Covers)
 }
 
 // noteOutcome looks whether an attempt made its edits. A refusal must not have,
