@@ -23,8 +23,9 @@ That now befalls an image of a disk too, which was right before, if it was taken
 An image of a stopped member is spared. One that release 1.0 was running on has no record of its links, and counts as cut off. An operator can spare any image by deleting its marker, as the runbook says.
 The rule is kept for the rest, since without it a cut-off machine that was resumed loses every write since, and replicas differ.
 
-Members can also place one fork differently, and then differ. A holder whose own trails are damaged, and whose search has failed once, renames from the start of its gap, while another holder renames from the fork.
-Or a member that still has the digest follows a rename that was made in doubt against one that had not. Both were seen in random schedules or stories, and neither has a test of its own.
+Members can also place one fork differently, and then differ. A holder whose own trails have a gap renames from the start of that, and so takes common writes again without their deletes, while another holder renames from the fork.
+`TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently` shows it, and is expected to fail. Waiting until the gap is filled would have no end while a neighbour is gone, and guessing a later fork would lose writes.
+And a member that still has the digest follows a rename that was made in doubt against one that had not. If it had retired that origin, its clock then stays behind. That was seen once in a draft of a story, and has no test.
 
 **Why no design can end that.** Take a disk whose last write, *w*, nobody had confirmed. In one history it is an image taken after *w*, which then spread and was deleted. In another the machine was resumed from just before *w*, made it, and lost power.
 The disks are alike bit for bit. The peers differ only in the hash that they once had under that dot, which any later hash hides, and which a bounded or damaged disk forgets. One history needs *w* dropped and the other needs it kept, so we keep it.

@@ -511,3 +511,39 @@ func TestABranchThatIsRenamedTwiceFromOneBatchDoesNotGetItsOldNameBack(t *testin
 		b.Want("third life", "acknowledged")
 	})
 }
+
+// The holder's log and trails have lost the common write, so it renames from the start, and takes that write again from a peer that lacks its delete.
+// The machine renames from the fork meanwhile, and does not.
+func TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `with equal clocks`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 5, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			a, b, other := abc(c)
+			holder := c.Members[3]
+			settle(c)
+			isolate(c, c.Members[4]) // so that nothing is stable
+			seen := a.Put("deleted", "x", nil)
+			c.Converge(a, b, other, holder)
+			snapshot := a.Snapshot()
+			isolate(c, holder)
+			fill(a, 0, 2)
+			c.Converge(a, b, other)
+			isolate(c, a)
+			a.Revert(snapshot)
+			c.Net.Mend(a, holder)
+			a.Put("second life", "acknowledged", nil)
+			c.Converge(a, holder)
+			holder.Delete("deleted", seen)
+			c.Converge(a, holder)
+			c.Partition(holder)
+			isolate(c, b)
+			fill(holder, 1000, 400)
+			c.Must(holder.Stop())
+			holder.Start()
+			c.Net.Mend(a, other)
+			c.Net.Mend(holder, b)
+			c.Rounds(sim.ConvergeRounds)
+			mend(c)
+		})
+	})
+}
