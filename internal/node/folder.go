@@ -297,18 +297,19 @@ func (f *folder) noteProvenance(r *replica.Replica) {
 		s.LoseTouch(causal.Dot{Origin: r.Origin()}) // a simulated resume keeps its origin, and finds its links dead at once
 		if s.RecoveredUnrecorded() {
 			s.Recovered = r.Quarantined().Own
+		} else if !s.Used { // a store that has outlived its log is of the same life, and is compared at a meeting
+			s.Recovered = s.Recovered.Clone()
+			s.Recovered.Join(r.Clock().OfMember(r.Origin().Member()))
 		}
 		if s.LogsOwn = r.Quarantined().Own; s.Replaced() {
 			s.Inherited = r.Clock().OfMember(r.Origin().Member())
 		}
 	})
+	r.Branches().Doubts().Spare(f.nodeState.Get().Recovered)
 }
 
 // provenance is what the replica needs of that.
 func (f *folder) provenance() replica.Provenance {
 	s := f.nodeState.Get()
-	return replica.Provenance{
-		Replaced: s.Replaced(), Inherited: s.Inherited, Confirmed: s.Stability.Receipt.Holds,
-		InTouch: s.InTouch, Recovered: s.Recovered, AllRecovered: s.RecoveredUnrecorded(),
-	}
+	return replica.Provenance{Replaced: s.Replaced(), Inherited: s.Inherited, Confirmed: s.Stability.Receipt.Holds, InTouch: s.InTouch}
 }

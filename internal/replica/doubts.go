@@ -18,15 +18,6 @@ type Provenance struct {
 	Confirmed causal.Clock
 	// InTouch has those that were made before a live link was last heard from, which a resume would have ended.
 	InTouch causal.Clock
-	// Recovered has those that an edit recovery has finished with. Each start goes through a log that is kept, however old it has grown.
-	Recovered causal.Clock
-	// AllRecovered says that of every log that is set aside.
-	AllRecovered bool
-}
-
-// explains reports whether an edit in a log that was set aside needs no doubt, though the cluster has more of its origin.
-func (p Provenance) explains(d causal.Dot) bool {
-	return p.InTouch.Covers(d) || p.Recovered.Covers(d) || p.AllRecovered
 }
 
 // Doubts says which own edits must be kept if nobody can compare them (R15). A disk on which a peer has more of this member's
@@ -42,6 +33,8 @@ type Doubts struct {
 	found causal.Clock
 	// stable is the watermark that the disk was found with. It may since have risen on reports of another branch.
 	stable causal.Clock
+	// spared has the own edits that no edit recovery doubts.
+	spared causal.Clock
 }
 
 // Doubts returns what the replica knows of the own edits that may be another life's.
@@ -57,6 +50,20 @@ func (d *Doubts) load() {
 			d.found.Raise(last)
 		}
 	}
+}
+
+// Spare keeps edit recovery from doubting some own edits. Each start goes through a log that is kept, however old it has grown.
+func (d *Doubts) Spare(own causal.Clock) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.spared = own
+}
+
+// explained reports whether an edit in a log that was set aside needs no doubt, though the replica has more of its origin.
+func (d *Doubts) explained(made causal.Dot) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.r.opts.Provenance.InTouch.Covers(made) || d.spared.Covers(made)
 }
 
 func (d *Doubts) leave(o causal.Origin) {

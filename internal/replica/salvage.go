@@ -224,7 +224,7 @@ func (s *Salvage) presume(made causal.Dot) causal.Finding {
 		return causal.Parted
 	default: // the cluster has more of the origin than these logs ever held only if the disk has gone back in time
 		wentBack := s.r.history.Last(made.Origin) > s.r.quarantined.Own[made.Origin]
-		keep := wentBack && !s.r.opts.Provenance.explains(made)
+		keep := wentBack && !s.r.doubts.explained(made)
 		if s.r.doubts.Note(Doubt{causal.Dot{Origin: made.Origin, Counter: d.first - 1}, keep}); keep {
 			return causal.Parted
 		}

@@ -46,7 +46,7 @@ type State struct {
 	NewLogFrom uint64 `json:"new_log_from,omitempty"`
 	// LogsOwn is the last own edits that the logs which are set aside have held.
 	LogsOwn causal.Clock `json:"logs_own,omitempty"`
-	// Recovered is what LogsOwn was when an edit recovery last finished.
+	// Recovered is what LogsOwn was when an edit recovery last finished, and what the store had when a log was since set aside.
 	Recovered causal.Clock `json:"recovered,omitempty"`
 	// LogsPutBack names those of the logs of which the store has had all that can be read.
 	LogsPutBack []string `json:"logs_put_back,omitempty"`

@@ -240,6 +240,43 @@ func TestAnImageOfALinkedMemberBringsNothingBackPastTheTrails(t *testing.T) {
 	}
 }
 
+func hideTheLogsEnd(m *sim.Member) {
+	last := largestSegment(m)
+	m.Disk.Flip(last.Path, last.Size-3)
+	m.Disk.Flip(sim.DataDir+"/"+replica.LogDir+"/synced", 2)
+}
+
+// Only its own store has more than the log is known to have held. Its recovery waits for an absent member until it is past the trails.
+func TestADamagedLogThatIsBehindItsStoreBringsNothingBackPastTheTrails(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		settle(c)
+		isolate(c, other)
+		isolate(c, a)
+		deleted := lastWrites(a)
+		a.Put("in the damage", "x", nil)
+		a.Backup() // which flushes the store
+		c.Rounds(3)
+		a.PowerCut()
+		hideTheLogsEnd(a)
+		a.Start()
+		c.Net.Mend(a, b)
+		c.Await("its writes to leave", 2*sim.ConvergeRounds, func() bool { return b.Clock().CoversAll(a.Clock()) })
+		b.Delete("deleted", deleted)
+		for i := range 20 {
+			b.Put(key(i), "x", nil)
+			c.Rounds(1)
+		}
+		c.Await("it to pass the trails", sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(b.Clock()) })
+		c.Rounds(3) // so that its log is synced
+		c.Must(a.Stop())
+		a.Start()
+		check(c, a.Clock().CoversAll(b.Clock()), "it is not past the trails")
+		wantNothingBack(c, `{"km":20}`)
+	})
+}
+
 // Damage hides where the log ended, so the cluster has more of its origin than it is known to have held, and it is kept.
 // Each start goes through it again, also once that origin has been retired.
 func TestADamagedLogThatIsKeptBringsNothingBackPastTheTrails(t *testing.T) {
@@ -252,9 +289,7 @@ func TestADamagedLogThatIsKeptBringsNothingBackPastTheTrails(t *testing.T) {
 		a.Put("in the damage", "x", nil)
 		c.Rounds(3)
 		a.PowerCut()
-		last := largestSegment(a)
-		a.Disk.Flip(last.Path, last.Size-3)
-		a.Disk.Flip(sim.DataDir+"/"+replica.LogDir+"/synced", 2)
+		hideTheLogsEnd(a)
 		a.Start()
 		mend(c)
 		for i := range 3 {
