@@ -18,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/document/documenttest"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 )
 
@@ -388,7 +389,7 @@ func (w *transferWorld) checkFeed(i int) {
 		for _, b := range w.model {
 			for n, e := range b.Edits {
 				fed := slices.ContainsFunc(page.Edits, func(f FeedEdit) bool { return f.Dot == b.Original(n) })
-				if !fed && !b.Retires() && now.Covers(b.Dot(n)) && !m.had.Covers(b.Dot(n)) {
+				if !fed && !roster.Reserved(e.Key) && now.Covers(b.Dot(n)) && !m.had.Covers(b.Dot(n)) {
 					w.fail("the feed of depot %d leaves out %s of %q", i, b.Dot(n), e.Key)
 				}
 			}
