@@ -310,6 +310,7 @@ func refuseWritesDuringAStart(t *testing.T, refusal error) {
 			a.Disk.RefuseFrom(func(sim.Op) bool { return ops.Add(1) == int64(n) }, refusal)
 			a.Start()
 			overtaken = ops.Load() >= int64(n)
+			check(c, !c.Said("mends its data in memory"), "a sound folder is taken for one that needs a shadow")
 			c.Heal()
 			c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
 		})
