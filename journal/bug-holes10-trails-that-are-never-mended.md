@@ -8,4 +8,4 @@
 
 **The fix.** It does not wait, as a member with a full disk did not. `TestAWriteLeavesADiskThatTakesNoMoreThoughEachOfItsTablesHasABadSector` shows it.
 
-**What it costs.** For such a member the damaged part of the trails is [out of reach](bug-forks1-trail-out-of-reach.md), though its log may have it.
+**What it costs.** For such a member the damaged part of the trails is [out of reach](bug-forks1-trail-out-of-reach.md), unless its log has it. At first it did not look there, which could [hide a fork](bug-holes11-head-taken-on-trust.md).

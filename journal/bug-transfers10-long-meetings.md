@@ -11,4 +11,4 @@ began another each round, and each slowed the rest. And the asker heard nothing 
 
 **Test.** `TestAnOldDiskWithManyOwnEditsGetsALinkOnASlowLine` fails without either half.
 
-**Cost.** A call that is cut during its meeting is made again when it times out, and not in the next round. A neighbour that still runs release 1.0 goes on calling each round.
+**Cost.** A call that is cut during its meeting is made again after five rounds, or [ten if a write is blocked](bug-transfers15-cut-meeting.md), and not in the next round. A neighbour that still runs release 1.0 goes on calling each round.

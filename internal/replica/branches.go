@@ -100,7 +100,10 @@ func (b *Branches) Compare(heads []causal.Head, quick bool) (same, other []causa
 			passed = append(passed, h.Dot)
 		}
 	}
-	ends := b.r.store.Trails.ReachingEach(passed)
+	ends, err := b.r.trails.reachingEach(passed)
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, h := range heads {
 		end, found := own[h.Origin]
 		if found && end.Counter < h.Counter {
@@ -381,7 +384,7 @@ func (b *Branches) Judge(steps []Step) ([]causal.Finding, error) {
 func (b *Branches) judgeByTrails(steps []Step, carrier causal.Stretch, findings []causal.Finding) error {
 	i, ahead := 0, carrier.Of.Counter-1
 	from := causal.Dot{Origin: carrier.Origin, Counter: max(steps[0].Counter, ahead+1) - ahead}
-	return b.r.store.Trails.From(from, func(t causal.Trail) bool {
+	judge := func(t causal.Trail) bool {
 		for h := range t.Heads() {
 			for h.Counter += ahead; i < len(steps) && steps[i].Counter <= h.Counter; i++ {
 				if steps[i].Counter > t.After+ahead && steps[i].Digest != 0 && findings[i] == causal.Unknown {
@@ -390,7 +393,12 @@ func (b *Branches) judgeByTrails(steps []Step, carrier causal.Stretch, findings 
 			}
 		}
 		return i < len(steps)
-	})
+	}
+	if err := b.r.store.Trails.From(from, judge); err != nil || !slices.Contains(findings, causal.Unknown) {
+		return err
+	}
+	i = 0
+	return b.r.trails.readLog(func(o causal.Origin) bool { return o == carrier.Origin }, judge)
 }
 
 // Copied returns the last dot that a copy carries of each origin, where the originals have not come so far.

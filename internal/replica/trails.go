@@ -101,6 +101,56 @@ func (t *Trails) ofEntries(entries []wal.Entry, gaps map[causal.Origin][]store.G
 	return trails
 }
 
+// readLog stands in for mend, which fills nothing on a disk that takes no writes. If the trails may have
+// gaps, it visits those of the log's batches, each origin's in order, until visit returns false.
+func (t *Trails) readLog(wanted func(causal.Origin) bool, visit func(causal.Trail) bool) error {
+	if !t.r.store.Holes().InTrails() && t.owed.Load() == t.settled.Load() {
+		return nil
+	}
+	for cursor, head := t.r.log.Oldest(), t.r.log.Head(); cursor.Position() <= head; {
+		entries, err := cursor.Next()
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if e.Hole() || !wanted(e.First.Origin) {
+				continue
+			}
+			if b, err := causal.ParseBatch(e.Batch); err == nil && !visit(trailOf(e, b)) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func trailOf(e wal.Entry, b causal.Batch) causal.Trail {
+	trail := causal.NewTrail(headBefore(b, e.Prior).Dot)
+	trail.Extend(causal.Head{Dot: e.Last(), Digest: e.Prior.Then(b, hashOf(b))}, nil)
+	return trail
+}
+
+// reachingEach is the store's ReachingEach, with what readLog adds.
+func (t *Trails) reachingEach(dots []causal.Dot) (map[causal.Dot]causal.Head, error) {
+	ends, sought := t.r.store.Trails.ReachingEach(dots), map[causal.Origin][]causal.Dot{}
+	if len(ends) == len(dots) {
+		return ends, nil
+	}
+	for _, d := range dots {
+		if _, found := ends[d]; !found {
+			sought[d.Origin] = append(sought[d.Origin], d)
+		}
+	}
+	return ends, t.readLog(func(o causal.Origin) bool { return sought[o] != nil }, func(trail causal.Trail) bool {
+		for _, d := range sought[trail.Origin] {
+			if end, found := trail.Reaching(d.Counter); found {
+				ends[d] = end
+			}
+		}
+		return len(ends) < len(dots)
+	})
+}
+
 // oweFor is owe for a state delta, unless that has the trails of all that it brings. It needs the write lock.
 func (t *Trails) oweFor(offer Offer) {
 	reached := causal.Clock{}

@@ -26,6 +26,7 @@ type dialer struct {
 
 // dial starts a link to a member, unless that is already under way. It needs mu.
 // That lasts until the two have met, since a meeting can take many rounds, and more of them would only slow it.
+// One that stands still may have been cut, so another is then begun beside it.
 func (g *Gossip) dial(to causal.MemberID) {
 	if g.dialer.dialing[to] || g.ctx.Err() != nil {
 		return
@@ -36,7 +37,8 @@ func (g *Gossip) dial(to causal.MemberID) {
 		if g.removed() {
 			kind = wire.KindRemovedLink
 		}
-		dialed := sync.OnceFunc(func() { g.change(func() { delete(g.dialer.dialing, to) }) })
+		dialing, stop := context.WithCancel(g.ctx)
+		dialed := sync.OnceFunc(func() { stop(); g.change(func() { delete(g.dialer.dialing, to) }) })
 		defer dialed()
 		ended := func() {}
 		defer func() { ended() }()
@@ -53,6 +55,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 			}
 		})
 		if err == nil {
+			g.workers.Go(func() { conn.AwaitStandstill(dialing); dialed() })
 			err = g.runLink(conn, true, "", dialed)
 		} else if errors.Is(err, wire.RefusedRemoved) {
 			dialed()

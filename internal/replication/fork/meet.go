@@ -114,6 +114,7 @@ func (m *meeting) hearHello() error {
 	if m.peer, err = parseHello(payload, m.conn.Format); err != nil {
 		return err
 	}
+	defer wire.KeepOpen(m.ctx, m.conn, pingEvery)() // damaged trails may take a pass over the log
 	m.branches.Hear(m.peer.forks, m.peer.heads)
 	if err := m.followForks(); err != nil {
 		return err

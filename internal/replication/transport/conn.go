@@ -14,6 +14,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/signal"
 )
 
 // A Conn carries frames to and from one authenticated member. One goroutine may
@@ -143,6 +144,19 @@ func (c *Conn) Crawling() bool { return c.wire.crawling.Load() }
 
 // Waited returns for how long in all Receive has waited for bytes.
 func (c *Conn) Waited() time.Duration { return time.Duration(c.wire.waited.Load()) + c.wire.waiting() }
+
+// AwaitStandstill returns once no byte has arrived at either end for two timeouts, or when ctx ends.
+// A write that is blocked bears much longer than that, and only a Receive beside it would notice.
+func (c *Conn) AwaitStandstill(ctx context.Context) {
+	const looksPerTimeout = 5
+	w := c.wire
+	arrived := func() uint64 { return w.own.Received.Load() + w.own.Sent.Load() - uint64(unacknowledged(w.Conn)) }
+	for last, movedAt := arrived(), time.Now(); time.Since(movedAt) < 2*w.timeout && signal.Sleep(ctx, w.timeout/looksPerTimeout); {
+		if now := arrived(); now != last {
+			last, movedAt = now, time.Now()
+		}
+	}
+}
 
 // Traffic returns this connection's bytes on the wire so far.
 func (c *Conn) Traffic() *Traffic { return &c.wire.own }

@@ -214,24 +214,52 @@ func TestAnOldDiskWithManyOwnEditsGetsALinkOnASlowLine(t *testing.T) {
 			sim.Run(t, sim.Config{Members: members}, func(c *sim.Cluster) {
 				old, others := c.Members[0], c.Members[1:]
 				c.Net.SetProxied(old, proxied)
-				settle(c)
-				c.Partition(old)
-				for i := range edits {
-					old.Put(key(i), "x", nil)
-				}
-				image := old.Disk.Image()
-				old.Put(wagon, "x", nil)
-				c.Heal()
-				settle(c)
-				old.PowerCut()
+				rollBackManyOwnEdits(c, old, edits)
 				c.Net.ShareUplink(old, others, rate)
-				old.RollBack(image)
 				old.Start()
 				c.Await("it to catch up", 2*(sim.ConvergeRounds+2*len(others)*edits*editBytes/rate), func() bool { return c.Level() })
 				old.Want(wagon, "x")
 			})
 		})
 	}
+}
+
+// Its question is more than a socket holds, and nothing tells it that the connection is gone. Nor can its peer call it.
+func TestACallThatIsCutDuringItsMeetingIsMadeAgainInTime(t *testing.T) {
+	t.Parallel()
+	const edits, socketBytes, rate = 2000, 64 << 10, 8 << 10
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		old, peer := c.Members[0], c.Members[1]
+		c.Net.SetUncallable(old, true)
+		rollBackManyOwnEdits(c, old, edits)
+		c.Net.Shape(old, peer, sim.Delay, rate)
+		before := c.Net.Sent(old, peer)
+		old.Start()
+		c.Await("its question", sim.ConvergeRounds, func() bool { return c.Net.Sent(old, peer)-before >= socketBytes })
+		c.Partition(old)
+		peer.PowerCut()
+		peer.Start()
+		c.Net.Shape(old, peer, sim.Delay, 0)
+		c.Rounds(1)
+		c.Heal()
+		c.Await("it to catch up", sim.ConvergeRounds, func() bool { return c.Level() })
+		old.Want(wagon, "x")
+	})
+}
+
+// rollBackManyOwnEdits leaves a member down, with a disk that has some edits which it had yet to send, and lacks its next.
+func rollBackManyOwnEdits(c *sim.Cluster, old *sim.Member, edits int) {
+	settle(c)
+	c.Partition(old)
+	for i := range edits {
+		old.Put(key(i), "x", nil)
+	}
+	image := old.Disk.Image()
+	old.Put(wagon, "x", nil)
+	c.Heal()
+	settle(c)
+	old.PowerCut()
+	old.RollBack(image)
 }
 
 // Sent to all its neighbours at once, the write leaves each link silent for longer than a link may be.
