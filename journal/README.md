@@ -451,3 +451,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks41: an accepted, rebuilt table can bring a deleted value back](bug-disks41-accepted-rebuilt-table.md) | 2027-01-05 | Open |
 | [Disks42: a rebuilt table can claim copies that were never made](bug-disks42-rebuilt-table-claims-copies.md) | 2027-01-05 | Open |
 | [Disks43: a member that has lost its roster links with a removed certificate](bug-disks43-lost-roster-links-with-a-thief.md) | 2027-01-05 | Open |
+| [Disks44: a witness that a power cut tore was taken for a damaged one](bug-disks44-torn-witness.md) | 2027-01-05 | Fixed |
+| [Disks45: release 1.0 would restore a backup of a rebuilt table](bug-disks45-backup-of-a-rebuilt-table.md) | 2027-01-05 | Fixed |

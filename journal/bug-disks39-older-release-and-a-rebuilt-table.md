@@ -5,7 +5,7 @@
 **How it showed.** A folder whose retired origins had been rebuilt could go back to release 1.0 before its resync. That release passes over the key which says so. It would send state deltas from the partial table, as in [Disks41](bug-disks41-accepted-rebuilt-table.md), with nobody asked.
 
 **Fix.** While the table is partial the folder has the file `format-pinned-02`. Release 1.0 reads that as a pin, and refuses the folder untouched. This release does not, so it binds no other member, and goes once the table is whole.
-A backup that is taken meanwhile does not have the file, and gets it at its first start with this release.
+[Disks45](bug-disks45-backup-of-a-rebuilt-table.md) does the same for a backup that is taken meanwhile.
 
 **Test.** `TestAMemberCannotGoBackToTheOlderReleaseWhileItsRetiredOriginsAreRebuilt`.
 

@@ -29,6 +29,9 @@ const (
 	backupOf = "cluster/"
 	// backupIn is the folder of the second, whose name is the format in use.
 	backupIn = "format/"
+	// barredFirst is that name for the first format with a partial table of retired origins (R17).
+	// Release 1.0, which would take the table for a whole one, reads it as the second format, and so refuses.
+	barredFirst = "02"
 	// backupEnd names the format, and shows that the archive was not cut short
 	// between two files.
 	backupEnd = "depot-backup-v2"
@@ -47,6 +50,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
+	partial := r.Origins().Rebuilt() // before the snapshot, since it may be completed at any time
 	name := "backup-" + rand.Text()
 	if err := r.Transfers().TakeSnapshot(ctx, name); err != nil {
 		return err
@@ -61,7 +65,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 	begin := sync.OnceValue(func() error { // late, so that damage which is known already is a plain refusal
 		return errors.Join(
 			archive.WriteHeader(&tar.Header{Name: backupOf + n.opts.Identity.Cluster(), Mode: 0o600}),
-			archive.WriteHeader(&tar.Header{Name: backupIn + strconv.Itoa(n.format.InUse()), Mode: 0o600}))
+			archive.WriteHeader(&tar.Header{Name: backupIn + formatName(n.format.InUse(), partial), Mode: 0o600}))
 	})
 	err = snapshot.Export(func(file string, size int64) (io.Writer, error) {
 		return archive, errors.Join(begin(), archive.WriteHeader(&tar.Header{Name: path.Join(replica.StoreDir, file), Size: size, Mode: 0o600, ModTime: time.Now()}))
@@ -73,6 +77,13 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 		return err
 	}
 	return archive.Close()
+}
+
+func formatName(inUse int, partial bool) string {
+	if partial && inUse == format.First {
+		return barredFirst
+	}
+	return strconv.Itoa(inUse)
 }
 
 // Restore fills a member's empty data folder from a backup of any member of its
@@ -87,7 +98,7 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	if err := checkCluster(archive, id.Cluster()); err != nil {
 		return err
 	}
-	inUse, err := readFormat(archive)
+	inUse, barred, err := readFormat(archive)
 	if err != nil {
 		return fmt.Errorf("read the backup: %w", err)
 	}
@@ -108,6 +119,11 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	}
 	if err := markFormat(files, dataDir, inUse); err != nil {
 		return err
+	}
+	if barred {
+		if err := format.Bar(files, dataDir); err != nil {
+			return err
+		}
 	}
 	// Until the end, a start would find only an empty disk.
 	file := nodestate.New(files, dataDir, nodestate.State{Stale: nodestate.Empty, Refill: true, Clear: replicaFolders(true)})
@@ -146,18 +162,21 @@ func checkCluster(archive *tar.Reader, ours string) error {
 	return nil
 }
 
-// readFormat returns a backup's format, if this program reads it.
-func readFormat(archive *tar.Reader) (int, error) {
+// readFormat returns a backup's format, if this program reads it, and whether release 1.0 must be kept from it all the same.
+func readFormat(archive *tar.Reader) (inUse int, barred bool, err error) {
 	header, err := archive.Next()
 	if err != nil {
-		return 0, errors.Join(errNoBackup, err)
+		return 0, false, errors.Join(errNoBackup, err)
 	}
 	digits, named := strings.CutPrefix(header.Name, backupIn)
-	inUse, err := strconv.Atoi(digits)
+	inUse, err = strconv.Atoi(digits)
 	if !named || err != nil {
-		return 0, errors.New("it names no format, so it is from before release 1.0")
+		return 0, false, errors.New("it names no format, so it is from before release 1.0")
 	}
-	return inUse, format.Supported.Check(inUse)
+	if barred = digits == barredFirst; barred {
+		inUse = format.First
+	}
+	return inUse, barred, format.Supported.Check(inUse)
 }
 
 func unpack(files vfs.FS, dir string, archive *tar.Reader) error {

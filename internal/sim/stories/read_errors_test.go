@@ -16,6 +16,7 @@ import (
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // These stories are about disks that fail for a moment, and have lost nothing.
@@ -576,22 +577,27 @@ func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) 
 	}
 }
 
+// loseTheEndOfTheLog stops a member that is cut off, takes its last write from its log, and returns the path of the witness.
+func loseTheEndOfTheLog(c *sim.Cluster, a *sim.Member) string {
+	settle(c)
+	c.Partition(a)
+	a.Put("kept", "x", nil)
+	c.Rounds(3)
+	segment := largestSegment(a)
+	short, err := disk.ReadFile(a.Disk.FS(), segment.Path)
+	c.Must(err)
+	a.Put(wagon, "x", nil)
+	c.Rounds(5)
+	a.PowerCut()
+	c.Must(disk.WriteFile(a.Disk.FS(), segment.Path, short))
+	return a.Disk.Files("/synced")[0].Path
+}
+
 func TestALogThatEndsCleanlyIsNotTrustedBesideADamagedWitness(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		settle(c)
-		c.Partition(a)
-		a.Put("kept", "x", nil)
-		c.Rounds(3)
-		segment := largestSegment(a)
-		short, err := disk.ReadFile(a.Disk.FS(), segment.Path)
-		c.Must(err)
-		a.Put(wagon, "x", nil)
-		c.Rounds(5)
-		a.PowerCut()
-		c.Must(disk.WriteFile(a.Disk.FS(), segment.Path, short))
-		a.Disk.Flip(a.Disk.Files("/synced")[0].Path, 3)
+		a.Disk.Flip(loseTheEndOfTheLog(c, a), 3)
 		a.Start()
 		c.Rounds(10)
 		check(c, !a.Node().Ready(), "it answers without an acknowledged write")
@@ -600,4 +606,25 @@ func TestALogThatEndsCleanlyIsNotTrustedBesideADamagedWitness(t *testing.T) {
 		check(c, has(a, "log_unreadable"), "it does not name the loss")
 		a.Want("kept", "x")
 	})
+}
+
+func TestALogThatHasLostItsEndAndItsWitnessIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(vfs.FS, string) error{
+		"missing": disk.RemoveAll,
+		"zeroed":  func(files vfs.FS, path string) error { return disk.WriteFile(files, path, make([]byte, 32)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bugtest.ExpectFailure(t, "P14", "it answers without an acknowledged write", func(t *testing.T) {
+				sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+					a := c.Members[0]
+					witness := loseTheEndOfTheLog(c, a)
+					c.Must(lose(a.Disk.FS(), witness))
+					a.Start()
+					c.Rounds(10)
+					check(c, !a.Node().Ready() || len(a.Values(wagon)) > 0, "it answers without an acknowledged write")
+				})
+			})
+		})
+	}
 }

@@ -177,6 +177,48 @@ func TestALastWriteThatTheDiskLostIsNotTakenForATornTail(t *testing.T) {
 	}
 }
 
+// A file's new length can reach the disk after its bytes, and a write of several sectors can reach it in part.
+func TestAWitnessThatAPowerCutToreIsNotDamage(t *testing.T) {
+	const path = logDir + "/" + witnessName
+	files := disktest.New()
+	l := open(t, options(files, 1<<20))
+	var before []byte
+	for run := range uint64(100) {
+		add(t, l, causal.NewOrigin(own.Member(), run+1), 1, 1)
+		after, err := disk.ReadFile(files, path)
+		must(t, err)
+		torn := [][]byte{after[:len(before)]}
+		if len(before) > sectorBytes {
+			torn = append(torn, slices.Concat(after[:sectorBytes], before[sectorBytes:]), slices.Concat(before[:sectorBytes], after[sectorBytes:]))
+		}
+		for _, left := range torn {
+			cut := files.Crash(100, 0)
+			disktest.Rewrite(t, cut, path, func([]byte) []byte { return left })
+			reopened, err := Open(options(cut, 1<<20))
+			if err != nil || reopened.Head() != run+1 {
+				t.Fatalf("a witness of %d bytes, torn to %d, costs entries: %v", len(after), len(left), err)
+			}
+			must(t, reopened.Close())
+		}
+		before = after
+	}
+}
+
+func TestNoFlippedBitOfAWitnessPassesForATornWrite(t *testing.T) {
+	const path = logDir + "/" + witnessName
+	files := killed(t, 1<<20, 3)
+	whole, err := disk.ReadFile(files, path)
+	must(t, err)
+	for bit := range 8 * len(whole) {
+		flipped := slices.Clone(whole)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		disktest.Rewrite(t, files, path, func([]byte) []byte { return flipped })
+		if w, err := readWitness(files, logDir); err != nil || !w.illegible {
+			t.Errorf("bit %d passes: %v", bit, err)
+		}
+	}
+}
+
 func TestDamageToWhatTheStoreHoldsCostsOnlyThoseEntries(t *testing.T) {
 	whole := killed(t, LimitMin, 11)
 	for _, path := range segmentPaths(t, whole) {

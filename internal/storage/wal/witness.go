@@ -27,7 +27,7 @@ type witness struct {
 	illegible bool
 }
 
-// readWitness fails if it cannot tell what the file holds. One that is missing, or has never been written, says nothing.
+// readWitness fails if it cannot tell what the file holds. One that is missing, torn or has never been written says nothing.
 func readWitness(files vfs.FS, dir string) (witness, error) {
 	var data []byte
 	path := files.PathJoin(dir, witnessName)
@@ -40,11 +40,30 @@ func readWitness(files vfs.FS, dir string) (witness, error) {
 	}
 	r := codec.NewReader(data)
 	body, crc := r.Bytes(), r.Rest()
-	if len(body) == 0 || len(crc) < 4 || binary.BigEndian.Uint32(crc) != crc32.Checksum(body, castagnoli) {
-		return witness{illegible: disk.Unreadable(err) || len(bytes.TrimLeft(data, "\x00")) > 0}, nil
+	if !intact(body, crc) {
+		return witness{illegible: disk.Unreadable(err) || len(bytes.TrimLeft(data, "\x00")) > 0 && !tornWitness(data)}, nil
 	}
 	r = codec.NewReader(body)
 	return witness{place: place{uint32(r.Uint()), int64(r.Uint())}, next: r.Uint(), own: causal.ReadClock(r)}, nil
+}
+
+func intact(body, crc []byte) bool {
+	return len(body) > 0 && len(crc) >= crc32.Size && binary.BigEndian.Uint32(crc) == crc32.Checksum(body, castagnoli)
+}
+
+// tornWitness reports whether a power cut can have left data, which is not intact. That takes a note that had outgrown
+// the file, whose new length may reach the disk later than its bytes, or one of several sectors. Either begins as a note does.
+func tornWitness(data []byte) bool {
+	const dotBytesMin, dotBytesMax = 8 + 1, 8 + binary.MaxVarintLen64
+	size, n := binary.Uvarint(data)
+	last := len(data) - crc32.Size
+	if n <= 0 || n > last || size <= uint64(min(last, sectorBytes-crc32.Size)-n) || intact(data[n:last], data[last:]) {
+		return false // in the last case only its size is wrong
+	}
+	r := codec.NewReader(data[n:])
+	_, _, _, dots := r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	size -= uint64(len(data) - n - len(r.Rest()))
+	return r.Failed() || dots <= size/dotBytesMin && size <= dots*dotBytesMax
 }
 
 // A witnessFile is written over after every sync, and is itself synced only once the log is
