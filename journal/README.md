@@ -250,6 +250,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Fixed |
+| [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
 | [D3 P11: A sum that went on after its fold counted twice](bug-d3-sum-after-its-fold.md) | 2027-01-05 | Fixed |
 | [D4: A lost increment was taken off a stocktake](bug-d4-lost-increment.md) | 2027-01-05 | Fixed |
 | [D5: The context of an increment forgot what had been read](bug-d5-forgetful-context.md) | 2027-01-05 | Fixed |

@@ -22,10 +22,14 @@ type Branch struct {
 	offsets latest
 	// paths has those of the record's counters, by their short forms.
 	paths map[string]string
+	// Spares, unless it is nil, reports whether a doubled dot keeps its name. So does an offset of its sum.
+	Spares func(causal.Dot) bool
 }
 
 // NewBranch returns a Branch that has learned nothing.
-func NewBranch(f causal.Fork) *Branch { return &Branch{f, latest{}, latest{}, map[string]string{}} }
+func NewBranch(f causal.Fork) *Branch {
+	return &Branch{fork: f, shared: latest{}, offsets: latest{}, paths: map[string]string{}}
+}
 
 // appendContinued adds to an edit's Sums the sum that it goes on from, which is of its own origin.
 func appendContinued(b []byte, path string, s sum) []byte {
@@ -85,7 +89,7 @@ func (b *Branch) Rename(stored causal.Version) (patch []byte) {
 		if !p.seenByDot() && len(b.shared) > 0 {
 			b.paths[shortPath(p.path)] = p.path
 		}
-		if p.kind == kindOffset && b.fork.Doubles(p.sum.last) {
+		if p.kind == kindOffset && b.fork.Doubles(p.sum.last) && (b.Spares == nil || !b.Spares(p.sum.last)) {
 			b.offsets.raise(p.path, p.sum)
 			p.sum, changed = b.renamed(p.sum), true
 		}
@@ -169,6 +173,22 @@ func (d *draft) checkArrived() error {
 		}
 	}
 	return nil
+}
+
+// carriers returns removals that take nothing, and make an edit wait for the copies that brought the sums which it replaces (R3, R12).
+// Nobody waits for their originals, so its offsets could otherwise reach a holder of another life first, and be renamed with that.
+func (d *draft) carriers() (waits []causal.Replaced) {
+	copies := causal.Clock{}
+	for key, s := range d.seen.sums {
+		if carrier, _ := d.Cover.Carrier(s.last); carrier != s.last && d.scope.covers(key.path) {
+			copies.Raise(carrier)
+		}
+	}
+	for _, carrier := range copies.Entries() {
+		nothing, _ := causal.CutParts(1, func(int) bool { return false })
+		waits = append(waits, causal.Replaced{Dot: carrier, Cut: nothing, Inherited: true})
+	}
+	return waits
 }
 
 // placeSums makes sure that the offsets of a write are of the series that its context saw, though there has been a fork.

@@ -200,6 +200,7 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	if err != nil {
 		return causal.Edit{}, nil, err
 	}
+	replaces = append(replaces, d.carriers()...)
 	slices.SortFunc(replaces, func(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) })
 	d.doc.add(mine)
 	d.doc.nodes[""].settle()

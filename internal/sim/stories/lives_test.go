@@ -471,6 +471,71 @@ func TestASetThatSawALongerLifeCutsNoSumOfTheOther(t *testing.T) {
 	})
 }
 
+// setOverACopy has a's first life write a key and add 100. Its second loses a write from the log, and adds 20, which is recovered as a copy
+// under the same dot as the 100. That is set to 5 at near. It leaves a with near, the first life with b and another, and the last member
+// alone, with the first life's key if it is early.
+func setOverACopy(c *sim.Cluster, early bool) (last *sim.Member) {
+	a, b, near := abc(c)
+	last, lost := c.Members[4], noise()
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	settle(c)
+	snapshot := a.Snapshot()
+	if isolate(c, near); !early {
+		isolate(c, last)
+	}
+	if a.Put("first life", "x", nil); early {
+		c.Converge(a, last)
+		isolate(c, last)
+	}
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	c.Converge(a, b, c.Members[3])
+	isolate(c, b, c.Members[3])
+	a.Revert(snapshot)
+	a.Write(replica.Op{Key: "lost", Value: lost})
+	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	a.PowerCut()
+	flipEntryWith(c, a, lost[:32])
+	a.Options.AcceptStaleData = true
+	a.Start()
+	c.Net.Mend(a, near)
+	c.Await("it to answer", 3*sim.ConvergeRounds, a.Node().Ready)
+	c.Converge(a, near)
+	near.WantDoc(wagon, `{"km":1020}`)
+	near.Patch(wagon, `{"km":5}`, near.Doc(wagon).Context)
+	c.Converge(a, near)
+	return last
+}
+
+// The last member meets both sides at once, so no comparison of digests keeps the set from the first life.
+func TestASetOfACopiedSumWaitsForTheCopy(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5, Memory: unflushed}, func(c *sim.Cluster) {
+		_, b, near := abc(c)
+		last := setOverACopy(c, false)
+		c.Net.Mend(last, near)
+		c.Net.Mend(last, b)
+		c.Rounds(sim.ConvergeRounds)
+		mend(c)
+		b.WantDoc(wagon, `{"km":105}`)
+	})
+}
+
+// near takes the first life's key, which overlaps no copy, and must rename it once b has.
+func TestARenameLeavesTheOffsetOfACopiedSum(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, near := abc(c)
+		last := setOverACopy(c, true)
+		isolate(c, a)
+		c.Net.Mend(last, near)
+		c.Net.Mend(a, b)
+		c.Rounds(2 * sim.ConvergeRounds)
+		near.Want("first life", "x")
+		mend(c)
+		b.WantDoc(wagon, `{"km":105}`)
+	})
+}
+
 // The life that is left ends before the dot that the set saw, so that dot never comes, as if it had only been lost.
 func TestASetThatSawALongerLostLifeSparesTheIncrementsOfTheOther(t *testing.T) {
 	t.Parallel()
