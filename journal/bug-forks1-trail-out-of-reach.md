@@ -21,11 +21,18 @@ This replaced the stored sign of a resume, which a restart no longer needs. And 
 **What is left, and what the rule costs.** A write that is kept may have been made before the snapshot, and have spread. If it has been replaced since, it shows again, and an increment counts twice.
 That now befalls an image of a disk too, which was right before, if it was taken while the member was cut off: its unsent writes, back to the latest that a peer still holds.
 An image of a stopped member is spared. One that release 1.0 was running on has no record of its links, and counts as cut off. An operator can spare any image by deleting its marker, as the runbook says.
+Two more cases were right before, and are expected to fail:
+
+- An image of a linked member, if its first link is to a member that has been away since. That looks like the island of a second life, so neither its touch nor its receipts count, and all that was not stable is renamed.
+  Letting them count would lose that life's writes. `TestAnImageOfALinkedMemberBringsNothingBackThoughItFirstMeetsAMemberThatIsBehind` shows it.
+- A false sync of a write that had spread, if the member lost its links or was stopped before that was confirmed, and then stays off past the trails. `TestAFalseSyncBringsNothingBackPastTheTrailsThoughTheLinksEndedFirst` shows it.
+
 The rule is kept for the rest, since without it a cut-off machine that was resumed loses every write since, and replicas differ.
 
 Members can also place one fork differently, and then differ. A holder whose own trails have a gap renames from the start of that, and so takes common writes again without their deletes, while another holder renames from the fork.
 `TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently` shows it, and is expected to fail. Waiting until the gap is filled would have no end while a neighbour is gone, and guessing a later fork would lose writes.
-And a member that still has the digest follows a rename that was made in doubt against one that had not. If it had retired that origin, its clock then stays behind. That was seen once in a draft of a story, and has no test.
+And a member that still has the digest follows a rename that was made in doubt against one that had not. The write then shows at its author and not there, under equal clocks.
+`TestReplicasAgreeThoughOneFollowsARenameOfAnOriginThatItHasRetired` shows that, and is expected to fail. In one draft of a story such a member's clock stayed behind instead, which has not been seen again.
 
 **Why no design can end that.** Take a disk whose last write, *w*, nobody had confirmed. In one history it is an image taken after *w*, which then spread and was deleted. In another the machine was resumed from just before *w*, made it, and lost power.
 The disks are alike bit for bit. The peers differ only in the hash that they once had under that dot, which any later hash hides, and which a bounded or damaged disk forgets. One history needs *w* dropped and the other needs it kept, so we keep it.

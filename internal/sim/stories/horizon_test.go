@@ -212,7 +212,7 @@ func wantNothingBack(c *sim.Cluster, doc string) {
 	check(c, b.Status().Forks == 0, "a branch was renamed")
 }
 
-// Each image is taken before any peer has confirmed the last writes. A disk that pretends to sync goes back in the same way.
+// Each image is taken before any peer has confirmed the last writes.
 func TestAnImageOfALinkedMemberBringsNothingBackPastTheTrails(t *testing.T) {
 	t.Parallel()
 	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){
@@ -578,6 +578,126 @@ func TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently(t *testin
 			c.Net.Mend(a, other)
 			c.Net.Mend(holder, b)
 			c.Rounds(sim.ConvergeRounds)
+			mend(c)
+		})
+	})
+}
+
+// outrunTheTrails has a member replace the last writes and go on until it has no digest of them, though nothing is stable. Its log must be tiny.
+func outrunTheTrails(c *sim.Cluster, m *sim.Member, deleted causal.Context) {
+	m.Delete("deleted", deleted)
+	fill(m, 0, 400)
+	for range 20 {
+		m.Put("passing", "x", m.Get("passing").Context)
+	}
+	c.Rounds(10)
+	c.Must(m.Stop())
+	m.Start()
+}
+
+// The neighbour that it meets first has been away since before the image, and so looks like the island of a second life.
+func TestAnImageOfALinkedMemberBringsNothingBackThoughItFirstMeetsAMemberThatIsBehind(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			a, b, behind := abc(c)
+			settle(c)
+			isolate(c, behind)
+			deleted := lastWrites(a)
+			c.Await("a peer to confirm them", 20, func() bool { return a.Status().UnsentEdits == 0 })
+			image := a.Disk.Image()
+			a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+			c.Converge(a, b)
+			outrunTheTrails(c, b, deleted)
+			c.Partition(a)
+			a.RollBack(image)
+			c.Net.Mend(a, behind)
+			a.Start()
+			c.Await("their link", sim.ConvergeRounds, func() bool { return behind.Clock().CoversAll(a.Clock()) })
+			c.Net.Mend(a, b)
+			c.Rounds(sim.ConvergeRounds)
+			wantNothingBack(c, `{"km":120}`)
+		})
+	})
+}
+
+// syncFalsely has a disk lose a write that a peer has had, and stay off until it is past the trails.
+func syncFalsely(t *testing.T, beforeTheCut func(*sim.Cluster, *sim.Member)) {
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		settle(c)
+		isolate(c, other)     // so that nothing is stable
+		c.Net.CutOneWay(b, a) // or confirmed
+		deleted := lastWrites(a)
+		pretendToSync(a)
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		c.Await("its writes to leave", 2, func() bool { return b.Clock().CoversAll(a.Clock()) })
+		beforeTheCut(c, a)
+		a.PowerCut()
+		outrunTheTrails(c, b, deleted)
+		c.Net.Mend(a, b)
+		a.Start()
+		c.Rounds(sim.ConvergeRounds)
+		wantNothingBack(c, `{"km":120}`)
+		check(c, c.Said("too old to compare"), "it was not past the trails")
+	})
+}
+
+func TestAFalseSyncOfALinkedMemberBringsNothingBackPastTheTrails(t *testing.T) {
+	t.Parallel()
+	syncFalsely(t, func(*sim.Cluster, *sim.Member) {})
+}
+
+// Its disk is then an image of a member that was cut off.
+func TestAFalseSyncBringsNothingBackPastTheTrailsThoughTheLinksEndedFirst(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
+		syncFalsely(t, func(c *sim.Cluster, a *sim.Member) { isolate(c, a) })
+	})
+}
+
+// Its disk says that it was in touch, though that was with a member that had only the second life.
+func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItLosesPowerOnAnIsland(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks6", `"second life" at b is \[\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			a, b, friend := abc(c)
+			secondLifeOnAnIsland(c)
+			c.Net.Cut(a, friend)
+			c.Net.Mend(a, b)
+			a.Start()
+			c.Rounds(2 * sim.ConvergeRounds)
+			b.Want("second life", "acknowledged")
+		})
+	})
+}
+
+// The image's member renames in doubt, against a peer whose trails are short. The third still has that digest, under an origin that it has retired.
+func TestReplicasAgreeThoughOneFollowsARenameOfAnOriginThatItHasRetired(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `with equal clocks`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
+			a, b, _ := abc(c)
+			c.Config.TrailEra = 1 // for those that restart
+			forgetLogs(c, a, b)
+			isolate(c, a)
+			seen := a.Put("deleted", "x", nil)
+			image := a.Disk.Image()
+			c.Heal()
+			a.Delete("deleted", seen)
+			for i := range 3 {
+				fill(a, 100+5*i, 5)
+				forgetLogs(c, a, b)
+			}
+			c.Await("the origin to leave the clocks", 60, every(c.Members, func(m *sim.Member) bool { return m.Node().Replica().Clock()[seen[0].Dot.Origin] == 0 }))
+			fill(b, 0, 30)
+			forgetTrails(c, b)
+			isolate(c, a)
+			a.RollBack(image)
+			a.Start()
+			c.Net.Mend(a, b)
+			c.Rounds(sim.ConvergeRounds)
+			check(c, c.Said("so they are kept"), "nothing was renamed")
 			mend(c)
 		})
 	})
