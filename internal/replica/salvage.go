@@ -75,12 +75,12 @@ func (s *Salvage) NameAncestors(b causal.Batch, note []byte) {
 	missing := func(p causal.Replaced) bool { return !p.Unseen && !cover.Covers(p.Dot) }
 	missingOwn := func(p causal.Replaced) bool { return p.Dot.Origin == b.First.Origin && missing(p) }
 	for i := range b.Edits {
-		e, line := &b.Edits[i], written.results[i].Context[0].Ancestors
+		e, answer := &b.Edits[i], written.results[i].Context
 		var more []causal.Replaced
 		if document.IsKey(e.Key) && slices.ContainsFunc(e.Replaces, missingOwn) {
-			more = s.outlived(e, line)
+			more = s.outlived(e, answer, cover)
 		} else if !document.IsKey(e.Key) && slices.ContainsFunc(e.Replaces, missing) {
-			for _, a := range line {
+			for _, a := range answer[0].Ancestors {
 				more = append(more, causal.Replaced{Dot: a.Dot, Mark: a.Mark, Unseen: true, Inherited: true})
 			}
 		}
@@ -92,9 +92,9 @@ func (s *Salvage) NameAncestors(b causal.Batch, note []byte) {
 	}
 }
 
-// outlived returns what a document still shows here of the fields that an edit had replaced by way of others. Only a lost edit
-// can have cut those, and a member that has the original of this one has its origin's earlier edits too, so the two agree.
-func (s *Salvage) outlived(e *causal.Edit, line []causal.Ancestor) (cuts []causal.Replaced) {
+// outlived returns what a document still shows here of the fields that an edit had replaced by way of its origin's
+// lost edits. A member that has the original of this one has those too, so the two agree.
+func (s *Salvage) outlived(e *causal.Edit, answer causal.Context, cover causal.Cover) (cuts []causal.Replaced) {
 	value, err := []byte("null"), error(nil) // as a delete is
 	if !e.Tombstone {
 		value, err = s.r.values.Decode(e.Value)
@@ -108,7 +108,7 @@ func (s *Salvage) outlived(e *causal.Edit, line []causal.Ancestor) (cuts []causa
 	}
 	defer record.Close()
 	// A record that cannot be read must not hold the edit back.
-	_ = s.r.documents.merge(s.r.ctx, Op{Key: e.Key}, record, func(doc *document.Document) { cuts = doc.Outlived(value, line) })
+	_ = s.r.documents.merge(s.r.ctx, Op{Key: e.Key}, record, func(doc *document.Document) { cuts = doc.Outlived(value, answer, cover) })
 	return cuts
 }
 
