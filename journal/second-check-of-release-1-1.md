@@ -9,8 +9,8 @@
 | --- | --- | --- | --- | --- | --- |
 | second, `depot-lab record` | `6d3fc80` to `9c809c8` | 62 | 9 | 1,841,673 | 3,598 |
 | second, `depot-lab check` | | 18 | 9 | 1,870,677 | 1,424 |
-| third, `depot-lab record` | `15baf67` to `b5d66bd` | 35 | 4 | 831,221 | 1,848 |
-| third, `depot-lab check` | | 34 | 5 | 3,138,144 | 2,573 |
+| third, `depot-lab record` | `15baf67` to `9bc4ccb` | 43 | 5 | 1,036,853 | 2,291 |
+| third, `depot-lab check` | | 38 | 5 | 3,527,034 | 2,868 |
 
 ## The failures
 
@@ -24,9 +24,10 @@ Three runs failed for two reasons, so they are in two rows.
 | D3, B13 | A context that was too far ahead of a member was refused with 428 | 7, 3 | 620869710, 818440713 and others | [Ancestors5](bug-ancestors5-context-refused.md), open |
 | D3, B13 | The same, where the judge took the context for one that was read at that member. Each of the third check's had come through a patch at another | 3, 4 | 164885805, 942685483 and others | The judge was mended in `19b8454` |
 | D32 | A member that had been restored under release 1.0 was `syncing` for six seconds at its next upgrade | 1, 1 | 186040666 | [Upgrade2](bug-upgrade2-needless-wait.md), open |
+| D35, D40 | The members were level after one round, but the scrubs that the recorder asks for took 111. A linter had taken their cores a second before they began, and a scrub uses only spare time | 0, 1 | 36311787 | Put down to overload. On free cores that seed's slowest took 13 |
 | B15 | A tombstone stayed | 1, 0 | 122504898 | [Holes5](bug-holes5-uncovered-tombstone.md), fixed |
 
-**Ancestors5 is far commoner than that count.** `check` allows it, and the recorder's later runs excused it, so that other failures would stand out. It showed in 21 of the 21 recorded runs whose judge could name it.
+**Ancestors5 is far commoner than that count.** `check` allows it, and the recorder's later runs excused it, so that other failures would stand out. It showed in 29 of the 29 recorded runs whose judge could name it.
 
 Of the 144 reproductions of release 1.0's bugs, 131 passed on `593d58b`. The thirteen that failed are those that failed on `6d3fc80`.
 
