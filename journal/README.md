@@ -338,7 +338,6 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Counters1: A delete of a very large document left increments that it had seen](bug-counters1-idle-version.md) | 2027-01-05 | Fixed |
 | [Counters2: A busy document of 20,000 patches could never be set or deleted](bug-counters2-busy-document-never-set.md) | 2027-01-05 | Fixed |
 | [Counters3: An object left a value that its context had seen](bug-counters3-object-leaves-a-value.md) | 2027-01-05 | Fixed |
-| [Disks1: two bad blocks in the retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Open |
 | [Disks1: losing a page of retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Fixed |
 | [Disks2: a backdated repair passes over changes that it cannot read](bug-disks2-later-changes-passed-over.md) | 2027-01-05 | Fixed |
 | [Disks3: one corrupt inode stops every start](bug-disks3-corrupt-inode.md) | 2027-01-05 | Fixed |
@@ -357,7 +356,6 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks16: the file of retired origins is of no use after a sweep that was not flushed](bug-disks16-retired-file-ahead.md) | 2027-01-05 | Fixed |
 | [Disks17: A sector of the log that failed only during a start was written over](bug-disks17-bad-sector-written-over.md) | 2027-01-05 | Fixed |
 | [Disks18: A read that failed during a start hid a lost write](bug-disks18-witness-not-read.md) | 2027-01-05 | Fixed |
-| [Disks19: Edits do not leave a read-only disk that holds a branch to be renamed](bug-disks19-read-only-and-forked.md) | 2027-01-05 | Open |
 | [Disks30: a store that was set aside took the revocations with it](bug-disks30-set-aside-forgets-bans.md) | 2027-01-05 | Fixed |
 | [Disks31: a lost write passed for a torn one when its witness was damaged](bug-disks31-damaged-witness.md) | 2027-01-05 | Fixed |
 | [Disks32: a failed read had sound log files noted as missing](bug-disks32-stand-ins-after-a-failed-read.md) | 2027-01-05 | Fixed |
