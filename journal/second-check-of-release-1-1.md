@@ -43,7 +43,7 @@ Apart from Transfers10, no survey with cores to spare missed the bound, which al
   So it is overload. That run was counted as 16 rounds, at its slowest member, and the recorder now counts at the fastest.
 - **An acceptance after a lost dictionary** can outlast the recorder's call of a minute, and is then repeated. It fetches the whole range from each member, at the repair rate: 265 MB from five, in seed 477529374.
 
-The recorder now fails a run at 20 rounds beyond the transfer. Its older limit, of 100 rounds until all are sound too, gained the same allowance, and so is looser than it was: one survey after an accepted loss passed at 242.
+The recorder now fails a run at 20 rounds beyond the transfer. Its older limit, of 100 rounds until all are sound too, had the same allowance during these runs, and one survey after an accepted loss passed at 242. It now gives way only as far as the promise does, to 20 rounds beyond the transfer.
 Both allow for the bytes that were received, which are more than those owed if any come twice.
 
 ## The promises that had never been checked

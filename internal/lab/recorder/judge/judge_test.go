@@ -238,6 +238,10 @@ var stories = map[string]func(s *story){
 		survey, _ := s.survey()
 		survey.Rounds = or(s, 100, 101)
 	},
+	"slow-agreement/with bytes owed": func(s *story) {
+		survey, _ := s.survey()
+		survey.Wait = record.Wait{Rounds: or(s, 220, 221), Bytes: 200 * roundBytes}
+	},
 	"bound-missed": func(s *story) {
 		survey, _ := s.survey()
 		survey.Level.Rounds = or(s, 20, 21)
@@ -245,7 +249,7 @@ var stories = map[string]func(s *story){
 	"bound-missed/with bytes owed": func(s *story) {
 		survey, _ := s.survey()
 		survey.Level = record.Wait{Rounds: or(s, 220, 221), Bytes: 200 * roundBytes}
-		survey.Wait = survey.Level
+		survey.Wait = record.Wait{Rounds: 220, Bytes: 200 * roundBytes}
 	},
 	"watch-missed": func(s *story) {
 		s.write("a", put("k", "y", s.write("a", put("k", "x", nil))))

@@ -115,7 +115,7 @@ func (j *Judge) checkBound(s *record.Entry) {
 	if beyondTransfer(s.Level) > boundRounds {
 		j.fail("B9 D40", "bound-missed", "W15", strconv.Itoa(s.ID), fmt.Sprintf("the members took %d rounds to be level, with %d bytes owed", s.Level.Rounds, s.Level.Bytes), s)
 	}
-	if beyondTransfer(s.Wait) > soundRounds {
+	if s.Rounds > soundRounds && beyondTransfer(s.Wait) > boundRounds {
 		j.fail("B9 D35 D40", "slow-agreement", "", strconv.Itoa(s.ID), fmt.Sprintf("the members took %d rounds to be level and sound, with %d bytes owed", s.Rounds, s.Bytes), s)
 	}
 }
