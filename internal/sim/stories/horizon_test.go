@@ -702,3 +702,28 @@ func TestReplicasAgreeThoughOneFollowsARenameOfAnOriginThatItHasRetired(t *testi
 		})
 	})
 }
+
+// Recovery leaves what the store had to the next meeting, and the store does not last until that.
+func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItLosesItsLogAndThenItsStore(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks9", `"second life" at b is \[\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+			a, b, _ := abc(c)
+			pastTheTrails(c)
+			a.Start()
+			a.Put("in the damage", "x", nil)
+			a.Backup() // which flushes the store
+			c.Rounds(3)
+			a.PowerCut()
+			hideTheLogsEnd(a)
+			a.Start()
+			c.Rounds(3)
+			a.PowerCut()
+			damageStore(c, a)
+			a.Start()
+			c.Heal()
+			c.Rounds(3 * sim.ConvergeRounds)
+			b.Want("second life", "acknowledged")
+		})
+	})
+}
