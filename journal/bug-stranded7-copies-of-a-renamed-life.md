@@ -14,4 +14,4 @@ And it changed nothing where neither life was in reach, since nothing there show
 
 **What might do.** A replica that covers an edit under both names, with one mark, would drop the copy's version, and take a removal of either for one of both. That must hold for running sums and state deltas too. It was not built.
 
-**Test.** `TestCopiesShowOnceThoughNobodyInReachKnewOfTheRename`, which is expected to fail. It shows the doubled value, and not the replicas that differ, which depends on who meets whom first.
+**Test.** `TestCopiesShowOnceThoughNobodyInReachKnewOfTheRename` shows the doubled value, and `TestReplicasAgreeThoughAShadowsCopiesCameToOneHolderOfABranchBeforeItsRename` the replicas that differ. Both are expected to fail.

@@ -248,11 +248,11 @@ func (s *Salvage) recognise(b causal.Batch, finding causal.Finding) bool {
 	return s.r.history.Covers(made) && s.renamed[made.Origin] == nil
 }
 
-// renamedBy returns the fork under whose new name the replica has b, if there is one.
+// renamedBy returns the fork under whose new name the replica has b, or a copy of it, if there is one.
 func (s *Salvage) renamedBy(b causal.Batch) (causal.Fork, bool) {
 	made := b.Original(0)
 	for _, f := range s.r.branches.forks {
-		if f.Doubles(made) && s.r.history.Delivered(f.Dot(made)) && s.judge(b, f.Dot(made)) == causal.Common {
+		if f.Doubles(made) && s.r.history.Covers(f.Dot(made)) && s.judge(b, f.Dot(made)) == causal.Common {
 			return f, true
 		}
 	}

@@ -386,6 +386,7 @@ type resumedScene struct {
 	spread, storeLost bool // its second life reaches a member, which renames that; both manifests are damaged
 	// allLost says that the log loses all of that life that has spread, and the next write. endsLost says that it keeps only the middle of what has spread.
 	allLost, endsLost bool
+	nextKept          bool // after all, so it follows on from what has spread
 	writable          bool // so that there is no shadow
 	shorter           int  // so many of the first life's five last writes are left out
 }
@@ -428,7 +429,9 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 			c.Converge(a, holder)
 		}
 		if isolate(c, a); scene.allLost {
-			writeLost()
+			if !scene.nextKept {
+				writeLost()
+			}
 			writeKept()
 		} else if scene.endsLost {
 			writeLost()
@@ -501,10 +504,19 @@ func TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf(t *testing.T) {
 	}
 }
 
+// The shadow knows its branch by the first batch that the log has kept, which no peer has. The mended disk must come to the same name.
+func TestAMendedDiskRecognisesTheCopiesThatItsShadowMadeUnderANewName(t *testing.T) {
+	t.Parallel()
+	sendFromAResumedMachine(t, resumedScene{spread: true, allLost: true, nextKept: true})
+}
+
 func TestIncrementsOfBothLivesCountThoughTheLogHasLostAllThatOverlaps(t *testing.T) {
-	bugtest.ExpectFailure(t, "Stranded12", `is \{"wheels":2\}`, func(t *testing.T) {
-		sendFromAResumedMachine(t, resumedScene{allLost: true, shorter: 5, writable: true})
-	})
+	for name, scene := range map[string]resumedScene{"on the disk": {writable: true}, "in a shadow": {spread: true}} {
+		scene.allLost, scene.shorter = true, 5
+		t.Run(name, func(t *testing.T) {
+			bugtest.ExpectFailure(t, "Stranded12", `is \{"wheels":2\}`, func(t *testing.T) { sendFromAResumedMachine(t, scene) })
+		})
+	}
 }
 
 // recoverBesideOneMember loses a second life's first write from the log of a resumed machine. It recovers the rest while the only
@@ -554,4 +566,52 @@ func TestCopiesShowOnceThoughNobodyInReachKnewOfTheRename(t *testing.T) {
 			bugtest.ExpectFailure(t, "Stranded7", `"second life" at b is \["x" "x"\]`, func(t *testing.T) { recoverBesideOneMember(t, hasTheFirstLife) })
 		})
 	}
+}
+
+// One holder of the second life takes a shadow's copies before it renames that branch, and they change nothing there.
+// The other takes them after its rename, and so for new writes.
+func TestReplicasAgreeThoughAShadowsCopiesCameToOneHolderOfABranchBeforeItsRename(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Stranded7", `with equal clocks`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 5, Memory: unflushed}, func(c *sim.Cluster) {
+			a, first, copied := abc(c)
+			renamer, other, lost := c.Members[3], c.Members[4], noise()
+			a.Put("common", "x", nil)
+			settle(c)
+			snapshot := a.Snapshot()
+			isolate(c, copied, renamer)
+			fill(a, 0, 5)
+			c.Converge(a, first, other)
+			isolate(c, first, other) // which keep a link, so that they do not give way
+			a.Revert(snapshot)
+			a.Write(replica.Op{Key: "lost", Value: lost})
+			a.Put("second life", "x", nil)
+			c.Net.Mend(a, copied)
+			c.Converge(a, copied, renamer)
+			isolate(c, a)
+			isolate(c, renamer)
+			a.Put(wagon, "x", nil)
+			a.PowerCut()
+
+			flipEntryWith(c, a, lost[:32])
+			a.Disk.SetReadOnly(true)
+			a.Start()
+			hasTheWrite := func(m *sim.Member) func() bool { return func() bool { return len(m.Values(wagon)) > 0 } }
+			c.Net.Mend(a, copied)
+			c.Await("the write to leave", 3*sim.ConvergeRounds, hasTheWrite(copied))
+			isolate(c, a)
+			c.Net.Mend(first, renamer)
+			c.Await("the renamed branch to spread", 3*sim.ConvergeRounds, func() bool { return len(first.Values("second life")) > 0 })
+			c.Converge(first, renamer)
+			isolate(c, renamer)
+			c.Net.Mend(first, copied)
+			c.Await("the other holder's rename to spread", 3*sim.ConvergeRounds, hasTheWrite(first))
+			c.Net.Mend(a, renamer)
+			c.Await("the copies to come after the rename", 3*sim.ConvergeRounds, hasTheWrite(renamer))
+			a.PowerCut()
+			c.Heal()
+			c.Rounds(sim.ConvergeRounds)
+			c.Converge()
+		})
+	})
 }
