@@ -201,15 +201,13 @@ func (s *Salvage) loosen(b causal.Batch) {
 
 // finding says whether b is of the branch that has its name here.
 func (s *Salvage) finding(b causal.Batch) causal.Finding {
-	r, made := s.r, b.Original(0)
-	if !r.history.Covers(made) {
-		if r.history.Readiness(b) != causal.Early && !r.branches.admits(b) {
-			return causal.Parted
-		}
-		return causal.Unknown
+	r, made, finding := s.r, b.Original(0), causal.Unknown
+	if r.history.Covers(made) {
+		finding = s.judge(b, made)
+	} else if r.history.Readiness(b) != causal.Early && !r.branches.admits(b) {
+		return causal.Parted
 	}
-	finding := s.judge(b, made)
-	// What showed the fork to an earlier pass may have been replaced by what that put back.
+	// What showed the fork to an earlier pass may have been retired, or replaced by what that put back.
 	if twin := (causal.Dot{Origin: made.Origin.Twin(), Counter: made.Counter}); finding == causal.Unknown && r.history.Covers(twin) && s.judge(b, twin) == causal.Common {
 		return causal.Parted
 	}
