@@ -10,4 +10,4 @@
 
 **Tests.** `TestAWitnessThatAPowerCutToreIsNotDamage`, and `TestNoFlippedBitOfAWitnessPassesForATornWrite`.
 
-**Cost.** Damage that cuts the file short, or that hits a note of some fifty origins or more, is no sign any longer. With the end of the log lost too, that is [P14](bug-p14-disk-with-no-trace.md).
+**Cost.** Damage that cuts the file short, or that hits a note of some fifty origins or more, is no sign any longer. Nor is about 2% of random garbage. With the end of the log lost too, that is [P14](bug-p14-disk-with-no-trace.md).

@@ -193,7 +193,7 @@ func TestAWitnessThatAPowerCutToreIsNotDamage(t *testing.T) {
 		}
 		for _, left := range torn {
 			cut := files.Crash(100, 0)
-			disktest.Rewrite(t, cut, path, func([]byte) []byte { return left })
+			disktest.Rewrite(t, cut, path, func([]byte) []byte { return slices.Clone(left) }) // under the race detector a write spoils its buffer
 			reopened, err := Open(options(cut, 1<<20))
 			if err != nil || reopened.Head() != run+1 {
 				t.Fatalf("a witness of %d bytes, torn to %d, costs entries: %v", len(after), len(left), err)
