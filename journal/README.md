@@ -303,7 +303,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [P14: An old disk answers while it is cut off](bug-p14-disk-with-no-trace.md) | 2027-01-05 | Open |
 | [R1: One large write could stop all of a depot's edits on a slow line](bug-r1-large-write-slow-line.md) | 2027-01-05 | Fixed |
 | [R2: A depot with a slow disk or line never finished a state delta](bug-r2-slow-transfers.md) | 2027-01-05 | Fixed |
-| [R3: With many depots behind NAT, some never got a link](bug-r3-links-behind-nat.md) | 2027-01-05 | Fixed |
+| [R3 K2: With many depots behind NAT, some never got a link](bug-r3-links-behind-nat.md) | 2027-01-05 | Fixed |
 | [R5: The only writer was expired](bug-r5-only-writer-expired.md) | 2027-01-05 | Fixed |
 | [R7: A depot on a slow line threw away a state delta from every neighbour](bug-r7-trying-every-sender.md) | 2027-01-05 | Fixed |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
@@ -312,7 +312,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [S4: a read error that passes sets the whole store aside](bug-s4-store-set-aside-for-a-read-error.md) | 2027-01-05 | Fixed |
 | [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
 | [S7: Writes that were lost with a missing log file were not named](bug-s7-missing-log-file.md) | 2027-01-05 | Fixed |
-| [S8 K10 P7 P8: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [S8 K10 P7: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [P8: The same bad block at two members held back all their edits](bug-p8-two-disks-damaged-alike.md) | 2027-01-05 | Fixed, but for Holes4 |
 | [S9 P9: A lost dictionary's values were never named, and stopped scans](bug-s9-lost-dictionary.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |

@@ -9,3 +9,5 @@
 **Fix.** It ignores that header. The same flood now takes 152 MiB.
 
 **Test.** `TestAFileIsNeverSentInRanges`.
+
+**Cost.** The console's files can no longer be fetched in parts.

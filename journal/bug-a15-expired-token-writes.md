@@ -9,3 +9,5 @@
 **Fix.** The whole check is repeated as the body comes, and once the write has had its turn.
 
 **Test.** `TestAWriteIsRefusedIfItsTokenExpiredWhileItsBodyCame`.
+
+**Cost.** A token is checked several times in a request, and not once.

@@ -9,3 +9,5 @@
 **Fix.** The second bounds only the wait. A watch sends what it has read after a tenth of a second, or when the next key must wait. If a record has too many readers, it tries again and does not end.
 
 **Tests.** `TestAWatchKeepsWhatItHasReadWhenTheNextKeyMustWait` and `TestAWatchReportsThoughEachReadTakesOverASecond`.
+
+**Cost.** A busy watch sends more and smaller batches.

@@ -9,3 +9,5 @@
 **Fix.** The mark lasts for one request. A body and an answer check the token at each piece. A connection beyond the limit may still revoke, with the admin right.
 
 **Tests.** `TestStrangersGiveWayToANewcomerWhateverTheyDo`, `TestASlowBodyEndsWithItsToken` and `TestTheOperatorCanRevokeATokenThatKeepsEveryConnectionBusy`.
+
+**Cost.** A token is checked again for each piece of a body or an answer. An idle connection may be closed for a newcomer, though it has shown a token before.

@@ -9,3 +9,5 @@
 **Fix.** Every start reads the file. Its revocations and forced removals stay in force though their records have gone, and the member writes those again once it is ready. A removal after a drain is not kept, since it relied on the store that is gone.
 
 **Test.** `TestARevocationOutlivesAStoreThatIsSetAside`.
+
+**Cost.** A start reads one more small file.

@@ -9,3 +9,5 @@
 **Fix.** Both return the error, and the next start tries again.
 
 **Test.** `TestAFileThatCannotBeReadForAMomentIsNotNotedAsMissing`.
+
+**Cost.** A start that meets such a read fails, and must be made again.

@@ -9,3 +9,5 @@
 That showed no bug in the product. It did show that the judge itself read the retired origins through the fault, and took a failed read for edits that the member lacked, in one schedule of 700.
 
 **Test.** `TestSchedulesOfFalteringDisks`, in which some faults fail three reads in ten, at random.
+
+**Cost.** None, since only tests changed.

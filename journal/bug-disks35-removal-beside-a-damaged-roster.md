@@ -9,3 +9,5 @@
 **Fix.** A forced removal or a revocation replaces nothing, so it is written without the read. With `--accept-stale-data`, a member that has lost its roster takes a removal too.
 
 **Tests.** `TestAMemberWhoseRosterIsDamagedCanRemoveOneThatIsGoneAndRevokeAToken`, `TestAMemberThatHasLostItsRosterTrustsNoToken`.
+
+**Cost.** None is known.

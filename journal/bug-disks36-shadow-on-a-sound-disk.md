@@ -9,3 +9,5 @@
 **Fix.** A failure after which the replica is opened again makes no shadow.
 
 **Test.** `TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetiredOriginsAreLost`.
+
+**Cost.** None is known.

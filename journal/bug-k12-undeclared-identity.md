@@ -10,3 +10,5 @@
 Refusing it would be simpler, but a real admission may be able to reach a member only through the newcomer, as `TestAnAdmissionCanSpreadThroughTheNewMemberItself` shows.
 
 **Test.** `TestAnIdentityThatWasNeverDeclaredIsListedAndCanBeRemoved`.
+
+**Cost.** An identity that was never declared holds back trimming like any member, until it is removed or expires.

@@ -10,3 +10,5 @@
 
 **Tests.** `TestARemovedMemberServesNoRecordsUnlessTheOperatorAcceptsStaleOnes` and `TestAWatchEndsOnceItsMemberKnowsThatItIsRemoved`.
 `TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays` read from a removed member, to show that it had been sent nothing. It now asks that member's replica.
+
+**Cost.** A removed member answers no reads.

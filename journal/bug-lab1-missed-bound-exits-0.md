@@ -9,3 +9,5 @@
 **Fix.** A figure can be a promise, and a run that misses one fails after it has printed its figures.
 
 **Tests.** `TestOnlyAMissedPromiseFailsARun`, and `TestABenchmarkThatMissesAPromisePrintsItsFiguresAndFails` for the command.
+
+**Cost.** None to a member. Such a run now exits with a failure.

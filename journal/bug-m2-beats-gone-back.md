@@ -9,3 +9,5 @@
 **Fix.** A relay whose subscriber holds a beat far above its own subscribes upstream with that beat. So it reaches the author, which overtakes it. Nothing new is sent.
 
 **Test.** `TestAFarMemberHearsADepotWhoseBeatsHaveGoneBack`.
+
+**Cost.** None is known.

@@ -9,3 +9,5 @@
 **Fix.** A first report shows no advance, and the median is used only once a majority has been heard for a while. Until then a member is compared with this one's own count.
 
 **Test.** `TestAStuckMemberExpiresThoughTheOthersRestart`.
+
+**Cost.** None is known.

@@ -10,3 +10,5 @@
 The wait itself stays, as the fifth promise allows. Ending it would trim past the snapshot, so a resync on such a line could never finish.
 
 **Test.** `TestTheStatusNamesAnExpiredDepotWhoseResyncHoldsTrimming`.
+
+**Cost.** None. Trimming waits as long as it did.

@@ -9,3 +9,5 @@
 **Fix.** The command then says to copy the whole identity and restart the member, which is the rotation's own step. It does not refuse, since a rotation may last longer than a certificate.
 
 **Test.** `rotate.txtar`, in `TestScripts`.
+
+**Cost.** Renewing a certificate during a rotation takes a restart.

@@ -9,3 +9,5 @@
 **Fix.** Adding a member first writes an ordinary admission for each removed member that has none. That also tells earlier joiners, and covers removals that release 1.0 made.
 
 **Test.** `removed_founder.txtar`, in `TestScripts`.
+
+**Cost.** One more record in the roster for each removed founder.

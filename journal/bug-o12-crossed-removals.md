@@ -10,3 +10,5 @@
 A way to cancel a removal would have needed a new kind of record, and a leaver that takes writes again is what the drain's other rules guard against.
 
 **Test.** `TestAMemberIsAddedToAClusterInWhichAllAreLeaving`.
+
+**Cost.** Such a cluster takes no writes until a member has been added.

@@ -9,3 +9,5 @@
 **Fix.** The log's is counted too, and the command fails for as long as the member says `log_damaged`.
 
 **Test.** `cmd/depot/testdata/damaged-log.txtar`.
+
+**Cost.** `depot scrub` fails in more cases, which a script may notice.

@@ -9,3 +9,5 @@
 **Fix.** It is worked out when it is asked for, and includes what the indexes of a log that was set aside show, until that has been put back. `salvage_waits` is said from the start.
 
 **Tests.** `TestUnsentEditsAreCountedAtTheMomentOfAsking` and `TestAFailedDiskCountsItsUnsentEdits`.
+
+**Cost.** Each request for the status works the count out anew.

@@ -8,3 +8,5 @@
 
 **The fix.** Such a hole has lost no edit, and the store now notes that, in a byte that release 1.0 passes over. Only a full resync names it. Any other asker hears of the loss from the offer, or has its result already.
 `TestABackupFromBeforeAnAcceptedLossSendsItsEditsAndNoHole` shows it.
+
+**Cost.** One byte in the note of a hole.

@@ -1,4 +1,4 @@
-# R3: With many depots behind NAT, some never got a link
+# R3 K2: With many depots behind NAT, some never got a link
 
 2027-01-05. Fixed.
 

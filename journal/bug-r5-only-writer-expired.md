@@ -9,3 +9,5 @@
 **Fix.** A member that has all that this one had ten rounds ago is not behind.
 
 **Test.** `TestTheOnlyWriterIsNotExpired`.
+
+**Cost.** None is known.

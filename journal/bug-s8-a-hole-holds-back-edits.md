@@ -1,4 +1,4 @@
-# S8 K10 P7 P8: One bad block held back all of a member's edits
+# S8 K10 P7: One bad block held back all of a member's edits
 
 2027-01-05. Fixed, but for [Holes4](bug-holes4-late-good-copy.md).
 
