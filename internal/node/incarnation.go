@@ -15,7 +15,6 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // An incarnation is a replica and its gossip, from opening to closing.
@@ -53,9 +52,7 @@ func openOnDisk(n *Node, acceptStale bool) error {
 		return syscall.EROFS // there may be edits to recover
 	}
 	r, err := n.openReplica(&n.folder)
-	if n.folder.readOnly && store.IsHole(err) { // in both copies of a table, which it would have to mend
-		return fmt.Errorf("%w: %w", syscall.EROFS, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if err := n.folder.noteLogHeld(r); err != nil {
