@@ -194,6 +194,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Eighth review: mend announcements and the copies made by salvage](review-of-announcements.md) | 2027-01-04 | Replaced by [the leaver's own claim](edits-of-the-removed.md) and [copies that carry their originals](salvaged-copies.md) |
 | [Attack the newest code before version 1](attack-before-version-1.md) | 2027-01-05 | In force |
 | [Review the tests that changed for version 1, and restore what was weakened](tests-changed-for-version-1.md) | 2027-01-05 | In force |
+| [Settle what the reviews of release 1.0 only suspected](suspicions-of-release-1-0.md) | 2027-01-06 | In force |
 
 ## Measuring
 
@@ -457,3 +458,6 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks43: a member that has lost its roster links with a removed certificate](bug-disks43-lost-roster-links-with-a-thief.md) | 2027-01-05 | Open |
 | [Disks44: a witness that a power cut tore was taken for a damaged one](bug-disks44-torn-witness.md) | 2027-01-05 | Fixed |
 | [Disks45: release 1.0 would restore a backup of a rebuilt table](bug-disks45-backup-of-a-rebuilt-table.md) | 2027-01-05 | Fixed |
+| [Memory2: A small batch held every version of its keys](bug-memory2-batches-hold-their-keys-versions.md) | 2027-01-06 | Fixed |
+| [Memory3: Watches, the feed and conditional writes read outside the limits](bug-memory3-reads-outside-the-limits.md) | 2027-01-06 | Fixed |
+| [Trust11: A member that knew its disk was old went on with its watches, and listed revocations](bug-trust11-answers-while-waiting.md) | 2027-01-06 | Fixed |

@@ -75,6 +75,9 @@ func (c adminCall) removeMember() error {
 }
 
 func (c adminCall) revocations() error {
+	if err := c.checkCurrent(); err != nil {
+		return err
+	}
 	c.sendJSON(http.StatusOK, jsonType, map[string][]string{"ids": append([]string{}, c.node.Revocations()...)})
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -97,6 +98,16 @@ func (c *call) verify() (*token.Grant, error) {
 		return nil, errRevoked
 	}
 	return grant, nil
+}
+
+// checkCurrent passes a member that has no reason to think its records out of date (R16).
+func (c *call) checkCurrent() error {
+	if c.node.Withdrawn() {
+		return node.ErrRemoved
+	} else if !c.node.Ready() {
+		return node.ErrSyncing
+	}
+	return nil
 }
 
 // hold makes sure that the call has n bytes of the budget, and leaves some spare. A call

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/node"
 )
 
 const expectContinue = "Expect: 100-continue\r\n"
@@ -71,4 +73,21 @@ func TestAWriteIsRefusedIfItsTokenExpiredWhileItsBodyCame(t *testing.T) {
 		t.Errorf("the write was answered %d", status)
 	}
 	d.get("k").is(404)
+}
+
+func TestAMemberThatMayHaveMissedARevocationListsNone(t *testing.T) {
+	t.Run("its disk is old", func(t *testing.T) {
+		d := running(t)
+		backup := d.do("GET", "/v1/backup", "").is(200).body
+		d.revoke(d.authority.NewGrant(token.Read)).is(200)
+		d.loseDisk()
+		d.must(node.Restore(d.data(), d.id, bytes.NewReader(backup)))
+		d.start().do("GET", revocationsPath, "").refused(503, syncing)
+	})
+	t.Run("it is removed", func(t *testing.T) {
+		d, n := found(t), &withdrawing{}
+		d.wrap = func(real Node) Node { n.Node = real; return n }
+		n.withdrawn.Store(true)
+		d.start().do("GET", revocationsPath, "").refused(403, memberRemoved)
+	})
 }

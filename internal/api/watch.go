@@ -69,9 +69,9 @@ func (s *stream) follow(watcher *replica.Watcher) {
 	ctx, cancel := admission.UntilStop(s.r)
 	defer cancel()
 	s.flush()
-	for sent := time.Now(); s.err == nil && !s.node.Withdrawn(); {
+	for sent := time.Now(); s.err == nil; {
 		changes, err := nextChanges(ctx, watcher)
-		if !s.send(changes, cmp.Or(err, s.authenticate())) {
+		if !s.send(changes, cmp.Or(err, s.authenticate(), s.checkCurrent())) {
 			return
 		}
 		if len(changes) == 0 {

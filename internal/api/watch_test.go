@@ -231,3 +231,17 @@ func TestAWatchEndsOnceItsMemberKnowsThatItIsRemoved(t *testing.T) {
 		t.Errorf("it went on with %q", name)
 	}
 }
+
+func TestAWatchEndsOnceItsMemberKnowsThatItsDiskIsOld(t *testing.T) {
+	d := running(t)
+	ahead, err := d.id.Signer().OpenSession(d.put("k", "v").session())
+	d.must(err)
+	ahead.Position += 100
+	events := d.watch("")
+	d.do("GET", keyPath+"k", "", sessionHeader, d.id.Signer().Session(ahead)).refused(503, syncing)
+	_, _, err = d.node.Replica().Write(t.Context(), replica.Request{Ops: []replica.Op{{Key: "k", Value: []byte("one of those that it is catching up on")}}})
+	d.must(err)
+	if name, item := events.next(); name != "" {
+		t.Errorf("it went on with %q, and %q", name, item.values())
+	}
+}

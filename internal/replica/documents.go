@@ -21,6 +21,8 @@ import (
 const (
 	// smallDocumentBytes is the most that is merged at once, and with the write lock. A merge can take a hundred times its input.
 	smallDocumentBytes = 32 << 10
+	// tinyDocumentBytes is the most that any number of reads may merge at once.
+	tinyDocumentBytes = 1 << 10
 	// documentVersionsMax is as many as a merge has memory for.
 	documentVersionsMax = 1 << 17
 )
@@ -30,13 +32,14 @@ const (
 type documents struct {
 	r     *Replica
 	large signal.Mutex // held while a large one is merged, after its key's lock and never with the write lock
+	small turns        // for reads that merge a small one
 	read  *mergedDocuments
 	// seals counts the edits that may have sealed or folded a counter while a patch of it was being drafted (R27).
 	seals *atomic.Uint64
 }
 
 func newDocuments(r *Replica) documents {
-	return documents{r, signal.NewMutex(), &mergedDocuments{r: r}, new(atomic.Uint64)}
+	return documents{r, signal.NewMutex(), newTurns(), &mergedDocuments{r: r}, new(atomic.Uint64)}
 }
 
 // documentBytes returns the length of a record's patches, which for a wide one is only known to be large.
@@ -113,12 +116,18 @@ func (d documents) merge(ctx context.Context, op Op, record store.Record, use fu
 
 // item returns a document as a client reads it.
 func (d documents) item(ctx context.Context, key string, record store.Record, stable causal.Clock, how reading) (item Item, err error) {
-	small := documentBytes(record) <= smallDocumentBytes
+	bytes := documentBytes(record)
+	small := bytes <= smallDocumentBytes
 	if !small {
 		if err := d.r.wideKeys.lock(ctx, key); err != nil {
 			return Item{}, err
 		}
 		defer d.r.wideKeys.unlock(key)
+	} else if bytes > tinyDocumentBytes {
+		if err := d.small.take(ctx); err != nil {
+			return Item{}, err
+		}
+		defer d.small.give()
 	}
 	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
 		if item = (Item{Key: key, Document: doc.View()}); !how.stored {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -168,7 +169,8 @@ func (p *pager) add(e *wal.Entry) error {
 		if err != nil && !neverDecodes(err) {
 			return err
 		}
-		version := causal.Version{Dot: b.Original(i), Time: b.Time, Author: b.Author, Tombstone: b.Edits[i].Tombstone, Value: value}
+		value = bytes.Clone(value) // or a small edit would keep all that was read with it
+		version := causal.Version{Dot: b.Original(i), Time: b.Time, Author: bytes.Clone(b.Author), Tombstone: b.Edits[i].Tombstone, Value: value}
 		if document.IsKey(key) && err == nil && !version.Tombstone {
 			if version.Value, err = document.PatchOf(value); version.Value == nil && document.IsFolding(version.Dot, value) {
 				continue

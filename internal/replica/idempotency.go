@@ -19,9 +19,9 @@ const idempotencyLife = 10 * time.Minute
 
 const idempotencyIDBytes = 16
 
-// A record can be many MiB, and the smallest request can name it. So only retryLookupsMax are read at once,
+// A record can be many MiB, and the smallest request can name it. So they are read in turns,
 // and one of over smallRecordBytes keeps its turn for as long as it waits for the write lock.
-const retryLookupsMax, smallRecordBytes = 4, 64 << 10
+const smallRecordBytes = 64 << 10
 
 // errRecordLost answers a key that is not known while some may have been forgotten.
 var errRecordLost = fmt.Errorf("%w: the record of an earlier attempt may have been lost", ErrOutcomeUnknown)
@@ -103,16 +103,14 @@ func (w *writer) lookForRetry(ctx context.Context, c *idempotencyRecord) (earlie
 	if len(c.id) == 0 {
 		return earlier, func() {}, nil
 	}
-	select {
-	case w.retryLookups <- struct{}{}:
-	case <-ctx.Done():
-		return earlier, nil, ctx.Err()
+	if err := w.retryLookups.take(ctx); err != nil {
+		return earlier, nil, err
 	}
 	earlier, err = lookAhead(w.r, []string{string(c.id)}, w.readIdempotencyRecord) // an ID has a slot, as a key does
 	if found := earlier.records[0]; err == nil && found != nil && len(found.note) > smallRecordBytes {
-		return earlier, func() { <-w.retryLookups }, nil
+		return earlier, w.retryLookups.give, nil
 	}
-	<-w.retryLookups
+	w.retryLookups.give()
 	return earlier, func() {}, err
 }
 

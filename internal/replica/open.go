@@ -36,7 +36,7 @@ func Open(opts Options) (*Replica, error) {
 	}
 	r.lock = writeLock{r: r, held: make(chan struct{}, 1)}
 	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
-	r.writer.retryLookups = make(chan struct{}, retryLookupsMax)
+	r.writer.retryLookups, r.reader.watching = newTurns(), newTurns()
 	r.trimmer.init()
 	r.trails.r, r.eras.r = r, r
 	r.doubts.r, r.branches.r, r.branches.local = r, r, &Source{r: r, common: causal.Clock{}}

@@ -25,6 +25,7 @@ type reader struct {
 	r                  *Replica
 	earlierIncarnation atomic.Pointer[Session] // the end of the incarnation before, until the store durably knows of this one
 	installed          atomic.Uint64           // the position of the last install whose entry has had to wait for room
+	watching           turns                   // at reading the log, where one entry can be many MiB
 }
 
 // durable returns the last position that no crash can take back. A start gives an install its entry again, if that was lost.

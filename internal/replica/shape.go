@@ -23,6 +23,27 @@ type shape struct {
 
 	// unmeasured says that the record is too large to go through with the write lock, and that nothing else is known.
 	unmeasured bool
+	// dropped says that its request had no room for it, so the record must be read again with the write lock.
+	dropped bool
+}
+
+// memory estimates what a shape holds, apart from its patch.
+func (s shape) memory() int {
+	const siblingSizeBytes = 32
+	bytes := siblingSizeBytes*len(s.siblings) + versionsMemory(s.tombstones)
+	if s.document != nil {
+		whole, _ := s.document.Narrow()
+		bytes += versionsMemory(whole)
+	}
+	return bytes
+}
+
+func versionsMemory(record causal.Record) (bytes int) {
+	const ancestorBytes = 32
+	for _, v := range record.Versions {
+		bytes += siblingBytes + len(v.Value) + len(v.Cut) + ancestorBytes*len(v.Ancestors)
+	}
+	return bytes
 }
 
 type siblingSize struct {
@@ -55,7 +76,7 @@ func (s shape) heads() causal.Record {
 func (c *shapeCache) quickShape(key string, record store.Record) shape {
 	if document.IsKey(key) {
 		bytes := documentBytes(record)
-		if bytes <= shapeBytesMax {
+		if whole, _ := record.Narrow(); bytes <= shapeBytesMax && versionsMemory(whole) <= shapeMemoryMax {
 			return shape{document: new(record)}
 		}
 		return shape{unmeasured: bytes > smallDocumentBytes}
@@ -97,7 +118,11 @@ type wideShapes struct {
 	r      *Replica
 	long   bool // every document counts as large
 	shapes map[string]shape
+	quick  int // the memory of the other shapes that it has read
 }
+
+// quickShapesMax is what a request may hold of those. Every write in progress has its own, which its body says nothing of.
+const quickShapesMax = 64 << 10
 
 // longKey is locked before any other by a long request, so that only one at a time holds its drafts in memory.
 const longKey = ""
@@ -188,7 +213,25 @@ func (w *wideShapes) read(key string) (shape, error) {
 	if s, measured := w.shapes[key]; measured {
 		return s, nil
 	}
-	return w.r.shapes.readShape(key)
+	s, err := w.r.shapes.readShape(key)
+	if w.quick += s.memory(); w.quick > quickShapesMax && !s.unmeasured {
+		return shape{dropped: true}, err
+	}
+	return s, err
+}
+
+// regain returns a plain record's shape, which may have been dropped. It needs the write lock.
+func (c *shapeCache) regain(key string, s shape) (shape, error) {
+	if !s.dropped {
+		return s, nil
+	}
+	s, err := c.readShape(key)
+	if err != nil {
+		return s, c.r.explain(err)
+	} else if s.unmeasured { // the store has rewritten it as a wide one
+		return s, errRecordChanged
+	}
+	return s, nil
 }
 
 func (w *wideShapes) unlock() {

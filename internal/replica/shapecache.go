@@ -13,8 +13,8 @@ const (
 	recentSlots = 4096
 	// recentVersionsMax keeps the table small whatever the records are.
 	recentVersionsMax = 4
-	// shapeBytesMax is the largest document that a shape holds.
-	shapeBytesMax = 2 << 10
+	// A shape holds a document whose patches have no more than shapeBytesMax, and whose versions take no more than shapeMemoryMax.
+	shapeBytesMax, shapeMemoryMax = 2 << 10, 6 << 10
 )
 
 // A shapeCache remembers the shape of records that were just read. Nearly every

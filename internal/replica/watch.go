@@ -118,20 +118,30 @@ func (w *Watcher) advance(ctx context.Context) error {
 		until = min(until, synced) // what is durable need not wait for what came after it
 	}
 	for seen := map[string]bool{}; w.cursor.Position() <= until && !w.reset && len(w.keys) < watchKeysMax; {
-		from := w.cursor.Position()
-		entries, err := w.cursor.Next()
-		if w.reset = errors.Is(err, wal.ErrDropped); err != nil && !w.reset {
-			w.keys, w.cursor = nil, w.r.log.From(w.done+1)
-			return w.r.explain(err)
-		} else if len(entries) == 0 {
-			break
+		if more, err := w.step(ctx, until, seen); err != nil || !more {
+			return err
 		}
-		if w.cursor.Position() > until+1 {
-			entries, w.cursor = entries[:until+1-from], w.r.log.From(until+1)
-		}
-		w.note(entries, seen)
 	}
 	return nil
+}
+
+// step reads a few entries, up to a position. It reports whether there were any.
+func (w *Watcher) step(ctx context.Context, until uint64, seen map[string]bool) (more bool, err error) {
+	if err := w.r.reader.watching.take(ctx); err != nil {
+		return false, err
+	}
+	defer w.r.reader.watching.give()
+	from := w.cursor.Position()
+	entries, err := w.cursor.Next()
+	if w.reset = errors.Is(err, wal.ErrDropped); err != nil && !w.reset {
+		w.keys, w.cursor = nil, w.r.log.From(w.done+1)
+		return false, w.r.explain(err)
+	}
+	if w.cursor.Position() > until+1 {
+		entries, w.cursor = entries[:until+1-from], w.r.log.From(until+1)
+	}
+	w.note(entries, seen)
+	return len(entries) > 0, nil
 }
 
 // note adds the watched keys that entries change, unless they have been seen.

@@ -334,3 +334,136 @@ func TestRequestsThatNameOneLargeIdempotencyRecordDoNotEachHoldIt(t *testing.T) 
 		clients.Wait()
 	})
 }
+
+// crowded returns a request that adds a version to each of some keys.
+func crowded(prefix string, keys int, value string) (req Request) {
+	for i := range keys {
+		req.Ops = append(req.Ops, Op{Key: fmt.Sprint(prefix, i), Value: []byte(value), Blind: document.IsKey(prefix)})
+	}
+	return req
+}
+
+func TestSmallBatchesDoNotEachHoldTheManyVersionsOfTheirKeys(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix   string
+		versions int
+	}{"values": {wagon, 100}, "documents": {worldDocument, 20}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const keys, waiting = 100, 40
+				d := newDepot(t, 1)
+				for i := range c.versions {
+					_, _, err := d.Write(d.ctx, crowded(c.prefix, keys, fmt.Sprintf(`{"%d":1}`, i)))
+					must(t, err)
+				}
+				must(t, d.store.Flush(d.ctx))
+
+				must(t, d.lock.Lock(d.ctx))
+				before := liveHeap()
+				var clients sync.WaitGroup
+				for i := range waiting {
+					clients.Go(func() {
+						if _, _, err := d.Write(d.ctx, crowded(c.prefix, keys, fmt.Sprintf(`{"late %d":1}`, i))); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				synctest.Wait()
+				if held := (liveHeap() - before) / waiting; held > 200<<10 {
+					t.Errorf("a batch of %d tiny writes holds %d KiB while it waits", keys, held>>10)
+				}
+				d.lock.Unlock()
+				clients.Wait()
+			})
+		})
+	}
+}
+
+func TestABatchReplacesAndCountsTheSiblingsThatItHadNoRoomToHold(t *testing.T) {
+	d := newDepot(t, 1)
+	const keys, siblings = 100, 50
+	var earlier []Result
+	for range siblings {
+		var err error
+		earlier, _, err = d.Write(d.ctx, crowded(wagon, keys, "worn"))
+		must(t, err)
+	}
+	req := crowded(wagon, keys, "new")
+	for i := range req.Ops {
+		req.Ops[i].Context = earlier[i].Context
+	}
+	results, _, err := d.Write(d.ctx, req)
+	must(t, err)
+	for i, op := range req.Ops {
+		item, _, err := d.Get(d.ctx, op.Key)
+		if must(t, err); results[i].Siblings != siblings || len(item.Siblings) != siblings {
+			t.Errorf("%s has %d siblings, and its write said %d", op.Key, len(item.Siblings), results[i].Siblings)
+		}
+	}
+}
+
+func TestReadsDoNotKeepTheManyVersionsOfTinyDocuments(t *testing.T) {
+	d := newDepot(t, 1)
+	const keys, versions = 40, 120
+	for i := range versions {
+		_, _, err := d.Write(d.ctx, crowded(worldDocument, keys, fmt.Sprintf(`{"%d":1}`, i)))
+		must(t, err)
+	}
+	must(t, d.store.Flush(d.ctx))
+	for _, op := range crowded(worldDocument, keys, "").Ops {
+		_, _, err := d.Get(d.ctx, op.Key)
+		must(t, err)
+	}
+	before := liveHeap()
+	for i := range d.shapes.reads {
+		d.shapes.reads[i].Store(nil)
+	}
+	if kept := (before - liveHeap()) / keys; kept > 8<<10 {
+		t.Errorf("each read left %d KiB behind", kept>>10)
+	}
+}
+
+// writeLongCounters makes a document of 15 kB, whose merge takes some MB.
+func (d *depot) writeLongCounters() {
+	var counters []string
+	for i := range 600 {
+		counters = append(counters, fmt.Sprintf(`"%x":{"$inc":1}`, i))
+	}
+	patch := fmt.Appendf(nil, `{"%s":{%s}}`, strings.Repeat("p", 1000), strings.Join(counters, ","))
+	_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: worldDocument, Value: patch, Blind: true}}})
+	must(d.t, err)
+}
+
+func TestOnlyAFewReadsMergeADocumentAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		d.writeLongCounters()
+		ctx := heldContext{Context: d.ctx, held: new(atomic.Int32), release: make(chan struct{})}
+		var clients sync.WaitGroup
+		for range 20 {
+			clients.Go(func() {
+				if item, _, err := d.Get(ctx, worldDocument); err != nil || !item.Exists() {
+					t.Errorf("the read failed: %v", err)
+				}
+			})
+		}
+		if synctest.Wait(); ctx.held.Load() == 0 || ctx.held.Load() > 8 {
+			t.Errorf("%d reads have merged it at once", ctx.held.Load())
+		}
+		close(ctx.release)
+		clients.Wait()
+	})
+}
+
+// A heldContext holds up a read that has merged its document, as that asks whether sources are wanted.
+type heldContext struct {
+	context.Context
+	held    *atomic.Int32
+	release chan struct{}
+}
+
+func (c heldContext) Value(key any) any {
+	c.held.Add(1)
+	<-c.release
+	return c.Context.Value(key)
+}

@@ -31,6 +31,7 @@ type Disk struct {
 	files    *vfstest.MemFS
 	serial   string // stands for the inodes, which a copy does not share
 	capacity int64
+	quota    bool // the capacity does not show in the free space
 	syncTime time.Duration
 	slowed   map[string]time.Duration // the syncs of paths that contain some text
 	traps    []*trap
@@ -152,7 +153,14 @@ func (d *Disk) timeToSync(path string) (syncTime time.Duration) {
 func (d *Disk) SetCapacity(bytes int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.capacity = bytes
+	d.capacity, d.quota = bytes, false
+}
+
+// SetQuota is SetCapacity for a limit that does not show in the free space, as a user's quota does not.
+func (d *Disk) SetQuota(bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.capacity, d.quota = bytes, true
 }
 
 // SetReadOnly makes every change and every sync fail, as when a file system has met an error, or ends that.
@@ -317,6 +325,9 @@ func (m *mount) free() int64 {
 func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	m.disk.mu.Lock()
 	defer m.disk.mu.Unlock()
+	if m.disk.quota {
+		return vfs.DiskUsage{TotalBytes: Roomy, AvailBytes: Roomy}, nil
+	}
 	total, free := uint64(m.disk.capacity), uint64(m.free())
 	return vfs.DiskUsage{TotalBytes: total, AvailBytes: free}, nil
 }

@@ -2,6 +2,8 @@ package stories
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -463,4 +465,47 @@ func TestNothingIsShownOfAWriteThatWaitsForRoom(t *testing.T) {
 		changes, err = watch.Next(soon())
 		check(c, len(changes) == 1, "the watch has missed it (%v)", err)
 	})
+}
+
+// A user's quota does not show in the free space, so the first sign of it is a write that waits for room.
+func TestAMemberAtItsQuotaAnswersSendsAndHearsRevocations(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				const written = 100
+				a, b, _ := abc(c)
+				settle(c)
+				c.Partition(a)
+				fill(a, 0, written)
+				a.Disk.SetQuota(a.Disk.Used())
+				c.Await("a write to be refused", sim.ConvergeRounds, func() bool {
+					ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
+					defer cancel()
+					photo := make([]byte, 1<<20)
+					rand.Read(photo)
+					_, _, err := a.Node().Write(ctx, replica.Session{}, replica.Request{Ops: []replica.Op{{Key: "~photo/" + rand.Text(), Value: photo}}})
+					return errors.Is(err, replica.ErrDiskFull)
+				})
+				if restarts {
+					a.PowerCut()
+					a.Start()
+				}
+				c.Rounds(2)
+				page, _, err := a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Limit: written / 2})
+				check(c, err == nil && len(page.Items) == written/2, "a scan of other keys has %d, and %v", len(page.Items), err)
+				check(c, a.Status().UnsentEdits >= written, "it counts %d unsent edits", a.Status().UnsentEdits)
+
+				c.Must(b.Node().Revoke(c.T.Context(), "stolen"))
+				c.Heal()
+				c.Await("the writes to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(written-1))) > 0 })
+				c.Await("the revocation to come", sim.ConvergeRounds, func() bool { return a.Node().Revoked("stolen") })
+				a.Disk.Mend()
+				c.Await("the condition to end", sim.ConvergeRounds, func() bool { return !has(a, "disk_full") })
+				a.Put("another", "after", nil)
+				c.Converge()
+			})
+		})
+	}
 }
