@@ -12,4 +12,4 @@ But a patch does not wait for a version that it leaves whole, and another origin
 
 **The test.** `TestARecoveredPatchShowsAsItsOriginalThoughAnotherMembersPatchIsLost`.
 
-**The cost.** Such a patch is left to Ancestors4: every member shows the old value as a conflict.
+**The cost.** None now, since such a patch cuts its ancestors as it is made (Ancestors4).

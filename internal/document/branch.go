@@ -175,12 +175,17 @@ func (d *draft) checkArrived() error {
 	return nil
 }
 
-// carriers returns removals that take nothing, and make an edit wait for the copies that brought the sums which it replaces (R3, R12).
+// carriers returns removals that take nothing, and make an edit wait for the copies that brought the sums which it replaces, or the offsets that it relies on (R3, R12).
 // Nobody waits for their originals, so its offsets could otherwise reach a holder of another life first, and be renamed with that.
 func (d *draft) carriers() (waits []causal.Replaced) {
-	copies := causal.Clock{}
+	copies, dots := causal.Clock{}, d.reliedOn
 	for key, s := range d.seen.sums {
-		if carrier, _ := d.Cover.Carrier(s.last); carrier != s.last && d.scope.covers(key.path) {
+		if d.scope.covers(key.path) {
+			dots = append(dots, s.last)
+		}
+	}
+	for _, dot := range dots {
+		if carrier, _ := d.Cover.Carrier(dot); carrier != dot {
 			copies.Raise(carrier)
 		}
 	}

@@ -49,9 +49,9 @@ func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []
 	return ctx, times
 }
 
-// replacesSums reports whether a version has an offset. No line can stand for that, since a sum is not removed by its dot (R23, R29).
+// replacesSums reports whether a version has an offset of its own. No line can stand for that, since a sum is not removed by its dot (R23, R29).
 func replacesSums(parts []part) bool {
-	return slices.ContainsFunc(parts, func(p part) bool { return !p.cut && (p.kind == kindOffset || p.kind == kindFoldOffset) })
+	return slices.ContainsFunc(parts, func(p part) bool { return !p.cut && (p.kind == kindOffset && !p.repeated || p.kind == kindFoldOffset) })
 }
 
 // A sight is a context, arranged for looking things up.

@@ -137,7 +137,7 @@ func entriesOf(parts []*part) (entries []entry) {
 	from := 0
 	for i, p := range parts {
 		if p.kind == kindOffset {
-			e.offset = p
+			e.offset = greater(e.offset, p)
 		} else {
 			e.sum = p // a lost edit can leave two of one series, and several replicas may have restored one (R15)
 		}
@@ -147,6 +147,14 @@ func entriesOf(parts []*part) (entries []entry) {
 		}
 	}
 	return entries
+}
+
+// greater returns the next offset of a series, unless that only repeats the last, which may be nil.
+func greater(last, next *part) *part {
+	if last != nil && next.repeated && next.sum.last == last.sum.last {
+		return last
+	}
+	return next
 }
 
 func (c *counter) settle() {

@@ -536,3 +536,26 @@ func TestARecoveredPatchHidesTheValueThatItsWritersLostDeleteRemoved(t *testing.
 	york.Apply(b)
 	york.shows(`{"status":"new"}`)
 }
+
+func TestRepeatedOffsetsDoNotPileUp(t *testing.T) {
+	d := newDepot(t, 1)
+	d.hashes = true
+	patch := func(text string) (valueBytes int) {
+		b, _, err := d.try(text, d.read())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(b.Edits[0].Value)
+	}
+	patch(`{"pads":{"$inc":21}}`)
+	for range 10 {
+		patch(`{"pads":5}`)
+	}
+	if held := len(d.Records[key].Versions); held != 2 {
+		t.Errorf("it holds %d versions, and only the first set and the last are needed", held)
+	}
+	d.Watermark.Join(d.Clock)
+	if bytes := patch(`{"pads":6}`); bytes != len(`{"pads":6}`) {
+		t.Errorf("a set takes %d bytes, though the offsets are stable", bytes)
+	}
+}

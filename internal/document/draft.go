@@ -22,6 +22,8 @@ type Write struct {
 	WriteOnly bool
 	// Wraps says that a running sum may pass 64 bits, which format 1 cannot store. There it ends, and another begins.
 	Wraps bool
+	// Stable is the watermark. It is nil in format 1, where a write repeats nothing of those before it.
+	Stable causal.Clock
 
 	Dot   causal.Dot // that the edit will have
 	Cover causal.Cover
@@ -42,6 +44,8 @@ type draft struct {
 	spent map[*part]bool
 	// needed has the versions that the edit must wait for (R3), even if it cuts nothing from them.
 	needed map[*version]bool
+	// reliedOn has the versions whose offsets it repeats, or leaves to stand for those that it cuts.
+	reliedOn []causal.Dot
 	// continued is the edit's Sums: where each series that it goes on with had stood.
 	continued []byte
 	// inherited says of each counter that the edit adds to whether its sum includes increments that the context had not seen.
@@ -153,6 +157,7 @@ func (d *draft) version(text []byte, fields []field) *version {
 		}
 	}
 	offsets := d.offsets()
+	offsets = append(offsets, d.repeatOffsets(len(text), offsets)...)
 	if d.Patch == nil {
 		offsets, d.sequels = splitOffsets(offsets)
 	}
@@ -238,8 +243,12 @@ func (d *Document) cure() string {
 // current reports whether the context is from a read that has seen all there is here, and so also whatever has cut what it saw.
 // One from a patch is never current. The writer's earlier patches may have removed a value that this edit overwrites, and left nothing in its
 // place to cut. Waiting for those would not do, since they may be lost and this edit recovered (R12). So it cuts that value again (R21).
+// It does the same after another origin's patch that may yet be lost, since a recovery can make up only for those of its own.
 func (d *draft) current() bool {
-	return !slices.ContainsFunc(d.Context, func(s causal.Seen) bool { return s.Own }) &&
+	doubted := func(s causal.Seen) bool {
+		return s.Own || s.Dot.Origin != d.Dot.Origin && d.scope.replaces() && d.mayBeLost(s.Dot)
+	}
+	return !slices.ContainsFunc(d.Context, doubted) &&
 		!slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
 }
 

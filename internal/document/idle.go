@@ -14,10 +14,10 @@ type idleOffsets struct {
 }
 
 type idleOffset struct {
-	of    *version
-	path  string
-	sum   sum
-	loose bool
+	of              *version
+	path            string
+	sum             sum
+	loose, repeated bool
 }
 
 // shed takes the parts from each such version that has been read.
@@ -36,7 +36,7 @@ func (o *idleOffsets) shed(d *Document) {
 			} else if _, known := o.paths[p.path]; !known {
 				o.paths[p.path], d.memory = p.path, d.memory+len(p.path)
 			}
-			o.offsets, d.memory = append(o.offsets, idleOffset{v, o.paths[p.path], p.sum, p.loose}), d.memory+idleOffsetBytes
+			o.offsets, d.memory = append(o.offsets, idleOffset{v, o.paths[p.path], p.sum, p.loose, p.repeated}), d.memory+idleOffsetBytes
 		}
 		v.idle, v.dropped, v.parts, v.Value = true, v.dropped+len(v.parts), nil, nil
 	}
@@ -60,7 +60,7 @@ func (o *idleOffsets) restore(d *Document) {
 	}
 	for _, offset := range o.offsets {
 		if v := offset.of; summed[series{offset.path, offset.sum.first}] || folded[offset.path] {
-			v.parts = append(v.parts, part{field: field{path: offset.path, kind: kindOffset}, of: v, sum: offset.sum, loose: offset.loose})
+			v.parts = append(v.parts, part{field: field{path: offset.path, kind: kindOffset}, of: v, sum: offset.sum, loose: offset.loose, repeated: offset.repeated})
 			v.dropped, d.memory = v.dropped-1, d.memory+partBytes
 		}
 	}

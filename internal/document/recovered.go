@@ -28,3 +28,64 @@ func (d *Document) Outlived(value []byte, written causal.Context, cover causal.C
 	}
 	return cuts
 }
+
+// mayBeLost reports whether a version that is here is not yet known to be everywhere. A write could then be recovered without it (R12).
+func (d *draft) mayBeLost(dot causal.Dot) bool {
+	carrier, _ := d.Cover.Carrier(dot)
+	return d.Stable != nil && d.Cover.Clock.Covers(carrier) && !d.Stable.Covers(carrier)
+}
+
+// repeatOffsets returns the offsets that a write has seen in the counters which it replaces, and that may yet be lost (R23).
+// It is given what else is in the edit, and keeps to half of each limit, so that no write is refused for them.
+func (d *draft) repeatOffsets(textBytes int, offsets []part) (repeats []part) {
+	if d.Stable == nil || !d.scope.replaces() {
+		return nil
+	}
+	room := min(BytesMax/2, ownMemoryMax/2-d.doc.memory) - textBytes
+	for _, p := range offsets {
+		room -= partBytes + len(p.path)
+	}
+	var paths []string
+	for path, n := range d.doc.nodes {
+		if n.counter != nil && d.scope.covers(path) {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	for _, path := range paths {
+		c := d.doc.counterAt(path)
+		for _, e := range c.entries {
+			if e.generation() < c.open { // it may be in a fold of release 1.0
+				continue
+			} else if repeat, wanted := d.repeatOffset(e, room > partBytes+len(path)); wanted {
+				repeats, room = append(repeats, repeat), room-partBytes-len(path)
+			}
+		}
+	}
+	return repeats
+}
+
+// repeatOffset does that for one series. It spends the earlier repeats, so that they do not pile up.
+func (d *draft) repeatOffset(e entry, hasRoom bool) (_ part, wanted bool) {
+	seen := func(p *part) bool { return p.kind == kindOffset && d.seen.dots[p.of.Dot] && !p.of.corrects() }
+	var greatest *part
+	for _, p := range e.parts {
+		if seen(p) {
+			greatest = greater(greatest, p)
+		}
+	}
+	if greatest == nil || d.seen.sums.covers(greatest.path, greatest.sum) { // it has an offset of its own
+		return part{}, false
+	}
+	wanted = hasRoom && d.mayBeLost(greatest.of.Dot)
+	relies := wanted
+	for _, p := range e.parts {
+		if seen(p) && p.repeated && (p != greatest || wanted) {
+			d.spent[p], relies = true, true
+		}
+	}
+	if relies {
+		d.needed[greatest.of], d.reliedOn = true, append(d.reliedOn, greatest.of.Dot)
+	}
+	return part{field: greatest.field, sum: greatest.sum, loose: greatest.loose, repeated: true}, wanted
+}

@@ -21,6 +21,7 @@ type part struct {
 	// has been replaced in any way, by a description or an offset too, is dead.
 	cut, dead bool
 	restored  bool // it is a sum that two branches share, and no increment of this patch (R15)
+	repeated  bool // it is an offset that an earlier write has too, in case that is lost (R23)
 	loose     bool // it is an offset, and may be the only sign of increments that a fold lacks (R28)
 }
 
@@ -152,6 +153,9 @@ func (p *part) append(b []byte) []byte {
 	if p.loose {
 		k |= kindLoose
 	}
+	if p.repeated {
+		k |= kindRepeated
+	}
 	switch b = codec.AppendBytes(codec.AppendUint(b, k), p.path); {
 	case k == kindIncrement:
 		return p.sum.append(b)
@@ -165,13 +169,13 @@ func (p *part) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(b, p.fold.lateFrom), p.fold.lateBefore)
 }
 
-// kindLoose is added to the stored kind of a part that is loose.
-const kindLoose kind = 1 << 6
+// These are added to the stored kind of a part that is loose, or repeated.
+const kindLoose, kindRepeated kind = 1 << 6, 1 << 5
 
 // readPart reads what part.append wrote, in the version with that dot.
 func readPart(r *codec.Reader, dot causal.Dot) (p part) {
 	k := kind(r.Uint())
-	p.kind, p.loose, p.path = k&^kindLoose, k&kindLoose != 0, string(r.Bytes())
+	p.kind, p.loose, p.repeated, p.path = k&^(kindLoose|kindRepeated), k&kindLoose != 0, k&kindRepeated != 0, string(r.Bytes())
 	switch p.kind {
 	case kindIncrement:
 		p.kind, p.sum = kindSum, readSum(r, dot)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
@@ -405,7 +406,113 @@ func TestARecoveredNullHidesTheValueBeforeOneThatWasLost(t *testing.T) {
 }
 
 func TestARecoveredSetHidesTheIncrementsBeforeOneThatWasLost(t *testing.T) {
-	bugtest.ExpectFailure(t, "Ancestors4", `is \{"pads":26\}`, func(t *testing.T) {
-		loseThePatchBetween(t, `{"pads":{"$inc":21}}`, `{"pads":100,"status":"pad ordered"}`, `{"pads":5}`, `{"pads":5}`)
+	t.Parallel()
+	loseThePatchBetween(t, `{"pads":{"$inc":21}}`, `{"pads":100,"status":"pad ordered"}`, `{"pads":5}`, `{"pads":5}`)
+}
+
+func TestARecoveredSetHidesThoseIncrementsThoughItsContextIsTheAnswerToTheLostOne(t *testing.T) {
+	t.Parallel()
+	patches := map[string]string{"pad worn": `{"pads":{"$inc":21}}`, "pad ordered": `{"pads":100,"status":"pad ordered"}`, "pad replaced": `{"pads":5}`}
+	var answer causal.Context
+	loseTheWriteBetween(t, func(m *sim.Member, step string) {
+		answer = m.Patch(wagon, patches[step], answer)
+	}, func(m *sim.Member) { m.WantDoc(wagon, `{"pads":5}`) })
+}
+
+func TestARecoveredDeleteHidesTheIncrementsBeforeASetThatWasLost(t *testing.T) {
+	t.Parallel()
+	loseThePatchBetween(t, `{"pads":{"$inc":21}}`, `{"pads":100,"status":"pad ordered"}`, "", "")
+}
+
+// Another depot goes on with its sum, so no cut could stand for the lost offset.
+func TestIncrementsCountExactlyBesideASetThatWasRecoveredOverLostOnes(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		b.Patch(wagon, `{"pads":{"$inc":21}}`, nil)
+		settle(c)
+		isolate(c, a)
+		for _, patch := range []string{`{"pads":100,"status":"pad ordered"}`, `{"pads":200,"status":"pad sent"}`, `{"pads":5}`} {
+			a.Patch(wagon, patch, a.Doc(wagon).Context)
+			fill(a, 0, 1)
+		}
+		b.Patch(wagon, `{"pads":{"$inc":1}}`, nil)
+		a.PowerCut()
+		flipEntryWith(c, a, []byte("pad ordered"))
+		flipEntryWith(c, a, []byte("pad sent"))
+		c.Heal()
+		a.Start()
+		c.Await("it to answer", 100, a.Node().Ready)
+		c.Converge()
+		b.WantDoc(wagon, `{"pads":6}`)
+	})
+}
+
+func TestARecoveredPatchHidesTheValueBeforeALostOneOfAnotherOrigin(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]struct{ lost, last, want string }{
+		"its parent":           {`{"status":"pad ordered"}`, `{"status":"fit"}`, `{"by":"Ann","status":"fit"}`},
+		"one that it had seen": {`{"status":null,"note":"pad ordered"}`, `{"status":"fit"}`, `{"by":"Ann","status":"fit"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			patches := map[string]string{"pad worn": `{"by":"Ann","status":"pad worn"}`, "pad ordered": step.lost, "pad replaced": step.last}
+			loseTheWriteBetween(t, func(m *sim.Member, value string) {
+				m.Node().Replica().Branches().Renew() // as a restart does
+				m.Patch(wagon, patches[value], m.Doc(wagon).Context)
+			}, func(m *sim.Member) {
+				if m.Doc(wagon).Conflicted() {
+					t.Errorf("at %s the field is in conflict with the value from two patches before", m)
+				}
+				m.WantDoc(wagon, step.want)
+			})
+		})
+	}
+}
+
+func TestARecoveredWriteHidesTheValueBeforeAWholeLineThatWasLost(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Ancestors4", `"pad worn"`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			b.Put(wagon, "pad worn", nil)
+			settle(c)
+			isolate(c, a)
+			var lost [][]byte
+			for range causal.LineMax + 1 {
+				lost = append(lost, noise()[:32])
+				a.Put(wagon, string(lost[len(lost)-1]), a.Get(wagon).Context)
+			}
+			a.Put(wagon, "fit", a.Get(wagon).Context)
+			a.PowerCut()
+			for _, value := range lost {
+				flipEntryWith(c, a, value)
+			}
+			c.Heal()
+			a.Start()
+			c.Await("it to answer", 100, a.Node().Ready)
+			c.Converge()
+			b.Want(wagon, "fit")
+		})
+	})
+}
+
+func TestARecoveredSetHidesTheIncrementsOfVeryManySumsBeforeOneThatWasLost(t *testing.T) {
+	t.Parallel()
+	each := func(value string) string {
+		fields := make([]string, 2500)
+		for i := range fields {
+			fields[i] = fmt.Sprintf(`"%04d":%s`, i, value)
+		}
+		return "{" + strings.Join(fields, ",") + "}"
+	}
+	patches := map[string]string{"pad worn": each(`{"$inc":21}`), "pad ordered": each("100"), "pad replaced": each("5")}
+	bugtest.ExpectFailure(t, "Ancestors4", `a counter is 26`, func(t *testing.T) {
+		loseTheWriteBetween(t, func(m *sim.Member, step string) {
+			m.Write(replica.Op{Key: document.Prefix + wagon, Value: []byte(patches[step]), Context: m.Doc(wagon).Context}, replica.Op{Key: step, Value: []byte("x")})
+		}, func(m *sim.Member) {
+			if strings.Contains(string(m.Doc(wagon).Document.JSON), ":26") {
+				t.Errorf("at %s a counter is 26", m)
+			}
+		})
 	})
 }
