@@ -333,10 +333,9 @@ func headBefore(b causal.Batch, prior causal.Digest) causal.Head {
 	return causal.Head{Dot: causal.Dot{Origin: b.First.Origin, Counter: b.First.Counter - 1}, Digest: prior}
 }
 
-// eachBatch visits the log's entries of an origin.
+// eachBatch visits the log's entries of an origin, some perhaps twice.
 func (b *Branches) eachBatch(origin causal.Origin, visit func(*wal.Entry) error) error {
-	for cursor, head := b.r.log.Of(origin), b.r.log.Head(); cursor.Position() <= head; {
-		entries, err := cursor.Next()
+	for entries, err := range b.r.log.Pass(func() *wal.Cursor { return b.r.log.Of(origin) }) {
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,6 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
-	"depotledger.example/depot/internal/storage/wal"
 )
 
 // Membership reads and writes the roster, which is kept in records under reserved keys.
@@ -115,10 +114,12 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 func (m *Membership) recall(lost bool) (*rosterAt, error) {
 	filed, err := m.readFile()
 	last := &rosterAt{values: withCopy(nil, filed), lost: lost}
-	for cursor := m.r.log.Oldest(); lost && err == nil && cursor.Position() <= m.r.log.Head(); {
-		var entries []wal.Entry
-		if entries, err = cursor.Next(); errors.Is(err, wal.ErrDropped) {
-			cursor, err = m.r.log.Oldest(), nil
+	if !lost || err != nil {
+		return last, err
+	}
+	for entries, err := range m.r.log.Pass(m.r.log.Oldest) {
+		if err != nil {
+			return last, err
 		}
 		for _, entry := range entries {
 			b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it is a hole
@@ -131,7 +132,7 @@ func (m *Membership) recall(lost bool) (*rosterAt, error) {
 			}
 		}
 	}
-	return last, err
+	return last, nil
 }
 
 // RecordBans writes again the revocations and forced removals whose records have gone, so that the other members have them too.

@@ -59,7 +59,7 @@ func (t *Trails) mend() error {
 	if err == nil && len(gaps) > 0 {
 		err = t.fillFromLog(byOrigin)
 	}
-	if errors.Is(err, ErrDiskFull) || errors.Is(err, wal.ErrDropped) { // the neighbours are still to be asked
+	if errors.Is(err, ErrDiskFull) { // the neighbours are still to be asked
 		return nil
 	}
 	return err
@@ -68,11 +68,11 @@ func (t *Trails) mend() error {
 func (t *Trails) fillFromLog(gaps map[causal.Origin][]store.Gap) error {
 	r := t.r
 	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Repair}
-	for cursor, head := r.log.Oldest(), r.log.Head(); cursor.Position() <= head; task.Yield(r.ctx) {
-		entries, err := cursor.Next()
+	for entries, err := range r.log.Pass(r.log.Oldest) {
 		if err != nil {
 			return err
 		}
+		task.Yield(r.ctx)
 		for origin, trails := range t.ofEntries(entries, gaps) {
 			for i, g := range gaps[origin] {
 				if _, gaps[origin][i], err = t.Fill(r.ctx, g, trails); err != nil {
@@ -107,8 +107,7 @@ func (t *Trails) readLog(wanted func(causal.Origin) bool, visit func(causal.Trai
 	if !t.r.store.Holes().InTrails() && t.owed.Load() == t.settled.Load() {
 		return nil
 	}
-	for cursor, head := t.r.log.Oldest(), t.r.log.Head(); cursor.Position() <= head; {
-		entries, err := cursor.Next()
+	for entries, err := range t.r.log.Pass(t.r.log.Oldest) {
 		if err != nil {
 			return err
 		}

@@ -360,6 +360,35 @@ func TestAForkIsFoundThoughItsOnlyTrailIsDamagedOnADiskThatTakesNoMore(t *testin
 	}
 }
 
+// Its last write is more than the log's limit, which leaves nothing in the log but its own edits.
+func TestAForkIsFoundInOwnEditsThatHaveAllLeftTheLogsWindow(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: 4 * tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+		holder, b, away := abc(c)
+		longerSecondLife(c)
+		holder.Put(key(400), randomValue(4*tinyLog), nil)
+		c.Rounds(2)
+		away.PowerCut()
+		holder.Backup() // which flushes
+		log := holder.Node().Replica().Log()
+		check(c, log.Oldest().Position() > log.Head(), "the window is not empty")
+		c.Must(holder.Stop())
+		holder.Disk.Flip(holder.Disk.Files(disk.TableSuffix)[2].Path, 3) // only those of the records and of the long value are larger
+		holder.Disk.SetReadOnly(true)
+		c.Heal()
+		c.Must(holder.TryStart())
+		c.Rounds(3 * sim.ConvergeRounds)
+		holder.PowerCut()
+		holder.Disk.SetReadOnly(false)
+		holder.Start()
+		away.Start()
+		c.Rounds(2 * sim.ConvergeRounds)
+		c.Converge()
+		b.Want("first life", "x")
+		b.Want(wagon, "second life")
+	})
+}
+
 // longerSecondLife leaves each of three members cut off. The first has been resumed, and only the second has its first life.
 func longerSecondLife(c *sim.Cluster) {
 	a, b, away := abc(c)

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -36,11 +37,7 @@ func (c *Cursor) Position() uint64 { return c.position }
 // no position. An entry that cannot be read comes as a Lost hole.
 func (c *Cursor) Next() ([]Entry, error) {
 	if c.kept != nil {
-		entries, err := c.kept.read(c.kept.position)
-		for i := range entries {
-			entries[i].Position = 0
-		}
-		if len(entries) > 0 || err != nil {
+		if entries, err := c.nextKept(); len(entries) > 0 || err != nil {
 			return entries, err
 		}
 		// A segment that leaves the window just now is missed. The caller sees
@@ -57,6 +54,14 @@ func (c *Cursor) Next() ([]Entry, error) {
 	}
 	c.position += uint64(len(entries))
 	return entries, nil
+}
+
+func (c *Cursor) nextKept() ([]Entry, error) {
+	entries, err := c.kept.read(c.kept.position)
+	for i := range entries {
+		entries[i].Position = 0
+	}
+	return entries, err
 }
 
 // Seek returns a cursor at or before the entries that hold the wanted dots,
@@ -127,4 +132,35 @@ func (l *Log) Of(origin causal.Origin) *Cursor {
 		c.kept, c.position = nil, l.window.firstWith(origin)
 	}
 	return c
+}
+
+// Pass yields, a few at a time, the entries from a cursor to the present end of the log. Those are the own edits that have left
+// the window, and then the window, which may be empty. If any are dropped ahead of it, it begins again, so some may come twice.
+func (l *Log) Pass(begin func() *Cursor) iter.Seq2[[]Entry, error] {
+	return func(yield func([]Entry, error) bool) {
+		head, err := l.Head(), ErrDropped
+		for errors.Is(err, ErrDropped) {
+			err = begin().pass(head, yield)
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (c *Cursor) pass(head uint64, yield func([]Entry, error) bool) error {
+	for c.kept != nil {
+		entries, err := c.nextKept()
+		if err != nil || !yield(entries, nil) {
+			return err
+		} else if len(entries) == 0 {
+			c.kept = nil // the position stays, so that a segment which has left the window meanwhile is missed by nobody
+		}
+	}
+	for c.position <= head {
+		if entries, err := c.Next(); err != nil || !yield(entries, nil) {
+			return err
+		}
+	}
+	return nil
 }

@@ -179,3 +179,30 @@ func TestAWriterThatWaitsForRoomGoesOnOnceTheDiskReadsAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAPassMissesNoOwnEditThoughTheWindowIsDroppedAheadOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, edits = 64 << 10, 40
+		l := open(t, options(disktest.New(), limit))
+		for n := range uint64(edits) {
+			add(t, l, own, n+1, n+1)
+			add(t, l, other, 10*n+1, 10*n+10)
+		}
+		synctest.Wait()
+		var read []uint64
+		for entries, err := range l.Pass(l.Oldest) {
+			if must(t, err); len(read) == 0 {
+				add(t, l, other, 10*edits+1, 20*edits)
+				synctest.Wait()
+			}
+			for _, e := range entries {
+				if e.First.Origin == own && !slices.Contains(read, e.First.Counter) {
+					read = append(read, e.First.Counter)
+				}
+			}
+		}
+		if !slices.Equal(read, span1(edits)) {
+			t.Errorf("it read %v", read)
+		}
+	})
+}
