@@ -462,3 +462,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Memory2: A small batch held every version of its keys](bug-memory2-batches-hold-their-keys-versions.md) | 2027-01-06 | Fixed |
 | [Memory3: Watches, the feed and conditional writes read outside the limits](bug-memory3-reads-outside-the-limits.md) | 2027-01-06 | Fixed |
 | [Trust11: A member that knew its disk was old went on with its watches, and listed revocations](bug-trust11-answers-while-waiting.md) | 2027-01-06 | Fixed |
+| [Trust12: A refilled disk answered without a write that an expired member held](bug-trust12-expired-holder.md) | 2027-01-06 | Fixed |

@@ -119,7 +119,7 @@ type Wait struct {
 // staleDisk says whom the member waits for, and whether that is all, since the operator may choose to do without them.
 func staleDisk(why string, w Wait) *Condition {
 	c := &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + why,
-		"the node answers 503 about keys until it has caught up with every other member that has not expired",
+		"the node answers 503 about keys until it has caught up with every other member",
 		"make sure that it can reach them, and that no disk is full; if it must answer without them, start it with --accept-stale-data"}
 	if len(w.Ahead) > 0 {
 		c.Consequence += "; it has yet to catch up with " + List(w.Ahead)

@@ -19,7 +19,7 @@ type Poll struct {
 	// Pending lists those that have reported more, or nothing yet, in order.
 	Pending []causal.MemberID
 	// Unheard and Ahead list, in order, all who may hold what the clock lacks: those with no fresh report, and those
-	// with none that it covers. A waiting member may be among them, but not one that all who vouch have expired.
+	// with none that it covers. A waiting or expired member may be among them, since its disk is no worse for that.
 	Unheard, Ahead []causal.MemberID
 }
 
@@ -108,7 +108,6 @@ func (t *Tracker) pollHeirs(of *member) {
 // Poll returns the state of the poll. No report counts unless the last Round said Waiting.
 func (t *Tracker) Poll(clock causal.Clock) Poll {
 	p, covers := Poll{Others: len(t.members)}, t.coverer(clock)
-	verdicts := map[causal.MemberID]int{} // how many of those who vouch have expired each member
 	for id, m := range t.members {
 		switch vouches := m.ballot.vouches.met(covers); {
 		case m.ballot.heard >= freshFrom && m.claims.waiting:
@@ -116,16 +115,10 @@ func (t *Tracker) Poll(clock causal.Clock) Poll {
 		case m.Expired:
 		case vouches:
 			p.Covered++
-			for _, v := range m.claims.verdicts {
-				verdicts[v.member]++
-			}
 		default:
 			p.Pending = append(p.Pending, id)
 		}
-	}
-	for id, m := range t.members {
 		switch {
-		case m.Expired && verdicts[id] == p.Covered: // an old disk's own verdict may be out of date
 		case m.ballot.heard < freshFrom:
 			p.Unheard = append(p.Unheard, id)
 		case !m.ballot.holds.met(covers):

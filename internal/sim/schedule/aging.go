@@ -52,6 +52,7 @@ func Reopening(seed uint64) *Schedule {
 	}
 	p.cutFor(at+6*time.Second, back-at, author, holder)
 	p.add(at+6500*time.Millisecond, func(s *play) { s.depots[author].wipe() }, "wipe %s", author)
+	p.add(at+14*time.Second, func(s *play) { s.depots[author].override() }, "tell %s to answer without %s", author, holder)
 	for next := at + 15*time.Second; next < p.Length; next += p.between(time.Second, 4*time.Second) {
 		w, keep := oneOf(p.Rand, author, p.anyone()), p.keep()
 		p.add(next, func(s *play) { s.depots[w].cutPower(keep, 0) }, "cut the power of %s, keeping %d%%", w, keep)

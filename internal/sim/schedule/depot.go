@@ -162,6 +162,14 @@ func (d *depot) start() error {
 	return nil
 }
 
+// override restarts the member once with --accept-stale-data.
+func (d *depot) override() {
+	d.cutPower(0, 0)
+	d.Options.AcceptStaleData = true
+	d.play.Must(d.start())
+	d.Options.AcceptStaleData = false
+}
+
 // began checks that a start has lost nothing that anyone saw (R5).
 func (d *depot) began() {
 	p := d.play

@@ -50,19 +50,35 @@ func TestARefilledDiskWaitsForTheOneMemberThatHoldsItsWrite(t *testing.T) {
 	})
 }
 
-func TestTheWaitForAMemberEndsWhenThatExpiresOrIsRemoved(t *testing.T) {
+// An expired member is refused, but its disk still has the write, and will send it.
+func TestARefilledDiskWaitsForAnExpiredMemberThatHoldsItsWrite(t *testing.T) {
 	t.Parallel()
-	for name, giveUp := range map[string]func(c *sim.Cluster, m, at *sim.Member){
-		"expires":    func(c *sim.Cluster, m, at *sim.Member) { expire(c, m, at) },
-		"is removed": func(c *sim.Cluster, m, at *sim.Member) { remove(c, at, m, true)() },
-	} {
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, holder, whole := abc(c)
+		loseAllButOneCopy(c, a, holder)
+		staysSilent(c, 10, a)
+		expire(c, holder, whole)
+		staysSilent(c, sim.ConvergeRounds, a)
+		check(c, saysOfItsWait(a, "yet to hear from b, and is level with all the rest"), "it says %v", a.Status().Conditions)
+		c.Heal()
+		c.Await("it to be ready", 2*sim.ConvergeRounds, a.Node().Ready)
+		a.Want(wagon, "cracked wheel")
+	})
+}
+
+func TestTheWaitForAMemberEndsWhenThatIsRemoved(t *testing.T) {
+	t.Parallel()
+	for name, expired := range map[string]bool{"away": false, "expired": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
 				a, holder, whole := abc(c)
 				loseAllButOneCopy(c, a, holder)
 				staysSilent(c, 10, a)
-				giveUp(c, holder, whole)
+				if expired {
+					expire(c, holder, whole)
+				}
+				remove(c, whole, holder, true)()
 				c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
 			})
 		})

@@ -211,6 +211,14 @@ func TestAContextThatSawTheOriginalRemovesItsCopy(t *testing.T) {
 	}
 }
 
+// goOnWithout waits until a has recovered its edits and holder has expired, and then tells a to answer without what that holds (R16).
+func goOnWithout(c *sim.Cluster, holder, a, other *sim.Member) {
+	c.T.Helper()
+	c.Await("the edit recovery, and the holder's expiry", 100, func() bool { return len(other.Values("kept")) > 0 && hasExpired(holder, a, other) })
+	override(c, a)
+	c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+}
+
 func TestAnOriginalThatAnExpiredMemberBringsBackTakesThePlaceOfItsCopy(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
@@ -221,7 +229,7 @@ func TestAnOriginalThatAnExpiredMemberBringsBackTakesThePlaceOfItsCopy(t *testin
 		holder.Delete(wagon, deleted)
 		c.Net.Mend(a, other)
 		a.Start()
-		c.Await("the edit recovery, and the holder's expiry", 100, func() bool { return len(other.Values("kept")) > 0 && a.Node().Ready() })
+		goOnWithout(c, holder, a, other)
 		other.Put("overwritten", "y", other.Get("overwritten").Context) // which saw only the copy
 
 		c.Heal()
@@ -264,7 +272,7 @@ func TestAContextThatSawTheCopyRemovesTheOriginalWhereTheCopyIsUnknown(t *testin
 		c.Partition(holder)
 		c.Net.Mend(a, other)
 		a.Start()
-		c.Await("the edit recovery, and the holder's expiry", 100, func() bool { return len(other.Values("kept")) > 0 && a.Node().Ready() })
+		goOnWithout(c, holder, a, other)
 		c.Converge(a, other)
 		c.Rounds(1)
 		holder.Delete(wagon, other.Get(wagon).Context)
@@ -306,7 +314,7 @@ func copyBehindTheBackOf(c *sim.Cluster, holder, a, other *sim.Member) (deleted,
 	c.Partition(holder)
 	c.Net.Mend(a, other)
 	a.Start()
-	c.Await("the edit recovery, and the holder's expiry", 100, func() bool { return len(other.Values("kept")) > 0 && a.Node().Ready() })
+	goOnWithout(c, holder, a, other)
 	c.Converge(a, other)
 	return deleted, overwritten
 }

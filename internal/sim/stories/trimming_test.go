@@ -68,9 +68,11 @@ func TestAStallCostsNoDiskForRecordsThatAreOnlyOverwritten(t *testing.T) {
 // expire keeps the member silent until the others have stopped waiting for it.
 func expire(c *sim.Cluster, silent *sim.Member, judges ...*sim.Member) {
 	c.T.Helper()
-	c.Await(silent.Name+" to expire", 2*int(c.Config.Retention/c.Config.Round), every(judges, func(m *sim.Member) bool {
-		return slices.Contains(m.Status().Expired, silent.Name)
-	}))
+	c.Await(silent.Name+" to expire", 2*int(c.Config.Retention/c.Config.Round), func() bool { return hasExpired(silent, judges...) })
+}
+
+func hasExpired(silent *sim.Member, judges ...*sim.Member) bool {
+	return every(judges, func(m *sim.Member) bool { return slices.Contains(m.Status().Expired, silent.Name) })()
 }
 
 func nobodyIsExpired(c *sim.Cluster) func() bool {

@@ -145,11 +145,9 @@ func TestARefilledDiskAnswersOnceNobodyIsAwayThoughOthersWrite(t *testing.T) {
 				emptied.Wipe()
 				emptied.Start()
 				l := load{c: c}
-				if config.Retention == 0 {
-					l.runFor(sim.ConvergeRounds)
-					staysSilent(c, 1, emptied)
-					away.Start()
-				}
+				l.runFor(sim.ConvergeRounds)
+				staysSilent(c, 1, emptied)
+				away.Start()
 				l.run("it to be ready", sim.ConvergeRounds, emptied.Node().Ready)
 			})
 		})
