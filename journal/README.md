@@ -463,3 +463,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Memory3: Watches, the feed and conditional writes read outside the limits](bug-memory3-reads-outside-the-limits.md) | 2027-01-06 | Fixed |
 | [Trust11: A member that knew its disk was old went on with its watches, and listed revocations](bug-trust11-answers-while-waiting.md) | 2027-01-06 | Fixed |
 | [Trust12: A refilled disk answered without a write that an expired member held](bug-trust12-expired-holder.md) | 2027-01-06 | Fixed |
+| [Trust13: The override went on excusing faults that came after its start](bug-trust13-override-outlasts-its-start.md) | 2027-01-06 | Fixed |
+| [Trust14: An empty disk said that it was level with all the rest](bug-trust14-level-with-an-empty-disk.md) | 2027-01-06 | Fixed |

@@ -33,6 +33,7 @@ type incarnation struct {
 var errListen = errors.New("listen for peers (--peer-listen says where)")
 
 // open starts an incarnation: on the disk, or in a shadow if that would take a write which the disk refuses.
+// Only the first of a process accepts stale data: the operator has not been asked about what comes later.
 func (n *Node) open(acceptStale bool) error {
 	err := openOnDisk(n, acceptStale)
 	if !n.folder.readOnly && n.folder.nodeState.Get().Used && n.folder.unwritable(err) { // it has only now turned so
@@ -197,7 +198,7 @@ func (n *Node) reopen(damaged *incarnation, why error) error {
 	if err := n.folder.quarantine(why); err != nil && !n.folder.refusesWrites(err) {
 		return err
 	}
-	return n.open(false) // nobody has yet been asked about this damage
+	return n.open(false)
 }
 
 // A renaming is when a branch was renamed here, and whose it was. It is a condition for renamingShown.
@@ -221,7 +222,7 @@ func (n *Node) rename(old *incarnation, forked replica.Forked) error {
 	if err != nil {
 		n.opts.Logger.Error("cannot rename the branch", "error", err)
 	}
-	return n.open(n.opts.AcceptStaleData)
+	return n.open(false)
 }
 
 func noteRenaming(n *Node, old *incarnation, forked replica.Forked) {

@@ -48,6 +48,8 @@ type Node struct {
 	repairs  ranges.Counters
 	written  atomic.Uint64
 	renamed  atomic.Pointer[renaming] // the last
+	// exporting says that it was removed before its start, and the operator has accepted that.
+	exporting bool
 
 	// incarnation is replaced if the replica is found damaged, or forked. A closed one stays until
 	// then, and answers only with errors.
@@ -87,6 +89,7 @@ func Start(opts Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Close())
 	}
+	n.exporting = opts.AcceptStaleData && n.removed()
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	n.keeper.Go(func() { n.keep(ctx) })
@@ -118,7 +121,7 @@ func (n *Node) keep(ctx context.Context) {
 			}
 		} else if errors.Is(failure, disk.ErrReadsFail) {
 			_ = current.close() // it has failed already, and nothing need be set aside
-			if err := n.open(n.opts.AcceptStaleData); err != nil {
+			if err := n.open(false); err != nil {
 				n.opts.Logger.Error("cannot start again after a read has failed, and will go on trying", "error", err)
 			}
 		} else if forked, ok := errors.AsType[replica.Forked](failure); ok {
@@ -126,7 +129,7 @@ func (n *Node) keep(ctx context.Context) {
 				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)
 			}
 		} else if current.closed.Load() { // on the way into a shadow
-			if err := n.open(current.editRecovery.acceptStale); err != nil {
+			if err := n.open(false); err != nil {
 				n.opts.Logger.Error("cannot start again, and will go on trying", "error", err)
 			}
 		} else if n.recoverOwnEdits(ctx, current); n.shadowing.needed(n, current) {

@@ -89,7 +89,7 @@ func (s *shadowing) needed(n *Node, current *incarnation) bool {
 // enterShadow ends an incarnation on the disk, and begins one in a shadow.
 func enterShadow(n *Node, old *incarnation) error {
 	r := old.replica
-	s := &shadow{n: n, full: r.Failure() == nil, roomWanted: 2 * r.Volume().Room(), holds: ownEdits(r), answered: old.ready(), acceptStale: old.editRecovery.acceptStale}
+	s := &shadow{n: n, full: r.Failure() == nil, roomWanted: 2 * r.Volume().Room(), holds: ownEdits(r), answered: old.ready()}
 	n.shadowing.heldFor = 0
 	_ = old.close() // its disk has failed, or is full
 	return s.begin()

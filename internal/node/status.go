@@ -134,7 +134,8 @@ func holdsBack(p replication.Peer) bool {
 }
 
 func waitOf(view replication.View, members *roster.Roster, why string) health.Wait {
-	w := health.Wait{Level: view.Poll.Covered+view.Poll.Waiting > 0 && len(view.Poll.Ahead) == 0 && !view.Refused}
+	noneAhead := len(view.Poll.Ahead) == 0 && !view.Refused
+	w := health.Wait{Level: noneAhead && (view.Poll.Covered > 0 || why == nodestate.Founding && view.Poll.Waiting > 0)}
 	for _, id := range view.Poll.Unheard {
 		w.Unheard = append(w.Unheard, members.Name(id))
 	}
@@ -142,7 +143,7 @@ func waitOf(view replication.View, members *roster.Roster, why string) health.Wa
 		w.Ahead = append(w.Ahead, members.Name(id))
 	}
 	if why != nodestate.Founding { // which needs no whole member
-		w.Alone, w.AllWaiting = len(view.Peers) == 0, w.Level && view.Poll.Covered+len(w.Unheard) == 0
+		w.Alone, w.AllWaiting = len(view.Peers) == 0, noneAhead && view.Poll.Waiting > 0 && view.Poll.Covered+len(w.Unheard) == 0
 	}
 	return w
 }

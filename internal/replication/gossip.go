@@ -48,7 +48,7 @@ type Options struct {
 	Idle func() float64
 	// RecoveringEdits reports whether own edits are waiting in a log that was set aside.
 	RecoveringEdits func() bool
-	// AcceptStale says that no sign of an old disk stops this incarnation from answering.
+	// AcceptStale says that no sign of an old disk stops this incarnation from answering, until it finds that it was resumed.
 	AcceptStale bool
 	// InMemory says that the replica is not what the disk holds. The member then waits, and vouches for nobody, whatever comes (R16).
 	// Partial says that it also lacks much that the disk has, so that no peer can show the disk to be old.

@@ -20,6 +20,7 @@ const listeningTimeouts = 6
 // trust is what this incarnation has learned of its disk.
 type trust struct {
 	blank    bool           // it started with no edits at all
+	resumed  bool           // from a snapshot of its memory, which no override has excused
 	caughtUp bool           // it has been stale in this incarnation, and no longer is
 	poll     stability.Poll // as of the last round, while it waits
 }
@@ -48,6 +49,7 @@ func (g *Gossip) saveNodeState() {
 
 // noteResumed is for proof that this very process has made more than it remembers.
 func (g *Gossip) noteResumed(witness string) {
+	g.trust.resumed = true
 	g.Replica.Branches().Renew()
 	g.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone",
 		"witness", witness, "action", "stop any clone")
@@ -56,7 +58,7 @@ func (g *Gossip) noteResumed(witness string) {
 // Distrust notes that a client has seen more of an incarnation than this disk holds. Unless
 // that loss has been made good, the node stops answering until it has.
 func (g *Gossip) Distrust(seen replica.Session) {
-	if g.AcceptStale || g.NodeState.Get().Forgiven(seen.Began) {
+	if g.AcceptStale && seen.Origin != g.Replica.Incarnation() || g.NodeState.Get().Forgiven(seen.Began) {
 		return
 	}
 	g.change(func() {
@@ -73,7 +75,7 @@ func (g *Gossip) Distrust(seen replica.Session) {
 
 // markStale stops the node answering until it has caught up, unless the operator has accepted stale data.
 func (g *Gossip) markStale(why string) {
-	if disk := g.NodeState.Get(); g.AcceptStale || g.Partial || disk.Stale != "" && len(disk.LogHeld) == 0 {
+	if disk := g.NodeState.Get(); g.AcceptStale && !g.trust.resumed || g.Partial || disk.Stale != "" && len(disk.LogHeld) == 0 {
 		return
 	}
 	g.NodeState.Change(func(disk *nodestate.State) { disk.Stale, disk.LogHeld = why, nil })

@@ -109,7 +109,7 @@ func disk(f Facts) *Condition {
 
 // A Wait is what a stale disk still lacks.
 type Wait struct {
-	// It has yet to hear from the Unheard, and to catch up with those Ahead. Level says that it has caught up with some, and none is ahead.
+	// It has yet to hear from the Unheard, and to catch up with those Ahead. Level says that it has caught up with one that vouches for it, and none is ahead.
 	Unheard, Ahead []string
 	Level          bool
 	// Alone says that its roster names no other member, and AllWaiting that it lacks only one which is not waiting too.

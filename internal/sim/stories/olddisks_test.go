@@ -614,3 +614,66 @@ func TestAFullDiskRemembersARemovalOrARevocationThatItCannotSave(t *testing.T) {
 		})
 	}
 }
+
+func TestTheOverrideExcusesNothingThatHappensAfterItsStart(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]func(c *sim.Cluster, a, b *sim.Member){
+		"a removal": func(c *sim.Cluster, a, b *sim.Member) {
+			c.Await("the removal", sim.ConvergeRounds, remove(c, b, a, false))
+			c.Await("it to serve no records", sim.ConvergeRounds, a.Node().Withdrawn)
+		},
+		"a snapshot of its memory": func(c *sim.Cluster, a, b *sim.Member) {
+			_, err := tryRead(c, a, resumed(c, a, b))
+			wantError(c, "a read in the session of its other life", err, node.ErrSyncing)
+			c.Partition(a)
+			staysSilent(c, 5, a)
+		},
+		"a refusal, and then reads that fail": func(c *sim.Cluster, a, b *sim.Member) {
+			c.Partition(a)
+			b.Delete(wagon, b.Get(wagon).Context)
+			expire(c, a, b, c.Members[2])
+			c.Rounds(10)
+			c.Heal()
+			for end := time.Now().Add(sim.ConvergeRounds * c.Config.Round); a.Node().Ready(); c.Sleep(time.Millisecond) {
+				check(c, time.Now().Before(end), "it was not refused")
+			}
+			c.Partition(a)
+			c.Rounds(2)
+			before := a.Node().Replica()
+			end := a.Disk.FailReads(sim.EveryRead)
+			_, _ = before.Origins().Whole(nil)
+			end()
+			c.Await("another incarnation", sim.ConvergeRounds, func() bool { return a.Node().Replica() != before })
+			staysSilent(c, sim.ConvergeRounds, a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				retire(c, a)
+				a.Backup() // which flushes
+				override(c, a)
+				b.Put(wagon, "x", nil)
+				settle(c)
+				story(c, a, b)
+			})
+		})
+	}
+}
+
+func TestAnEmptyDiskIsNotLevelWithTheRestForBeingAsEmptyAsAnother(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, whole := abc(c)
+		whole.Put(wagon, "x", nil)
+		settle(c)
+		c.Partition(whole)
+		a.Wipe()
+		b.Wipe()
+		a.Start()
+		b.Start()
+		staysSilent(c, sim.ConvergeRounds, a, b)
+		check(c, saysOfItsWait(a, "yet to hear from c") && !saysOfItsWait(a, "level with all the rest"), "it says %v", a.Status().Conditions)
+	})
+}
