@@ -261,7 +261,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Open |
 | [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
 | [D12: A restart forgot which counters to fold](bug-d12-quiet-counters.md) | 2027-01-05 | Withdrawn |
-| [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed |
 | [K3: After a bad bit in its log, a depot answered without writes that it could read](bug-k3-recovered-edits-hidden.md) | 2027-01-05 | Fixed |
 | [K4, A2: After a bad bit in the log, a retry wrote again](bug-k4-retry-after-damaged-log.md) | 2027-01-05 | Fixed |
 | [K5: An expired member with no room to resync never sent its writes](bug-k5-refused-member-keeps-edits.md) | 2027-01-05 | Fixed |
@@ -295,7 +295,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [O15 D6: Import stopped for good at a document that export wrote](bug-o15-export-that-import-refuses.md) | 2027-01-05 | Fixed |
 | [O16: Peers that had restarted did not expose a rolled-back disk](bug-o16-restarted-peers-forget-reports.md) | 2027-01-05 | Fixed |
 | [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed |
-| [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed |
 | [P4: An accepted loss undid removals that were in no damaged block](bug-p4-acceptance-undoes-removals.md) | 2027-01-05 | Open |
 | [P5: The feed listed puts with no value, and moved on](bug-p5-feed-drops-values.md) | 2027-01-05 | Fixed |
 | [P6: No edit was called unsent while the only peers had expired](bug-p6-unsent-from-the-watermark.md) | 2027-01-05 | Fixed |
@@ -313,8 +313,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [S4: a read error that passes sets the whole store aside](bug-s4-store-set-aside-for-a-read-error.md) | 2027-01-05 | Fixed |
 | [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
 | [S7: Writes that were lost with a missing log file were not named](bug-s7-missing-log-file.md) | 2027-01-05 | Fixed |
-| [S8 K10 P7: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed, but for Holes4 |
-| [P8: The same bad block at two members held back all their edits](bug-p8-two-disks-damaged-alike.md) | 2027-01-05 | Fixed, but for Holes4 |
+| [S8 K10 P7: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed |
+| [P8: The same bad block at two members held back all their edits](bug-p8-two-disks-damaged-alike.md) | 2027-01-05 | Fixed |
 | [S9 P9: A lost dictionary's values were never named, and stopped scans](bug-s9-lost-dictionary.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
@@ -385,7 +385,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
 | [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Fixed |
-| [Holes4: A hole that has spread takes in the only good copy too](bug-holes4-late-good-copy.md) | 2027-01-05 | Open |
+| [Holes4: A hole that has spread takes in the only good copy too](bug-holes4-late-good-copy.md) | 2027-01-06 | Fixed |
 | [Holes5: A tombstone that damage had uncovered was counted for ever](bug-holes5-uncovered-tombstone.md) | 2027-01-05 | Fixed |
 | [Holes6: A member none of whose tables can be read never starts](bug-holes6-no-table-can-be-read.md) | 2027-01-05 | Fixed |
 | [Holes7: A pieced copy undid the removals of a state delta that was staged before the damage](bug-holes7-delta-staged-before-the-damage.md) | 2027-01-05 | Fixed |

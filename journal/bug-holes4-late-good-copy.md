@@ -1,6 +1,6 @@
 # Holes4: A hole that has spread takes in the only good copy too
 
-2027-01-05. Open. It is fixed, unless edits are recovered or renamed while the hole lasts.
+2027-01-06. Fixed. Until format 2 is in use it is [Upgrade1](bug-upgrade1-before-the-finalization.md).
 
 **How it shows.** A hub loses a block of a depot's edits while that depot is away, and the others [take its hole](bug-s8-a-hole-holds-back-edits.md). The depot returns to a gap that no log has, so it takes the hole too, and refuses keys that it had in good order.
 If the hub can backdate its repair, all ends by itself. If its disk has been replaced, every member says `no_good_copy` until the operator accepts a loss. That was tried, and lost no record, but it needs an answer from every member.
@@ -14,5 +14,7 @@ If, origin by origin, each edit is known in full to one of them, it joins them a
 
 **What it costs.** It needs format 2. The late member still refuses the keys for some rounds. While there is no good copy, each member fetches one part of each damaged range from each neighbour every 16 rounds.
 
-**What is open.** A recovered or renamed edit can come under two dots, one in a hole and one after it, and the second then brings nothing. So the edits of such origins count only before a hole.
-If some arrive while the hole lasts, the loss must still be accepted, which keeps the good copy. `TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole` and `TestCopiesArePiecedTogetherThoughRenamedEditsHaveComeSinceTheHole` show it.
+**Recovered and renamed edits.** Such an edit can come under two dots, one in a hole and one after it, and the second then brings nothing. So at first the edits of those origins counted only before a hole, and if some arrived while it lasted the loss still had to be accepted.
+Now each edit is judged by the dot that it was made as, and by its first coming under any name. A rename renames the clocks of the holes, in the same step as the records. That costs nothing more.
+`TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole` and `TestCopiesArePiecedTogetherThoughRenamedEditsHaveComeSinceTheHole` show it.
+`TestCopiesAreNotPiecedTogetherWithAnEditThatWasLostAndCameAgain` and `TestCopiesAreNotPiecedTogetherWithAnEditWhoseCopyWasLost` show that a second coming does not count.

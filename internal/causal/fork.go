@@ -108,6 +108,14 @@ func (f Forks) Names(d Dot, copies Copies) []Dot {
 	return names
 }
 
+// Meant returns the names under which a removal may find its version. One with no mark was read from a table, and means just what was stored under its dot.
+func (f Forks) Meant(m Marked, copies Copies) []Dot {
+	if m.Mark == 0 {
+		return []Dot{m.Dot}
+	}
+	return f.Names(m.Dot, copies)
+}
+
 // Former returns the other dots that a copy of d may have been made as.
 func (f Forks) Former(d Dot) []Dot {
 	former := []Dot{{d.Origin.Twin(), d.Counter}}

@@ -171,7 +171,7 @@ func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
 // another name. That then stays pending under the name that it was given, or a state delta from here would pass its edit on without it.
 func (m *marks) find(key string, v causal.Marked) (meant causal.Dot, waits bool) {
 	var gone []causal.Dot
-	for _, name := range m.r.branches.forks.Names(v.Dot, m.r.history.Copies) {
+	for _, name := range m.r.branches.forks.Meant(v, m.r.history.Copies) {
 		if !m.r.history.Covers(name) {
 			waits = true
 		} else if held := m.held(key, name); held == 0 {

@@ -10,7 +10,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -73,32 +72,60 @@ func TestAGoodCopyIsPiecedTogetherWithTheEditsOfADamagedHubThatHasCompacted(t *t
 
 // The taker has all of a recovered edit, which came after its hole. That might have been a second coming of one that the hole has lost.
 func TestCopiesArePiecedTogetherThoughEditsHaveBeenRecoveredSinceTheHole(t *testing.T) {
-	bugtest.ExpectFailure(t, "Holes4", "the holder's copy is of no use", func(t *testing.T) {
-		holder, _, taker := spreadAHole(t)
-		first, lost := causal.Dot{Origin: DrawOrigin(4), Counter: 1}, causal.Dot{Origin: DrawOrigin(4), Counter: 2}
-		taker.deliver(causal.Batch{First: first, Of: lost, Edits: []causal.Edit{{Key: "y", Value: []byte("recovered")}}}.Append(nil))
-		if holder.transferWithHoles(taker); !taker.piece(taker.Damage().Ranges()[0], holder) {
-			t.Error("the holder's copy is of no use")
-		}
-	})
+	holder, _, taker := spreadAHole(t)
+	first, lost := causal.Dot{Origin: DrawOrigin(4), Counter: 1}, causal.Dot{Origin: DrawOrigin(4), Counter: 2}
+	taker.deliver(causal.Batch{First: first, Of: lost, Edits: []causal.Edit{{Key: "y", Value: []byte("recovered")}}}.Append(nil))
+	if holder.transferWithHoles(taker); !taker.piece(taker.Damage().Ranges()[0], holder) {
+		t.Error("the holder's copy is of no use")
+	}
 }
 
 // The taker has all of an edit that came after its hole, under the name of a branch. Its hole might have lost that under the old one.
 func TestCopiesArePiecedTogetherThoughRenamedEditsHaveComeSinceTheHole(t *testing.T) {
-	bugtest.ExpectFailure(t, "Holes4", "the holder's copy is of no use", func(t *testing.T) {
-		holder, hub, taker := renamedHolder(t, life(100, "old")), newDepot(t, 2, restful), newDepot(t, 3, restful)
-		taker.transfer(holder)
-		holder.surround("spoilt")
-		hub.transfer(holder)
-		hub.rot("spoilt")
-		taker.transferWithHoles(hub)
-		next := causal.Dot{Origin: taker.Branches().Forks()[0].As, Counter: 2}
-		taker.deliver(causal.Batch{First: next, Edits: []causal.Edit{{Key: "y", Value: []byte("renamed")}}}.Append(nil))
-		holder.transferWithHoles(taker)
-		if !taker.piece(taker.Damage().Ranges()[0], holder) {
-			t.Error("the holder's copy is of no use")
-		}
-	})
+	holder, hub, taker := renamedHolder(t, life(100, "old")), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	taker.transfer(holder)
+	holder.surround("spoilt")
+	hub.transfer(holder)
+	hub.rot("spoilt")
+	taker.transferWithHoles(hub)
+	next := causal.Dot{Origin: taker.Branches().Forks()[0].As, Counter: 2}
+	taker.deliver(causal.Batch{First: next, Edits: []causal.Edit{{Key: "y", Value: []byte("renamed")}}}.Append(nil))
+	holder.transferWithHoles(taker)
+	if !taker.piece(taker.Damage().Ranges()[0], holder) {
+		t.Error("the holder's copy is of no use")
+	}
+}
+
+// The copy comes after the hole, and brings nothing: its original is what the hole has lost.
+func TestCopiesAreNotPiecedTogetherWithAnEditThatWasLostAndCameAgain(t *testing.T) {
+	_, hub, taker := spreadAHole(t)
+	var lost causal.Dot
+	for o := range hub.Clock() {
+		lost = causal.Dot{Origin: o, Counter: 1}
+	}
+	again := causal.Batch{First: causal.Dot{Origin: DrawOrigin(4), Counter: 1}, Of: lost, Edits: []causal.Edit{{Key: wagon, Value: []byte("old")}}}
+	taker.deliver(again.Append(nil))
+	must(t, hub.Damage().survey())
+	if hub.replay(taker); taker.piece(taker.Damage().Ranges()[0], hub) {
+		t.Error("two copies that lack the same edit have passed for a good one")
+	}
+}
+
+// The original comes after the hole, and brings nothing: its copy is what the hole has lost.
+func TestCopiesAreNotPiecedTogetherWithAnEditWhoseCopyWasLost(t *testing.T) {
+	writer, hub, taker := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	taker.put("z", "so that it is not empty", nil)
+	writer.put(wagon, "old", nil)
+	b, err := causal.ParseBatch(writer.batches(1)[0])
+	must(t, err)
+	b.First, b.Of = causal.Dot{Origin: DrawOrigin(4), Counter: 1}, b.First
+	hub.deliver(b.Append(nil))
+	hub.rot("old")
+	taker.transferWithHoles(hub)
+	taker.replay(writer)
+	if !taker.Clock().Covers(b.Of) || taker.piece(taker.Damage().Ranges()[0]) {
+		t.Error("the original has not come, or a copy that lacks the edit has passed for a good one")
+	}
 }
 
 // The holder has a version, and the taker has lost it with a sender's hole. Only the writer, which is gone, knew that its overwrite removes it.
@@ -150,8 +177,12 @@ func (d *depot) passThroughFirstRelease() *depot {
 	for _, name := range []string{"MANIFEST", "MANIFEST.copy"} {
 		const format = 5
 		var m struct {
-			Sequence, Note, Past, Partitions, Lost json.RawMessage
-			Holes                                  []struct{ From, To, Note, Layer json.RawMessage }
+			Sequence, Note, Past, Lost json.RawMessage
+			Partitions                 []struct {
+				From   json.RawMessage
+				Pieces []struct{ Table, Stamp, Age, From, To, Merged, Spans json.RawMessage }
+			}
+			Holes []struct{ From, To, Note, Layer json.RawMessage }
 		}
 		must(d.t, disk.LoadUpTo(d.files, d.path(StoreDir, name), format, &m))
 		must(d.t, disk.SaveAs(d.files, d.path(StoreDir, name), format, m))
@@ -213,7 +244,7 @@ func (w *rottingWorld) WriteAgain(t *rapid.T) { w.Write(t) }
 func (w *rottingWorld) Replay(t *rapid.T) { w.any(t).replay(w.any(t)) }
 
 func (w *rottingWorld) Transfer(t *rapid.T) {
-	if d, sender := w.any(t), w.any(t); !d.Clock().CoversAll(sender.Clock()) {
+	if d, sender := w.any(t), w.any(t); !d.whole().CoversAll(sender.whole()) {
 		d.transferWithHoles(sender)
 	}
 }
@@ -223,6 +254,36 @@ func (w *rottingWorld) Flush(t *rapid.T) { d := w.any(t); must(t, d.store.Flush(
 func (w *rottingWorld) Compact(t *rapid.T) { w.any(t).compact() }
 
 func (w *rottingWorld) Survey(t *rapid.T) { must(t, w.any(t).Damage().survey()) }
+
+// Stabilise raises a watermark as far as every depot has come.
+func (w *rottingWorld) Stabilise(t *rapid.T) {
+	d := w.any(t)
+	stable := d.Clock()
+	for _, other := range w.depots {
+		if stable.Meet(other.whole()); other.Damage().Any() {
+			return
+		}
+	}
+	must(t, d.RaiseWatermark(d.ctx, stable))
+}
+
+// Restart may have every depot retire the origin that it ends, if all have its edits.
+func (w *rottingWorld) Restart(t *rapid.T) {
+	i := rapid.IntRange(0, len(w.depots)-1).Draw(t, "depot")
+	d := w.depots[i]
+	last := causal.Dot{Origin: d.Origin(), Counter: d.Clock()[d.Origin()]}
+	must(t, errors.Join(d.log.Sync(d.ctx, d.log.Head()), d.store.Flush(d.ctx)))
+	w.depots[i] = d.crash()
+	if last.Counter == 0 || slices.ContainsFunc(w.depots, func(d *depot) bool { return !d.Clock().Covers(last) || d.Damage().Any() }) {
+		return
+	}
+	retirement := causal.Retirement(DrawOrigin(98), 0, []causal.Dot{last}).Append(nil)
+	for _, d := range w.depots {
+		d.deliver(retirement)
+	}
+}
+
+func (w *rottingWorld) Sweep(t *rapid.T) { w.any(t).sweepRetiring() }
 
 func (w *rottingWorld) ReplayLog(t *rapid.T) { must(t, w.any(t).Damage().ReplayLog()) }
 
@@ -251,7 +312,7 @@ func (w *rottingWorld) Rot(t *rapid.T) {
 
 func (w *rottingWorld) Piece(t *rapid.T) {
 	d := w.any(t)
-	peers := slices.DeleteFunc(w.others(d), func(peer *depot) bool { return !d.Clock().CoversAll(peer.Clock()) })
+	peers := slices.DeleteFunc(w.others(d), func(peer *depot) bool { return !d.whole().CoversAll(peer.whole()) })
 	if ranges := d.Damage().Ranges(); len(ranges) > 0 && d.piece(ranges[0], peers...) {
 		*w.pieced++
 	}
@@ -286,7 +347,7 @@ func (d *depot) left(key string) (dots []causal.Dot) {
 func (w *rottingWorld) Check(t *rapid.T) {
 	for _, d := range w.depots {
 		for _, key := range rottingKeys {
-			if got, want := d.left(key), w.live(key, d.Clock()); !d.store.Holes().Hold(key) && !slices.Equal(got, want) {
+			if got, want := d.left(key), w.live(key, d.whole()); !d.store.Holes().Hold(key) && !slices.Equal(got, want) {
 				t.Fatalf("member %d has %v of %s, and should have %v", d.opts.Member, got, key, want)
 			}
 		}
@@ -314,7 +375,7 @@ func (w *rottingWorld) accept(t *rapid.T) {
 		d.acceptLossWith(w.others(d)...)
 	}
 	for _, key := range rottingKeys {
-		for _, dot := range w.live(key, d.Clock()) {
+		for _, dot := range w.live(key, d.whole()) {
 			if readable[dot] && !slices.Contains(d.left(key), dot) {
 				t.Fatalf("%v of %s has been given up", dot, key)
 			}

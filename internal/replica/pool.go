@@ -58,41 +58,47 @@ func (p *Repair) Piece(ctx context.Context) error {
 
 // Lacking reports whether a pooled repair needs more answers.
 func (p *Repair) Lacking() bool {
-	for origin, n := range p.pooled {
-		if p.reach(origin) < n {
+	copies := p.exact.Copies.With(p.r.store.Copies()...)
+	wanted, exact := causal.Cover{Clock: p.pooled, Copies: copies}, causal.Cover{Clock: p.exact.Clock, Copies: copies, Retired: p.exact.Retired}
+	for d := range p.turningPoints(copies) {
+		if wanted.Covers(d) && !exact.Covers(d) && !slices.ContainsFunc(p.witnesses, func(w witness) bool { return w.knows(d) }) {
 			return true
 		}
 	}
 	return len(p.clock) == 0
 }
 
-// reach returns the counter up to which each of an origin's edits is known in full to one of the answers.
-func (p *Repair) reach(o causal.Origin) uint64 {
-	for n := p.exact.Last(o); ; {
-		from := n
-		for _, w := range p.witnesses {
-			n = w.reach(o, n)
-		}
-		if n == from {
-			return n
+// turningPoints returns the first edit of each run that all the answers' clocks treat alike, by the dot that it was made as.
+func (p *Repair) turningPoints(copies causal.Copies) map[causal.Dot]bool {
+	clocks := []causal.Clock{p.pooled, p.exact.Clock}
+	for _, w := range p.witnesses {
+		clocks = append(clocks, w.has.Clock)
+		for _, h := range w.holes {
+			if clocks = append(clocks, h.Exact, h.Missed); h.Survey != nil {
+				clocks = append(clocks, h.Survey.Lost, h.Survey.Before)
+			}
 		}
 	}
+	points := map[causal.Dot]bool{}
+	for _, clock := range clocks {
+		for o, n := range clock {
+			points[copies.Original(causal.Dot{Origin: o, Counter: 1})], points[copies.Original(causal.Dot{Origin: o, Counter: n + 1})] = true, true
+		}
+	}
+	return points
 }
 
-// reach returns how far the member knows in full an origin's edits after the nth: it has their versions unless those were removed, and knows what they have removed.
-// A dot that may have another name, or come under another, counts only before a hole.
-func (w witness) reach(o causal.Origin, n uint64) uint64 {
-	doubled := slices.ContainsFunc(w.forks, func(f causal.Fork) bool { return f.Origin == o || f.As == o }) ||
-		slices.ContainsFunc(w.has.Copies, func(s causal.Stretch) bool { return s.Origin == o || s.Of.Origin == o })
-	last := w.has.Last(o)
-	for _, h := range w.holes {
-		if h.Survey == nil || doubled || h.Survey.Lost[o] > max(n, h.Exact[o]) {
-			last = min(last, h.Exact[o])
-		} else if before := max(h.Exact[o], h.Survey.Before[o]); h.Missed[o] > max(n, before) {
-			last = min(last, before)
-		}
-	}
-	return max(n, last)
+// knows reports whether the member knows an edit in full: it has its version unless that was removed, and knows what it has removed.
+// One that has come twice, as itself and as a copy, counts by its first coming, since the second brings nothing (R12).
+func (w witness) knows(d causal.Dot) bool {
+	return w.has.Covers(d) && !slices.ContainsFunc(w.holes, func(h store.Hole) bool {
+		return !w.had(h.Exact, d) && (h.Survey == nil || w.had(h.Survey.Lost, d) || w.had(h.Missed, d) && !w.had(h.Survey.Before, d))
+	})
+}
+
+// had reports whether an edit had come, by any carrier, when the member had some clock.
+func (w witness) had(then causal.Clock, d causal.Dot) bool {
+	return causal.Cover{Clock: then, Copies: w.has.Copies}.Covers(d)
 }
 
 // gainsBy reports whether a pooled repair has a use for a copy. One from a sender's hole counts as far as it is exact, but only in format 2:

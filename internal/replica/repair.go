@@ -295,7 +295,7 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 		if removal.Key != key {
 			continue
 		}
-		for _, removal.Dot = range p.r.branches.forks.Names(removal.Dot, p.r.history.Copies) {
+		for _, removal.Dot = range p.r.branches.forks.Meant(causal.Marked{Dot: removal.Dot, Mark: removal.Mark}, p.r.history.Copies) {
 			if !record.Mistaken(causal.Marked{Dot: removal.Dot, Mark: removal.Mark}) {
 				record = record.After(removal.Change())
 			}

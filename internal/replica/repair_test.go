@@ -23,10 +23,21 @@ func restful(o *Options) { o.Round, o.Memory = time.Hour, 16<<20 }
 // rot flushes the store, spoils some text in the oldest table that has it, and has the scrubber find that.
 func (d *depot) rot(text string) {
 	d.t.Helper()
+	d.rotFirst(text, strings.Compare)
+}
+
+// rotNewest is rot for the last table that has the text.
+func (d *depot) rotNewest(text string) {
+	d.t.Helper()
+	d.rotFirst(text, func(a, b string) int { return strings.Compare(b, a) })
+}
+
+func (d *depot) rotFirst(text string, order func(a, b string) int) {
+	d.t.Helper()
 	must(d.t, d.store.Flush(d.ctx))
 	names, err := d.files.List(d.path(StoreDir))
 	must(d.t, err)
-	slices.Sort(names)
+	slices.SortFunc(names, order)
 	for _, name := range names {
 		data, err := disk.ReadFile(d.files, d.path(StoreDir, name))
 		if at := bytes.Index(data, []byte(text)); err == nil && at >= 0 && strings.HasSuffix(name, disk.TableSuffix) {

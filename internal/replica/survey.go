@@ -88,9 +88,18 @@ func (d *Damage) surveyHoles(holes store.Holes) (err error) {
 	if err := r.lock.Barrier(r.ctx); err != nil { // every later edit keeps its own removals
 		return err
 	}
+	fresh := len(holes)
+	holes = append(holes, r.store.Holes().Listing(holes)...)
 	surveys, s := make([]store.Survey, len(holes)), surveyor{r: r}
 	for i, h := range holes {
-		if surveys[i], err = s.survey(store.Inquire(r.store, h)); err != nil {
+		q, err := store.Inquire(r.store, h, func() (causal.Clock, error) { return r.origins.Whole(causal.Clock{}) })
+		if err == nil && i < fresh {
+			surveys[i], err = s.survey(q)
+		} else if err == nil {
+			surveys[i] = *store.Holes{h}.Records()[0].Survey
+			surveys[i].ID, err = s.list(q)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -125,36 +134,36 @@ type surveyor struct {
 	id       uint64 // of the survey in hand
 	whole    []string
 	removals []causal.Pending
-	unkept   bool // some removal of that survey's
 	saved    bool // anything, of any
 }
 
 func (s *surveyor) survey(q *store.Inquiry) (survey store.Survey, err error) {
 	r := s.r
-	s.id, s.unkept = uint64(DrawOrigin(r.opts.Member)), false
-	err = q.Whole(func(key string) error {
-		s.whole, survey.ID = append(s.whole, key), s.id
+	if survey.ID, err = s.list(q); err != nil {
+		return survey, err
+	}
+	q.Unnamed = q.Unnamed || !r.damage.allKeepRemovals() // release 1.0 would take both branches' versions
+	err = q.Removals(r.branches.Forks(), func(p causal.Pending) error {
+		s.removals = append(s.removals, p)
 		return s.save(trimBatch)
 	})
-	if err == nil {
-		err = q.Removals(func(p causal.Pending) error {
-			s.removals = append(s.removals, p)
-			return s.save(trimBatch)
-		})
-	}
 	if err = errors.Join(err, s.save(1)); err != nil {
 		return survey, err
 	}
-	if q.Lost == nil || s.unkept {
-		q.Lost = r.Clock()
-	}
-	if survey.Lost, err = r.origins.Whole(q.Lost); err == nil && q.Before != nil {
-		survey.Before, err = r.origins.Whole(q.Before)
-	}
-	if q.Outdated() {
-		survey.Before = nil
+	if survey.Lost, survey.Before = q.Lost, q.Before; q.Lost == nil || q.Unkept {
+		survey.Lost, err = r.origins.Whole(r.Clock())
 	}
 	return survey, err
+}
+
+// list notes the records that have been written whole above the damage, and returns the list's ID, or zero if there are none.
+func (s *surveyor) list(q *store.Inquiry) (id uint64, err error) {
+	s.id = uint64(DrawOrigin(s.r.opts.Member))
+	err = q.Whole(func(key string) error {
+		s.whole, id = append(s.whole, key), s.id
+		return s.save(trimBatch)
+	})
+	return id, errors.Join(err, s.save(1))
 }
 
 // save stores what has been found, if that is at least so much.
@@ -169,9 +178,7 @@ func (s *surveyor) save(least int) error {
 		}
 		holes := r.store.Holes()
 		for _, removal := range s.removals {
-			if r.branches.forks.Doubles(removal.Dot) { // it has no mark (R15)
-				s.unkept = true
-			} else if holes.Hold(removal.Key) && r.history.Covers(removal.Dot) {
+			if holes.Hold(removal.Key) && r.history.Covers(removal.Dot) {
 				b.Pend(removal)
 			}
 		}
@@ -183,19 +190,18 @@ func (s *surveyor) save(least int) error {
 type witness struct {
 	has   causal.Cover
 	holes []store.Hole // all among the keys in question
-	forks causal.Forks
 	whole func(s *store.Survey, key string) bool
 }
 
 // ownWitness needs the write lock, for as long as it is used.
 func (d *Damage) ownWitness(holes []store.Hole) witness {
-	return witness{d.r.history.Cover, holes, d.r.branches.Forks(), store.NotesIn(d.r.store).IsWhole}
+	return witness{d.r.history.Cover, holes, store.NotesIn(d.r.store).IsWhole}
 }
 
 // peerWitness goes by a copy that has come with its holes. Its sender has every origin that has left the clock here (R17).
 func (d *Damage) peerWitness(c RangeCopy) witness {
 	has := causal.Cover{Clock: c.Clock, Copies: c.Exact.Copies, Retired: sweptOrigins{&d.r.origins}}
-	return witness{has, c.Holes, d.r.branches.Forks(), func(s *store.Survey, key string) bool {
+	return witness{has, c.Holes, func(s *store.Survey, key string) bool {
 		_, listed := slices.BinarySearch(s.Whole, key)
 		return listed
 	}}
@@ -203,24 +209,19 @@ func (d *Damage) peerWitness(c RangeCopy) witness {
 
 // vouches reports whether the member would hold a version, had it not been removed.
 func (w witness) vouches(key string, dot causal.Dot) bool {
-	covers := func(c causal.Clock) bool { return causal.Cover{Clock: c, Copies: w.has.Copies}.Covers(dot) }
-	renamed := slices.ContainsFunc(w.forks, func(f causal.Fork) bool { return f.As == dot.Origin }) // perhaps since a survey
-	var rewritten, older bool
 	for _, h := range w.holes {
 		switch s := h.Survey; {
-		case !h.Holds(key) || covers(h.Exact):
+		case !h.Holds(key) || w.had(h.Exact, dot):
 		case s == nil:
 			return false
-		case !renamed && !covers(s.Lost):
+		case !w.had(s.Lost, dot):
 		case w.whole(s, key):
-			rewritten = true
-		case !renamed && !w.forks.Doubles(dot) && covers(s.Before):
-			older = true
+		case w.had(s.Before, dot):
 		default:
 			return false
 		}
 	}
-	return w.has.Covers(dot) && !(rewritten && older) // or one hole may have taken the version, and the other its rewriting
+	return w.has.Covers(dot)
 }
 
 // sift drops the versions that are not among those held, and that some witness to those vouches for.

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -287,9 +288,33 @@ func TestAnAcceptedLossUndoesNoRemovalThatOnlyAnAbsenceShows(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+			story(writer, knowing, stale)
+			stale.transferWithHoles(knowing)
+			if knowing.acceptLossWith(stale); len(knowing.get(wagon).Siblings) != 1 {
+				t.Error("the replaced value is back")
+			}
+		})
+	}
+}
+
+// Nothing says which edits the store had before the damaged table.
+func TestAnAcceptedLossUndoesNoRemovalUnderATableThatCannotBeDated(t *testing.T) {
+	for name, forget := range map[string]func(*depot) *depot{
+		"release 1.0 has run": (*depot).passThroughFirstRelease,
+		"the retired origins have been rebuilt": func(d *depot) *depot {
+			d.store.Retired().Rebuild(causal.Clock{}, nil, causal.Clock{})
+			must(d.t, d.store.Flush(d.ctx))
+			d.store.Retired().Completed()
+			return d
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
 			bugtest.ExpectFailure(t, "P4", "the replaced value is back", func(t *testing.T) {
 				knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
-				story(writer, knowing, stale)
+				removeUnderDamage(writer, knowing, stale, knowing.compact)
+				knowing = forget(knowing)
+				knowing.rot("spoilt")
 				stale.transferWithHoles(knowing)
 				if knowing.acceptLossWith(stale); len(knowing.get(wagon).Siblings) != 1 {
 					t.Error("the replaced value is back")
@@ -301,23 +326,222 @@ func TestAnAcceptedLossUndoesNoRemovalThatOnlyAnAbsenceShows(t *testing.T) {
 
 // A table names a removed version only by its dot, which here might stand for the edit of another branch (R15).
 func TestAnAcceptedLossUndoesNoRemovalOfADotThatWasUsedTwice(t *testing.T) {
-	bugtest.ExpectFailure(t, "P4", "the replaced value is back", func(t *testing.T) {
-		knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
-		writer.overwrite("old")
+	knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	writer.overwrite("old")
+	writer.surround("spoilt")
+	knowing.transfer(writer)
+	stale.transfer(writer)
+	writer.overwrite("new")
+	knowing.transfer(writer)
+	knowing.rot("spoilt")
+	stale.transferWithHoles(knowing)
+	must(t, knowing.lock.Lock(knowing.ctx))
+	knowing.branches.forks = causal.Forks{{Origin: writer.Origin(), As: DrawOrigin(3)}}
+	knowing.lock.Unlock()
+	if knowing.acceptLossWith(stale); len(knowing.get(wagon).Siblings) != 1 {
+		t.Error("the replaced value is back")
+	}
+}
+
+// retire has an origin leave a depot's clock.
+func (d *depot) retire(o causal.Origin) {
+	d.t.Helper()
+	d.deliver(causal.Retirement(DrawOrigin(98), 0, []causal.Dot{{Origin: o, Counter: d.Clock()[o]}}).Append(nil))
+	d.sweepRetiring()
+}
+
+func (d *depot) sweepRetiring() {
+	d.t.Helper()
+	must(d.t, d.lock.Lock(d.ctx))
+	defer d.lock.Unlock()
+	must(d.t, d.origins.move(*d.origins.retiring.Load()))
+}
+
+// Nobody is behind. One member's damage has uncovered the value, and the other has compacted it away under a block that it has lost.
+func TestAnAcceptedLossUndoesNoStableRemovalThatOnlyOneMemberHasLost(t *testing.T) {
+	for _, writers := range []string{"running", "retired"} {
+		t.Run("its writer is "+writers, func(t *testing.T) {
+			knowing, stale, writer, later := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful), newDepot(t, 4, restful)
+			writer.overwrite("old")
+			knowing.transfer(writer)
+			stale.transfer(writer)
+			writer.overwrite("new")
+			knowing.transfer(writer)
+			stale.transfer(writer)
+			knowing.compact()
+			later.surround("spoilt")
+			for _, d := range []*depot{knowing, stale} {
+				d.transfer(later)
+				d.stabilise()
+			}
+			if writers == "retired" {
+				knowing.retire(writer.Origin())
+				stale.replay(knowing)
+			}
+			must(t, knowing.store.Flush(knowing.ctx))
+			knowing = knowing.crash()
+			knowing.rot("spoilt")
+			stale.rot("new")
+			if knowing.acceptLossWith(stale); len(knowing.get(wagon).Siblings) != 1 {
+				t.Error("the replaced value is back")
+			}
+			knowing.want(wagon, "new")
+		})
+	}
+}
+
+// No clock that was flushed ever named the writer, which came and was retired between two flushes.
+func TestAnAcceptedLossKeepsAGoodCopyOfAVersionWhoseOriginNoFlushHasSeen(t *testing.T) {
+	d, other, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	d.put("z", "so that there is an earlier flush", nil)
+	must(t, d.store.Flush(d.ctx))
+	writer.put(wagon, "kept", nil)
+	d.replay(writer)
+	d.retire(writer.Origin())
+	other.transfer(writer)
+	other.transfer(d)
+	d.rot("kept")
+	other.surround("spoilt")
+	other.rot("spoilt")
+	d.replay(other)
+	must(t, d.Damage().survey())
+	if d.Damage().ownWitness(d.store.Holes().Records()).vouches(wagon, causal.Dot{Origin: writer.Origin(), Counter: 1}) {
+		t.Error("it takes a version that it has lost for one that was removed")
+	}
+}
+
+// The record was written whole between two tables that are both damaged. Or it is that table which is lost next, with the only sign of the value.
+func TestARecordThatWasWrittenWholeCountsForAsLongAsItCanBeRead(t *testing.T) {
+	for _, next := range []string{"later", "kept"} {
+		d, writer := newDepot(t, 1, restful), newDepot(t, 2, restful)
+		old := writer.put(wagon, "old", nil)
 		writer.surround("spoilt")
-		knowing.transfer(writer)
-		stale.transfer(writer)
-		writer.overwrite("new")
-		knowing.transfer(writer)
-		knowing.rot("spoilt")
-		stale.transferWithHoles(knowing)
-		must(t, knowing.lock.Lock(knowing.ctx))
-		knowing.branches.forks = causal.Forks{{Origin: writer.Origin(), As: DrawOrigin(3)}}
-		knowing.lock.Unlock()
-		if knowing.acceptLossWith(stale); len(knowing.get(wagon).Siblings) != 1 {
-			t.Error("the replaced value is back")
+		kept := writer.put(wagon, "first", nil)
+		d.transfer(writer)
+		d.put(wagon, "kept", old)
+		record, err := d.store.Get(wagon)
+		must(t, errors.Join(err, d.Damage().commit(func(b *store.Batch) { b.Put(wagon, record) }), d.store.Flush(d.ctx)))
+		d.surround("later")
+		for _, text := range []string{"spoilt", next} {
+			d.rot(text)
+			must(t, d.Damage().survey())
 		}
-	})
+		w := d.Damage().ownWitness(d.store.Holes().Records())
+		if next == "later" && !w.vouches(wagon, old[0].Dot) {
+			t.Error("it does not know that the old value was removed")
+		} else if next == "kept" && w.vouches(wagon, kept[0].Dot) {
+			t.Error("it takes a version that it has lost for one that was removed")
+		}
+	}
+}
+
+// rename gives the branch that begins with doubled another origin, and returns the next incarnation and the new name of that dot.
+func (d *depot) rename() (*depot, causal.Dot) {
+	d.t.Helper()
+	head := d.Branches().Heads(causal.Clock{doubled.Origin: 1})[0]
+	must(d.t, d.log.Sync(d.ctx, d.log.Head()))
+	d.stop()
+	f := causal.NewFork(causal.Head{}, head, head)
+	must(d.t, Rename(d.opts, Forked{Fork: f}))
+	return d.on(d.files), f.Dot(doubled)
+}
+
+// Both lives wrote the wagon under one dot. The first life's value was in the lost block and has been removed, and the second's is only at another member.
+func TestARemovalThatASurveyKeepsTakesOnlyItsOwnBranchsVersion(t *testing.T) {
+	for _, damaged := range []string{"before the rename", "after it"} {
+		t.Run(damaged, func(t *testing.T) {
+			d, other, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+			writer.deliver(life(100, "first life"))
+			writer.surround("spoilt")
+			d.transfer(writer)
+			writer.overwrite("new")
+			if d.transfer(writer); damaged == "before the rename" {
+				d.rot("spoilt")
+				must(t, d.Damage().survey())
+			}
+			d.put("z", "so that the rename has a sequence number of its own", nil)
+			d, renamed := d.rename()
+			if damaged == "after it" {
+				d.rot("spoilt")
+			}
+			other.deliver(life(200, "second life"))
+			other.transfer(renamedHolder(t, life(100, "first life")))
+			if !slices.Contains(other.left(wagon), renamed) {
+				t.Fatal("the story needs a stale copy")
+			}
+			other.transferWithHoles(d)
+			d.transferWithHoles(other)
+			d.acceptLossWith(other)
+			d.want(wagon, "new", "second life")
+		})
+	}
+}
+
+// The member has the branch that stays, and has removed its version. The other life's has the same dot, and is in the lost block.
+func TestARemovalThatASurveyKeepsSparesTheRenamedVersion(t *testing.T) {
+	d, writer, holder := newDepot(t, 1, restful), newDepot(t, 3, restful), renamedHolder(t, life(100, "first life"))
+	writer.deliver(life(200, "second life"))
+	writer.surround("spoilt")
+	d.transfer(writer)
+	writer.overwrite("new")
+	d.transfer(writer)
+	d.rot("spoilt")
+	must(t, d.Damage().survey())
+	d.transfer(holder)
+	d.acceptLossWith()
+	d.want(wagon, "first life", "new")
+}
+
+// The hole's clocks are from before the rename, when the dot stood for the other life's edit.
+func TestAHoleFromBeforeARenameVouchesForNeitherBranchWrongly(t *testing.T) {
+	d := newDepot(t, 1, restful)
+	d.put("z", "so that there is an earlier flush", nil)
+	must(t, d.store.Flush(d.ctx))
+	writer := newDepot(t, 2, restful)
+	writer.deliver(life(100, "first life"))
+	d.transfer(writer)
+	d.rot("first life")
+	d, renamed := d.rename()
+	if w := d.Damage().ownWitness(d.store.Holes().Records()); w.vouches(wagon, renamed) || w.knows(renamed) {
+		t.Error("it takes a version that it has lost for one that was removed")
+	}
+}
+
+// The first life's value is in a sound table under its old name, and in the damaged one under its new.
+func TestAnAcceptedLossUndoesNoRemovalUnderARenamesTableAndKeepsWhatThatRenamed(t *testing.T) {
+	d, writer := newDepot(t, 1, restful), newDepot(t, 2, restful)
+	old := writer.put(wagon, "old", nil)
+	d.transfer(writer)
+	writer.put(wagon, "new", old)
+	writer.deliver(life(100, "first life"))
+	d.transfer(writer)
+	d.compact()
+	d.put("z", "so that the rename has a sequence number of its own", nil)
+	must(t, d.store.Flush(d.ctx))
+	d.put("z", "likewise", nil)
+	d, renamed := d.rename()
+	d.rotNewest("first life")
+	must(t, d.Damage().survey())
+	if w := d.Damage().ownWitness(d.store.Holes().Records()); w.vouches(wagon, renamed) {
+		t.Error("it takes a version that it has lost for one that was removed")
+	} else if !w.vouches(wagon, old[0].Dot) {
+		t.Error("it does not know that the old value was removed")
+	}
+}
+
+// A copy has brought the edit again under its new name, so the rename only drops the older version.
+func TestAHoleMayHaveLostAVersionThatCameAgainUnderItsNewName(t *testing.T) {
+	d := newDepot(t, 1, restful)
+	d.deliver(life(100, "first life"))
+	must(t, d.store.Flush(d.ctx))
+	head := d.Branches().Heads(causal.Clock{doubled.Origin: 1})[0]
+	d.deliver(causal.Batch{First: causal.Dot{Origin: DrawOrigin(4), Counter: 1}, Of: causal.NewFork(causal.Head{}, head, head).Dot(doubled),
+		Time: 100, Edits: []causal.Edit{{Key: wagon, Value: []byte("recovered")}}}.Append(nil))
+	d.rot("recovered")
+	d, renamed := d.rename()
+	if d.Damage().ownWitness(d.store.Holes().Records()).vouches(wagon, renamed) {
+		t.Error("it takes a version that it has lost for one that was removed")
+	}
 }
 
 // The damaged table is the one in which a repair had put an old version back, so its age proves nothing.

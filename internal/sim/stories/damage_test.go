@@ -250,6 +250,9 @@ func TestAStateDeltaNamesItsHolesAndTheAskerRemovesNothingThere(t *testing.T) {
 		stock(c)
 		c.Partition(asker)
 		erase(sender, 0, 10)
+		for range stocked / 200 { // so that a compaction leaves no table that has only what the asker has too
+			fill(sender, stocked-100, 100)
+		}
 		c.Rounds(90) // so that it needs a full resync
 		settle(c, sender, good)
 		c.Rounds(10)

@@ -254,6 +254,11 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}
 	out.operator, out.seqNum, out.merged = c.tree.opts.operatorUnder(c.tree.Metadata()), newestSeqNum(p.tables[first:]), true
 	out.plain = !slices.ContainsFunc(p.tables[first:], func(table virtualTable) bool { return !table.file.plain })
+	for _, table := range p.tables[first:] {
+		if first > 0 { // or nothing is left under it
+			out.mended = union(out.mended, table.file.mended...)
+		}
+	}
 	if first == 0 {
 		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
 	} else {

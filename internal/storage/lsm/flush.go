@@ -53,7 +53,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	}
 	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
-	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: t.flushRest(view.memtable), plain: !view.memtable.mending}
+	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: t.flushRest(view.memtable), plain: true, mended: view.memtable.mended}
 	out.operator, out.seqNum = t.opts.operatorUnder(view.memtable.metadata), t.opts.seqNum(view.memtable.metadata)
 	err = t.writeMemtable(view, v, known, out)
 	if v.release(); err == nil && t.opts.BeforeFlushed != nil {

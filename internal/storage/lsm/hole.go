@@ -22,7 +22,7 @@ type Hole struct {
 	Annotation []byte `json:",omitempty"`
 	// Layer, unless it is zero, is above the sequence number of all that may have been lost.
 	Layer uint64 `json:",omitempty"`
-	// Floor, unless it is zero, is no higher than the sequence number of any of that, all of which is plain.
+	// Floor, unless it is zero, is no higher than the sequence number of any of that, none of which had been put back.
 	Floor uint64 `json:",omitempty"`
 	// Awaits, if it is not nil, is the block or the summary that the disk would not read, and all that the hole lacks. See Reread.
 	Awaits *Place `json:",omitempty"`
@@ -63,6 +63,17 @@ type mendedHole struct {
 func (d *damage) clone() *damage {
 	c := &damage{slices.Clone(d.open), slices.Clone(d.mended), map[uint64][]int64{}, d.found, d.final}
 	maps.Copy(c.lost, d.lost)
+	return c
+}
+
+func (d *damage) revised(revise func(Hole) Hole) *damage {
+	if revise == nil {
+		return d
+	}
+	c := d.clone()
+	for i, h := range c.open {
+		c.open[i] = revise(h)
+	}
 	return c
 }
 
@@ -169,7 +180,7 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 		for _, p := range t.current.partitions {
 			for _, table := range p.tables {
 				if s := table.within(hole.span()); table.file == f && table.overlaps(hole.span()) {
-					t.damage.add(Hole{From: s.from, To: s.to, Layer: f.seqNum + 1, Floor: f.floor(), Awaits: awaits})
+					t.damage.add(f.holes(s, awaits)...)
 				}
 			}
 		}
@@ -225,7 +236,7 @@ func (t *Tree) Mend(from, to []byte, entries []sstable.Entry, known []Hole) (mem
 			}
 		}
 	}
-	t.damage, t.active.mending = d, true
+	t.damage, t.active.mended = d, union(t.active.mended, span{bytes.Clone(from), bytes.Clone(to)})
 	t.active.addAll(entries)
 	return t.active.bytes, nil
 }

@@ -15,6 +15,7 @@ type change struct {
 	partitions func(current []partition) []partition // is given a copy
 	metadata   []byte                                // nil keeps the current one
 	holes      []Hole                                // that come with it
+	revise     func(Hole) Hole                       // if not nil, gives the others new notes
 	durable    func()                                // if not nil, is called before readers see it
 	flushed    bool                                  // the oldest frozen memtable is in the new version
 }
@@ -25,7 +26,8 @@ func (t *Tree) install(c change) error {
 	t.installing.Lock()
 	defer t.installing.Unlock()
 	old := t.current
-	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), t.opts.historyAfter(old.flushHistory, c.metadata))
+	partitions := c.partitions(slices.Clone(old.partitions))
+	next := t.newVersion(partitions, historyAfter(t, old.flushHistory, c.metadata, partitions))
 	t.mu.RLock()
 	known, flushed := t.damage, t.flushed
 	if t.mu.RUnlock(); c.flushed {
@@ -33,7 +35,7 @@ func (t *Tree) install(c change) error {
 	}
 	err := context.Cause(t.ctx)
 	if next.sequence = old.sequence + 1; err == nil {
-		err = next.manifest(known, flushed, c.holes).save(t.opts.FS, t.opts.Dir)
+		err = next.manifest(known.revised(c.revise), flushed, c.holes).save(t.opts.FS, t.opts.Dir)
 	}
 	if err != nil {
 		next.release()
@@ -47,6 +49,7 @@ func (t *Tree) install(c change) error {
 	if t.current = next; c.flushed {
 		t.frozen, t.flushed = slices.Delete(t.frozen, 0, 1), t.flushed+1
 	}
+	t.damage = t.damage.revised(c.revise)
 	unused := t.settleDamage(c.holes)
 	for id := range old.files {
 		if _, kept := t.damage.lost[id]; next.files[id] == nil && !kept && !slices.Contains(unused, id) {
@@ -91,7 +94,16 @@ func over(tables []virtualTable) func([]partition) []partition {
 // durable step. The tables are linked, and so must be on the tree's file system.
 // The memtables must be empty, and stay so meanwhile.
 func (t *Tree) Ingest(paths []string, metadata []byte, holes ...Hole) error {
-	out := output{tree: t, seqNum: t.opts.seqNum(metadata), plain: t.opts.Plain != nil && t.opts.Plain(t.Metadata(), metadata)}
+	return ingest(t, paths, change{metadata: metadata, holes: holes})
+}
+
+// Rewrite is Ingest for tables that give older entries a new form. The holes are revised in the same step.
+func Rewrite(t *Tree, paths []string, metadata []byte, revise func(Hole) Hole) error {
+	return ingest(t, paths, change{metadata: metadata, revise: revise})
+}
+
+func ingest(t *Tree, paths []string, c change) error {
+	out := output{tree: t, seqNum: t.opts.seqNum(c.metadata), plain: true}
 	for _, path := range paths {
 		id := out.newID()
 		err := vfs.LinkOrCopy(t.opts.FS, path, t.opts.path(tableName(id)))
@@ -103,7 +115,8 @@ func (t *Tree) Ingest(paths []string, metadata []byte, holes ...Hole) error {
 			return err
 		}
 	}
-	return t.install(change{partitions: over(out.tables), metadata: metadata, holes: holes, durable: t.opts.BeforeIngested})
+	c.partitions, c.durable = over(out.tables), t.opts.BeforeIngested
+	return t.install(c)
 }
 
 // Checkpoint makes dir a tree that holds what has been flushed. Its tables are

@@ -28,6 +28,7 @@ type manifest struct {
 	Metadata []byte `json:"Note"`
 	// Past and the virtual tables' ages only save reading: without them every entry seems new.
 	Past       []byte `json:",omitempty"`
+	Timeline   []byte `json:",omitempty"`
 	Partitions []savedPartition
 	Holes      []Hole             `json:",omitempty"`
 	Lost       map[uint64][]int64 `json:",omitempty"`
@@ -45,9 +46,28 @@ type savedTable struct {
 	Age      uint64 `json:",omitempty"` // the metadata's sequence number, less the table's
 	From, To []byte
 	Merged   bool `json:",omitempty"`
-	// Spans and Plain are as in a file.
-	Spans uint64 `json:",omitempty"`
-	Plain bool   `json:",omitempty"`
+	// Spans, Plain and Mended are as in a file.
+	Spans  uint64      `json:",omitempty"`
+	Plain  bool        `json:",omitempty"`
+	Mended [][2][]byte `json:",omitempty"`
+}
+
+func (table virtualTable) saved(seqNum uint64) savedTable {
+	f := table.file
+	s := savedTable{f.id, f.Stamp(), less(seqNum, f.seqNum), table.from, table.to, f.merged, f.spans, f.plain, nil}
+	for _, keys := range f.mended {
+		s.Mended = append(s.Mended, [2][]byte{keys.from, keys.to})
+	}
+	return s
+}
+
+// describe gives a file what a manifest with some sequence number says of it.
+func (s savedTable) describe(f *file, seqNum uint64) *file {
+	f.seqNum, f.merged, f.spans, f.plain, f.mended = less(seqNum, s.Age), s.Merged, s.Spans, s.Plain, nil
+	for _, keys := range s.Mended {
+		f.mended = append(f.mended, span{keys[0], keys[1]})
+	}
+	return f
 }
 
 func tableName(id uint64) string { return fmt.Sprintf("%06d%s", id, disk.TableSuffix) }
@@ -56,14 +76,14 @@ func (o *Options) path(name string) string { return o.FS.PathJoin(o.Dir, name) }
 
 // manifest describes v as it is once a flush is durable, with some more holes.
 func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest {
-	m := manifest{Sequence: v.sequence, Metadata: v.metadata, Past: v.past, Holes: append(known.asOf(flushed), holes...), Lost: known.lost}
+	m := manifest{Sequence: v.sequence, Metadata: v.metadata, Past: v.past, Timeline: v.timeline, Holes: append(known.asOf(flushed), holes...), Lost: known.lost}
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
 		for _, table := range p.tables {
 			if table.file.unopened && !known.awaited(Place{table.file.id, summaryOffset}) { // or it could undo a Mend
 				continue
 			}
-			saved.Tables = append(saved.Tables, savedTable{table.file.id, table.file.Stamp(), less(v.seqNum, table.file.seqNum), table.from, table.to, table.file.merged, table.file.spans, table.file.plain})
+			saved.Tables = append(saved.Tables, table.saved(v.seqNum))
 		}
 		m.Partitions = append(m.Partitions, saved)
 	}
@@ -121,7 +141,7 @@ func (t *Tree) load() (_ *version, err error) {
 	t.oneManifest = !both
 	t.damage.add(m.Holes...)
 	maps.Copy(t.damage.lost, m.Lost)
-	files, history := map[uint64]*file{}, flushHistory{m.Metadata, m.Past, t.opts.seqNum(m.Metadata)}
+	files, history := map[uint64]*file{}, flushHistory{m.Metadata, m.Past, m.Timeline, t.opts.seqNum(m.Metadata)}
 	partitions := make([]partition, len(m.Partitions))
 	for i, saved := range m.Partitions {
 		p := &partitions[i]
@@ -136,7 +156,7 @@ func (t *Tree) load() (_ *version, err error) {
 			}
 			if errors.Is(err, disk.ErrDamaged) {
 				t.opts.tell(err)
-				if f, err = t.damage.loseTable(s, less(history.seqNum, s.Age), m.Holes, err), nil; f == nil {
+				if f, err = t.damage.loseTable(s, history.seqNum, m.Holes, err), nil; f == nil {
 					continue
 				}
 			} else if err != nil {
@@ -147,7 +167,7 @@ func (t *Tree) load() (_ *version, err error) {
 			} else {
 				files[s.Table] = f
 			}
-			f.seqNum, f.merged, f.spans, f.plain = less(history.seqNum, s.Age), s.Merged, s.Spans, s.Plain
+			s.describe(f, history.seqNum)
 			tables = append(tables, newVirtualTable(f, f.span().within(span{s.From, s.To})))
 		}
 		*p = p.with(tables...)
@@ -160,14 +180,14 @@ func (t *Tree) load() (_ *version, err error) {
 // loseTable makes a hole of a table that cannot be opened, unless it is among the earlier ones.
 // If the disk may yet read the table, it returns a file that keeps its place.
 func (d *damage) loseTable(s savedTable, seqNum uint64, earlier []Hole, cause error) (f *file) {
-	at, hole := Place{s.Table, summaryOffset}, Hole{From: s.From, To: s.To, Layer: seqNum + 1}
-	hole.Floor = (&file{seqNum: seqNum, merged: s.Merged, spans: s.Spans, plain: s.Plain}).floor()
+	at := Place{s.Table, summaryOffset}
+	var awaits *Place
 	d.lost[s.Table] = slices.DeleteFunc(d.lost[s.Table], func(offset int64) bool { return offset == summaryOffset })
 	if disk.Unreadable(cause) {
-		hole.Awaits, f = &at, &file{Table: sstable.Unopened(s.From, s.To, s.Stamp), id: s.Table, unopened: true}
+		awaits, f = &at, &file{Table: sstable.Unopened(s.From, s.To, s.Stamp), id: s.Table, unopened: true}
 	}
 	if !slices.ContainsFunc(earlier, func(h Hole) bool { return h.awaits(at) }) {
-		d.add(hole)
+		d.add(s.describe(new(file), seqNum).holes(span{s.From, s.To}, awaits)...)
 	}
 	return f
 }

@@ -40,8 +40,9 @@ type memtable struct {
 	orders []order // of the keys between each two fences
 	bytes  int64
 
-	began   time.Time
-	mending bool // it has taken entries while there was a hole
+	began  time.Time
+	mended []span  // as in a file
+	damage *damage // as of the last entries
 
 	// These are set when it is frozen.
 	metadata []byte

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
@@ -28,6 +29,7 @@ type output struct {
 	merged   bool                          // it is a compaction's
 	spans    uint64                        // as in a file
 	plain    bool                          // likewise
+	mended   []span                        // likewise
 	bytesMax int64                         // of a table, if not zero
 	rest     func(taken int) time.Duration // after a slice of work
 
@@ -102,6 +104,7 @@ func (o *output) open(id uint64) error {
 		return o.tree.opts.FS.Remove(o.tree.opts.path(tableName(id)))
 	}
 	f.seqNum, f.merged, f.spans, f.plain = o.seqNum, o.merged, o.spans, o.plain
+	f.mended = slices.DeleteFunc(slices.Clone(o.mended), func(s span) bool { return !s.overlaps(f.span()) })
 	o.tables = append(o.tables, newVirtualTable(f, f.span()))
 	return nil
 }

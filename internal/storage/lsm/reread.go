@@ -47,7 +47,7 @@ func (at Place) reread(t *Tree) (opened *file, sound bool) {
 				if err != nil {
 					return nil, false
 				}
-				f.seqNum, f.merged, f.spans, f.plain = was.seqNum, was.merged, was.spans, was.plain
+				f.seqNum, f.merged, f.spans, f.plain, f.mended = was.seqNum, was.merged, was.spans, was.plain, was.mended
 				return f, true
 			}
 		}

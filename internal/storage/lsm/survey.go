@@ -1,6 +1,9 @@
 package lsm
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // The tables around a damaged one still say much of what has been removed in its hole, and of what that cannot have lost.
 // The owner surveys them before a compaction folds that away.
@@ -11,6 +14,57 @@ func (f *file) floor() uint64 {
 		return 0
 	}
 	return f.under() + 1
+}
+
+// holes returns those that the loss of some of f's keys leaves. Where older entries had been put back they have no Floor.
+func (f *file) holes(lost span, awaits *Place) (holes []Hole) {
+	add := func(to []byte, floor uint64) {
+		if bytes.Compare(lost.from, to) < 0 {
+			holes, lost.from = append(holes, Hole{From: lost.from, To: to, Layer: f.seqNum + 1, Floor: floor, Awaits: awaits}), to
+		}
+	}
+	for _, s := range f.mended {
+		if f.floor() > 0 && s.overlaps(lost) {
+			s = s.within(lost)
+			add(s.from, f.floor())
+			add(s.to, 0)
+		}
+	}
+	add(lost.to, f.floor())
+	return holes
+}
+
+// possibleHoles returns the hole that each table would leave, if nothing in it had been mended.
+func possibleHoles(partitions []partition) (holes []Hole) {
+	for _, p := range partitions {
+		for _, table := range p.tables {
+			holes = append(holes, Hole{From: table.from, To: table.to, Layer: table.file.seqNum + 1, Floor: table.file.floor()})
+		}
+	}
+	return holes
+}
+
+// noteUnlayered is told of the damage under which m takes entries. Only a hole that is in no layer has any put back.
+func (m *memtable) noteUnlayered(d *damage) {
+	var unlayered []span
+	for _, h := range d.open {
+		if h.Layer == 0 {
+			unlayered = append(unlayered, h.span())
+		}
+	}
+	m.damage, m.mended = d, union(m.mended, unlayered...)
+}
+
+// union returns the keys of some spans, all of which have an end, as spans that do not touch, in order.
+func union(spans []span, more ...span) (joined []span) {
+	for _, s := range slices.SortedFunc(slices.Values(slices.Concat(spans, more)), func(a, b span) int { return bytes.Compare(a.from, b.from) }) {
+		if last := len(joined) - 1; last < 0 || bytes.Compare(joined[last].to, s.from) < 0 {
+			joined = append(joined, s)
+		} else if bytes.Compare(joined[last].to, s.to) < 0 {
+			joined[last].to = s.to
+		}
+	}
+	return joined
 }
 
 // Unfolded makes a new walk give every key's entries as they are, by Long. With over, it leaves out

@@ -61,8 +61,8 @@ type Options struct {
 	Remember func(past, earlier, metadata []byte) []byte
 	// Expired says that a compaction may drop a key. All that lie between two such keys are such too.
 	Expired func(key []byte) bool
-	// Plain reports whether an ingest that replaces earlier with metadata brings only what is newer than its SeqNum.
-	Plain func(earlier, metadata []byte) bool
+	// Chronicle returns the Timeline that goes with new metadata. It is given the holes that there are, and those that the loss of each table would leave.
+	Chronicle func(earlier History, metadata []byte, tables []Hole) []byte
 	// Unsurveyed chooses the holes whose tables no compaction may fold, until they are annotated.
 	Unsurveyed func(Hole) bool
 	// Check, if not nil, may refuse the tree by its metadata, before any file is changed.
@@ -234,7 +234,9 @@ func (t *Tree) Apply(entries []sstable.Entry) (memtableBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.active.addAll(entries)
-	t.active.mending = t.active.mending || len(t.damage.open) > 0
+	if t.active.damage != t.damage {
+		t.active.noteUnlayered(t.damage)
+	}
 	return t.active.bytes
 }
 

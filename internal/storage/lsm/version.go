@@ -38,8 +38,10 @@ type file struct {
 	seqNum uint64 // its blocks' ages count back from this
 	merged bool   // by a compaction
 	spans  uint64 // if it is merged, and this is not zero: every flush in it is less than so far below its sequence number
-	// plain says that it has nothing that was put back, as in a hole. Without it, the older tables show all that they did before it.
+	// plain says that it has nothing that was put back, as in a hole, but among the keys that were mended.
+	// Without it, the older tables show all that they did before it.
 	plain    bool
+	mended   []span
 	versions atomic.Int32
 	// unopened says that the disk would not read its summary. It is empty, and in no version's files. It only keeps
 	// the table's place among the others, which says whose changes are the later, for as long as a hole awaits it.

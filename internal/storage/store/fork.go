@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
 )
 
 // Heads returns where the store stands in some origins, all at one moment. It leaves out those that it has none of.
@@ -30,6 +31,31 @@ func (s *Store) Forks() causal.Forks {
 	return s.progress.Branches.Forks
 }
 
+// renamedHole returns a hole whose clocks mean the same edits after a rename. With twice, some of those
+// have come under the new name too. The rename keeps only that version, which the hole may have lost.
+func renamedHole(stored lsm.Hole, f causal.Fork, twice bool) lsm.Hole {
+	unharmed := func(c causal.Clock) {
+		if f.Rename(c); twice {
+			delete(c, f.As)
+		}
+	}
+	if unsurveyed(stored) { // a survey would take it that the rename could read the block
+		stored.Layer, stored.Floor = 0, 0
+	}
+	for _, h := range (Holes{stored}).Records() {
+		unharmed(h.Exact)
+		if f.Rename(h.Missed); len(stored.Note) > 0 {
+			stored.Note = h.note()
+		}
+		if h.Survey != nil {
+			f.Rename(h.Survey.Lost)
+			unharmed(h.Survey.Before)
+			stored.Annotation = h.annotation()
+		}
+	}
+	return stored
+}
+
 // Rename links in a table that renames a branch in the records, and renames it in the progress,
 // in one durable step (R15). The table may also have new versions, up to the dot made. No batch may be committed meanwhile.
 func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made causal.Dot) error {
@@ -46,11 +72,23 @@ func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made ca
 	} else if err := s.Trails.stage(trailsTable, trails); err != nil {
 		return err
 	}
-	if err := s.mirrored.stage(scratch, retired.entries()); err != nil {
+	if removals, err := s.Pending().renamed(f); err != nil {
+		return err
+	} else if err := s.mirrored.stage(scratch, inOrder(append(removals, retired.entries()...))); err != nil {
 		return err
 	}
 	end, _ := s.Trails.Reaching(last)
-	return s.ingest(ctx, slices.Concat([]string{table}, Sides(scratch), []string{trailsTable}), nil, retired, func(p *Progress) {
+	ended, err := s.retired.Last(f.As)
+	if err != nil {
+		return err
+	}
+	twice := ended+s.Progress().Clock[f.As] > 0 || s.Copies().Carry(f.As)
+	link := func(metadata []byte) error {
+		s.renaming = causal.Forks{f}
+		defer func() { s.renaming = nil }()
+		return lsm.Rewrite(s.tree, slices.Concat([]string{table}, Sides(scratch), []string{trailsTable}), metadata, func(h lsm.Hole) lsm.Hole { return renamedHole(h, f, twice) })
+	}
+	return s.ingest(ctx, link, retired, func(p *Progress) {
 		if last.Counter > 0 {
 			p.unsweep(causal.Head{Dot: last, Digest: end.Digest})
 		}

@@ -156,6 +156,13 @@ func (holes Holes) Unsurveyed() Holes {
 	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return !unsurveyed(h) })
 }
 
+// Listing returns the holes whose lists of whole records may name one that has since been lost in others.
+func (holes Holes) Listing(others Holes) Holes {
+	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool {
+		return len(h.Note) > 0 || len(Holes{h}.lists()) == 0 || !overlap(others, h.From, h.To)
+	})
+}
+
 // Awaiting returns those that will end if the disk reads their blocks after all.
 func (holes Holes) Awaiting() Holes {
 	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return h.Awaits == nil })

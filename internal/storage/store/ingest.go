@@ -97,7 +97,8 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 	for _, h := range holes {
 		added = append(added, h.inTree())
 	}
-	return s.ingest(ctx, tables, added, retired, func(raised *Progress) {
+	link := func(metadata []byte) error { return s.tree.Ingest(tables, metadata, added...) }
+	return s.ingest(ctx, link, retired, func(raised *Progress) {
 		raised.Stamp += p.Stamp
 		raised.Losses = raised.Losses.with(p.Losses)
 		raised.Branches.Join(raised.Clock, p.Branches, p.Clock)
@@ -106,8 +107,8 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 	})
 }
 
-// ingest links in tables and holes, and changes the progress, in one durable step.
-func (s *Store) ingest(ctx context.Context, tables []string, added []lsm.Hole, retired *retiredChange, change func(*Progress)) error {
+// ingest changes the progress in the one durable step that link makes.
+func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, retired *retiredChange, change func(*Progress)) error {
 	s.ingesting.Lock()
 	defer s.ingesting.Unlock()
 	// A flush that began meanwhile would be installed later, with the clock as it was before.
@@ -119,7 +120,7 @@ func (s *Store) ingest(ctx context.Context, tables []string, added []lsm.Hole, r
 		raised := s.Progress()
 		change(&raised)
 		raised.retired = retired.sum
-		if err := s.tree.Ingest(tables, raised.append(nil), added...); err != nil {
+		if err := link(raised.append(nil)); err != nil {
 			return err
 		}
 		s.mu.Lock()

@@ -26,13 +26,6 @@ func seqNum(metadata []byte) uint64 {
 	return p.Clock.Total() + p.swept
 }
 
-// plain reports whether an ingest adds only versions that the earlier clock did not cover, with all the origins that are ever retired. A rename does not, nor
-// does a state delta that brings origins which are already retired.
-func plain(earlier, metadata []byte) bool {
-	was, now := progressOf(earlier), progressOf(metadata)
-	return was.retired == now.retired && was.Renamed == now.Renamed && len(was.Branches.Forks) == len(now.Branches.Forks)
-}
-
 // A step counts each origin's edits between two clocks.
 type step map[causal.Origin]uint64
 

@@ -66,6 +66,8 @@ type Retired struct {
 	pages atomic.Pointer[[retiredPages]atomic.Pointer[page]] // nil while the table is empty
 	sum   causal.Sum
 	filed causal.Sum // of the file, as far as KeepFile knows
+	// steps has the latest changes, by the sums that they lead to. It needs mu.
+	steps map[causal.Sum]retiredStep
 	// partial is nil unless the table has been rebuilt.
 	partial atomic.Pointer[causal.Clock]
 	// Unlike the rest of the store, the table may be asked about while that closes.
@@ -265,6 +267,7 @@ type retiredChange struct {
 // change works out what some entries do to the table. One change at a time may be under way.
 func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
 	c, added := &retiredChange{pages: map[uint64]page{}, sum: t.sum}, map[uint64]causal.Clock{}
+	was := causal.Clock{}
 	for o, n := range entries {
 		last, err := t.Last(o)
 		if err != nil {
@@ -274,7 +277,7 @@ func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
 			if added[number] == nil {
 				added[number] = causal.Clock{}
 			}
-			added[number][o] = n
+			added[number][o], was[o] = n, last
 			c.sum.Raise(causal.Dot{Origin: o, Counter: n}, last)
 		}
 	}
@@ -282,6 +285,7 @@ func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
 		p, _ := t.page(number) // it has just been read
 		c.pages[number] = p.with(entries)
 	}
+	t.noteStep(c, was)
 	return c, nil
 }
 
@@ -297,6 +301,7 @@ func (t *Retired) recall(f causal.Fork) (_ *retiredChange, last causal.Dot, _ er
 	delete(others, f.Origin)
 	c.pages[pageOf(f.Origin)] = page{}.with(others)
 	c.sum.Remove(last)
+	t.noteStep(c, causal.Clock{last.Origin: last.Counter})
 	return c, last, nil
 }
 

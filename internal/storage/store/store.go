@@ -69,6 +69,7 @@ type Store struct {
 	opts          Options
 	memtableBytes int64
 	lastFlush     chan lsm.Flush // holds one, unless a flush is being begun or tables ingested
+	renaming      causal.Forks   // has one during a Rename's ingest, and needs ingesting
 	ingesting     signal.Mutex   // held while the memtables must stay empty
 	retired       Retired
 	mirrored      mirrored
@@ -104,11 +105,12 @@ func (s *Store) open() (err error) {
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }) {
 		return wrongFormat(1)
 	}
+	s.retired.steps = map[causal.Sum]retiredStep{}
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, NoCompaction: o.NoCompaction,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
-		SeqNum: seqNum, Remember: remember, Plain: plain, Unsurveyed: func(h lsm.Hole) bool { return o.Surveyed && unsurveyed(h) },
+		SeqNum: seqNum, Remember: remember, Chronicle: s.chronicle, Unsurveyed: func(h lsm.Hole) bool { return o.Surveyed && unsurveyed(h) },
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)
 			s.position.Store(s.progress.Position)

@@ -37,48 +37,102 @@ func unsurveyed(h lsm.Hole) bool {
 	return from != nil && len(h.Note)+len(h.Annotation) == 0
 }
 
-// An Inquiry is what the tables say of one of the Unsurveyed holes.
+// An Inquiry is what the tables say of a hole that this disk's damage has made.
 type Inquiry struct {
-	// Lost and Before are as in a Survey, but leave out the retired origins. Each is nil if it is not known.
+	// Lost and Before are as in a Survey. Each is nil if it is not known.
 	Lost, Before causal.Clock
+	// Unnamed says that Removals must pass over the dots that were used twice, since nothing says which edits they meant (R15). Unkept says that it has.
+	Unnamed, Unkept bool
 
-	store *Store
-	hole  lsm.Hole
-	swept uint64
-	below bool // the tables under the damage can be believed too
+	store   *Store
+	hole    lsm.Hole
+	renames causal.Forks // since the damaged table was written
+	below   bool         // the tables under the damage can be believed too
 }
 
-// Inquire begins to survey a hole.
-func Inquire(s *Store, h lsm.Hole) *Inquiry {
+// Inquire begins to survey a hole. table reads the retired origins.
+func Inquire(s *Store, h lsm.Hole, table func() (causal.Clock, error)) (*Inquiry, error) {
 	w := s.tree.Walk()
 	defer w.Close()
-	metadata, past := s.tree.Past()
-	flushed := progressOf(metadata)
-	q := &Inquiry{store: s, hole: h, swept: flushed.swept, below: h.Floor > 0}
-	for _, other := range w.Holes() { // a repair, or the result of a loss, may have put back what they remove
-		q.below = q.below && (other.Floor > 0 || other.Layer <= 1 || !overlap([]lsm.Hole{other}, h.From, h.To))
+	history := lsm.HistoryOf(s.tree)
+	flushed := progressOf(history.Metadata)
+	retired, err := table()
+	if err != nil {
+		return nil, err
 	}
-	then := flushed.Clock
-	for steps := parsePast(past, then); h.Layer > 0; steps = steps[1:] {
-		if seqNum := then.Total() + q.swept; seqNum+1 >= h.Layer && !w.FoldedAcross(h.From, h.To, seqNum) {
-			q.Lost = then.Clone()
-		} else if seqNum < h.Floor {
-			q.Before = then
-			break
-		}
-		if len(steps) == 0 {
-			break
-		}
-		steps[0].undo(then)
+	var sum causal.Sum
+	for o, n := range retired {
+		sum.Raise(causal.Dot{Origin: o, Counter: n}, 0)
 	}
-	return q
+	t := timelineOf(history)
+	q := &Inquiry{store: s, hole: h, Unnamed: flushed.Renamed > 0}
+	if was, known := s.retired.between(flushed.retired, sum); known && h.Layer > 0 {
+		latest := moment{seqNum(history.Metadata), causal.Clock{}, was}
+		latest.absorb(moment{clock: flushed.Clock, retired: retired})
+		t.moments = append([]moment{latest}, t.moments...)
+		q.date(w, t)
+	}
+	q.below = q.believesOlder(w.Holes(), flushed.Losses)
+	return q, nil
 }
 
-// Outdated reports whether some origin has left the clock that Before may not have had all of (R17).
-func (q *Inquiry) Outdated() bool {
-	q.store.mu.Lock()
-	defer q.store.mu.Unlock()
-	return q.store.progress.swept != q.swept
+// date finds the clocks between which the damaged table was written. The timeline's first moment must have every entry.
+func (q *Inquiry) date(w *lsm.Walk, t timeline) {
+	h, lost := q.hole, -1
+	for i, m := range t.moments {
+		if m.seqNum+1 >= h.Layer && !w.FoldedAcross(h.From, h.To, m.seqNum) {
+			lost = i
+		}
+	}
+	for i := range t.moments {
+		m := &t.moments[i]
+		if i > 0 {
+			m.absorb(t.moments[i-1])
+		}
+		if i == lost {
+			q.Lost = t.whole(*m)
+			q.place(t, *m)
+		} else if m.seqNum < h.Floor {
+			q.Before = t.whole(*m)
+			for _, f := range t.renamedAfter(m.seqNum) { // under their new names, its versions came later
+				delete(q.Before, f.As)
+			}
+			break
+		}
+	}
+	for _, f := range q.renames { // which could read the block, and has written those versions again
+		if q.Before == nil {
+			q.Before = causal.Clock{}
+		}
+		if last := q.Lost[f.As]; last > 0 {
+			q.Before[f.As] = last
+		}
+	}
+}
+
+// place finds the renames that have come since the damaged table, and since the moment that covers it.
+func (q *Inquiry) place(t timeline, lost moment) {
+	since := t.renamedAfter(q.hole.Layer - 1)
+	twice := func(f causal.Fork) bool {
+		return lost.clock[f.As]+lost.retired[f.As] > 0 || q.store.Copies().Carry(f.As)
+	}
+	if t.places(q.hole.Layer-1) && !slices.ContainsFunc(since, twice) {
+		q.Unnamed, q.renames = false, since
+	}
+}
+
+// believesOlder reports whether no damaged table can have put back what the older ones remove. Only the result of a loss does that.
+func (q *Inquiry) believesOlder(holes Holes, losses Losses) bool {
+	h, plain, newest := q.hole, q.hole.Floor > 0, q.Lost != nil
+	for _, other := range holes {
+		if other.Layer > 1 && overlap([]lsm.Hole{other}, h.From, h.To) {
+			plain, newest = plain && other.Floor > 0, newest && other.Layer <= h.Layer
+		}
+	}
+	return plain || h.Layer > 0 && !slices.ContainsFunc(losses, func(l Loss) bool {
+		keys := Hole{Range: l.Keys}.inTree()
+		return overlap([]lsm.Hole{h}, keys.From, keys.To) && (!newest || causal.Cover{Clock: q.Lost, Copies: q.store.Copies()}.Covers(l.Declared))
+	})
 }
 
 // Whole visits the keys of the records that have been written whole above the damage.
@@ -92,11 +146,29 @@ func (q *Inquiry) Whole(visit func(key string) error) error {
 }
 
 // Removals visits all that the tables still show to have been removed or cut. A version that one adds and another removes is among them.
-func (q *Inquiry) Removals(visit func(causal.Pending) error) error {
-	over := &q.hole
-	if q.below {
-		over = nil
+// A table names a version only by its dot, so one that was used twice counts only where no rename lies between that table and the damage (R15).
+func (q *Inquiry) Removals(forks causal.Forks, visit func(causal.Pending) error) error {
+	err := q.removals(&q.hole, func(p causal.Pending) error {
+		if q.Unnamed && forks.Doubles(p.Dot) {
+			q.Unkept = true
+			return nil
+		} else if q.renames.Doubles(p.Dot) { // the clocks speak for both branches
+			return nil
+		}
+		return visit(p)
+	})
+	if err != nil || !q.below {
+		return err
 	}
+	return q.removals(nil, func(p causal.Pending) error {
+		if forks.Doubles(p.Dot) {
+			return nil
+		}
+		return visit(p)
+	})
+}
+
+func (q *Inquiry) removals(over *lsm.Hole, visit func(causal.Pending) error) error {
 	return q.each(over, func(key string, w *lsm.Walk) (err error) {
 		changes := w.Long()
 		defer changes.Close()
