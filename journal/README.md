@@ -414,15 +414,16 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |
 | [Transfers5: A needed bridge was closed, and not made again for many rounds](bug-transfers5-needed-bridge-closed.md) | 2027-01-05 | Fixed |
 | [Transfers6: A backlog does not leave on a very slow line with many neighbours](bug-transfers6-very-slow-line.md) | 2027-01-05 | Fixed |
-| [Transfers7: No link is made on a line that is too slow for a prompt handshake](bug-transfers7-too-slow-for-a-handshake.md) | 2027-01-05 | Open |
+| [Transfers7: No link is made on a line that is too slow for a prompt handshake](bug-transfers7-too-slow-for-a-handshake.md) | 2027-01-06 | Open |
 | [Transfers8: A depot with a very slow disk never finished a state delta](bug-transfers8-very-slow-disk.md) | 2027-01-05 | Fixed |
 | [Transfers9: Damage was never repaired over a slow line, or from a slow disk](bug-transfers9-slow-repairs.md) | 2027-01-05 | Fixed |
 | [Transfers10: An old disk with many own edits got no link](bug-transfers10-long-meetings.md) | 2027-01-05 | Fixed |
 | [Transfers11: A stranger could hold every turn for a handshake](bug-transfers11-strangers-hold-the-turns.md) | 2027-01-05 | Fixed |
 | [Transfers12: A window halved the speed of a long line after an ordinary cut](bug-transfers12-windows-on-long-lines.md) | 2027-01-05 | Fixed |
 | [Transfers13: A member waited for a slow frame that its other neighbours had](bug-transfers13-slow-frame-of-a-replay.md) | 2027-01-05 | Fixed |
-| [Transfers14: A backlog does not leave on a very slow line behind a proxy](bug-transfers14-slow-line-behind-a-proxy.md) | 2027-01-05 | Open |
+| [Transfers14: A backlog does not leave on a very slow line behind a proxy](bug-transfers14-slow-line-behind-a-proxy.md) | 2027-01-06 | Open |
 | [Transfers15: A call that was cut during its meeting was not made again for 60 rounds](bug-transfers15-cut-meeting.md) | 2027-01-05 | Fixed |
+| [Transfers16: A start beside a silent neighbour waits five rounds](bug-transfers16-start-beside-a-silent-neighbour.md) | 2027-01-06 | Open |
 | [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |
 | [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
 | [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |

@@ -1,13 +1,24 @@
 # Transfers14: A backlog does not leave on a very slow line behind a proxy
 
-2027-01-05. Open.
+2027-01-06. Open. Most of it is fixed. Found in the work that followed [Transfers6](bug-transfers6-very-slow-line.md).
 
-**How it shows.** As [Transfers6](bug-transfers6-very-slow-line.md) did, if a TCP proxy stands between a member and its slow line, or the member does not run on Linux.
+**How it showed.** As Transfers6 did, if a TCP proxy stands between a member and its slow line, or the member does not run on Linux.
 
-**Cause.** Windows and turns go by what the kernel says is unacknowledged. A proxy acknowledges at once, and other systems are not asked.
+**Cause.** Windows and turns go by what the kernel says is unacknowledged. A proxy acknowledges at once, and other systems are not asked. So the queue grew longer than the silence that a link bears.
 
-**What was tried.** Nothing yet. Windows could go by acknowledgements from the peer itself, which is a new frame. Handshakes have none to go by.
+**Fix.** The queue stays, and the link bears it: the patience of [Transfers7](bug-transfers7-too-slow-for-a-handshake.md) goes by what arrives, and asks the kernel nothing.
+A line may be quick for a handshake and too slow for what follows. So a young connection that falls silent is read to its end, and if the rest comes bit by bit its peer is slow.
+
+| 17 real members, one behind a proxy | before | after |
+| --- | --- | --- |
+| 64 kbit/s, 256 KiB | not after 600 s | 190 s |
+| 32 kbit/s, 128 KiB | not run | not after 700 s |
+
+**Tests.** `TestABacklogLeavesADepotOnAVerySlowLineBehindAProxy` and `TestWritesCrossALineWhateverMakesItSlow`.
+
+**Cost.** That of Transfers7, and one more socket for each peer while its remains are read.
+
+**What is left.** A proxy that takes in more than its line carries in 300 rounds still silences the links. `TestABacklogLeavesThoughAProxyHoldsMoreOfItThanAnySilenceThatIsBorne` is expected to fail.
+Windows could go by acknowledgements from the peer itself. That was not built: it is a new frame, and a sender would have to read while it writes, which only a link does.
 
 **What to do.** Let the member's own TCP cross the line, by forwarding its port, or give every member a longer `--gossip-interval`.
-
-**Test.** `TestABacklogLeavesADepotOnAVerySlowLineBehindAProxy` is expected to fail.

@@ -26,4 +26,4 @@ On that line 128 KiB in small writes took 331 s, since all 16 are sent them, and
 
 **Cost, and what is left.** After a link is lost under load, the first bytes to that peer take some round trips more ([Transfers12](bug-transfers12-windows-on-long-lines.md)). A cut of a link that was queueing is redialled after five rounds, and not three.
 The first queue is still thrown away, and small writes still go to every neighbour. The kernel says what is unacknowledged, so a proxy that acknowledges for the peer [hides the line](bug-transfers14-slow-line-behind-a-proxy.md).
-[32 kbit/s with 16 neighbours](bug-transfers7-too-slow-for-a-handshake.md) is still too slow.
+32 kbit/s with 16 neighbours was still too slow, until [Transfers7](bug-transfers7-too-slow-for-a-handshake.md) was taken up again.

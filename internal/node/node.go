@@ -68,10 +68,12 @@ func Start(opts Options) (*Node, error) {
 	opts = opts.withDefaults()
 	n := &Node{budget: budget.Budget{Cores: opts.Cores, Used: opts.Used}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
 	n.folder.opts = &n.opts
+	connectTimeout := max(opts.GossipInterval*19/10, 500*time.Millisecond) // it ends in time for the next round's calls
 	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,
 		NewSpill:       func(bytes int) transport.Spill { return disk.Scratch(opts.FS, opts.Dir, bytes) },
-		ConnectTimeout: max(opts.GossipInterval*19/10, 500*time.Millisecond), // it ends in time for the next round's calls
+		ConnectTimeout: connectTimeout,
+		ConnectEvery:   connectTimeout.Truncate(opts.GossipInterval) + opts.GossipInterval,
 		AnswerTimeout:  max(5*opts.GossipInterval, time.Second),
 		Timeout:        max(5*opts.GossipInterval, 3*time.Second),
 	}

@@ -43,13 +43,13 @@ func TestARemovedMemberCannotKeepACallOpenByNeverSayingWhatItWants(t *testing.T)
 		t.Fatal(err)
 	}
 	thief := &transport.Endpoint{Format: markers, Identity: stolen, Network: &transport.TCP{}, ConnectTimeout: patience, AnswerTimeout: patience, Timeout: patience}
-	before, err := thief.Dial(t.Context(), york)
+	before, err := thief.Dial(t.Context(), york, nil)
 	must(t, err)
 	defer before.Close()
 	must(t, before.Send(ping, nil))
 	_, err = n.RemoveMember(t.Context(), "leeds", true)
 	must(t, err)
-	after, err := thief.Dial(t.Context(), york)
+	after, err := thief.Dial(t.Context(), york, nil)
 	must(t, err)
 	defer after.Close()
 

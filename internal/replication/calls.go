@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -22,13 +25,15 @@ type dialer struct {
 	// otherProtocol says whose last call ended in transport.ErrOtherProtocol.
 	otherProtocol map[causal.MemberID]bool
 	calledAt      time.Time
+	// awaited is the one stranger whose call may be overdue, or zero. A search would otherwise leave one to each member that is cut off.
+	awaited causal.MemberID
 }
 
 // dial starts a link to a member, unless that is already under way. It needs mu.
 // That lasts until the two have met, since a meeting can take many rounds, and more of them would only slow it.
-// One that stands still may have been cut, so another is then begun beside it.
+// One that stands still may have been cut, so another is then begun beside it. A slow link finds out by itself whether it is dead.
 func (g *Gossip) dial(to causal.MemberID) {
-	if g.dialer.dialing[to] || g.ctx.Err() != nil {
+	if l := g.links[to]; g.dialer.dialing[to] || l != nil && l.conn.Slow() || g.ctx.Err() != nil {
 		return
 	}
 	g.dialer.dialing[to], g.dialer.calledAt = true, time.Now()
@@ -38,12 +43,15 @@ func (g *Gossip) dial(to causal.MemberID) {
 			kind = wire.KindRemovedLink
 		}
 		dialing, stop := context.WithCancel(g.ctx)
-		dialed := sync.OnceFunc(func() { stop(); g.change(func() { delete(g.dialer.dialing, to) }) })
+		dialed := sync.OnceFunc(func() { stop(); g.change(func() { g.dialer.end(to) }) })
 		defer dialed()
-		ended := func() {}
-		defer func() { ended() }()
-		ctx := transport.WhenConnected(g.ctx, func() { ended = g.Greeting.Connected(to) })
-		conn, hangUp, err := g.call(ctx, to, kind, []byte(g.Endpoint.Identity.Self().Address))
+		call := &linkCall{g: g, to: to}
+		defer call.endGreeting()
+		conn, err := g.connector.Dial(g.ctx, to, &transport.Caller{Connected: call.connected, Overdue: call.overdue})
+		hangUp := func() {}
+		if err == nil {
+			hangUp, err = g.request(g.ctx, conn, kind, []byte(g.Endpoint.Identity.Self().Address))
+		}
 		var detail []byte
 		if err == nil {
 			defer hangUp()
@@ -63,6 +71,45 @@ func (g *Gossip) dial(to causal.MemberID) {
 		}
 		g.Logger.Debug("no link", "to", g.name(to), "error", err)
 	})
+}
+
+func (d *dialer) end(to causal.MemberID) {
+	if delete(d.dialing, to); d.awaited == to {
+		d.awaited = 0
+	}
+}
+
+// A linkCall follows one call for a link, until its handshake is over.
+type linkCall struct {
+	g  *Gossip
+	to causal.MemberID
+	// greeted, if set, ends a start's wait for it.
+	greeted atomic.Pointer[func()]
+}
+
+func (c *linkCall) connected() { c.greeted.Store(new(c.g.Greeting.Connected(c.to))) }
+
+func (c *linkCall) endGreeting() {
+	if ended := c.greeted.Swap(nil); ended != nil {
+		(*ended)()
+	}
+}
+
+// overdue reports whether the call is to go on all the same. A start does not wait for it any longer.
+func (c *linkCall) overdue() bool {
+	g, to := c.g, c.to
+	c.endGreeting()
+	g.Greeting.Missed(to)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if l := g.links[to]; l != nil && (l.conn.Slow() || !g.core.Peer(to).Quiet) || g.roster.Removed(to) || g.removed() && !g.NodeState.Get().Owes {
+		return false
+	}
+	if slices.Contains(g.core.Neighbours(), to) {
+		return true
+	}
+	g.dialer.awaited = cmp.Or(g.dialer.awaited, to)
+	return g.dialer.awaited == to
 }
 
 func (g *Gossip) acceptLink(conn *transport.Conn, address []byte) error {
@@ -121,19 +168,20 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 
 // call connects to a member, and sends it a request. hangUp must be called.
 func (g *Gossip) call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (conn *transport.Conn, hangUp func(), err error) {
-	connect := g.connector.Call
-	if kind == wire.KindLink || kind == wire.KindRemovedLink {
-		connect = g.connector.Dial
+	if conn, err = g.connector.Call(ctx, to); err == nil {
+		hangUp, err = g.request(ctx, conn, kind, request)
 	}
-	if conn, err = connect(ctx, to); err != nil {
-		return nil, nil, err
-	}
+	return conn, hangUp, err
+}
+
+// request sends a new connection's first frame. Unless that fails, hangUp must be called.
+func (g *Gossip) request(ctx context.Context, conn *transport.Conn, kind byte, request []byte) (hangUp func(), err error) {
 	hangUp = g.track(ctx, conn)
 	if err := conn.Send(kind, request); err != nil {
 		hangUp()
-		return nil, nil, err
+		return nil, err
 	}
-	return conn, hangUp, nil
+	return hangUp, nil
 }
 
 // locate finds a member in the roster, or else by its link. An empty disk knows

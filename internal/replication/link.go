@@ -68,7 +68,7 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, open
 func (l *link) open(dialed bool, clock causal.Clock) (admitted bool) {
 	g, peer := l.g, l.conn.Peer
 	g.change(func() {
-		if admitted = g.core.Admits(time.Now(), peer, dialed); admitted {
+		if admitted = g.core.Admits(l.conn.Began(), peer, dialed); admitted {
 			if old := g.links[peer]; old != nil {
 				old.conn.Close()
 			}

@@ -29,6 +29,7 @@ type Network struct {
 	// uncallable members drop the calls that come to them.
 	uncallable map[*Member]bool
 	proxied    map[*Member]bool
+	mute       map[*Member]bool
 }
 
 // A path is one direction between two members.
@@ -47,7 +48,7 @@ type line struct {
 }
 
 func newNetwork() *Network {
-	return &Network{paths: map[[2]*Member]*path{}, ports: map[string]*port{}, sockets: map[*socket]bool{}, uncallable: map[*Member]bool{}, proxied: map[*Member]bool{}}
+	return &Network{paths: map[[2]*Member]*path{}, ports: map[string]*port{}, sockets: map[*socket]bool{}, uncallable: map[*Member]bool{}, proxied: map[*Member]bool{}, mute: map[*Member]bool{}}
 }
 
 func (n *Network) path(from, to *Member) *path {
@@ -94,6 +95,13 @@ func (n *Network) SetProxied(m *Member, proxied bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.proxied[m] = proxied
+}
+
+// SetMute has new calls to a member taken and never passed on, as by a proxy whose line is cut.
+func (n *Network) SetMute(m *Member, mute bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.mute[m] = mute
 }
 
 // Shape sets the one-way delay between two members, and the bytes a second that
@@ -241,8 +249,10 @@ func (p *port) connect(address string) (net.Conn, error) {
 	near, far := &socket{port: p, out: there, in: back}, &socket{port: to, out: back, in: there}
 	near.peer, far.peer = far, near
 	n.sockets[near], n.sockets[far] = true, true
-	to.listener.waiting = append(to.listener.waiting, far)
-	to.listener.arrived.Send()
+	if !n.mute[to.member] {
+		to.listener.waiting = append(to.listener.waiting, far)
+		to.listener.arrived.Send()
+	}
 	return near, nil
 }
 

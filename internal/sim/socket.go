@@ -23,6 +23,7 @@ type socket struct {
 	inbox           []packet
 	buffered        int
 	err             error
+	shut            bool // for writing
 	readBy, writeBy time.Time
 	changed         signal.Broadcast
 }
@@ -100,11 +101,15 @@ func (s *socket) take(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (written int, err error) {
 	s.port.network.mu.Lock()
 	defer s.port.network.mu.Unlock()
-	if len(p) == 0 && s.err == nil && passed(s.writeBy) {
+	if s.shut && s.err == nil {
+		return 0, syscall.EPIPE
+	} else if len(p) == 0 && s.err == nil && passed(s.writeBy) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	for written < len(p) && s.err == nil {
 		switch room := bufferBytes - s.peer.buffered; {
+		case s.shut:
+			return written, syscall.EPIPE
 		case room > 0:
 			n := min(room, len(p)-written)
 			s.send(bytes.Clone(p[written : written+n]))
@@ -160,10 +165,24 @@ func (s *socket) Close() error {
 	return nil
 }
 
-func (s *socket) close() {
-	if s.err == nil {
+// CloseWrite ends the stream, and leaves the other direction open.
+func (s *socket) CloseWrite() error {
+	s.port.network.mu.Lock()
+	defer s.port.network.mu.Unlock()
+	s.shutDown()
+	s.wake()
+	return nil
+}
+
+func (s *socket) shutDown() {
+	if s.err == nil && !s.shut {
 		s.send(nil)
+		s.shut = true
 	}
+}
+
+func (s *socket) close() {
+	s.shutDown()
 	s.err = net.ErrClosed
 	delete(s.port.network.sockets, s)
 	s.wake()

@@ -58,13 +58,13 @@ type link struct {
 	reportsSent, reportsHeard stability.Series
 }
 
-// Admits reports whether a new connection to a peer may become the link to it.
-func (c *Core) Admits(now time.Time, peer causal.MemberID, dialed bool) bool {
+// Admits reports whether a new connection to a peer, which began at some time, may become the link to it.
+func (c *Core) Admits(began time.Time, peer causal.MemberID, dialed bool) bool {
 	if old := c.link(peer); old != nil {
 		// When both ends dial at once, both keep the lower member's call.
 		// Otherwise a second call means that the first is dead.
 		crossed := old.dialed != dialed && old.dialed == (c.Self < peer)
-		return !crossed || old.quiet || now.Sub(old.opened) >= c.Timeout
+		return !crossed || old.quiet && began.After(old.opened) || began.Sub(old.opened) >= c.Timeout
 	}
 	// No limit may shut out a member that there is no other way to. The roster bounds those.
 	_, reachable := c.routes.To(peer)

@@ -96,6 +96,7 @@ func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
 	if kind, err = c.readKind(); err != nil {
 		return 0, nil, err
 	}
+	c.wire.noteFrame()
 	length, err := binary.ReadUvarint(c.in)
 	if err != nil {
 		return 0, nil, err
@@ -136,6 +137,12 @@ func (c *Conn) Silence() time.Duration {
 	return c.wire.waiting()
 }
 
+// Slow reports whether its peer's line has lately been slow, so that the connection bears more silence.
+func (c *Conn) Slow() bool { return c.wire.patience.slow() }
+
+// Began returns when something took the call.
+func (c *Conn) Began() time.Time { return c.wire.opened }
+
 // BearStalls lets a write wait for as long as Receive keeps hearing from the peer.
 func (c *Conn) BearStalls() { c.wire.bearsStalls.Store(true) }
 
@@ -151,7 +158,7 @@ func (c *Conn) AwaitStandstill(ctx context.Context) {
 	const looksPerTimeout = 5
 	w := c.wire
 	arrived := func() uint64 { return w.own.Received.Load() + w.own.Sent.Load() - uint64(unacknowledged(w.Conn)) }
-	for last, movedAt := arrived(), time.Now(); time.Since(movedAt) < 2*w.timeout && signal.Sleep(ctx, w.timeout/looksPerTimeout); {
+	for last, movedAt := arrived(), time.Now(); time.Since(movedAt) < 2*w.patience.bears(w.timeout) && signal.Sleep(ctx, w.timeout/looksPerTimeout); {
 		if now := arrived(); now != last {
 			last, movedAt = now, time.Now()
 		}

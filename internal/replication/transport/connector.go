@@ -76,19 +76,31 @@ func (c *Connector) Link(conn *Conn) (unlink func()) {
 }
 
 // Dial connects to a member directly, as is needed for a new link.
-func (c *Connector) Dial(ctx context.Context, to causal.MemberID) (*Conn, error) {
+func (c *Connector) Dial(ctx context.Context, to causal.MemberID, caller *Caller) (*Conn, error) {
 	member, known := c.locate(to)
 	if !known {
 		return nil, errNoAddress
 	}
-	conn, err := c.endpoint.Dial(ctx, member)
+	if caller != nil {
+		overdue := caller.Overdue
+		caller = &Caller{Connected: caller.Connected, Overdue: func() bool {
+			c.noteUncallable(to, true)
+			now, _ := c.locate(to)
+			return overdue() && now.Address == member.Address
+		}}
+	}
+	conn, err := c.endpoint.Dial(ctx, member, caller)
 	c.noteUncallable(to, err != nil)
 	return conn, err
 }
 
+func (c *Connector) dial(ctx context.Context, to causal.MemberID) (*Conn, error) {
+	return c.Dial(ctx, to, nil)
+}
+
 // Call connects to a member in either direction. It first tries the one that has not just failed.
 func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error) {
-	first, second := c.Dial, c.awaitCallBack
+	first, second := c.dial, c.awaitCallBack
 	c.mu.Lock()
 	if c.uncallable[to] {
 		first, second = second, first
@@ -130,7 +142,11 @@ func (c *Connector) awaitCallBack(ctx context.Context, from causal.MemberID) (*C
 	if l == nil {
 		return nil, errNoLink
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, c.endpoint.AnswerTimeout, ErrNoCallBack)
+	limit := c.endpoint.AnswerTimeout
+	if l.conn.Slow() {
+		limit = l.conn.wire.patience.bears(c.endpoint.Timeout)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, ErrNoCallBack)
 	defer cancel()
 	c.await(l, 1)
 	defer c.await(l, -1)
@@ -165,7 +181,7 @@ func (c *Connector) Serve(ctx context.Context, ln net.Listener, handle func(*Con
 		case peer := <-c.callBacks:
 			dialing <- struct{}{}
 			workers.Go(func() {
-				conn, err := c.Dial(ctx, peer)
+				conn, err := c.dial(ctx, peer)
 				if <-dialing; err == nil {
 					_ = conn.out.signal(ctx, signalCalledBack) // if that failed, so does the handler's read
 					handle(conn)
@@ -181,7 +197,7 @@ func (c *Connector) handOver(ctx context.Context, conn *Conn) bool {
 	if !awaited {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.endpoint.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, conn.wire.patience.bears(c.endpoint.Timeout))
 	defer cancel()
 	keep := context.AfterFunc(ctx, conn.Close)
 	first, err := conn.in.Peek(1)

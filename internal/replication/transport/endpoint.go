@@ -11,13 +11,14 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
-	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
 
 const (
 	// answeringMax bounds what strangers can make a node hold.
 	answeringMax = 256
+	// overtimeMax is how many of those may outlast a timeout, and missedTimeouts for how long after one of its own calls has failed.
+	overtimeMax, missedTimeouts = 48, 4
 	// callingMax bounds a cut-off member's search, if something takes its calls and
 	// says nothing. Each handshake holds about 60 kB, most of it stack.
 	callingMax = 128
@@ -36,46 +37,26 @@ type Endpoint struct {
 	Format   *format.Markers
 	// ConnectTimeout bounds reaching a peer, and AnswerTimeout the handshake that
 	// follows: a proxy may take a call and pass nothing on. Timeout bounds a
-	// caller's handshake, and the silence on a connection.
+	// caller's handshake, and the silence on a connection. All give way to a slow line.
 	ConnectTimeout, AnswerTimeout, Timeout time.Duration
-	Traffic                                Traffic
+	// ConnectEvery is how often a call that has not connected is tried afresh. It is above ConnectTimeout.
+	ConnectEvery time.Duration
+	Traffic      Traffic
 	// NewSpill, if set, returns a file for a frame of some size, or nil if the disk cannot take one.
 	NewSpill func(bytes int) Spill
 
-	answering, calling handshakes
-	strain             strain
-	uplink             uplink
-	room               room
-}
-
-type connectedKey struct{}
-
-// WhenConnected returns a context that makes Dial call connected before the handshake, once something has taken the call.
-func WhenConnected(ctx context.Context, connected func()) context.Context {
-	return context.WithValue(ctx, connectedKey{}, connected)
-}
-
-// Dial connects to a member, and to nobody else who may be at its address.
-func (e *Endpoint) Dial(ctx context.Context, to roster.Member) (*Conn, error) {
-	connecting, cancel := context.WithTimeout(ctx, e.ConnectTimeout)
-	defer cancel()
-	socket, err := e.Network.Dial(connecting, to.Address)
-	if err != nil {
-		return nil, err
-	}
-	if connected, ok := ctx.Value(connectedKey{}).(func()); ok {
-		connected()
-	}
-	e.calling.begin(socket, callingMax)
-	defer e.calling.end(socket)
-	answering, cancel := context.WithTimeout(ctx, e.AnswerTimeout)
-	defer cancel()
-	return e.secure(answering, socket, &e.calling.ration, tls.Client, e.Identity.PeerClientTLS(to.ID))
+	answering, overtime, calling handshakes
+	// These are of its own calls.
+	missed, overdue lately
+	strain          strain
+	uplink          uplink
+	room            room
 }
 
 // Serve calls handle, in a goroutine of its own, with each member that
 // connects. When ctx ends it closes ln, and waits for the handlers.
 func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn)) {
+	e.uplink.serving.Store(&ctx)
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
@@ -92,7 +73,8 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 		e.answering.begin(dropped, answeringMax)
 		handlers.Go(func() {
 			defer cancel()
-			conn, err := e.secure(ctx, socket, &e.answering.ration, tls.Server, e.Identity.PeerServerTLS())
+			w := e.newWire(socket, &e.answering.ration)
+			conn, err := e.secure(ctx, w, tls.Server, e.Identity.PeerServerTLS(), e.Timeout, func(ctx context.Context) { e.awaitCaller(ctx, w) })
 			if e.answering.end(dropped); err == nil {
 				handle(conn)
 			}
@@ -100,12 +82,49 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 	}
 }
 
-func (e *Endpoint) secure(ctx context.Context, socket net.Conn, r *ration, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+// awaitCaller returns when a caller's handshake that is overdue is to be given up, or has ended. The caller may be anybody,
+// so it is waited for only while this member's own calls fail too. If it has sent nothing, they must be as slow.
+func (e *Endpoint) awaitCaller(ctx context.Context, w *wire) {
+	awaited := func() bool {
+		span := missedTimeouts * e.Timeout
+		return e.overdue.within(span) || e.uplink.anySlow() || e.missed.within(span) && w.own.Received.Load() > 0
+	}
+	if !awaited() {
+		return
+	}
+	e.overtime.begin(w.Conn, overtimeMax)
+	defer e.overtime.end(w.Conn)
+	for signal.Sleep(ctx, e.Timeout) && awaited() {
+	}
+}
+
+func (e *Endpoint) newWire(socket net.Conn, r *ration) *wire {
+	if e.Format.InUse() >= format.Second {
+		r = nil
+	}
+	return &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, ration: r, timeout: e.Timeout, opened: time.Now(), opening: opening{on: true}}
+}
+
+// secure makes a handshake. One that takes longer than limit goes on for as long as overtime takes.
+func (e *Endpoint) secure(ctx context.Context, w *wire, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, limit time.Duration, overtime func(context.Context)) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, patienceMax*e.Timeout)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
 	defer cancel()
+	inTime, stop := context.WithTimeout(ctx, limit)
+	defer stop()
+	if w.answerTimeout = limit; w.ration != nil {
+		w.ended = inTime.Done()
+	}
+	watcher.Go(func() {
+		defer cancel()
+		if signal.Sleep(ctx, limit) {
+			w.judgeHandshake()
+			overtime(ctx)
+		}
+	})
 	config = config.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = protocols(e.Format), true
-	w := &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, ration: r, ended: ctx.Done(), timeout: e.Timeout, opened: time.Now()}
 	secured := side(w, config)
 	var peer causal.MemberID
 	err := secured.HandshakeContext(ctx)

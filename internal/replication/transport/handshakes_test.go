@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -83,6 +84,73 @@ func TestAHandshakeThatIsDroppedNoLongerWaitsForItsTurn(t *testing.T) {
 		time.Sleep(timeout / 100)
 		if held := strangers - ln.ended.Load(); held != answeringMax {
 			t.Errorf("%d handshakes are held", held)
+		}
+	})
+}
+
+// A strangersListener gives the calls of some strangers, who say the same and then wait until they are hung up on.
+type strangersListener struct {
+	floodListener
+	say  []byte
+	held atomic.Int32
+}
+
+func (l *strangersListener) Accept() (net.Conn, error) {
+	if l.left == 0 {
+		<-l.closed
+		return nil, net.ErrClosed
+	}
+	l.left--
+	l.held.Add(1)
+	socket, stranger := net.Pipe()
+	go func() {
+		if len(l.say) > 0 {
+			_, _ = stranger.Write(l.say)
+		}
+		_, _ = io.Copy(io.Discard, stranger)
+		l.held.Add(-1)
+	}()
+	return socket, nil
+}
+
+func TestFewCallersAreWaitedForAndOnlyWhileOwnCallsFail(t *testing.T) {
+	for name, c := range map[string]struct {
+		own  func(*Endpoint)
+		say  []byte
+		held int32
+	}{
+		"all is well":                       {func(*Endpoint) {}, []byte{22}, 0},
+		"refused, and the caller is silent": {func(e *Endpoint) { e.missed.note() }, nil, 0},
+		"refused, and the caller has begun": {func(e *Endpoint) { e.missed.note() }, []byte{22}, overtimeMax},
+		"overdue":                           {func(e *Endpoint) { e.overdue.note() }, nil, overtimeMax},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			e := Endpoint{Identity: new(identity.Identity), Format: new(format.Markers), Timeout: timeout}
+			ln := &strangersListener{floodListener: floodListener{left: answeringMax, closed: make(chan struct{})}, say: c.say}
+			go e.Serve(t.Context(), ln, nil)
+			for i := range patienceMax {
+				c.own(&e)
+				time.Sleep(timeout)
+				if synctest.Wait(); i == 0 && ln.held.Load() != c.held {
+					t.Errorf("%s: %d are held after a timeout", name, ln.held.Load())
+				}
+			}
+			if held := ln.held.Load(); held > 0 {
+				t.Errorf("%s: %d are held for good", name, held)
+			}
+		})
+	}
+}
+
+func TestAMemberWhoseCallsAreOverdueSendsItsFirstByteAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := Endpoint{Format: new(format.Markers), Timeout: timeout}
+		socket, far := net.Pipe()
+		defer far.Close()
+		e.overdue.note()
+		go func() { _, _ = (&call{Endpoint: &e}).newWire(socket).Write(make([]byte, 1500)) }()
+		if n, err := far.Read(make([]byte, 1500)); n != 1 {
+			t.Errorf("%d bytes came first: %v", n, err)
 		}
 	})
 }

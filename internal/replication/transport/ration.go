@@ -13,6 +13,7 @@ const promptShare = 5
 
 // A ration bounds the handshakes that have their first bytes on the line, once one has timed out before those arrived.
 // They are some thousands each, so on a slow line those that fail are enough to make the next ones fail.
+// Only format 1 has one: its peers may run release 1.0, which gives up each slow handshake and begins another.
 type ration struct {
 	strain strain
 	freed  signal.Broadcast
@@ -70,7 +71,7 @@ func (r *ration) leave(prompt bool) {
 
 // writeRationed sends a handshake's first bytes in their turn, or as soon as it is plain that the line is not what holds the others up.
 // A place that came after half a timeout would be wasted, since the peer is about to give up.
-// It then fails only when the handshake ends, or the peer would at once call again.
+// It then fails only when the handshake is overdue, or the peer would at once call again.
 func (w *wire) writeRationed(p []byte, ended <-chan struct{}) (n int, err error) {
 	began := time.Now()
 	if w.ration.enter(ended, began.Add(w.timeout/promptShare)) {

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -12,20 +14,24 @@ const lostBytesMin = 4 << 10
 
 // An uplink is what a member's connections have shown of the line that they share.
 type uplink struct {
+	// serving ends when the member stops taking calls.
+	serving atomic.Pointer[context.Context]
+
 	mu   sync.Mutex
 	open map[*wire]causal.MemberID // those that are secure
 	// suspect are the peers to which a connection has ended with much on the line, until a window has grown out.
-	suspect map[causal.MemberID]bool
+	suspect  map[causal.MemberID]bool
+	patience map[causal.MemberID]*patience
 }
 
-// add is told of a connection whose handshake is over, and returns its window. Only one to a suspect has any.
+// add is told of a connection whose handshake is over, and returns its window. Only one to a suspect, or to a slow peer, has any.
 func (u *uplink) add(w *wire, peer causal.MemberID) window {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.open == nil {
 		u.open, u.suspect = map[*wire]causal.MemberID{}, map[causal.MemberID]bool{}
 	}
-	if u.open[w] = peer; u.suspect[peer] {
+	if u.open[w] = peer; u.suspect[peer] || w.patience.slow() {
 		return window{bytes: windowFirst}
 	}
 	return window{}
@@ -46,6 +52,30 @@ func (u *uplink) clear(w *wire) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	delete(u.suspect, u.open[w])
+}
+
+// patienceWith returns what is borne from a peer.
+func (u *uplink) patienceWith(peer causal.MemberID) *patience {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.patience == nil {
+		u.patience = map[causal.MemberID]*patience{}
+	}
+	if u.patience[peer] == nil {
+		u.patience[peer] = new(patience)
+	}
+	return u.patience[peer]
+}
+
+func (u *uplink) anySlow() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, p := range u.patience {
+		if p.slow() {
+			return true
+		}
+	}
+	return false
 }
 
 // passedSince reports whether bytes that were written after some time have arrived. If earlier ones have not, the line is not to blame.

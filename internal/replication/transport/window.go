@@ -16,6 +16,8 @@ const (
 	lateShare = 25
 	// growthMax is by how much a window may grow at once.
 	growthMax = 4
+	// A window ends if none of its turns has been in time within futileTimeouts. The line is long, or its queue is not this member's.
+	futileTimeouts = 12
 	// drainPauseMax is how long it may take to notice that bytes have arrived.
 	drainPauseMax = 50 * time.Millisecond
 )
@@ -23,9 +25,9 @@ const (
 // A window bounds the bytes that one connection has on the line. TCP's own never falls below a few packets, and on a slow line
 // those of many connections make a queue that is longer than the silence which any bears. All are then dropped, and begin again for ever.
 type window struct {
-	bytes    int // zero for no bound
-	quickest time.Duration
-	late     bool // the last bytes that a short write waited for were
+	bytes           int           // zero for no bound
+	quickest, spent time.Duration // of its turns
+	late            bool          // the last bytes that a short write waited for were
 }
 
 // fit is told how long a full window took to be acknowledged.
@@ -33,8 +35,9 @@ func (w *window) fit(took, timeout time.Duration) {
 	if took = max(took, 1); w.quickest == 0 || took < w.quickest {
 		w.quickest = took
 	}
+	w.spent += took
 	aim := min(w.quickest+timeout/queueShare, tripShares*timeout/queueShare)
-	if w.bytes >= windowMax && took <= aim {
+	if w.bytes >= windowMax && took <= aim || w.quickest > aim && w.spent >= futileTimeouts*timeout {
 		w.bytes = 0
 	} else {
 		w.bytes = min(max(windowMin, int(float64(w.bytes)*min(float64(aim)/float64(took), growthMax))), windowMax)
@@ -86,7 +89,7 @@ func unacknowledged(socket net.Conn) int {
 // drain waits until all that has been written has arrived. The kernel has no call that waits for it.
 func (w *wire) drain() (err error) {
 	const pauseMin, pauseShare = time.Millisecond, 8
-	_ = w.SetWriteDeadline(time.Now().Add(writePatience * w.timeout))
+	w.extendWrite(time.Now())
 	for began := time.Now(); err == nil && unacknowledged(w.Conn) > 0; {
 		time.Sleep(min(max(time.Since(began)/pauseShare, pauseMin), drainPauseMax))
 		_, err = w.Conn.Write(nil) // which fails if the socket has, or its deadline has passed

@@ -1,7 +1,11 @@
 package transport
 
 import (
+	"context"
+	"errors"
 	"net"
+	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,8 +54,20 @@ type wire struct {
 	largeSince time.Time // zero unless a large frame is being read
 	crawling   atomic.Bool
 
-	ration  *ration
-	ended   <-chan struct{} // is closed with the handshake, and nil once its first bytes have gone
+	patience *patience // with its peer, once it is secure
+	opening  opening
+	// silentSince is set once it has been given up for its silence.
+	silentSince atomic.Pointer[time.Time]
+	closed      atomic.Bool
+	// answerTimeout takes the place of timeout during the handshake.
+	answerTimeout time.Duration
+	// overtaken is set if this end has made the call. See call.overtaken.
+	overtaken func(context.Context) bool
+	// hurriesFirstByte gives that a packet of its own, since a caller that has sent nothing is not waited for, and a full packet can take longer.
+	hurriesFirstByte bool
+
+	ration  *ration         // nil unless its handshake may have to take turns
+	ended   <-chan struct{} // is closed once the handshake is overdue or over, and nil once its first bytes have gone
 	secured atomic.Bool
 	uplink  *uplink
 	wrote   atomic.Int64 // after opened
@@ -61,22 +77,54 @@ type wire struct {
 func (w *wire) Read(p []byte) (n int, err error) {
 	now := time.Now()
 	w.waitingSince.Store(max(1, int64(now.Sub(w.opened))))
-	timeout := w.timeout
-	if w.patient() {
-		timeout *= framePatience
+	if n, err = w.read(p, now); n > 0 {
+		w.noteWait(time.Since(now))
+	} else if errors.Is(err, os.ErrDeadlineExceeded) && w.secured.Load() {
+		w.silentSince.Store(new(now))
 	}
-	_ = w.SetReadDeadline(now.Add(timeout)) // fails only if the read will
-	if n, err = w.Conn.Read(p); n > 0 && !w.largeSince.IsZero() {
+	if n > 0 && !w.largeSince.IsZero() {
 		w.crawling.Store(time.Since(w.largeSince) >= w.timeout/crawlShare)
 	}
 	if n > 0 && w.bearsStalls.Load() {
-		_ = w.SetWriteDeadline(time.Now().Add(writePatience * w.timeout))
+		w.extendWrite(time.Now())
 	}
 	w.waitingSince.Store(0)
 	w.waited.Add(int64(time.Since(now)))
 	w.own.Received.Add(uint64(n))
 	w.total.Received.Add(uint64(n))
 	return n, err
+}
+
+// read waits for a timeout, and on a line that may be slow for as long as that bears, unless a knock overtakes it.
+func (w *wire) read(p []byte, began time.Time) (int, error) {
+	timeout := w.timeout
+	if w.patient() {
+		timeout *= framePatience
+	} else if w.answerTimeout > 0 {
+		timeout = w.answerTimeout
+	}
+	_ = w.SetReadDeadline(began.Add(timeout)) // fails only if the read will
+	n, err := w.Conn.Read(p)
+	if !errors.Is(err, os.ErrDeadlineExceeded) || w.bears() <= timeout {
+		return n, err
+	}
+	_ = w.SetReadDeadline(began.Add(w.bears()))
+	if w.overtaken != nil {
+		silent, heard := context.WithCancel(context.Background())
+		var knocker sync.WaitGroup
+		defer knocker.Wait()
+		defer heard()
+		knocker.Go(func() {
+			if w.overtaken(silent) {
+				_ = w.SetReadDeadline(began)
+			}
+		})
+	}
+	return w.Conn.Read(p)
+}
+
+func (w *wire) extendWrite(now time.Time) {
+	_ = w.SetWriteDeadline(now.Add(writePatience * w.patience.bears(w.timeout)))
 }
 
 func (w *wire) patient() bool { return w.crawling.Load() && w.strain.felt() }
@@ -100,15 +148,27 @@ func (w *wire) waiting() time.Duration {
 
 // secure is told that the handshake is over.
 func (w *wire) secure(peer causal.MemberID) {
-	w.window = w.uplink.add(w, peer)
+	w.patience, w.answerTimeout = w.uplink.patienceWith(peer), 0
 	w.secured.Store(true)
+	w.judgeOpening()
+	w.opening.on = w.opening.longest >= w.timeout/longWaitShare
+	w.window = w.uplink.add(w, peer)
 }
 
 func (w *wire) Write(p []byte) (int, error) {
 	if ended := w.ended; ended != nil {
 		if w.ended = nil; w.ration.strain.felt() {
+			w.hurriesFirstByte = false
 			return w.writeRationed(p, ended)
 		}
+	}
+	if w.hurriesFirstByte {
+		w.hurriesFirstByte = false
+		if _, err := w.write(p[:1]); err != nil {
+			return 0, err
+		}
+		n, err := w.write(p[1:])
+		return 1 + n, err
 	}
 	if w.window.bytes > 0 {
 		return w.writeInWindow(p)
@@ -118,7 +178,7 @@ func (w *wire) Write(p []byte) (int, error) {
 
 func (w *wire) write(p []byte) (int, error) {
 	now := time.Now()
-	_ = w.SetWriteDeadline(now.Add(writePatience * w.timeout))
+	w.extendWrite(now)
 	n, err := w.Conn.Write(p)
 	w.wrote.Store(int64(now.Sub(w.opened)))
 	w.own.Sent.Add(uint64(n))
@@ -133,11 +193,21 @@ func (w *wire) clogged() bool {
 	return time.Since(w.opened) >= w.timeout/2 && !w.uplink.passedSince(w.wroteAt())
 }
 
-// Close first notes what is left on the line.
-func (w *wire) Close() error {
-	if !w.secured.Load() && unacknowledged(w.Conn) > 0 && w.clogged() {
+// judgeHandshake is told when the handshake is overdue, or has failed.
+func (w *wire) judgeHandshake() {
+	if w.ration != nil && !w.secured.Load() && unacknowledged(w.Conn) > 0 && w.clogged() {
 		w.ration.shrink(w.timeout)
 	}
-	w.uplink.remove(w)
+}
+
+// Close first notes what is left on the line.
+func (w *wire) Close() error {
+	if w.closed.Swap(true) {
+		return net.ErrClosed
+	}
+	w.judgeHandshake()
+	if w.uplink.remove(w); w.leaveRemains() {
+		return nil
+	}
 	return w.Conn.Close()
 }

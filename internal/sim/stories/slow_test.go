@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -85,23 +84,27 @@ func TestTrailsAreFetchedOverASlowLine(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000}, func(c *sim.Cluster) {
 		a, b, newcomer := abc(c)
 		isolate(c, newcomer)
-		origin := replica.DrawOrigin(b.ID)
+		crowdTrails(c, b)                   // first, or the log would still hold them, and they would race the state delta
+		origin := causal.NewOrigin(b.ID, 1) // the first of the crowd has the least room in that
 		for i := range 8000 {
 			batch := causal.Batch{First: causal.Dot{Origin: origin, Counter: uint64(i + 1)}, Edits: []causal.Edit{{Key: key(i), Value: []byte("x")}}}
 			_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
 			c.Must(err)
 		}
-		crowdTrails(c, b)
 		c.Partition(a)
 		c.Rounds(2)
 		c.Net.Mend(b, newcomer)
 		for began, last := time.Now(), b.Clock(); !newcomer.Clock().CoversAll(last); c.Sleep(time.Millisecond) {
 			check(c, time.Since(began) < time.Minute, "no state delta has come")
 		}
-		c.Net.Shape(b, newcomer, sim.Delay, 2<<10)
+		const rate = 2 << 10
+		c.Net.Shape(b, newcomer, sim.Delay, rate)
 		trails := newcomer.Node().Replica().Trails()
-		c.Await("the search to end", 1000, func() bool { _, owed := trails.Owed(); return !owed })
 		gaps, err := trails.Gaps(c.T.Context())
+		c.Must(err)
+		check(c, len(gaps) == 1 && (gaps[0].Last-gaps[0].After)*causal.TrailBatchBytes > 20*rate, "one answer would fill %v in 20 rounds", gaps)
+		c.Await("the search to end", 1000, func() bool { _, owed := trails.Owed(); return !owed })
+		gaps, err = trails.Gaps(c.T.Context())
 		c.Must(err)
 		check(c, len(gaps) == 0, "its trails have %d gaps", len(gaps))
 	})
@@ -265,9 +268,20 @@ func rollBackManyOwnEdits(c *sim.Cluster, old *sim.Member, edits int) {
 // Sent to all its neighbours at once, the write leaves each link silent for longer than a link may be.
 func TestALargeWriteLeavesADepotOnASlowLine(t *testing.T) {
 	t.Parallel()
+	sendLargeWrite(t, false)
+}
+
+// No window helps here.
+func TestALargeWriteLeavesADepotOnASlowLineBehindAProxy(t *testing.T) {
+	t.Parallel()
+	sendLargeWrite(t, true)
+}
+
+func sendLargeWrite(t *testing.T, proxied bool) {
 	const photoBytes, rate = 512 << 10, 20 << 10
 	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
 		remote, others := c.Members[0], c.Members[1:]
+		c.Net.SetProxied(remote, proxied)
 		settle(c)
 		c.Net.ShareUplink(remote, others, rate)
 		photo := make([]byte, photoBytes)
@@ -280,11 +294,11 @@ func TestALargeWriteLeavesADepotOnASlowLine(t *testing.T) {
 
 func TestABacklogLeavesADepotOnAVerySlowLine(t *testing.T) {
 	t.Parallel()
-	sendBacklog(t, false)
+	sendBacklog(t, false, 4<<10)
 }
 
-func sendBacklog(t *testing.T, proxied bool) {
-	const photoBytes, rate = 256 << 10, 4 << 10
+func sendBacklog(t *testing.T, proxied bool, rate int) {
+	const photoBytes = 256 << 10
 	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
 		remote, others := c.Members[0], c.Members[1:]
 		c.Net.SetProxied(remote, proxied)
@@ -299,22 +313,24 @@ func sendBacklog(t *testing.T, proxied bool) {
 
 func TestABacklogLeavesADepotOnAVerySlowLineBehindAProxy(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Transfers14", `rounds for the photo to spread`, func(t *testing.T) { sendBacklog(t, true) })
+	sendBacklog(t, true, 4<<10)
 }
 
 func TestAWriteCrossesALineThatIsTooSlowForAPromptHandshake(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Transfers7", `rounds for it to spread`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			remote, other := c.Members[0], c.Members[1]
-			settle(c)
-			c.Partition(remote)
-			c.Rounds(10)
-			remote.Put(wagon, "x", nil)
-			c.Net.Shape(remote, other, sim.Delay, 256)
-			c.Heal()
-			c.Await("it to spread", 300, func() bool { return c.Level() })
-		})
+	writeOverASlowLine(t, 256, 300)
+}
+
+func writeOverASlowLine(t *testing.T, rate, rounds int) {
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		remote, other := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(remote)
+		c.Rounds(10)
+		remote.Put(wagon, "x", nil)
+		c.Net.Shape(remote, other, sim.Delay, rate)
+		c.Heal()
+		c.Await("it to spread", rounds, func() bool { return c.Level() })
 	})
 }
 
@@ -438,5 +454,20 @@ func TestAResyncDoesNotResumeFromAStoreThatHasBeenTrimmedMeanwhile(t *testing.T)
 		c.Heal()
 		c.Await("its resync", 2*sim.ConvergeRounds, func() bool { return c.Level() })
 		asker.Want(wagon)
+	})
+}
+
+// A proxy takes the whole question at once, so its asker waits for the answer from then on.
+func TestAMemberThatCanOnlyCallOutIsPingedWhileItsLongQuestionIsOnTheLine(t *testing.T) {
+	t.Parallel()
+	const edits, editBytes, rate = 2000, 64, 8 << 10
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		old, peer := c.Members[0], c.Members[1]
+		c.Net.SetProxied(old, true)
+		c.Net.SetUncallable(old, true)
+		rollBackManyOwnEdits(c, old, edits)
+		c.Net.ShareUplink(old, []*sim.Member{peer}, rate)
+		old.Start()
+		c.Await("it to catch up", 2*(sim.ConvergeRounds+2*edits*editBytes/rate), func() bool { return c.Level() })
 	})
 }

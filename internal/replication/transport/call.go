@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
+)
+
+// knockBytes begin a hello of SSL 2, which every release refuses at once.
+const knockBytes = "\x80\x00\x00\x00\x00"
+
+// A Caller follows one call for a link. Such a call may outlast its timeouts, since only its end can show that its line is slow and not cut.
+type Caller struct {
+	// Connected is told before the handshake that something has taken the call.
+	Connected func()
+	// Overdue is told when the call has taken too long, and again every so often. It reports whether the call is to go on.
+	Overdue func() bool
+}
+
+// A call is one attempt to reach a member.
+type call struct {
+	*Endpoint
+	to       roster.Member
+	caller   *Caller // nil unless it is for a link
+	patience *patience
+	began    time.Time
+}
+
+// Dial connects to a member, and to nobody else who may be at its address. With no caller, it outlasts its timeouts only if that member is known to be slow.
+func (e *Endpoint) Dial(ctx context.Context, to roster.Member, caller *Caller) (_ *Conn, err error) {
+	c := &call{Endpoint: e, to: to, caller: caller, patience: e.uplink.patienceWith(to.ID), began: time.Now()}
+	defer func() {
+		if err != nil {
+			e.missed.note()
+		}
+	}()
+	socket, err := c.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if caller != nil {
+		caller.Connected()
+	}
+	e.calling.begin(socket, callingMax)
+	defer e.calling.end(socket)
+	return e.secure(ctx, c.newWire(socket), tls.Client, e.Identity.PeerClientTLS(to.ID), e.AnswerTimeout, c.overtime)
+}
+
+func (c *call) newWire(socket net.Conn) *wire {
+	w := c.Endpoint.newWire(socket, &c.calling.ration)
+	w.overtaken, w.hurriesFirstByte = c.overtaken, c.overdue.within(strainTimeouts*c.Timeout)
+	return w
+}
+
+// goesOn reports whether a call that is overdue is to be waited for.
+func (c *call) goesOn() bool {
+	if c.overdue.note(); c.patience.slow() {
+		c.patience.strain.feel(c.Timeout) // or it would be forgotten just while the line's queue is longest
+	}
+	if c.caller == nil {
+		return c.patience.slow() && time.Since(c.began) < c.patience.bears(c.Timeout)
+	}
+	return c.caller.Overdue()
+}
+
+// A dialed is how one try to connect has ended, other than by timing out.
+type dialed struct {
+	socket net.Conn
+	err    error
+}
+
+// connect leaves its first try running while it makes fresh ones. TCP repeats
+// a call ever more rarely, so the fresh ones find a cut's end, and the first a slow line's.
+func (c *call) connect(ctx context.Context) (net.Conn, error) {
+	ctx, end := context.WithTimeout(ctx, patienceMax*c.Timeout)
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	defer end()
+	ends := make(chan dialed)
+	tries.Go(func() { c.try(ctx, patienceMax*c.Timeout, ends) })
+	tries.Go(func() {
+		defer end()
+		for signal.Sleep(ctx, c.ConnectTimeout) && c.goesOn() && signal.Sleep(ctx, c.every(c.ConnectEvery)-c.ConnectTimeout) {
+			tries.Go(func() { c.try(ctx, c.ConnectTimeout, ends) })
+		}
+	})
+	select {
+	case d := <-ends:
+		return d.socket, d.err
+	case <-ctx.Done():
+		return nil, os.ErrDeadlineExceeded
+	}
+}
+
+func (c *call) try(ctx context.Context, limit time.Duration, ends chan<- dialed) {
+	trying, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	socket, err := c.Network.Dial(trying, c.to.Address)
+	if timedOut(err) {
+		return
+	}
+	select {
+	case ends <- dialed{socket, err}:
+	case <-ctx.Done():
+		if err == nil {
+			_ = socket.Close()
+		}
+	}
+}
+
+// every returns how long to leave between tries that take some time. Those of many peers would fill a slow line.
+func (c *call) every(try time.Duration) time.Duration {
+	if c.patience.slow() {
+		return c.Timeout
+	}
+	return try
+}
+
+func timedOut(err error) bool {
+	e, ok := errors.AsType[net.Error](err)
+	return ok && e.Timeout()
+}
+
+// overtime returns when a handshake that is overdue is to be given up, or has ended.
+func (c *call) overtime(ctx context.Context) {
+	for c.goesOn() && signal.Sleep(ctx, c.ConnectTimeout) {
+	}
+}
+
+// overtaken knocks until a knock is answered promptly, or ctx ends. A connection that is still silent then is not waiting in any queue.
+func (c *call) overtaken(ctx context.Context) bool {
+	limit := c.AnswerTimeout * 3 / 5 // so that a cut's end is found as soon as by calling afresh
+	for ctx.Err() == nil {
+		next := time.Now().Add(c.every(limit))
+		if c.knock(ctx, limit) {
+			return ctx.Err() == nil
+		}
+		signal.Sleep(ctx, time.Until(next))
+	}
+	return false
+}
+
+// knock reports whether anything comes back within some time, if only a refusal. It goes through a proxy, and costs a tenth of a handshake.
+func (c *call) knock(ctx context.Context, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	socket, err := c.Network.Dial(ctx, c.to.Address)
+	if err != nil {
+		return !timedOut(err)
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	if _, err = socket.Write([]byte(knockBytes)); err == nil {
+		_, _ = socket.Read(make([]byte, 1))
+	}
+	return ctx.Err() == nil
+}
