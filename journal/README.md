@@ -378,10 +378,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks3: Edit recovery drops another life's writes that it cannot judge at once](bug-forks3-recovery-before-the-trails.md) | 2027-01-05 | Fixed |
 | [Forks4: Past the trails, only its author finds a fork](bug-forks4-branch-without-its-author.md) | 2027-01-05 | Open |
 | [Forks5: A search of the trails ended before the install that had asked for it](bug-forks5-search-during-an-install.md) | 2027-01-05 | Fixed |
-| [Forks6: A resumed machine that dies before it misses its peers looks like an old disk](bug-forks6-resumed-and-cut-at-once.md) | 2027-01-05 | Open |
+| [Forks6: A resumed machine that dies before it misses its peers looks like an old disk](bug-forks6-resumed-and-cut-at-once.md) | 2027-01-05 | Fixed |
 | [Forks7: A branch that was renamed twice got its old name back](bug-forks7-renamed-back.md) | 2027-01-05 | Fixed |
 | [Forks8: Ordinary faults were taken for a resumed machine](bug-forks8-doubt-after-ordinary-faults.md) | 2027-01-05 | Fixed |
-| [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Open |
+| [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Fixed |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
 | [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Fixed |

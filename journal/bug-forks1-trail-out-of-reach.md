@@ -1,43 +1,35 @@
 # Forks1: Writes that nobody can compare were dropped, and may now show twice
 
-2027-01-05. Open.
+2027-01-05. Open, and narrowed on 2027-01-06 to snapshots of a machine's memory. Found by the schedules of troubled reverts.
 
 **How it showed.** A digest may be on no disk in reach: it is older than the trails, or its only holder's was damaged. A resumed machine that had since restarted then looked like an old disk.
-Its new writes were taken for the first life's, so they never spread and replicas differed. If its store was lost as well, edit recovery deleted them. Both are fixed.
+Its new writes were taken for the first life's, so they never spread and replicas differed. If its store was lost as well, edit recovery deleted them.
 
-**The rule.** A member learns that it has gone back in time when a peer has own edits that its disk never held. That needs no trail. Unless it knows why, it keeps under a new name every own edit that is not shown to be common, and logs that.
+**The first fix, which was undone.** A member that had gone back in time kept, under a new name, every own edit that was not shown to be common, unless a receipt or a record of its links spoke for it.
+That made wrong what release 1.0 got right: after a plain image of a disk, or a false sync, deleted values came back and increments counted twice. Each exception for those lost some resumed machine's writes ([Forks6](bug-forks6-resumed-and-cut-at-once.md)).
 
-- It knows why if the disk is a backup, a copy of the folder, or a refill. It remembers which edits came that way, since the override or a restart would hide it.
-- It also knows why if its process was in touch when the disk ends, since a resume ends every link. That spares an image of a linked member, and a disk that has lost its end to damage or to a false sync. It leaves [Forks6](bug-forks6-resumed-and-cut-at-once.md).
-- Edit recovery doubts a log only until it has once finished with it ([Forks8](bug-forks8-doubt-after-ordinary-faults.md)).
-- An edit is common if it was stable, if the peer has it or a later one by its trails or its records, or if another member had confirmed it. The last counts only while the member has no other link: a neighbour that has seen nothing amiss may hold the same branch.
-- Where the log has dropped the keys to ask by, a pass over the records finds those of the versions that are left.
+**The fix.** The two cannot be told apart from the disk, so the member no longer guesses, and the receipts and the record of links are gone.
 
-This replaced the stored sign of a resume, which a restart no longer needs. And what a search of the trails fetches is now flushed, since a stop lost it.
+- The trails last longer, so that the question is seldom asked. Those that are not stable stay for up to a day at full load. As the rest expire, a member copies its own and its neighbours' to the long trails: 17 origins of 600, for a week.
+- If nobody in reach can compare, the member says `edits_in_doubt`, and waits for one that can, or for `--resumed-from`. The time of the snapshot places the fork exactly, as far as the log still has those batches.
+- Meanwhile it refuses every link, and tells its peers. Otherwise the wait would give another holder of those edits the time to meet the rest ([Forks4](bug-forks4-branch-without-its-author.md)).
+- A branch that was renamed in doubt may turn out to be the common one. A member that follows that rename now removes under the new name what has gone under the old, so replicas agree.
 
-`TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItHasRestartedWithNoSign`, the other stories in `horizon_test.go`, `TestAForkIsFoundThoughNoMemberInReachHasItsTrail`,
-`TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged` and `TestTrailsThatHaveBeenFetchedOutlastAPowerCut` show it.
+A backup, a copied folder and a refill explain themselves, and need no word. `TestAnImagePastTheTrailsBringsBackNoWriteThatNobodyHadConfirmed`, `TestAFalseSyncBringsNothingBackPastTheTrailsThoughTheLinksEndedFirst`,
+`TestTheTimeOfASnapshotPlacesAForkThatNobodyCanCompare`, `TestAHolderOfEditsInDoubtWaitsWithTheirAuthor` and the other stories in `horizon_test.go` and `long_trails_test.go` show it. Most run twice: within the long trails, where nobody may be asked, and past them.
+`TestTroubledRevertsThatNeedTheOperator` has seeds 1064, 3120 and 500160, in which a flipped bit takes the trails of the first life's only holder after its log has dropped those edits.
 
-**What is left, and what the rule costs.** A write that is kept may have been made before the snapshot, and have spread. If it has been replaced since, it shows again, and an increment counts twice.
-That now befalls an image of a disk too, which was right before, if it was taken while the member was cut off: its unsent writes, back to the latest that a peer still holds.
-An image of a stopped member is spared. One that release 1.0 was running on has no record of its links, and counts as cut off. An operator can spare any image by deleting its marker, as the runbook says.
-Two more cases were right before, and are expected to fail:
+**What it costs.** Past the trails a member waits for a person, where it once went on, and was often right. Its later edits wait too. A wrong word loses edits or doubles them. In format 1 there are no long trails, so that is after 90 minutes at full load.
+The trails take up to 25 GB more, if the disk has that beside the room for a full resync, and a lookup has a seek more for each era that is held. None of that has been measured at full size. A meeting's first message has one more field in format 2.
 
-- An image of a linked member, if its first link is to a member that has been away since. That looks like the island of a second life, so neither its touch nor its receipts count, and all that was not stable is renamed.
-  Letting them count would lose that life's writes. `TestAnImageOfALinkedMemberBringsNothingBackThoughItFirstMeetsAMemberThatIsBehind` shows it.
-- A false sync of a write that had spread, if the member lost its links or was stopped before that was confirmed, and then stays off past the trails. `TestAFalseSyncBringsNothingBackPastTheTrailsThoughTheLinksEndedFirst` shows it.
+**What is left.** Three that know of a resume still put the fork after the last batch that is known to be common, which may be too early. Each has a test that is expected to fail.
 
-The rule is kept for the rest, since without it a cut-off machine that was resumed loses every write since, and replicas differ.
+- The resumed process itself, if it is still running: `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged`.
+- Edit recovery, once it has proof of another life: `TestRecoveryPutsAProvenForkInItsPlacePastTheTrails`.
+- Another holder of the branch, whose own trails have a gap. It takes common writes again without their deletes, and so differs from one that renames from the fork: `TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently`.
 
-Members can also place one fork differently, and then differ. A holder whose own trails have a gap renames from the start of that, and so takes common writes again without their deletes, while another holder renames from the fork.
-`TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently` shows it, and is expected to fail. Waiting until the gap is filled would have no end while a neighbour is gone, and guessing a later fork would lose writes.
-And a member that still has the digest follows a rename that was made in doubt against one that had not. The write then shows at its author and not there, under equal clocks.
-`TestReplicasAgreeThoughOneFollowsARenameOfAnOriginThatItHasRetired` shows that, and is expected to fail. In one draft of a story such a member's clock stayed behind instead, which has not been seen again.
+Making the first two wait as well was tried. It stranded the writes of [C6](bug-c6-corrected-clock.md)'s machine, and of two stories of recovery, which leave by themselves and are right, so it was undone. The third cannot wait, since the author may be gone.
 
-**Why no design can end that.** Take a disk whose last write, *w*, nobody had confirmed. In one history it is an image taken after *w*, which then spread and was deleted. In another the machine was resumed from just before *w*, made it, and lost power.
-The disks are alike bit for bit. The peers differ only in the hash that they once had under that dot, which any later hash hides, and which a bounded or damaged disk forgets. One history needs *w* dropped and the other needs it kept, so we keep it.
+**Why the disk cannot tell.** Take a disk whose last write, *w*, nobody had confirmed. In one history it is an image taken after *w*, which then spread and was deleted. In another the machine was resumed from just before *w*, made it, and lost power.
+The disks are alike bit for bit. The peers differ only in the hash that they once had under that dot, which any later hash hides, and which a bounded or damaged disk forgets. One history needs *w* dropped and the other needs it kept.
 A running sum is no help: its total does not say which increments went into it. A second copy of the trails would outlast one flipped bit for 1.3 GB more, and not the horizon.
-
-`TestAnImagePastTheTrailsBringsBackNoWriteThatNobodyHadConfirmed` and `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged` show it, and are expected to fail.
-`TestSchedulesOfTroubledReverts` meets it where a flipped bit takes the trails of the first life's only holder, whose log has dropped those edits.
-Seeds 1064, 3120 and 500160 then count some increments twice, and 3120 shows a replaced value. Seeds 1936, 3458 and 500624, which failed before in some runs, have passed eight times each.

@@ -1,6 +1,6 @@
 # Forks4: Past the trails, only its author finds a fork
 
-2027-01-05. Open.
+2027-01-05. Open, and narrowed on 2027-01-06. Found while Forks1 was being fixed.
 
 **How it shows.** A resumed machine's new writes reach a member that was cut off from its first life. That member meets the others before the machine does, or the machine is gone. If their trails no longer have the digest, it takes a state delta across the fork.
 It then shows writes that no other does, under equal clocks, or drops them. `depot verify` finds the difference.
@@ -14,11 +14,14 @@ A member that is behind on another's edits looks the same as every depot that re
 **Why no design can end it.** The returning member's last edit of that origin is either one that the others had and have replaced, or one that they never had. Only the hash that they once had under that dot can say which, and a bounded disk forgets it.
 Renaming in doubt would bring back replaced values of 600 origins at every long outage.
 
-**What would make it rarer,** and was weighed and not built:
+**What has made it rarer.** In format 2 a member keeps the trails of all that is not stable, for up to a day at full load, and those of its neighbours for a week. A member that lacks the first life keeps that from being stable until it expires.
+`TestAForkIsFoundWithoutItsAuthorWhileItsHolderHoldsTrimmingBack` shows it. That takes up to 20 GB while a depot is away, and a seek for each 11 minutes of it in every lookup. It yields to a disk that is short of room.
+Seed 930 of `TestSchedulesOfTroubledReverts` still meets the bug, where a flipped bit takes the trails of the first life's only holder.
+
+**What was weighed and not built:**
 
 | option | why not |
 | --- | --- |
-| keep the trails of all that is not stable | exact for any member that has not expired, but 19 GB for each day that one depot is away at full load, and a seek for each 11 minutes of that in every lookup |
 | compare the hashes of the versions that the sender still holds | a pass over its whole store before each such state delta, which must cost the gap and not the store. It finds nothing once those have been replaced |
 | keep every thousandth digest for good | the usual second life falls between two |
 

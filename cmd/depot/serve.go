@@ -19,29 +19,31 @@ import (
 	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/console"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
 type serveCmd struct {
-	Dir             memberDir     `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
-	Listen          string        `env:"DEPOT_LISTEN" default:"127.0.0.1:7400" help:"The client API and the console: plain HTTP on loopback, TLS elsewhere."`
-	PeerListen      string        `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if the declared address is a NAT's or a proxy's."`
-	GossipInterval  time.Duration `env:"DEPOT_GOSSIP_INTERVAL" default:"1s" help:"One gossip round."`
-	Retention       time.Duration `env:"DEPOT_RETENTION" default:"7d" help:"How long a silent member may hold back trimming."`
-	LogLimit        byteSize      `env:"DEPOT_LOG_LIMIT" default:"8GiB" help:"Disk for recent edits kept in order."`
-	KeepChanges     time.Duration `env:"DEPOT_KEEP_CHANGES" default:"0s" help:"How long the feed of changes keeps edits that every member has, within --log-limit."`
-	Memory          byteSize      `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
-	MaxSiblings     int           `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
-	Linger          time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
-	Neighbours      int           `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
-	RepairRate      byteSize      `env:"DEPOT_REPAIR_RATE" default:"9MiB" help:"Bytes a second that may go to peers that are catching up."`
-	TLSCert         string        `env:"DEPOT_TLS_CERT" name:"tls-cert" and:"tls" placeholder:"FILE" predictor:"file" help:"A certificate chain to show to clients, in place of the member's own. It is read again when it changes."`
-	TLSKey          string        `env:"DEPOT_TLS_KEY" name:"tls-key" and:"tls" placeholder:"FILE" predictor:"file" help:"The key of --tls-cert."`
-	CORSOrigin      []string      `env:"DEPOT_CORS_ORIGIN" name:"cors-origin" placeholder:"ORIGIN" help:"A web site whose pages may call the API, such as https://tablet.example, or * for any."`
-	InsecureHTTP    bool          `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
-	AcceptStaleData bool          `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
-	Pprof           string        `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
-	LogLevel        slog.Level    `env:"DEPOT_LOG_LEVEL" default:"info" help:"One of debug, info, warn, error."`
+	Dir             memberDir      `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
+	Listen          string         `env:"DEPOT_LISTEN" default:"127.0.0.1:7400" help:"The client API and the console: plain HTTP on loopback, TLS elsewhere."`
+	PeerListen      string         `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if the declared address is a NAT's or a proxy's."`
+	GossipInterval  time.Duration  `env:"DEPOT_GOSSIP_INTERVAL" default:"1s" help:"One gossip round."`
+	Retention       time.Duration  `env:"DEPOT_RETENTION" default:"7d" help:"How long a silent member may hold back trimming."`
+	LogLimit        byteSize       `env:"DEPOT_LOG_LIMIT" default:"8GiB" help:"Disk for recent edits kept in order."`
+	KeepChanges     time.Duration  `env:"DEPOT_KEEP_CHANGES" default:"0s" help:"How long the feed of changes keeps edits that every member has, within --log-limit."`
+	Memory          byteSize       `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
+	MaxSiblings     int            `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
+	Linger          time.Duration  `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
+	Neighbours      int            `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
+	RepairRate      byteSize       `env:"DEPOT_REPAIR_RATE" default:"9MiB" help:"Bytes a second that may go to peers that are catching up."`
+	TLSCert         string         `env:"DEPOT_TLS_CERT" name:"tls-cert" and:"tls" placeholder:"FILE" predictor:"file" help:"A certificate chain to show to clients, in place of the member's own. It is read again when it changes."`
+	TLSKey          string         `env:"DEPOT_TLS_KEY" name:"tls-key" and:"tls" placeholder:"FILE" predictor:"file" help:"The key of --tls-cert."`
+	CORSOrigin      []string       `env:"DEPOT_CORS_ORIGIN" name:"cors-origin" placeholder:"ORIGIN" help:"A web site whose pages may call the API, such as https://tablet.example, or * for any."`
+	InsecureHTTP    bool           `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
+	AcceptStaleData bool           `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
+	ResumedFrom     replica.Resume `env:"DEPOT_RESUMED_FROM" placeholder:"TIME" help:"Answers the condition edits_in_doubt, for one start: when the snapshot of its memory was taken, or never if only the disk went back."`
+	Pprof           string         `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
+	LogLevel        slog.Level     `env:"DEPOT_LOG_LEVEL" default:"info" help:"One of debug, info, warn, error."`
 }
 
 func (*serveCmd) Help() string {
@@ -78,6 +80,7 @@ func (c *serveCmd) nodeOptions() node.Options {
 		KeepChanges:     c.KeepChanges,
 		MaxSiblings:     c.MaxSiblings,
 		AcceptStaleData: c.AcceptStaleData,
+		ResumedFrom:     c.ResumedFrom,
 		Version:         version(),
 	}
 }

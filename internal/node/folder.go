@@ -294,22 +294,36 @@ func (f *folder) setAside(name, prefix string) error {
 // noteProvenance remembers how own edits came to be on the disk, for when it is no longer stale, or some of its old logs have gone (R15).
 func (f *folder) noteProvenance(r *replica.Replica) {
 	f.nodeState.Change(func(s *nodestate.State) {
-		s.LoseTouch(causal.Dot{Origin: r.Origin()}) // a simulated resume keeps its origin, and finds its links dead at once
 		if s.RecoveredUnrecorded() {
 			s.Recovered = r.Quarantined().Own
-		} else if !s.Used { // a store that has outlived its log is of the same life, and is compared at a meeting
-			s.Recovered = s.Recovered.Clone()
-			s.Recovered.Join(r.Clock().OfMember(r.Origin().Member()))
+		} else if !s.Used {
+			s.Stored = storedOfOneLife(*s, r.Clock().OfMember(r.Origin().Member()))
 		}
 		if s.LogsOwn = r.Quarantined().Own; s.Replaced() {
 			s.Inherited = r.Clock().OfMember(r.Origin().Member())
 		}
 	})
-	r.Branches().Doubts().Spare(f.nodeState.Get().Recovered)
+	state := f.nodeState.Get()
+	spared := state.Recovered.Clone()
+	spared.Join(state.Stored)
+	r.Branches().Doubts().Spare(spared)
+}
+
+// storedOfOneLife returns the own edits of a store that has outlived its log, which a meeting will compare. One that has been lost has none.
+// It leaves out what has come since an earlier log was set aside, unless that has been recovered, since it may be of another life.
+func storedOfOneLife(s nodestate.State, own causal.Clock) causal.Clock {
+	stored := causal.Clock{}
+	for o, n := range own {
+		if s.LogsOwn[o] > s.Recovered[o] {
+			n = min(n, s.Stored[o])
+		}
+		stored.Raise(causal.Dot{Origin: o, Counter: n})
+	}
+	return stored
 }
 
 // provenance is what the replica needs of that.
 func (f *folder) provenance() replica.Provenance {
 	s := f.nodeState.Get()
-	return replica.Provenance{Replaced: s.Replaced(), Inherited: s.Inherited, Confirmed: s.Stability.Receipt.Holds, InTouch: s.InTouch}
+	return replica.Provenance{Replaced: s.Replaced(), Inherited: s.Inherited, Resume: f.opts.ResumedFrom}
 }

@@ -45,6 +45,8 @@ type Options struct {
 	RetireAfter int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	AcceptStaleData bool
+	// ResumedFrom is the operator's word on own edits that no other member can compare with its own.
+	ResumedFrom replica.Resume
 
 	Version string
 	Formats format.Range // format.Supported, unless it is set

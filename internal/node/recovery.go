@@ -22,6 +22,7 @@ const recoveryRounds = 10
 type editRecovery struct {
 	unfinished atomic.Bool
 	urgent     atomic.Bool  // the node does not answer yet
+	inDoubt    atomic.Bool  // the last pass needed the operator's word
 	kept       atomic.Int64 // files that have been read, and may hold or have held the only copy of something
 	held       causal.Clock // the last own edits that the logs are known to have held; it never changes
 
@@ -80,7 +81,8 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	if s.doubts = errors.Is(err, replica.ErrAwaitsTrails); s.doubts || passing(err) || ctx.Err() != nil {
 		return // next round
 	}
-	if err = errors.Join(err, pass.refused); err != nil {
+	s.inDoubt.Store(errors.Is(err, replica.ErrInDoubt))
+	if err = errors.Join(err, pass.refused); err != nil && !s.inDoubt.Load() { // which is a condition
 		n.opts.Logger.Error("some recovered edits are not put back, and will be tried again", "error", err)
 	}
 	s.begun, s.caughtUp, s.pause = true, caughtUp, recoveryRounds

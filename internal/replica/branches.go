@@ -221,6 +221,7 @@ type Step struct {
 	Key         string // of its last edit; empty if only the head is known
 	Fingerprint uint64
 	Replaced    causal.Dot // a version that that edit removed, if there was one
+	Time        int64      // known if Key is, and not sent
 }
 
 // Append appends s's encoding to b.
@@ -230,7 +231,7 @@ func (s Step) Append(b []byte) []byte {
 
 // ReadStep reads what Step.Append wrote.
 func ReadStep(r *codec.Reader) Step {
-	return Step{causal.ReadHead(r), string(r.Bytes()), r.Fixed(), causal.ReadOptionalDot(r)}
+	return Step{Head: causal.ReadHead(r), Key: string(r.Bytes()), Fingerprint: r.Fixed(), Replaced: causal.ReadOptionalDot(r)}
 }
 
 // Steps visits an origin's history in order, as far as the trails and the log have it, up to a head.
@@ -266,7 +267,7 @@ func (b *Branches) Steps(upTo causal.Head, known map[uint64]Step, visit func(Ste
 			return err
 		}
 		edit := batch.Edits[len(batch.Edits)-1]
-		s := Step{causal.Head{Dot: e.Last(), Digest: e.Prior.Then(batch, hashOf(batch))}, edit.Key, lastingPrint(edit.Key, batch.Time, edit.Value), surelyRemoved(edit)}
+		s := Step{causal.Head{Dot: e.Last(), Digest: e.Prior.Then(batch, hashOf(batch))}, edit.Key, lastingPrint(edit.Key, batch.Time, edit.Value), surelyRemoved(edit), batch.Time}
 		return errors.Join(step(Step{Head: headBefore(batch, e.Prior)}), step(s))
 	})
 	if err != nil {
@@ -292,7 +293,7 @@ func (b *Branches) Survivors(after causal.Dot, last uint64) (map[uint64]Step, er
 		c := records.Peek().Cursor()
 		for c.SkipThrough(after); c.Valid() && c.Head().Dot.Origin == after.Origin && c.Head().Dot.Counter <= last; {
 			if v, ok := c.Take(true); ok && (last-v.Dot.Counter)%every == 0 {
-				found[v.Dot.Counter] = Step{Key: records.Key(), Fingerprint: lastingPrint(records.Key(), v.Time, v.Value)}
+				found[v.Dot.Counter] = Step{Key: records.Key(), Fingerprint: lastingPrint(records.Key(), v.Time, v.Value), Time: v.Time}
 			}
 			if len(found) > survivorsMax {
 				every *= 2

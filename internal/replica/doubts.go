@@ -2,8 +2,12 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -14,13 +18,39 @@ type Provenance struct {
 	Replaced bool
 	// Inherited has the own edits that came with the last such disk.
 	Inherited causal.Clock
-	// Confirmed has those that another member had said it holds.
-	Confirmed causal.Clock
-	// InTouch has those that were made before a live link was last heard from, which a resume would have ended.
-	InTouch causal.Clock
+	// Resume is the operator's word on those that nobody can compare.
+	Resume Resume
 }
 
-// Doubts says which own edits must be kept if nobody can compare them (R15). A disk on which a peer has more of this member's
+// A Resume says whether the machine was resumed from a snapshot of its memory. Its disk cannot tell, since an image
+// of that and a resumed machine's may be alike bit for bit. It is zero until the operator has said.
+type Resume struct {
+	// Never says that only the disk went back.
+	Never bool
+	// From is when the snapshot was taken, by the machine's own clock.
+	From time.Time
+}
+
+// UnmarshalText reads "never", a time as in RFC 3339, or nothing.
+func (r *Resume) UnmarshalText(text []byte) error {
+	if *r = (Resume{Never: string(text) == "never"}); !r.Never && len(text) > 0 && r.From.UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is neither never, nor a time such as 2027-01-05T14:30:00Z", text)
+	}
+	return nil
+}
+
+// Told reports whether the operator has said.
+func (r Resume) Told() bool { return r.Never || !r.From.IsZero() }
+
+// Follows reports whether the snapshot was taken after an edit's time, so that both lives have the edit.
+func (r Resume) Follows(editTime int64) bool {
+	return !r.From.IsZero() && editTime < r.From.UnixMilli()
+}
+
+// ErrInDoubt says that some own edits wait for a member that can compare them, or for the operator's word.
+var ErrInDoubt = errors.New("this member has gone back in time, and its last edits are too old to compare with the others'")
+
+// Doubts says which own edits must not be taken for common if nobody can compare them (R15). A disk on which a peer has more of this member's
 // edits than it ever held has gone back in time. If nothing says how, its last edits may be those of a resumed machine.
 type Doubts struct {
 	r    *Replica
@@ -35,7 +65,14 @@ type Doubts struct {
 	stable causal.Clock
 	// spared has the own edits that no edit recovery doubts.
 	spared causal.Clock
+	// waiting has the own origins for which a meeting has ended in ErrInDoubt.
+	waiting map[causal.Origin]uncompared
+	// heard has the first edit in doubt of other members' origins.
+	heard causal.Clock
 }
+
+// uncompared is the counters of the edits that nobody could compare.
+type uncompared struct{ first, last uint64 }
 
 // Doubts returns what the replica knows of the own edits that may be another life's.
 func (b *Branches) Doubts() *Doubts { return &b.r.doubts }
@@ -44,6 +81,7 @@ func (b *Branches) Doubts() *Doubts { return &b.r.doubts }
 func (d *Doubts) load() {
 	r := d.r
 	d.left, d.found, d.stable = causal.Clock{}, causal.Clock{}, r.Watermark().OfMember(r.opts.Member)
+	d.waiting, d.heard = map[causal.Origin]uncompared{}, causal.Clock{}
 	for _, last := range r.history.Clock.OfMember(r.opts.Member).Dots() {
 		renamed := r.branches.forks.Doubles(causal.Dot{Origin: last.Origin, Counter: last.Counter + 1})
 		if p := r.opts.Provenance; !renamed && !p.Replaced && p.Inherited[last.Origin] == 0 {
@@ -59,11 +97,53 @@ func (d *Doubts) Spare(own causal.Clock) {
 	d.spared = own
 }
 
-// explained reports whether an edit in a log that was set aside needs no doubt, though the replica has more of its origin.
-func (d *Doubts) explained(made causal.Dot) bool {
+// spares reports whether an edit in a log that was set aside needs no doubt, though the replica has more of its origin.
+func (d *Doubts) spares(made causal.Dot) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.r.opts.Provenance.InTouch.Covers(made) || d.spared.Covers(made)
+	return d.spared.Covers(made)
+}
+
+// Resume returns the operator's word on an origin, and whether that is wanted. It is not for another member's origin, nor for one
+// that this very process has made: only a resume can fork that, and the member goes on without waiting.
+func (d *Doubts) Resume(o causal.Origin) (told Resume, wanted bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, left := d.left[o]; left || o == d.r.Origin() || o.Member() != d.r.opts.Member {
+		return Resume{}, false
+	}
+	told = d.r.opts.Provenance.Resume
+	return told, !told.Told()
+}
+
+// Wait notes that an own origin is in doubt from one edit to its last, and returns ErrInDoubt.
+func (d *Doubts) Wait(first causal.Dot, last uint64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waiting[first.Origin] = uncompared{first.Counter, last}
+	return ErrInDoubt
+}
+
+// Waiting returns the first edit in doubt of each own origin that still is. One that has since gone on was shown to be common.
+func (d *Doubts) Waiting() causal.Clock {
+	had, firsts := d.r.origins.committed(), causal.Clock{}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for o, edits := range d.waiting {
+		if had.Last(o) <= edits.last {
+			firsts[o] = edits.first
+		}
+	}
+	return firsts
+}
+
+// Hear notes what another member is Waiting for, and returns all that has been heard. It forgets nothing, since
+// that member may take long to act on the operator's word. Once it has, it will bring this one a rename or the edits that follow.
+func (d *Doubts) Hear(waiting causal.Clock) causal.Clock {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.Copy(d.heard, waiting)
+	return d.heard.Clone()
 }
 
 func (d *Doubts) leave(o causal.Origin) {
@@ -78,23 +158,14 @@ func (d *Doubts) WentBack(theirs causal.Clock) bool {
 	return !r.quarantined.Own.CoversAll(r.origins.committed().Lacking(theirs.OfMember(r.opts.Member)))
 }
 
-// A Tail is the end of an own origin, which may be a branch of its own.
-type Tail struct {
-	// Stable is the last counter that is common for sure. Confirmed is the last that one other member had, which may hold this branch too.
-	Stable, Confirmed uint64
-	// Explained says that it is no likelier to be a branch than on a disk that is known to be old. Its process had a live link
-	// to the last, or it ends just where the peer's does, and has no hash that a retirement would have kept.
-	Explained bool
-}
-
-// Of is given a peer's last dot of an own origin that it holds more of, or has seen end. This process then makes no more of it.
-// It returns what is in doubt if the disk WentBack, or nil.
-func (d *Doubts) Of(ctx context.Context, theirs causal.Dot) (*Tail, error) {
-	r, o := d.r, theirs.Origin
+// Of is given an own origin that a peer holds more of, or has seen end. This process then makes no more of it.
+// It reports whether its end is in doubt if the disk WentBack, and the last counter that is then common for sure.
+func (d *Doubts) Of(ctx context.Context, o causal.Origin) (stable uint64, doubted bool, _ error) {
+	r := d.r
 	if err := r.lock.Lock(ctx); err == nil {
 		defer r.lock.Unlock()
 	} else if !onlySends(r) { // after which it makes no edit, and must still link in order to send
-		return nil, err
+		return 0, false, err
 	}
 	if o == r.Origin() {
 		r.branches.Renew()
@@ -104,22 +175,10 @@ func (d *Doubts) Of(ctx context.Context, theirs causal.Dot) (*Tail, error) {
 	var held uint64
 	r.Inspect(func(clock causal.Clock) { held = clock[o] })
 	// If more have come from a peer, they were known to follow these.
-	switch made, left := d.left[o]; {
-	case left && made == held:
-		return &Tail{Stable: r.Watermark()[o]}, nil
-	case !left && d.found[o] > 0 && held <= max(d.found[o], r.quarantined.Own[o]):
-		p := r.opts.Provenance
-		if p.InTouch[o] > held || theirs.Counter == held && !d.hashed(o) {
-			return &Tail{d.stable[o], p.Confirmed[o], true}, nil
-		}
-		return &Tail{d.stable[o], max(p.Confirmed[o], p.InTouch[o]), false}, nil
+	if made, left := d.left[o]; left {
+		return r.Watermark()[o], made == held, nil
 	}
-	return nil, nil
-}
-
-func (d *Doubts) hashed(o causal.Origin) bool {
-	heads := d.r.branches.Heads(causal.Clock{o: 1})
-	return len(heads) > 0 && heads[0].Digest.IsHash()
+	return d.stable[o], d.found[o] > 0 && held <= max(d.found[o], r.quarantined.Own[o]), nil
 }
 
 // Dismiss says that a peer has gone on from the last edit that this disk was found with.
@@ -127,6 +186,7 @@ func (d *Doubts) Dismiss(o causal.Origin) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.found, o)
+	delete(d.waiting, o)
 }
 
 // A Doubt says that nothing could tell whether this member's edits after a dot are those that a peer holds.

@@ -196,6 +196,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		Memory:           r.opts.Memory * storeMemoryPercent / 100,
 		Phase:            r.opts.Member.Phase(),
 		TrailEra:         r.opts.TrailEra,
+		LongTrailEra:     r.opts.LongTrailEra,
 		BeforeCompaction: r.opts.BeforeCompaction,
 		Surveyed:         true,
 		MustExist:        r.opts.Used,

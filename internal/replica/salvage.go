@@ -143,7 +143,7 @@ func (s *Salvage) survey(ctx context.Context) error {
 			delete(doubts, made.Origin)
 		case (finding == causal.Parted || s.outlives(b)) && doubted:
 			doubts[made.Origin] = doubt{d.first, true}
-		case finding == causal.Unknown && !doubted && r.history.Covers(made):
+		case finding == causal.Unknown && !doubted && r.history.Covers(made) && !r.opts.Provenance.Resume.Follows(b.Time):
 			doubts[made.Origin] = doubt{first: made.Counter}
 		}
 		return nil
@@ -171,7 +171,10 @@ func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 		if s.doubts == nil {
 			return Salvaged{}, errUnsurveyed
 		}
-		finding = s.presume(made)
+		var err error
+		if finding, err = s.presume(made); err != nil {
+			return Salvaged{}, err
+		}
 	}
 	named := finding == causal.Common || s.followRumours(made)
 	placed := Salvaged{Batch: b, Had: s.recognise(b, finding)}
@@ -215,19 +218,24 @@ func (s *Salvage) finding(b causal.Batch) causal.Finding {
 }
 
 // presume stands in for the finding of a batch that only the survey speaks for.
-func (s *Salvage) presume(made causal.Dot) causal.Finding {
-	switch d, doubted := s.doubts[made.Origin]; {
-	case !doubted || made.Counter < d.first:
-	case d.parted:
-		return causal.Parted
-	default: // the cluster has more of the origin than these logs ever held only if the disk has gone back in time
-		wentBack := s.r.history.Last(made.Origin) > s.r.quarantined.Own[made.Origin]
-		keep := wentBack && !s.r.doubts.explained(made)
-		if s.r.doubts.Note(Doubt{causal.Dot{Origin: made.Origin, Counter: d.first - 1}, keep}); keep {
-			return causal.Parted
-		}
+func (s *Salvage) presume(made causal.Dot) (causal.Finding, error) {
+	d, doubted := s.doubts[made.Origin]
+	if !doubted || made.Counter < d.first {
+		return causal.Unknown, nil
+	} else if d.parted {
+		return causal.Parted, nil
 	}
-	return causal.Unknown
+	// The cluster has more of the origin than these logs ever held only if the disk has gone back in time.
+	wentBack := s.r.history.Last(made.Origin) > s.r.quarantined.Own[made.Origin] && !s.r.doubts.spares(made)
+	resume := s.r.opts.Provenance.Resume
+	if wentBack && !resume.Told() {
+		return causal.Unknown, ErrInDoubt
+	}
+	keep := wentBack && !resume.Never
+	if s.r.doubts.Note(Doubt{causal.Dot{Origin: made.Origin, Counter: d.first - 1}, keep}); keep {
+		return causal.Parted, nil
+	}
+	return causal.Unknown, nil
 }
 
 // recognise reports whether the replica has b under its own name, or by a rename. It notes which branch the log is on.

@@ -141,7 +141,7 @@ func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 		dir = r.path(StoreDir)
 	}
 	db, err := store.Open(store.Options{
-		FS: r.volume, Dir: dir, Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true, TrailEra: r.opts.TrailEra,
+		FS: r.volume, Dir: dir, Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true, TrailEra: r.opts.TrailEra, LongTrailEra: r.opts.LongTrailEra,
 		OnDamage: r.damage.noteInSnapshot,
 	})
 	if err != nil {
@@ -173,7 +173,7 @@ func (s *Snapshot) Close() error { return s.store.Close() }
 func (s *Snapshot) Offer(ask Ask) Offer {
 	records := s.store.Entries()
 	changed := min(1, float64(ask.Clock.Lacks(s.Clock)+ask.Clock.Lacks(s.retired.Beyond(s.Clock)))/float64(max(records, 1)))
-	whole, size := s.retired.Clone(), int64(changed*float64(s.store.Size()))
+	whole, size := s.retired.Clone(), int64(changed*float64(max(0, s.store.Size()-s.store.Trails.Size())))
 	whole.Join(s.Clock)
 	// An error costs only some evidence here, and the pass will meet it too.
 	trails, _ := s.store.Trails.Between(ask.Clock, whole, int(min(max(size/16, trailBytesMin), trailBytesMax)))

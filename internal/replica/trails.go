@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/budget"
@@ -232,7 +233,8 @@ type Filling struct {
 }
 
 // Fillings answers a peer, for as many of its gaps as fit in about bytesMax. It gives nothing unless it is known to be on the same branch.
-func (t *Trails) Fillings(gaps []store.Gap, bytesMax int) (fillings []Filling, err error) {
+// Of the long trails it gives only the asker's own.
+func (t *Trails) Fillings(asker causal.MemberID, gaps []store.Gap, bytesMax int) (fillings []Filling, err error) {
 	r := t.r
 	if err := r.enter(); err != nil {
 		return nil, err
@@ -246,7 +248,11 @@ func (t *Trails) Fillings(gaps []store.Gap, bytesMax int) (fillings []Filling, e
 	for i := 0; i < len(gaps) && bytesMax > 0 && err == nil; i++ {
 		g, f := gaps[i], Filling{Behind: !had.Delivered(gaps[i].Anchor.Dot)}
 		if !f.Behind && g.Anchor.Digest == 0 || slices.Contains(same, g.Anchor) {
-			err = r.store.Trails.From(causal.Dot{Origin: g.Origin, Counter: g.After + 1}, func(trail causal.Trail) bool {
+			from := r.store.Trails.ShortFrom
+			if g.Origin.Member() == asker {
+				from = r.store.Trails.From
+			}
+			err = from(causal.Dot{Origin: g.Origin, Counter: g.After + 1}, func(trail causal.Trail) bool {
 				if part := g.Clip(trail); part.Last > part.After {
 					f.Trails, bytesMax = append(f.Trails, part), bytesMax-len(part.Batches)
 				}
@@ -300,4 +306,36 @@ func (t *Trails) Save(ctx context.Context) error {
 	ctx, cancel := r.volume.Patience(ctx, r.opts.Round) // the flush goes on
 	defer cancel()
 	return r.store.Flush(ctx)
+}
+
+// spareBytes is the room that trails leave, beside that for a full resync. It is several eras.
+const spareBytes = 1 << 30
+
+// Age lets the trails expire that are no longer wanted. It keeps long ones of this member's origins and its neighbours', which an old disk calls first.
+// Release 1.0 would leave those behind in a rename, so it does nothing in format 1.
+func (t *Trails) Age(ctx context.Context, neighbours []causal.MemberID) error {
+	r := t.r
+	if !r.writer.hashes() || r.opts.InMemory || onlySends(r) {
+		return nil
+	} else if err := r.enter(); err != nil {
+		return err
+	}
+	defer r.leave()
+	clock, stable := sync.OnceValue(r.Clock), sync.OnceValue(r.Watermark)
+	return r.store.Trails.Age(ctx, store.Aging{
+		Unstable: func(d causal.Dot) bool { return stable()[d.Origin] < min(d.Counter+1, clock()[d.Origin]) },
+		Long: func(o causal.Origin) bool {
+			return o.Member() == r.opts.Member || slices.Contains(neighbours, o.Member())
+		},
+		Tight: r.volume.Room() < r.store.Size()-r.store.Trails.Size()+spareBytes,
+		Task:  &budget.Task{Budget: r.opts.Budget, Priority: budget.Repair},
+		Exclusive: func(commit func()) error {
+			if err := r.lock.Lock(ctx); err != nil {
+				return err
+			}
+			defer r.lock.Unlock()
+			commit()
+			return nil
+		},
+	})
 }

@@ -87,6 +87,7 @@ type Gossip struct {
 	ready     atomic.Bool
 	level     atomic.Bool // as of the last look: see Behind
 	acked     signal.Broadcast
+	saidWaits sync.Once // for another member's edits in doubt
 
 	// mu guards the rest. Nothing waits for the network or a sync under it.
 	mu        sync.Mutex
@@ -99,7 +100,6 @@ type Gossip struct {
 	formatMin int // of a connection that may stay open
 	dialer    dialer
 	trust     trust
-	touch     touch
 	rounds    lastRound
 }
 
@@ -141,6 +141,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
 	g.workers.Go(g.keepTicking)
+	g.workers.Go(func() { ageTrails(g) })
 	return g
 }
 
@@ -151,7 +152,6 @@ func (g *Gossip) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.tracker.RememberReports()
-	g.touch.lose(g) // a resumed machine may stop before its links have been silent for long
 	g.NodeState.Change(func(s *nodestate.State) { s.Stability = g.tracker.Memory() })
 }
 

@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/frame"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
@@ -41,6 +42,16 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, open
 	links := len(g.links)
 	g.mu.Unlock()
 	common, err := fork.Meet(g.ctx, conn, g.Replica, dialed, links)
+	if errors.Is(err, replica.ErrInDoubt) {
+		g.change(func() {
+			g.markStale(nodestate.PeerAhead) // no link will say so
+			for _, l := range g.links {      // so that each peer hears of the doubt
+				l.conn.Close()
+			}
+		})
+	} else if errors.Is(err, fork.ErrHoldsDoubted) {
+		g.saidWaits.Do(func() { g.Logger.Warn("some links wait for a member that says edits_in_doubt", "error", err) })
+	}
 	if err != nil {
 		return err
 	}

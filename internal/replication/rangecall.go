@@ -50,7 +50,7 @@ func (p rangePeers) serve(conn *transport.Conn, request []byte) error {
 		pinging = p.g.ctx
 	}
 	stopPings := wire.KeepOpen(pinging, conn, p.g.Round)
-	reply, err := ranges.Serve(p.g.ctx, p.g.Replica, p, p.g.Round, request)
+	reply, err := ranges.Serve(p.g.ctx, p.g.Replica, p, p.g.Round, conn.Peer, request)
 	if stopPings(); err != nil {
 		return err
 	}

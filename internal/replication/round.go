@@ -105,7 +105,6 @@ func (g *Gossip) round(spare float64) error {
 		r.clock, r.stable, r.lag = clock, round.Watermark.Total()+round.RetiredEdits, time.Duration(g.lag.Swap(0))*time.Millisecond
 		g.judgeOrigins()
 		g.judgeDisk(clock)
-		g.touch.judge(g, clock)
 		g.judgeLevel()
 	})
 	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets

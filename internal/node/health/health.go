@@ -60,6 +60,8 @@ type Facts struct {
 	QuarantinedFiles int
 	// Forked names a member whose edits have lately been renamed here, because it used their dots twice.
 	Forked string
+	// EditsInDoubt says that no member in reach can tell whether it has had this disk's last own edits.
+	EditsInDoubt bool
 
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int
@@ -85,7 +87,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -137,6 +139,15 @@ func staleDisk(why string, w Wait) *Condition {
 		}
 	}
 	return c
+}
+
+func editsInDoubt(f Facts) *Condition {
+	if !f.EditsInDoubt {
+		return nil
+	}
+	return &Condition{"edits_in_doubt", Critical, "this member has gone back in time, and its last edits are too old to compare with the others'",
+		"they stay on its disk, and it answers 503 about keys until it meets a member that can compare them, or is told what has happened",
+		"start it once with --resumed-from=TIME if the machine was resumed from a snapshot of its memory that was taken then, or --resumed-from=never if only its disk went back"}
 }
 
 func syncing(f Facts) *Condition {

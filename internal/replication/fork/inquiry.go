@@ -3,6 +3,7 @@ package fork
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -40,20 +41,43 @@ func (m *meeting) inquire() error {
 		return err
 	}
 	for _, h := range slices.Concat(m.mine, ended) {
-		if err := m.inquireInto(h.Origin, theirs[h.Origin], m.tailOf(h.Origin), proven); err != nil {
+		if err := m.inquireInto(h.Origin, theirs[h.Origin], m.replica.Watermark()[h.Origin], proven); err != nil {
 			return err
 		}
 	}
 	// No head speaks for the peer's copies, and those cannot be renamed.
 	for _, h := range m.own.heads {
 		if m.peer.copied[h.Origin] > 0 && h.Counter > theirs[h.Origin] && h.Digest.IsHash() {
-			if err := m.inquireInto(h.Origin, theirs[h.Origin], m.tailOf(h.Origin), possible); err != nil {
+			if err := m.inquireInto(h.Origin, theirs[h.Origin], m.replica.Watermark()[h.Origin], possible); err != nil {
 				return err
 			}
 		}
 	}
-	return m.inquireIntoOwn(theirs, retired)
+	if err := m.inquireIntoOwn(theirs, retired); err != nil {
+		return err
+	}
+	return m.containDoubts(theirs)
 }
+
+// containDoubts keeps edits that are in doubt from spreading, and their other holders from going on with what may be another life's.
+func (m *meeting) containDoubts(theirs causal.Clock) error {
+	if len(m.branches.Doubts().Waiting()) > 0 {
+		return replica.ErrInDoubt
+	}
+	for _, h := range m.branches.Heads(m.heard) {
+		if h.Counter < m.heard[h.Origin] || h.Counter >= theirs[h.Origin] {
+			continue
+		} else if finding, err := m.judge(replica.Step{Head: h}); err != nil {
+			return err
+		} else if finding == causal.Unknown {
+			return fmt.Errorf("%w: those of %s", ErrHoldsDoubted, h.Origin)
+		}
+	}
+	return nil
+}
+
+// ErrHoldsDoubted lasts until the member that made the edits has settled its doubt, and met this one again.
+var ErrHoldsDoubted = errors.New("this member holds edits that their author has in doubt, and the peer cannot compare them")
 
 // inquireIntoOwn looks into this member's origins that went on or ended without it.
 func (m *meeting) inquireIntoOwn(theirs, retired causal.Clock) error {
@@ -65,19 +89,17 @@ func (m *meeting) inquireIntoOwn(theirs, retired causal.Clock) error {
 		if theirs[o] <= n && retired[o] == 0 {
 			continue
 		}
-		tail, err := doubts.Of(m.ctx, causal.Dot{Origin: o, Counter: theirs[o]})
-		if tail != nil && wentBack {
+		common, doubted, err := doubts.Of(m.ctx, o)
+		if doubted && wentBack {
 			s := likely
-			if m.own.links > 0 { // those have seen nothing amiss, so what was confirmed may be a branch that only they hold
-				tail.Confirmed = 0
-			} else if tail.Explained {
+			if told, _ := doubts.Resume(o); told.Never {
 				s = possible
 			}
-			if err = m.inquireInto(o, theirs[o], *tail, s); err == nil {
+			if err = m.inquireInto(o, theirs[o], common, s); err == nil {
 				doubts.Dismiss(o)
 			}
 		} else if err == nil && stable[o] < n {
-			err = m.inquireInto(o, theirs[o], m.tailOf(o), possible)
+			err = m.inquireInto(o, theirs[o], stable[o], possible)
 		}
 		if err != nil {
 			return err
@@ -86,37 +108,35 @@ func (m *meeting) inquireIntoOwn(theirs, retired causal.Clock) error {
 	return nil
 }
 
-// tailOf returns what is not stable of an origin.
-func (m *meeting) tailOf(o causal.Origin) replica.Tail {
-	return replica.Tail{Stable: m.replica.Watermark()[o]}
-}
-
 // A suspicion is how sure a fork is, before the inquiry.
 type suspicion int
 
 const (
 	possible suspicion = iota // as on a disk that is known to be old, so it takes evidence to rename a branch
-	likely                    // the member has gone back in time and nothing else explains that, so it takes evidence to spare one
+	likely                    // the member has gone back in time and nothing else explains that, so it takes evidence to go on as before
 	proven
 )
 
 // An inquiry finds where this replica's branch of an origin parts from the peer's.
 type inquiry struct {
 	stable uint64
+	resume replica.Resume
 	proof  uint64 // a counter at which the branches are known to differ, or zero
 	// common is the last step that both are known to have, and first the one after it.
 	common, first causal.Head
 	parted        causal.Head // the first that the peer is known to lack
 	bare          bool        // some step between those had no key to be judged by
+	late          bool        // and some was made after the snapshot, so that no later one's time says anything
 }
 
-// note takes the steps in order. One that is stable is common, unless the peer says otherwise.
+// note takes the steps in order. One that is stable, or older than the snapshot, is common, unless the peer says otherwise.
 func (q *inquiry) note(s replica.Step, finding causal.Finding) {
 	if q.parted.Counter > 0 {
 		return
 	}
-	if finding == causal.Common || finding == causal.Unknown && s.Counter <= q.stable {
-		q.common, q.first, q.bare = s.Head, causal.Head{}, false
+	early := s.Key != "" && !q.late && q.resume.Follows(s.Time)
+	if finding == causal.Common || finding == causal.Unknown && (s.Counter <= q.stable || early) {
+		q.common, q.first, q.bare, q.late = s.Head, causal.Head{}, false, false
 		return
 	}
 	if q.first.Counter == 0 {
@@ -126,16 +146,19 @@ func (q *inquiry) note(s replica.Step, finding causal.Finding) {
 		q.parted = s.Head
 	} else if s.Key == "" {
 		q.bare = true
+	} else {
+		q.late = true
 	}
 }
 
-// inquireInto returns an error if the branch must be renamed. The peer holds the origin up to theirs. What is confirmed counts as stable.
-func (m *meeting) inquireInto(o causal.Origin, theirs uint64, tail replica.Tail, s suspicion) error {
+// inquireInto returns an error if the branch must be renamed. The peer holds the origin up to theirs.
+func (m *meeting) inquireInto(o causal.Origin, theirs, stable uint64, s suspicion) error {
 	heads := m.branches.Heads(causal.Clock{o: 1})
 	if len(heads) == 0 {
 		return nil
 	}
-	head, q := heads[0], inquiry{stable: max(tail.Stable, tail.Confirmed)}
+	told, asks := m.branches.Doubts().Resume(o)
+	head, q := heads[0], inquiry{stable: stable, resume: told}
 	if s == proven {
 		if q.proof = min(theirs, head.Counter); q.stable >= q.proof { // so the watermark has passed the fork, and says nothing
 			q.stable = 0
@@ -150,8 +173,6 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, tail replica.Tail,
 	}
 	if err := m.askAll(&q, head, theirs, nil); err != nil {
 		return err
-	} else if 0 < q.parted.Counter && q.parted.Counter <= tail.Confirmed { // by another holder of this branch
-		return m.inquireInto(o, theirs, replica.Tail{Stable: tail.Stable}, s)
 	}
 	if q.first.Counter > 0 && m.awaitsTrails() { // a gap would put the fork too early, and give the branch another name than its other holders do
 		return errTrails
@@ -164,12 +185,16 @@ func (m *meeting) inquireInto(o causal.Origin, theirs uint64, tail replica.Tail,
 	if q.common.Counter < q.stable && q.stable < q.first.Counter { // the log does not reach back to what is stable
 		q.common = causal.Head{Dot: causal.Dot{Origin: o, Counter: q.stable}}
 	}
+	presumed := q.parted.Counter == 0 && q.first.Counter > 0 && s == likely && q.common.Counter < theirs
+	unplaced := q.first.Counter < q.parted.Counter && q.first.Counter <= theirs
 	switch {
+	case (presumed || unplaced) && asks:
+		return m.branches.Doubts().Wait(causal.Dot{Origin: o, Counter: q.common.Counter + 1}, head.Counter)
 	case q.parted.Counter > 0 && q.first.Counter > theirs: // only copies differ, so the peer cannot have been through the first
 		return m.giveUp(causal.NewFork(q.common, q.first, q.first))
 	case q.parted.Counter > 0:
 		return m.giveUp(causal.NewFork(q.common, q.first, q.parted))
-	case q.first.Counter > 0 && s == likely && q.common.Counter < theirs:
+	case presumed:
 		return m.branches.GiveUp(replica.Forked{Fork: causal.NewFork(q.common, q.first, head), Presumed: true})
 	case s == proven:
 		return errors.New("the peer finds a fork, and then finds every step common")
@@ -204,7 +229,7 @@ func (m *meeting) askAboutSurvivors(q *inquiry, head causal.Head, theirs uint64)
 	if stop(); err != nil || len(known) == 0 {
 		return err
 	}
-	*q = inquiry{stable: q.stable, proof: q.proof}
+	*q = inquiry{stable: q.stable, resume: q.resume, proof: q.proof}
 	return m.askAll(q, head, theirs, known)
 }
 

@@ -25,13 +25,13 @@ type hello struct {
 	links int
 	heads []causal.Head
 	forks causal.Forks
-	// copied is how far copies go beyond the heads. It is sent since format 2.
-	copied causal.Clock
+	// copied is how far copies go beyond the heads, and doubted is Doubts.Waiting. They are sent since format 2.
+	copied, doubted causal.Clock
 }
 
 func (h hello) append(b []byte, agreed int) []byte {
 	if b = h.forks.Append(appendHeads(codec.AppendUint(b, h.links), h.heads)); agreed >= format.Second {
-		b = h.copied.Append(b)
+		b = h.doubted.Append(h.copied.Append(b))
 	}
 	return b
 }
@@ -40,7 +40,7 @@ func parseHello(payload []byte, agreed int) (hello, error) {
 	r := codec.NewReader(payload)
 	h := hello{links: int(r.Uint()), heads: causal.ReadHeads(r), forks: causal.ReadForks(r)}
 	if agreed >= format.Second {
-		h.copied = causal.ReadClock(r)
+		h.copied, h.doubted = causal.ReadClock(r), causal.ReadClock(r)
 	}
 	return h, r.Done()
 }
@@ -68,6 +68,7 @@ type meeting struct {
 	own, peer    hello
 	yours, mine  []causal.Head // the peer's heads that are of another branch, by who gives way
 	retiredThere []causal.Head
+	heard        causal.Clock // what other members have in doubt
 }
 
 // Meet is for both ends of a new link or transfer, each with the number of other links that it has. If the link may be used,
@@ -75,7 +76,7 @@ type meeting struct {
 // If this end is to give up a branch, the replica has failed with replica.Forked.
 func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller bool, links int) (common causal.Clock, _ error) {
 	m := &meeting{ctx: ctx, conn: conn, replica: r, branches: r.Branches(), self: r.Origin().Member()}
-	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks(), m.branches.Copied()}
+	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks(), m.branches.Copied(), m.branches.Doubts().Waiting()}
 	steps := []func() error{m.greet, m.hearHello, m.listen, m.inquire, m.endTurn, m.listen}
 	if caller {
 		steps = []func() error{m.hearHello, m.greet, m.endTurn, m.listen, m.inquire, m.endTurn}
@@ -116,6 +117,7 @@ func (m *meeting) hearHello() error {
 	}
 	defer wire.KeepOpen(m.ctx, m.conn, pingEvery)() // damaged trails may take a pass over the log
 	m.branches.Hear(m.peer.forks, m.peer.heads)
+	m.heard = m.branches.Doubts().Hear(m.peer.doubted.OfMember(m.conn.Peer))
 	if err := m.followForks(); err != nil {
 		return err
 	}

@@ -46,14 +46,14 @@ type State struct {
 	NewLogFrom uint64 `json:"new_log_from,omitempty"`
 	// LogsOwn is the last own edits that the logs which are set aside have held.
 	LogsOwn causal.Clock `json:"logs_own,omitempty"`
-	// Recovered is what LogsOwn was when an edit recovery last finished, and what the store had when a log was since set aside.
+	// Recovered is what LogsOwn was when an edit recovery last finished.
 	Recovered causal.Clock `json:"recovered,omitempty"`
+	// Stored is the own edits that the store had when a log was last set aside, for as long as that store is in use.
+	Stored causal.Clock `json:"stored,omitempty"`
 	// LogsPutBack names those of the logs of which the store has had all that can be read.
 	LogsPutBack []string `json:"logs_put_back,omitempty"`
 	// Inherited is the own edits that the disk had when it was last Replaced.
 	Inherited causal.Clock `json:"inherited,omitempty"`
-	// InTouch is how far each own origin had been confirmed when its process last had a live link. It is unbounded while that still has one.
-	InTouch causal.Clock `json:"in_touch,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

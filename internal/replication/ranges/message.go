@@ -29,7 +29,7 @@ const (
 var errNotNow = errors.New("it lacks some of this member's edits, or cannot read its store now")
 
 // Serve answers a peer's request.
-func Serve(ctx context.Context, r *replica.Replica, peers Peers, round time.Duration, request []byte) (reply []byte, err error) {
+func Serve(ctx context.Context, r *replica.Replica, peers Peers, round time.Duration, asker causal.MemberID, request []byte) (reply []byte, err error) {
 	waiting, cancel := context.WithTimeout(ctx, clockRounds*round)
 	defer cancel()
 	switch from := codec.NewReader(request); from.Uint() {
@@ -38,7 +38,7 @@ func Serve(ctx context.Context, r *replica.Replica, peers Peers, round time.Dura
 	case requestReach:
 		return serveReach(waiting, r.Damage(), from)
 	case requestTrails:
-		return serveTrails(r.Trails(), from)
+		return serveTrails(r.Trails(), asker, from)
 	case requestRelay:
 		return serveRelay(ctx, peers, from)
 	}

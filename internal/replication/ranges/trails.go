@@ -108,12 +108,12 @@ func (r *Repairer) askTrails(ctx context.Context, peer causal.MemberID, gaps []s
 	return fillings, nil
 }
 
-func serveTrails(trails *replica.Trails, request *codec.Reader) (reply []byte, err error) {
+func serveTrails(trails *replica.Trails, asker causal.MemberID, request *codec.Reader) (reply []byte, err error) {
 	gaps := codec.ReadList(request, 15, store.ReadGap)
 	if request.Done() != nil || len(gaps) > gapsPerAsk {
 		return nil, codec.ErrMalformed
 	}
-	fillings, err := trails.Fillings(gaps, trailBytesPerAsk)
+	fillings, err := trails.Fillings(asker, gaps, trailBytesPerAsk)
 	return codec.AppendList(nil, fillings, func(f replica.Filling, b []byte) []byte {
 		return codec.AppendBool(codec.AppendBool(codec.AppendList(b, f.Trails, causal.Trail.Append), f.Behind), f.More)
 	}), err

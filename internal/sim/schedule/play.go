@@ -178,7 +178,10 @@ func (p *play) settle() {
 	p.calls.Wait()
 	members := p.revive()
 	if p.reverts != nil {
-		p.Rounds(sim.ConvergeRounds) // equal clocks say nothing until every fork has been found
+		for range sim.ConvergeRounds { // equal clocks say nothing until every fork has been found
+			p.Rounds(1)
+			p.reverts.answerDoubts()
+		}
 	}
 	began, repaired := time.Now(), p.repairBytes()
 	for !p.converged(members) {

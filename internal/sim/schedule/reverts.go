@@ -11,6 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
@@ -144,6 +145,7 @@ type reverts struct {
 	since    map[*oracle.Write][]causal.Head
 	machine  *depot
 	reverted bool          // at least once
+	spoiled  bool          // some bit has been flipped
 	lost     []store.Range // whose loss has been accepted, so that the ledger cannot say what they hold
 	counted  *replica.Item // a read of the counter
 }
@@ -209,10 +211,19 @@ func (r *reverts) restart(loseStore bool) {
 	d.mustStart(true)
 }
 
+// answerDoubts is the operator, whom only damage to the trails may call for.
+func (r *reverts) answerDoubts() {
+	d := r.machine
+	if r.spoiled && d != nil && d.Up() && slices.ContainsFunc(d.Status().Conditions, func(c health.Condition) bool { return c.Code == "edits_in_doubt" }) {
+		d.Explain()
+	}
+}
+
 func (r *reverts) spoil(d *depot) {
 	if d.Up() {
 		path, offset := d.aPlace(disk.TableSuffix)
 		d.Disk.Flip(path, offset)
+		r.spoiled = true
 	}
 }
 

@@ -92,6 +92,13 @@ func TestTroubledRevertsThatOnceFailed(t *testing.T) {
 	}
 }
 
+// Damage took the only trails of the first life, and the machine guessed where its fork was.
+func TestTroubledRevertsThatNeedTheOperator(t *testing.T) {
+	for _, seed := range []uint64{1064, 3120, 500160} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
+	}
+}
+
 // In the first no log was left to show the fork. In the second a branch came between a meeting and its state delta.
 // In the third a member took an edit over one branch while it held the other.
 func TestRevertsThatOnceFailed(t *testing.T) {

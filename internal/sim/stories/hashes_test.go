@@ -263,7 +263,7 @@ func TestTrailsThatHaveBeenFetchedOutlastAPowerCut(t *testing.T) {
 // Nothing else tells it from an old disk, since the others have no digest left to compare.
 func TestASignOfAResumeOutlastsARestart(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+	eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
 		a.Put("common", "x", nil)
 		settle(c)
@@ -278,6 +278,8 @@ func TestASignOfAResumeOutlastsARestart(t *testing.T) {
 		c.Rounds(2)
 		a.PowerCut()
 		a.Start()
+		c.Heal()
+		tell(c, a)
 		mend(c)
 		b.Want("before the sign", "x")
 	})
@@ -425,6 +427,7 @@ func TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged(t *testing.T
 		damageStore(c, a)
 		a.Start()
 		c.Heal()
+		tell(c, a)
 		c.Rounds(3 * sim.ConvergeRounds)
 		c.Converge()
 		c.Members[1].Want("second life", "acknowledged")

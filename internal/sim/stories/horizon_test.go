@@ -2,6 +2,7 @@ package stories
 
 import (
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
@@ -15,6 +16,36 @@ import (
 func wantNoDoubt(c *sim.Cluster) {
 	c.T.Helper()
 	check(c, !c.Said("too old to compare"), "some writes could not be compared")
+}
+
+// eitherSideOfTheHorizon runs a story whose short trails expire twice: with long trails, which must leave no doubt, and past those too.
+func eitherSideOfTheHorizon(t *testing.T, config sim.Config, story func(*sim.Cluster)) {
+	t.Run("past the long trails", func(t *testing.T) {
+		t.Parallel()
+		sim.Run(t, config, story)
+	})
+	t.Run("within the long trails", func(t *testing.T) {
+		t.Parallel()
+		config := config
+		config.LongTrailEra = ampleLongEra
+		sim.Run(t, config, func(c *sim.Cluster) {
+			passEras(c, c.Members[1], 2)
+			story(c)
+			wantNoDoubt(c)
+		})
+	})
+}
+
+// tell is the operator's word to a member that can reach a peer, and must be waiting for that. With long trails none is needed.
+func tell(c *sim.Cluster, m *sim.Member) {
+	c.T.Helper()
+	if c.Config.LongTrailEra != 0 {
+		return
+	}
+	c.Await("it to ask the operator", 4*sim.ConvergeRounds, func() bool { return has(m, "edits_in_doubt") })
+	c.Rounds(sim.ConvergeRounds)
+	check(c, has(m, "edits_in_doubt") && !m.Node().Ready(), "it has not waited")
+	m.Explain()
 }
 
 // pastTheTrails has a's first life go on until nobody has its digests. The second life writes a new key and adds
@@ -42,18 +73,19 @@ func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItHasRestartedWithNoSig
 	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){"nothing else": func(*sim.Cluster, *sim.Member) {}, "its store is lost": damageStore} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+			eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
 				a, b, _ := abc(c)
 				pastTheTrails(c)
 				befall(c, a)
 				a.Start()
 				c.Heal()
+				tell(c, a)
 				c.Rounds(2 * sim.ConvergeRounds)
 				mend(c)
 				b.Want("second life", "acknowledged")
 				b.Want("common", "x")
 				b.WantDoc(wagon, `{"km":1320}`)
-				check(c, c.Said("too old to compare with the others', so they are kept"), "the operator is not told")
+				check(c, c.Config.LongTrailEra != 0 || c.Said("too old to compare with the others', so they are kept"), "the operator is not told")
 			})
 		})
 	}
@@ -91,6 +123,9 @@ func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsOriginHasBeenRetired
 				befall(c, a)
 				a.Start()
 				c.Heal()
+				if c.Rounds(sim.ConvergeRounds); has(a, "edits_in_doubt") { // as in format 1, which keeps no digest of a retired origin
+					tell(c, a)
+				}
 				c.Rounds(2 * sim.ConvergeRounds)
 				mend(c)
 				b.Want(key(1000), "x")
@@ -177,12 +212,14 @@ func TestAnOldDiskPastTheTrailsBringsNothingBack(t *testing.T) {
 	})
 	t.Run("an image whose last write a peer had confirmed", func(t *testing.T) {
 		t.Parallel()
-		sim.Run(t, config, func(c *sim.Cluster) {
+		eitherSideOfTheHorizon(t, config, func(c *sim.Cluster) {
 			a := c.Members[0]
 			var image sim.Image
 			outliveALastWrite(c, false, func() { c.Rounds(70); image = a.Disk.Image() })
 			a.RollBack(image)
 			a.Start()
+			c.Heal()
+			tell(c, a)
 			end(c)
 		})
 	})
@@ -222,7 +259,7 @@ func TestAnImageOfALinkedMemberBringsNothingBackPastTheTrails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+			eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
 				a, b, other := abc(c)
 				settle(c)
 				c.Rounds(2)
@@ -234,6 +271,8 @@ func TestAnImageOfALinkedMemberBringsNothingBackPastTheTrails(t *testing.T) {
 				a.RollBack(image)
 				befall(c, a)
 				a.Start()
+				c.Heal()
+				tell(c, a)
 				wantNothingBack(c, `{"km":120}`)
 			})
 		})
@@ -305,7 +344,7 @@ func TestADamagedLogThatIsKeptBringsNothingBackPastTheTrails(t *testing.T) {
 		c.Must(a.Stop())
 		standing, err := nodestate.Load(a.Disk.FS(), sim.DataDir)
 		c.Must(err)
-		standing.Change(func(s *nodestate.State) { s.LogsOwn, s.Recovered, s.InTouch = nil, nil, nil }) // as release 1.0 leaves it
+		standing.Change(func(s *nodestate.State) { s.LogsOwn, s.Recovered, s.Stored = nil, nil, nil }) // as release 1.0 leaves it
 		c.Must(standing.Save())
 		a.Start()
 		wantNothingBack(c, `{"km":20}`)
@@ -315,7 +354,7 @@ func TestADamagedLogThatIsKeptBringsNothingBackPastTheTrails(t *testing.T) {
 // The link ends after the peers have confirmed the last writes, and long before the next receipt is due.
 func TestAnImageOfACutOffMemberBringsBackNothingThatWasConfirmed(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+	eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
 		a.Put("common", "x", nil)
 		settle(c)
@@ -329,6 +368,7 @@ func TestAnImageOfACutOffMemberBringsBackNothingThatWasConfirmed(t *testing.T) {
 		outliveLastWrites(c, deleted, b, other)
 		a.RollBack(image)
 		a.Start()
+		tell(c, a)
 		wantNothingBack(c, `{"km":120}`)
 	})
 }
@@ -369,7 +409,9 @@ func TestAnImageOfAStoppedMemberBringsNothingBackThoughItsOriginHasBeenRetired(t
 				c.Partition(a)
 				a.RollBack(image)
 				a.Start()
-				c.Net.Mend(a, b)
+				if c.Net.Mend(a, b); scene.formats == older {
+					tell(c, a)
+				}
 				c.Rounds(sim.ConvergeRounds)
 				wantNothingBack(c, `{"km":20}`)
 			})
@@ -396,6 +438,7 @@ func secondLifeOnSilentLinks(c *sim.Cluster, end func(*sim.Member)) {
 	forgetTrails(c, b, other)
 	a.RollBack(image)
 	a.Start()
+	tell(c, a)
 	c.Rounds(2 * sim.ConvergeRounds)
 	b.Want("second life", "acknowledged")
 }
@@ -408,7 +451,7 @@ func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsLinksOnlyFellSilent(
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+			eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
 				secondLifeOnSilentLinks(c, func(a *sim.Member) { end(c, a) })
 			})
 		})
@@ -418,24 +461,22 @@ func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsLinksOnlyFellSilent(
 // Its disk is, bit for bit, an image of a linked member.
 func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItLosesPowerBeforeItMissesItsPeers(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks6", `"second life" at b is \[\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) { secondLifeOnSilentLinks(c, (*sim.Member).PowerCut) })
-	})
+	eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) { secondLifeOnSilentLinks(c, (*sim.Member).PowerCut) })
 }
 
 // The image is, bit for bit, the disk of a machine that was resumed just before its last write.
 func TestAnImagePastTheTrailsBringsBackNoWriteThatNobodyHadConfirmed(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			var image sim.Image
-			outliveALastWrite(c, true, func() { image = a.Disk.Image() })
-			a.RollBack(image)
-			a.Start()
-			mend(c)
-			c.Members[1].Want("deleted")
-		})
+	eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		var image sim.Image
+		outliveALastWrite(c, true, func() { image = a.Disk.Image() })
+		a.RollBack(image)
+		a.Start()
+		c.Heal()
+		tell(c, a)
+		mend(c)
+		c.Members[1].Want("deleted")
 	})
 }
 
@@ -460,15 +501,16 @@ func TestAnImagePastTheTrailsDoesNotDoubleAWriteThatItsPeersStillHold(t *testing
 		forgetTrails(c, b, other)
 		a.RollBack(image)
 		a.Start()
+		tell(c, a)
 		mend(c)
 		b.Want(wagon, "x")
 		b.Want(key(0))
 	})
 }
 
-// secondLifeOnAnIsland has the second life reach a member that the first never did, until the rest have no digest
-// of the first life's start. It leaves that member cut off, and the machine off.
-func secondLifeOnAnIsland(c *sim.Cluster) {
+// firstLifeUnknownToOne has a's first life reach all but the third member, until they have no digest of its start.
+// It leaves that member cut off, and so too the machine, which has just been resumed.
+func firstLifeUnknownToOne(c *sim.Cluster) {
 	a, b, friend := abc(c)
 	a.Put("common", "x", nil)
 	settle(c)
@@ -486,6 +528,12 @@ func secondLifeOnAnIsland(c *sim.Cluster) {
 	}
 	c.Partition(a)
 	a.Revert(snapshot)
+}
+
+// secondLifeOnAnIsland has the second life reach that member. It leaves the machine off.
+func secondLifeOnAnIsland(c *sim.Cluster) {
+	a, _, friend := abc(c)
+	firstLifeUnknownToOne(c)
 	c.Net.Mend(a, friend)
 	a.Put("second life", "acknowledged", nil)
 	c.Converge(a, friend)
@@ -495,6 +543,22 @@ func secondLifeOnAnIsland(c *sim.Cluster) {
 
 func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsNeighbourHadConfirmedThem(t *testing.T) {
 	t.Parallel()
+	eitherSideOfTheHorizon(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		secondLifeOnAnIsland(c)
+		a.Start()
+		c.Rounds(10)
+		c.Net.Mend(a, b)
+		tell(c, a)
+		c.Rounds(sim.ConvergeRounds)
+		mend(c)
+		b.Want("second life", "acknowledged")
+	})
+}
+
+// The operator takes a while, and every link comes back meanwhile.
+func TestAHolderOfEditsInDoubtWaitsWithTheirAuthor(t *testing.T) {
+	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		secondLifeOnAnIsland(c)
@@ -502,8 +566,100 @@ func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsNeighbourHadConfirme
 		c.Rounds(10)
 		c.Net.Mend(a, b)
 		c.Rounds(sim.ConvergeRounds)
+		c.Heal()
+		tell(c, a)
+		c.Rounds(sim.ConvergeRounds)
 		mend(c)
 		b.Want("second life", "acknowledged")
+	})
+}
+
+// The member that is behind would take them for the first life's, and then meet the rest.
+func TestEditsInDoubtDoNotSpreadWhileTheirAuthorWaits(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, behind := abc(c)
+		firstLifeUnknownToOne(c)
+		a.Put("second life", "acknowledged", nil)
+		a.PowerCut()
+		a.Start()
+		c.Net.Mend(a, b)
+		c.Rounds(sim.ConvergeRounds)
+		c.Net.Mend(a, behind)
+		c.Rounds(sim.ConvergeRounds)
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		c.Converge(c.Members[1:]...)
+		behind.Want("second life")
+		tell(c, a)
+		mend(c)
+		b.Want("second life", "acknowledged")
+	})
+}
+
+// forkThatNobodyCanPlace has both lives share an increment and a write that no record speaks for. If the fork is to be proven,
+// each life's next edit is to the counter. The second sets its clock back, and loses power.
+func forkThatNobodyCanPlace(c *sim.Cluster, proven bool) {
+	a, b, other := abc(c)
+	settle(c)
+	isolate(c, a)
+	deleted := lastWrites(a)
+	c.Rounds(1)
+	snapshot := a.Snapshot()
+	if c.Heal(); !proven {
+		fill(a, 200, 5)
+	}
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	fill(a, 100, 5)
+	settle(c)
+	outliveLastWrites(c, deleted, b, other)
+	isolate(c, a)
+	a.Revert(snapshot)
+	a.Patch(wagon, `{"km":{"$inc":3}}`, nil)
+	a.SetWallClock(-time.Hour)
+	a.Put("second life", "acknowledged", nil)
+	a.PowerCut()
+}
+
+func wantTheForkInItsPlace(c *sim.Cluster) {
+	c.Rounds(3 * sim.ConvergeRounds)
+	mend(c)
+	b := c.Members[1]
+	b.Want("deleted")
+	b.Want("second life", "acknowledged")
+	b.WantDoc(wagon, `{"km":123}`)
+}
+
+func TestTheTimeOfASnapshotPlacesAForkThatNobodyCanCompare(t *testing.T) {
+	t.Parallel()
+	for name, scene := range map[string]struct{ proven, storeLost bool }{"nothing else": {}, "it is proven": {proven: true}, "its store is lost": {storeLost: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				if forkThatNobodyCanPlace(c, scene.proven); scene.storeLost {
+					damageStore(c, a)
+				}
+				a.Start()
+				c.Heal()
+				tell(c, a)
+				wantTheForkInItsPlace(c)
+			})
+		})
+	}
+}
+
+// Edit recovery asks nobody once it has proof of another life.
+func TestRecoveryPutsAProvenForkInItsPlacePastTheTrails(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+			forkThatNobodyCanPlace(c, true)
+			damageStore(c, c.Members[0])
+			c.Members[0].Start()
+			c.Heal()
+			wantTheForkInItsPlace(c)
+		})
 	})
 }
 
@@ -539,6 +695,7 @@ func TestABranchThatIsRenamedTwiceFromOneBatchDoesNotGetItsOldNameBack(t *testin
 		b.Delete("deleted", b.Get("deleted").Context)
 		forgetTrails(c, b, other)
 		isolate(c, a)
+		a.Options.ResumedFrom.From = time.UnixMilli(1) // too early to place the second fork
 		a.Revert(second)
 		a.Put("third life", "acknowledged", nil)
 		mend(c)
@@ -598,32 +755,31 @@ func outrunTheTrails(c *sim.Cluster, m *sim.Member, deleted causal.Context) {
 // The neighbour that it meets first has been away since before the image, and so looks like the island of a second life.
 func TestAnImageOfALinkedMemberBringsNothingBackThoughItFirstMeetsAMemberThatIsBehind(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			a, b, behind := abc(c)
-			settle(c)
-			isolate(c, behind)
-			deleted := lastWrites(a)
-			c.Await("a peer to confirm them", 20, func() bool { return a.Status().UnsentEdits == 0 })
-			image := a.Disk.Image()
-			a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-			c.Converge(a, b)
-			outrunTheTrails(c, b, deleted)
-			c.Partition(a)
-			a.RollBack(image)
-			c.Net.Mend(a, behind)
-			a.Start()
-			c.Await("their link", sim.ConvergeRounds, func() bool { return behind.Clock().CoversAll(a.Clock()) })
-			c.Net.Mend(a, b)
-			c.Rounds(sim.ConvergeRounds)
-			wantNothingBack(c, `{"km":120}`)
-		})
+	eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, behind := abc(c)
+		settle(c)
+		isolate(c, behind)
+		deleted := lastWrites(a)
+		c.Await("a peer to confirm them", 20, func() bool { return a.Status().UnsentEdits == 0 })
+		image := a.Disk.Image()
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		c.Converge(a, b)
+		outrunTheTrails(c, b, deleted)
+		c.Partition(a)
+		a.RollBack(image)
+		c.Net.Mend(a, behind)
+		a.Start()
+		c.Await("their link", sim.ConvergeRounds, func() bool { return behind.Clock().CoversAll(a.Clock()) })
+		c.Net.Mend(a, b)
+		tell(c, a)
+		c.Rounds(sim.ConvergeRounds)
+		wantNothingBack(c, `{"km":120}`)
 	})
 }
 
 // syncFalsely has a disk lose a write that a peer has had, and stay off until it is past the trails.
 func syncFalsely(t *testing.T, beforeTheCut func(*sim.Cluster, *sim.Member)) {
-	sim.Run(t, sim.Config{Members: 3, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+	eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
 		settle(c)
 		isolate(c, other)     // so that nothing is stable
@@ -637,9 +793,9 @@ func syncFalsely(t *testing.T, beforeTheCut func(*sim.Cluster, *sim.Member)) {
 		outrunTheTrails(c, b, deleted)
 		c.Net.Mend(a, b)
 		a.Start()
+		tell(c, a)
 		c.Rounds(sim.ConvergeRounds)
 		wantNothingBack(c, `{"km":120}`)
-		check(c, c.Said("too old to compare"), "it was not past the trails")
 	})
 }
 
@@ -651,79 +807,100 @@ func TestAFalseSyncOfALinkedMemberBringsNothingBackPastTheTrails(t *testing.T) {
 // Its disk is then an image of a member that was cut off.
 func TestAFalseSyncBringsNothingBackPastTheTrailsThoughTheLinksEndedFirst(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
-		syncFalsely(t, func(c *sim.Cluster, a *sim.Member) { isolate(c, a) })
-	})
+	syncFalsely(t, func(c *sim.Cluster, a *sim.Member) { isolate(c, a) })
 }
 
 // Its disk says that it was in touch, though that was with a member that had only the second life.
 func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItLosesPowerOnAnIsland(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks6", `"second life" at b is \[\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			a, b, friend := abc(c)
-			secondLifeOnAnIsland(c)
-			c.Net.Cut(a, friend)
-			c.Net.Mend(a, b)
-			a.Start()
-			c.Rounds(2 * sim.ConvergeRounds)
-			b.Want("second life", "acknowledged")
-		})
+	eitherSideOfTheHorizon(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, friend := abc(c)
+		secondLifeOnAnIsland(c)
+		c.Net.Cut(a, friend)
+		c.Net.Mend(a, b)
+		a.Start()
+		tell(c, a)
+		c.Rounds(2 * sim.ConvergeRounds)
+		b.Want("second life", "acknowledged")
 	})
 }
 
-// The image's member renames in doubt, against a peer whose trails are short. The third still has that digest, under an origin that it has retired.
+// outliveTheShorterTrails has a's last write before some copy of it be deleted, until b has no digest of it.
+// The third member still has that, under an origin that it has retired. It leaves a cut off.
+func outliveTheShorterTrails(c *sim.Cluster, copyMachine func()) {
+	a, b, _ := abc(c)
+	c.Config.TrailEra = 1 // for those that restart
+	forgetLogs(c, a, b)
+	isolate(c, a)
+	seen := a.Put("deleted", "x", nil)
+	copyMachine()
+	c.Heal()
+	a.Delete("deleted", seen)
+	for i := range 3 {
+		fill(a, 100+5*i, 5)
+		forgetLogs(c, a, b)
+	}
+	c.Await("the origin to leave the clocks", 60, every(c.Members, func(m *sim.Member) bool { return m.Node().Replica().Clock()[seen[0].Dot.Origin] == 0 }))
+	fill(b, 0, 30)
+	forgetTrails(c, b)
+	isolate(c, a)
+}
+
+func TestAnImageWaitsForAMemberThatCanCompareItsLastWrites(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		var image sim.Image
+		outliveTheShorterTrails(c, func() { image = a.Disk.Image() })
+		a.RollBack(image)
+		a.Start()
+		c.Net.Mend(a, b)
+		c.Rounds(sim.ConvergeRounds)
+		check(c, has(a, "edits_in_doubt") && !a.Node().Ready(), "it does not wait")
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		mend(c)
+		a.Want("deleted")
+		check(c, !has(a, "edits_in_doubt"), "it is still in doubt")
+	})
+}
+
+// The machine knows that it was resumed, so it renames in doubt against b.
 func TestReplicasAgreeThoughOneFollowsARenameOfAnOriginThatItHasRetired(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks1", `with equal clocks`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
-			a, b, _ := abc(c)
-			c.Config.TrailEra = 1 // for those that restart
-			forgetLogs(c, a, b)
-			isolate(c, a)
-			seen := a.Put("deleted", "x", nil)
-			image := a.Disk.Image()
-			c.Heal()
-			a.Delete("deleted", seen)
-			for i := range 3 {
-				fill(a, 100+5*i, 5)
-				forgetLogs(c, a, b)
-			}
-			c.Await("the origin to leave the clocks", 60, every(c.Members, func(m *sim.Member) bool { return m.Node().Replica().Clock()[seen[0].Dot.Origin] == 0 }))
-			fill(b, 0, 30)
-			forgetTrails(c, b)
-			isolate(c, a)
-			a.RollBack(image)
-			a.Start()
-			c.Net.Mend(a, b)
-			c.Rounds(sim.ConvergeRounds)
-			check(c, c.Said("so they are kept"), "nothing was renamed")
-			mend(c)
-		})
+	sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		var snapshot sim.Snapshot
+		outliveTheShorterTrails(c, func() { snapshot = a.Snapshot() })
+		a.Revert(snapshot)
+		c.Net.Mend(a, b)
+		c.Rounds(sim.ConvergeRounds)
+		check(c, c.Said("so they are kept"), "nothing was renamed")
+		mend(c)
+		a.Want("deleted")
 	})
 }
 
 // Recovery leaves what the store had to the next meeting, and the store does not last until that.
 func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItLosesItsLogAndThenItsStore(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks9", `"second life" at b is \[\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
-			a, b, _ := abc(c)
-			pastTheTrails(c)
-			a.Start()
-			a.Put("in the damage", "x", nil)
-			a.Backup() // which flushes the store
-			c.Rounds(3)
-			a.PowerCut()
-			hideTheLogsEnd(a)
-			a.Start()
-			c.Rounds(3)
-			a.PowerCut()
-			damageStore(c, a)
-			a.Start()
-			c.Heal()
-			c.Rounds(3 * sim.ConvergeRounds)
-			b.Want("second life", "acknowledged")
-		})
+	eitherSideOfTheHorizon(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		pastTheTrails(c)
+		a.Start()
+		a.Put("in the damage", "x", nil)
+		a.Backup() // which flushes the store
+		c.Rounds(3)
+		a.PowerCut()
+		hideTheLogsEnd(a)
+		a.Start()
+		c.Rounds(3)
+		a.PowerCut()
+		damageStore(c, a)
+		a.Start()
+		c.Heal()
+		tell(c, a)
+		c.Rounds(3 * sim.ConvergeRounds)
+		b.Want("second life", "acknowledged")
 	})
 }

@@ -15,6 +15,7 @@
 package lsm
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -59,7 +60,7 @@ type Options struct {
 	SeqNum func(metadata []byte) uint64
 	// Remember returns what Past should give when metadata replaces earlier, whose past is given.
 	Remember func(past, earlier, metadata []byte) []byte
-	// Expired says that a compaction may drop a key. All that lie between two such keys are such too.
+	// Expired says that a compaction may drop a key. A table that begins and ends with such keys is taken to hold little else.
 	Expired func(key []byte) bool
 	// Chronicle returns the Timeline that goes with new metadata. It is given the holes that there are, and those that the loss of each table would leave.
 	Chronicle func(earlier History, metadata []byte, tables []Hole) []byte
@@ -273,6 +274,18 @@ func (t *Tree) Size() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.current.fileBytes
+}
+
+// SizeFrom returns the part of that in the partitions which lie wholly at or beyond a key.
+func (t *Tree) SizeFrom(key []byte) (n int64) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, p := range t.current.partitions {
+		if bytes.Compare(p.from, key) >= 0 {
+			n += p.bytes()
+		}
+	}
+	return n
 }
 
 // Unflushed returns the bytes of the keys and entries that are in memtables, and so in no table yet.

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -139,15 +140,15 @@ func (v *version) release() {
 		}
 	}
 	if len(unused) > 0 {
-		v.tree.closers.Go(func() { v.tree.closeAll(unused) })
+		v.tree.closers.Go(func() { closeAll(v.tree.ctx, unused) })
 	}
 }
 
-func (t *Tree) closeAll(files []*file) {
+func closeAll(ctx context.Context, files []*file) {
 	var task budget.Task
 	for _, f := range files {
 		if task.Due() {
-			task.Rest(t.ctx, restMax) // the log's syncs wait for the file system too
+			task.Rest(ctx, restMax) // the log's syncs wait for the file system too
 		}
 		_ = f.Close() // it was only read
 	}

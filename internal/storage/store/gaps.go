@@ -68,20 +68,18 @@ func (t *Trails) Gaps(ctx context.Context, task *budget.Task, of causal.Clock) (
 		heads[h.Origin], open = h, append(open, t.Recent(h.Origin))
 	}
 	reached := causal.Clock{}
-	note := func(era uint64, trail causal.Trail) {
+	note := func(era uint64, trail causal.Trail) bool {
 		if after := reached[trail.Origin]; after < trail.After && trail.After <= of[trail.Origin] {
 			anchor, _ := trail.Reaching(trail.After + 1)
 			gaps = append(gaps, Gap{trail.Origin, after, trail.After, anchor, era})
 		}
 		reached.Raise(causal.Dot{Origin: trail.Origin, Counter: trail.Last})
+		return true
 	}
-	w := lenientWalk(t.s.tree)
-	for w.Seek(numberKey(tableTrails, t.firstEra()), numberKey(tableTrails, lastingEra)); w.Valid() && ctx.Err() == nil; w.Next() {
-		if trail, ok := parseTrail(w.Value()); ok {
-			note(codec.NewReader(w.Key()[1:]).Fixed(), trail)
-		}
-		task.Yield(ctx)
+	if first, last := t.longEras(); first <= last {
+		err = t.eachOf(ctx, first, last, task, note)
 	}
+	err = errors.Join(err, t.eachOf(ctx, t.firstEra(), firstLongEra-1, task, note))
 	for _, trail := range open {
 		note(t.era(), trail)
 	}
@@ -91,7 +89,7 @@ func (t *Trails) Gaps(ctx context.Context, task *budget.Task, of causal.Clock) (
 			gaps = append(gaps, Gap{last.Origin, reached[last.Origin], last.Counter, anchor, t.era()})
 		}
 	}
-	return gaps, errors.Join(w.Close(), ctx.Err())
+	return gaps, err
 }
 
 // FillGap adds a trail that g has clipped. It returns what is left of g before the trail and after it, either of which may be empty.
@@ -122,7 +120,7 @@ func (t *Trails) believed(trail causal.Trail) causal.Trail {
 func (t *Trails) DropDoubted() error {
 	b := t.s.NewBatch()
 	for _, f := range t.s.Forks() {
-		err := t.stored(causal.Dot{Origin: f.Origin, Counter: f.Common + 1}, func(era uint64, trail causal.Trail) bool {
+		err := t.stored(t.eras(), causal.Dot{Origin: f.Origin, Counter: f.Common + 1}, func(era uint64, trail causal.Trail) bool {
 			b.setOnce(trailEntry(era, trail).Key, nil)
 			if shared := t.believed(trail); shared.Last > shared.After {
 				e := trailEntry(era, shared)

@@ -25,6 +25,7 @@ const (
 	tableDoubt        = 'h' // -> the first era in which no idempotency record that has been lost is still owed
 	tableIdempotency  = 'i' // era, idempotency key -> idempotency record
 	tableTrailsOwed   = 'j' // -> 1 if the trails may have gaps that a peer could fill
+	tableTrailAges    = 'k' // -> the first era of the trails, and the bytes that have gone to the long trails
 	tableRosterLost   = 'l' // -> 1 if both copies of the roster's values may have lost some
 	tableRoster       = 'm' // -> the values of the roster's records, as last read
 	tablePendingDots  = 'n' // dot, hash -> mark and key of a pending removal

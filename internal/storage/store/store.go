@@ -37,7 +37,8 @@ type Options struct {
 	// Surveyed says that the owner will survey each hole, and has compactions wait for that.
 	Surveyed bool
 	// TrailEra, unless it is zero, shortens the eras of Trails to so many positions, for tests.
-	TrailEra uint64
+	// No era then waits, and there are no long trails, unless LongTrailEra gives the bytes in an era of those.
+	TrailEra, LongTrailEra uint64
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
 	// edit log, so that the store is never durable ahead of it.
 	BeforeFlushed func() error
@@ -122,7 +123,7 @@ func (s *Store) open() (err error) {
 	}
 	s.retired.store = s
 	s.retired.take(&retiredChange{sum: s.progress.retired})
-	if err = errors.Join(s.Idempotency.load(), s.retired.loadPartial()); err != nil {
+	if err = errors.Join(s.Idempotency.load(), s.Trails.loadAges(), s.retired.loadPartial()); err != nil {
 		s.tree.Close()
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -18,7 +19,7 @@ import (
 const (
 	// trailBytesMax is the size at which a trail is written out, and another begun.
 	trailBytesMax = 1 << 10
-	// The table keeps trailEras whole eras, each of so many positions in the log: some 750 MB, without notes.
+	// The table keeps at least trailEras whole eras, each of so many positions in the log: some 750 MB, without notes.
 	// New trails all go to the last era, so compactions seldom copy the others.
 	trailEras, trailEraPositions = 8, 1 << 24
 	// lastingEra never expires. It has the last digest of each retired origin, as a trail of one edit.
@@ -33,24 +34,11 @@ type Trails struct {
 	open map[causal.Origin]*causal.Trail
 	// recentStamps is the end of ownLog's trail, where nearly every request's session is. It needs the store's mu.
 	recentStamps []stampAt
-}
 
-func (t *Trails) era() uint64 {
-	return t.s.position.Load() / cmp.Or(t.s.opts.TrailEra, trailEraPositions)
-}
-
-func (t *Trails) firstEra() uint64 { return max(t.era(), trailEras) - trailEras }
-
-// eras returns those that have not expired, in order.
-func (t *Trails) eras() (eras []uint64) {
-	for era := t.firstEra(); era <= t.era(); era++ {
-		eras = append(eras, era)
-	}
-	return eras
-}
-
-func (t *Trails) expired(key []byte) bool {
-	return len(key) > 0 && key[0] == tableTrails && codec.NewReader(key[1:]).Fixed() < t.firstEra()
+	ages atomic.Pointer[ages]
+	// heldBy is the last dot that Age has looked at, in heldEra.
+	heldEra uint64
+	heldBy  causal.Dot
 }
 
 func trailKey(era uint64, last causal.Dot) []byte {
@@ -114,11 +102,20 @@ func (t *Trails) Recent(o causal.Origin) (trail causal.Trail) {
 
 // From visits the trails that reach a dot or go beyond it, in order, until visit returns false. There may be gaps between them.
 func (t *Trails) From(d causal.Dot, visit func(causal.Trail) bool) error {
+	return t.from(t.eras, d, visit)
+}
+
+// ShortFrom is From without the long trails.
+func (t *Trails) ShortFrom(d causal.Dot, visit func(causal.Trail) bool) error {
+	return t.from(t.shortEras, d, visit)
+}
+
+func (t *Trails) from(eras func() []uint64, d causal.Dot, visit func(causal.Trail) bool) error {
 	recent, more := t.Recent(d.Origin), true
 	if recent.Last == 0 || d.Counter <= recent.After {
 		var reached uint64
-		err := t.stored(d, func(era uint64, trail causal.Trail) bool {
-			repeats := era == lastingEra && (trail.Last <= reached || recent.Last > 0 && trail.Last > recent.After)
+		err := t.stored(eras(), d, func(era uint64, trail causal.Trail) bool {
+			repeats := trail.Last <= reached || era == lastingEra && recent.Last > 0 && trail.Last > recent.After
 			if trail = t.believed(trail); trail.Last >= max(d.Counter, trail.After+1) && !repeats {
 				more, reached = visit(trail), trail.Last
 			}
@@ -190,9 +187,15 @@ func seekTrails(w *lsm.Walk, era uint64, d causal.Dot) {
 }
 
 // stored is From for those in the tree, each with its era.
-func (t *Trails) stored(d causal.Dot, visit func(era uint64, _ causal.Trail) bool) error {
+func (t *Trails) stored(eras []uint64, d causal.Dot, visit func(era uint64, _ causal.Trail) bool) error {
 	w := lenientWalk(t.s.tree)
-	for _, era := range append(t.eras(), lastingEra) {
+	for i, era := range append(eras, lastingEra) {
+		if i > 0 && era < eras[i-1] { // a walk cannot go back from the long trails
+			if err := w.Close(); err != nil {
+				return err
+			}
+			w = lenientWalk(t.s.tree)
+		}
 		for seekTrails(w, era, d); w.Valid(); w.Next() {
 			if trail, ok := parseTrail(w.Value()); ok && !visit(era, trail) {
 				return w.Close()
@@ -249,7 +252,7 @@ func (t *Trails) taken(trails []causal.Trail, own, ended causal.Clock) (entries 
 
 // renamed returns the entries that move a branch's trails to its new origin. All must have been written out.
 func (t *Trails) renamed(f causal.Fork) (entries []sstable.Entry, err error) {
-	err = t.stored(causal.Dot{Origin: f.Origin, Counter: f.Common + 1}, func(era uint64, trail causal.Trail) bool {
+	err = t.stored(t.eras(), causal.Dot{Origin: f.Origin, Counter: f.Common + 1}, func(era uint64, trail causal.Trail) bool {
 		shared, branch := trail.Split(f.Common)
 		branch.Origin = f.As
 		entries = append(entries, trailEntry(era, branch), sstable.Entry{Key: trailEntry(era, trail).Key, Whole: true})
