@@ -1,6 +1,6 @@
 # Disks4: a sector that recovers too late is not taken back
 
-2027-01-05. Open. It is fixed but for a rename, a state delta that no peer can repeat, and a second damaged table.
+2027-01-05. Open. It is fixed but for a rename of its own records, and two rarer cases.
 
 **How it shows.** One sector stays unreadable while the rest of the disk works, and later recovers. Its hole did not end by itself if by then its table had been compacted, a branch had been renamed, a state delta had been installed on it,
 or the log had been replayed into it, which a member does after 60 rounds in which no peer has a good copy. A peer repairs it as usual. Where no peer can, the loss must be accepted.
@@ -15,12 +15,18 @@ or the log had been replayed into it, which a member does after 60 rounds in whi
 | a replay of the log | in format 2 the edits are set aside in the store, and applied only if the loss is accepted. Applied at once, they could put back a version whose removal is in that block | `TestASectorThatRecoversLateEndsItsHole`, `TestAnAcceptedLossKeepsTheEditsThatTheLogHadOfAnUnreadableSector` |
 | a compaction | only the tables above it are merged, however much is written, and nothing is compacted at rest | `TestABlockKeepsItsPlaceInBoundedSpaceHoweverMuchIsWrittenOverIt`, `TestASectorThatRecoversEndsItsHoleThoughItsMemberHasComeToRest` |
 | a state delta with the hole in it | the copies are [pieced together](bug-holes4-late-good-copy.md) | `TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere` |
+| a state delta that could not tell what to remove, and that no peer can repeat | the dots that it was sent of those keys are kept in a list, which is installed with it. Once the block is back, its removals are carried out from that | `TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole`, `TestAStateDeltaIsFinishedWhenTheBlockThatItCouldNotReadComesBack` |
+| another table in the partition, whose end is damaged | that table alone is written again, in its place | `TestABlockKeepsItsPlaceThoughAnotherTableCouldNotBeOpenedAgain` |
+| any rename | the block is still awaited if it is from before the branch, and the rename changes none of its records | `TestASectorThatRecoversAfterARenameOfOtherRecordsEndsItsHole` |
+| a rebuilding of the retired origins | the hole's survey says which origins the block can have, and the rebuilt table covers them | `TestASectorThatRecoversAfterTheRetiredOriginsWereRebuiltEndsItsHole` |
 
-**What it costs.** While a block is awaited, its partition gives back no space from the tables under it.
+**What it costs.** While a block is awaited, its partition gives back no space from the tables under it. A state delta on a hole stores up to 16 MiB more, twice, until the hole ends. Release 1.0 passes over that list.
 
-**What is left.** A state delta removes only the versions that it finds, so it leaves a hole over what it could not read, which needs a peer that has its edits. If none has, the block is among the remnants again, and the acceptance keeps it.
-A cure would keep all that the delta sent of those keys. A rename cannot rename what it cannot read, so it [gives the block up](bug-disks6-block-that-comes-back-after-a-rename.md), which is then only in the file that is kept.
-To wait for the sector would stop the member. `TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole` and `TestASectorThatRecoversAfterARenameEndsItsHole` are expected to fail.
+**What is left.** A rename cannot rename what it cannot read, so it [gives up](bug-disks6-block-that-comes-back-after-a-rename.md) a block that may have the branch's versions, which is then only in the file that is kept.
+To wait for the sector would stop the member. To rename the block when it comes back was worked out, and not built: by then the other branch may have added the same dots to the same records, and the tables above the block
+remove versions under both names, so each of them would have to be rewritten. A counter's corrections are also worked out from the whole record, and cannot be made twice. `TestASectorThatRecoversAfterARenameEndsItsHole` is expected to fail.
 
-A table in the same partition whose own end is damaged must be rewritten before a restart loses all of it, and the block then goes. A cure would rewrite that one table in its place, but a compaction always takes all the newer ones too.
-That has not been tried. `TestABlockKeepsItsPlaceThoughAnotherTableCouldNotBeOpenedAgain` is expected to fail.
+A rebuilding that is the first to meet the sector has no survey to go by, and can make none without the retired origins. `TestASectorThatFailsWhileTheRetiredOriginsAreRebuiltComesBack` shows that.
+
+A state delta's list is given up past 16 MiB, as `TestASectorThatRecoversAfterAVeryLargeStateDeltaEndsItsHole` shows. So it is at a rename, whose old dots it has, and where its sender lacked the result of an accepted loss.
+Its hole then needs a peer that has the delta's edits. If none has, the block is among the remnants again, and the acceptance keeps it.

@@ -161,7 +161,8 @@ func (d *Damage) reread() error {
 	ctx, cancel := context.WithTimeout(r.ctx, r.opts.Round) // it may wait for a compaction, and the other repairs must not
 	defer cancel()
 	ended, err := r.store.Reread(ctx)
-	if ended {
+	finished, unfinished := d.finishDeltas()
+	if err = errors.Join(err, unfinished); ended || finished {
 		r.membership.rosterEdits.Add(1)
 		err = errors.Join(err, d.requeue(), r.pending.reviewKept())
 		d.requeued()

@@ -43,7 +43,8 @@ type IncomingDelta struct {
 	joining    bool         // versions is set
 	queue      []byte       // encoded dots and keys, for the trimming queue
 	pending    []causal.Pending
-	spread     [][]byte // keys
+	spread     [][]byte    // keys
+	noted      store.Holes // that SentRanges has
 	chunkBytes int
 }
 
@@ -74,13 +75,16 @@ type IncomingProgress struct {
 	Bytes         int64        // received, which Offer.Bytes only estimates
 	Complete      bool
 	Chunks        int
-	PendingChunks []int // those that have some of the sender's pending removals
+	PendingChunks []int // those that have some of the sender's pending removals, or of Sent
 	SpreadChunks  []int // those that have removals to spread
 	// Holes are the sender's and any accepted losses, and Unread this replica's own. The incoming delta removes nothing in the first, and
 	// too little in the second, so all are holes here once it has been installed (R14).
 	Holes, Unread []store.Hole
 	// Conceded are those of Holes that the sender has not named. There it has lost no edit, so the incoming delta removes as usual.
 	Conceded []store.Hole
+	// Sent lists what has been sent of SentRanges, which are those of Unread from where each was met. It has no ID if it may lack some.
+	Sent       store.SentList
+	SentRanges store.Ranges
 }
 
 // Transfers is a replica's part in state deltas: the snapshots that it sends them from, and the one on its way in.
@@ -200,7 +204,7 @@ func (s *IncomingDelta) Add(part Part) error {
 		if err := s.passOver(func(key string) bool { return key < d.Key }, own); err != nil {
 			return err
 		}
-		return s.join(d, own)
+		return s.join(d, own, true)
 	})
 	if err != nil {
 		return err
@@ -211,7 +215,10 @@ func (s *IncomingDelta) Add(part Part) error {
 	if err := s.passOver(func(key string) bool { return part.Last || key <= part.Through }, own); err != nil {
 		return err
 	}
-	s.Through, s.Complete = max(s.Through, part.Through), part.Last
+	s.noteUnread()
+	if s.Through, s.Complete = max(s.Through, part.Through), part.Last; s.Complete {
+		s.vetSent()
+	}
 	s.Read, s.Bytes = s.Read+uint64(part.Read), s.Bytes+int64(part.Deltas.Size())
 	s.chunkBytes += part.Deltas.Size()
 	if s.SplitBytes += part.Deltas.Size(); s.Split.Key == "" {
@@ -230,7 +237,7 @@ func (s *IncomingDelta) Add(part Part) error {
 // One that has appeared since is an own write, or a tombstone whose trimming a restart undid, and may stay.
 func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover) error {
 	for s.Offer.Full && s.Split.Key == "" && s.held.Valid() && skipped(s.held.Key()) {
-		if err := s.join(causal.Delta{Key: s.held.Key()}, own); err != nil {
+		if err := s.join(causal.Delta{Key: s.held.Key()}, own, false); err != nil {
 			return err
 		}
 	}
@@ -238,7 +245,7 @@ func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover
 }
 
 // join stages what one key's delta does to the record held here (R7), a page of that at a time.
-func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
+func (s *IncomingDelta) join(d causal.Delta, own causal.Cover, sent bool) error {
 	s.held.SkipTo(d.Key)
 	found := s.held.Valid() && s.held.Key() == d.Key
 	if !s.joining {
@@ -251,7 +258,8 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 	if split && d.Through.Compare(s.Split.Dot) <= 0 {
 		return nil // it is being sent again
 	}
-	for _, d = d.SplitAfter(s.Split.Dot); ; {
+	_, d = d.SplitAfter(s.Split.Dot)
+	for d := d; ; {
 		held, piece := s.versions.Page(store.Limit{Through: d.Through, Bytes: partBytesMax}), d
 		more := s.versions.Before(d.Last())
 		if more {
@@ -262,6 +270,9 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 		} else if !more {
 			break
 		}
+	}
+	if s.noteUnread(); sent {
+		s.noteSent(d, s.Split.Dot)
 	}
 	if s.Split, s.joining = (store.Queued{Key: d.Key, Dot: d.Through}), split; split {
 		return nil
@@ -320,7 +331,9 @@ func (s *IncomingDelta) openChunk() (err error) {
 			}
 		}
 	}
-	s.findOutdated()
+	if s.findOutdated(); s.Chunks == 0 {
+		s.Sent = store.SentList{ID: uint64(DrawOrigin(s.r.opts.Member))}
+	}
 	s.held, s.joining, s.origins = s.r.store.Remnants(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
@@ -349,8 +362,8 @@ func (s *IncomingDelta) closeChunk() error {
 	}
 	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue), s.saveSpread())
 	pending := s.pending
-	if s.table, s.held, s.queue, s.pending, s.chunkBytes = nil, nil, s.queue[:0], nil, 0; err == nil && len(pending) > 0 {
-		if err = s.r.store.Pending().Stage(s.chunkPath(s.Chunks, "pending"), pending); err == nil {
+	if s.table, s.held, s.queue, s.pending, s.chunkBytes = nil, nil, s.queue[:0], nil, 0; err == nil && (len(pending) > 0 || s.Sent.Unstaged()) {
+		if err = s.r.store.Pending().Stage(s.chunkPath(s.Chunks, "pending"), pending, &s.Sent); err == nil {
 			s.PendingChunks = append(s.PendingChunks, s.Chunks)
 		}
 	}

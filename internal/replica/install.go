@@ -128,8 +128,9 @@ func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head
 	for _, h := range ownHoles(r.store) { // one that has been found since may have been surveyed, without the delta's removals
 		s.Unread = withHole(s.Unread, store.Hole{Range: h.Range})
 	}
+	s.endSent(r.store)
 	for _, h := range s.Unread {
-		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock, Survey: &store.Survey{Before: exact}})
+		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock, Survey: &store.Survey{Before: exact, ID: s.Sent.ID}})
 	}
 	unnamed := slices.DeleteFunc(takenHoles(r.store), func(h store.Hole) bool { return hasHole(s.Holes, h.Range) })
 	for _, keys := range store.Union(unnamed) { // there too it has removed only what was held

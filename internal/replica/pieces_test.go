@@ -274,6 +274,7 @@ func (w *rottingWorld) Restart(t *rapid.T) {
 	last := causal.Dot{Origin: d.Origin(), Counter: d.Clock()[d.Origin()]}
 	must(t, errors.Join(d.log.Sync(d.ctx, d.log.Head()), d.store.Flush(d.ctx)))
 	w.depots[i] = d.crash()
+	w.depots[i].recoverSectors() // or it would do so by itself, at any moment
 	if last.Counter == 0 || slices.ContainsFunc(w.depots, func(d *depot) bool { return !d.Clock().Covers(last) || d.Damage().Any() }) {
 		return
 	}
@@ -309,6 +310,17 @@ func (w *rottingWorld) Rot(t *rapid.T) {
 	}
 	d.scrub()
 }
+
+// FailSector makes one table of records unreadable, until Recover.
+func (w *rottingWorld) FailSector(t *rapid.T) {
+	d := w.any(t)
+	d.recoverSectors()
+	if tables := d.tablesWith("rwagon/"); len(tables) > 0 {
+		d.failSector(tables[rapid.IntRange(0, 3).Draw(t, "table")%len(tables)])
+	}
+}
+
+func (w *rottingWorld) Recover(t *rapid.T) { w.any(t).recoverSectors() }
 
 func (w *rottingWorld) Piece(t *rapid.T) {
 	d := w.any(t)

@@ -179,7 +179,7 @@ func (c *RangeCopy) fillHoles(holes store.Holes, notes store.HoleNotes) (err err
 			c.To = h.From
 			break
 		}
-		if h.Survey != nil && h.Survey.ID != 0 {
+		if h.Survey != nil && h.Survey.ID != 0 && len(h.Missed) == 0 {
 			var next string
 			if h.Survey.Whole, next, err = notes.Whole(h.Survey, c.Range, partBytesMax); err != nil {
 				return err

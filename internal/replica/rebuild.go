@@ -104,8 +104,8 @@ func (rc *recovery) rebuildOrigins() error {
 	if err := r.origins.bar(); err != nil {
 		return err
 	}
-	store.StopRereading(r.store) // a block that this pass cannot read would come back with dots that are not covered
 	b := rebuilding{r, causal.Cover{Clock: r.history.Clock.Clone(), Copies: r.history.Copies, Retired: entries}, entries, lost, causal.Clock{}, causal.Clock{}}
+	b.readSurveys()
 	if err := errors.Join(b.readLog(), b.readRecords(), b.readQuarantined()); err != nil {
 		return fmt.Errorf("rebuild the retired origins: %w", err)
 	}
@@ -199,6 +199,22 @@ func (b *rebuilding) waitedFor(batch causal.Batch) {
 		}
 	}
 	b.had.Clock.Raise(batch.Last())
+}
+
+// readSurveys notes all that the blocks which may yet be read can have, and gives up those that have no survey: they would come back with dots that are not covered.
+func (b *rebuilding) readSurveys() {
+	var surveyed store.Holes
+	for _, stored := range b.r.store.Holes().Awaiting() {
+		for _, h := range (store.Holes{stored}).Records() {
+			if h.Survey != nil {
+				surveyed = append(surveyed, stored)
+				for _, d := range h.Survey.Lost.Dots() {
+					b.delivered(d)
+				}
+			}
+		}
+	}
+	store.StopRereading(b.r.store, surveyed...)
 }
 
 func (b *rebuilding) readRecords() error {

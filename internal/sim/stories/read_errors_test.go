@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -248,21 +249,19 @@ func TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere(t *testing.T) 
 // The state delta could not tell what to remove in the hole, and no other member has its edits.
 func TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			a, b := c.Members[0], c.Members[1]
-			settle(c)
-			c.Partition(a)
-			fill(a, 0, stocked)
-			fill(b, stocked, stocked)
-			end := failSectors(c, a)
-			c.Heal()
-			c.Await("the other's edits to come", 2*sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(b.Clock()) })
-			b.Wipe()
-			end()
-			c.Rounds(2 * sim.ConvergeRounds)
-			check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
-		})
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, stocked)
+		fill(b, stocked, stocked)
+		end := failSectors(c, a)
+		c.Heal()
+		c.Await("the other's edits to come", 2*sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(b.Clock()) })
+		b.Wipe()
+		end()
+		c.Rounds(2 * sim.ConvergeRounds)
+		check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
 	})
 }
 
@@ -368,6 +367,55 @@ func TestASectorThatRecoversAfterARenameEndsItsHole(t *testing.T) {
 			c.Rounds(5)
 			check(c, sound(b), "some keys are still refused: %q", b.Node().Damaged())
 		})
+	})
+}
+
+func TestASectorThatRecoversAfterTheRetiredOriginsWereRebuiltEndsItsHole(t *testing.T) {
+	t.Parallel()
+	recoverASectorAfterARebuilding(t, true)
+}
+
+// The rebuilding is the first to meet the sector, so nothing says which origins its block has.
+func TestASectorThatFailsWhileTheRetiredOriginsAreRebuiltComesBack(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) { recoverASectorAfterARebuilding(t, false) })
+}
+
+func recoverASectorAfterARebuilding(t *testing.T, known bool) {
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		var runs []causal.Batch
+		for i := range manyRuns { // each of which has its only record in that table
+			runs = append(runs, endedRun(a, fmt.Sprint("alone/", i)))
+		}
+		deliverRuns(c, a, "model", runs)
+		retireMany(c, a)
+		c.Rounds(10)
+		a.Backup() // which flushes
+		c.Must(a.Stop())
+		table := tableWith(c, a, []byte("alone/"))
+		if !known {
+			rotRetiredOrigins(c, a)
+		}
+		end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at == 0 })
+		if known {
+			a.Start()
+			scrub(c, a)
+			c.Rounds(3)
+			c.Must(a.Node().Replica().Damage().Save(c.T.Context()))
+			c.Must(a.Stop())
+			rotRetiredOrigins(c, a)
+		}
+		startWithoutOrigins(c, a)
+		check(c, !sound(a), "no key is refused")
+		end()
+		c.Rounds(5)
+		check(c, sound(a), "some keys are still refused: %q", a.Node().Damaged())
+		had, err := a.Node().Replica().Origins().Whole(a.Clock())
+		c.Must(err)
+		for i, run := range runs {
+			check(c, had.Covers(run.First) && len(a.Values(fmt.Sprint("alone/", i))) == 1, "record %d is lost, or not covered", i)
+		}
 	})
 }
 

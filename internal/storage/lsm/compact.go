@@ -80,6 +80,7 @@ type job struct {
 	first int           // of the virtual tables to merge
 	lasts time.Duration // if there is no hurry
 	asked bool          // for, whether or not its partition is spared
+	alone bool          // the first is only written again, in its place
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
@@ -90,6 +91,8 @@ func (c *compactor) pick(v *version) job {
 		p := &v.partitions[i]
 		if layer := c.sparedLayer(p); layer == 0 {
 			candidates = append(candidates, p)
+		} else if i := c.toRenew(p); i >= 0 {
+			return job{partition: p, first: i, asked: true, alone: true}
 		} else if top := p.topJob(layer, c.tree.opts.MemtableBytes); top.partition != nil {
 			return top
 		}
@@ -251,6 +254,9 @@ func (t *Tree) Compact(ctx context.Context) error {
 // compact needs c.compacting.
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
+	if j.alone {
+		return c.renew(ctx, p, first)
+	}
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}
 	out.operator, out.seqNum, out.merged = c.tree.opts.operatorUnder(c.tree.Metadata()), newestSeqNum(p.tables[first:]), true
 	out.plain = !slices.ContainsFunc(p.tables[first:], func(table virtualTable) bool { return !table.file.plain })
@@ -269,9 +275,28 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 		out.discard()
 		return err
 	}
+	return c.replace(p, first, len(p.tables), out.tables)
+}
+
+// renew writes one virtual table again, and leaves the others as they are. It needs c.compacting.
+func (c *compactor) renew(ctx context.Context, p *partition, i int) error {
+	tables, f := p.tables[i:i+1], p.tables[i].file
+	out := &output{tree: c.tree, ctx: ctx, style: BaseStyle, rest: c.compactionRest(tables, 0), operator: c.tree.opts.operatorUnder(c.tree.Metadata())}
+	if out.seqNum, out.merged, out.spans, out.plain, out.mended = f.seqNum, f.merged, f.spans, f.plain, f.mended; f.Filtered() {
+		out.style = l0Style
+	}
+	if err := c.writeMerged(tables, false, out); err != nil || c.toRenew(p) != i { // it may have found a bad block
+		out.discard()
+		return err
+	}
+	return c.replace(p, i, i+1, out.tables)
+}
+
+// replace installs some virtual tables in the place of those of p's from one up to another.
+func (c *compactor) replace(p *partition, first, end int, tables []virtualTable) error {
 	return c.tree.install(change{partitions: func(current []partition) []partition {
 		now := &current[slices.IndexFunc(current, func(q partition) bool { return bytes.Equal(q.from, p.from) })]
-		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], out.tables, now.tables[len(p.tables):])...)
+		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], tables, now.tables[end:])...)
 		return current
 	}})
 }

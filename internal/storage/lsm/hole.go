@@ -48,7 +48,7 @@ type damage struct {
 	// came back after a Mend would undo it. A table that is listed is due to be rewritten.
 	lost  map[uint64][]int64
 	found int  // holes so far
-	final bool // no hole awaits anything
+	final bool // no later hole awaits anything
 }
 
 // summaryOffset stands for a table's summary among its lost blocks.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/sstable"
@@ -385,38 +384,36 @@ func TestTheTablesOverAHoleAreKeptApartFromItHoweverManyTheyAre(t *testing.T) {
 	})
 }
 
-// A table whose end is damaged, or that has lost its name, must be rewritten before a restart loses all of it, and the whole partition is rewritten with it.
+// A table whose end is damaged, or that has lost its name, must be rewritten before a restart loses all of it.
 func TestABlockKeepsItsPlaceThoughAnotherTableCouldNotBeOpenedAgain(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks4", "the block has lost its place", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			files := disktest.New()
-			opts := options(files)
-			opts.MemtableBytes = 1 << 20 // so that only damage brings a compaction
-			opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
-			s := newSubject(t, opts, 1)
-			for range 2 {
-				for n := range 900 {
-					s.Apply([]sstable.Entry{s.entry(n)})
-				}
-				s.flush()
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		opts := options(files)
+		opts.MemtableBytes = 1 << 20 // so that only damage brings a compaction
+		opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
+		s := newSubject(t, opts, 1)
+		for range 2 {
+			for n := range 900 {
+				s.Apply([]sstable.Entry{s.entry(n)})
 			}
-			synctest.Wait() // or a compaction could be choosing among the tables from before the last flush
-			older, awaited := s.tables()[0], s.tables()[1]
-			files.Before(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == awaited {
-					return syscall.EIO
-				}
-				return nil
-			})
-			s.scrub()
-			must(t, files.Remove(older)) // it is still open
-			s.scrub()
-			time.Sleep(time.Minute) // for any compaction
-			files.Before(nil)
-			if ended, err := s.Reread(t.Context()); err != nil || !ended || s.wantRightOrRefused() > 0 {
-				t.Fatalf("the block has lost its place: Reread gave %v (%v), and left %v", ended, err, s.Holes())
+			s.flush()
+		}
+		synctest.Wait() // or a compaction could be choosing among the tables from before the last flush
+		older, awaited := s.tables()[0], s.tables()[1]
+		files.Before(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == awaited {
+				return syscall.EIO
 			}
+			return nil
 		})
+		s.scrub()
+		must(t, files.Remove(older)) // it is still open
+		s.scrub()
+		time.Sleep(time.Minute) // for any compaction
+		files.Before(nil)
+		if ended, err := s.Reread(t.Context()); err != nil || !ended || s.wantRightOrRefused() > 0 {
+			t.Fatalf("the block has lost its place: Reread gave %v (%v), and left %v", ended, err, s.Holes())
+		}
 	})
 }
 

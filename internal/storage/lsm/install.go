@@ -139,7 +139,7 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 		}
 	}
 	t.mu.RLock()
-	m := t.current.manifest(t.damage.finalized(), t.flushed, nil) // which names only the tables that have been linked
+	m := t.current.manifest(t.damage.finalized(nil), t.flushed, nil) // which names only the tables that have been linked
 	t.mu.RUnlock()
 	return m.save(files, dir)
 }

@@ -75,7 +75,8 @@ const sparedShare = 4
 const sparedDepthMax = depthMax * 3 / 2
 
 // spares reports whether p's older tables should be left alone, so as to keep the layers above a hole.
-// Unless the disk may yet read a block there, they are only while the tree can afford that. They are not if one of them could not be opened again.
+// Unless the disk may yet read a block there, they are only while the tree can afford that. They are not if one of them
+// could not be opened again, and cannot be renewed.
 func (c *compactor) spares(p *partition) bool {
 	return c.sparedLayer(p) > 0
 }
@@ -90,12 +91,26 @@ func (c *compactor) sparedLayer(p *partition) (layer uint64) {
 			layer = max(layer, h.Layer)
 		}
 	}
-	unopenable := func(table virtualTable) bool { return slices.Contains(known.lost[table.file.id], summaryOffset) }
+	unopenable := func(table virtualTable) bool {
+		return slices.Contains(known.lost[table.file.id], summaryOffset) && !p.renews(table, known)
+	}
 	costly := slices.ContainsFunc(p.tables, unopenable) || p.l0Bytes > sparedShare*max(p.baseBytes, c.tree.opts.MemtableBytes) && !p.awaitsBlock(known.open)
 	if layer == 0 || len(p.tables) > sparedDepthMax || costly && !awaited {
 		return 0
 	}
 	return layer
+}
+
+// renews reports whether a table that has lost only its summary must be written again by itself, so that another's block keeps its place.
+func (p *partition) renews(table virtualTable, known *damage) bool {
+	return slices.Equal(known.lost[table.file.id], []int64{summaryOffset}) && p.awaitsBlock(known.open)
+}
+
+// toRenew returns the first such table of p's, or -1.
+func (c *compactor) toRenew(p *partition) int {
+	v, known := c.tree.useKnown()
+	v.release()
+	return slices.IndexFunc(p.tables, func(table virtualTable) bool { return p.renews(table, known) })
 }
 
 // awaitsBlock reports whether one of some holes is in p, and would end if the disk read its block after all.

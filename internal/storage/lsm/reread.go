@@ -109,17 +109,19 @@ func (v *version) withOpened(f *file) *version {
 }
 
 // StopRereading is for a caller that is about to rewrite all that it can read, and then to close the tree.
-// No block that is lost now or later will come back. The next flush or ingest makes that durable.
-func StopRereading(t *Tree) {
+// No block that is lost now or later will come back, unless all its holes are among those spared. The next flush or ingest makes that durable.
+func StopRereading(t *Tree, spared ...Hole) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.damage = t.damage.finalized()
+	t.damage = t.damage.finalized(spared)
 }
 
-func (d *damage) finalized() *damage {
+func (d *damage) finalized(spared []Hole) *damage {
 	c := d.clone()
-	for i := range c.open {
-		c.open[i].Awaits = nil
+	for _, h := range d.open {
+		if h.Awaits != nil && !slices.ContainsFunc(spared, func(s Hole) bool { return s.serial == h.serial }) {
+			c.abandon(*h.Awaits)
+		}
 	}
 	c.final = true
 	return c

@@ -47,6 +47,9 @@ func renamedHole(stored lsm.Hole, f causal.Fork, twice bool) lsm.Hole {
 		if f.Rename(h.Missed); len(stored.Note) > 0 {
 			stored.Note = h.note()
 		}
+		if h.hasSent() { // which has the old names
+			h.Survey.ID = 0
+		}
 		if h.Survey != nil {
 			f.Rename(h.Survey.Lost)
 			unharmed(h.Survey.Before)

@@ -275,7 +275,7 @@ func (s *Store) MendQueue(known Holes) error {
 func (s *Store) Reread(ctx context.Context) (ended bool, err error) { return s.tree.Reread(ctx) }
 
 // StopRereading is lsm.StopRereading.
-func StopRereading(s *Store) { lsm.StopRereading(s.tree) }
+func StopRereading(s *Store, spared ...lsm.Hole) { lsm.StopRereading(s.tree, spared...) }
 
 // A Scrub is how far a pass that checks the whole store has come.
 type Scrub = lsm.Scrub

@@ -33,7 +33,7 @@ const (
 	tablePending      = 'p' // key, dot, hash -> pending removal
 	tableRetired      = 'q' // page number -> retired origins and their last counters
 	tableIncarnations = 's' // origin -> the position at which that incarnation ended
-	tableWhole        = 'w' // survey, key of a record that its hole has not harmed -> 1
+	tableWhole        = 'w' // survey, key of a record that its hole has not harmed -> 1; or list, number -> what a state delta was sent
 )
 
 // format is the version of the layout above, and of the log that goes with the store.

@@ -134,9 +134,10 @@ func (t PendingTable) Page(keys Range, after string, bytesMax int) (page []causa
 	return page, more, err
 }
 
-// Stage writes pending removals to a table for each side, for Ingest, at Sides(path).
-func (t PendingTable) Stage(path string, removals []causal.Pending) error {
-	var entries []sstable.Entry
+// Stage writes pending removals, and what a list has gained, to a table for each side, for Ingest, at Sides(path).
+func (t PendingTable) Stage(path string, removals []causal.Pending, list *SentList) error {
+	entries := list.unstaged
+	list.unstaged = nil
 	for _, p := range removals {
 		pendingEntries(p, func(key, value []byte) { entries = append(entries, sstable.Entry{Key: key, Value: value}) })
 	}

@@ -140,7 +140,7 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		table, err := s.NewTable("/staged.sst")
 		must(t, err)
 		must(t, errors.Join(table.Change("k", change(2)), table.Close()))
-		must(t, s.Pending().Stage("/pending", []causal.Pending{{Key: "k", Removal: causal.Removal{Dot: dot(9)}}}))
+		must(t, s.Pending().Stage("/pending", []causal.Pending{{Key: "k", Removal: causal.Removal{Dot: dot(9)}}}, new(SentList)))
 		b := s.NewBatch()
 		b.Change(unflushed, change(1))
 		b.Commit(0)

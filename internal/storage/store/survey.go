@@ -17,6 +17,7 @@ type Survey struct {
 	// Before covers none of them.
 	Before causal.Clock
 	// ID, unless it is zero, names the store's list of the records that were written whole above the damage, and so have lost none.
+	// In a hole that a state delta has left, it names the list of what that was sent.
 	ID uint64
 	// Whole is some of that list, in order. It is filled in only for a peer.
 	Whole []string
@@ -267,8 +268,11 @@ func (n HoleNotes) DropLists(commit func(func(*Batch)) error) error {
 		}
 		from = spent[len(spent)-1]
 		if err := commit(func(b *Batch) {
+			open = n.store.Holes().lists() // an install may have brought another
 			for _, entry := range spent {
-				b.delete(entry)
+				if !slices.Contains(open, codec.NewReader(entry[1:]).Fixed()) {
+					b.delete(entry)
+				}
 			}
 		}); err != nil {
 			return err

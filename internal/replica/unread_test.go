@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// tablesWith flushes, and returns the paths of the tables that have some text, the oldest first.
+func (d *depot) tablesWith(text string) (paths []string) {
+	d.t.Helper()
+	must(d.t, d.store.Flush(d.ctx))
+	names, err := d.files.List(d.path(StoreDir))
+	must(d.t, err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if data, _ := disk.ReadFile(d.files, d.path(StoreDir, name)); strings.HasSuffix(name, disk.TableSuffix) && bytes.Contains(data, []byte(text)) {
+			paths = append(paths, d.path(StoreDir, name))
+		}
+	}
+	return paths
+}
+
+// failSector makes the first block of a table unreadable, in place of any other, and finds that.
+func (d *depot) failSector(table string) {
+	d.t.Helper()
+	d.failSectorUnseen(table)
+	d.scrub()
+}
+
+func (d *depot) failSectorUnseen(table string) {
+	d.files.Before(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == table {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// recoverSectors ends the holes that can end. A try gives way if the replica has just ended one by itself.
+func (d *depot) recoverSectors() {
+	d.t.Helper()
+	d.files.Before(nil)
+	for range len(d.store.Holes()) + 1 {
+		must(d.t, d.Damage().reread())
+	}
+}
+
+func (d *depot) wantSound() {
+	d.t.Helper()
+	d.recoverSectors()
+	if ranges := d.Damage().Ranges(); len(ranges) > 0 {
+		d.t.Fatalf("keys are still refused: %q", ranges)
+	}
+}
+
+// shareUnreadable returns a depot with a table that has a value of its own, and two of the sender's.
+func shareUnreadable(t *testing.T) (d, sender *depot, table string) {
+	d, sender = newDepot(t, 1, restful), newDepot(t, 2, restful)
+	sender.overwrite("old")
+	sender.surround("around")
+	d.replay(sender)
+	d.put(wagon, "own", nil)
+	return d, sender, d.tablesWith("own")[0]
+}
+
+func TestAStateDeltaIsFinishedWhenTheBlockThatItCouldNotReadComesBack(t *testing.T) {
+	for name, story := range map[string]func(d, sender *depot, table string) *depot{
+		"it was known": func(d, sender *depot, table string) *depot {
+			d.failSector(table)
+			d.transfer(sender)
+			return d
+		},
+		"the delta finds it": func(d, sender *depot, table string) *depot {
+			d.failSectorUnseen(table)
+			d.transfer(sender)
+			return d
+		},
+		"it fails after the delta was staged": func(d, sender *depot, table string) *depot {
+			incoming, parts := d.ask(sender)
+			for _, part := range parts {
+				must(d.t, incoming.Add(part))
+			}
+			d.failSector(table)
+			must(d.t, incoming.Install(d.ctx))
+			return d
+		},
+		"there are two, and a restart": func(d, sender *depot, table string) *depot {
+			d.failSector(table)
+			d.transfer(sender)
+			sender.put("wagon/8", "again", sender.get("wagon/8").Context)
+			d.transfer(sender)
+			return d.crash()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, sender, table := shareUnreadable(t)
+			sender.overwrite("new")
+			d = story(d, sender, table)
+			d.wantSound()
+			d.want(wagon, "new", "own")
+			d.want("wagon/6", "around")
+			if len(d.get("wagon/8").Siblings) != 1 {
+				t.Error("a replaced value is back")
+			}
+		})
+	}
+}
+
+// The sender has trimmed its tombstone, so only its silence says that the record has gone.
+func TestAFullResyncIsFinishedWhenTheBlockThatItCouldNotReadComesBack(t *testing.T) {
+	d, sender, table := shareUnreadable(t)
+	sender.write(Op{Key: "wagon/6", Delete: true, Context: sender.get("wagon/6").Context})
+	sender.stabilise()
+	must(t, sender.Damage().commit(func(b *store.Batch) { b.Put("wagon/6", causal.Record{}) }))
+	d.failSector(table)
+	d.transfer(sender)
+	d.wantSound()
+	d.want("wagon/6")
+	d.want(wagon, "old", "own")
+	d.want("wagon/8", "beside it")
+}
+
+// The record comes in pieces, each of which names only some of the versions that stay.
+func TestAStateDeltaIsFinishedThoughItsRecordWasSplit(t *testing.T) {
+	d, sender, table := shareUnreadable(t)
+	const wide = 2 * partBytesMax / (80 << 10)
+	for range wide + 2 {
+		sender.put(wagon, wideValue(), nil)
+	}
+	d.failSector(table)
+	d.transfer(sender)
+	d.wantSound()
+	record, err := d.store.Get(wagon)
+	if must(t, err); len(record.Versions) != wide+4 {
+		t.Errorf("it has %d versions, and should have %d", len(record.Versions), wide+4)
+	}
+}
+
+func TestAStateDeltaIsNotFinishedFromAListThatLacksAnEntry(t *testing.T) {
+	d, sender, table := shareUnreadable(t)
+	sender.overwrite("new")
+	d.failSector(table)
+	incoming, parts := d.ask(sender)
+	for _, part := range parts {
+		must(t, incoming.Add(part))
+	}
+	incoming.Sent.Count++
+	must(t, incoming.Install(d.ctx))
+	if d.recoverSectors(); len(d.Damage().Ranges()) == 0 {
+		t.Error("the hole has ended")
+	}
+}
+
+// The member's branch has nothing to do with the block.
+func TestASectorThatRecoversAfterARenameOfOtherRecordsEndsItsHole(t *testing.T) {
+	for key, ends := range map[string]bool{"z": true, "wagon/65": false} {
+		d, writer := newDepot(t, 1, restful), newDepot(t, 2, restful)
+		writer.surround("around")
+		d.transfer(writer) // or the rename would put back the log's edits
+		writer.deliver(causal.Batch{First: doubled, Time: 100, Edits: []causal.Edit{{Key: key, Value: []byte("first life")}}}.Append(nil))
+		d.transfer(writer)
+		d.failSector(d.tablesWith("around")[0])
+		d, _ = d.rename()
+		if d.recoverSectors(); ends {
+			d.wantSound()
+			d.want("wagon/6", "around")
+		} else if len(d.Damage().Ranges()) == 0 {
+			t.Error("a block has come back under records that the rename has changed")
+		}
+	}
+}
+
+func TestASectorThatRecoversAfterAVeryLargeStateDeltaEndsItsHole(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) {
+		d, sender, table := shareUnreadable(t)
+		for n := range sentBytesMax/1024 + 1 {
+			sender.put(fmt.Sprintf("wagon/7/%0*d", 1024-8, n), "x", nil)
+		}
+		d.failSector(table)
+		d.transfer(sender)
+		d.wantSound()
+	})
+}
