@@ -28,7 +28,7 @@ and `TestCopiesThatArePiecedTogetherAreGoodAndNoSurveyCostsAVersion` that it cos
 | a table that was written beside any hole, or by a rename, was not believed at all | each table notes the ranges that a repair has written in it, and is believed elsewhere | the first of those, and `TestAnAcceptedLossUndoesNoRemovalUnderARenamesTableAndKeepsWhatThatRenamed` |
 | a table names a version only by its dot, so the survey passed over a dot that a resumed machine had used twice | the timeline says on which side of a rename a table lies. A rename renames the kept removals and the holes' clocks, and a removal with no mark means only the dot that it names | `TestAnAcceptedLossUndoesNoRemovalOfADotThatWasUsedTwice`, `TestARemovalThatASurveyKeepsTakesOnlyItsOwnBranchsVersion` |
 
-The timeline is written with each manifest. It takes about 4 bytes for each origin that wrote between two tables, so up to some 300 KB with 600 busy members and a hundred flushes in the tree, and some 14 for each origin retired since the oldest table. Release 1.0 passes over it.
+The timeline is written with each manifest. It takes about 4 bytes for each origin that wrote between two tables, and some 14 for each origin retired since the oldest table. With 600 busy members and a hundred flushes in the tree that is 246 KB, and took 28 ms to read and write again, on a loaded core, at each flush. Release 1.0 passes over it.
 More copies can now be [pieced together](bug-holes4-late-good-copy.md), with no loss declared.
 
 **What is open.** Release 1.0 keeps no timeline, and drops this one. A rebuilding of the retired origins ends it too, since it no longer says which of those had come. A table from before either cannot be dated until it is compacted,

@@ -324,6 +324,18 @@ func TestAnAcceptedLossUndoesNoRemovalUnderATableThatCannotBeDated(t *testing.T)
 	}
 }
 
+// The damaged table cannot be dated, but an older one still names the version that it has removed.
+func TestAnAcceptedLossUndoesNoRemovalThatATableOfRelease1Names(t *testing.T) {
+	knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	removeUnderDamage(writer, knowing, stale, func() {})
+	knowing = knowing.passThroughFirstRelease()
+	knowing.rot("spoilt")
+	stale.transferWithHoles(knowing)
+	if knowing.acceptLossWith(stale); len(knowing.get(wagon).Siblings) != 1 {
+		t.Error("the replaced value is back")
+	}
+}
+
 // A table names a removed version only by its dot, which here might stand for the edit of another branch (R15).
 func TestAnAcceptedLossUndoesNoRemovalOfADotThatWasUsedTwice(t *testing.T) {
 	knowing, stale, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)

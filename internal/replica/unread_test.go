@@ -77,6 +77,7 @@ func TestAStateDeltaIsFinishedWhenTheBlockThatItCouldNotReadComesBack(t *testing
 		"it was known": func(d, sender *depot, table string) *depot {
 			d.failSector(table)
 			d.transfer(sender)
+			must(d.t, d.Damage().reread()) // which is too early
 			return d
 		},
 		"the delta finds it": func(d, sender *depot, table string) *depot {
