@@ -413,6 +413,7 @@ func TestAnImageOfAStoppedMemberBringsNothingBackThoughItsOriginHasBeenRetired(t
 					tell(c, a)
 				}
 				c.Rounds(sim.ConvergeRounds)
+				check(c, !has(a, "edits_in_doubt"), "b cannot compare the origin's end")
 				wantNothingBack(c, `{"km":20}`)
 			})
 		})
@@ -500,8 +501,8 @@ func TestAnImagePastTheTrailsDoesNotDoubleAWriteThatItsPeersStillHold(t *testing
 		}
 		forgetTrails(c, b, other)
 		a.RollBack(image)
+		a.Options.ResumedFrom.From = time.UnixMilli(1) // the word of an operator who is unsure
 		a.Start()
-		tell(c, a)
 		mend(c)
 		b.Want(wagon, "x")
 		b.Want(key(0))
