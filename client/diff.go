@@ -14,6 +14,8 @@ import (
 type field struct {
 	path                  string
 	stored, before, after json.RawMessage
+	// read is after, with each counter as it was read. It is nil unless some counter has been added to.
+	read json.RawMessage
 }
 
 // A differ finds the patch that makes the caller's change, and no other.
@@ -30,8 +32,13 @@ func (d differ) diff(f field) (any, error) {
 		return nil, nil
 	}
 	is := members(f.after)
-	if is["$inc"] != nil {
-		return f.after, nil
+	if added := is["$inc"]; added != nil {
+		total, sets := f.total(added)
+		if !sets {
+			return f.after, nil
+		}
+		f.after = total
+		return d.diff(f)
 	} else if f.after == nil && members(f.before) != nil && hides(f.stored, f.before) && d.omitsEmpty(f.path) {
 		is = map[string]json.RawMessage{} // its declared fields were cleared, and the rest stay
 	}
@@ -41,18 +48,30 @@ func (d differ) diff(f field) (any, error) {
 		}
 	}
 	switch {
-	case is != nil:
+	case is != nil && (f.after == nil || !d.turnsUp(f.stored, f.before)):
 		return d.diffObject(f, is)
+	case is != nil:
+		return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
 	case elements(f.after) != nil || elements(f.before) != nil && f.after == nil:
 		return d.array(f)
-	case d.moved(f.stored, f.before):
+	case d.moved(f.path, f.stored, f.before):
 		return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
 	}
 	return f.after, nil // which marshals as null if it is absent
 }
 
+// total returns a counter's value, and whether the field must be set to that, since the count was not read from it.
+func (f field) total(added json.RawMessage) (_ json.RawMessage, sets bool) {
+	var stored, read, n big.Int
+	if read.UnmarshalJSON(f.read) != nil || n.UnmarshalJSON(added) != nil { // it is no Counter
+		return nil, false
+	}
+	sets = f.stored != nil && stored.UnmarshalJSON(f.stored) != nil || stored.Cmp(&read) != 0
+	return n.Add(&n, &read).Append(nil, 10), sets
+}
+
 func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) {
-	stored, was := members(f.stored), members(f.before)
+	stored, was, read := members(f.stored), members(f.before), members(f.read)
 	for name := range was {
 		if is[name] == nil {
 			is[name] = nil
@@ -61,7 +80,7 @@ func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) 
 	patch := map[string]any{}
 	for name := range is {
 		path := f.path + "/" + pointerEscaper.Replace(name)
-		changed, err := d.diff(field{path, stored[name], was[name], is[name]})
+		changed, err := d.diff(field{path, stored[name], was[name], is[name], read[name]})
 		if err != nil {
 			return nil, err
 		} else if changed == nil {
@@ -116,15 +135,42 @@ func (d differ) array(f field) (any, error) {
 		}
 		// Of several that look alike, nothing says which has gone. One that has gone may have been edited, or moved.
 		unsure := kept[string(was[i])] && !bytes.Equal(element, gone[0]) && (hides(element, was[i]) || hides(gone[0], was[i]))
-		if unsure || added && !isNumber(element) && hides(element, was[i]) || d.moved(element, was[i]) {
+		if unsure || added && !isNumber(element) && hides(element, was[i]) || d.moved(f.path, element, was[i]) {
 			return nil, unseen
 		}
 	}
 	return is, nil
 }
 
-// moved reports whether a value that was removed has turned up elsewhere, without what the type does not show of it.
-func (d differ) moved(stored, before json.RawMessage) bool {
+// moved reports whether a value that was removed from path may have gone elsewhere, edited or not, without what the type does not show of it.
+func (d differ) moved(path string, stored, before json.RawMessage) bool {
+	return d.turnsUp(stored, before) || before != nil && !isNumber(stored) && hides(stored, before) && receives(d.whole, path, before)
+}
+
+// receives reports whether f has a new object or element, or a change in one with a field of the same name
+// as a removed value's. The objects that held that value, at path, do not count.
+func receives(f field, path string, removed json.RawMessage) bool {
+	was, is := members(f.before), members(f.after)
+	if bytes.Equal(f.before, f.after) || is["$inc"] != nil {
+		return false
+	} else if is == nil {
+		had := elements(f.before)
+		return slices.ContainsFunc(elements(f.after), func(element json.RawMessage) bool {
+			return (members(element) != nil || elements(element) != nil) && !slices.ContainsFunc(had, func(old json.RawMessage) bool { return bytes.Equal(old, element) })
+		})
+	}
+	for name := range is {
+		quoted, _ := marshal(name) // it is a string
+		like := !strings.HasPrefix(path, f.path+"/") && bytes.Contains(removed, append(quoted, ':'))
+		if like && !bytes.Equal(was[name], is[name]) || receives(field{path: f.path + "/" + pointerEscaper.Replace(name), before: was[name], after: is[name]}, path, removed) {
+			return true
+		}
+	}
+	return was == nil
+}
+
+// turnsUp reports whether a value that was removed or changed is now elsewhere as it was, without what the type does not show of it.
+func (d differ) turnsUp(stored, before json.RawMessage) bool {
 	return before != nil && hides(stored, before) && bytes.Count(d.whole.after, before) >= bytes.Count(d.whole.before, before)
 }
 

@@ -61,7 +61,7 @@ func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T
 		if err := change(&value); err != nil {
 			return nil, err
 		}
-		return json.Marshal(value)
+		return json.Marshal(&value) // a field may marshal by a pointer, as it unmarshals
 	})
 	return value, err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 )
 
 // These say why [UpdateDoc] wrote nothing. [Client.GetDoc] shows all that is stored, and [Client.Patch] changes it.
@@ -25,6 +26,7 @@ var (
 //
 // An array is sent whole, with its unchanged elements as they are stored. Editing an element that has
 // fields which T does not declare, or moving such a value to another field, is refused with [ErrUnseenField].
+// So is removing one in an update that adds an object, or changes one with like fields, since that may be a move.
 //
 // A field that is in conflict is left at its zero value, and changing it is refused with
 // [ErrUnseenConflict]. For a quantity that several writers add to, declare a [Counter].
@@ -50,6 +52,11 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 	if whole.after, err = marshal(&value); err != nil {
 		return Result{}, err
 	}
+	if hasIncrement(whole.after) {
+		if whole.read, err = marshal(asRead(reflect.ValueOf(&value)).Interface()); err != nil {
+			return Result{}, err
+		}
+	}
 	patch, err := differ{whole, doc.Conflicts, recode[T]}.diff(whole)
 	if err != nil || patch == nil && doc.Exists() {
 		return Result{Context: doc.Context}, err
@@ -67,29 +74,4 @@ func recode[T any](doc json.RawMessage) json.RawMessage {
 	}
 	shown, _ := marshal(&value)
 	return shown
-}
-
-// A Counter is an integer field whose changes [UpdateDoc] sends as increments, so that
-// concurrent ones all count. A plain integer would be set, and two sets conflict.
-// An array is one value, so adding to a Counter inside one is refused with [ErrBadRequest].
-type Counter struct{ read, added int64 }
-
-// Value returns the count that was read, and what has been added since.
-func (c Counter) Value() int64 { return c.read + c.added }
-
-// Add adds n, which may be negative.
-func (c *Counter) Add(n int64) { c.added += n }
-
-// UnmarshalJSON reads an integer.
-func (c *Counter) UnmarshalJSON(data []byte) error {
-	*c = Counter{}
-	return json.Unmarshal(data, &c.read)
-}
-
-// MarshalJSON writes the increment if anything has been added, and otherwise the count.
-func (c Counter) MarshalJSON() ([]byte, error) {
-	if c.added != 0 {
-		return json.Marshal(Inc(c.added))
-	}
-	return json.Marshal(c.read)
 }

@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -133,5 +135,102 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 		if got := <-sent; got != c.sends || !errors.Is(err, c.err) {
 			t.Errorf("%s: sent %s, and returned %v; want %s and %v", name, got, err, c.sends, c.err)
 		}
+	}
+}
+
+// patchSent returns what UpdateDoc sends for a change to a stored document.
+func patchSent[T any](stored string, change func(*T)) (string, error) {
+	sent := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPatch {
+			sent <- string(body)
+		}
+		io.WriteString(w, `{"context":"seen","doc":`+stored+`}`)
+	}))
+	depot, _ := client.New(server.URL, client.Options{})
+	_, err := client.UpdateDoc(context.Background(), depot, "k", func(value *T) error { change(value); return nil })
+	server.Close()
+	close(sent)
+	return <-sent, err
+}
+
+func TestUpdateDocSetsACounterThatWasNotReadFromItsField(t *testing.T) {
+	type axle struct{ Km client.Counter }
+	type embedded struct{ Pads client.Counter }
+	type yard struct {
+		embedded
+		Axles map[string]axle
+		Spare *axle
+		Any   any
+		Self  *yard `json:"-"`
+	}
+	driven := func(a axle) axle { a.Km.Add(120); return a }
+	for want, change := range map[string]func(*yard){
+		`{"Axles":{"a":{"Km":{"$inc":120}}}}`:   func(y *yard) { y.Self, y.Axles["a"] = y, driven(y.Axles["a"]) },
+		`{"Axles":{"new":{"Km":{"$inc":120}}}}`: func(y *yard) { y.Axles["new"] = driven(axle{}) },
+		`{"Axles":{"a":null,"b":{"Km":80120}}}`: func(y *yard) { y.Axles = map[string]axle{"b": driven(y.Axles["a"])} },
+		`{"Spare":{"Km":80120}}`:                func(y *yard) { *y.Spare = driven(y.Axles["a"]) },
+		`{"Any":{"Km":80120}}`:                  func(y *yard) { y.Any = driven(y.Axles["a"]) },
+		`{"Any":{"$inc":3}}`:                    func(y *yard) { y.Any = client.Inc(3) },
+		`{"Pads":100}`:                          func(y *yard) { y.Pads = client.Counter{}; y.Pads.Add(100) },
+	} {
+		if got, err := patchSent(`{"Pads":800,"Axles":{"a":{"Km":80000}},"Spare":{"Km":7}}`, change); got != want || err != nil {
+			t.Errorf("sent %s, and returned %v; want %s", got, err, want)
+		}
+	}
+}
+
+func TestUpdateDocRefusesToMoveAValueWithMoreFieldsThoughItIsEditedToo(t *testing.T) {
+	type fitted struct {
+		Kind string
+		Note string `json:",omitempty"`
+	}
+	type train struct {
+		Front, Rear *fitted
+		Bays        map[string]fitted
+		List, Scrap []fitted
+		Log         struct{ By string }
+		Changes     client.Counter
+	}
+	const stored = `{"Front":{"Kind":"disc","serial":1},"Rear":{"Kind":"drum","serial":2},"Bays":{"a":{"Kind":"axle","serial":3}},
+		"List":[{"Kind":"door","serial":4},{"Kind":"hose"}],"Log":{"By":"Ann"}}`
+	cracked := func(f fitted) fitted { f.Note = "cracked"; return f }
+	for name, c := range map[string]struct {
+		change func(*train)
+		sends  string // or else it is refused
+	}{
+		"to a new entry":     {change: func(w *train) { w.Bays = map[string]fitted{"b": cracked(w.Bays["a"])} }},
+		"to another array":   {change: func(w *train) { w.List, w.Scrap = w.List[1:], []fitted{cracked(w.List[0])} }},
+		"out of an array":    {change: func(w *train) { w.List, w.Bays["b"] = w.List[1:], cracked(w.List[0]) }},
+		"over another":       {change: func(w *train) { *w.Front, w.Rear = cracked(*w.Rear), nil }},
+		"two change places":  {change: func(w *train) { w.Front, w.Rear = w.Rear, w.Front }},
+		"it is only removed": {func(w *train) { w.Rear, w.Log.By = nil, "Bob"; w.Changes.Add(1) }, `{"Changes":{"$inc":1},"Log":{"By":"Bob"},"Rear":null}`},
+		"two are removed":    {func(w *train) { w.Rear, w.List = nil, w.List[1:] }, `{"List":[{"Kind":"hose"}],"Rear":null}`},
+		"it has no more":     {func(w *train) { w.List, w.Scrap = w.List[:1], []fitted{cracked(w.List[1])} }, `{"List":[{"Kind":"door","serial":4}],"Scrap":[{"Kind":"hose","Note":"cracked"}]}`},
+	} {
+		if got, err := patchSent(stored, c.change); got != c.sends || errors.Is(err, client.ErrUnseenField) != (c.sends == "") {
+			t.Errorf("%s: sent %s, and returned %v; want %q", name, got, err, c.sends)
+		}
+	}
+}
+
+func TestUpdateStoresAFieldThatMarshalsByAPointer(t *testing.T) {
+	const stored = `{"Tonnes":123456}`
+	type load struct{ Tonnes big.Int }
+	sent := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPut {
+			sent <- string(body)
+			saved(w, r)
+			return
+		}
+		io.WriteString(w, `{"context":"seen","siblings":[{"value":`+strconv.Quote(stored)+`}]}`)
+	}))
+	depot, _ := client.New(server.URL, client.Options{})
+	_, err := client.Update(context.Background(), depot, "k", func(a, _ load) load { return a }, func(*load) error { return nil })
+	server.Close()
+	close(sent)
+	if got := <-sent; got != stored || err != nil {
+		t.Errorf("sent %s, and returned %v", got, err)
 	}
 }

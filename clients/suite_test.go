@@ -7,6 +7,9 @@ package clients_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -45,6 +48,24 @@ func TestJavaScriptEndsARetryThatSleptWhateverItsTimeout(t *testing.T) {
 	project := installPackage(t)
 	run(t, ".", "cp", "testdata/sleep.mjs", project)
 	run(t, project, "node", "sleep.mjs")
+}
+
+// Processes that share a connection read each other's answers.
+func TestAPythonProcessLeavesItsParentsConnectionAlone(t *testing.T) {
+	t.Parallel()
+	need(t, "Python", "python3", "--version")
+	callers := make(chan string, 3)
+	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		callers <- r.RemoteAddr
+		io.WriteString(w, `{"key":"k","context":"c","siblings":[]}`)
+	}))
+	defer member.Close()
+	run(t, ".", "env", "PYTHONPATH=python/src", "python3", "-B", "testdata/fork.py", member.URL)
+	if len(callers) != cap(callers) {
+		t.Fatalf("there were %d calls", len(callers))
+	} else if parent, child, again := <-callers, <-callers, <-callers; child == parent || again != parent {
+		t.Errorf("the parent called from %s, its child from %s, and then the parent from %s", parent, child, again)
+	}
 }
 
 func values(u *user) {

@@ -466,3 +466,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust12: A refilled disk answered without a write that an expired member held](bug-trust12-expired-holder.md) | 2027-01-06 | Fixed |
 | [Trust13: The override went on excusing faults that came after its start](bug-trust13-override-outlasts-its-start.md) | 2027-01-06 | Fixed |
 | [Trust14: An empty disk said that it was level with all the rest](bug-trust14-level-with-an-empty-disk.md) | 2027-01-06 | Fixed |
+| [Clients10: UpdateDoc lost the count of a counter that was moved and added to](bug-clients10-moved-counter.md) | 2027-01-06 | Fixed |
+| [Clients11: UpdateDoc erased undeclared fields of a value that was moved and edited](bug-clients11-moved-and-edited.md) | 2027-01-06 | Fixed |
+| [Clients12: Update stored `{}` for a field that marshals by a pointer](bug-clients12-marshal-by-pointer.md) | 2027-01-06 | Fixed |
+| [Clients13: The command line changed arguments that are not UTF-8](bug-clients13-arguments-not-utf8.md) | 2027-01-06 | Fixed |
+| [Clients14: Forked Python processes read each other's answers](bug-clients14-python-fork.md) | 2027-01-06 | Fixed |

@@ -31,6 +31,15 @@ func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
 	})
 }
 
+// decodeString keeps an argument's bytes. The parser's own way replaces those that are not UTF-8.
+func decodeString(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("string")
+	if err == nil {
+		target.SetString(token.String())
+	}
+	return err
+}
+
 func decodeInt(ctx *kong.DecodeContext, target reflect.Value) error {
 	return decodeNumber(ctx, target, "a whole number", func(text string) (int64, error) { return strconv.ParseInt(text, 10, 0) })
 }

@@ -176,6 +176,7 @@ func TestABadLineIsNamed(t *testing.T) {
 	for _, bad := range []string{
 		`pad replaced`, `{"key":"k"}`, `{"value":"v"}`, `{"key":"k","value":null}`, `{"key":"a\nb","value":"v"}`,
 		`{"key":"k","value":"v","value_base64":"dg=="}`, `{"key":"k","value_base64":"!"}`, "{\"key\":\"k\",\"value\":\"\xff\"}",
+		`{"key":"k\ud800","value":"v"}`, `{"key":"k","value":"v\udc00"}`,
 		`{"key":"k","value":"` + strings.Repeat("v", client.MaxValueBytes+1) + `"}`, strings.Repeat(" ", maxLineBytes+1),
 	} {
 		var good []line

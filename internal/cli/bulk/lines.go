@@ -11,6 +11,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"depotledger.example/depot/client"
 )
 
@@ -77,10 +79,19 @@ func readChunks(r io.Reader, emit func([]line) bool) (err error) {
 	return nil
 }
 
+// An exactString refuses half of a surrogate pair, which a string would quietly turn into another character.
+type exactString string
+
+func (s *exactString) UnmarshalJSON(quoted []byte) error {
+	text, err := jsontext.AppendUnquote(nil, quoted)
+	*s = exactString(text)
+	return err
+}
+
 // parse takes a string "value" as its text, and any other JSON as it is spelled.
 func (l *line) parse(text []byte) (err error) {
 	var fields struct {
-		Key    string          `json:"key"`
+		Key    exactString     `json:"key"`
 		Value  json.RawMessage `json:"value"`
 		Binary *[]byte         `json:"value_base64"`
 		Doc    json.RawMessage `json:"doc"`
@@ -93,7 +104,7 @@ func (l *line) parse(text []byte) (err error) {
 	}
 	hasValue := len(fields.Value) > 0 && string(fields.Value) != "null"
 	switch {
-	case fields.Key == "" || len(fields.Key) > client.MaxKeyBytes || strings.ContainsFunc(fields.Key, unicode.IsControl):
+	case fields.Key == "" || len(fields.Key) > client.MaxKeyBytes || strings.ContainsFunc(string(fields.Key), unicode.IsControl):
 		return errors.New(`"key" must be 1 to 1,024 bytes with no control characters`)
 	case fields.Doc != nil && !hasValue && fields.Binary == nil:
 		l.value, l.fields = fields.Doc, facts{}
@@ -103,7 +114,7 @@ func (l *line) parse(text []byte) (err error) {
 	case !hasValue:
 		l.value = *fields.Binary
 	case fields.Value[0] == '"':
-		var s string
+		var s exactString
 		err = json.Unmarshal(fields.Value, &s)
 		l.value = []byte(s)
 	default:
@@ -112,6 +123,6 @@ func (l *line) parse(text []byte) (err error) {
 	if len(l.value) > client.MaxValueBytes {
 		return fmt.Errorf("the value has %d bytes, and may have 1 MiB", len(l.value))
 	}
-	l.key = fields.Key
+	l.key = string(fields.Key)
 	return err
 }

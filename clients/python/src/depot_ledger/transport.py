@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import http.client
 import json
+import os
 import random
 import ssl
 import threading
@@ -67,7 +68,7 @@ def _problem(response: http.client.HTTPResponse) -> DepotError:
 
 
 class Transport:
-    """Keeps one connection for each thread."""
+    """Keeps one connection for each thread of each process."""
 
     def __init__(self, url: str, token: str, ca: str | None, retry_for: float, timeout: float) -> None:
         self.url = urlsplit(url)
@@ -110,8 +111,9 @@ class Transport:
     def _attempt(
         self, method: str, path: str, body: bytes | None, headers: dict[str, str], left: Callable[[], float] | None
     ) -> tuple[Any, http.client.HTTPMessage]:
-        connection = getattr(self.local, "connection", None) or self._new_connection(self.timeout)
-        self.local.connection = connection
+        if getattr(self.local, "process", None) != os.getpid():  # a child that shared its parent's would read others' answers
+            self.local.connection, self.local.process = self._new_connection(self.timeout), os.getpid()
+        connection = self.local.connection
         try:
             self._connect(connection)
             if left and left() <= 0:  # a pause may also come while a connection is being made
