@@ -343,6 +343,7 @@ func TestAHolderThatHasLostAForksWitnessFollowsTheRename(t *testing.T) {
 		a.Put("second life too", "x", nil)
 		c.Converge(a, friend)
 		isolate(c, friend)
+		friend.Delete("second life too", friend.Get("second life too").Context) // which it would take again under the new name
 		c.Must(friend.Stop())
 		friend.Start() // which flushes
 		for range 200 {
@@ -357,6 +358,7 @@ func TestAHolderThatHasLostAForksWitnessFollowsTheRename(t *testing.T) {
 		check(c, !held && err == nil, "the friend still has the witness: %v", err)
 		mend(c)
 		friend.Want(wagon, "second life")
+		friend.Want("second life too")
 		check(c, b.Status().Forks == 1, "the branch was renamed again")
 	})
 }
