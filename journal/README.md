@@ -448,6 +448,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded12: a fork is never found if the log has lost all that overlaps the other life](bug-stranded12-lives-that-do-not-overlap.md) | 2027-01-05 | Open |
 | [Stranded13: a mended disk copies again what its shadow has sent under a branch's new name](bug-stranded13-copied-again-after-a-shadow.md) | 2027-01-05 | Fixed |
 | [Stranded14: a second life is recovered again once the first has been retired](bug-stranded14-recovered-again-after-a-retirement.md) | 2027-01-05 | Fixed |
+| [Stranded15: replicas differ if a stretch of copies lies inside a batch of the other life](bug-stranded15-copy-inside-a-batch.md) | 2027-01-06 | Fixed |
 | [Upgrade2: An upgrade takes a sound folder for an old one](bug-upgrade2-needless-wait.md) | 2027-01-05 | Open |
 | [Disks35: a member with a damaged roster could not remove one that was gone](bug-disks35-removal-beside-a-damaged-roster.md) | 2027-01-05 | Fixed |
 | [Disks36: damage that edit recovery met left a writable disk for a shadow](bug-disks36-shadow-on-a-sound-disk.md) | 2027-01-05 | Fixed |

@@ -6,7 +6,7 @@
 
 **Cause.** The shadow knew the branch by that batch's link, and made its copies under the new name. The recovery on the disk looked under that name only for originals, found none, and made copies under the origin's twin.
 
-**Fix.** It looks for copies there too, by their marks. A recovery that is out of reach of those copies is still [Stranded7](bug-stranded7-copies-of-a-renamed-life.md).
+**Fix.** It looks for copies there too, by their marks. A recovery that is out of reach of those copies is [Stranded7](bug-stranded7-copies-of-a-renamed-life.md).
 
 **Test.** `TestAMendedDiskRecognisesTheCopiesThatItsShadowMadeUnderANewName`.
 

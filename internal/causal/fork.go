@@ -16,6 +16,59 @@ type Fork struct {
 	As     Origin
 	// Witness is on the branch that was renamed, so a replica that has been through it holds that branch.
 	Witness Head
+	// Carried, unless it is zero, says that Origin is a stretch of copies, which were renamed since their originals had been.
+	Carried Carried
+}
+
+// Carried is how a stretch of copies has been made to agree with the rest of its branch. Its maker knew that by another name.
+type Carried struct {
+	// From is the origin that they were copies of, and To the one that they are now.
+	From, To Origin
+	// The branch parted from Root after the counter Common. If Root is To, it has kept its name.
+	Root   Origin
+	Common uint64
+}
+
+// NewCarriedFork renames the copies in a stretch after common, whose next batch ends at first. Their new origin
+// depends only on what it now carries, so all who hold it come to the same by whatever steps.
+func NewCarriedFork(common, first Head, c Carried) Fork {
+	as := NewOrigin(first.Origin.Member(), uint64(first.Origin^c.From^c.To))
+	return Fork{Origin: first.Origin, Common: common.Counter, Shared: common.Digest, As: as, Witness: first, Carried: c}
+}
+
+// Carries reports whether f renames a stretch of copies.
+func (f Fork) Carries() bool { return f.Carried != Carried{} }
+
+// Made returns what f does to the dots that edits were made as, which records and contexts know them by.
+func (f Fork) Made() Fork {
+	if !f.Carries() {
+		return f
+	}
+	return Fork{Origin: f.Carried.From, Common: f.Carried.Common, As: f.Carried.To}
+}
+
+// Branch returns the parting of the branch that f's edits are of, which is where their running sums were shared.
+func (f Fork) Branch() Fork {
+	if !f.Carries() {
+		return f
+	}
+	return Fork{Origin: f.Carried.Root, Common: f.Carried.Common, As: f.Carried.To}
+}
+
+// Copies returns the stretches of a replica that has made the rename.
+func (f Fork) Copies(before Copies) (after Copies) {
+	for _, s := range before {
+		if s.Origin == f.Origin && f.Carries() {
+			if f.Common > 0 {
+				after = after.With(s)
+			}
+			s = Stretch{f.As, Dot{f.Carried.To, s.Of.Counter}}
+		} else if !f.SparesCopies() {
+			s.Of = f.Dot(s.Of)
+		}
+		after = after.With(s)
+	}
+	return after
 }
 
 // NewFork renames the branch that parts at common, and whose next batch ends at first.
@@ -27,7 +80,7 @@ func NewFork(common, first, witness Head) Fork {
 		old = old * odd >> 16
 	}
 	random := old ^ uint64(first.Digest)<<8 ^ first.Counter&0xff
-	return Fork{first.Origin, common.Counter, common.Digest, NewOrigin(first.Origin.Member(), random), witness}
+	return Fork{Origin: first.Origin, Common: common.Counter, Shared: common.Digest, As: NewOrigin(first.Origin.Member(), random), Witness: witness}
 }
 
 // Doubles reports whether d may name an edit of each branch.
@@ -87,9 +140,12 @@ type Forks []Fork
 // With returns f, and those of others that it lacks.
 func (f Forks) With(others ...Fork) Forks { return appendMissing(f, others) }
 
+// OfBranches returns those that are not of stretches.
+func (f Forks) OfBranches() Forks { return slices.DeleteFunc(slices.Clone(f), Fork.Carries) }
+
 // Doubles reports whether d may name more than one edit.
 func (f Forks) Doubles(d Dot) bool {
-	return slices.ContainsFunc(f, func(fork Fork) bool { return fork.Doubles(d) })
+	return slices.ContainsFunc(f, func(fork Fork) bool { return fork.Doubles(d) || fork.Made().Doubles(d) })
 }
 
 // Names returns d, and each name that a rename, or an edit recovery that has made some copies, may have given to an edit that was made as d.
@@ -100,9 +156,7 @@ func (f Forks) Names(d Dot, copies Copies) []Dot {
 	}
 	for i := 0; i < len(names); i++ {
 		for _, fork := range f {
-			if renamed := fork.Dot(names[i]); !slices.Contains(names, renamed) {
-				names = append(names, renamed)
-			}
+			names = appendMissing(names, []Dot{fork.Dot(names[i]), fork.Made().Dot(names[i]), fork.Branch().Dot(names[i])})
 		}
 	}
 	return names
@@ -120,8 +174,8 @@ func (f Forks) Meant(m Marked, copies Copies) []Dot {
 func (f Forks) Former(d Dot) []Dot {
 	former := []Dot{{d.Origin.Twin(), d.Counter}}
 	for _, fork := range f {
-		if fork.As == d.Origin {
-			former = append(former, Dot{fork.Origin, d.Counter})
+		if made := fork.Made(); made.As == d.Origin {
+			former = appendMissing(former, []Dot{{made.Origin, d.Counter}})
 		}
 	}
 	return former
@@ -163,14 +217,26 @@ func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
 // Append appends f's encoding to b.
 func (f Forks) Append(b []byte) []byte {
 	return codec.AppendList(b, f, func(f Fork, b []byte) []byte {
-		return f.Witness.Append(codec.AppendFixed(f.Shared.Append(codec.AppendUint(b, f.Common)), uint64(f.As)))
+		if b = f.Witness.Append(codec.AppendFixed(f.Shared.Append(codec.AppendUint(b, f.Common)), uint64(f.As))); !f.mayCarry() {
+			return b
+		}
+		for _, o := range []Origin{f.Carried.From, f.Carried.To, f.Carried.Root} {
+			b = codec.AppendUint(b, uint64(o))
+		}
+		return codec.AppendUint(b, f.Carried.Common)
 	})
 }
+
+// mayCarry reports whether f's encoding has room for Carried. That of format 1 has none.
+func (f Fork) mayCarry() bool { return f.Witness.Digest.IsHash() }
 
 // ReadForks reads what Forks.Append wrote.
 func ReadForks(r *codec.Reader) Forks {
 	return codec.ReadList(r, 2*dotBytes, func(r *codec.Reader) Fork {
 		f := Fork{Common: r.Uint(), Shared: ReadDigest(r), As: Origin(r.Fixed()), Witness: ReadHead(r)}
+		if f.mayCarry() {
+			f.Carried = Carried{Origin(r.Uint()), Origin(r.Uint()), Origin(r.Uint()), r.Uint()}
+		}
 		if f.Origin = f.Witness.Origin; !f.Doubles(f.Witness.Dot) || f.As == f.Origin {
 			r.Fail()
 		}

@@ -95,6 +95,7 @@ const (
 // Judge compares the head with another of its origin, which ends the batch that has its dot.
 func (h Head) Judge(own Head) Finding {
 	switch {
+	case own.Digest == h.Digest && h.Digest.IsHash(): // so h is in that batch, if only by the mark of one of its edits
 	case own.Counter != h.Counter || own.Digest.Differs(h.Digest):
 		return Parted
 	case own.Digest == 0 || h.Digest == 0:

@@ -1,8 +1,12 @@
 package document
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,17 +22,24 @@ import (
 type Branch struct {
 	fork   causal.Fork
 	shared latest // each such series, as it was at the fork
+	// unsure has each that the branch is first known to go on with after a gap, as it was then.
+	unsure latest
+	// floors has the last sum of some of those that is known to be from before the fork.
+	floors latest
 	// offsets has those of the renamed series that the record holds.
 	offsets latest
 	// paths has those of the record's counters, by their short forms.
 	paths map[string]string
-	// Spares, unless it is nil, reports whether a doubled dot keeps its name. So does an offset of its sum.
-	Spares func(causal.Dot) bool
+	// Renames reports whether an offset, in the version with some dot, takes the new name of its sum's last. At first, all doubled ones do.
+	Renames func(last, in causal.Dot) bool
+	// Lost is nil unless the branch's edits are copies, so that some may be missing. It reports
+	// whether a sum that they go on from may be the branch's own. The old series must not get that.
+	Lost func(last causal.Dot) bool
 }
 
 // NewBranch returns a Branch that has learned nothing.
 func NewBranch(f causal.Fork) *Branch {
-	return &Branch{fork: f, shared: latest{}, offsets: latest{}, paths: map[string]string{}}
+	return &Branch{fork: f, shared: latest{}, unsure: latest{}, floors: latest{}, offsets: latest{}, paths: map[string]string{}, Renames: func(last, _ causal.Dot) bool { return f.Doubles(last) }}
 }
 
 // appendContinued adds to an edit's Sums the sum that it goes on from, which is of its own origin.
@@ -38,6 +49,51 @@ func appendContinued(b []byte, path string, s sum) []byte {
 
 // continued yields each path and sum in an edit's Sums.
 func continued(sums []byte, origin causal.Origin) iter.Seq2[string, sum] {
+	return func(yield func(string, sum) bool) {
+		for path, s := range sumsOf(sums, origin) {
+			if !strings.HasPrefix(path, anchorPrefix) && !strings.HasPrefix(path, floorPrefix) && !yield(path, s) {
+				return
+			}
+		}
+	}
+}
+
+// anchorPrefix and a mark take the place of a path in the Sums of a copy, for an earlier edit of its branch. No path begins so.
+const anchorPrefix = "@"
+
+// floorPrefix comes before a short path there, for a sum that the copy's maker had, earlier than the missing one that the edit goes on from.
+const floorPrefix = "<"
+
+// WithFloors returns the Sums of an edit of some origin with the latest such sum that d has of each series.
+func (d *Document) WithFloors(sums []byte, origin causal.Origin) []byte {
+	for path, from := range continued(sums, origin) {
+		for _, p := range slices.Backward(d.counterAt(path).entry(from.first).parts) {
+			if p.sum.last.Counter < from.last.Counter {
+				sums = appendContinued(slices.Clip(sums), floorPrefix+shortPath(path), p.sum)
+				break
+			}
+		}
+	}
+	return sums
+}
+
+// WithAnchor returns an edit's Sums with such an edit, which has a hash.
+func WithAnchor(sums []byte, anchor causal.Marked) []byte {
+	return appendContinued(slices.Clip(sums), string(anchor.Mark.Append([]byte(anchorPrefix))), sum{first: anchor.Dot, last: anchor.Dot})
+}
+
+// Anchors returns those in the Sums of an edit of some origin.
+func Anchors(sums []byte, origin causal.Origin) (anchors []causal.Marked) {
+	for path, s := range sumsOf(sums, origin) {
+		if mark, found := strings.CutPrefix(path, anchorPrefix); found {
+			anchors = append(anchors, causal.Marked{Dot: s.last, Mark: causal.ReadMark(codec.NewReader([]byte(mark)), true)})
+		}
+	}
+	return anchors
+}
+
+// sumsOf is continued, with the anchors and floors.
+func sumsOf(sums []byte, origin causal.Origin) iter.Seq2[string, sum] {
 	return func(yield func(string, sum) bool) {
 		for r := codec.NewReader(sums); r.More(); {
 			path := string(r.Bytes())
@@ -59,8 +115,12 @@ func shortPath(path string) string {
 
 // ShortSums returns an edit's Sums with hashes for its long paths, which may be a hundred times as long as the patch. Release 1.0 cannot learn from those.
 func ShortSums(sums []byte) (short []byte) {
-	for path, s := range continued(sums, 0) {
-		short = appendContinued(short, shortPath(path), s)
+	for path, s := range sumsOf(sums, 0) {
+		if strings.HasPrefix(path, floorPrefix) {
+			short = appendContinued(short, path, s)
+		} else if !strings.HasPrefix(path, anchorPrefix) {
+			short = appendContinued(short, shortPath(path), s)
+		}
 	}
 	return short
 }
@@ -68,13 +128,31 @@ func ShortSums(sums []byte) (short []byte) {
 // Learn is given the Sums of the branch's edits, whole or short. It reports whether the document may need Corrections.
 func (b *Branch) Learn(sums []byte) bool {
 	for path, s := range continued(sums, b.fork.Origin) {
-		if !b.fork.Doubles(s.last) {
-			if b.shared.raise(shortPath(path), s); validPath(path) {
-				b.paths[shortPath(path)] = path
-			}
+		key := series{shortPath(path), s.first}
+		_, shared := b.shared[key]
+		_, unsure := b.unsure[key]
+		switch gap := b.Lost != nil && !b.fork.Doubles(s.first) && (b.fork.Doubles(s.last) || b.Lost(s.last)); {
+		case gap && !shared && !unsure:
+			b.unsure[key] = s
+		case gap || b.fork.Doubles(s.last):
+			continue
+		default:
+			b.shared.raise(key.path, s)
+		}
+		if validPath(path) {
+			b.paths[key.path] = path
 		}
 	}
-	return len(b.shared) > 0
+	return len(b.shared)+len(b.unsure) > 0
+}
+
+// LearnFloors is Learn for the floors in a copy's Sums. They can be trusted only where the fork's place is no guess.
+func (b *Branch) LearnFloors(sums []byte) {
+	for path, s := range sumsOf(sums, b.fork.Origin) {
+		if path, found := strings.CutPrefix(path, floorPrefix); found && !b.fork.Doubles(s.last) {
+			b.floors.raise(path, s)
+		}
+	}
 }
 
 // Rename is given each version in the record, decoded. It returns a new value for one whose offsets name dots of the branch.
@@ -86,10 +164,13 @@ func (b *Branch) Rename(stored causal.Version) (patch []byte) {
 	changed := false
 	for i := range v.parts {
 		p := &v.parts[i]
-		if !p.seenByDot() && len(b.shared) > 0 {
+		if !p.seenByDot() && len(b.shared)+len(b.unsure) > 0 {
 			b.paths[shortPath(p.path)] = p.path
 		}
-		if p.kind == kindOffset && b.fork.Doubles(p.sum.last) && (b.Spares == nil || !b.Spares(p.sum.last)) {
+		if _, unsure := b.unsure[series{shortPath(p.path), p.sum.first}]; unsure && p.restored && p.renamed().Origin == b.fork.As {
+			b.shared.raise(shortPath(p.path), p.sum) // as whoever renamed the branch's originals had found
+		}
+		if p.kind == kindOffset && b.Renames(p.sum.last, v.Dot) {
 			b.offsets.raise(p.path, p.sum)
 			p.sum, changed = b.renamed(p.sum), true
 		}
@@ -106,7 +187,9 @@ func (b *Branch) renamed(s sum) sum {
 }
 
 // corrects reports whether v is one of the Corrections.
-func (v *version) corrects() bool { return len(v.parts) > 0 && v.parts[0].restored }
+func (v *version) corrects() bool {
+	return len(v.parts) > 0 && (v.parts[0].restored || v.parts[0].interim)
+}
 
 // renamed returns the first dot of the renamed series, for a restored sum. Its offset is the correction's next part.
 func (p *part) renamed() causal.Dot {
@@ -123,17 +206,22 @@ func (p *part) renamed() causal.Dot {
 func (b *Branch) Corrections() (values [][]byte) {
 	var parts []part
 	size := 0
-	for _, key := range (sight{sums: b.shared}).series() {
+	all := maps.Clone(b.unsure)
+	maps.Copy(all, b.shared)
+	for _, key := range (sight{sums: all}).series() {
 		path, held := b.paths[key.path]
 		if !held { // so nothing counts twice
 			continue
 		}
-		shared := b.shared[key]
-		parts = append(parts,
-			part{field: field{path: path, kind: kindSum}, sum: shared, restored: true},
-			part{field: field{path: path, kind: kindOffset}, sum: b.renamed(shared), loose: true})
-		if b.offsets.covers(path, shared) { // a write has since replaced it, as part of the renamed series
-			parts = append(parts, part{field: field{path: path, kind: kindOffset}, sum: shared, loose: true})
+		shared := all[key]
+		_, sure := b.shared[key]
+		if sure {
+			parts = append(parts, part{field: field{path: path, kind: kindSum}, sum: shared, restored: true})
+		}
+		parts = append(parts, part{field: field{path: path, kind: kindOffset}, sum: b.renamed(shared), loose: true, interim: !sure})
+		// A write may since have replaced what they share, as part of the renamed series.
+		if known := cmp.Or(b.shared[key], b.floors[key]); known != (sum{}) && b.offsets.covers(path, shared) {
+			parts = append(parts, part{field: field{path: path, kind: kindOffset}, sum: known, loose: true})
 		}
 		if size += 3 * (partBytes + len(path)); size > BytesMax/2 { // no value may pass BytesMax
 			values, parts, size = append(values, appendCounters([]byte("null"), parts)), nil, 0
@@ -205,6 +293,7 @@ func (d *draft) placeSums() error {
 		}
 	}
 	for _, f := range d.Forks {
+		f = f.Branch()
 		for _, key := range d.seen.series() {
 			if d.scope.covers(key.path) && key.first.Origin == f.As && key.first.Counter <= f.Common && !d.seeShared(key, f) {
 				return fmt.Errorf("the context saw increments of %q before a fork was mended: %w", key.path, ErrReadAgain)

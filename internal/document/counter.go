@@ -149,9 +149,9 @@ func entriesOf(parts []*part) (entries []entry) {
 	return entries
 }
 
-// greater returns the next offset of a series, unless that only repeats the last, which may be nil.
+// greater returns the next offset of a series, unless that only repeats the last, which may be nil, or is interim.
 func greater(last, next *part) *part {
-	if last != nil && next.repeated && next.sum.last == last.sum.last {
+	if last != nil && (next.interim || next.repeated && next.sum.last == last.sum.last && !last.interim) {
 		return last
 	}
 	return next

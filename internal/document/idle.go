@@ -26,7 +26,7 @@ func (o *idleOffsets) shed(d *Document) {
 		o.paths = map[string]string{}
 	}
 	for _, v := range d.versions[o.looked:] {
-		if slices.ContainsFunc(v.parts, func(p part) bool { return !p.cut && p.kind != kindOffset }) || v.corrects() || v.folding {
+		if slices.ContainsFunc(v.parts, func(p part) bool { return !p.cut && (p.kind != kindOffset || p.interim) }) || v.corrects() || v.folding {
 			continue
 		}
 		d.memory -= v.memory()

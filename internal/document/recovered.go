@@ -67,7 +67,9 @@ func (d *draft) repeatOffsets(textBytes int, offsets []part) (repeats []part) {
 
 // repeatOffset does that for one series. It spends the earlier repeats, so that they do not pile up.
 func (d *draft) repeatOffset(e entry, hasRoom bool) (_ part, wanted bool) {
-	seen := func(p *part) bool { return p.kind == kindOffset && d.seen.dots[p.of.Dot] && !p.of.corrects() }
+	seen := func(p *part) bool {
+		return p.kind == kindOffset && d.seen.dots[p.of.Dot] && !p.interim && !p.of.corrects()
+	}
 	var greatest *part
 	for _, p := range e.parts {
 		if seen(p) {
@@ -88,4 +90,26 @@ func (d *draft) repeatOffset(e entry, hasRoom bool) (_ part, wanted bool) {
 		d.needed[greatest.of], d.reliedOn = true, append(d.reliedOn, greatest.of.Dot)
 	}
 	return part{field: greatest.field, sum: greatest.sum, loose: greatest.loose, repeated: true}, wanted
+}
+
+// Overtaken reports whether a series that an edit goes on with has a sum here which lies between that edit and
+// the sum before it. Only another life of its origin can have made that (R15). sums are the edit's Sums.
+func (d *Document) Overtaken(sums []byte, edit causal.Dot) bool {
+	for path, from := range continued(sums, edit.Origin) {
+		between := func(p *part) bool {
+			return !p.interim && !p.of.corrects() && from.last.Counter < p.sum.last.Counter && p.sum.last.Counter < edit.Counter
+		}
+		if slices.ContainsFunc(d.counterAt(path).entry(from.first).parts, between) {
+			return true
+		}
+	}
+	return false
+}
+
+// GoesOnFrom returns the dots of the sums that an edit of some origin goes on from, given its Sums.
+func GoesOnFrom(sums []byte, origin causal.Origin) (dots []causal.Dot) {
+	for _, from := range continued(sums, origin) {
+		dots = append(dots, from.last)
+	}
+	return dots
 }

@@ -22,6 +22,7 @@ type part struct {
 	cut, dead bool
 	restored  bool // it is a sum that two branches share, and no increment of this patch (R15)
 	repeated  bool // it is an offset that an earlier write has too, in case that is lost (R23)
+	interim   bool // it is an offset that holds only while its series has no other, since what two branches share is not known (R15)
 	loose     bool // it is an offset, and may be the only sign of increments that a fold lacks (R28)
 }
 
@@ -156,6 +157,9 @@ func (p *part) append(b []byte) []byte {
 	if p.repeated {
 		k |= kindRepeated
 	}
+	if p.interim {
+		k |= kindInterim
+	}
 	switch b = codec.AppendBytes(codec.AppendUint(b, k), p.path); {
 	case k == kindIncrement:
 		return p.sum.append(b)
@@ -169,13 +173,14 @@ func (p *part) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(b, p.fold.lateFrom), p.fold.lateBefore)
 }
 
-// These are added to the stored kind of a part that is loose, or repeated.
-const kindLoose, kindRepeated kind = 1 << 6, 1 << 5
+// These are added to the stored kind of a part that is loose, repeated or interim.
+const kindLoose, kindRepeated, kindInterim kind = 1 << 6, 1 << 5, 1 << 4
 
 // readPart reads what part.append wrote, in the version with that dot.
 func readPart(r *codec.Reader, dot causal.Dot) (p part) {
 	k := kind(r.Uint())
-	p.kind, p.loose, p.repeated, p.path = k&^(kindLoose|kindRepeated), k&kindLoose != 0, k&kindRepeated != 0, string(r.Bytes())
+	p.kind, p.path = k&^(kindLoose|kindRepeated|kindInterim), string(r.Bytes())
+	p.loose, p.repeated, p.interim = k&kindLoose != 0, k&kindRepeated != 0, k&kindInterim != 0
 	switch p.kind {
 	case kindIncrement:
 		p.kind, p.sum = kindSum, readSum(r, dot)

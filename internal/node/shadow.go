@@ -183,7 +183,7 @@ func (s *shadow) tend(ctx context.Context, current *incarnation) error {
 	switch s.rounds++; {
 	case s.full && s.rounds >= n.shadowing.pause(1) && n.folder.hasRoom(ctx, s.roomWanted):
 	case s.full && s.answered && s.rounds-s.linkedAt > n.shadowing.pause(unlinkedRounds): // the next meeting will find the fork again
-	case fork != nil && s.sent == nil:
+	case fork != nil && (s.sent == nil || fork.Carries()):
 		noteRenaming(n, current, *fork)
 		_ = current.close() // it has written nothing
 		if err := replica.Rename(n.replicaOptions(&s.folder), *fork); err != nil {

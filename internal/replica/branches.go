@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -145,7 +146,7 @@ func (b *Branches) agree(offer Offer) error {
 			return fmt.Errorf("the sender holds another branch of %s", t.Origin)
 		}
 	}
-	return b.share(heads)
+	return cmp.Or(b.share(heads), b.agreeOnCopies(offer))
 }
 
 // HoldsRenamed reports whether the replica has the branch that a fork renames, under its old name. It must

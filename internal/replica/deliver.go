@@ -173,7 +173,7 @@ func (d *delivery) deliver(a arrival) bool {
 		d.refused = fmt.Errorf("%s does not keep to its origin's stretch of copies: %w", a.First, codec.ErrMalformed)
 		return true // so that it leaves the parking
 	}
-	if !d.r.branches.admits(a.Batch) || d.r.marks.astray(a.Batch, a.from) || d.r.marks.eclipsed(a.Batch) { // the next comparison of digests finds the fork (R15)
+	if !d.r.branches.admits(a.Batch) || d.r.marks.astray(a.Batch, a.from) || d.r.marks.eclipsed(a.Batch) || d.r.marks.doubled(a.Batch) { // the next comparison of digests finds the fork (R15)
 		d.refused = fmt.Errorf("%s was made over another branch than is held here", a.First)
 		return true
 	}

@@ -28,7 +28,7 @@ func (b *Branches) Hear(forks causal.Forks, heads []causal.Head) {
 	if h.heads == nil {
 		h.heads = map[causal.Origin]causal.Head{}
 	}
-	for _, f := range forks {
+	for _, f := range forks.OfBranches() {
 		if f.Origin.Member() == b.r.opts.Member {
 			h.forks = h.forks.With(f)
 		}
@@ -91,7 +91,9 @@ type rumour struct {
 	from    uint64
 	first   causal.Head
 	follows causal.Link
-	// unheld says that no peer has that batch, and that they have another life's under its dots.
+	// parent is the latest edit of that life which a batch replaces, as far as the renamed branch reaches, or zero.
+	parent causal.Marked
+	// unheld says that no peer has that batch, and that nothing shows it to go on from either branch.
 	unheld bool
 }
 
@@ -109,6 +111,11 @@ func (r *rumour) compare(b causal.Batch) {
 	first := b.Original(0)
 	if r.Doubles(first) && (r.from == 0 || first.Counter < r.from) {
 		r.from, r.first, r.follows = first.Counter, causal.Head{Dot: b.Original(len(b.Edits) - 1), Digest: causal.Digest(b.Hash)}, b.Follows
+	}
+	for _, m := range ownPast(b) {
+		if r.Doubles(m.Dot) && r.parent.Counter < m.Counter && m.Counter <= r.head.Counter {
+			r.parent = m
+		}
 	}
 	for _, h := range []causal.Head{r.Witness, r.head} {
 		finding, link, last := causal.Unknown, h.Digest.Link(), first.Counter+uint64(len(b.Edits))-1
@@ -133,13 +140,20 @@ func (r *rumour) inquire(h *Hearsay) {
 	case r.head.Counter == 0 || r.first.Counter <= r.head.Counter:
 		finding := h.answer(causal.Head{Dot: r.Dot(r.first.Dot), Digest: r.first.Digest})
 		r.common, r.parted = finding == causal.Common, finding == causal.Parted
+	case r.parent.Counter > 0 && h.answer(r.parentHead()) != causal.Parted:
+		r.common = h.answer(r.parentHead()) == causal.Common
 	case r.kept.Counter == 0 || r.first.Counter <= r.kept.Counter:
 		finding := h.answer(r.first)
 		r.parted, r.unheld = finding == causal.Common, finding == causal.Parted
 	default: // it ends beyond both branches
-		r.unheld = r.from <= r.kept.Counter || r.from == r.kept.Counter+1 && r.follows != r.kept.Digest.Link()
+		r.unheld = r.from != r.kept.Counter+1 || r.follows != r.kept.Digest.Link()
 		r.parted = !r.unheld
 	}
+}
+
+// parentHead is where the renamed branch has the parent, if that ends its batch.
+func (r *rumour) parentHead() causal.Head {
+	return causal.Head{Dot: r.Dot(r.parent.Dot), Digest: causal.Digest(r.parent.Mark)}
 }
 
 // Heed compares the batches with Options.Hearsay. It comes before any is placed.

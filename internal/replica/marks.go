@@ -70,6 +70,14 @@ func (m *marks) judge(d causal.Dot, mark causal.Mark) causal.Finding {
 	return end.Digest.Link().Judge(mark)
 }
 
+// found is judge for a dot that may not have come.
+func (m *marks) found(d causal.Dot, mark causal.Mark) causal.Finding {
+	if !m.r.history.Covers(d) {
+		return causal.Unknown
+	}
+	return m.judge(d, mark)
+}
+
 // inGroup returns the batch that has a dot, if it is of the latest group, which the store may not have yet.
 func (m *marks) inGroup(d causal.Dot) (causal.Batch, bool) {
 	for i := range m.r.group.entries {

@@ -23,6 +23,11 @@ type Salvage struct {
 	// renamed has, for each origin whose latest batches are of another branch than has its name here, what that branch is called.
 	renamed map[causal.Origin]*salvagedBranch
 	rumours []rumour
+	// clues is nil until a batch has needed them.
+	clues map[causal.Origin]clues
+	// last is the batch before, and held the last of each origin that the replica has as an original.
+	last causal.Marked
+	held map[causal.Origin]causal.Marked
 }
 
 // A doubt is about an origin's batches after the last that the replica is known to have.
@@ -49,7 +54,7 @@ type salvagedDocument struct {
 
 // NewSalvage begins a pass over some batches. If it is patient, it gives up no batch that the neighbours' trails may yet speak for.
 func (r *Replica) NewSalvage(batches func(visit func(causal.Batch) error) error, patient bool) *Salvage {
-	return &Salvage{r: r, batches: batches, patient: patient, renamed: map[causal.Origin]*salvagedBranch{}}
+	return &Salvage{r: r, batches: batches, patient: patient, renamed: map[causal.Origin]*salvagedBranch{}, held: map[causal.Origin]causal.Marked{}}
 }
 
 // A Salvaged batch is one as it must be put back.
@@ -102,25 +107,26 @@ func (s *Salvage) outlived(e *causal.Edit, answer causal.Context, cover causal.C
 	if err != nil {
 		return nil
 	}
-	record, err := s.r.store.Read(e.Key)
-	if err != nil {
-		return nil
-	}
-	defer record.Close()
-	// A record that cannot be read must not hold the edit back.
-	_ = s.r.documents.merge(s.r.ctx, Op{Key: e.Key}, record, func(doc *document.Document) { cuts = doc.Outlived(value, answer, cover) })
+	s.inspect(e.Key, func(doc *document.Document) { cuts = doc.Outlived(value, answer, cover) })
 	return cuts
 }
 
 // Place is given the batches in order. It may change what they point to.
 func (s *Salvage) Place(ctx context.Context, b causal.Batch) (Salvaged, error) {
-	placed, err := s.place(ctx, b)
-	if !errors.Is(err, errUnsurveyed) {
-		return placed, err
-	} else if err := s.survey(ctx); err != nil {
-		return Salvaged{}, err
+	for {
+		placed, err := s.place(ctx, b)
+		if errors.Is(err, errUnsurveyed) {
+			err = s.survey(ctx)
+		} else if errors.Is(err, errNoClues) {
+			err = s.gatherClues(ctx)
+		} else {
+			s.addFloors(placed)
+			return placed, err
+		}
+		if err != nil {
+			return Salvaged{}, err
+		}
 	}
-	return s.place(ctx, b)
 }
 
 // survey finds the doubts. A batch that the replica has speaks for all before it, since its hash takes those in.
@@ -177,6 +183,12 @@ func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 		}
 	}
 	named := finding == causal.Common || s.followRumours(made)
+	if unjudged := finding == causal.Unknown && !r.history.Covers(made) && r.history.Readiness(b) == causal.Early; b.Hash != 0 && s.renamed[made.Origin] == nil && (unjudged || finding == causal.Parted) {
+		if s.clues == nil {
+			return Salvaged{}, errNoClues
+		}
+		finding = s.followClues(b, finding)
+	}
 	placed := Salvaged{Batch: b, Had: s.recognise(b, finding)}
 	placed.Nameless = !named && (s.renamed[made.Origin] == nil || s.renamed[made.Origin].fork.As == made.Origin.Twin())
 	if branch := s.renamed[made.Origin]; branch != nil {
@@ -187,7 +199,7 @@ func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 			}
 		}
 	}
-	if !placed.Had {
+	if s.anchor(placed, made); !placed.Had {
 		s.loosen(b)
 	}
 	return placed, nil
@@ -257,8 +269,14 @@ func (s *Salvage) recognise(b causal.Batch, finding causal.Finding) bool {
 // renamedBy returns the fork under whose new name the replica has b, or a copy of it, if there is one.
 func (s *Salvage) renamedBy(b causal.Batch) (causal.Fork, bool) {
 	made := b.Original(0)
+	common := made.Counter
 	for _, f := range s.r.branches.forks {
-		if f.Doubles(made) && s.r.history.Covers(f.Dot(made)) && s.judge(b, f.Dot(made)) == causal.Common {
+		if f = f.Branch(); f.Doubles(made) {
+			common = min(common, f.Common)
+		} else if b.Hash != 0 && f.Origin != made.Origin { // it may be a second rename of the branch, which the hash would prove
+			f = causal.Fork{Origin: made.Origin, Common: min(common, f.Common), As: f.As}
+		}
+		if f.Origin != f.As && f.Doubles(made) && s.r.history.Covers(f.Dot(made)) && s.judge(b, f.Dot(made)) == causal.Common {
 			return f, true
 		}
 	}
@@ -313,6 +331,9 @@ func (s *Salvage) rename(b *Salvaged, branch *salvagedBranch) {
 			branch.documents[e.Key] = &salvagedDocument{Branch: document.NewBranch(branch.fork)}
 		}
 		doc, v := branch.documents[e.Key], causal.Version{Dot: b.Original(i), Tombstone: e.Tombstone, Value: e.Value}
+		if b.Hash != 0 { // only a twin's fork is a guess
+			doc.Lost = func(from causal.Dot) bool { return branch.fork.As == from.Origin.Twin() && s.lost(b.Batch, from) }
+		}
 		doc.Learn(e.Sums)
 		s.r.values.renamePatch(doc.Branch, &v)
 		e.Value = v.Value

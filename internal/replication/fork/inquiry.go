@@ -23,7 +23,7 @@ const (
 // inquire takes this end's turn. It looks into the origins that are known to have forked, and into those
 // of its own that went on or ended without it, since the peer may no longer have the digest that would tell.
 func (m *meeting) inquire() error {
-	for _, f := range m.peer.forks { // the peer has found this end's head on a branch that it has renamed
+	for _, f := range m.peer.forks.OfBranches() { // the peer has found this end's head on a branch that it has renamed
 		if h := headOf(m.own.heads, f.Origin, f.As); len(h) > 0 && h[0].Counter > f.Common && slices.Contains(m.mine, h[0]) {
 			return m.giveUp(f)
 		}
@@ -55,8 +55,24 @@ func (m *meeting) inquire() error {
 	}
 	if err := m.inquireIntoOwn(theirs, retired); err != nil {
 		return err
+	} else if err := m.containDoubts(theirs); err != nil || len(m.yours) > 0 {
+		return err
 	}
-	return m.containDoubts(theirs)
+	return m.inquireIntoCopies(theirs)
+}
+
+// inquireIntoCopies gives up a stretch of copies whose edits have a later name. It comes last, when the two agree on the branches.
+func (m *meeting) inquireIntoCopies(theirs causal.Clock) error {
+	f, err := m.branches.Misnamed(replica.Witness{Holds: causal.Cover{Clock: theirs}, Forks: m.peer.forks, Judge: m.judgeAll})
+	if err != nil || !f.Carries() {
+		return err
+	}
+	for _, h := range headOf(m.own.heads, f.Carried.To, f.Carried.To) {
+		if finding, err := m.judge(replica.Step{Head: h}); finding == causal.Parted || err != nil { // the peer has yet to take its turn
+			return err
+		}
+	}
+	return m.giveUp(f)
 }
 
 // containDoubts keeps edits that are in doubt from spreading, and their other holders from going on with what may be another life's.
@@ -122,6 +138,10 @@ type inquiry struct {
 	stable uint64
 	resume replica.Resume
 	proof  uint64 // a counter at which the branches are known to differ, or zero
+	// hint is such a counter too, which the peer's copies only go on from. Lives that do not overlap go wrong only in a running sum
+	// that they share, and a fork that is put too early doubles edits. So it counts only if every step before it is common.
+	hint    uint64
+	implied []causal.Head // the edits of this branch that those copies go on from
 	// common is the last step that both are known to have, and first the one after it.
 	common, first causal.Head
 	parted        causal.Head // the first that the peer is known to lack
@@ -163,12 +183,9 @@ func (m *meeting) inquireInto(o causal.Origin, theirs, stable uint64, s suspicio
 		if q.proof = min(theirs, head.Counter); q.stable >= q.proof { // so the watermark has passed the fork, and says nothing
 			q.stable = 0
 		}
-	} else if copied := m.peer.copied[o]; copied > theirs { // the peer cannot judge a batch that its copies end inside, and need not
-		_, inside, err := m.branches.Compare([]causal.Head{{Dot: causal.Dot{Origin: o, Counter: copied}}}, false)
-		if err != nil {
+	} else if m.peer.copied[o] > theirs {
+		if err := m.compareCopies(&q, o); err != nil {
 			return err
-		} else if len(inside) > 0 {
-			q.proof = copied
 		}
 	}
 	if err := m.askAll(&q, head, theirs, nil); err != nil {
@@ -204,6 +221,32 @@ func (m *meeting) inquireInto(o causal.Origin, theirs, stable uint64, s suspicio
 	return nil
 }
 
+// compareCopies judges what the peer's copies imply. The peer cannot judge a batch that they lie inside, or only go on from.
+func (m *meeting) compareCopies(q *inquiry, o causal.Origin) error {
+	if err := m.conn.Send(wire.KindHeads, codec.AppendFixed(nil, uint64(o))); err != nil {
+		return err
+	}
+	payload, err := wire.Expect(m.conn, wire.KindHeads, wire.FrameBytesMax)
+	if err != nil {
+		return err
+	}
+	r := codec.NewReader(payload)
+	carried, past := append(causal.ReadHeads(r), causal.Head{Dot: causal.Dot{Origin: o, Counter: m.peer.copied[o]}}), causal.ReadHeads(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	_, other, err := m.branches.Compare(carried, false)
+	if err != nil {
+		return err
+	} else if len(other) > 0 {
+		q.proof = other[0].Counter
+	}
+	if q.implied, other, err = m.branches.Compare(past, false); len(other) > 0 {
+		q.hint = other[0].Counter
+	}
+	return err
+}
+
 func (m *meeting) giveUp(f causal.Fork) error { return m.branches.GiveUp(replica.Forked{Fork: f}) }
 
 // askAll has the peer judge every step up to a head.
@@ -229,7 +272,7 @@ func (m *meeting) askAboutSurvivors(q *inquiry, head causal.Head, theirs uint64)
 	if stop(); err != nil || len(known) == 0 {
 		return err
 	}
-	*q = inquiry{stable: q.stable, resume: q.resume, proof: q.proof}
+	*q = inquiry{stable: q.stable, resume: q.resume, proof: q.proof, hint: q.hint, implied: q.implied}
 	return m.askAll(q, head, theirs, known)
 }
 
@@ -245,8 +288,11 @@ func (m *meeting) ask(q *inquiry, steps []replica.Step, theirs uint64) error {
 		copy(findings, reply)
 	}
 	for i, s := range steps {
-		if q.proof > 0 && s.Counter >= q.proof && findings[i] == byte(causal.Unknown) { // the peer may have less than all of this batch
+		hinted := q.hint > 0 && s.Counter >= q.hint && q.first.Counter == 0
+		if (hinted || q.proof > 0 && s.Counter >= q.proof) && findings[i] == byte(causal.Unknown) { // the peer may have less than all of this batch
 			findings[i] = byte(causal.Parted)
+		} else if slices.ContainsFunc(q.implied, func(h causal.Head) bool { return h.Digest == s.Digest }) {
+			findings[i] = byte(causal.Common)
 		}
 		q.note(s, causal.Finding(findings[i]))
 	}
@@ -261,13 +307,20 @@ func (m *meeting) findings(steps ...replica.Step) ([]byte, error) {
 	return wire.Expect(m.conn, wire.KindSteps, stepsMax)
 }
 
+// judgeAll is findings with one for each step.
+func (m *meeting) judgeAll(steps []replica.Step) ([]causal.Finding, error) {
+	reply, err := m.findings(steps...)
+	findings := make([]causal.Finding, len(steps))
+	for i := range min(len(reply), len(steps)) {
+		findings[i] = causal.Finding(reply[i])
+	}
+	return findings, err
+}
+
 // judge is findings for one step.
 func (m *meeting) judge(step replica.Step) (causal.Finding, error) {
-	reply, err := m.findings(step)
-	if err != nil || len(reply) == 0 {
-		return causal.Unknown, err
-	}
-	return causal.Finding(reply[0]), nil
+	findings, err := m.judgeAll([]replica.Step{step})
+	return findings[0], err
 }
 
 func (m *meeting) answer(r *codec.Reader) error {

@@ -57,6 +57,7 @@ func appendHeads(b []byte, heads []causal.Head) []byte {
 //	(steps, findings)..., turn →
 //	                         ←   (steps, findings)..., turn
 //
+// Among its steps an end may ask for the heads that the other's copies of an origin imply.
 // A turn's end names the origins whose branch the other end must give up, and where it stands in those of the other's that it has retired.
 type meeting struct {
 	ctx      context.Context
@@ -138,14 +139,14 @@ func (m *meeting) hearHello() error {
 // followForks gives up a branch that the peer has renamed, and notes those that the peer must. Either end's trails may
 // lack a fork's witness, so each also looks for the other's head on the branch: the peer's under its new name, and under its old.
 func (m *meeting) followForks() error {
-	for _, f := range m.peer.forks {
+	for _, f := range m.peer.forks.OfBranches() {
 		if same, _, err := m.branches.Compare(append(headOf(m.peer.heads, f.As, f.Origin), f.Witness), false); err != nil {
 			return err
 		} else if len(same) > 0 && f.Doubles(same[0].Dot) {
 			return m.branches.GiveUp(replica.Forked{Fork: f})
 		}
 	}
-	for _, f := range m.own.forks {
+	for _, f := range m.own.forks.OfBranches() {
 		same, _, err := m.branches.Compare(headOf(m.peer.heads, f.Origin, f.As), false)
 		if err != nil {
 			return err
@@ -224,6 +225,9 @@ func (m *meeting) listen() error {
 			return r.Done()
 		case kind == wire.KindSteps:
 			err = m.answer(r)
+		case kind == wire.KindHeads && m.conn.Format >= format.Second:
+			carried, past := m.branches.Implied(causal.Origin(r.Fixed()))
+			err = m.conn.Send(wire.KindHeads, appendHeads(appendHeads(nil, carried), past))
 		default:
 			err = wire.Unexpected(kind)
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -552,9 +551,7 @@ func TestAMendedDiskRecognisesTheCopiesThatItsShadowMadeUnderANewName(t *testing
 func TestIncrementsOfBothLivesCountThoughTheLogHasLostAllThatOverlaps(t *testing.T) {
 	for name, scene := range map[string]resumedScene{"on the disk": {writable: true}, "in a shadow": {spread: true}} {
 		scene.allLost, scene.shorter = true, 5
-		t.Run(name, func(t *testing.T) {
-			bugtest.ExpectFailure(t, "Stranded12", `is \{"wheels":2\}`, func(t *testing.T) { sendFromAResumedMachine(t, scene) })
-		})
+		t.Run(name, func(t *testing.T) { sendFromAResumedMachine(t, scene) })
 	}
 }
 
@@ -602,7 +599,7 @@ func recoverBesideOneMember(t *testing.T, hasTheFirstLife bool) {
 func TestCopiesShowOnceThoughNobodyInReachKnewOfTheRename(t *testing.T) {
 	for _, hasTheFirstLife := range []bool{false, true} {
 		t.Run(fmt.Sprint("the first life is in reach: ", hasTheFirstLife), func(t *testing.T) {
-			bugtest.ExpectFailure(t, "Stranded7", `"second life" at b is \["x" "x"\]`, func(t *testing.T) { recoverBesideOneMember(t, hasTheFirstLife) })
+			recoverBesideOneMember(t, hasTheFirstLife)
 		})
 	}
 }
@@ -611,46 +608,44 @@ func TestCopiesShowOnceThoughNobodyInReachKnewOfTheRename(t *testing.T) {
 // The other takes them after its rename, and so for new writes.
 func TestReplicasAgreeThoughAShadowsCopiesCameToOneHolderOfABranchBeforeItsRename(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Stranded7", `with equal clocks`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 5, Memory: unflushed}, func(c *sim.Cluster) {
-			a, first, copied := abc(c)
-			renamer, other, lost := c.Members[3], c.Members[4], noise()
-			a.Put("common", "x", nil)
-			settle(c)
-			snapshot := a.Snapshot()
-			isolate(c, copied, renamer)
-			fill(a, 0, 5)
-			c.Converge(a, first, other)
-			isolate(c, first, other) // which keep a link, so that they do not give way
-			a.Revert(snapshot)
-			a.Write(replica.Op{Key: "lost", Value: lost})
-			a.Put("second life", "x", nil)
-			c.Net.Mend(a, copied)
-			c.Converge(a, copied, renamer)
-			isolate(c, a)
-			isolate(c, renamer)
-			a.Put(wagon, "x", nil)
-			a.PowerCut()
+	sim.Run(t, sim.Config{Members: 5, Memory: unflushed}, func(c *sim.Cluster) {
+		a, first, copied := abc(c)
+		renamer, other, lost := c.Members[3], c.Members[4], noise()
+		a.Put("common", "x", nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, copied, renamer)
+		fill(a, 0, 5)
+		c.Converge(a, first, other)
+		isolate(c, first, other) // which keep a link, so that they do not give way
+		a.Revert(snapshot)
+		a.Write(replica.Op{Key: "lost", Value: lost})
+		a.Put("second life", "x", nil)
+		c.Net.Mend(a, copied)
+		c.Converge(a, copied, renamer)
+		isolate(c, a)
+		isolate(c, renamer)
+		a.Put(wagon, "x", nil)
+		a.PowerCut()
 
-			flipEntryWith(c, a, lost[:32])
-			a.Disk.SetReadOnly(true)
-			a.Start()
-			hasTheWrite := func(m *sim.Member) func() bool { return func() bool { return len(m.Values(wagon)) > 0 } }
-			c.Net.Mend(a, copied)
-			c.Await("the write to leave", 3*sim.ConvergeRounds, hasTheWrite(copied))
-			isolate(c, a)
-			c.Net.Mend(first, renamer)
-			c.Await("the renamed branch to spread", 3*sim.ConvergeRounds, func() bool { return len(first.Values("second life")) > 0 })
-			c.Converge(first, renamer)
-			isolate(c, renamer)
-			c.Net.Mend(first, copied)
-			c.Await("the other holder's rename to spread", 3*sim.ConvergeRounds, hasTheWrite(first))
-			c.Net.Mend(a, renamer)
-			c.Await("the copies to come after the rename", 3*sim.ConvergeRounds, hasTheWrite(renamer))
-			a.PowerCut()
-			c.Heal()
-			c.Rounds(sim.ConvergeRounds)
-			c.Converge()
-		})
+		flipEntryWith(c, a, lost[:32])
+		a.Disk.SetReadOnly(true)
+		a.Start()
+		hasTheWrite := func(m *sim.Member) func() bool { return func() bool { return len(m.Values(wagon)) > 0 } }
+		c.Net.Mend(a, copied)
+		c.Await("the write to leave", 3*sim.ConvergeRounds, hasTheWrite(copied))
+		isolate(c, a)
+		c.Net.Mend(first, renamer)
+		c.Await("the renamed branch to spread", 3*sim.ConvergeRounds, func() bool { return len(first.Values("second life")) > 0 })
+		c.Converge(first, renamer)
+		isolate(c, renamer)
+		c.Net.Mend(first, copied)
+		c.Await("the other holder's rename to spread", 3*sim.ConvergeRounds, hasTheWrite(first))
+		c.Net.Mend(a, renamer)
+		c.Await("the copies to come after the rename", 3*sim.ConvergeRounds, hasTheWrite(renamer))
+		a.PowerCut()
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		c.Converge()
 	})
 }

@@ -226,6 +226,8 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"C13":        {TestAnEditOverOneBranchSparesTheOtherWhateverItsTime, `want "over it" and "second life"`},
 		"C8":         {TestWritesSurviveThoughCopiesCarryTheirDots, `lacks "first life"`},
 		"Stranded4":  {TestWritesLeaveAShadowThoughItsLogCannotShowWhichLifeItIsOf, "for the write to leave"},
+		"Stranded7":  {func(t *testing.T) { recoverBesideOneMember(t, false) }, `"second life" at b is|with equal clocks`},
+		"Stranded12": {TestARecoveredIncrementShowsThatAnotherLifeHasGoneOnWithItsSum, "deed 01 counts 0 times"},
 		"C14":        {TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome, "is shown an older value"},
 		"Ancestors4": {TestARecoveredPatchHidesTheValueBeforeOneThatWasLost, "is in conflict"},
 		"Forks4":     {TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst, `at b is \[\]`},

@@ -85,7 +85,7 @@ func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made ca
 	if err != nil {
 		return err
 	}
-	twice := ended+s.Progress().Clock[f.As] > 0 || s.Copies().Carry(f.As)
+	twice := ended+s.Progress().Clock[f.As] > 0 || s.Copies().Carry(f.As) || f.Carries()
 	link := func(metadata []byte) error {
 		s.renaming = causal.Forks{f}
 		defer func() { s.renaming = nil }()
@@ -106,12 +106,6 @@ func (s *Store) Rename(ctx context.Context, table string, f causal.Fork, made ca
 		}
 		f.Rename(p.Watermark)
 		f.Rename(p.Retiring)
-		if f.SparesCopies() {
-			return
-		}
-		p.Copies = slices.Clone(p.Copies)
-		for i := range p.Copies {
-			p.Copies[i].Of = f.Dot(p.Copies[i].Of)
-		}
+		p.Copies = f.Copies(p.Copies)
 	})
 }
