@@ -6,7 +6,7 @@
 
 **Cause.** [Disks31](bug-disks31-damaged-witness.md) doubted only a bad block at the end.
 
-**Fix.** A start that finds the witness damaged sets the log aside, puts its edits back, and names a possible loss. One that is missing, all zeros or [torn](bug-disks44-torn-witness.md) is no sign, since a power cut can leave it so: that is [P14](bug-p14-disk-with-no-trace.md).
+**Fix.** A start that finds the witness damaged sets the log aside, puts its edits back, and names a possible loss. So does one that finds it missing, zeroed or short, which [no power cut now leaves it](bug-disks44-torn-witness.md).
 
 **Test.** `TestALogThatEndsCleanlyIsNotTrustedBesideADamagedWitness`.
 

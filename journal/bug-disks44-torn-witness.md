@@ -6,8 +6,12 @@
 
 **Cause.** The note in `log/synced` is written in place, and grows with its numbers and origins. A file system may write the new bytes before the file's new length, and may tear a note of several sectors. The simulated disk does neither.
 
-**Fix.** A bad note that runs past the end of the file or of its first sector says nothing, if its size fits its count of origins. What is written has not changed.
+**Fix.** A note now fills exactly one sector, so that writing it neither tears nor changes the file's length. The first is synced when the log is opened, and the empty file `log/witnessed` then says so. From then on, whatever is not a note is damage.
+If the own origins do not fit, the first sector has the note without them, and the whole one follows.
 
-**Tests.** `TestAWitnessThatAPowerCutToreIsNotDamage`, and `TestNoFlippedBitOfAWitnessPassesForATornWrite`.
+Release 1.0 reads these notes, and takes one without its origins to say nothing. Its own logs are not witnessed. There, a bad note that runs past the end of the file or of its first sector says nothing, if its size fits its count of origins.
+That was the first fix, for every log. It let 2% of random garbage pass, and any damage to a note of some fifty origins.
 
-**Cost.** Damage that cuts the file short, or that hits a note of some fifty origins or more, is no sign any longer. Nor is about 2% of random garbage. With the end of the log lost too, that is [P14](bug-p14-disk-with-no-trace.md).
+**Tests.** `TestAWitnessThatAPowerCutToreIsNotDamage`, `TestNoFlippedBitOfAWitnessPassesForATornWrite`, `TestNoDamageToAWitnessPassesForATornWrite` and `TestADamagedFileIsKeptIfItsWitnessIsAbridged`.
+
+**Cost.** Four more syncs when a log is made. A member that has gone back to release 1.0, and whose power is cut in a note of fifty origins, may have its log set aside at its next upgrade.

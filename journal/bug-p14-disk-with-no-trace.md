@@ -22,7 +22,8 @@ The only way out of that would be that no cluster whose founders are copied to t
 
 It also covers a disk that only pretended to sync its last writes before a power cut. On any such disk a retry of a lost write is made again, [until a peer has brought that back](bug-logs1-retry-after-a-lost-disk.md).
 
-`TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff` shows all three, and is expected to fail.
+`TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff` shows each of these, and is expected to fail.
 
-A disk that loses the end of its log, and also has `log/synced` missing, zeroed or cut short, looks as it can after a power cut, since that file is synced only when the log is quiet.
-`TestALogThatHasLostItsEndAndItsWitnessIsNotTrusted` shows that, and is expected to fail.
+A disk that lost the end of its log, and also had `log/synced` missing, zeroed or cut short, looked as it could after a power cut. [No power cut now leaves that file so](bug-disks44-torn-witness.md), and the start takes it for damage:
+`TestALogThatHasLostItsEndAndItsWitnessIsNotTrusted`. If `log/witnessed` has gone as well, or release 1.0 made the log, the folder is one that release 1.0 can leave after a power cut, and must answer.
+`TestALogThatHasLostItsEndAndEverySignOfItsWitnessIsNotTrusted` shows that, and is expected to fail.

@@ -43,7 +43,7 @@ func (r *Receiver) startSpool(ctx context.Context, sender causal.MemberID, from 
 		return s
 	}
 	s.log, _ = wal.Open(wal.Options{
-		FS: disk.Impatient(volume), Dir: dir, Limit: limit, Memory: spoolMemory, First: 1,
+		FS: disk.Impatient(volume), Dir: dir, Limit: limit, Memory: spoolMemory, First: 1, Scratch: true,
 		Stored:    func(bool) (uint64, error) { return math.MaxUint64, nil },
 		OnFailure: func(error) { s.stop() },
 	})

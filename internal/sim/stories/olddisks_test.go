@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // These stories are about R16 too: what an old or empty disk waits for, and how it is noticed.
@@ -354,6 +357,17 @@ func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
 			rolledBack(c, c.Members[0])
 			showsOnly(c, c.Members[0], "before the rollback")
 		}},
+		"a disk that only pretended to sync": {3, func(c *sim.Cluster) {
+			a := c.Members[0]
+			settle(c)
+			pretendToSync(a)
+			a.Put(wagon, "x", nil)
+			c.Converge()
+			a.PowerCut()
+			c.Partition(a)
+			a.Start()
+			showsOnly(c, a, "x")
+		}},
 		"a retry, on a disk that only pretended to sync": {3, func(c *sim.Cluster) {
 			a := c.Members[0]
 			settle(c)
@@ -378,6 +392,18 @@ func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
 			showsOnly(c, a, "x")
 		}},
 		"every founder is rebuilt": {1, func(c *sim.Cluster) { showsOnly(c, rebuildSoleFounder(c, true), "x") }},
+		"every founder is rebuilt from a folder of release 1.0, days later": {1, func(c *sim.Cluster) {
+			a := c.Members[0]
+			a.Put(wagon, "x", nil)
+			c.Join(a)
+			c.Converge()
+			a.Wipe()
+			a.SetWallClock(72 * time.Hour)
+			c.Must(errors.Join(disk.MakeDir(a.Disk.FS(), sim.DataDir), nodestate.New(a.Disk.FS(), sim.DataDir, nodestate.State{}).Save()))
+			c.Partition(a)
+			a.Start()
+			showsOnly(c, a, "x")
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -656,23 +657,36 @@ func TestALogThatEndsCleanlyIsNotTrustedBesideADamagedWitness(t *testing.T) {
 	})
 }
 
+func wantALostEndNoticed(t *testing.T, lose func(files vfs.FS, witness string) error) {
+	sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		witness := loseTheEndOfTheLog(c, a)
+		c.Must(lose(a.Disk.FS(), witness))
+		a.Start()
+		c.Rounds(10)
+		check(c, !a.Node().Ready() || len(a.Values(wagon)) > 0, "it answers without an acknowledged write")
+	})
+}
+
 func TestALogThatHasLostItsEndAndItsWitnessIsNotTrusted(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(vfs.FS, string) error{
 		"missing": disk.RemoveAll,
 		"zeroed":  func(files vfs.FS, path string) error { return disk.WriteFile(files, path, make([]byte, 32)) },
+		"cut short": func(files vfs.FS, path string) error {
+			whole, err := disk.ReadFile(files, path)
+			return errors.Join(err, disk.WriteFile(files, path, whole[:8]))
+		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			bugtest.ExpectFailure(t, "P14", "it answers without an acknowledged write", func(t *testing.T) {
-				sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
-					a := c.Members[0]
-					witness := loseTheEndOfTheLog(c, a)
-					c.Must(lose(a.Disk.FS(), witness))
-					a.Start()
-					c.Rounds(10)
-					check(c, !a.Node().Ready() || len(a.Values(wagon)) > 0, "it answers without an acknowledged write")
-				})
-			})
-		})
+		t.Run(name, func(t *testing.T) { wantALostEndNoticed(t, lose) })
 	}
+}
+
+// That is how a power cut can leave a log of release 1.0.
+func TestALogThatHasLostItsEndAndEverySignOfItsWitnessIsNotTrusted(t *testing.T) {
+	bugtest.ExpectFailure(t, "P14", "it answers without an acknowledged write", func(t *testing.T) {
+		wantALostEndNoticed(t, func(files vfs.FS, path string) error {
+			return errors.Join(disk.RemoveAll(files, path), disk.RemoveAll(files, sim.DataDir+"/log/witnessed"))
+		})
+	})
 }

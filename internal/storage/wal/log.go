@@ -76,6 +76,8 @@ type Options struct {
 	VoidAt uint64
 	// ReadOnly makes a log that can only be read, and writes nothing to open.
 	ReadOnly bool
+	// Scratch says that the log will never be opened again, and so needs no witness.
+	Scratch bool
 	// Unproven says that no entry is known to be on a disk.
 	Unproven bool
 	// Stored returns the position up to which the store is durable without the
@@ -154,7 +156,7 @@ func Open(opts Options) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
 	}
-	l.witness = openWitness(opts.FS, opts.Dir)
+	l.witness = openWitness(opts, w)
 	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
 	l.keepAfter.Store(math.MaxUint64)
 	l.keptClock = l.kept.clock()

@@ -45,7 +45,7 @@ func (q Quarantined) files(name string, visit func(keptFile) error) error {
 		}
 		if f.lost == 0 {
 			f.held = seg.clock(anyMember)
-		} else if w.salt == seg.salt && f.lost < w.next {
+		} else if w.salt == seg.salt && f.lost < w.next && !w.abridged {
 			f.held = seg.clock(anyMember)
 			f.held.Join(w.own)
 		}

@@ -2,7 +2,10 @@ package wal
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +13,7 @@ import (
 	"testing/synctest"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -177,30 +181,106 @@ func TestALastWriteThatTheDiskLostIsNotTakenForATornTail(t *testing.T) {
 	}
 }
 
+// oldNote returns a witness as release 1.0 writes it.
+func oldNote(w witness) []byte {
+	body := w.own.Append(codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, w.salt), w.offset), w.next))
+	return binary.BigEndian.AppendUint32(codec.AppendBytes(nil, body), crc32.Checksum(body, castagnoli))
+}
+
 // A file's new length can reach the disk after its bytes, and a write of several sectors can reach it in part.
 func TestAWitnessThatAPowerCutToreIsNotDamage(t *testing.T) {
 	const path = logDir + "/" + witnessName
+	for _, byRelease1 := range []bool{false, true} {
+		files := disktest.New()
+		l := open(t, options(files, 1<<20))
+		before, err := disk.ReadFile(files, path)
+		if must(t, err); byRelease1 {
+			before = nil
+		}
+		for run := range uint64(100) {
+			add(t, l, causal.NewOrigin(own.Member(), run+1), 1, 1)
+			after, err := disk.ReadFile(files, path)
+			must(t, err)
+			first := after[:len(before)] // as a first start of this release may leave it
+			if w, _ := parseWitness(after); byRelease1 {
+				after = oldNote(w)
+				after = append(after, before[min(len(after), len(before)):]...)
+			}
+			torn := [][]byte{after[:len(before)], first}
+			if len(before) > sectorBytes {
+				torn = append(torn, slices.Concat(after[:sectorBytes], before[sectorBytes:]), slices.Concat(before[:sectorBytes], after[sectorBytes:]))
+			}
+			for _, left := range torn {
+				cut := files.Crash(100, 0)
+				disktest.Rewrite(t, cut, path, func([]byte) []byte { return slices.Clone(left) }) // under the race detector a write spoils its buffer
+				if byRelease1 {
+					must(t, disk.RemoveAll(cut, logDir+"/"+witnessedName))
+				}
+				reopened, err := Open(options(cut, 1<<20))
+				if err != nil || reopened.Head() != run+1 {
+					t.Fatalf("a witness of %d bytes, torn to %d, costs entries: %v", len(after), len(left), err)
+				}
+				must(t, reopened.Close())
+			}
+			before = after
+		}
+	}
+}
+
+// A witness says how far the log was synced, or that it cannot, however many origins it has.
+func TestNoDamageToAWitnessPassesForATornWrite(t *testing.T) {
+	const path = logDir + "/" + witnessName
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, origins := range []uint64{1, 100} {
+		files := disktest.New()
+		l := open(t, options(files, 1<<24))
+		for run := range origins {
+			add(t, l, causal.NewOrigin(own.Member(), run+1), 1, 1)
+		}
+		whole, err := disk.ReadFile(files, path)
+		must(t, err)
+		if w, _ := parseWitness(whole); len(w.own) != int(origins) || w.abridged {
+			t.Fatalf("it names %d origins of %d", len(w.own), origins)
+		}
+		for at := range whole {
+			garbage, flipped := slices.Clone(whole), slices.Clone(whole)
+			for i := range garbage {
+				garbage[i] = byte(random.Uint32())
+			}
+			flipped[at] ^= 1
+			for _, left := range [][]byte{garbage, flipped, slices.Clone(whole[:at]), make([]byte, at)} {
+				must(t, disk.WriteFile(files, path, left))
+				if w, err := readWitness(files, logDir); err != nil || !w.illegible && (w.next != origins+1 || !w.abridged) {
+					t.Fatalf("with %d origins, damage at %d passes: %v", origins, at, err)
+				}
+			}
+		}
+	}
+}
+
+// Its end may have had edits of any of the origins.
+func TestADamagedFileIsKeptIfItsWitnessIsAbridged(t *testing.T) {
 	files := disktest.New()
-	l := open(t, options(files, 1<<20))
-	var before []byte
+	l, clock := open(t, options(files, 1<<24)), causal.Clock{}
 	for run := range uint64(100) {
 		add(t, l, causal.NewOrigin(own.Member(), run+1), 1, 1)
-		after, err := disk.ReadFile(files, path)
-		must(t, err)
-		torn := [][]byte{after[:len(before)]}
-		if len(before) > sectorBytes {
-			torn = append(torn, slices.Concat(after[:sectorBytes], before[sectorBytes:]), slices.Concat(before[:sectorBytes], after[sectorBytes:]))
-		}
-		for _, left := range torn {
-			cut := files.Crash(100, 0)
-			disktest.Rewrite(t, cut, path, func([]byte) []byte { return slices.Clone(left) }) // under the race detector a write spoils its buffer
-			reopened, err := Open(options(cut, 1<<20))
-			if err != nil || reopened.Head() != run+1 {
-				t.Fatalf("a witness of %d bytes, torn to %d, costs entries: %v", len(after), len(left), err)
-			}
-			must(t, reopened.Close())
-		}
-		before = after
+		clock[causal.NewOrigin(own.Member(), run)] = 1 // all but the last
+	}
+	files = files.Crash(100, 0)
+	disktest.Rewrite(t, files, logDir+"/"+witnessName, func(whole []byte) []byte { return whole[:sectorBytes] })
+	disktest.Rewrite(t, files, segmentPaths(t, files)[0], func(whole []byte) []byte { return whole[:len(whole)-1] })
+	if _, remains := recoveredBatches(t, files); remains.Needed(causal.Cover{Clock: clock}) != 1 {
+		t.Error("the file may go")
+	}
+}
+
+// Only the witness could tell that from a write that a crash tore.
+func TestTheTornEndOfAQuarantinedLogIsALossIfItsWitnessIsDamaged(t *testing.T) {
+	files := killed(t, 1<<20, 3)
+	disktest.Flip(t, files, logDir+"/"+witnessName, 3)
+	disktest.Rewrite(t, files, segmentPaths(t, files)[0], func(whole []byte) []byte { return whole[:len(whole)-1] })
+	if _, remains := recoveredBatches(t, files); remains.Needed(causal.Cover{Clock: causal.Clock{own: 2}}) != 1 {
+		t.Error("the file may go")
 	}
 }
 

@@ -88,16 +88,13 @@ func (s *segment) clock(chosen func(causal.MemberID) bool) causal.Clock {
 	return c
 }
 
-// appendClockOf appends the encoding of one member's clock in s. Every sync needs that, so it makes no map.
-func (s *segment) appendClockOf(b []byte, member causal.MemberID) []byte {
-	from, _ := s.find(causal.NewOrigin(member, 0))
-	to := from
-	for to < len(s.spans) && s.spans[to].origin.Member() == member {
-		to++
+// clockOf is clock for one member, and visits no other's origins.
+func (s *segment) clockOf(member causal.MemberID) causal.Clock {
+	c := causal.Clock{}
+	for i, _ := s.find(causal.NewOrigin(member, 0)); i < len(s.spans) && s.spans[i].origin.Member() == member; i++ {
+		c[s.spans[i].origin] = s.spans[i].high
 	}
-	return codec.AppendList(b, s.spans[from:to], func(s span, b []byte) []byte {
-		return causal.Dot{Origin: s.origin, Counter: s.high}.Append(b)
-	})
+	return c
 }
 
 // appendIndex appends what seals s.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"math"
+	"slices"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -14,7 +16,14 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-const witnessName = "synced"
+const (
+	witnessName = "synced"
+	// witnessedName is an empty file, which says that the witness has been synced with a whole sector. No power cut can then leave it without a note.
+	// Release 1.0 makes none, and nor can a full disk.
+	witnessedName = "witnessed"
+	// noteBytes is the size of a note's body, which fills a sector with its length and checksum.
+	noteBytes = sectorBytes - 2 - crc32.Size
+)
 
 // A witness says how far the log had been synced. Each block says that of those before it, but
 // nothing follows the last, which damage could then make look like a write that a crash tore.
@@ -23,11 +32,13 @@ type witness struct {
 	place              // where the synced part of a segment ends
 	next  uint64       // the position after it
 	own   causal.Clock // this member's last edits in it
+	// abridged says that own is not known.
+	abridged bool
 	// illegible says that it may have vouched for anything, but that damage has taken its word.
 	illegible bool
 }
 
-// readWitness fails if it cannot tell what the file holds. One that is missing, torn or has never been written says nothing.
+// readWitness fails if it cannot tell what the file holds. Until the log is witnessed, one that is missing, torn or has never been written says nothing.
 func readWitness(files vfs.FS, dir string) (witness, error) {
 	var data []byte
 	path := files.PathJoin(dir, witnessName)
@@ -38,26 +49,61 @@ func readWitness(files vfs.FS, dir string) (witness, error) {
 	if err != nil && !disk.Unreadable(err) && !errors.Is(err, fs.ErrNotExist) {
 		return witness{}, err
 	}
+	if w, legible := parseWitness(data); legible {
+		return w, nil
+	}
+	witnessed := disk.Exists(files, files.PathJoin(dir, witnessedName))
+	return witness{illegible: witnessed || disk.Unreadable(err) || len(bytes.TrimLeft(data, "\x00")) > 0 && !tornWitness(data)}, nil
+}
+
+// append appends a note, of one sector, so that no write can tear it. If the own edits do not fit, that one is abridged, and
+// another follows, which has them. The checksum of an abridged one is inverted, or release 1.0 would take it that there were none.
+func (w witness) append(b []byte) []byte {
+	head := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, w.salt), w.offset), w.next)
+	seal := func(b, body []byte, mask uint32) []byte {
+		body = append(body, make([]byte, max(0, noteBytes-len(body)))...)
+		return binary.BigEndian.AppendUint32(codec.AppendBytes(b, body), crc32.Checksum(body, castagnoli)^mask)
+	}
+	body := w.own.Append(slices.Clone(head))
+	if len(body) > noteBytes || w.abridged {
+		b = seal(b, head, math.MaxUint32)
+	}
+	if w.abridged {
+		return b
+	}
+	return seal(b, body, 0)
+}
+
+func parseWitness(data []byte) (w witness, legible bool) {
 	r := codec.NewReader(data)
 	body, crc := r.Bytes(), r.Rest()
-	if !intact(body, crc) {
-		return witness{illegible: disk.Unreadable(err) || len(bytes.TrimLeft(data, "\x00")) > 0 && !tornWitness(data)}, nil
+	abridged := len(body) == noteBytes && len(crc) >= crc32.Size && ^binary.BigEndian.Uint32(crc) == crc32.Checksum(body, castagnoli)
+	if !abridged && !intact(body, crc) {
+		return witness{}, false
 	}
 	r = codec.NewReader(body)
-	return witness{place: place{uint32(r.Uint()), int64(r.Uint())}, next: r.Uint(), own: causal.ReadClock(r)}, nil
+	w = witness{place: place{uint32(r.Uint()), int64(r.Uint())}, next: r.Uint(), own: causal.ReadClock(r), abridged: abridged}
+	if abridged {
+		if whole, legible := parseWitness(crc[crc32.Size:]); legible && whole.place == w.place { // unless it is torn, or of another sync
+			return whole, true
+		}
+	}
+	return w, true
 }
 
 func intact(body, crc []byte) bool {
 	return len(body) > 0 && len(crc) >= crc32.Size && binary.BigEndian.Uint32(crc) == crc32.Checksum(body, castagnoli)
 }
 
-// tornWitness reports whether a power cut can have left data, which is not intact. That takes a note that had outgrown
+// tornWitness reports whether a power cut can have left data, which is not intact, in a log that is not witnessed. That takes a note that had outgrown
 // the file, whose new length may reach the disk later than its bytes, or one of several sectors. Either begins as a note does.
 func tornWitness(data []byte) bool {
 	const dotBytesMin, dotBytesMax = 8 + 1, 8 + binary.MaxVarintLen64
 	size, n := binary.Uvarint(data)
 	last := len(data) - crc32.Size
-	if n <= 0 || n > last || size <= uint64(min(last, sectorBytes-crc32.Size)-n) || intact(data[n:last], data[last:]) {
+	if size == noteBytes {
+		return len(data) < sectorBytes
+	} else if n <= 0 || n > last || size <= uint64(min(last, sectorBytes-crc32.Size)-n) || intact(data[n:last], data[last:]) {
 		return false // in the last case only its size is wrong
 	}
 	r := codec.NewReader(data[n:])
@@ -70,44 +116,64 @@ func tornWitness(data []byte) bool {
 // quiet. So it outlives a killed process at once, and costs a write no second sync.
 // The log does without it if it fails.
 type witnessFile struct {
+	files         vfs.FS
+	dir           string
 	file          vfs.File // nil if it could not be opened
 	notes         atomic.Uint64
 	seen, settled uint64 // notes, as of the last settle and the last sync
+	witnessed     bool
 }
 
-func openWitness(files vfs.FS, dir string) *witnessFile {
-	files = disk.Impatient(files)
-	file, err := files.OpenReadWrite(files.PathJoin(dir, witnessName))
-	if err == nil {
-		_ = disk.SyncDir(files, dir)
+// openWitness makes the log witnessed if it can, with what its witness has said so far.
+func openWitness(opts Options, found witness) *witnessFile {
+	w := &witnessFile{files: disk.Impatient(opts.FS), dir: opts.Dir}
+	if opts.ReadOnly || opts.Scratch {
+		return w
 	}
-	return &witnessFile{file: file}
+	w.witnessed = disk.Exists(w.files, w.files.PathJoin(w.dir, witnessedName)) && !found.illegible
+	if w.file, _ = w.files.OpenReadWrite(w.files.PathJoin(w.dir, witnessName)); !w.witnessed {
+		w.write(found)
+		w.sync()
+	}
+	return w
 }
 
 // note records that all of seg is synced.
 func (w *witnessFile) note(seg *segment, member causal.MemberID) {
+	w.write(witness{place: place{seg.salt, seg.bytes}, next: seg.next, own: seg.clockOf(member)})
+}
+
+func (w *witnessFile) write(note witness) {
 	if w.file == nil {
 		return
 	}
-	body := codec.AppendUint(codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), seg.salt), seg.bytes), seg.next)
-	body = seg.appendClockOf(body, member)
-	_, _ = w.file.WriteAt(binary.BigEndian.AppendUint32(codec.AppendBytes(nil, body), crc32.Checksum(body, castagnoli)), 0)
-	w.notes.Add(1)
+	if _, err := w.file.WriteAt(note.append(make([]byte, 0, sectorBytes)), 0); err == nil {
+		w.notes.Add(1)
+	}
 }
 
 // settle syncs the file if nothing has been noted since the last call.
 func (w *witnessFile) settle() {
 	notes := w.notes.Load()
-	if notes == w.seen && notes != w.settled {
-		_, w.settled = w.file.SyncData(), notes
+	if notes == w.seen {
+		w.sync()
 	}
 	w.seen = notes
 }
 
+func (w *witnessFile) sync() {
+	notes := w.notes.Load()
+	if notes == w.settled {
+		return
+	}
+	if w.settled = notes; w.file.SyncData() == nil && !w.witnessed && disk.SyncDir(w.files, w.dir) == nil {
+		w.witnessed = disk.WriteFile(w.files, w.files.PathJoin(w.dir, witnessedName), nil) == nil
+	}
+}
+
 func (w *witnessFile) close() {
 	if w.file != nil {
-		w.seen = w.notes.Load()
-		w.settle()
+		w.sync()
 		_, w.file = w.file.Close(), nil
 	}
 }
