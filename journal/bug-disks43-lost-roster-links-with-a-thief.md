@@ -1,11 +1,17 @@
 # Disks43: a member that has lost its roster links with a removed certificate
 
-2027-01-05. Open.
+2027-01-05. Fixed.
 
-**How it shows.** A member has [lost its roster](bug-disks9-every-copy-of-the-roster.md), `roster.json` is damaged too, and its log has dropped a forced removal. The removed machine calls, and does not say that it was removed.
-It gets a link, on which logged edits can go both ways, and it may ask for ranges of records. It gets no state delta. That lasts until a true member has repaired the roster.
+**How it showed.** A member had [lost its roster](bug-disks9-every-copy-of-the-roster.md), `roster.json` was damaged too, and its log had dropped a forced removal. The removed machine called, and did not know that it was removed.
+It got a link, on which logged edits could go both ways, and it could ask for ranges of records, until a true member had repaired the roster.
 
-**Why it is not fixed.** Nothing on the disk tells that caller from the only member in reach, to which the depot's writes must go. Asking the caller for the roster first would not stop a thief, who can give an old one.
-Refusing ranges would leave two damaged members unable to mend each other. Refusing every link until an operator has named a peer would do, at the price of writes that wait for a person.
+**Cause.** The member looked only in its roster for what tells that caller from a true member. But its clock still covers the removal, and the removed machine's does not.
 
-**Test.** `TestAMemberThatHasLostItsRosterDoesNotLinkWithOneThatWasRemovedByForce`.
+**Fix.** Every fact that the member has lost came by an edit that its log lacks. So it links only with a peer that has all those edits, as their meeting shows, and serves ranges only to those that it has a link with.
+Such a peer would know of its own removal, and fall silent. Nothing new is sent.
+
+A thief who changes the program can claim any clock, and give an old roster. He can do that to an empty or restored disk too, as [the guide](../docs/security.md) says: a disk that does not hold the removal has nothing to check him against.
+
+**Tests.** `TestAMemberThatHasLostItsRosterDoesNotLinkWithOneThatWasRemovedByForce`, `TestAMemberThatHasLostItsRosterSendsNoRangeToOneThatWasRemovedByForce` and `TestAMemberThatHasLostItsRosterLinksWithOneThatIsBehindOnceItIsToldTo`.
+
+**Cost.** If the only true members in reach lack some of those edits, no writes pass until one that has them is back, or the member is started with `--accept-stale-data`. Those members needed a state delta from it, which waited for the same.

@@ -11,7 +11,7 @@ An acceptance then asked only the members that it remembered, and the others gav
 It reads the roster's facts from its log too, so it knows of a recent removal, and a member that was removed earlier needs the state delta that it is refused. It asks any caller for the repair, and not only those that it remembers.
 If no peer can repair it, `--accept-stale-data` makes it go by what is left.
 
-It still links with any certificate that it does not know to be removed, as an old disk does. It has no other way to learn, or to send its own writes. That is [Disks43](bug-disks43-lost-roster-links-with-a-thief.md).
+Whom it links with meanwhile is [Disks43](bug-disks43-lost-roster-links-with-a-thief.md).
 
 **Tests.** `TestAMemberThatHasLostEveryCopyOfItsRosterGivesUpNothingThatAnotherHolds`, `TestAMemberWhoseRosterFileIsOldGivesUpNothingThatAnotherHolds`, `TestAMemberThatHasLostItsRosterTakesNoTokenAndAcceptsNoLossUntilItIsToldTo`,
 `TestAMemberThatHasLostItsRosterGivesNoRecordsToOneThatWasRemoved` and `TestAMemberThatHasLostItsRosterFindsARecentRemovalInItsLog`.

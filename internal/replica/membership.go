@@ -38,6 +38,8 @@ type rosterAt struct {
 	unrecorded [][]byte
 	// lost says that it may lack facts, since its records and both copies of them are damaged.
 	lost bool
+	// unlogged are then the edits that may have brought those.
+	unlogged causal.Clock
 }
 
 // Roster returns the roster as it was last read, without waiting.
@@ -48,6 +50,14 @@ func (m *Membership) RosterChanged() bool { return m.roster.Load().edits != m.ro
 
 // RosterLost reports whether Roster may lack a revocation or a removal that this member once knew of.
 func (m *Membership) RosterLost() bool { return m.roster.Load().lost }
+
+// KnownTo reports whether a peer that shares a clock with this member has every fact that Roster may lack. It would then know if it had been removed.
+func (m *Membership) KnownTo(shared causal.Clock) bool {
+	known := m.roster.Load()
+	needed := known.unlogged.Clone()
+	needed.Meet(m.r.Clock()) // the watermark stands for the origins that have left it since
+	return !known.lost || shared.CoversAll(needed) && shared.CoversAll(m.r.Watermark())
+}
 
 // CurrentRoster returns a roster with every change that the clock covered when
 // it was called.
@@ -107,7 +117,7 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 			m.saveCopy(values, restored)
 		}
 	}
-	return &rosterAt{values: values, unrecorded: unrecorded, lost: lost}, nil
+	return &rosterAt{values: values, unrecorded: unrecorded, lost: lost, unlogged: last.unlogged}, nil
 }
 
 // recall returns what a start has in place of the roster that was last read: rosterFile, and if the roster is lost, the facts in the log.
@@ -117,12 +127,17 @@ func (m *Membership) recall(lost bool) (*rosterAt, error) {
 	if !lost || err != nil {
 		return last, err
 	}
+	logged := newLoggedEdits()
 	for entries, err := range m.r.log.Pass(m.r.log.Oldest) {
 		if err != nil {
 			return last, err
 		}
 		for _, entry := range entries {
-			b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in, unless it is a hole
+			b, malformed := causal.ParseBatch(entry.Batch)
+			if malformed != nil { // it is a hole
+				continue
+			}
+			logged.add(b)
 			for _, e := range b.Edits {
 				if !roster.Reserved(e.Key) {
 					continue
@@ -132,6 +147,7 @@ func (m *Membership) recall(lost bool) (*rosterAt, error) {
 			}
 		}
 	}
+	last.unlogged = logged.lacking(m.r.Clock(), m.r.Watermark())
 	return last, nil
 }
 

@@ -155,6 +155,9 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 		}
 		return g.acceptLink(conn, request)
 	case wire.KindRange:
+		if g.RosterUnknown() && !g.linked(conn.Peer) {
+			return wire.RefusedStale.Send(conn)
+		}
 		return rangePeers{g}.serve(conn, request)
 	case wire.KindTransfer, wire.KindResync:
 		// The asker may have been removed, or would take what is left of the roster or of the retired origins for all there is.

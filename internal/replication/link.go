@@ -54,6 +54,8 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, open
 	}
 	if err != nil {
 		return err
+	} else if g.RosterUnknown() && !g.Replica.Membership().KnownTo(common) { // it may lack its own removal
+		return wire.RefusedStale.Send(conn)
 	}
 	clock := g.Replica.SyncedClock(g.ctx, false)
 	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address, source: g.Replica.Branches().NewSource(common)}

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -340,9 +339,54 @@ func TestAMemberThatHasLostItsRosterDeclinesACallerThatSaysItWasRemoved(t *testi
 }
 
 func TestAMemberThatHasLostItsRosterDoesNotLinkWithOneThatWasRemovedByForce(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks43", "it links with a removed member", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			check(c, !linksWithOneThatWasRemoved(c, true), "it links with a removed member")
-		})
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		check(c, !linksWithOneThatWasRemoved(c, true), "it links with a removed member")
+	})
+}
+
+// The thief has lost a whole table, and asks for it. What it could do with the answer is up to the thief.
+func TestAMemberThatHasLostItsRosterSendsNoRangeToOneThatWasRemovedByForce(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, _, gone := abc(c)
+		const values, valueBytes = 500, 2000
+		for i := range values {
+			a.Put(key(i), randomValue(valueBytes), nil)
+		}
+		settle(c)
+		c.Rounds(10)
+		check(c, !linksWithOneThatWasRemoved(c, true), "it links with a removed member")
+		for percent := range int64(50) {
+			rotAt(gone, 50+percent)
+		}
+		before := c.Net.Sent(a, gone)
+		scrub(c, gone)
+		c.Rounds(10)
+		check(c, !sound(gone), "the story needs a hole")
+		sent := c.Net.Sent(a, gone) - before
+		check(c, sent < values*valueBytes/6, "it has been sent %d bytes", sent)
+	})
+}
+
+// Nothing tells the member that is behind from one that has been removed.
+func TestAMemberThatHasLostItsRosterLinksWithOneThatIsBehindOnceItIsToldTo(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, behind := abc(c)
+		settle(c)
+		c.Must(behind.Stop())
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		expire(c, behind, a, b)
+		retire(c, a, a, b)
+		loseRoster(c, a, false)
+		c.Must(b.Stop())
+		behind.Start()
+		behind.Put("its own", "x", nil)
+		c.Heal()
+		c.Rounds(10)
+		check(c, a.Node().RosterLost() && a.Status().Neighbours == 0, "it has a link")
+		override(c, a)
+		c.Await("the write", 2*sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(behind.Clock()) })
 	})
 }
