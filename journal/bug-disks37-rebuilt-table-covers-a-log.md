@@ -6,7 +6,7 @@
 
 **Cause.** [The rebuilding](bug-disks1-retired-origins-lost-twice.md) took every log but the last of a stale disk to have been recovered.
 
-**Fix.** The node state names the logs whose edits the store has had, and only those are covered.
+**Fix.** The node state says which of their edits the store has had, and only those are covered.
 
 **Tests.** `TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetiredOriginsAreLost`, and for the other side `TestEditsThatWerePutBackLongAgoStayDeletedThoughTheRetiredOriginsAreLost`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each of those now leads to a shadow, which reads the whole table first and rebuilds it in memory.
 
-**Test.** `TestWritesLeaveADiskThatTakesNoMoreThoughItsRetiredOriginsAreLost`. The third cause was found by reading: that story's write leaves without its fix too.
+**Test.** `TestWritesLeaveADiskThatTakesNoMoreThoughItsRetiredOriginsAreLost`. For the third cause, `TestAMemberKeepsALinkThoughItFindsItsRetiredOriginsLostAfterItsDiskHasFailed`.
 
 **Cost.** Such a member holds its whole table of retired origins in memory.

@@ -7,7 +7,8 @@ At its next upgrade it said that another data folder had been served, and refuse
 
 **The cause.** The file `served-*` names the folder that release 1.1 served last. Release 1.0 does not keep it, so it goes on naming the folder that was replaced.
 
-**What was tried.** No fix yet. The start cannot tell this from a folder that was moved aside and put back, but for the order of the two runs. The birth time of the folder's marker, against the time of the note,
-might show that, but a wrong wall clock would then let an old folder answer, which is worse than the wait.
+**Why it cannot be fixed.** Release 1.1 serves folder A. The member goes back, and release 1.0 serves folder B. In one history the upgrade comes next. In another, B is first moved aside, release 1.0 serves A again, which takes writes,
+and then B is put back and served once more. Release 1.0 leaves no trace of those writes outside A, which is gone. So the upgrade finds the same note and the same B in both, whatever release 1.1 had put in the note, and however right the clocks are.
+In the second, B is an old folder that must wait, as it does now. So it waits in the first. An operator who knows which it is can delete `served-*` while the member runs release 1.0.
 
 **The test** is `TestAFolderThatRelease1PutInPlaceAndServedLastIsNotTakenForAnOldOne`, which is expected to fail.

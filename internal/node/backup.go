@@ -15,12 +15,14 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // A backup is the store's files between empty entries.
@@ -135,13 +137,19 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 			return err
 		}
 	}
+	var had causal.Cover
 	if err = unpack(files, storeDir, archive); err == nil {
-		err = readThrough(files, storeDir)
+		had, err = readThrough(files, storeDir)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("read the backup: %w", err), disk.RemoveAll(files, storeDir))
 	}
-	file.Change(func(s *nodestate.State) { *s = nodestate.State{Stale: nodestate.Restored} })
+	var logs []wal.Quarantined
+	for _, name := range withPrefix(names, quarantinedLogPrefix) {
+		logs = append(logs, wal.Quarantined{FS: files, Dir: files.PathJoin(dataDir, name), Member: id.Self().ID})
+	}
+	putBack, _ := replica.Carriers(logs, had) // their edit recovery meets any error too
+	file.Change(func(s *nodestate.State) { *s = nodestate.State{Stale: nodestate.Restored, LogsPutBack: putBack} })
 	return file.Save()
 }
 
@@ -204,11 +212,13 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 	}
 }
 
-// readThrough checks every byte of a store that has been unpacked.
-func readThrough(files vfs.FS, dir string) error {
+// readThrough checks every byte of a store that has been unpacked, and returns what it covers.
+func readThrough(files vfs.FS, dir string) (causal.Cover, error) {
 	s, err := store.Open(store.Options{FS: files, Dir: dir, Memory: 8 << 20, MustExist: true, ReadOnly: true})
 	if err != nil {
-		return err
+		return causal.Cover{}, err
 	}
-	return errors.Join(s.Check(), s.Close())
+	retired, _, err := s.Retired().Left()
+	had := causal.Cover{Clock: s.Progress().Clock, Copies: s.Copies(), Retired: retired}
+	return had, errors.Join(err, s.Check(), s.Close())
 }

@@ -200,14 +200,10 @@ func (f *folder) quarantine(damage error) error {
 		return err
 	}
 	refill := errors.As(damage, new(replica.StoreDamage))
-	var putBack []string
-	for _, name := range f.nodeState.Get().LogsPutBack {
-		if !refill && disk.Exists(f.opts.FS, f.path(name)) { // or this log may take its name
-			putBack = append(putBack, name)
-		}
-	}
 	f.nodeState.Change(func(s *nodestate.State) {
-		s.LogsPutBack = putBack
+		if refill {
+			s.LogsPutBack = nil
+		}
 		why := nodestate.Damaged
 		if s.Stale == "" && !s.Refill && !refill {
 			why = nodestate.DamagedLog
@@ -264,11 +260,9 @@ func withPrefix(names []string, prefix string) []string {
 func (f *folder) quarantinedLogs() (replica.Quarantine, error) {
 	names, err := f.opts.FS.List(f.opts.Dir)
 	state := f.nodeState.Get()
-	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom, Own: state.LogsOwn}
+	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom, Own: state.LogsOwn, PutBack: state.LogsPutBack}
 	for _, name := range withPrefix(names, quarantinedLogPrefix) {
-		if q.Logs = append(q.Logs, f.path(name)); slices.Contains(state.LogsPutBack, name) {
-			q.PutBack = append(q.PutBack, f.path(name))
-		}
+		q.Logs = append(q.Logs, f.path(name))
 	}
 	return q, err
 }

@@ -35,6 +35,7 @@ type editRecovery struct {
 	caughtUp    bool // as of the last pass
 	doubts      bool // the last pass could not go on without the neighbours' trails
 	remains     []*wal.Remains
+	noted       bool // the node state says which of their edits are back
 }
 
 func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) {
@@ -95,16 +96,18 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	}
 }
 
-// notePutBack remembers the logs that stay though their edits are back, for a rebuilding of the retired origins (R17).
+// notePutBack remembers which edits are back from the logs that stay, for a rebuilding of the retired origins (R17).
 // The store must have those first, since the log in use may be set aside too.
 func (s *editRecovery) notePutBack(ctx context.Context, f *folder, r *replica.Replica) {
-	if len(s.remains) == 0 {
+	if len(s.remains) == 0 || s.noted {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.opts.GossipInterval) // each round tries again
 	defer cancel()
-	if logs := f.quarantined(quarantinedLogPrefix); !slices.Equal(logs, f.nodeState.Get().LogsPutBack) && r.Damage().Save(ctx) == nil {
-		f.nodeState.Change(func(s *nodestate.State) { s.LogsPutBack = logs })
+	carriers, err := r.Origins().PutBack()
+	if s.noted = err == nil && (f.nodeState.Get().LogsPutBack.CoversAll(carriers) || r.Damage().Save(ctx) == nil); s.noted {
+		carriers.Join(f.nodeState.Get().LogsPutBack)
+		f.nodeState.Change(func(s *nodestate.State) { s.LogsPutBack = carriers })
 	}
 }
 

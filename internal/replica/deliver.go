@@ -177,6 +177,10 @@ func (d *delivery) deliver(a arrival) bool {
 		d.refused = fmt.Errorf("%s was made over another branch than is held here", a.First)
 		return true
 	}
+	if a.from != d.r.branches.local && d.r.origins.mayHaveForgotten(a.Batch) {
+		d.refused = fmt.Errorf("%s must wait until the retired origins are whole", a.First)
+		return true
+	}
 	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
 		d.commit()
 	}

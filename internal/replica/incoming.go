@@ -130,6 +130,9 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	if err := s.r.origins.vet(offer); err != nil {
 		return err
 	}
+	if err := s.r.origins.mend(&offer); err != nil {
+		return err
+	}
 	offer.Bytes = max(offer.Bytes, s.r.transfers.bytesAtLeast())
 	if room := s.r.volume.Room(); offer.Bytes >= room {
 		return fmt.Errorf("%w: it needs %d bytes, and %d are free", ErrNoRoom, offer.Bytes, room)

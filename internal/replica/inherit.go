@@ -14,8 +14,8 @@ type Quarantine struct {
 	Logs []string
 	// Fresh says that no replica has run since the last was set aside, and StoreLost that its store went too.
 	Fresh, StoreLost bool
-	// PutBack are those of the Logs of which the store has had all that can be read.
-	PutBack []string
+	// PutBack are the Carriers that the store is known to have.
+	PutBack causal.Clock
 	// NewLogFrom is what Quarantined gave in the start that was fresh.
 	NewLogFrom uint64
 	// Own is what it last gave, since some of the files may have been discarded.

@@ -104,6 +104,9 @@ func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head
 	if err := r.branches.agree(s.Offer); err != nil {
 		return err
 	}
+	if err := r.origins.vet(s.Offer); err != nil { // again, since the table may have been lost meanwhile
+		return err
+	}
 	if len(s.Holes) > 0 {
 		if err := r.membership.inherit(s.Offer.Roster); err != nil {
 			return err
@@ -162,7 +165,6 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r.history.Clock.Join(offer.Clock)
 	r.history.Copies = r.history.Copies.With(offer.Copies...)
 	r.branches.take(r.store.Progress().Branches)
-	r.store.Retired().Completed()
 	r.membership.rosterEdits.Add(1)
 	r.mu.Lock()
 	r.clock.join(offer.Clock)

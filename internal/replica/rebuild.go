@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -44,17 +45,92 @@ func RebuildOrigins(opts Options) error {
 }
 
 // Rebuilt reports whether the table has been rebuilt, and no peer has completed it yet. That takes a full resync.
-func (o *Origins) Rebuilt() bool {
-	_, partial := o.r.store.Retired().Partial()
-	return partial
+func (o *Origins) Rebuilt() bool { return o.r.store.Retired().Partial() != nil }
+
+// mayHaveForgotten reports whether a batch that seems new may be one that was delivered, and removed, long ago. It needs the write lock.
+func (o *Origins) mayHaveForgotten(b causal.Batch) bool {
+	partial, origin := o.r.store.Retired().Partial(), b.Original(0).Origin
+	return partial != nil && partial.Lost.Include(origin) && o.r.history.Clock[origin] == 0
 }
 
 // vet passes an offer whose sender has carried out every removal that this replica may have forgotten.
 func (o *Origins) vet(offer Offer) error {
-	if floor, _ := o.r.store.Retired().Partial(); len(offer.cover().Lacking(floor)) > 0 {
+	if p := o.r.store.Retired().Partial(); p != nil && len(offer.cover().Lacking(p.Floor)) > 0 {
 		return errSenderBehind
 	}
 	return nil
+}
+
+// mend gives the offer of a sender whose table is partial the entries that that has lost, so that the state delta removes all that it should.
+// They are those retired here, unless one of the two has been left behind. An entry too many would remove live versions, so they must make up the table's sum.
+func (o *Origins) mend(offer *Offer) error {
+	if offer.Partial == nil {
+		return nil
+	}
+	own, err := o.Whole(*o.retiring.Load())
+	if err != nil {
+		return err
+	}
+	mended := offer.Retired.Clone()
+	guessed := func(origin causal.Origin, _ uint64) bool {
+		return offer.Clock[origin] == 0 && offer.Partial.Lost.Include(origin)
+	}
+	maps.DeleteFunc(mended, guessed)
+	for origin, n := range own {
+		if guessed(origin, n) {
+			mended[origin] = n
+		}
+	}
+	var sum causal.Sum
+	for origin, n := range mended {
+		if offer.Clock[origin] != n { // or it is only retiring
+			sum.Raise(causal.Dot{Origin: origin, Counter: n}, 0)
+		}
+	}
+	if sum == offer.Partial.Whole {
+		offer.Retired = mended
+	}
+	return nil
+}
+
+// overguessed returns a sender's entries for the copies of which a partial table claims more. A rebuilding cannot tell
+// whether an edit came as a copy or as itself, but the sender has all that this replica had retired. It needs the write lock.
+func (o *Origins) overguessed(offer Offer) causal.Clock {
+	lower, h, sender, partial := causal.Clock{}, &o.r.history, offer.cover(), o.r.store.Retired().Partial()
+	for _, s := range h.Copies {
+		if partial == nil || !partial.Lost.Include(s.Origin) || h.Clock[s.Origin] > 0 {
+			continue
+		}
+		guess, n := causal.Dot{Origin: s.Origin, Counter: o.Last(s.Origin)}, sender.Last(s.Origin)
+		if 0 < n && n < guess.Counter && sender.Covers(h.Copies.Original(guess)) {
+			lower[s.Origin] = n
+		}
+	}
+	return lower
+}
+
+// Carriers returns the dots by which a store has had some of the edits of logs that were set aside.
+func Carriers(logs []wal.Quarantined, had causal.Cover) (causal.Clock, error) {
+	carriers := causal.Clock{}
+	for _, log := range logs {
+		_, err := log.Recover(func(_ wal.Entry, b causal.Batch) error {
+			for _, d := range []causal.Dot{b.Last(), b.Original(len(b.Edits) - 1)} {
+				if carrier, covered := had.Carrier(d); covered {
+					carriers.Raise(carrier)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return carriers, err
+		}
+	}
+	return carriers, nil
+}
+
+// PutBack is Carriers for this replica. Its store may have yet to flush them.
+func (o *Origins) PutBack() (causal.Clock, error) {
+	return Carriers(o.r.quarantined.Logs, o.committed())
 }
 
 // bar keeps out release 1.0, which would take a partial table for a whole one.
@@ -90,8 +166,7 @@ type rebuilding struct {
 	had     causal.Cover // its clock follows the log, and its retired origins are the entries
 	entries causal.Clock
 	lost    store.LostPages
-	// The log has, without a gap, each origin's edits after unlogged and up to logged.
-	unlogged, logged causal.Clock
+	logged  loggedEdits
 }
 
 // rebuildOrigins comes before anything looks in the table.
@@ -104,12 +179,15 @@ func (rc *recovery) rebuildOrigins() error {
 	if err := r.origins.bar(); err != nil {
 		return err
 	}
-	b := rebuilding{r, causal.Cover{Clock: r.history.Clock.Clone(), Copies: r.history.Copies, Retired: entries}, entries, lost, causal.Clock{}, causal.Clock{}}
+	b := rebuilding{r, causal.Cover{Clock: r.history.Clock.Clone(), Copies: r.history.Copies, Retired: entries}, entries, lost, newLoggedEdits()}
 	b.readSurveys()
-	if err := errors.Join(b.readLog(), b.readRecords(), b.readQuarantined()); err != nil {
+	for _, d := range r.opts.Quarantine.PutBack.Entries() { // or they would be put back again
+		b.delivered(d)
+	}
+	if err := errors.Join(b.readLog(), b.readRecords()); err != nil {
 		return fmt.Errorf("rebuild the retired origins: %w", err)
 	}
-	r.store.Retired().Rebuild(entries, lost, b.floor())
+	r.store.Retired().Rebuild(entries, lost, b.logged.lacking(b.had.Clock, r.Watermark())) // the edits whose removals have not been kept
 	return nil
 }
 
@@ -160,10 +238,7 @@ func (b *rebuilding) readLog() error {
 			} else if !r.Watermark().Covers(batch.Last()) {
 				b.keepRemovals(writes, batch)
 			}
-			if o := batch.First.Origin; b.logged[o]+1 != batch.First.Counter {
-				b.unlogged[o] = batch.First.Counter - 1
-			}
-			b.logged[batch.First.Origin] = batch.Last().Counter
+			b.logged.add(batch)
 		}
 		writes.Commit(0)
 	}
@@ -176,15 +251,6 @@ func (b *rebuilding) keepRemovals(writes *store.Batch, batch causal.Batch) {
 			keepRemovals(writes, e)
 		}
 	}
-}
-
-// floor returns the edits whose removals have not been kept: those that are stable, or that the log lacks.
-func (b *rebuilding) floor() causal.Clock {
-	floor := b.had.Clock.Beyond(b.logged)
-	for _, d := range slices.Concat(b.unlogged.Entries(), b.r.Watermark().Entries()) {
-		floor.Raise(d)
-	}
-	return floor
 }
 
 // waitedFor notes all that had come before a batch which the store lacks (R2, R3).
@@ -225,19 +291,4 @@ func (b *rebuilding) readRecords() error {
 		}
 	}
 	return records.Close()
-}
-
-// readQuarantined notes the edits that have been recovered already, or that would be done again.
-// Those of any other log may be still to come back, and would be lost if they were covered.
-func (b *rebuilding) readQuarantined() error {
-	for _, dir := range b.r.opts.Quarantine.PutBack {
-		_, err := wal.RecoverBatches(b.r.volume, dir, b.r.opts.Member, func(batch causal.Batch) error {
-			b.covered(batch.Last())
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // whole returns the clock, with the origins that have left it.
@@ -122,5 +123,19 @@ func TestAStartDropsTheQueuedTombstonesOfRetiredOrigins(t *testing.T) {
 	must(t, errors.Join(err, d.store.Flush(d.ctx)))
 	if n, err := d.crash().store.QueueLength(); n != 1 || err != nil {
 		t.Errorf("it has queued %d tombstones, and should have only the retirement's: %v", n, err)
+	}
+}
+
+func TestAStateDeltaThatBeganBeforeTheRetiredOriginsWereLostCompletesThemOnlyIfItsSenderCan(t *testing.T) {
+	asker, sender := diverged(t)
+	incoming, parts := asker.ask(sender)
+	for _, part := range parts {
+		must(t, incoming.Add(part))
+	}
+	asker.store.Retired().Rebuild(causal.Clock{}, store.LostPages{}, asker.Clock())
+	must(t, asker.store.Flush(asker.ctx))
+	wantError(t, "the install", incoming.Install(asker.ctx), errSenderBehind)
+	if !asker.crash().Origins().Rebuilt() {
+		t.Error("the table passes for whole")
 	}
 }

@@ -42,6 +42,8 @@ type Offer struct {
 	Watermark causal.Clock
 	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
 	Retired causal.Clock
+	// Partial is set if Retired has been rebuilt. Only format 2 sends it.
+	Partial *store.Partial `json:"-"`
 	// Roster is the sender's copy of the roster's values, for an asker that takes holes: one may hide their records (R14).
 	Roster  []byte
 	Full    bool
@@ -192,6 +194,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 		Conceded:  s.store.Holes().Conceded().Ranges(),
 		Watermark: s.Watermark,
 		Retired:   s.retired,
+		Partial:   s.Partial,
 		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark) || !ask.Clock.CoversAll(s.retired),
 		Records:   records,
 		Bytes:     size,

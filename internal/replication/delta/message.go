@@ -27,8 +27,8 @@ func appendOffer(b []byte, o replica.Offer) []byte {
 	b = o.Watermark.Append(o.Copies.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot))))
 	b = codec.AppendBytes(codec.AppendList(o.Losses.Append(b), o.Trails, causal.Trail.Append), o.Roster)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Branches.Append(o.Retired.Append(b), o.Clock), o.Full), o.Records), o.Bytes)
-	if len(o.Conceded) > 0 {
-		b = codec.AppendList(b, o.Conceded, store.Range.Append)
+	if len(o.Conceded) > 0 || o.Partial != nil {
+		b = o.Partial.Append(codec.AppendList(b, o.Conceded, store.Range.Append))
 	}
 	return b
 }
@@ -41,7 +41,7 @@ func parseOffer(payload []byte) (replica.Offer, error) {
 	}
 	o.Branches, o.Full, o.Records, o.Bytes = causal.ReadBranches(r, o.Clock), r.Bool(), r.Uint(), int64(r.Uint()&(1<<63-1))
 	if r.More() {
-		o.Conceded = codec.ReadList(r, 2, store.ReadRange)
+		o.Conceded, o.Partial = codec.ReadList(r, 2, store.ReadRange), store.ReadPartial(r)
 	}
 	if o.Snapshot == "" || !o.Clock.CoversAll(o.Watermark) {
 		r.Fail()

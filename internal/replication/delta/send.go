@@ -118,7 +118,7 @@ func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask
 		offer.Trails = nil // the asker has them, and they could take all of each connection that a bad line allows
 	}
 	if conn.Format < format.Second {
-		offer.Conceded = nil
+		offer.Conceded, offer.Partial = nil, nil
 	}
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
 		return nil, false, err

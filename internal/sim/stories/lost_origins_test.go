@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -74,18 +75,27 @@ func writeInSomeRuns(c *sim.Cluster, m *sim.Member) {
 	deliverRuns(c, m, "model", batches)
 }
 
-// retireMany gives a member many ended origins, each of which has written two keys, and waits until the members have swept them, but for one whose log keeps them for an hour.
-func retireMany(c *sim.Cluster, m *sim.Member) {
+// deliverManyRuns gives a member many ended origins, each of which has written two keys.
+func deliverManyRuns(c *sim.Cluster, m *sim.Member) {
 	var batches []causal.Batch
 	for i := range manyRuns {
 		batches = append(batches, endedRun(m, firstOfRun(i), lastOfRun(i)))
 	}
 	deliverRuns(c, m, wagon, batches)
-	c.Converge()
-	c.Await("the origins to leave the clocks", 100, every(c.Members, func(m *sim.Member) bool {
+}
+
+// awaitShortClocks waits until some members have swept those, but for one whose log keeps them for an hour.
+func awaitShortClocks(c *sim.Cluster, members ...*sim.Member) {
+	c.Await("the origins to leave the clocks", 100, every(members, func(m *sim.Member) bool {
 		return len(m.Node().Replica().Clock()) < 10 || m.Options.KeepChanges == time.Hour
 	}))
 	c.Rounds(2)
+}
+
+func retireMany(c *sim.Cluster, m *sim.Member) {
+	deliverManyRuns(c, m)
+	c.Converge()
+	awaitShortClocks(c, c.Members...)
 }
 
 // deleteAll deletes one key of each of those runs.
@@ -383,27 +393,36 @@ func TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetiredOriginsAreLost(t *
 	}
 }
 
+// putBackAndDelete leaves a member that is alone with a log that was set aside, whose edits have been put back, deleted and retired.
+func putBackAndDelete(c *sim.Cluster, a *sim.Member) {
+	loseAWriteAfterSomeRuns(c, a)
+	a.Start()
+	override(c, a)
+	c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+	erase(a, 0, someRuns)
+	restart(c, a)
+	c.Await("it to answer again", sim.ConvergeRounds, a.Node().Ready)
+	retireMany(c, a)
+	a.Backup() // which flushes
+	check(c, has(a, "log_unreadable"), "the story needs a log that is still there")
+}
+
+func wantStillDeleted(c *sim.Cluster, a *sim.Member) {
+	rotRetiredOrigins(c, a)
+	startWithoutOrigins(c, a)
+	a.Want("after", "x")
+	for i := range someRuns {
+		a.Want(key(i))
+	}
+}
+
 func TestEditsThatWerePutBackLongAgoStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		loseAWriteAfterSomeRuns(c, a)
-		a.Start()
-		override(c, a)
-		c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
-		erase(a, 0, someRuns)
-		restart(c, a)
-		c.Await("it to answer again", sim.ConvergeRounds, a.Node().Ready)
-		retireMany(c, a)
-		a.Backup() // which flushes
-		check(c, has(a, "log_unreadable"), "the story needs a log that is still there")
+		putBackAndDelete(c, a)
 		c.Must(a.Stop())
-		rotRetiredOrigins(c, a)
-		startWithoutOrigins(c, a)
-		a.Want("after", "x")
-		for i := range someRuns {
-			a.Want(key(i))
-		}
+		wantStillDeleted(c, a)
 	})
 }
 
@@ -501,46 +520,211 @@ func TestTheOlderReleaseRefusesABackupOfRetiredOriginsThatWereRebuilt(t *testing
 	})
 }
 
+// acceptARebuiltTable overrides a member's wait for a peer that has its deletes.
+func acceptARebuiltTable(c *sim.Cluster) {
+	a, b, _ := abc(c)
+	c.Rounds(15)
+	override(c, a)
+	awaitWholeTable(c, a)
+	c.Converge(a, b)
+	for i := range manyRuns {
+		check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
+		b.Want(firstOfRun(i), "x")
+	}
+}
+
 func TestAcceptingARebuiltTableBringsNoDeletedVersionBack(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks41", "a deleted value has come back", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
-			a, b, _ := abc(c)
-			forgetDeletedVersions(c, false, false)
-			c.Rounds(15)
-			override(c, a)
-			awaitWholeTable(c, a)
-			c.Converge(a, b)
-			for i := range manyRuns {
-				check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
-			}
+	t.Parallel()
+	for name, keeps := range map[string]time.Duration{"the peer has swept the origins": 0, "the peer's log still has them": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+				b := c.Members[1]
+				if keeps > 0 {
+					b.Options.KeepChanges, b.Options.LogLimit = keeps, 1<<20
+					restart(c, b)
+				}
+				forgetDeletedVersions(c, false, false)
+				writeInSomeRuns(c, b) // whose origins are in the lost pages too
+				acceptARebuiltTable(c)
+				for i := range someRuns {
+					check(c, slices.Contains(c.Members[0].Values(key(i)), "x"), "a write of the peer's is lost")
+				}
+			})
 		})
+	}
+}
+
+// The member was left behind, so its peer has retired origins that it never had.
+func TestAcceptingARebuiltTableLosesNothingThatItsMemberNeverHad(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		retireMany(c, a)
+		a.Backup() // which flushes
+		c.Must(a.Stop())
+		writeInSomeRuns(c, b)
+		expire(c, a, b, other)
+		awaitShortClocks(c, b, other)
+		rotRetiredOrigins(c, a)
+		c.Partition(a)
+		startWithoutOrigins(c, a)
+		transfer(c, b, a)
+		for i := range someRuns {
+			b.Want(key(i), "x")
+		}
 	})
+}
+
+// transfer takes a full resync by hand.
+func transfer(c *sim.Cluster, asker, sender *sim.Member) {
+	ctx, from := c.T.Context(), sender.Node().Replica().Transfers()
+	incoming, err := asker.Node().Replica().Transfers().BeginIncoming(ctx, sender.ID, true)
+	c.Must(errors.Join(err, from.TakeSnapshot(ctx, "by-hand")))
+	snapshot, err := from.OpenSnapshot("by-hand")
+	c.Must(err)
+	defer snapshot.Close()
+	c.Must(incoming.Accept(ctx, snapshot.Offer(incoming.Ask)))
+	c.Must(errors.Join(snapshot.Send(incoming.Ask, true, "", incoming.Add), incoming.Install(ctx)))
+}
+
+// A restore begins the node state afresh, and leaves the logs that were set aside.
+func TestEditsThatABackupHadStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		putBackAndDelete(c, a)
+		backup := a.Backup()
+		c.Must(errors.Join(a.Stop(), disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/store"), disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/log")))
+		c.Must(node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup)))
+		a.Options.AcceptStaleData = true
+		wantStillDeleted(c, a)
+	})
+}
+
+// forgetWhatAnExpiredPeerHolds is forgetDeletedVersions for a peer that was cut off before the versions were stable, and has expired.
+func forgetWhatAnExpiredPeerHolds(c *sim.Cluster) {
+	a, b, author := abc(c)
+	settle(c)
+	c.Must(a.Stop())
+	deliverManyRuns(c, author)
+	c.Converge(b, author)
+	c.Partition(b)
+	a.Start()
+	c.Converge(a, author)
+	deleteAll(author, lastOfRun)
+	expire(c, b, a, author)
+	awaitShortClocks(c, a)
+	c.Must(author.Stop())
+	a.Backup() // which flushes
+	c.Must(a.Stop())
+	rotRetiredOrigins(c, a)
+	startWithoutOrigins(c, a)
+	c.Heal()
+}
+
+// The author's image offers its own edits as unsent. It is not whole, so no resync is asked of it.
+func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, author := abc(c)
+		settle(c)
+		c.Partition(author)
+		deliverManyRuns(c, author)
+		old := author.Disk.Image()
+		c.Heal()
+		c.Converge()
+		deleteAll(a, lastOfRun)
+		awaitShortClocks(c, c.Members...)
+		settle(c)
+		c.Await("the log to drop the deletes", 100, func() bool { return len(a.Node().Replica().Log().Clock().OfMember(a.ID)) == 0 })
+		a.Backup() // which flushes
+		c.Must(errors.Join(a.Stop(), b.Stop()))
+		author.RollBack(old)
+		rotRetiredOrigins(c, a)
+		startWithoutOrigins(c, a)
+		author.Start()
+		c.Rounds(sim.ConvergeRounds)
+		for i := range manyRuns {
+			check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
+		}
+		b.Start()
+		awaitWholeTable(c, a)
+		c.Converge()
+		for _, m := range c.Members {
+			wantOnly(c, m, firstOfRun, 1)
+		}
+	})
+}
+
+func TestAcceptingARebuiltTableBringsNothingBackThoughNoPeerCanCompleteIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		config sim.Config
+		forget func(*sim.Cluster)
+	}{
+		"the peer has expired": {sim.Config{Members: 3, Retention: shortRetention}, forgetWhatAnExpiredPeerHolds},
+		"format 1": {sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true, Formats: older}, func(c *sim.Cluster) {
+			install(c, newer, c.Members...)
+			forgetDeletedVersions(c, false, false)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bugtest.ExpectFailure(t, "Disks41", "a deleted value has come back", func(t *testing.T) {
+				sim.Run(t, c.config, func(cluster *sim.Cluster) {
+					c.forget(cluster)
+					acceptARebuiltTable(cluster)
+				})
+			})
+		})
+	}
 }
 
 // In each run the second edit came as a copy, and then all three came as themselves.
 func TestARebuiltTableClaimsNoCopyThatWasNeverMade(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks42", "it claims edits that were never made", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			var batches []causal.Batch
-			for i := range 4 * someRuns {
-				run, copied := endedRun(a, key(3*i), key(3*i+1), key(3*i+2)), endedRun(a, key(3*i+1))
-				copied.Of = run.Dot(1)
-				batches = append(batches, copied, run)
-			}
-			deliverRuns(c, a, "model", batches)
-			retireMany(c, a)
-			c.Partition(a)
-			a.Backup() // which flushes
-			had := a.Clock()
-			c.Must(a.Stop())
-			rotRetiredOrigins(c, a)
-			startWithoutOrigins(c, a)
-			c.Heal()
-			awaitWholeTable(c, a)
-			for origin, n := range had {
-				check(c, a.Node().Replica().Origins().Last(origin) <= n, "it claims edits that were never made")
-			}
-		})
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		var batches []causal.Batch
+		for i := range 4 * someRuns {
+			run, copied := endedRun(a, key(3*i), key(3*i+1), key(3*i+2)), endedRun(a, key(3*i+1))
+			copied.Of = run.Dot(1)
+			batches = append(batches, copied, run)
+		}
+		deliverRuns(c, a, "model", batches)
+		retireMany(c, a)
+		c.Partition(a)
+		a.Backup() // which flushes
+		had := a.Clock()
+		c.Must(a.Stop())
+		rotRetiredOrigins(c, a)
+		startWithoutOrigins(c, a)
+		c.Heal()
+		awaitWholeTable(c, a)
+		for origin, n := range had {
+			check(c, a.Node().Replica().Origins().Last(origin) <= n, "it claims edits that were never made")
+		}
+	})
+}
+
+// The replica's failure is then the disk's, and says nothing of the table.
+func TestAMemberKeepsALinkThoughItFindsItsRetiredOriginsLostAfterItsDiskHasFailed(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		retireMany(c, a)
+		c.Partition(a)
+		a.Backup() // which flushes
+		restart(c, a)
+		a.Put("only here", "x", nil)
+		writeInSomeRuns(c, b) // whose origins a link must look up
+		turnReadOnly(c, a)
+		rotRetiredOrigins(c, a)
+		c.Heal()
+		c.Await("it to hear that its write has left", 3*sim.ConvergeRounds, func() bool { return a.Status().UnsentEdits == 0 && len(b.Values("only here")) > 0 })
+		c.Rounds(10)
+		for range 10 {
+			c.Rounds(1)
+			check(c, a.Status().Neighbours == 1, "it has lost its link")
+		}
 	})
 }

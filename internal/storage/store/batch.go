@@ -116,7 +116,7 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 	if b.retired != nil {
 		s.heads.drain()
 		s.retired.take(b.retired)
-		s.progress.sweep(b.swept, b.retired.sum)
+		s.progress.sweep(b.swept, b.retired)
 	}
 	s.progress.Losses = s.progress.Losses.with(b.losses)
 	s.heads.add(b.heads)

@@ -69,7 +69,7 @@ var ErrUnwritten = lsm.ErrUnwritten
 // Ingest links tables into the store, raises its progress to p,
 // and adds holes, all in one durable step (R9). The tables are in the order of
 // their keys, and scratch begins the names of free paths beside them. No batch may be committed
-// meanwhile. Origins that are in p.Retiring, and in neither clock, go straight to the table of retired ones.
+// meanwhile. Origins that are in p.Retiring, and in neither clock, go straight to the table of retired ones, which is then whole.
 func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, holes ...Hole) error {
 	own, retiring, ended := s.Progress().Clock, causal.Clock{}, causal.Clock{}
 	for o, n := range p.Retiring {
@@ -80,6 +80,9 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		}
 	}
 	retired, err := s.retired.change(ended)
+	if err == nil {
+		err = s.retired.complete(retired, p.Lower)
+	}
 	if err != nil {
 		return err
 	}
@@ -119,7 +122,7 @@ func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, re
 		}
 		raised := s.Progress()
 		change(&raised)
-		raised.retired = retired.sum
+		raised.retired, raised.Partial = retired.sum, retired.partial
 		if err := link(raised.append(nil)); err != nil {
 			return err
 		}

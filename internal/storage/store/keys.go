@@ -19,7 +19,6 @@ const (
 
 // These tables are kept twice, so in the tree their keys follow a side.
 const (
-	tablePartial      = 'e' // -> the clock that a peer must cover, if the retired origins have been rebuilt and are still to be completed
 	tableForgotten    = 'f' // -> the position up to which incarnations may be missing, after damage to both sides
 	tableEra          = 'g' // -> the current era of idempotency records
 	tableDoubt        = 'h' // -> the first era in which no idempotency record that has been lost is still owed

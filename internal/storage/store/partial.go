@@ -2,6 +2,8 @@ package store
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -18,6 +20,43 @@ type LostPages map[uint64]bool
 
 // Include reports whether one of them is an origin's.
 func (l LostPages) Include(o causal.Origin) bool { return l[pageOf(o)] }
+
+// A Partial says what is known of a table that may lack some entries, or have them wrong. It is never changed in place.
+// It is part of the Progress, since the damage that makes a table partial may take any key beside it too.
+type Partial struct {
+	Lost  LostPages
+	Whole causal.Sum   // of the table as it was
+	Floor causal.Clock // what a peer must cover in order to complete it
+}
+
+// Append appends p's encoding to b. That of nil is empty, so nothing may follow.
+func (p *Partial) Append(b []byte) []byte {
+	if p == nil {
+		return b
+	}
+	b = codec.AppendList(b, slices.Sorted(maps.Keys(p.Lost)), func(number uint64, b []byte) []byte { return codec.AppendUint(b, number) })
+	return p.Floor.Append(appendSum(b, p.Whole))
+}
+
+// ReadPartial reads what Partial.Append wrote.
+func ReadPartial(r *codec.Reader) *Partial {
+	if !r.More() {
+		return nil
+	}
+	lost := LostPages{}
+	for _, number := range codec.ReadList(r, 1, (*codec.Reader).Uint) {
+		lost[number] = true
+	}
+	return &Partial{lost, readSum(r), causal.ReadClock(r)}
+}
+
+func appendSum(b []byte, s causal.Sum) []byte {
+	return codec.AppendFixed(codec.AppendFixed(codec.AppendUint(b, s.Edits), s.Hash[0]), s.Hash[1])
+}
+
+func readSum(r *codec.Reader) causal.Sum {
+	return causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
+}
 
 // Left returns the entries of the sound pages, and which are lost. It keeps none of the pages that it reads.
 func (t *Retired) Left() (entries causal.Clock, lost LostPages, err error) {
@@ -36,8 +75,13 @@ func (t *Retired) Left() (entries causal.Clock, lost LostPages, err error) {
 // Rebuild makes some entries the whole table, which is then partial. They must be what Left gave, and more
 // in the lost pages. A peer must cover floor in order to complete it.
 func (t *Retired) Rebuild(entries causal.Clock, lost LostPages, floor causal.Clock) {
+	partial := &Partial{maps.Clone(lost), t.currentSum(), floor.Clone()}
+	if earlier := t.Partial(); earlier != nil {
+		maps.Copy(partial.Lost, earlier.Lost)
+		partial.Whole = earlier.Whole
+	}
 	b := t.store.NewBatch()
-	b.retired = &retiredChange{pages: map[uint64]page{}}
+	b.retired = &retiredChange{pages: map[uint64]page{}, partial: partial}
 	for number := range lost {
 		b.retired.pages[number] = nil
 	}
@@ -47,32 +91,36 @@ func (t *Retired) Rebuild(entries causal.Clock, lost LostPages, floor causal.Clo
 		}
 	}
 	b.retired.each(b.set)
-	b.set([]byte{tablePartial}, floor.Append(nil))
 	b.Commit(0)
-	t.partial.Store(&floor)
 }
 
-// Partial reports whether the table may lack some entries, or have them too low, and returns the floor that Rebuild was given.
-func (t *Retired) Partial() (floor causal.Clock, partial bool) {
-	if floor := t.partial.Load(); floor != nil {
-		return *floor, true
-	}
-	return nil, false
-}
+// Partial returns nil unless the table has been rebuilt, and is still to be completed.
+func (t *Retired) Partial() *Partial { return t.partial.Load() }
 
 // Completed says that the table lacks nothing that any other member has.
 func (t *Retired) Completed() {
-	if t.partial.Swap(nil) != nil {
-		b := t.store.NewBatch()
-		b.set([]byte{tablePartial}, nil)
-		b.Commit(0)
-	}
+	b := t.store.NewBatch()
+	b.retired = &retiredChange{sum: t.currentSum()}
+	b.Commit(0)
 }
 
-func (t *Retired) loadPartial() error {
-	value, err := t.store.mirrored.get([]byte{tablePartial})
-	if len(value) > 0 {
-		t.partial.Store(new(causal.ReadClock(codec.NewReader(value))))
+// complete makes a change end the table's being partial, and lower some entries that were guessed too high.
+func (t *Retired) complete(c *retiredChange, lower causal.Clock) error {
+	for o, n := range lower {
+		p, changed := c.pages[pageOf(o)]
+		if !changed {
+			var err error
+			if p, err = t.page(pageOf(o)); err != nil {
+				return err
+			}
+		}
+		entries := causal.Clock{}
+		p.addTo(entries)
+		c.sum.Remove(causal.Dot{Origin: o, Counter: entries[o]})
+		c.sum.Raise(causal.Dot{Origin: o, Counter: n}, 0)
+		entries[o] = n
+		c.pages[pageOf(o)] = page{}.with(entries)
 	}
-	return err
+	c.partial = nil
+	return nil
 }

@@ -19,8 +19,10 @@ type Progress struct {
 	Retiring causal.Clock
 	Branches causal.Branches
 	Losses   Losses
-	// Trails is set only for an Ingest.
+	Partial  *Partial // of the table of retired origins
+	// Trails and Lower are set only for an Ingest. The second has the true value of entries that a partial table has too high.
 	Trails  []causal.Trail
+	Lower   causal.Clock
 	Renamed uint64 // the position at which a branch was last renamed (R15)
 	Stamp   uint32 // the sum that stamps are made of; an Ingest adds to it
 
@@ -43,8 +45,7 @@ func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
 	b = p.Retiring.Append(p.Copies.Append(p.Watermark.Append(p.Clock.Append(b))))
 	b = p.Losses.Append(binary.BigEndian.AppendUint32(codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed), p.Stamp))
-	b = codec.AppendUint(codec.AppendUint(b, p.swept), p.retired.Edits)
-	return codec.AppendFixed(codec.AppendFixed(b, p.retired.Hash[0]), p.retired.Hash[1])
+	return p.Partial.Append(appendSum(codec.AppendUint(b, p.swept), p.retired))
 }
 
 func parseProgress(metadata []byte) (Progress, error) {
@@ -58,7 +59,7 @@ func parseProgress(metadata []byte) (Progress, error) {
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Copies: causal.ReadCopies(r)}
 	p.Retiring, p.Branches, p.Renamed, p.Stamp = causal.ReadClock(r), causal.ReadBranches(r, p.Clock), r.Uint(), uint32(r.Narrow(4))
-	p.Losses, p.swept, p.retired = ReadLosses(r), r.Uint(), causal.Sum{Edits: r.Uint(), Hash: [2]uint64{r.Fixed(), r.Fixed()}}
+	p.Losses, p.swept, p.retired, p.Partial = ReadLosses(r), r.Uint(), readSum(r), ReadPartial(r)
 	return p, damaged("clock", r.Done())
 }
 

@@ -58,7 +58,7 @@ func (p page) with(entries causal.Clock) (longer page) {
 	return longer
 }
 
-// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise, but for a Rename or a Rebuild.
+// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise, but for a Rename, a Rebuild, and the Ingest that follows that.
 type Retired struct {
 	store *Store
 	// mu keeps pages and sum in step. A lookup does without it.
@@ -69,7 +69,7 @@ type Retired struct {
 	// steps has the latest changes, by the sums that they lead to. It needs mu.
 	steps map[causal.Sum]retiredStep
 	// partial is nil unless the table has been rebuilt.
-	partial atomic.Pointer[causal.Clock]
+	partial atomic.Pointer[Partial]
 	// Unlike the rest of the store, the table may be asked about while that closes.
 	closed  bool
 	readers sync.WaitGroup
@@ -258,15 +258,16 @@ func (t *Retired) currentSum() causal.Sum {
 	return t.sum
 }
 
-// A retiredChange is some new pages, and the sum of the table once it has them.
+// A retiredChange is some new pages, and what the table is once it has them.
 type retiredChange struct {
-	pages map[uint64]page
-	sum   causal.Sum
+	pages   map[uint64]page
+	sum     causal.Sum
+	partial *Partial
 }
 
 // change works out what some entries do to the table. One change at a time may be under way.
 func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
-	c, added := &retiredChange{pages: map[uint64]page{}, sum: t.sum}, map[uint64]causal.Clock{}
+	c, added := &retiredChange{pages: map[uint64]page{}, sum: t.sum, partial: t.Partial()}, map[uint64]causal.Clock{}
 	was := causal.Clock{}
 	for o, n := range entries {
 		last, err := t.Last(o)
@@ -291,7 +292,7 @@ func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
 
 // recall works out the change that takes a fork's origin out of the table, if some of the branch is there, and returns that entry.
 func (t *Retired) recall(f causal.Fork) (_ *retiredChange, last causal.Dot, _ error) {
-	c := &retiredChange{pages: map[uint64]page{}, sum: t.sum}
+	c := &retiredChange{pages: map[uint64]page{}, sum: t.sum, partial: t.Partial()}
 	p, err := t.page(pageOf(f.Origin))
 	if last = (causal.Dot{Origin: f.Origin, Counter: p.last(f.Origin)}); err != nil || !f.Doubles(last) {
 		return c, causal.Dot{}, err
@@ -320,6 +321,7 @@ func (c *retiredChange) each(visit func(key, value []byte)) {
 func (t *Retired) take(c *retiredChange) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.partial.Store(c.partial)
 	if t.sum = c.sum; t.sum.Edits > 0 && t.Empty() {
 		t.pages.Store(new([retiredPages]atomic.Pointer[page]))
 	}
@@ -343,7 +345,7 @@ func (b *Batch) Sweep(entries causal.Clock) (err error) {
 }
 
 // sweep is the progress's part of Batch.Sweep.
-func (p *Progress) sweep(entries causal.Clock, sum causal.Sum) {
+func (p *Progress) sweep(entries causal.Clock, c *retiredChange) {
 	for o, n := range entries {
 		if p.Retiring[o] <= n {
 			delete(p.Retiring, o)
@@ -355,7 +357,7 @@ func (p *Progress) sweep(entries causal.Clock, sum causal.Sum) {
 			delete(p.Branches.Digests, o)
 		}
 	}
-	p.retired = sum
+	p.retired, p.Partial = c.sum, c.partial
 }
 
 // unsweep makes an origin that has left the table retiring again.

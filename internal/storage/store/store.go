@@ -122,8 +122,8 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.retired.store = s
-	s.retired.take(&retiredChange{sum: s.progress.retired})
-	if err = errors.Join(s.Idempotency.load(), s.Trails.loadAges(), s.retired.loadPartial()); err != nil {
+	s.retired.take(&retiredChange{sum: s.progress.retired, partial: s.progress.Partial})
+	if err = errors.Join(s.Idempotency.load(), s.Trails.loadAges()); err != nil {
 		s.tree.Close()
 	}
 	return err
