@@ -1,8 +1,8 @@
 # Disks46: a rebuilt table took forgotten edits again from an old disk
 
-2027-01-05. Fixed.
+2027-01-06. Fixed.
 
-**How it showed.** A member had [rebuilt its retired origins](bug-disks1-retired-origins-lost-twice.md). The only peer in reach had gone back to an old image, and offered its own edits of that time as unsent. The member took them, and showed values that had been deleted.
+**How it showed.** Found by its developer while fixing Disks41. A member had [rebuilt its retired origins](bug-disks1-retired-origins-lost-twice.md). The only peer in reach had gone back to an old image, and offered its own edits of that time as unsent. The member took them, and showed values that had been deleted.
 
 **Cause.** Only state deltas were vetted. Delivery went on until a whole peer was linked.
 

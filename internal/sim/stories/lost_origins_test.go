@@ -633,6 +633,7 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *tes
 		old := author.Disk.Image()
 		c.Heal()
 		c.Converge()
+		deleteAll(a, firstOfRun) // or a batch would be known by its first edit
 		deleteAll(a, lastOfRun)
 		awaitShortClocks(c, c.Members...)
 		settle(c)
@@ -651,7 +652,7 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *tes
 		awaitWholeTable(c, a)
 		c.Converge()
 		for _, m := range c.Members {
-			wantOnly(c, m, firstOfRun, 1)
+			check(c, len(m.Items()) == 1, "%s has %d records", m, len(m.Items()))
 		}
 	})
 }
