@@ -11,6 +11,10 @@ No answer is wrong.
 The feed and a watch stop at what is durable. An install's position counts as durable with the install, since a start makes its entry again.
 `TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom`, `TestNothingIsShownOfAWriteThatWaitsForRoom`, `TestReadsGoOnThoughTheDiskFillsAsAnInstallEnds` and `TestReadsGoOnAfterARestartThoughTheDiskFilledAsAnInstallEnded` show these.
 
-**What was tried.** Nothing was built for the rest. The key's earlier value would have to come from the last flush and a replay of the log, since a memtable folds changes together. Or the log would reserve its room before an edit is applied.
+**What was tried** for the rest, on 2027-01-06. A memtable keeps every change beneath those that it has folded, and no flush ends before the log is synced. So the replica noted where in the memtable each group of edits began, until that was durable,
+and a read that would have waited for room walked the store as it was before the first of them. A repair ended that view. It passed the test below and every story, with gets, scans and documents.
+
+It failed 14 schedules, such as seed 85 of `TestRandomSchedules`. The oracle holds a read to every edit that the replica's clock covers, and that clock rises when an edit is applied, not when it is durable. So the member showed a value that it had replaced by its own account.
+To keep the view, the clock by which a member is judged would have to be its durable one while a write waits, or an edit would have to be applied only once the log has taken it. The first weakens a judge in order to end a wait, and the second changes the path of every write. It was undone.
 
 **Test.** `TestAKeyCanBeReadThoughAWriteToItWaitsForRoom`, which is expected to fail.

@@ -20,6 +20,11 @@ So it marks those that have never been served, and one that is marked waits for 
 What is left is a copy that was taken before the cluster grew and kept elsewhere, which is an image like any other. So is the operator's own folder, until it is marked: nothing tells it that a copy has been served.
 The only way out of that would be that no cluster whose founders are copied to their machines could begin by itself, as every such cluster must. The guide says to delete the founding `data/` once it has been installed.
 
+**Two ways were built for the operator's own folder** on 2027-01-06, tried on real processes, and dropped. In the first it waits as a copy does, if there are several founders. That would close the case for them.
+But no founder that is served where it was made is then ready before all the others have started, which breaks D32, and any script that starts them in turn and waits for each, as the tutorial's does.
+In the second, the folder has a file that no member reads, and waits only if that file's access time shows that something has. An untouched founder was then ready at once, but one whose folder had merely been backed up with `tar` waited as in the first.
+It would also miss a copy from a file system that is mounted `noatime`. Neither helps a sole founder, which waits twelve rounds and then answers.
+
 It also covers a disk that only pretended to sync its last writes before a power cut. On any such disk a retry of a lost write is made again, [until a peer has brought that back](bug-logs1-retry-after-a-lost-disk.md).
 
 `TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff` shows each of these, and is expected to fail.

@@ -11,4 +11,8 @@ At its next upgrade it said that another data folder had been served, and refuse
 and then B is put back and served once more. Release 1.0 leaves no trace of those writes outside A, which is gone. So the upgrade finds the same note and the same B in both, whatever release 1.1 had put in the note, and however right the clocks are.
 In the second, B is an old folder that must wait, as it does now. So it waits in the first. An operator who knows which it is can delete `served-*` while the member runs release 1.0.
 
+**What was tried** on 2027-01-06, on real processes. The times of the folder, of its parent and of the note can show that B was made in place after the note, and that nothing has been moved since, which rules out the second history.
+A start that trusted such a folder no longer waited. But it then takes release 1.0's word that B has caught up. With B a copy of a founding folder, which [release 1.0 serves at once](bug-trust5-founding-folder-of-release-1.md), the upgraded member was ready without its own write,
+where it now waits. That trades a wait for a wrong answer, so it was dropped.
+
 **The test** is `TestAFolderThatRelease1PutInPlaceAndServedLastIsNotTakenForAnOldOne`, which is expected to fail.
