@@ -458,7 +458,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks40: a log that ended cleanly was trusted beside a damaged witness](bug-disks40-short-log-and-a-damaged-witness.md) | 2027-01-05 | Fixed |
 | [Disks41: an accepted, rebuilt table can bring a deleted value back](bug-disks41-accepted-rebuilt-table.md) | 2027-01-05 | Open |
 | [Disks42: a rebuilt table can claim copies that were never made](bug-disks42-rebuilt-table-claims-copies.md) | 2027-01-05 | Fixed |
-| [Disks43: a member that has lost its roster links with a removed certificate](bug-disks43-lost-roster-links-with-a-thief.md) | 2027-01-05 | Fixed |
+| [Disks43: a member that has lost its roster links with a removed certificate](bug-disks43-lost-roster-links-with-a-thief.md) | 2027-01-05 | Open |
 | [Disks44: a witness that a power cut tore was taken for a damaged one](bug-disks44-torn-witness.md) | 2027-01-05 | Fixed |
 | [Disks45: release 1.0 would restore a backup of a rebuilt table](bug-disks45-backup-of-a-rebuilt-table.md) | 2027-01-05 | Fixed |
 | [Memory2: A small batch held every version of its keys](bug-memory2-batches-hold-their-keys-versions.md) | 2027-01-06 | Fixed |
@@ -474,3 +474,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients14: Forked Python processes read each other's answers](bug-clients14-python-fork.md) | 2027-01-06 | Fixed |
 | [Disks46: a rebuilt table took forgotten edits again from an old disk](bug-disks46-forgotten-edits-delivered-again.md) | 2027-01-05 | Fixed |
 | [Disks47: a rebuilt table could pass for a whole one](bug-disks47-partial-table-passes-for-whole.md) | 2027-01-05 | Fixed |
+| [Disks46: a rebuilt table took forgotten edits again from an old disk](bug-disks46-forgotten-edits-delivered-again.md) | 2027-01-06 | Fixed |
+| [Disks47: a rebuilt table could pass for a whole one](bug-disks47-partial-table-passes-for-whole.md) | 2027-01-06 | Fixed |

@@ -38,7 +38,7 @@ type rosterAt struct {
 	unrecorded [][]byte
 	// lost says that it may lack facts, since its records and both copies of them are damaged.
 	lost bool
-	// unlogged are then the edits that may have brought those.
+	// unlogged is nil unless rosterFile is lost too. It then has the edits that may have brought those facts.
 	unlogged causal.Clock
 }
 
@@ -51,12 +51,17 @@ func (m *Membership) RosterChanged() bool { return m.roster.Load().edits != m.ro
 // RosterLost reports whether Roster may lack a revocation or a removal that this member once knew of.
 func (m *Membership) RosterLost() bool { return m.roster.Load().lost }
 
-// KnownTo reports whether a peer that shares a clock with this member has every fact that Roster may lack. It would then know if it had been removed.
-func (m *Membership) KnownTo(shared causal.Clock) bool {
+// BansLost reports whether RosterLost, and no list of the removals is left to go by.
+func (m *Membership) BansLost() bool {
 	known := m.roster.Load()
-	needed := known.unlogged.Clone()
+	return known.lost && known.unlogged != nil
+}
+
+// KnownTo reports whether a peer that shares a clock with this member has every removal that is lost. It would then know if it had been removed.
+func (m *Membership) KnownTo(shared causal.Clock) bool {
+	needed := m.roster.Load().unlogged.Clone()
 	needed.Meet(m.r.Clock()) // the watermark stands for the origins that have left it since
-	return !known.lost || shared.CoversAll(needed) && shared.CoversAll(m.r.Watermark())
+	return shared.CoversAll(needed) && shared.CoversAll(m.r.Watermark())
 }
 
 // CurrentRoster returns a roster with every change that the clock covered when
@@ -122,7 +127,7 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 
 // recall returns what a start has in place of the roster that was last read: rosterFile, and if the roster is lost, the facts in the log.
 func (m *Membership) recall(lost bool) (*rosterAt, error) {
-	filed, err := m.readFile()
+	filed, found, err := m.readFile()
 	last := &rosterAt{values: withCopy(nil, filed), lost: lost}
 	if !lost || err != nil {
 		return last, err
@@ -147,7 +152,9 @@ func (m *Membership) recall(lost bool) (*rosterAt, error) {
 			}
 		}
 	}
-	last.unlogged = logged.lacking(m.r.Clock(), m.r.Watermark())
+	if !found {
+		last.unlogged = logged.lacking(m.r.Clock(), m.r.Watermark())
+	}
 	return last, nil
 }
 
@@ -159,13 +166,13 @@ func (m *Membership) RecordBans(ctx context.Context) error {
 	return m.announce(ctx, m.roster.Load().unrecorded, store.Range{})
 }
 
-// readFile returns the rosterCopy in rosterFile, or nil if that is lost too.
-func (m *Membership) readFile() (filed []byte, err error) {
+// readFile returns the rosterCopy in rosterFile, unless that is lost too.
+func (m *Membership) readFile() (filed []byte, found bool, err error) {
 	err = disk.Load(m.r.volume, m.r.path(rosterFile), &filed)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
-		return nil, nil
+		return nil, false, nil
 	}
-	return filed, err
+	return filed, true, err
 }
 
 // keepFile is part of each round of housekeeping, so a failure is only tried again.
@@ -175,8 +182,8 @@ func (m *Membership) keepFile() {
 		return
 	}
 	values := rosterCopy(known.values)
-	filed, err := m.readFile()
-	if err == nil && (bytes.Equal(filed, values) || disk.Save(disk.Impatient(m.r.volume), m.r.path(rosterFile), values) == nil) {
+	filed, found, err := m.readFile()
+	if err == nil && (found && bytes.Equal(filed, values) || disk.Save(disk.Impatient(m.r.volume), m.r.path(rosterFile), values) == nil) {
 		m.filed = known
 	}
 }

@@ -155,7 +155,7 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 		}
 		return g.acceptLink(conn, request)
 	case wire.KindRange:
-		if g.RosterUnknown() && !g.linked(conn.Peer) {
+		if !g.AcceptStale && g.Replica.Membership().BansLost() && !slices.Contains(rangePeers{g}.Linked(), conn.Peer) {
 			return wire.RefusedStale.Send(conn)
 		}
 		return rangePeers{g}.serve(conn, request)

@@ -54,7 +54,7 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, open
 	}
 	if err != nil {
 		return err
-	} else if g.RosterUnknown() && !g.Replica.Membership().KnownTo(common) { // it may lack its own removal
+	} else if m := g.Replica.Membership(); !g.AcceptStale && m.BansLost() && !m.KnownTo(common) { // it may lack its own removal
 		return wire.RefusedStale.Send(conn)
 	}
 	clock := g.Replica.SyncedClock(g.ctx, false)

@@ -151,11 +151,7 @@ func (g *Gossip) callsIn() bool {
 // servesWhenRemoved reports whether a removed member takes a call. An empty disk would take its copy
 // for a current one, so it serves only a peer that has accepted its link, knowing what it is.
 func (g *Gossip) servesWhenRemoved(peer causal.MemberID, kind byte) bool {
-	return kind != wire.KindLink && kind != wire.KindRemovedLink && g.linked(peer)
-}
-
-func (g *Gossip) linked(peer causal.MemberID) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.links[peer] != nil
+	return kind != wire.KindLink && kind != wire.KindRemovedLink && g.links[peer] != nil
 }

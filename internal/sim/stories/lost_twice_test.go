@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -200,24 +201,74 @@ func TestAMemberThatHasLostItsRosterTakesNoTokenAndAcceptsNoLossUntilItIsToldTo(
 	})
 }
 
+// forgetRemovals has the first member remove some, and lose its roster once its log has dropped that. Its roster file is either
+// damaged, or from before, as release 1.0 leaves it. The second member is then stopped, and those that were removed come back.
+func forgetRemovals(c *sim.Cluster, force, oldFile bool, gone ...*sim.Member) {
+	a, b, path := c.Members[0], c.Members[1], sim.DataDir+"/roster.json"
+	settle(c)
+	c.Rounds(3)
+	old, err := disk.ReadFile(a.Disk.FS(), path)
+	c.Must(err)
+	if force {
+		for _, m := range gone {
+			c.Must(m.Stop())
+		}
+	}
+	for _, m := range gone {
+		if c.Await("the removal", sim.ConvergeRounds, remove(c, a, m, force)); !force {
+			c.Await("it to hear", sim.ConvergeRounds, func() bool { return has(m, "member_removed") })
+			c.Must(m.Stop())
+		}
+	}
+	a.Put(wagon, "secret", nil)
+	retire(c, a, a, b)
+	if loseRoster(c, a, true); oldFile {
+		c.Must(errors.Join(a.Stop(), disk.WriteFile(a.Disk.FS(), path, old)))
+		a.Start()
+	}
+	check(c, a.Node().RosterLost() && !a.Node().Replica().Roster().Removed(gone[0].ID), "the story needs a removal that is forgotten")
+	c.Must(b.Stop())
+	c.Heal()
+	for _, m := range gone {
+		m.Start()
+	}
+}
+
+var rosterFiles = map[string]bool{"its file is damaged": false, "its file is old": true}
+
 func TestAMemberThatHasLostItsRosterGivesNoRecordsToOneThatWasRemoved(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	for name, oldFile := range rosterFiles {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, gone := abc(c)
+				forgetRemovals(c, true, oldFile, gone)
+				c.Rounds(100)
+				check(c, len(gone.Clock().OfMember(a.ID)) == 0, "the removed member has been sent %v", gone.Clock())
+				b.Start()
+				c.Await("the roster to be repaired", 2*sim.ConvergeRounds, func() bool { return a.Node().Replica().Roster().Removed(gone.ID) })
+			})
+		})
+	}
+}
+
+// Its log is over the limit, so that nothing stays in the window.
+func TestAMemberThatHasLostItsRosterFindsARemovalAmongItsOwnOlderEdits(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
 		a, b, gone := abc(c)
 		settle(c)
-		c.Must(gone.Stop())
+		c.Must(errors.Join(b.Stop(), gone.Stop())) // so the removal is not stable
 		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, true))
-		a.Put(wagon, "secret", nil)
-		retire(c, a, a, b) // by when the log has dropped the removal
-		loseRoster(c, a, true)
-		check(c, !a.Node().Replica().Roster().Removed(gone.ID), "the story needs a removal that is forgotten")
-		c.Must(b.Stop())
-		c.Heal()
-		gone.Start()
-		c.Rounds(100)
-		check(c, len(gone.Clock().OfMember(a.ID)) == 0, "the removed member has been sent %v", gone.Clock())
-		b.Start()
-		c.Await("the roster to be repaired", 2*sim.ConvergeRounds, func() bool { return a.Node().Replica().Roster().Removed(gone.ID) })
+		a.Put(wagon, randomValue(2*tinyLog), nil)
+		log := a.Node().Replica().Log()
+		c.Await("the window to be empty", 10, func() bool { return log.Oldest().Position() > log.Head() })
+		c.Must(a.Stop())
+		rotEveryTable(a)
+		c.Must(disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/roster.json"))
+		a.Start()
+		check(c, a.Node().RosterLost(), "its roster is not lost")
+		check(c, a.Node().Replica().Roster().Removed(gone.ID), "the removal is forgotten")
 	})
 }
 
@@ -307,65 +358,80 @@ func TestAMemberThatHasForgottenTheOthersTakesNoEditForStable(t *testing.T) {
 	})
 }
 
-// linksWithOneThatWasRemoved reports whether a member does so once it has lost its roster, and its log has dropped the removal.
-func linksWithOneThatWasRemoved(c *sim.Cluster, force bool) bool {
-	a, b, gone := abc(c)
-	if settle(c); force {
-		c.Must(gone.Stop())
-	}
-	if c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, force)); !force {
-		c.Await("it to hear", sim.ConvergeRounds, func() bool { return has(gone, "member_removed") })
-		c.Must(gone.Stop())
-	}
-	retire(c, a, a, b)
-	loseRoster(c, a, true)
-	check(c, !a.Node().Replica().Roster().Removed(gone.ID), "the story needs a removal that is forgotten")
-	c.Must(b.Stop())
-	c.Heal()
-	gone.Start()
-	for range 2 * sim.ConvergeRounds {
-		if c.Rounds(1); a.Status().Neighbours > 0 {
-			return true
+func wantNoLinkWithOneThatWasRemoved(t *testing.T, force, oldFile bool) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, _, gone := abc(c)
+		forgetRemovals(c, force, oldFile, gone)
+		for range 2 * sim.ConvergeRounds {
+			c.Rounds(1)
+			check(c, a.Status().Neighbours == 0, "it links with a removed member")
 		}
-	}
-	return false
+	})
 }
 
 func TestAMemberThatHasLostItsRosterDeclinesACallerThatSaysItWasRemoved(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		check(c, !linksWithOneThatWasRemoved(c, false), "it links with a removed member")
-	})
+	for name, oldFile := range rosterFiles {
+		t.Run(name, func(t *testing.T) { wantNoLinkWithOneThatWasRemoved(t, false, oldFile) })
+	}
 }
 
 func TestAMemberThatHasLostItsRosterDoesNotLinkWithOneThatWasRemovedByForce(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		check(c, !linksWithOneThatWasRemoved(c, true), "it links with a removed member")
-	})
+	wantNoLinkWithOneThatWasRemoved(t, true, false)
 }
 
-// The thief has lost a whole table, and asks for it. What it could do with the answer is up to the thief.
+func TestAMemberWhoseRosterFileIsOldDoesNotLinkWithOneThatWasRemovedByForce(t *testing.T) {
+	bugtest.ExpectFailure(t, "Disks43", "it links with a removed member", func(t *testing.T) { wantNoLinkWithOneThatWasRemoved(t, true, true) })
+}
+
+// A member asks strangers for a range only once it has a link, so there are two thieves, which have lost the same.
 func TestAMemberThatHasLostItsRosterSendsNoRangeToOneThatWasRemovedByForce(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, _, gone := abc(c)
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, gone := c.Members[0], c.Members[2:]
 		const values, valueBytes = 500, 2000
 		for i := range values {
 			a.Put(key(i), randomValue(valueBytes), nil)
 		}
 		settle(c)
 		c.Rounds(10)
-		check(c, !linksWithOneThatWasRemoved(c, true), "it links with a removed member")
-		for percent := range int64(50) {
-			rotAt(gone, 50+percent)
+		forgetRemovals(c, true, false, gone...)
+		sentToThem := func() int64 { return int64(c.Net.Sent(a, gone[0]) + c.Net.Sent(a, gone[1])) }
+		before := sentToThem()
+		for _, m := range gone {
+			for percent := range int64(50) {
+				rotAt(m, 50+percent)
+			}
 		}
-		before := c.Net.Sent(a, gone)
-		scrub(c, gone)
+		scrub(c, gone...)
 		c.Rounds(10)
-		check(c, !sound(gone), "the story needs a hole")
-		sent := c.Net.Sent(a, gone) - before
-		check(c, sent < values*valueBytes/6, "it has been sent %d bytes", sent)
+		sent := sentToThem() - before
+		check(c, sent < values*valueBytes/6, "they have been sent %d bytes", sent)
+		check(c, !sound(gone[0]) && !sound(gone[1]), "the story needs holes")
+	})
+}
+
+// leaveBehind makes the first member lose its roster, and leaves it only the third, which has expired.
+func leaveBehind(c *sim.Cluster, alsoItsFile bool) {
+	a, b, behind := abc(c)
+	settle(c)
+	c.Must(behind.Stop())
+	c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+	expire(c, behind, a, b)
+	retire(c, a, a, b)
+	loseRoster(c, a, alsoItsFile)
+	c.Must(b.Stop())
+	behind.Start()
+	behind.Put("its own", "x", nil)
+	c.Heal()
+}
+
+func TestAMemberThatHasOnlyItsRosterFileLinksWithOneThatIsBehind(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		leaveBehind(c, false)
+		c.Await("a link", 10, func() bool { return c.Members[0].Status().Neighbours > 0 })
 	})
 }
 
@@ -373,17 +439,8 @@ func TestAMemberThatHasLostItsRosterSendsNoRangeToOneThatWasRemovedByForce(t *te
 func TestAMemberThatHasLostItsRosterLinksWithOneThatIsBehindOnceItIsToldTo(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
-		a, b, behind := abc(c)
-		settle(c)
-		c.Must(behind.Stop())
-		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
-		expire(c, behind, a, b)
-		retire(c, a, a, b)
-		loseRoster(c, a, false)
-		c.Must(b.Stop())
-		behind.Start()
-		behind.Put("its own", "x", nil)
-		c.Heal()
+		a, _, behind := abc(c)
+		leaveBehind(c, true)
 		c.Rounds(10)
 		check(c, a.Node().RosterLost() && a.Status().Neighbours == 0, "it has a link")
 		override(c, a)
