@@ -12,7 +12,7 @@ A line may be quick for a handshake and too slow for what follows. So a young co
 | 17 real members, one behind a proxy | before | after |
 | --- | --- | --- |
 | 64 kbit/s, 256 KiB | not after 600 s | 190 s |
-| 32 kbit/s, 128 KiB | not run | not after 700 s |
+| 32 kbit/s, 128 KiB | not run | 576 s; in another run, not after 700 s |
 
 **Tests.** `TestABacklogLeavesADepotOnAVerySlowLineBehindAProxy` and `TestWritesCrossALineWhateverMakesItSlow`.
 
