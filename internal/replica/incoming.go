@@ -69,6 +69,7 @@ type IncomingTerms struct {
 type IncomingProgress struct {
 	StagedAt      Session      // no earlier than any record that the chunks were worked out against
 	Through       string       // the last key staged
+	Passed        string       // the last key that the sender has finished, after which it resumes; Through may be a later one that it lacks
 	Split         store.Queued // the next key and its last dot staged, if only some have been (R19)
 	SplitBytes    int          // of that key so far
 	Read          uint64       // of Offer.Records
@@ -219,6 +220,7 @@ func (s *IncomingDelta) Add(part Part) error {
 		return err
 	}
 	s.noteUnread()
+	s.Passed = max(s.Passed, part.Through) // release 1.0 has sent no pending removal of a later key
 	if s.Through, s.Complete = max(s.Through, part.Through), part.Last; s.Complete {
 		s.vetSent()
 	}

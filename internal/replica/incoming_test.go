@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -28,6 +29,12 @@ var errCut = errors.New("the link is cut")
 // resyncFor takes some parts of a full resync over one connection, from where the last left off. It reports whether that is installed.
 func (d *depot) resyncFor(sender *depot, parts int) bool {
 	d.t.Helper()
+	return d.resyncWith(sender, parts, func(p Part) Part { return p })
+}
+
+// resyncWith is resyncFor with parts that are changed on their way.
+func (d *depot) resyncWith(sender *depot, parts int, sent func(Part) Part) bool {
+	d.t.Helper()
 	incoming := d.Transfers().Incoming()
 	fresh := incoming == nil
 	if fresh {
@@ -43,11 +50,11 @@ func (d *depot) resyncFor(sender *depot, parts int) bool {
 	}
 	ask := incoming.Ask
 	ask.Split = incoming.Split
-	err = snapshot.Send(ask, true, incoming.Through, func(p Part) error {
+	err = snapshot.Send(ask, true, incoming.Passed, func(p Part) error {
 		if parts--; parts < 0 {
 			return errCut
 		}
-		return incoming.Add(p)
+		return incoming.Add(sent(p))
 	})
 	if errors.Is(err, errCut) {
 		must(d.t, incoming.Pause())
@@ -57,17 +64,44 @@ func (d *depot) resyncFor(sender *depot, parts int) bool {
 	return true
 }
 
-func TestAResyncThatIsCutWithinARecordBringsThePendingRemovalsBeforeIt(t *testing.T) {
-	asker, sender := newDepot(t, 1), newDepot(t, 2)
+// removalBeforePieces leaves the sender with only a pending removal of the asker's value, just before a record that is sent in pieces.
+func removalBeforePieces(t *testing.T) (asker, sender *depot) {
+	asker, sender = newDepot(t, 1), newDepot(t, 2)
 	sender.write(Op{Key: wagon, Delete: true, Context: asker.put(wagon, "deleted", nil)})
 	sender.stabilise()
 	queued, err := sender.store.Queue(nil, sender.Watermark(), 1)
 	must(t, err)
 	sender.trimmer.dropTombstones(queued)
 	sender.putPieces(wagon+"/photos", 3)
+	return asker, sender
+}
+
+func TestAResyncThatIsCutWithinARecordBringsThePendingRemovalsBeforeIt(t *testing.T) {
+	asker, sender := removalBeforePieces(t)
+	asker.resyncFor(sender, 1)
+	asker.Transfers().Incoming().Passed = wagon // where an asker of release 1.0 resumes
 	for !asker.resyncFor(sender, 1) {
 	}
 	asker.want(wagon)
+}
+
+// asRelease1 leaves out the pending removals that a sender of release 1.0 keeps for the end of a split record.
+func asRelease1(p Part) Part {
+	p.Pending = slices.DeleteFunc(p.Pending, func(r causal.Pending) bool { return !p.Last && r.Key > p.Through })
+	return p
+}
+
+func TestAResyncFromRelease1IsResumedAfterTheLastKeyThatItHadFinished(t *testing.T) {
+	asker, sender := removalBeforePieces(t)
+	asker.resyncWith(sender, 1, asRelease1)
+	if asker = asker.on(asker.files.Crash(0, 0)); asker.Transfers().Incoming().Through != wagon {
+		t.Fatal("the asker has not passed over its key")
+	}
+	for !asker.resyncFor(sender, 1) {
+	}
+	if asker.want(wagon); len(asker.get(wagon+"/photos").Siblings) != 3 {
+		t.Error("the split record is not whole")
+	}
 }
 
 func TestAKeyThatAppearsBeforeASplitRecordCostsItNoSibling(t *testing.T) {

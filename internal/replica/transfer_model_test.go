@@ -509,7 +509,7 @@ func (w *transferWorld) transfer(i int) {
 		}
 		ask.Full, ask.Split = in.Offer.Full, in.Split
 		left := 1 + w.IntN([]int{2, 6, 40}[w.IntN(3)])
-		err = snapshot.Send(ask, ask.Full, in.Through, func(p Part) error {
+		err = snapshot.Send(ask, ask.Full, in.Passed, func(p Part) error {
 			w.log("  %d adds through %q, %d pending", i, p.Through, len(p.Pending))
 			if err := in.Add(p); err != nil {
 				return err

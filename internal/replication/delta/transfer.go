@@ -274,7 +274,7 @@ func (r *Receiver) resumeTransfer(ctx context.Context, incoming *replica.Incomin
 	r.follow(in.Conn, incoming.Read)
 	ask := incoming.Ask
 	ask.Full, ask.Split = incoming.Offer.Full, incoming.Split
-	offer, err := in.ask(ask, incoming.Through)
+	offer, err := in.ask(ask, incoming.Passed)
 	if err != nil {
 		err = connError{err}
 	} else if offer.Full != ask.Full || !offer.SameMoment(incoming.Offer) {
