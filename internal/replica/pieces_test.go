@@ -206,6 +206,7 @@ func TestAPiecedCopyUndoesNoRemovalThatRelease1DidNotKeep(t *testing.T) {
 type rottingWorld struct {
 	depots []*depot
 	writes []worldWrite
+	failed []string // tables
 	pieced *int
 }
 
@@ -291,18 +292,15 @@ func (w *rottingWorld) ReplayLog(t *rapid.T) { must(t, w.any(t).Damage().ReplayL
 // Rot spoils one table of records.
 func (w *rottingWorld) Rot(t *rapid.T) {
 	d, nth := w.any(t), rapid.IntRange(0, 3).Draw(t, "table")
-	must(t, d.store.Flush(d.ctx))
-	names, err := d.files.List(d.path(StoreDir))
-	must(t, err)
-	for _, name := range slices.Backward(slices.Sorted(slices.Values(names))) {
-		data, _ := disk.ReadFile(d.files, d.path(StoreDir, name))
+	for _, path := range slices.Backward(d.tables()) {
+		data, _ := disk.ReadFile(d.files, path)
 		at := strings.Index(string(data), "rwagon/")
-		if !strings.HasSuffix(name, disk.TableSuffix) || at < 0 || at > 16 {
+		if at < 0 || at > 16 {
 			continue
 		} else if nth--; nth >= 0 {
 			continue
 		}
-		if f, err := d.files.OpenReadWrite(d.path(StoreDir, name)); err == nil { // or a compaction has just taken it
+		if f, err := d.files.OpenReadWrite(path); err == nil { // or a compaction has just taken it
 			_, err = f.WriteAt([]byte{'?'}, int64(at))
 			must(t, errors.Join(err, f.Close()))
 		}
@@ -311,12 +309,16 @@ func (w *rottingWorld) Rot(t *rapid.T) {
 	d.scrub()
 }
 
-// FailSector makes one table of records unreadable, until Recover.
+// FailSector makes one table of records unreadable, until Recover. It takes none twice: a late answer to the first time would end the second hole.
 func (w *rottingWorld) FailSector(t *rapid.T) {
 	d := w.any(t)
 	d.recoverSectors()
-	if tables := d.tablesWith("rwagon/"); len(tables) > 0 {
-		d.failSector(tables[rapid.IntRange(0, 3).Draw(t, "table")%len(tables)])
+	name := func(table string) string { return fmt.Sprint(d.opts.Member, table) }
+	tables := slices.DeleteFunc(d.tablesWith("rwagon/"), func(table string) bool { return slices.Contains(w.failed, name(table)) })
+	if nth := rapid.IntRange(0, 3).Draw(t, "table"); len(tables) > 0 {
+		table := tables[nth%len(tables)]
+		w.failed = append(w.failed, name(table))
+		d.failSector(table)
 	}
 }
 

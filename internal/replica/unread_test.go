@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -15,18 +14,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// tablesWith flushes, and returns the paths of the tables that have some text, the oldest first.
-func (d *depot) tablesWith(text string) (paths []string) {
+// tables flushes, and returns the paths of the store's tables, the oldest first. It leaves out any that a compaction is still writing, which no scrub would read.
+func (d *depot) tables() (paths []string) {
 	d.t.Helper()
 	must(d.t, d.store.Flush(d.ctx))
-	names, err := d.files.List(d.path(StoreDir))
-	must(d.t, err)
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		if data, _ := disk.ReadFile(d.files, d.path(StoreDir, name)); strings.HasSuffix(name, disk.TableSuffix) && bytes.Contains(data, []byte(text)) {
-			paths = append(paths, d.path(StoreDir, name))
+	const format = 5
+	var m struct {
+		Partitions []struct{ Pieces []struct{ Table uint64 } }
+	}
+	must(d.t, disk.LoadUpTo(d.files, d.path(StoreDir, "MANIFEST"), format, &m))
+	for _, p := range m.Partitions {
+		for _, piece := range p.Pieces {
+			paths = append(paths, d.path(StoreDir, fmt.Sprintf("%06d%s", piece.Table, disk.TableSuffix)))
 		}
 	}
-	return paths
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
+func (d *depot) tablesWith(text string) []string {
+	d.t.Helper()
+	return slices.DeleteFunc(d.tables(), func(path string) bool {
+		data, _ := disk.ReadFile(d.files, path)
+		return !bytes.Contains(data, []byte(text))
+	})
 }
 
 // failSector makes the first block of a table unreadable, in place of any other, and finds that.
