@@ -202,3 +202,41 @@ func TestASectorThatRecoversAfterAVeryLargeStateDeltaEndsItsHole(t *testing.T) {
 		d.wantSound()
 	})
 }
+
+// The overwrite is in a block that could not be read when the older table's hole was surveyed.
+func TestAPiecedCopyUndoesNoRemovalInABlockThatCameBackAfterASurvey(t *testing.T) {
+	d, holder, writer := newDepot(t, 1, restful), newDepot(t, 2, restful), newDepot(t, 3, restful)
+	writer.overwrite("old")
+	writer.surround("spoilt")
+	d.transfer(writer)
+	holder.transfer(writer)
+	writer.overwrite("new")
+	d.transfer(writer)
+	d.rot("spoilt")
+	d.failSector(d.tablesWith("new")[0])
+	must(t, d.Damage().survey())
+	holder.transferWithHoles(d)
+	for d.recoverSectors(); d.store.Holes().Hold(wagon); { // a part at a time
+		if !d.piece(d.Damage().Ranges()[0], holder) {
+			t.Fatal("the holder's copy is of no use")
+		}
+	}
+	d.want(wagon, "new")
+}
+
+// The rename could not read the first life's value, so it has not written that again.
+func TestASecondSurveyDoesNotCountOnARenameThatCameAfterTheDamage(t *testing.T) {
+	d, writer := newDepot(t, 1, restful), newDepot(t, 2, restful)
+	writer.deliver(life(100, "first life"))
+	d.transfer(writer)
+	d.rot("first life")
+	d.put("z", "so that the rename has a sequence number of its own", nil)
+	d, renamed := d.rename()
+	d.surround("later")
+	d.failSector(d.tablesWith("later")[0])
+	d.recoverSectors()
+	must(t, d.Damage().survey())
+	if d.Damage().ownWitness(d.store.Holes().Records()).vouches(wagon, renamed) {
+		t.Error("it takes a version that it has lost for one that was removed")
+	}
+}

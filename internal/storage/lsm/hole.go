@@ -26,6 +26,8 @@ type Hole struct {
 	Floor uint64 `json:",omitempty"`
 	// Awaits, if it is not nil, is the block or the summary that the disk would not read, and all that the hole lacks. See Reread.
 	Awaits *Place `json:",omitempty"`
+	// Rewritten says that the tables around it have been, without what it lacks. See Rewrite.
+	Rewritten bool `json:",omitempty"`
 
 	serial int // tells it from a later hole in the same place
 }
@@ -72,6 +74,7 @@ func (d *damage) revised(revise func(Hole) Hole) *damage {
 	}
 	c := d.clone()
 	for i, h := range c.open {
+		h.Rewritten = true
 		c.open[i] = revise(h)
 	}
 	return c

@@ -39,9 +39,6 @@ func renamedHole(stored lsm.Hole, f causal.Fork, twice bool) lsm.Hole {
 			delete(c, f.As)
 		}
 	}
-	if unsurveyed(stored) { // a survey would take it that the rename could read the block
-		stored.Layer, stored.Floor = 0, 0
-	}
 	for _, h := range (Holes{stored}).Records() {
 		unharmed(h.Exact)
 		if f.Rename(h.Missed); len(stored.Note) > 0 {

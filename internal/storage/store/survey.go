@@ -111,13 +111,13 @@ func (q *Inquiry) date(w *lsm.Walk, t timeline) {
 	}
 }
 
-// place finds the renames that have come since the damaged table, and since the moment that covers it.
+// place finds the renames that have come since the damaged table, and since the moment that covers it, if they could all read its block.
 func (q *Inquiry) place(t timeline, lost moment) {
 	since := t.renamedAfter(q.hole.Layer - 1)
 	twice := func(f causal.Fork) bool {
 		return lost.clock[f.As]+lost.retired[f.As] > 0 || q.store.Copies().Carry(f.As)
 	}
-	if t.places(q.hole.Layer-1) && !slices.ContainsFunc(since, twice) {
+	if !q.hole.Rewritten && t.places(q.hole.Layer-1) && !slices.ContainsFunc(since, twice) {
 		q.Unnamed, q.renames = false, since
 	}
 }
