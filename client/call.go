@@ -172,8 +172,9 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 		set("Idempotency-First-Attempt", "true")
 	}
 	set("Last-Event-ID", req.lastEventID)
+	began := c.Session()
 	if !c.opts.NoSession {
-		set("Depot-Session", c.Session())
+		set("Depot-Session", began)
 	}
 	if req.method != http.MethodGet {
 		// With a body that it can rewind, or none, net/http resends a write that
@@ -191,7 +192,7 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 		return nil, readProblem(resp)
 	}
 	if session := resp.Header.Get("Depot-Session"); session != "" {
-		c.SetSession(session)
+		keepSession(&c.session, began, session)
 	}
 	c.behind.Store(resp.Header.Get("Depot-Behind"))
 	if req.etag != nil {

@@ -17,6 +17,7 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -62,9 +63,7 @@ type Options struct {
 	NoSession bool
 }
 
-// A Client is safe for concurrent use. Sessions are opaque and cannot be
-// compared, so when calls overlap it keeps that of the last to be answered:
-// give each user who needs the session guarantee a [Client.Fork].
+// A Client is safe for concurrent use. When calls overlap it keeps the later of their sessions.
 type Client struct {
 	base    string
 	opts    Options
@@ -145,3 +144,22 @@ func (c *Client) Behind() (time.Duration, bool) {
 
 // Close drops idle connections, those of its forks too.
 func (c *Client) Close() { c.opts.HTTPClient.CloseIdleConnections() }
+
+// keepSession takes the session of an answer, unless another call has brought a later one since its request began.
+func keepSession(session *atomic.Value, began, given string) {
+	for {
+		stored := session.Load()
+		if held, _ := stored.(string); held != began && position(given) < position(held) || session.CompareAndSwap(stored, given) {
+			return
+		}
+	}
+}
+
+// position returns the bytes that order one replica's sessions.
+func position(session string) string {
+	const from, to = 9, 17
+	if decoded, _ := base64.RawURLEncoding.DecodeString(session); len(decoded) >= to {
+		return string(decoded[from:to])
+	}
+	return ""
+}

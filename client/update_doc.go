@@ -31,6 +31,9 @@ var (
 // A field that is in conflict is left at its zero value, and changing it is refused with
 // [ErrUnseenConflict]. For a quantity that several writers add to, declare a [Counter].
 // If nothing changed, nothing is written, and the result has only the read's context.
+//
+// Sent again with its [IdempotencyKey], an update that was made is a different patch. Its error is then both
+// [ErrOutcomeUnknown] and [ErrIdempotencyMismatch], which says that the first write with that key was made.
 func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T) error, opts ...WriteOption) (Result, error) {
 	doc, err := c.GetDoc(ctx, key)
 	if err != nil {
@@ -63,7 +66,11 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 	} else if patch == nil {
 		patch = struct{}{}
 	}
-	return c.Patch(ctx, key, patch, doc.Context, opts...)
+	result, err := c.Patch(ctx, key, patch, doc.Context, opts...)
+	if errors.Is(err, ErrIdempotencyMismatch) {
+		err = fmt.Errorf("%w: a write with this idempotency key has been made, so if that was this update, do not send it again: %w", ErrOutcomeUnknown, err)
+	}
+	return result, err
 }
 
 // recode returns what a T shows of a document, or nil if it cannot hold it.

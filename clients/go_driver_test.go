@@ -108,7 +108,7 @@ func (d *goDriver) write(q request) (a answer, err error) {
 	case "delete_doc":
 		result, err = d.DeleteDoc(d.ctx, q.Key, q.Context, opts...)
 	case "update":
-		result, err = client.UpdateDoc(d.ctx, d.Client, q.Key, q.change)
+		result, err = client.UpdateDoc(d.ctx, d.Client, q.Key, q.change, opts...)
 	case "batch":
 		var ops []client.Op
 		for _, op := range q.Ops {

@@ -239,6 +239,13 @@ func retries(u *user) {
 	u.want("the same, under the caller's key", u.proxy.lastFirsts(3), []string{"", "", ""})
 	u.want("the count", u.do(request{Call: "get_doc", Key: "stock"}).Doc, raw(`{"n":2}`))
 
+	// An update reads again, so its second patch is not its first.
+	update := request{Call: "update", Key: "updated", Patch: raw(`{"n":{"$inc":1}}`)}
+	update.Options.IdempotencyKey = "the third"
+	u.do(update)
+	u.refused("outcome_unknown", update)
+	u.want("the updated count", u.do(request{Call: "get_doc", Key: "updated"}).Doc, raw(`{"n":1}`))
+
 	u.connect(u.Token, impatience)
 	if !inBrowser {
 		u.proxy.next(overload)

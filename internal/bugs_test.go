@@ -22,7 +22,7 @@ func testSources(t *testing.T) (sources []byte) {
 			sources = append(sources, read(t, p.Dir, file)...)
 		}
 	}
-	return append(sources, read(t, "../clients/suite_test.go")...)
+	return slices.Concat(sources, read(t, "../clients/suite_test.go"), read(t, "../clients/overlap_test.go"))
 }
 
 func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {

@@ -35,7 +35,7 @@ const calls = {
     client.update(q.key, (doc) => {
       for (const [name, element] of Object.entries(q.append ?? {})) doc[name] = [...doc[name], element];
       Object.assign(doc, q.patch);
-    }),
+    }, options(q)),
   async batch(q) {
     const ops = q.ops.map(({ call, value, ...rest }) => ({ op: call, ...rest, ...(call === "put" && { value: fromBase64(value) }) }));
     return { keys: (await client.batch(ops)).map((_, i) => ops[i].key) };

@@ -57,7 +57,7 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
         with mock.patch("time.sleep", lambda seconds, sleep=time.sleep: sleep(seconds + q.get("pause_seconds", 0))):
             return written(client.patch(key, patch, context, **options))
     if call == "update":
-        return written(client.update(key, lambda doc: change(doc, patch or {}, q.get("append", {}))))
+        return written(client.update(key, lambda doc: change(doc, patch or {}, q.get("append", {})), **options))
     if call == "batch":
         return {"keys": [o["key"] for o, _ in zip(ops, client.batch(map(op, ops)))]}
     if call == "scan":

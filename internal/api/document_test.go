@@ -183,6 +183,20 @@ func TestAWriteOnlyTokenCannotFindACountByWhatOverflows(t *testing.T) {
 	d.doc("high").shows(`{"n":18446744073709551515}`)
 }
 
+// Anybody can work out the tag of a document that has only counters.
+func TestAWriteOnlyTokenCannotFindACountByItsTag(t *testing.T) {
+	d := running(t)
+	scanner := d.as(d.sign(d.authority.NewGrant(token.Write)))
+	d.patch("guess", `{"n":{"$inc":100}}`).is(200)
+	tag := d.doc("guess").resp.Header.Get("ETag")
+	for _, count := range []int{100, 101} {
+		key := fmt.Sprint(count)
+		d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, count)).is(200)
+		scanner.patch(key, `{"n":{"$inc":0}}`, ifMatchHeader, tag).refused(403, forbidden)
+		scanner.patch(key, `{"n":{"$inc":0}}`, ifMatchHeader, "*").is(200)
+	}
+}
+
 func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {
 	d := running(t)
 	scanner := d.as(d.sign(d.authority.NewGrant(token.Write)))

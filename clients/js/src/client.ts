@@ -1,4 +1,4 @@
-import { DepotError } from "./errors.js";
+import { DepotError, OutcomeUnknown } from "./errors.js";
 import { parseSpellings } from "./numbers.js";
 import { diff, touches } from "./patch.js";
 import type { Changes, Document, Item, JsonObject, Op, WatchEvent, Written } from "./records.js";
@@ -76,6 +76,9 @@ export class Client {
    * A field in conflict is missing from what `change` sees. Setting it throws "unseen_conflict", since
    * that would discard values that nobody was shown: resolve it with {@link getDoc} and {@link patch}.
    * It throws "partial" for a document that is too large to read whole, and "unseen_field" rather than store a rounded number.
+   *
+   * Sent again with its `idempotencyKey`, an update that was made is a different patch. It then throws an
+   * {@link OutcomeUnknown} whose cause is "idempotency_mismatch", which says that the first write with that key was made.
    */
   async update<T = JsonObject>(key: string, change: (doc: T) => unknown, options?: WriteOptions): Promise<Written | undefined> {
     const { data, text } = await this.#transport.call({ method: "GET", path: keyPath("docs", key), signal: options?.signal });
@@ -88,7 +91,9 @@ export class Client {
     if (Object.keys(patch).length === 0) return undefined;
     const hidden = read.conflicts.find(({ path }) => touches(patch, path));
     if (hidden) throw new DepotError("unseen_conflict", `${hidden.path} of ${key} has values that were not shown`);
-    return this.#write("PATCH", keyPath("docs", key), body, read.context, options);
+    return this.#write("PATCH", keyPath("docs", key), body, read.context, options).catch((error) => {
+      throw error.code === "idempotency_mismatch" ? new OutcomeUnknown(error, options!.idempotencyKey!) : error;
+    });
   }
 
   /** Removes the fields that the context had seen. A concurrent change survives. */

@@ -186,7 +186,8 @@ export class Transport {
   }
 
   async #send(call: Call, limit: AbortSignal): Promise<Response> {
-    const headers = { Authorization: `Bearer ${this.#options.token.trim()}`, "Depot-Session": this.session, ...call.headers };
+    const began = this.session;
+    const headers = { Authorization: `Bearer ${this.#options.token.trim()}`, "Depot-Session": began, ...call.headers };
     const response = await (this.#options.fetch ?? fetch)(this.#url + call.path, {
       method: call.method,
       body: call.body as BodyInit | undefined,
@@ -196,11 +197,19 @@ export class Transport {
     });
     const absent = call.method === "GET" && response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");
     const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
-    if (!response.ok && !absent) {
-      this.session = session ?? this.session; // a replica that has lost some keys gives one, so that it can take the next write
-      throw await problem(response);
-    }
-    if (session) [this.session, this.behind] = [session, behind === null ? undefined : Number(behind)];
+    // A replica that has lost some keys gives one with a refusal too, so that it can take the next write. A slow answer must not set it back.
+    if (session && (this.session === began || position(session) >= position(this.session))) this.session = session;
+    if (!response.ok && !absent) throw await problem(response);
+    if (session) this.behind = behind === null ? undefined : Number(behind);
     return response;
+  }
+}
+
+/** Returns the bytes that order one replica's sessions. */
+function position(session: string): string {
+  try {
+    return atob(session.slice(12, 24).replaceAll("-", "+").replaceAll("_", "/")).slice(0, 8);
+  } catch {
+    return "";
   }
 }

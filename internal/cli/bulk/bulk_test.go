@@ -176,7 +176,7 @@ func TestABadLineIsNamed(t *testing.T) {
 	for _, bad := range []string{
 		`pad replaced`, `{"key":"k"}`, `{"value":"v"}`, `{"key":"k","value":null}`, `{"key":"a\nb","value":"v"}`,
 		`{"key":"k","value":"v","value_base64":"dg=="}`, `{"key":"k","value_base64":"!"}`, "{\"key\":\"k\",\"value\":\"\xff\"}",
-		`{"key":"k\ud800","value":"v"}`, `{"key":"k","value":"v\udc00"}`,
+		`{"key":"k","doc":{"a":1,"a":2}}`, `{"key":"k\ud800","value":"v"}`, `{"key":"k","value":"v\udc00"}`,
 		`{"key":"k","value":"` + strings.Repeat("v", client.MaxValueBytes+1) + `"}`, strings.Repeat(" ", maxLineBytes+1),
 	} {
 		var good []line
@@ -291,4 +291,23 @@ func TestEverySiblingThatExportWritesCanBeImported(t *testing.T) {
 			t.Errorf("of the %d values in %.60s…, import did %+v", values, c.record, tally)
 		}
 	}
+}
+
+// So it is when its lines are in two chunks, which are written at once.
+func TestADocumentIsImportedThoughItIsMadeAfterItWasLookedUp(t *testing.T) {
+	m := startMember(t)
+	api, crew := m.API, m.client(t)
+	var once sync.Once
+	m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/batch" {
+			once.Do(func() {
+				if _, err := crew.Patch(r.Context(), "k", json.RawMessage(`{"a":1,"b":2}`), ""); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		api.ServeHTTP(w, r)
+	})
+	mustImport(t, m.client(t), []string{`{"key":"k","doc":{"a":1,"c":3}}`}, parallel, Tally{Imported: 1})
+	wantExport(t, crew, []string{`{"key":"k","doc":{"a":1,"b":2,"c":3}}`})
 }

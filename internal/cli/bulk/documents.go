@@ -63,6 +63,8 @@ type facts map[fingerprint][]fingerprint
 func (f facts) addDocument(doc json.RawMessage) error {
 	if !bytes.HasPrefix(doc, []byte("{")) {
 		return errors.New(`"doc" must be an object`)
+	} else if _, err := document.CheckPatch(doc); errors.Is(err, document.ErrBadPatch) { // or the member would refuse the good lines beside it
+		return err
 	}
 	return f.add("", doc)
 }
@@ -151,13 +153,11 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 	}
 	im.add(Tally{Skipped: int64(len(chunk) - len(lacking) - len(waiting))})
 
-	// A patch without a context may not name a field that exists. That of an
-	// empty patch has seen nothing else, so a patch with it replaces nothing.
-	var empty []line
+	var shared []line
 	contested := map[string]bool{}
 	for _, l := range lacking {
-		if lines[l.key] > 1 || lines[l.key] == 1 && held[l.key] != nil {
-			empty, lines[l.key] = append(empty, line{key: l.key, value: []byte("{}"), fields: facts{}}), 0
+		if lines[l.key] > 1 || held[l.key] != nil {
+			shared = append(shared, l)
 		}
 		if held[l.key].contradicts(l.fields) && !given[l.key].has(held[l.key]) {
 			contested[l.key] = true
@@ -165,6 +165,37 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 	}
 	im.add(Tally{Conflicts: int64(len(contested))})
 	contexts := map[string]client.Context{}
+	if err := im.addContexts(ctx, contexts, shared); err != nil {
+		return err
+	}
+	patch := func(batch []line) error {
+		ops := puts(batch)
+		for i := range ops {
+			ops[i].Context = contexts[ops[i].Key]
+		}
+		_, err := im.depot.Batch(ctx, ops)
+		return err
+	}
+	return im.writeAll(batches(lacking), func(batch []line) error {
+		err := patch(batch)
+		if errors.Is(err, client.ErrContextRequired) && !errors.Is(err, client.ErrOutcomeUnknown) { // a crew or another chunk has since made one
+			if err = im.addContexts(ctx, contexts, batch); err == nil {
+				err = patch(batch)
+			}
+		}
+		return err
+	})
+}
+
+// addContexts gives one to each key of some lines that has none. A patch without a context may not name a field
+// that exists. That of an empty patch has seen nothing else, so a patch with it replaces nothing.
+func (im *importer) addContexts(ctx context.Context, contexts map[string]client.Context, lines []line) error {
+	var empty []line
+	for _, l := range lines {
+		if _, has := contexts[l.key]; !has {
+			empty, contexts[l.key] = append(empty, line{key: l.key, value: []byte("{}"), fields: facts{}}), ""
+		}
+	}
 	for _, batch := range batches(empty) {
 		results, err := im.depot.Batch(ctx, puts(batch))
 		if err != nil {
@@ -174,14 +205,7 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 			contexts[l.key] = results[i].Context
 		}
 	}
-	return im.writeAll(batches(lacking), func(batch []line) error {
-		ops := puts(batch)
-		for i := range ops {
-			ops[i].Context = contexts[ops[i].Key]
-		}
-		_, err := im.depot.Batch(ctx, ops)
-		return err
-	})
+	return nil
 }
 
 func factsOf(doc client.Document) facts {

@@ -65,6 +65,15 @@ class Write {
   }
 }
 
+// position returns the bytes that order one replica's sessions.
+function position(session) {
+  try {
+    return atob(session.slice(12, 24).replaceAll("-", "+").replaceAll("_", "/")).slice(0, 8);
+  } catch {
+    return "";
+  }
+}
+
 export class Client {
   behindSeconds = null; // as the last answer gave them, if it said that the replica is behind
   unsettled = new Set(); // the writes that are on their way, or in doubt
@@ -77,11 +86,13 @@ export class Client {
 
   async #send(path, options) {
     const headers = { Authorization: `Bearer ${this.token}`, ...options.headers };
-    if (this.#session) headers["Depot-Session"] = this.#session;
+    const began = this.#session;
+    if (began) headers["Depot-Session"] = began;
     const response = await fetch(path, { ...options, headers, cache: "no-store" }).catch(() => {
       throw new Refusal("unreachable", "This depot is not answering.");
     });
-    this.#session = response.headers.get("Depot-Session") ?? this.#session;
+    const session = response.headers.get("Depot-Session");
+    if (session && (this.#session === began || position(session) >= position(this.#session))) this.#session = session; // a slow answer must not set it back
     this.behindSeconds = response.headers.get("Depot-Behind");
     const absent = response.status === 404 && !options.method && response.headers.get("Content-Type") === "application/json";
     if (response.ok || absent) return response;

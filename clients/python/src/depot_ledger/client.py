@@ -9,7 +9,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import records
-from .errors import DepotError
+from .errors import DepotError, OutcomeUnknown
 from .patch import diff, touches
 from .records import Changes, Document, Event, Item, Json, Op, Written
 from .spelling import dumps, loads
@@ -78,6 +78,9 @@ class Client:
         is missing from what ``change`` sees. Setting it raises ``unseen_conflict``, since that would
         discard values that nobody was shown: resolve it with :meth:`get_doc` and :meth:`patch`.
         It raises ``partial`` for a document that is too large to read whole.
+
+        Sent again with its ``idempotency_key``, an update that was made is a different patch. It then raises an
+        :class:`OutcomeUnknown` whose cause is ``idempotency_mismatch``, which says that the first write with that key was made.
         """
         read = self.get_doc(key)
         if read.partial:
@@ -89,7 +92,13 @@ class Client:
         for conflict in read.conflicts:
             if touches(patch, conflict.path):
                 raise DepotError("unseen_conflict", f"{conflict.path} of {key} has values that were not shown")
-        return self.patch(key, patch, read.context, **options)
+        try:
+            return self.patch(key, patch, read.context, **options)
+        except DepotError as error:
+            if error.code != "idempotency_mismatch":
+                raise
+            detail = "a write with this idempotency key has been made, so if that was this update, do not send it again"
+            raise OutcomeUnknown(detail, options["idempotency_key"]) from error
 
     def delete_doc(self, key: str, context: str, **options: Any) -> Written:
         """Removes the fields that the context had seen. A concurrent change survives."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import http.client
 import json
 import os
@@ -65,6 +66,20 @@ def _problem(response: http.client.HTTPResponse) -> DepotError:
     wait = response.headers.get("Retry-After", "")
     kind = InDoubt if in_doubt else SessionLost if code == "session_lost" else DepotError
     return kind(code, detail, response.status, int(wait) if wait.isdigit() else 0)
+
+
+# Held while a session is compared and replaced. A child process must not inherit it held.
+_keeping = threading.Lock()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_keeping.acquire, after_in_parent=_keeping.release, after_in_child=_keeping.release)
+
+
+def _position(session: str) -> bytes:
+    """Returns the bytes that order one replica's sessions."""
+    try:
+        return base64.urlsafe_b64decode(session[12:24])[:8]
+    except ValueError:
+        return b""
 
 
 class Transport:
@@ -161,7 +176,8 @@ class Transport:
     def _send(
         self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> http.client.HTTPResponse:
-        headers = {"Authorization": f"Bearer {self.token}", "Depot-Session": self.session, **headers}
+        began = self.session
+        headers = {"Authorization": f"Bearer {self.token}", "Depot-Session": began, **headers}
         connection.request(method, self.url.path.rstrip("/") + path, body, {k: v for k, v in headers.items() if v})
         response = connection.getresponse()
         absent = method == "GET" and response.status == 404 and response.headers.get_content_type() == "application/json"
@@ -169,5 +185,8 @@ class Transport:
             raise _problem(response)
         if session := response.headers.get("Depot-Session"):
             behind = response.headers.get("Depot-Behind")
-            self.session, self.behind = session, None if behind is None else float(behind)
+            self.behind = None if behind is None else float(behind)
+            with _keeping:
+                if self.session == began or _position(session) >= _position(self.session):  # or a slow answer would set it back
+                    self.session = session
         return response

@@ -1,0 +1,92 @@
+//go:build linux
+
+package clients_test
+
+import (
+	"encoding/base64"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"path/filepath"
+	"testing"
+
+	"depotledger.example/depot/client"
+)
+
+// Each client reads "slow" and, meanwhile, "quick" and then "release". Once all are answered it reads "last", and then "afresh".
+func TestASlowAnswerDoesNotSetASessionBack(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(t *testing.T, url string){
+		"go": func(t *testing.T, url string) {
+			depot, err := client.New(url, client.Options{})
+			must(t, err)
+			get := func(keys ...string) {
+				for _, key := range keys {
+					if _, err := depot.Get(t.Context(), key); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+			answered := make(chan struct{})
+			go func() { get("slow"); close(answered) }()
+			get("quick", "release")
+			<-answered
+			get("last", "afresh")
+		},
+		"python": func(t *testing.T, url string) {
+			need(t, "Python", "python3", "--version")
+			run(t, ".", "env", "PYTHONPATH=python/src", "python3", "-B", "testdata/overlap.py", url)
+		},
+		"node": func(t *testing.T, url string) {
+			run(t, ".", "node", "testdata/overlap.mjs", url, filepath.Join(installPackage(t), "node_modules/depot-ledger/dist/index.js"), url)
+		},
+		"console": func(t *testing.T, url string) {
+			need(t, "Node", "node", "--version")
+			dir := t.TempDir()
+			run(t, dir, "sh", "-c", `echo '{"type": "module"}' >package.json`)
+			run(t, ".", "cp", "-r", "../internal/console/static/.", dir)
+			run(t, ".", "node", "testdata/overlap.mjs", url, filepath.Join(dir, "api.js"), "token")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sessions := map[string]string{"slow": sessionAt(0, 255), "quick": sessionAt(1, 0), "last": sessionAt(0, 1)}
+			asked, released, sent := make(chan struct{}), make(chan struct{}), make(chan string, 2)
+			member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				key := path.Base(r.URL.Path)
+				switch key {
+				case "slow":
+					close(asked)
+					<-released
+				case "quick":
+					<-asked
+				case "release":
+					close(released)
+				default:
+					sent <- r.Header.Get("Depot-Session")
+				}
+				if session := sessions[key]; session != "" {
+					w.Header().Set("Depot-Session", session)
+				}
+				io.WriteString(w, `{"key":"k","context":"c","siblings":[]}`)
+			}))
+			defer member.Close()
+			play(t, member.URL)
+			if len(sent) != cap(sent) {
+				t.Fatal("it did not make all its calls")
+			} else if got := <-sent; got != sessions["quick"] {
+				t.Errorf("after both answers it sent %s, and not the later session", got)
+			} else if got := <-sent; got != sessions["last"] { // as another member's would be
+				t.Errorf("it sent %s, and not the session of an answer that nothing overlapped", got)
+			}
+		})
+	}
+}
+
+// sessionAt returns a session whose position ends in two bytes.
+func sessionAt(high, low byte) string {
+	session := make([]byte, 49)
+	session[15], session[16] = high, low
+	return base64.RawURLEncoding.EncodeToString(session)
+}

@@ -1,0 +1,13 @@
+# Clients17: Import stopped on a valid file, and did not save the lines before a bad patch
+
+2027-01-06. Fixed.
+
+**How it showed.** Found by an independent tester of the clients, on real processes. A file whose lines for one document were far apart ended with 428. And a patch with a repeated name failed its whole batch, of up to 999 good lines. Both exited with 1.
+
+**Cause.** Two chunks each found the document absent, and wrote it with no context. Only the member checked a patch in full.
+
+**Fix.** A batch that is refused for want of a context gets one for each key, and is sent again. A patch is checked as its line is read.
+
+**Tests.** `TestADocumentIsImportedThoughItIsMadeAfterItWasLookedUp`, `TestABadLineIsNamed`.
+
+**Cost.** Each line of a document is parsed once more.
