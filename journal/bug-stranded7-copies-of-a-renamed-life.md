@@ -24,6 +24,8 @@ A first version of this made new bugs, which random scenes found before it lande
 
 A shadow also made its copies again, and renamed them, in every round if the branch had been renamed twice. Edit recovery now looks under every new name.
 
+Of 600 random scenes that had counter removals and any loss after the snapshot, 106 went wrong before this and Stranded12's change, and 4 after. Those were among the 106.
+
 **What is left.**
 
 - The log has lost the sum that a copy goes on from, and no disk has that or any other edit of the branch that the copy names. An increment that had spread then counts twice. No recovery can tell this from a machine that was never resumed: see [Stranded12](bug-stranded12-lives-that-do-not-overlap.md).

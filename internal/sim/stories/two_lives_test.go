@@ -202,7 +202,7 @@ func TestACounterThatIsRemovedBeforeItsCopiesAreRenamedKeepsTheOtherLifesIncreme
 		"the remover has the originals before them": {common: "iv", first: "i", rest: "iViii", steps: "ad 0d"},
 		"it has none of that life":                  {common: "i", first: "v", spread: "I", rest: "i", steps: "ad 0d"},
 		"and the first life has an increment":       {common: "i", first: "i", spread: "I", rest: "i", steps: "bc ad 0d"},
-		"it is the first life that is renamed":      {common: "i", first: "vv", spread: "VV", rest: "i", steps: "ad |a 0d bd |d cd"},
+		"it is the first life that is renamed":      {common: "i", first: "vvi", spread: "VVVV", rest: "i", steps: "ad |a 0d bd |d cd"},
 	})
 }
 
@@ -210,6 +210,7 @@ func TestAForkIsFoundThoughTheOtherLifeHasNoBatchThatEndsInItsCopies(t *testing.
 	playScenes(t, map[string]livesScene{
 		"they go on from one of its dots": {common: "i", first: "i", rest: "Ii", steps: "ad"},
 		"they lie inside a batch":         {common: "v", first: "vvi", rest: "VVvVv", steps: "ad"},
+		"they begin at the fork":          {common: "v", late: "V", first: "i", rest: "vVVv", storeLost: true, steps: "ad"},
 	})
 }
 
