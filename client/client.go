@@ -58,8 +58,12 @@ type Options struct {
 	AttemptTimeout time.Duration
 	// NoRetry makes each call a single attempt, with an idempotency key only
 	// when the caller gives one, and ends a watch at its first failure.
+	// It shows each failure at once, and is off since a lost answer then leaves a write in doubt. Turn it on to measure, or to retry in your own
+	// way. The gain was not measured, and there is no journal entry.
 	NoRetry bool
 	// NoSession stops the client from sending its session.
+	// The client then never gets [ErrSessionLost]. It is off since a replica that has gone back in time would go unnoticed. Turn it on for load
+	// that needs no such promise. The gain was not measured; journal/who-may-answer.md says what a session shows.
 	NoSession bool
 }
 

@@ -29,12 +29,18 @@ type checkCmd struct {
 	Retention      time.Duration `group:"On this machine" default:"5s" help:"Passed to each member. Outages last up to twice as long."`
 	LogLimit       string        `group:"On this machine" default:"16KiB" help:"Passed to each member."`
 	LinkMbit       uint16        `group:"On this machine" help:"Limits each member's link, so that faults interrupt transfers. 0 is unlimited."`
-	Flips          bool          `group:"On this machine" help:"Also flip bits in the members' files."`
-	Uncallable     int           `group:"On this machine" help:"How many members can only call out, as from behind NAT."`
-	Binary         string        `group:"On this machine" type:"existingfile" help:"The depot program. By default it is built from this module."`
-	Upgrade        bool          `group:"On this machine" help:"Also upgrade members to a newer program and back, and then finalize the upgrade."`
-	Newer          string        `group:"On this machine" type:"existingfile" help:"That program. By default it is built from this module, with a format that this release cannot read."`
-	Keep           bool          `group:"On this machine" help:"Keep the record and the members' folders even if the run passes."`
+	// Flips checks repair too: one run of 40 s flipped 17 bits. It is off since the load pauses at each flip. Turn it on after a change to
+	// storage. See journal/flipped-bits-from-outside.md.
+	Flips      bool   `group:"On this machine" help:"Also flip bits in the members' files."`
+	Uncallable int    `group:"On this machine" help:"How many members can only call out, as from behind NAT."`
+	Binary     string `group:"On this machine" type:"existingfile" help:"The depot program. By default it is built from this module."`
+	// Upgrade checks mixed releases too; that gain was not measured. It is off since it needs a second program. Turn it on before a release, or
+	// after a change of format. See journal/upgrades.md.
+	Upgrade bool   `group:"On this machine" help:"Also upgrade members to a newer program and back, and then finalize the upgrade."`
+	Newer   string `group:"On this machine" type:"existingfile" help:"That program. By default it is built from this module, with a format that this release cannot read."`
+	// Keep leaves the evidence to look at. It is off since that takes disk. Turn it on to study a run that passes. The gain was not measured, and
+	// there is no journal entry.
+	Keep bool `group:"On this machine" help:"Keep the record and the members' folders even if the run passes."`
 
 	URLs      []string          `group:"On real machines" name:"urls" xor:"mode" and:"remote" help:"Check these running members, while faults are made from outside."`
 	Record    string            `group:"On real machines" and:"remote" type:"path" help:"A new file to record to."`

@@ -29,10 +29,16 @@ type recordCmd struct {
 	Rate       int           `default:"500" help:"Pieces of work a second. Each is one to six calls."`
 	Binary     string        `type:"existingfile" help:"The depot program. By default it is built from this module."`
 	Out        string        `type:"path" help:"A folder for the record and the logs. By default it is a new one, which is kept if the run fails."`
-	Keep       bool          `help:"Keep the record and the members' folders even if the run passes."`
-	Verbose    bool          `short:"v" help:"Print each fault."`
-	Excuse     []string      `placeholder:"W10" help:"Weakenings that are reported, but do not fail the run."`
-	Judge      string        `type:"existingfile" placeholder:"RECORD" help:"Only judge a record that was made before."`
+	// Keep leaves the evidence to look at. It is off since that takes disk. Turn it on to study a run that passes. The gain was not measured, and
+	// there is no journal entry.
+	Keep bool `help:"Keep the record and the members' folders even if the run passes."`
+	// Verbose shows the faults as they are made. It is off since they bury the verdict. Turn it on to follow a run. The gain was not measured, and
+	// there is no journal entry.
+	Verbose bool `short:"v" help:"Print each fault."`
+	// Excuse lets new failures stand out from a known one; that gain was not measured. It is off since each is a broken promise. Name only an open
+	// bug. See journal/second-check-of-release-1-1.md.
+	Excuse []string `placeholder:"W10" help:"Weakenings that are reported, but do not fail the run."`
+	Judge  string   `type:"existingfile" placeholder:"RECORD" help:"Only judge a record that was made before."`
 
 	Work string `hidden:"" help:"Make the run in this process, with the disks in this folder."`
 }

@@ -16,10 +16,12 @@ import (
 )
 
 type reportCmd struct {
-	Dirs    []string `arg:"" type:"existingdir" help:"Folders that hold the results, at any depth."`
-	Away    []string `sep:"none" placeholder:"NAME,NAME=FROM-TO" help:"Members that were out of reach for a time, counted from the start, as in d017,d204=60s-3m."`
-	Cut     []string `sep:"none" placeholder:"MACHINE,MACHINE=FROM-TO" help:"The same for all the members of some machines. Either flag also takes Unix times."`
-	Partial bool     `help:"Print figures although some members have no audited result, and say so among them."`
+	Dirs []string `arg:"" type:"existingdir" help:"Folders that hold the results, at any depth."`
+	Away []string `sep:"none" placeholder:"NAME,NAME=FROM-TO" help:"Members that were out of reach for a time, counted from the start, as in d017,d204=60s-3m."`
+	Cut  []string `sep:"none" placeholder:"MACHINE,MACHINE=FROM-TO" help:"The same for all the members of some machines. Either flag also takes Unix times."`
+	// Partial saves the figures of a run that lost some members. It is off since those may flatter it. Turn it on if the run cannot be repeated.
+	// The gain was not measured, and there is no journal entry.
+	Partial bool `help:"Print figures although some members have no audited result, and say so among them."`
 }
 
 func (c reportCmd) Run(out io.Writer) error {

@@ -17,7 +17,9 @@ const (
 type changesCmd struct {
 	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
 	After  string `placeholder:"POSITION" help:"Start after a position that an earlier run printed, or after now. Otherwise the oldest edit still kept comes first."`
-	Follow bool   `help:"Go on printing edits as they come, until Ctrl-C."`
+	// Follow shows edits as they come. It is off since the command then never ends. Give it to watch the feed. The gain was not measured; see
+	// journal/change-feed.md.
+	Follow bool `help:"Go on printing edits as they come, until Ctrl-C."`
 	remote
 }
 

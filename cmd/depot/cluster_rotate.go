@@ -8,6 +8,8 @@ import (
 )
 
 type clusterRotateCmd struct {
+	// Finish shuts out the old keys; that gain was not measured. It is off since it would shut out members that still have only those. Give it
+	// once all have their new identities. See journal/key-rotation.md.
 	Finish bool `help:"Stop trusting the old keys. Do this once every member has its identity from the first step."`
 	authorityDir
 }

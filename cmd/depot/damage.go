@@ -38,6 +38,8 @@ func (c *damageListCmd) Run(ctx context.Context, t *terminal, depot *client.Clie
 }
 
 type damageAcceptCmd struct {
+	// DataLoss lets keys with no good copy be used again; that gain was not measured. It is off so that nothing is given up by accident. Give it
+	// once every member has been asked for a copy. See journal/accepted-losses.md.
 	DataLoss bool `required:"" help:"Confirms that writes in these ranges may be lost, and that replaced values may come back."`
 	remote
 }

@@ -3,11 +3,12 @@ package main
 import "errors"
 
 type demoCmd struct {
-	Depots  int  `default:"5" help:"How many depots, from 2 to 12."`
-	Records int  `default:"10000" help:"How many sample records."`
-	Rate    int  `default:"20" help:"Edits a second, by simulated crews. 0 is none."`
-	Port    int  `default:"7400" help:"The first depot's port; the others follow. 0 picks free ones."`
-	JSON    bool `help:"Print the addresses and the token as JSON, for a script."`
+	Depots  int `default:"5" help:"How many depots, from 2 to 12."`
+	Records int `default:"10000" help:"How many sample records."`
+	Rate    int `default:"20" help:"Edits a second, by simulated crews. 0 is none."`
+	Port    int `default:"7400" help:"The first depot's port; the others follow. 0 picks free ones."`
+	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
+	JSON bool `help:"Print the addresses and the token as JSON, for a script."`
 }
 
 func (*demoCmd) Help() string {

@@ -8,7 +8,9 @@ import (
 
 type getCmd struct {
 	Key string `arg:"" help:"The key."`
-	Raw bool   `help:"Write the value's exact bytes. Fails if there are siblings."`
+	// Raw gives the exact bytes. It is off since they may upset a terminal, and cannot show siblings. Give it in a pipe. The gain was not
+	// measured, and there is no journal entry.
+	Raw bool `help:"Write the value's exact bytes. Fails if there are siblings."`
 	space
 	remote
 }

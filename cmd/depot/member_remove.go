@@ -11,7 +11,9 @@ import (
 const drainPoll = 250 * time.Millisecond
 
 type memberRemoveCmd struct {
-	Name  string        `arg:"" help:"The member."`
+	Name string `arg:"" help:"The member."`
+	// Force ends a removal without the member; the time gained was not measured. It is off since edits that only that member holds are given up.
+	// Turn it on if it is gone for good, or its key is stolen. See journal/edits-of-the-removed.md.
 	Force bool          `help:"Do not wait for it. Edits that only it holds will never reach the others."`
 	Wait  time.Duration `default:"2m" help:"How long to wait for it to hand over its edits."`
 	remote

@@ -12,7 +12,9 @@ import (
 )
 
 type memberRenewCmd struct {
-	Names    []string      `arg:"" optional:"" name:"name" help:"The members."`
+	Names []string `arg:"" optional:"" name:"name" help:"The members."`
+	// All spares naming each member. It is off since every renewed file must then be copied out. Give it when all the certificates near their end.
+	// The gain was not measured; journal/identity.md has renewal.
 	All      bool          `help:"Every member that has a folder in --cluster, apart from those that the member at --url lists as removed."`
 	Lifetime time.Duration `placeholder:"DURATION" help:"How long the certificates last, if not as long as the first."`
 	Host     []string      `help:"Another name or IP address by which clients reach the member."`

@@ -13,7 +13,9 @@ type putCmd struct {
 	Key     string      `arg:"" help:"The key."`
 	Value   string      `arg:"" default:"-" help:"The value. With - or none, standard input."`
 	Context contextFlag `xor:"replacing" help:"Replace exactly what this context, from depot get, had seen."`
-	Add     bool        `xor:"replacing" help:"Replace nothing: add the value as a sibling."`
+	// Add saves without reading, and replaces nothing. It is off since it makes a conflict. Give it to keep another value beside the rest. The
+	// gain was not measured, and there is no journal entry.
+	Add bool `xor:"replacing" help:"Replace nothing: add the value as a sibling."`
 	remote
 }
 

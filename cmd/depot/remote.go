@@ -16,7 +16,8 @@ type remote struct {
 	Token    string        `env:"DEPOT_TOKEN" group:"Connection" help:"A bearer token. Without one, the authority in --cluster signs one that lasts five minutes."`
 	CA       string        `env:"DEPOT_CA" placeholder:"FILE" predictor:"file" group:"Connection" help:"The cluster authority's certificate, for https."`
 	RetryFor time.Duration `env:"DEPOT_RETRY_FOR" default:"5s" group:"Connection" help:"How long to retry a member that is busy or out of reach."`
-	JSON     bool          `help:"Print JSON, one object a line."`
+	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
+	JSON bool `help:"Print JSON, one object a line."`
 	authorityDir
 }
 

@@ -11,7 +11,8 @@ import (
 type restoreCmd struct {
 	File string    `arg:"" predictor:"file" help:"The backup. With -, standard input."`
 	Dir  memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder. Its data/ must hold no replica."`
-	JSON bool      `help:"Print JSON."`
+	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
+	JSON bool `help:"Print JSON."`
 }
 
 func (*restoreCmd) Help() string {

@@ -24,26 +24,44 @@ import (
 )
 
 type serveCmd struct {
-	Dir             memberDir      `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
-	Listen          string         `env:"DEPOT_LISTEN" default:"127.0.0.1:7400" help:"The client API and the console: plain HTTP on loopback, TLS elsewhere."`
-	PeerListen      string         `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if the declared address is a NAT's or a proxy's."`
-	GossipInterval  time.Duration  `env:"DEPOT_GOSSIP_INTERVAL" default:"1s" help:"One gossip round."`
-	Retention       time.Duration  `env:"DEPOT_RETENTION" default:"7d" help:"How long a silent member may hold back trimming."`
-	LogLimit        byteSize       `env:"DEPOT_LOG_LIMIT" default:"8GiB" help:"Disk for recent edits kept in order."`
-	KeepChanges     time.Duration  `env:"DEPOT_KEEP_CHANGES" default:"0s" help:"How long the feed of changes keeps edits that every member has, within --log-limit."`
-	Memory          byteSize       `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
-	MaxSiblings     int            `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
-	Linger          time.Duration  `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
-	Neighbours      int            `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
-	RepairRate      byteSize       `env:"DEPOT_REPAIR_RATE" default:"9MiB" help:"Bytes a second that may go to peers that are catching up."`
-	TLSCert         string         `env:"DEPOT_TLS_CERT" name:"tls-cert" and:"tls" placeholder:"FILE" predictor:"file" help:"A certificate chain to show to clients, in place of the member's own. It is read again when it changes."`
-	TLSKey          string         `env:"DEPOT_TLS_KEY" name:"tls-key" and:"tls" placeholder:"FILE" predictor:"file" help:"The key of --tls-cert."`
-	CORSOrigin      []string       `env:"DEPOT_CORS_ORIGIN" name:"cors-origin" placeholder:"ORIGIN" help:"A web site whose pages may call the API, such as https://tablet.example, or * for any."`
-	InsecureHTTP    bool           `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
-	AcceptStaleData bool           `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
-	ResumedFrom     replica.Resume `env:"DEPOT_RESUMED_FROM" placeholder:"TIME" help:"Answers the condition edits_in_doubt, for one start: when the snapshot of its memory was taken, or never if only the disk went back."`
-	Pprof           string         `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
-	LogLevel        slog.Level     `env:"DEPOT_LOG_LEVEL" default:"info" help:"One of debug, info, warn, error."`
+	Dir    memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
+	Listen string    `env:"DEPOT_LISTEN" default:"127.0.0.1:7400" help:"The client API and the console: plain HTTP on loopback, TLS elsewhere."`
+	// PeerListen lets a member listen though its machine lacks its declared address. It is off since that address is normally the one to bind. Set
+	// it behind NAT or a proxy, or while the address changes. The gain was not measured, and there is no journal entry.
+	PeerListen     string        `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if the declared address is a NAT's or a proxy's."`
+	GossipInterval time.Duration `env:"DEPOT_GOSSIP_INTERVAL" default:"1s" help:"One gossip round."`
+	Retention      time.Duration `env:"DEPOT_RETENTION" default:"7d" help:"How long a silent member may hold back trimming."`
+	LogLimit       byteSize      `env:"DEPOT_LOG_LIMIT" default:"8GiB" help:"Disk for recent edits kept in order."`
+	// KeepChanges lets a reader of the feed be away for that long with no gap; that gain was not measured. It is off since a day is 250 GB at
+	// Hollin's rate. Turn it on at a member that feeds an archive. See journal/change-feed.md.
+	KeepChanges time.Duration `env:"DEPOT_KEEP_CHANGES" default:"0s" help:"How long the feed of changes keeps edits that every member has, within --log-limit."`
+	Memory      byteSize      `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
+	MaxSiblings int           `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
+	Linger      time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
+	Neighbours  int           `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
+	RepairRate  byteSize      `env:"DEPOT_REPAIR_RATE" default:"9MiB" help:"Bytes a second that may go to peers that are catching up."`
+	// TLSCert lets clients trust the member without the cluster's authority. It is off since the member's own certificate needs nothing more. Set
+	// it for browsers that cannot be given that authority. The gain was not measured. journal/identity.md has the member's own.
+	TLSCert string `env:"DEPOT_TLS_CERT" name:"tls-cert" and:"tls" placeholder:"FILE" predictor:"file" help:"A certificate chain to show to clients, in place of the member's own. It is read again when it changes."`
+	TLSKey  string `env:"DEPOT_TLS_KEY" name:"tls-key" and:"tls" placeholder:"FILE" predictor:"file" help:"The key of --tls-cert."`
+	// CORSOrigin lets another site's pages call the API. It is off since the console is the member's own, and no other site should be trusted
+	// unasked. Set it for a web application that is served elsewhere. The gain was not measured, and there is no journal entry.
+	CORSOrigin []string `env:"DEPOT_CORS_ORIGIN" name:"cors-origin" placeholder:"ORIGIN" help:"A web site whose pages may call the API, such as https://tablet.example, or * for any."`
+	// InsecureHTTP spares clients the certificates. It is off since anybody on the network could read tokens and records. Turn it on only behind a
+	// proxy that ends TLS, on a private link. The gain was not measured, and there is no journal entry.
+	InsecureHTTP bool `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
+	// AcceptStaleData ends a wait that lasts as long as another depot's outage; the time gained was not measured. It is off since the member may
+	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See
+	// journal/bug-p13-refill-without-its-write.md.
+	AcceptStaleData bool `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
+	// ResumedFrom ends the wait of a member whose own edits nobody can compare; the time gained was not measured. It is off since only the
+	// operator knows the answer, and a wrong one loses or repeats writes. Set it for one start, when the status says edits_in_doubt. See
+	// journal/bug-forks1-trail-out-of-reach.md.
+	ResumedFrom replica.Resume `env:"DEPOT_RESUMED_FROM" placeholder:"TIME" help:"Answers the condition edits_in_doubt, for one start: when the snapshot of its memory was taken, or never if only the disk went back."`
+	// Pprof shows where time and memory go. It is off since it asks for no token. Turn it on while tracing a slow member. Its cost and gain were
+	// not measured; journal/timer-slack.md says what it misses.
+	Pprof    string     `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
+	LogLevel slog.Level `env:"DEPOT_LOG_LEVEL" default:"info" help:"One of debug, info, warn, error."`
 }
 
 func (*serveCmd) Help() string {

@@ -10,6 +10,8 @@ import (
 
 // space is the flags of the commands that take both values and documents, whose keys are apart.
 type space struct {
+	// Docs and Values each narrow a command to one kind of record. They are off so that nothing is left out unasked. Give one if a key has both,
+	// or only one kind matters. The gain was not measured, and there is no journal entry.
 	Docs   bool `xor:"space" aliases:"doc" help:"Documents only."`
 	Values bool `xor:"space" help:"Plain values only."`
 

@@ -21,7 +21,8 @@ type tokenCreateCmd struct {
 	Rights   []token.Right `enum:"read,write,admin" default:"read" help:"Any of ${enum}."`
 	Prefix   string        `help:"Only keys that start with this."`
 	Lifetime time.Duration `placeholder:"DURATION" help:"How long it lasts, if not until it is revoked."`
-	JSON     bool          `help:"Print JSON."`
+	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
+	JSON bool `help:"Print JSON."`
 	authorityDir
 }
 

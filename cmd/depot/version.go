@@ -38,6 +38,7 @@ func buildSetting(key string) string {
 }
 
 type versionCmd struct {
+	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON."`
 }
 

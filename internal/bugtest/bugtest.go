@@ -12,6 +12,8 @@ import (
 )
 
 // showBugs is the variable that makes such a test an ordinary one, which fails.
+// That shows the failure itself. It is off since the suite would fail. Set it while working on a known bug. The gain was not measured, and
+// there is no journal entry.
 const showBugs = "DEPOT_SHOW_BUGS"
 
 // ExpectFailure runs a test that asserts the right behaviour, which the named bug denies. It passes only if

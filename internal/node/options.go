@@ -44,6 +44,8 @@ type Options struct {
 	// is at least two, since retiring them takes a new one, or zero for the default.
 	RetireAfter int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
+	// It is off since such answers may be wrong. The flag in cmd/depot/serve.go says what it gains and when to use it; see
+	// journal/bug-p13-refill-without-its-write.md.
 	AcceptStaleData bool
 	// ResumedFrom is the operator's word on own edits that no other member can compare with its own.
 	ResumedFrom replica.Resume

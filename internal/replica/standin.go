@@ -14,6 +14,8 @@ import (
 // A program built with the tag standin is a member that stands in for many in a
 // benchmark. It spreads its writes over STAND_IN_ORIGINS origins, so that its
 // peers keep clocks as wide, and read frames as mixed, as in a large cluster.
+// The tag lets a few processes load a member as 599 depots would; what that saves was not measured. It is off since no real member may write
+// so. Only the lab turns it on. See journal/stand-ins.md.
 func init() {
 	const (
 		skew   = 1.8                // gives the busiest of a hundred about ten times the median's writes

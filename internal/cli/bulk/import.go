@@ -19,6 +19,7 @@ type Options struct {
 	Parallel int // chunks in flight, at least 1
 	// SkipExisting leaves alone a key that has a value which the input lacks.
 	// Without it, the input's value joins that one as a sibling.
+	// The flag in cmd/depot/import.go says why it is off, and when to use it; see journal/import.md.
 	SkipExisting bool
 }
 

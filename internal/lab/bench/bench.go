@@ -21,15 +21,17 @@ type Benchmark interface {
 
 // Size is the size of a run. Each benchmark gives its own defaults.
 type Size struct {
-	Members   int           `default:"${members}" help:"Members in the cluster."`
-	Records   int           `default:"${records}" help:"Records at the start."`
-	Rate      float64       `default:"${rate}" help:"Edits a second, at all members together."`
-	Warmup    time.Duration `default:"${warmup=5s}" help:"Load before the timing starts."`
-	Duration  time.Duration `default:"${duration}" help:"Timed load."`
-	Skew      float64       `default:"10" help:"The busiest depot's edits over the median's."`
-	Values    string        `default:"generated" placeholder:"generated|random|FILE" help:"The workload's JSON, random bytes, or the objects in a file of JSON lines."`
-	Documents bool          `help:"Store the records as documents, and edit them by patches. It is --values documents."`
-	Sample    float64       `default:"${sample=250}" help:"Follow at most this many edits a second to every replica."`
+	Members  int           `default:"${members}" help:"Members in the cluster."`
+	Records  int           `default:"${records}" help:"Records at the start."`
+	Rate     float64       `default:"${rate}" help:"Edits a second, at all members together."`
+	Warmup   time.Duration `default:"${warmup=5s}" help:"Load before the timing starts."`
+	Duration time.Duration `default:"${duration}" help:"Timed load."`
+	Skew     float64       `default:"10" help:"The busiest depot's edits over the median's."`
+	Values   string        `default:"generated" placeholder:"generated|random|FILE" help:"The workload's JSON, random bytes, or the objects in a file of JSON lines."`
+	// Documents measures merging too, which was 12% of a member's time. It is off since the main job is of plain values. Turn it on after a change
+	// to documents. See journal/document-layout.md.
+	Documents bool    `help:"Store the records as documents, and edit them by patches. It is --values documents."`
+	Sample    float64 `default:"${sample=250}" help:"Follow at most this many edits a second to every replica."`
 }
 
 // Setting is what every benchmark can be told.
@@ -49,7 +51,9 @@ type Setting struct {
 	Serve    []string      `sep:"none" placeholder:"FLAG" group:"Members" help:"One more flag for depot serve, as in --serve=--log-level=debug."`
 	Pin      bool          `default:"true" negatable:"" group:"Members" help:"Give one-core members cores of their own, if there are enough."`
 
-	Dir           string        `type:"existingdir" help:"Where to make the members' folders (default: the temporary folder)."`
+	Dir string `type:"existingdir" help:"Where to make the members' folders (default: the temporary folder)."`
+	// Keep leaves the evidence to look at. It is off since that takes disk. Turn it on to study a run that passes. The gain was not measured, and
+	// there is no journal entry.
 	Keep          bool          `help:"Leave the folders and logs behind."`
 	Patience      time.Duration `default:"${patience=5m}" help:"How long to wait for the replicas to become equal."`
 	Profile       string        `type:"path" placeholder:"FILE" help:"Write a CPU profile of one member under the timed load."`
