@@ -97,9 +97,17 @@ func (f Fork) Dot(d Dot) Dot {
 // SparesCopies reports whether copies of the origin's edits keep their names. In format 1 they go with the branch of their holder.
 func (f Fork) SparesCopies() bool { return f.Witness.Digest.IsHash() }
 
-// Twin returns the name under which edit recovery brings back o's edits, if another life of the machine has used their dots.
-// It is the same in every pass, so no record of a fork is needed. Its twin is o.
-func (o Origin) Twin() Origin { return o ^ 0x5555555555 }
+// Twins returns the names under which edit recovery brings back o's edits, if another life of the machine has used their dots. Each life takes the first that is free.
+// They are the same in every pass, so no record of a fork is needed. Each has o among its own. They are few, since each copy looks under all for removals that wait.
+func (o Origin) Twins() [4]Origin {
+	return [...]Origin{o ^ 0x5555555555, o ^ 0x3333333333, o ^ 0x0f0f0f0f0f, o ^ 0x00ff00ff00}
+}
+
+// IsTwin reports whether two origins are each other's twins.
+func (o Origin) IsTwin(other Origin) bool {
+	twins := o.Twins()
+	return slices.Contains(twins[:], other)
+}
 
 // Rename changes such a replica's clock or watermark.
 func (f Fork) Rename(c Clock) {
@@ -151,8 +159,10 @@ func (f Forks) Doubles(d Dot) bool {
 // Names returns d, and each name that a rename, or an edit recovery that has made some copies, may have given to an edit that was made as d.
 func (f Forks) Names(d Dot, copies Copies) []Dot {
 	names := []Dot{d}
-	if twin := d.Origin.Twin(); copies.Carry(twin) {
-		names = append(names, Dot{twin, d.Counter})
+	for _, twin := range d.Origin.Twins() {
+		if copies.Carry(twin) {
+			names = append(names, Dot{twin, d.Counter})
+		}
 	}
 	for i := 0; i < len(names); i++ {
 		for _, fork := range f {
@@ -171,8 +181,10 @@ func (f Forks) Meant(m Marked, copies Copies) []Dot {
 }
 
 // Former returns the other dots that a copy of d may have been made as.
-func (f Forks) Former(d Dot) []Dot {
-	former := []Dot{{d.Origin.Twin(), d.Counter}}
+func (f Forks) Former(d Dot) (former []Dot) {
+	for _, twin := range d.Origin.Twins() {
+		former = append(former, Dot{twin, d.Counter})
+	}
 	for _, fork := range f {
 		if made := fork.Made(); made.As == d.Origin {
 			former = appendMissing(former, []Dot{{made.Origin, d.Counter}})

@@ -94,7 +94,7 @@ func (s *Salvage) overtaken(b causal.Batch) (found bool) {
 func (s *Salvage) followClues(b causal.Batch, finding causal.Finding) causal.Finding {
 	made := b.Original(0)
 	switch c := s.clues[made.Origin]; {
-	case s.r.marks.found(causal.Dot{Origin: made.Origin.Twin(), Counter: made.Counter}, b.Mark()) == causal.Common: // a meeting renames those, if need be
+	case s.r.marks.underATwin(causal.Marked{Dot: made, Mark: b.Mark()}): // a meeting renames those, if need be
 	case c.renamed.Doubles(made) && s.r.marks.found(c.renamed.Dot(made), b.Mark()) != causal.Parted:
 		s.follow(c.renamed)
 	case s.r.history.Covers(made):

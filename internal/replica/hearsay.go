@@ -187,7 +187,7 @@ func (s *Salvage) followRumours(made causal.Dot) (known bool) {
 		}
 	}
 	if known && unheld > 0 {
-		s.follow(causal.Fork{Origin: made.Origin, Common: unheld - 1, As: made.Origin.Twin()})
+		s.follow(causal.Fork{Origin: made.Origin, Common: unheld - 1, As: made.Origin.Twins()[0]})
 	}
 	return known
 }

@@ -66,9 +66,9 @@ func (b *Branches) witness() Witness { return Witness{b.r.origins.committed(), b
 
 // misnamed is Misnamed for one stretch of a holder's, whose trails are given.
 func misnamed(s causal.Stretch, trails iter.Seq[causal.Trail], holder, peer Witness) (causal.Fork, error) {
-	forks, twin := holder.Forks.With(peer.Forks...), s.Of.Origin.Twin()
+	forks := holder.Forks.With(peer.Forks...)
 	last := causal.Dot{Origin: s.Of.Origin, Counter: s.Of.Counter + holder.Holds.Last(s.Origin) - 1}
-	for _, name := range slices.Backward(laterNames(last, forks, holder.Holds.Last(twin)+peer.Holds.Last(twin) > 0)) {
+	for _, name := range slices.Backward(laterNames(last, forks, holder.Holds, peer.Holds)) {
 		p := proofOf(s, name.Common, trails)
 		if len(p.ends) == 0 {
 			continue
@@ -180,11 +180,15 @@ func showsBranch(counter uint64, name causal.Carried, forks causal.Forks) bool {
 	return counter > name.Common && forks.Doubles(causal.Dot{Origin: name.Root, Counter: counter})
 }
 
-// laterNames returns those that an edit may have elsewhere, if it is a copy's original here, the latest last. twinHeld says that its origin's twin has edits.
-func laterNames(d causal.Dot, forks causal.Forks, twinHeld bool) (names []causal.Carried) {
+// laterNames returns those that an edit may have elsewhere, if it is a copy's original here, the latest last. They begin with the first twin of its origin that has edits in some cover, or has forked.
+func laterNames(d causal.Dot, forks causal.Forks, covers ...causal.Cover) (names []causal.Carried) {
 	root := d.Origin
-	if twin := root.Twin(); twinHeld || slices.ContainsFunc(forks, func(f causal.Fork) bool { return f.Branch().Origin == twin }) {
-		root, names = twin, []causal.Carried{{From: d.Origin, To: twin, Root: twin}}
+	for _, twin := range root.Twins() {
+		held := slices.ContainsFunc(covers, func(c causal.Cover) bool { return c.Last(twin) > 0 })
+		if held || slices.ContainsFunc(forks, func(f causal.Fork) bool { return f.Branch().Origin == twin }) {
+			root, names = twin, []causal.Carried{{From: d.Origin, To: twin, Root: twin}}
+			break
+		}
 	}
 	reached := []causal.Origin{root}
 	for i := 0; i < len(reached); i++ {
@@ -248,20 +252,28 @@ func (m *marks) doubled(b causal.Batch) bool {
 	}
 	self := causal.Marked{Dot: made, Mark: b.Mark()}
 	if !b.IsCopy() {
-		return came(made.Origin.Twin(), self)
+		return m.underATwin(self)
 	}
 	for _, former := range forks.Former(made) {
-		if came(former.Origin, self) || former.Origin != made.Origin.Twin() && came(former.Origin.Twin(), self) {
+		if came(former.Origin, self) || !former.Origin.IsTwin(made.Origin) && m.underATwin(causal.Marked{Dot: former, Mark: self.Mark}) {
 			return true
 		}
 	}
-	for _, name := range laterNames(made, forks, m.r.history.Last(made.Origin.Twin()) > 0) {
+	for _, name := range laterNames(made, forks, m.r.history.Cover) {
 		shows := func(e causal.Marked) bool { return showsBranch(e.Counter, name, forks) && came(name.To, e) }
 		if m.found(causal.Dot{Origin: name.To, Counter: made.Counter}, b.Mark()) != causal.Parted && slices.ContainsFunc(ownPast(b), shows) {
 			return true
 		}
 	}
 	return false
+}
+
+// underATwin reports whether an edit has come under a twin of its origin.
+func (m *marks) underATwin(e causal.Marked) bool {
+	twins := e.Origin.Twins()
+	return slices.ContainsFunc(twins[:], func(twin causal.Origin) bool {
+		return m.found(causal.Dot{Origin: twin, Counter: e.Counter}, e.Mark) == causal.Common
+	})
 }
 
 // movedCopies is the part of a rename that is only for a stretch.

@@ -190,12 +190,12 @@ func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 		finding = s.followClues(b, finding)
 	}
 	placed := Salvaged{Batch: b, Had: s.recognise(b, finding)}
-	placed.Nameless = !named && (s.renamed[made.Origin] == nil || s.renamed[made.Origin].fork.As == made.Origin.Twin())
+	placed.Nameless = !named && (s.renamed[made.Origin] == nil || s.renamed[made.Origin].fork.As.IsTwin(made.Origin))
 	if branch := s.renamed[made.Origin]; branch != nil {
 		s.rename(&placed, branch)
 		if !placed.Had && r.history.Covers(placed.Of) {
 			if placed.Had = true; s.judge(placed.Batch, placed.Of) == causal.Parted {
-				return placed, fmt.Errorf("a third life of this machine has used the dot %s", made)
+				return placed, fmt.Errorf("another life of this machine has used the dot %s", made)
 			}
 		}
 	}
@@ -223,10 +223,31 @@ func (s *Salvage) finding(b causal.Batch) causal.Finding {
 		return causal.Parted
 	}
 	// What showed the fork to an earlier pass may have been retired, or replaced by what that put back.
-	if twin := (causal.Dot{Origin: made.Origin.Twin(), Counter: made.Counter}); finding == causal.Unknown && r.history.Covers(twin) && s.judge(b, twin) == causal.Common {
-		return causal.Parted
+	if finding == causal.Unknown {
+		if _, has := s.twinFor(b); has {
+			return causal.Parted
+		}
 	}
 	return finding
+}
+
+// twinFor returns the twin that has b, or else the first that is not known to be another life's. If all are, so is the one that it returns.
+func (s *Salvage) twinFor(b causal.Batch) (twin causal.Origin, has bool) {
+	made := b.Original(0)
+	twins := made.Origin.Twins()
+	twin = twins[0]
+	for _, o := range slices.Backward(twins[:]) {
+		finding := causal.Unknown
+		if d := (causal.Dot{Origin: o, Counter: made.Counter}); s.r.history.Covers(d) {
+			finding = s.judge(b, d)
+		}
+		if finding == causal.Common {
+			return o, true
+		} else if finding == causal.Unknown {
+			twin = o
+		}
+	}
+	return twin, false
 }
 
 // presume stands in for the finding of a batch that only the survey speaks for.
@@ -261,7 +282,8 @@ func (s *Salvage) recognise(b causal.Batch, finding causal.Finding) bool {
 		return true
 	}
 	if finding == causal.Parted && s.renamed[made.Origin] == nil {
-		s.follow(causal.Fork{Origin: made.Origin, Common: s.firstOfTwin(made) - 1, As: made.Origin.Twin()})
+		twin, _ := s.twinFor(b)
+		s.follow(causal.Fork{Origin: made.Origin, Common: s.firstOfTwin(twin, made) - 1, As: twin})
 	}
 	return s.r.history.Covers(made) && s.renamed[made.Origin] == nil
 }
@@ -290,9 +312,9 @@ func (s *Salvage) follow(f causal.Fork) {
 }
 
 // firstOfTwin returns where a branch that has d begins, if an earlier pass has brought back some of it.
-func (s *Salvage) firstOfTwin(d causal.Dot) uint64 {
+func (s *Salvage) firstOfTwin(twin causal.Origin, d causal.Dot) uint64 {
 	for _, stretch := range s.r.history.Copies {
-		if stretch.Of.Origin == d.Origin.Twin() {
+		if stretch.Of.Origin == twin {
 			d.Counter = min(d.Counter, stretch.Of.Counter)
 		}
 	}
@@ -332,7 +354,7 @@ func (s *Salvage) rename(b *Salvaged, branch *salvagedBranch) {
 		}
 		doc, v := branch.documents[e.Key], causal.Version{Dot: b.Original(i), Tombstone: e.Tombstone, Value: e.Value}
 		if b.Hash != 0 { // only a twin's fork is a guess
-			doc.Lost = func(from causal.Dot) bool { return branch.fork.As == from.Origin.Twin() && s.lost(b.Batch, from) }
+			doc.Lost = func(from causal.Dot) bool { return branch.fork.As.IsTwin(from.Origin) && s.lost(b.Batch, from) }
 		}
 		doc.Learn(e.Sums)
 		s.r.values.renamePatch(doc.Branch, &v)

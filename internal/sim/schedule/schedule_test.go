@@ -85,9 +85,9 @@ func TestSchedulesOfTroubledReverts(t *testing.T) {
 }
 
 // Damage uncovered a tombstone's place in the queue, and a trail, under their names from before a rename. And a holder of a
-// renamed branch had lost the fork's witness from its trails. In the last only the log still had a branch's hashes.
+// renamed branch had lost the fork's witness from its trails. In the fourth only the log still had a branch's hashes. In the last a third life needed a twin.
 func TestTroubledRevertsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{129, 2091, 394, 3434} {
+	for _, seed := range []uint64{129, 2091, 394, 3434, 715} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
 	}
 }

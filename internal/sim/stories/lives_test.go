@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
@@ -78,6 +79,75 @@ func TestRecoveryWaitsForTheTrailsThatTellTwoLivesApart(t *testing.T) {
 		mend(c)
 		b.Want("second life", "acknowledged")
 		wantNoDoubt(c)
+	})
+}
+
+// Each life removes a write of its own, adds to a counter, and loses its store before it meets a peer.
+func TestRecoveryKeepsTheWritesOfEachLifeThatLosesItsStore(t *testing.T) {
+	t.Parallel()
+	livesThatLoseTheirStores(t, 3)
+}
+
+func TestRecoveryKeepsTheWritesOfMoreLivesThanAnOriginHasTwins(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks10", "another life of this machine has used", func(t *testing.T) { livesThatLoseTheirStores(t, 5) })
+}
+
+func TestRecoveryKeepsTheWritesOfALifeThatWasResumedFromARecoveredOne(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks10", "another life of this machine has used", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+			a, b, _ := abc(c)
+			a.Put("common", "x", nil)
+			settle(c)
+			snapshot := a.Snapshot()
+			fill(a, 100, 10)
+			for life := range 2 {
+				settle(c)
+				isolate(c, a)
+				a.Revert(snapshot)
+				a.Put(key(life), "x", nil)
+				snapshot = a.Snapshot()
+				a.Put(key(10+life), "x", nil)
+				loseTheStoreAndMend(c, a)
+			}
+			b.Want(key(1), "x")
+		})
+	})
+}
+
+func loseTheStoreAndMend(c *sim.Cluster, m *sim.Member) {
+	m.PowerCut()
+	damageStore(c, m)
+	m.Start()
+	c.Heal()
+	c.Rounds(2 * sim.ConvergeRounds)
+	mend(c)
+}
+
+func livesThatLoseTheirStores(t *testing.T, lives int) {
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		fill(a, 100, 10)
+		for life := range lives {
+			settle(c)
+			isolate(c, a)
+			a.Revert(snapshot)
+			a.Delete("deleted", a.Put("deleted", "x", nil))
+			seen := a.Put("replaced", "x", nil)
+			a.Put("replaced", key(life), seen)
+			for range lives - life%2 {
+				a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+			}
+			loseTheStoreAndMend(c, a)
+		}
+		b.Want("deleted")
+		b.Want("replaced", key(0), key(1), key(2))
+		b.WantDoc(wagon, `{"km":1108}`)
 	})
 }
 
