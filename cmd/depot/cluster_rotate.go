@@ -23,7 +23,8 @@ func (*clusterRotateCmd) Help() string {
 }
 
 func (c *clusterRotateCmd) Run(t *terminal) error {
-	if _, err := c.load(); err != nil {
+	authority, err := c.load()
+	if err != nil {
 		return err
 	}
 	identities := c.member("NAME").identity()
@@ -31,11 +32,15 @@ func (c *clusterRotateCmd) Run(t *terminal) error {
 		if err := identity.BeginRotation(c.Cluster); err != nil {
 			return err
 		}
-		t.printf("made new keys. Next:\n\n"+
+		outcome := "made new keys"
+		if authority.Rotating() {
+			outcome = "a rotation was already under way, so no keys were made. If admin/ may have been copied since it began, finish it and then rotate again"
+		}
+		t.printf("%s. Next:\n\n"+
 			"  1. Copy each %s to its machine, and restart that member.\n"+
 			"  2. Give clients %s, and new tokens from depot token create.\n"+
 			"  3. When every member has restarted, run: depot cluster rotate --finish\n",
-			identities, filepath.Join(c.Cluster, identity.AdminDir, "ca.crt"))
+			outcome, identities, filepath.Join(c.Cluster, identity.AdminDir, "ca.crt"))
 		return nil
 	}
 	if err := identity.FinishRotation(c.Cluster); errors.Is(err, identity.ErrNotRotating) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"depotledger.example/depot/internal/auth/token"
@@ -151,7 +152,11 @@ func fingerprint(request replica.Request) [16]byte {
 			kind = 'b'
 		}
 		head = binary.AppendUvarint(append(head[:0], kind), uint64(len(op.Key)))
-		head = op.Context.Append(append(head, op.Key...))
+		seen := slices.Clone(op.Context)
+		for i := range seen {
+			seen[i].Truncated = false // which release 1.0 drops
+		}
+		head = seen.Append(append(head, op.Key...))
 		hash.Write(binary.AppendUvarint(head, uint64(len(op.Value))))
 		hash.Write(op.Value)
 	}

@@ -69,7 +69,7 @@ func (c Context) Append(b []byte) []byte {
 		if s.Own {
 			flags |= flagOwn
 		}
-		if s.Truncated && s.Mark.IsHash() { // release 1.0 would drop it, and a retry is known by these bytes
+		if s.Truncated {
 			flags |= flagTruncated
 		}
 		b = appendLine(appendFlags(Marked{s.Dot, s.Mark}.Append(b), flags, s.Note), s.Ancestors)
@@ -95,7 +95,7 @@ func ReadContext(r *codec.Reader) (c Context) {
 		flags, note := readFlags(r)
 		c = append(c, Seen{
 			Dot: m.Dot, Mark: m.Mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Own: flags&flagOwn != 0,
-			Ancestors: p.readLine(r), Truncated: flags&flagTruncated != 0 && m.Mark.IsHash(),
+			Ancestors: p.readLine(r), Truncated: flags&flagTruncated != 0,
 		})
 	}
 	return c

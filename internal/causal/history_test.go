@@ -166,15 +166,3 @@ func TestTheContextOfManySiblingsWithLongLinesNamesEachOnesParent(t *testing.T) 
 func names(line []causal.Ancestor, d causal.Dot) bool {
 	return slices.ContainsFunc(line, func(a causal.Ancestor) bool { return a.Dot == d })
 }
-
-// A retry is known by its context's bytes, so release 1.0 must spell them as this one does.
-func TestAContextOfFormat1DoesNotSayThatALineIsTruncated(t *testing.T) {
-	for mark, says := range map[causal.Mark]bool{7: false, 1 << 50: true} {
-		whole := causal.Seen{Dot: causal.Dot{Origin: 1, Counter: 2}, Mark: mark}
-		truncated := whole
-		truncated.Truncated = true
-		if differ := !slices.Equal(causal.Context{whole}.Append(nil), causal.Context{truncated}.Append(nil)); differ != says {
-			t.Errorf("with the mark %x, its encoding says so: %t", mark, differ)
-		}
-	}
-}

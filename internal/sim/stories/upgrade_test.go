@@ -2,11 +2,16 @@ package stories
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -254,4 +259,23 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACounterThatIsSetTwiceIsExactBeforeTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Formats: older}, func(c *sim.Cluster) {
+		a, cutOff := c.Members[0], c.Members[1]
+		a.Patch(wagon, `{"pads":{"$inc":10}}`, nil)
+		settle(c)
+		c.Partition(cutOff)
+		a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+		carried := causal.ReadContext(codec.NewReader(a.Doc(wagon).Context.Append(nil))) // as a client's is
+		set := replica.Request{Ops: []replica.Op{{Key: document.Prefix + wagon, Value: []byte(`{"pads":5}`), Context: carried}}}
+		if _, _, err := cutOff.Node().Write(c.T.Context(), replica.Session{}, set); errors.Is(err, causal.ErrTooFarAhead) {
+			cutOff.WantDoc(wagon, `{"pads":10}`)
+		} else {
+			c.Must(err)
+			cutOff.WantDoc(wagon, `{"pads":5}`)
+		}
+	})
 }
