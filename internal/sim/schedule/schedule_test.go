@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim/schedule"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -97,6 +98,11 @@ func TestTroubledRevertsThatNeedTheOperator(t *testing.T) {
 	for _, seed := range []uint64{1064, 3120, 500160} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
 	}
+}
+
+// The counter is set with a context of the first life, after the second has been recovered. No trail is damaged.
+func TestACounterIsExactThoughItIsSetAfterAnotherLifeHasBeenRecovered(t *testing.T) {
+	bugtest.ExpectFailure(t, "Forks11", "the counter is", func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(4484)) })
 }
 
 // In the first no log was left to show the fork. In the second a branch came between a meeting and its state delta.
