@@ -487,3 +487,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients18: An update that was sent again said that it had not been made](bug-clients18-update-sent-again.md) | 2027-01-06 | Fixed |
 | [Upgrade5: Before the finalization, a counter that was set to 5 read 15](bug-upgrade5-counter-set-twice.md) | 2027-01-06 | Fixed |
 | [Tokens2: A second rotation said that it had made new keys, and made none](bug-tokens2-rotation-under-way.md) | 2027-01-06 | Fixed |
+| [Upgrade4: A context put hashes into a folder that release 1.0 could still open](bug-upgrade4-context-of-a-later-format.md) | 2027-01-06 | Fixed |

@@ -36,6 +36,13 @@ func (c Context) Values() (n int) {
 	return n
 }
 
+// HasHash reports whether c names a version by a hash, which only format 2 makes.
+func (c Context) HasHash() bool {
+	return slices.ContainsFunc(c, func(s Seen) bool {
+		return s.Mark.IsHash() || slices.ContainsFunc(s.Ancestors, func(a Ancestor) bool { return a.Mark.IsHash() })
+	})
+}
+
 // Memory estimates what c holds. A document's notes can be many times the size of the document.
 func (c Context) Memory() (bytes int) {
 	const seenBytes, ancestorBytes = 80, 32

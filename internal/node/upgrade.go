@@ -3,10 +3,14 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node/health"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/stability"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // ErrNotUpgraded refuses to finalize an upgrade that has not reached every member.
@@ -36,6 +40,22 @@ func (n *Node) Finalize() (FormatStatus, error) {
 	}
 	err := n.format.Pin(newest)
 	return n.formatStatus(), err
+}
+
+// followContexts learns from a client's context that format 2 is in use, before an edit repeats its hashes (R25).
+// Only a member can have signed it, so it is as good as a peer's word.
+func followContexts(n *Node, ops []replica.Op) error {
+	if n.format.InUse() >= format.Second || !slices.ContainsFunc(ops, func(op replica.Op) bool { return op.Context.HasHash() }) {
+		return nil
+	}
+	switch err := n.incarnation.Load().gossip.UseFormat(format.Second); {
+	case err == nil:
+		return nil
+	case disk.NoSpace(err):
+		return replica.ErrDiskFull
+	default:
+		return fmt.Errorf("%w: %w", replica.ErrDiskFailed, err)
+	}
 }
 
 // unpinned names the members that a finalized upgrade is waiting for.

@@ -17,7 +17,7 @@ func (g *Gossip) followFormats() {
 	g.mu.Lock()
 	pin, use := g.tracker.Formats()
 	g.mu.Unlock()
-	if err := errors.Join(g.Endpoint.Format.Pin(pin), g.useFormat(use)); err != nil {
+	if err := errors.Join(g.Endpoint.Format.Pin(pin), g.UseFormat(use)); err != nil {
 		g.Logger.Debug("cannot raise the format yet", "error", err) // each round tries again
 	}
 }
@@ -28,15 +28,15 @@ func (g *Gossip) followPeer(conn *transport.Conn) {
 	if g.Replica.Roster().Removed(conn.Peer) {
 		return
 	}
-	if err := g.useFormat(conn.Format); err != nil {
+	if err := g.UseFormat(conn.Format); err != nil {
 		g.Logger.Debug("cannot follow a peer's format", "peer", g.name(conn.Peer), "error", err)
 		conn.Close()
 	}
 }
 
-// useFormat ends the connections of earlier formats before anything of the new one is made or
+// UseFormat ends the connections of earlier formats before anything of the new one is made or
 // taken in. Their peers call again, and learn of it, or are refused if they cannot read it.
-func (g *Gossip) useFormat(format int) error {
+func (g *Gossip) UseFormat(format int) error {
 	return g.Endpoint.Format.Use(format, func() {
 		g.Logger.Info("the cluster has moved to a new format", "format", format)
 		g.mu.Lock()

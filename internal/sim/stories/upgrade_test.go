@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"errors"
 	"bytes"
 	"errors"
 	"testing"
@@ -187,6 +188,36 @@ func TestAnEmptyDiskLearnsTheFormatBeforeItIsFilled(t *testing.T) {
 		check(c, using(2, b)(), "it has a link, and not the format")
 		c.Converge()
 		wantError(c, "an older release", tryInstall(b, older), format.ErrUnreadable)
+	})
+}
+
+func TestAContextOfTheNewFormatMarksTheFolderBeforeItsWrite(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Formats: older}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		a.Put(wagon, "fit", nil)
+		settle(c)
+		install(c, newer, a, b)
+		settle(c)
+		c.Must(b.Stop())
+		before := b.Disk.Image()
+		b.Start()
+		c.Await("the finalization", sim.ConvergeRounds, func() bool { return finalize(a) == nil })
+		c.Await("the new format", sim.ConvergeRounds, using(2, a, b))
+		c.Partition(b)
+		b.RollBack(before)
+		b.Start()
+		c.Await("it to be ready", sim.ConvergeRounds, b.Node().Ready)
+
+		b.Put("other", "x", b.Put("other", "x", nil))
+		check(c, using(1, b)(), "its own context has raised the format")
+		b.Put(wagon, "mended", a.Put(wagon, "cracked wheel", a.Get(wagon).Context))
+		b.PowerCut()
+		check(c, errors.Is(tryInstall(b, older), format.ErrUnreadable), "the older release is let into a folder that has hashes")
+		install(c, newer, b)
+		c.Heal()
+		c.Converge()
+		a.Want(wagon, "mended")
 	})
 }
 
