@@ -24,6 +24,7 @@ type Status struct {
 	Expired             []string `json:"expired"`
 	Tombstones          int64    `json:"tombstones"`
 	UnsentEdits         int64    `json:"unsent_edits"`
+	UnsharedEdits       int64    `json:"unshared_edits"`
 	PendingRemovals     int64    `json:"pending_removals"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`
 

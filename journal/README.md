@@ -488,3 +488,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Upgrade5: Before the finalization, a counter that was set to 5 read 15](bug-upgrade5-counter-set-twice.md) | 2027-01-06 | Fixed |
 | [Tokens2: A second rotation said that it had made new keys, and made none](bug-tokens2-rotation-under-way.md) | 2027-01-06 | Fixed |
 | [Upgrade4: A context put hashes into a folder that release 1.0 could still open](bug-upgrade4-context-of-a-later-format.md) | 2027-01-06 | Fixed |
+| [Trust15: A write was confirmed on a member that its author's next disk would not wait for](bug-trust15-copy-on-an-unknown-member.md) | 2027-01-06 | Fixed |
+| [Trust16: A refilled disk does not wait for a member that none in reach knows of](bug-trust16-member-that-nobody-knows-of.md) | 2027-01-06 | Open |
+| [Removals2: The status let a disk go that had the last copy of another member's writes](bug-removals2-last-copy-of-anothers-edits.md) | 2027-01-06 | Fixed |
+| [Trust17: Edits counted as unsent while their holder was sending a snapshot](bug-trust17-unsent-beside-a-lease.md) | 2027-01-06 | Fixed |

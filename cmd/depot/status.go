@@ -44,8 +44,8 @@ func printFigures(t *terminal, s client.Status) error {
 	row("members", "%d, linked to %d", s.Members, s.Neighbours)
 	row("format", "%s", formats(s.Format))
 	row("edits", "%s in all; since starting, %s written here and %s received", n(s.EditsTotal), n(s.EditsWritten), n(s.EditsDelivered))
-	if s.UnsentEdits > 0 {
-		row("unsent", "%s edits are on this disk alone, as far as it knows", n(s.UnsentEdits))
+	if unshared := max(s.UnsharedEdits, s.UnsentEdits); unshared > 0 { // release 1.0 gives only the second
+		row("unsent", "%s edits may be on this disk alone: no member in reach is known to hold them", n(unshared))
 	}
 	row("lag", "%s, the worst of late", span(s.PropagationLagSeconds))
 	row("clock", "%s", s.ClockDigest)

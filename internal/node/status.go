@@ -40,6 +40,7 @@ type Status struct {
 	EditsDuplicate        uint64  `json:"edits_duplicate"`
 	UnsentEdits           uint64  `json:"unsent_edits"`
 	UnsentSeconds         float64 `json:"unsent_seconds"`
+	UnsharedEdits         uint64  `json:"unshared_edits"`
 	PropagationLagSeconds float64 `json:"propagation_lag_seconds"`
 	PeerBytesSent         uint64  `json:"peer_bytes_sent"`
 	PeerBytesReceived     uint64  `json:"peer_bytes_received"`
@@ -107,6 +108,7 @@ func (n *Node) Status() Status {
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
 		EditsWritten: n.written.Load(), EditsDelivered: c.Delivered.Load(), EditsDuplicate: c.Duplicates.Load(),
 		UnsentEdits: facts.Unsent, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
+		UnsharedEdits: max(facts.Unsent, replication.Unshared(current.gossip)), // the first has those of a log that was set aside
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
 
 		WaitingFor: append(facts.Holding, facts.Resyncing...), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),

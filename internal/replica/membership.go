@@ -34,6 +34,7 @@ type rosterAt struct {
 	*roster.Roster
 	edits  uint64
 	values [][]byte
+	dots   map[string]causal.Dot // one version of each record that could be read
 	// unrecorded are those of the values that are bans, and whose records have gone, as with a store that was set aside.
 	unrecorded [][]byte
 	// lost says that it may lack facts, since its records and both copies of them are damaged.
@@ -44,6 +45,21 @@ type rosterAt struct {
 
 // Roster returns the roster as it was last read, without waiting.
 func (r *Replica) Roster() *roster.Roster { return r.membership.roster.Load().Roster }
+
+// Admissions returns the edit that brought each member's admission, apart from the members that the identity lists too.
+func (m *Membership) Admissions() map[causal.MemberID]causal.Dot {
+	known, cover, admissions := m.roster.Load(), m.r.origins.committed(), map[causal.MemberID]causal.Dot{}
+	for _, member := range known.Members() {
+		key, _ := roster.Fact{Admitted: &member}.Record()
+		if d, recorded := known.dots[key]; recorded {
+			admissions[member.ID], _ = cover.Carrier(d)
+		}
+	}
+	for _, founder := range m.r.opts.Founders {
+		delete(admissions, founder.ID)
+	}
+	return admissions
+}
 
 // RosterChanged reports whether Roster may be out of date.
 func (m *Membership) RosterChanged() bool { return m.roster.Load().edits != m.rosterEdits.Load() }
@@ -93,9 +109,9 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 	var values [][]byte
 	var kept []byte
 	var damaged, copyLost bool
-	installs := r.installs.Load()
+	installs, dots := r.installs.Load(), map[string]causal.Dot{}
 	_, err = r.reader.view(ctx, func() (_ uint64, err error) {
-		if values, kept, damaged, err = m.read(); err == nil {
+		if values, kept, damaged, err = m.read(dots); err == nil {
 			copyLost, err = r.store.RosterLost() // afterwards, since the read may find that
 		}
 		return r.log.Head(), err
@@ -122,7 +138,7 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 			m.saveCopy(values, restored)
 		}
 	}
-	return &rosterAt{values: values, unrecorded: unrecorded, lost: lost, unlogged: last.unlogged}, nil
+	return &rosterAt{values: values, dots: dots, unrecorded: unrecorded, lost: lost, unlogged: last.unlogged}, nil
 }
 
 // recall returns what a start has in place of the roster that was last read: rosterFile, and if the roster is lost, the facts in the log.
@@ -188,13 +204,13 @@ func (m *Membership) keepFile() {
 	}
 }
 
-// read returns the values that are left in the roster's records, and the copy.
-func (m *Membership) read() (values [][]byte, kept []byte, damaged bool, err error) {
+// read returns the values that are left in the roster's records, and the copy. It notes a dot of each record.
+func (m *Membership) read(dots map[string]causal.Dot) (values [][]byte, kept []byte, damaged bool, err error) {
 	records := m.r.store.Remnants(roster.Prefix)
 	for ; records.Valid() && records.Key() < dictionaryPrefix; records.Next() {
 		whole, _ := records.Peek().Whole() // the walk has any error
 		for _, v := range whole.Siblings() {
-			values = append(values, bytes.Clone(v.Value))
+			values, dots[records.Key()] = append(values, bytes.Clone(v.Value)), v.Dot
 		}
 	}
 	damaged = len(overlapping(records.Holes(), store.Range{From: roster.Prefix, To: dictionaryPrefix})) > 0
@@ -205,7 +221,7 @@ func (m *Membership) read() (values [][]byte, kept []byte, damaged bool, err err
 // restate writes again the facts of the copy that some damaged records have lost. The copy stands
 // in only while they are damaged, so accepting their loss would otherwise undo a removal or a revocation.
 func (m *Membership) restate(ctx context.Context, keys store.Range) error {
-	values, kept, damaged, err := m.read()
+	values, kept, damaged, err := m.read(map[string]causal.Dot{})
 	if err != nil || !damaged {
 		return err
 	}

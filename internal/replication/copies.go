@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/wire"
 )
@@ -91,9 +92,9 @@ func (g *Gossip) Copies(edit causal.Dot) int {
 func (g *Gossip) countCopies(edit causal.Dot, since time.Time, ask bool) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	holders := g.tracker.Holders(edit)
+	holders := g.tracker.Copies().Holders(edit)
 	for peer, l := range g.links {
-		if !holders[peer] && l.holds(edit, g.tracker.Damaged(peer), since, ask) {
+		if !holders[peer] && g.tracker.Copies().Established(peer) && l.holds(edit, g.tracker.Copies().Damaged(peer), since, ask) {
 			holders[peer] = true
 		}
 	}
@@ -103,6 +104,23 @@ func (g *Gossip) countCopies(edit causal.Dot, since time.Time, ask bool) int {
 // unsent describes the own edits that no other member is known to hold at this moment, whether or not rounds are running. It needs mu.
 func (g *Gossip) unsent() stability.Unsent {
 	return g.tracker.Unsent(g.Replica.ClockOf(func(m causal.MemberID) bool { return m == g.self }), time.Now())
+}
+
+// Unshared counts the edits here, whoever made them, that no member in reach is known to hold.
+func Unshared(g *Gossip) uint64 {
+	clock := g.Replica.Clock()
+	total := g.Replica.Origins().Total(clock)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.tracker.Copies().Unshared(clock, total, reach(g.core))
+}
+
+// reach returns the test of whether there is a route to a member.
+func reach(core *protocol.Core) func(causal.MemberID) bool {
+	return func(id causal.MemberID) bool {
+		_, reachable := core.Route(id)
+		return reachable
+	}
 }
 
 // holds passes over an answer from before the peer was damaged. Reports do not tell of further damage, so a damaged peer must have answered since a given time.

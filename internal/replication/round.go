@@ -83,9 +83,12 @@ func (g *Gossip) round(spare float64) error {
 	roster, claim := g.rosterAt(clock)
 	g.receiver.Review(deltaHost{g}.ahead())
 	sending := g.sender.Review(deltaHost{g}.asker)
+	proven := clock.Clone()
+	g.Replica.Log().LeaveOutUnproven(proven) // which are offered, since they may have been acknowledged, but not vouched for
+	claim.Meet(proven)
 	round := stability.Round{
 		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
-		Software: g.software(), TellsWithheld: g.Endpoint.Format.InUse() >= format.Second,
+		Software: g.software(), TellsWithheld: g.Endpoint.Format.InUse() >= format.Second, Unproven: !proven.CoversAll(clock),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
 		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil || g.InMemory,
 		Damaged: g.Endpoint.Format.InUse() >= format.Second && g.Replica.Damage().Any(), // after the clock, which may have come with a hole
@@ -97,6 +100,7 @@ func (g *Gossip) round(spare float64) error {
 			g.logExpiries(g.NodeState.Get().Stability)
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
 		}
+		g.tracker.Copies().NoteReach(reach(g.core))
 		g.Replica.Unsent().Sent(g.unsent().Left)
 		r := &g.rounds
 		if round.Watermark.CoversAll(clock) || r.clock != nil && round.Watermark.Total()+round.RetiredEdits > r.stable {
@@ -121,7 +125,6 @@ func (g *Gossip) rosterAt(clock causal.Clock) (*roster.Roster, causal.Clock) {
 	}
 	claim := clock.Clone()
 	claim.Meet(g.rounds.rostered)
-	g.Replica.Log().LeaveOutUnproven(claim) // which are offered, since they may have been acknowledged, but not vouched for
 	return g.Replica.Roster(), claim
 }
 
@@ -145,6 +148,7 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	}
 	g.roster = r
 	g.core.Step(time.Now(), ids)
+	g.tracker.Copies().SetAdmissions(g.Replica.Membership().Admissions())
 	for conn := range g.conns {
 		if r.Removed(conn.Peer) {
 			conn.Close()

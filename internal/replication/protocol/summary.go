@@ -24,7 +24,7 @@ func (c *Core) endRound(e Round) {
 	e.Now, e.Retired, c.halted = c.now, c.Retired, e.Stopped
 	c.forgetRetired()
 	if e.Stopped {
-		e.StableAt = c.ownStableAtLinks()
+		e.StableAt = c.stableAtLinks()
 	}
 	raised, reported := c.Tracker.Step(e.Round)
 	if reported {
@@ -62,11 +62,11 @@ func (c *Core) endRound(e Round) {
 	r.before, r.clock, r.watermark = r.clock, e.Clock, watermark
 }
 
-// ownStableAtLinks is stability.Round.StableAt.
-func (c *Core) ownStableAtLinks() map[causal.MemberID]causal.Clock {
+// stableAtLinks is stability.Round.StableAt.
+func (c *Core) stableAtLinks() map[causal.MemberID]causal.Clock {
 	stable := map[causal.MemberID]causal.Clock{}
 	for _, l := range c.links {
-		stable[l.peer] = l.watermark.OfMember(c.Self)
+		stable[l.peer] = l.watermark.Clone()
 	}
 	return stable
 }

@@ -73,6 +73,31 @@ func (o *origins) dots(clock packed) iter.Seq[causal.Dot] {
 	}
 }
 
+// onDisk yields what a report shows to be on its author's disk, apart from what is stable or retired.
+func (o *origins) onDisk(s statement) iter.Seq[causal.Dot] {
+	withheld := s.claims.withheld
+	if s.claims.unproven {
+		withheld = nil
+	}
+	return func(yield func(causal.Dot) bool) {
+		for d := range o.dots(s.clock) {
+			if !withheld.Covers(d) && !yield(d) {
+				return
+			}
+		}
+		for origin, counter := range withheld {
+			if d := (causal.Dot{Origin: origin, Counter: counter}); !o.isStable(d) && !yield(d) {
+				return
+			}
+		}
+	}
+}
+
+// isStable reports whether an edit is under the watermark, or its origin is retired.
+func (o *origins) isStable(d causal.Dot) bool {
+	return o.watermark.Covers(d) || o.retired != nil && d.Counter <= o.retired.Last(d.Origin)
+}
+
 func (o *origins) dot(e entry) causal.Dot {
 	return causal.Dot{Origin: o.list[e.number], Counter: e.counter}
 }

@@ -65,6 +65,8 @@ type summary struct {
 	verdicts  []verdict
 	// withheld is what the author has beyond the clock that it claims, as during a lease. It raises no watermark, but a poll needs it.
 	withheld causal.Clock
+	// unproven says that some of those may not be on its disk.
+	unproven bool
 }
 
 // A summary's flags. Format 1 has only the first.
@@ -72,6 +74,7 @@ const (
 	flagStranded = 1 << iota
 	flagWithheld
 	flagDamaged
+	flagUnproven
 )
 
 // A verdict says that a member is expired until it claims a later resync.
@@ -133,6 +136,9 @@ func (s summary) appendFlags(b []byte) []byte {
 	if s.damaged {
 		flags |= flagDamaged
 	}
+	if s.unproven {
+		flags |= flagUnproven
+	}
 	if len(s.withheld) == 0 {
 		return codec.AppendUint(b, flags)
 	}
@@ -142,7 +148,7 @@ func (s summary) appendFlags(b []byte) []byte {
 func readSummary(r *codec.Reader) summary {
 	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint(), waiting: r.Bool()}
 	flags := r.Uint()
-	s.damaged = flags&flagDamaged != 0
+	s.damaged, s.unproven = flags&flagDamaged != 0, flags&flagUnproven != 0
 	if s.stranded = flags&flagStranded != 0; flags&flagWithheld != 0 {
 		s.withheld = causal.ReadClock(r)
 	}

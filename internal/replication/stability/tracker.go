@@ -36,6 +36,8 @@ type Tracker struct {
 	reviewedAt   time.Time
 	retiredEdits uint64 // as of the last round
 	sending      sending
+	admissions   map[causal.MemberID]causal.Dot // those that are not stable
+	arrivals     arrivals
 	software     Software // this member's own
 	allPinned    int      // the lowest pin, at the last review
 
@@ -71,6 +73,8 @@ type member struct {
 	behind    uint64
 	ballot    ballot
 	holds     holding
+	newcomer  bool // newcomers.go
+	inTouch   bool // it has reported since it was last out of reach
 	MemberState
 }
 
@@ -164,7 +168,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	} else if r.Since != m.stamp.Since {
 		return false
 	}
-	m.stamp, m.heardAt, m.behind = r.Stamp, now, 0
+	m.stamp, m.heardAt, m.behind, m.inTouch = r.Stamp, now, 0, true
 	if t.origins.watermark != nil { // from the first round on, and of a stamp alone too, since the watermark may have risen
 		m.holds = t.holdingOf(m.statement)
 	}
@@ -236,13 +240,15 @@ type Round struct {
 	Claim causal.Clock
 	// TellsWithheld says that the format in use lets a report name the rest of Clock too.
 	TellsWithheld bool
+	// Unproven says that some of that rest may not be on the disk after all.
+	Unproven bool
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
 	// Damaged says that it may have lost some of the edits in Clock (R14). It needs format 2.
 	Damaged  bool
 	Software Software
-	// StableAt has this member's edits under the watermark of each neighbour, if this one cannot take that up until its disk is mended.
+	// StableAt has the watermark of each neighbour, if this member cannot take that up until its disk is mended.
 	StableAt map[causal.MemberID]causal.Clock
 }
 
@@ -259,7 +265,9 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.noteWaiting(r.Waiting)
 	t.urgent, t.software = t.urgent || t.software.Pinned > 0 && t.software != r.Software, r.Software
 	t.urgent = t.urgent || r.Damaged != t.own.claims.damaged
+	t.Copies().reviewNewcomers()
 	t.reviewUnsent(r)
+	t.arrivals.note(r, strandedRounds*t.round)
 	total := r.Clock.Total() + r.RetiredEdits
 	t.totals = append(t.totals[max(0, len(t.totals)-spreadRounds+1):], total)
 	if t.due(&t.rememberedAt, r.Now, rememberRounds*t.round) {
@@ -306,7 +314,7 @@ func (t *Tracker) report(r Round) {
 		software:  t.software,
 	}
 	if withheld := r.Clock.Beyond(r.Claim); r.TellsWithheld && len(withheld) > 0 {
-		c.withheld = withheld
+		c.withheld, c.unproven = withheld, r.Unproven
 	}
 	for _, id := range t.Expired() {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})

@@ -8,7 +8,7 @@ import (
 
 // This file says which other disks hold this member's edits. People destroy disks on its word, so it goes only by what each
 // member has said of itself. The watermark says nothing of a member that is expired, or was declared after it rose.
-// Nor does a damaged member count, since its clock covers what its holes have lost (R14).
+// Nor does a damaged member count, since its clock covers what its holes have lost (R14), or a newcomer.
 
 const (
 	// strandedRounds is how long own edits may wait with none of them leaving. Some
@@ -18,13 +18,19 @@ const (
 	receiptRounds = 60
 )
 
+// Copies is the part of a Tracker that says whose disks may be counted on.
+type Copies struct{ *Tracker }
+
+// Copies returns that part.
+func (t *Tracker) Copies() Copies { return Copies{t} }
+
 // Unsent describes the edits of this member that no other disk is known to hold.
 type Unsent struct {
 	Edits uint64
 	// Waited is how long it is since some last left. Stranded says that this is too long.
 	Waited   time.Duration
 	Stranded bool
-	// Held is the rest of its edits. Left also has those that have reached only damaged members.
+	// Held is the rest of its edits. Left also has those that have reached only damaged members and newcomers.
 	Held, Left causal.Clock
 }
 
@@ -51,12 +57,15 @@ type holding struct {
 	reported bool
 }
 
+// isCopy reports whether what a member holds may be counted on.
+func (m *member) isCopy() bool { return !m.claims.damaged && !m.newcomer }
+
 // holdingOf reads a report. Its clock leaves out what is stable, and may have gained or lost some of that
 // on its way. So it is believed only if its author's own count of edits is enough for it and the watermark together.
 func (t *Tracker) holdingOf(s statement) holding {
 	stable := t.origins.watermark
 	own, total := stable.OfMember(t.self), stable.Total()+t.retiredEdits
-	for d := range t.origins.dots(s.clock) {
+	for d := range t.origins.onDisk(s) {
 		if total += d.Counter - min(d.Counter, stable[d.Origin]); d.Origin.Member() == t.self {
 			own.Raise(d)
 		}
@@ -73,7 +82,7 @@ func (t *Tracker) Unsent(own causal.Clock, now time.Time) Unsent {
 	for id, m := range t.members {
 		// Its report leaves out what is under its own watermark, which it holds.
 		for _, held := range []causal.Clock{m.holds.own, t.sending.stableAt[id]} {
-			if u.Left.Join(held); !m.claims.damaged {
+			if u.Left.Join(held); m.isCopy() {
 				u.Held.Join(held)
 			}
 		}
@@ -101,24 +110,24 @@ func (t *Tracker) reviewUnsent(r Round) {
 // reviewReceipt takes the fullest now and then, and at once if the last is no longer borne out.
 func (t *Tracker) reviewReceipt(now time.Time) {
 	s := &t.sending
-	if m := t.members[s.receipt.Member]; m == nil || m.claims.damaged || !m.holds.own.CoversAll(s.receipt.Holds) {
+	if m := t.members[s.receipt.Member]; m == nil || !m.isCopy() || !m.holds.own.CoversAll(s.receipt.Holds) {
 		s.receipt = Receipt{}
 	} else if now.Sub(s.receiptAt) < receiptRounds*t.round {
 		return
 	}
 	for id, m := range t.members {
-		if !m.claims.damaged && m.holds.own.Total() > s.receipt.Holds.Total() {
+		if m.isCopy() && m.holds.own.Total() > s.receipt.Holds.Total() {
 			s.receipt, s.receiptAt = Receipt{id, m.holds.own}, now
 		}
 	}
 }
 
 // Holders returns the other members whose reports show an edit of this one's.
-func (t *Tracker) Holders(own causal.Dot) map[causal.MemberID]bool {
+func (t Copies) Holders(own causal.Dot) map[causal.MemberID]bool {
 	holders := map[causal.MemberID]bool{}
 	retired := t.origins.retired != nil && own.Counter <= t.origins.retired.Last(own.Origin)
 	for id, m := range t.members {
-		if !m.Expired && !m.claims.damaged && m.holds.reported && (retired || m.holds.own.Covers(own)) {
+		if !m.Expired && m.isCopy() && m.holds.reported && (retired || m.holds.own.Covers(own)) {
 			holders[id] = true
 		}
 	}
@@ -126,4 +135,4 @@ func (t *Tracker) Holders(own causal.Dot) map[causal.MemberID]bool {
 }
 
 // Damaged reports whether a member has said that it may have lost some of the edits that it covers.
-func (t *Tracker) Damaged(id causal.MemberID) bool { return t.latest(id).claims.damaged }
+func (t Copies) Damaged(id causal.MemberID) bool { return t.latest(id).claims.damaged }

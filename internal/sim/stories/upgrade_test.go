@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"errors"
 	"bytes"
 	"errors"
 	"testing"
@@ -276,6 +275,7 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"Disks4":     {TestASectorThatRecoversLateEndsItsHole, "keys are still refused"},
 		"Holes3":     {TestMembersAgreeOnTheWriteOfAnOldDiskThatHasHeardOfALoss, "with equal clocks"},
 		"Trust8":     {TestARefilledDiskWaitsForTheEditsOfALeaseHolderOnASlowLine, "it answered from an old disk"},
+		"Trust17":    {TestEditsThatALeaseHolderHasAreNotUnsent, "beside a lease it counts 1 unsent"},
 		"K8":         {TestARevocationReachesAFullMemberAndThoseBehindIt, "for the revocation"},
 		"Tokens1":    {TestARestartForgetsNoRevocationThatCameWithoutItsRecord, "for the revocation"},
 		"M4":         {TestAMemberThatMissedADepotsReturnDoesNotCountFromTheOutageBefore, "cost it a resync"},

@@ -1,0 +1,182 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/sim"
+)
+
+// writeBesideNewcomers has a member admit two others while the rest are out of reach, and overwrite a value that only those get.
+func writeBesideNewcomers(c *sim.Cluster) (newcomers []*sim.Member, written causal.Context) {
+	a, b, third := abc(c)
+	seen := a.Put(wagon, "fit", nil)
+	settle(c)
+	newcomers = []*sim.Member{c.Recruit(), c.Recruit()}
+	c.Partition(b, third)
+	for _, m := range newcomers {
+		c.Must(a.Node().AddMember(c.T.Context(), m.Member))
+		m.Start()
+	}
+	written = a.Put(wagon, "cracked wheel", seen)
+	c.Await("the newcomers to have the write", 2*sim.ConvergeRounds, every(newcomers, func(m *sim.Member) bool { return m.Clock().Covers(written[0].Dot) }))
+	c.Rounds(5)
+	return newcomers, written
+}
+
+func TestANewMemberIsNoCopyUntilAnOlderOneHoldsItsAdmission(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, witness, unaware := abc(c)
+		newcomers, written := writeBesideNewcomers(c)
+		copies := awaitCopies(a, written, 2, 5*c.Config.Round)
+		check(c, copies == 1, "it counts %d copies, though a new disk in its place would wait for none of the others", copies)
+		wantUnsent(c, a, "beside newcomers alone", 3, 3)
+		check(c, !mayGo(a), "its disk may go")
+
+		c.Partition(unaware) // so that the admissions do not become stable
+		c.Net.Mend(a, witness)
+		c.Converge(a, witness)
+		c.Rounds(3)
+		c.Partition(witness)
+		written = a.Put(wagon, "scrapped", written)
+		c.Rounds(3)
+		copies = awaitCopies(a, written, 3, 5*c.Config.Round)
+		check(c, copies == 3, "it counts %d copies, though an older member knows of the newcomers", copies)
+		wantUnsent(c, a, "with a witness", 0, 0)
+
+		a.Wipe()
+		c.Heal()
+		c.Partition(newcomers...)
+		a.Start()
+		showsOnly(c, a, "scrapped")
+	})
+}
+
+func TestARefilledDiskWaitsForAMemberThatNoneInReachKnowsOf(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(c *sim.Cluster, a, b *sim.Member){
+		"one lost disk": func(*sim.Cluster, *sim.Member, *sim.Member) {},
+		"the witness's disk too": func(c *sim.Cluster, a, b *sim.Member) {
+			c.Net.Cut(b, c.Members[2])
+			c.Net.Mend(a, b)
+			c.Converge(a, b)
+			b.Wipe()
+			a.PowerCut()
+			b.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bugtest.ExpectFailure(t, "Trust16", "it answered from an old disk", func(t *testing.T) {
+				sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+					a, b, _ := abc(c)
+					newcomers, _ := writeBesideNewcomers(c)
+					then(c, a, b)
+					a.Wipe()
+					c.Heal()
+					c.Partition(newcomers...)
+					a.Start()
+					showsOnly(c, a, "cracked wheel")
+				})
+			})
+		})
+	}
+}
+
+func TestARefilledDiskWaitsForAMemberThatHasBeenAddedAgain(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		newcomers, _ := writeBesideNewcomers(c)
+		a.Wipe()
+		c.Heal()
+		c.Partition(newcomers...)
+		c.Must(b.Node().AddMember(c.T.Context(), newcomers[0].Member))
+		a.Start()
+		showsOnly(c, a, "cracked wheel")
+		c.Heal()
+		c.Await("it to be ready", 2*sim.ConvergeRounds, a.Node().Ready)
+		a.Want(wagon, "cracked wheel")
+	})
+}
+
+func mayGo(m *sim.Member) bool { return m.Status().UnsharedEdits == 0 }
+
+func TestADiskThatHasTheLastCopyOfAnothersEditsMayNotGo(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		author, holder, far := abc(c)
+		far.Put(wagon, "x", nil)
+		settle(c)
+		c.Partition(author, holder)
+		fill(author, 0, 50)
+		c.Await("either disk to be free to go", sim.ConvergeRounds, every([]*sim.Member{author, holder}, mayGo))
+		c.Converge(author, holder)
+		author.Wipe()
+		c.Rounds(10)
+		check(c, !mayGo(holder), "with nobody in reach, its disk may go")
+
+		author.Start()
+		author.Disk.HangSyncs("/stage/") // so that it reports, and is not refilled
+		for range 10 {
+			c.Rounds(1)
+			check(c, !mayGo(holder), "with an empty disk in reach, its own may go")
+		}
+		c.Heal()
+		c.Await("its disk to be free to go", sim.ConvergeRounds, func() bool { return mayGo(holder) })
+		check(c, len(far.Items()) == 51 || len(c.Members[3].Items()) == 51, "nobody else has the edits")
+	})
+}
+
+func TestEditsThatNoMemberInReachHasReportedAreCountedWhoeverMadeThem(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		author, holder, full := abc(c)
+		author.Put(wagon, "x", nil)
+		settle(c)
+		full.Disk.SetCapacity(1)
+		c.Rounds(5)
+		fill(author, 0, 50)
+		c.Converge(author, holder)
+		c.Rounds(3)
+		check(c, mayGo(holder), "beside their author, its disk may not go")
+		author.Wipe()
+		c.Rounds(10)
+		unshared := holder.Status().UnsharedEdits
+		check(c, unshared == 50, "it counts %d edits that are nowhere else, want 50", unshared)
+	})
+}
+
+func TestADiskMayGoWhileTheOtherMembersKeepWriting(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		settle(c)
+		defer keepWriting(c.Members[1:], 50*time.Millisecond)()
+		for range 50 {
+			c.Sleep(c.Config.Round * 9 / 10)
+			check(c, mayGo(c.Members[0]), "its disk may not go")
+		}
+	})
+}
+
+func TestEditsThatALeaseHolderHasAreNotUnsent(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, RepairRate: 16 << 10}, func(c *sim.Cluster) {
+		a, sender, slow := abc(c)
+		fill(sender, 0, 10000)
+		settle(c)
+		slow.Wipe()
+		c.Net.Cut(a, slow)
+		slow.Start()
+		c.Rounds(5)
+		a.Put(wagon, "x", nil)
+		c.Rounds(sim.ConvergeRounds)
+		check(c, slow.Status().CatchUp != nil, "the transfer is over")
+		sender.Want(wagon, "x")
+		wantUnsent(c, a, "beside a lease", 0, 0)
+		check(c, mayGo(a), "its disk may not go")
+	})
+}
