@@ -57,17 +57,20 @@ func withPhotos(t *testing.T, batches int) (_ *depot, before Session) {
 }
 
 func TestAPageOfTheFeedKeepsNothingOfTheEditsThatItPassesOver(t *testing.T) {
-	const batches = 8
-	d, _ := withPhotos(t, batches)
-	page, _, err := d.Feed().Read(d.ctx, FeedQuery{Prefix: "note/", Limit: 100})
-	if must(t, err); len(page.Edits) != batches {
-		t.Fatalf("the page has %d edits", len(page.Edits))
-	}
-	before := liveHeap()
-	clear(page.Edits)
-	if held := before - liveHeap(); held > 6<<20 {
-		t.Errorf("a page that says it takes %d bytes holds %d MiB", page.Memory, held>>20)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const batches = 8
+		d, _ := withPhotos(t, batches)
+		page, _, err := d.Feed().Read(d.ctx, FeedQuery{Prefix: "note/", Limit: 100})
+		if must(t, err); len(page.Edits) != batches {
+			t.Fatalf("the page has %d edits", len(page.Edits))
+		}
+		synctest.Wait() // or the start would free its memory meanwhile
+		before := liveHeap()
+		clear(page.Edits)
+		if held := before - liveHeap(); held > 6<<20 {
+			t.Errorf("a page that says it takes %d bytes holds %d MiB", page.Memory, held>>20)
+		}
+	})
 }
 
 func TestOnlyAFewWatchesReadTheLogAtOnce(t *testing.T) {

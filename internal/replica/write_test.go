@@ -403,24 +403,27 @@ func TestABatchReplacesAndCountsTheSiblingsThatItHadNoRoomToHold(t *testing.T) {
 }
 
 func TestReadsDoNotKeepTheManyVersionsOfTinyDocuments(t *testing.T) {
-	d := newDepot(t, 1)
-	const keys, versions = 40, 120
-	for i := range versions {
-		_, _, err := d.Write(d.ctx, crowded(worldDocument, keys, fmt.Sprintf(`{"%d":1}`, i)))
-		must(t, err)
-	}
-	must(t, d.store.Flush(d.ctx))
-	for _, op := range crowded(worldDocument, keys, "").Ops {
-		_, _, err := d.Get(d.ctx, op.Key)
-		must(t, err)
-	}
-	before := liveHeap()
-	for i := range d.shapes.reads {
-		d.shapes.reads[i].Store(nil)
-	}
-	if kept := (before - liveHeap()) / keys; kept > 8<<10 {
-		t.Errorf("each read left %d KiB behind", kept>>10)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		const keys, versions = 40, 120
+		for i := range versions {
+			_, _, err := d.Write(d.ctx, crowded(worldDocument, keys, fmt.Sprintf(`{"%d":1}`, i)))
+			must(t, err)
+		}
+		must(t, d.store.Flush(d.ctx))
+		for _, op := range crowded(worldDocument, keys, "").Ops {
+			_, _, err := d.Get(d.ctx, op.Key)
+			must(t, err)
+		}
+		synctest.Wait() // or the flush would free its memory meanwhile
+		before := liveHeap()
+		for i := range d.shapes.reads {
+			d.shapes.reads[i].Store(nil)
+		}
+		if kept := (before - liveHeap()) / keys; kept > 8<<10 {
+			t.Errorf("each read left %d KiB behind", kept>>10)
+		}
+	})
 }
 
 // writeLongCounters makes a document of 15 kB, whose merge takes some MB.

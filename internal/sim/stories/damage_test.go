@@ -250,10 +250,8 @@ func TestAStateDeltaNamesItsHolesAndTheAskerRemovesNothingThere(t *testing.T) {
 		stock(c)
 		c.Partition(asker)
 		erase(sender, 0, 10)
-		for range stocked / 200 { // so that a compaction leaves no table that has only what the asker has too
-			fill(sender, stocked-100, 100)
-		}
-		c.Rounds(90) // so that it needs a full resync
+		fill(sender, 10, stocked-10) // so that no block of any table has only what the asker has too
+		c.Rounds(90)                 // so that it needs a full resync
 		settle(c, sender, good)
 		c.Rounds(10)
 		c.Partition(good)
