@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -235,5 +236,15 @@ func TestAWriteInDoubtIsNotSentOnAConnectionThatWasMadeTooLate(t *testing.T) {
 	c, _ := play(t, client.Options{RetryFor: retryFor, HTTPClient: &http.Client{Transport: transport}}, hangUp, saved)
 	if _, err := c.Patch(context.Background(), "k", map[string]any{"n": client.Inc(1)}, ""); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A map's values have no address, so a method that needs one is not found.
+func TestUpdateStoresNothingThatItCouldNotReadAgain(t *testing.T) {
+	type loads = map[string]big.Int
+	c, s := play(t, client.Options{}, answer("", `{"context":"c1","siblings":[{"value":"{\"coal\":12345}"}]}`), saved)
+	_, err := client.Update(context.Background(), c, "k", func(a, _ loads) loads { return a }, func(*loads) error { return nil })
+	if calls := len(s.sent("")); err == nil || calls != 1 {
+		t.Errorf("got %v after %d calls", err, calls)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -48,7 +49,7 @@ func (d differ) diff(f field) (any, error) {
 		}
 	}
 	switch {
-	case is != nil && (f.after == nil || !d.turnsUp(f.stored, f.before)):
+	case is != nil && !d.displaced(f, is):
 		return d.diffObject(f, is)
 	case is != nil:
 		return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
@@ -63,7 +64,7 @@ func (d differ) diff(f field) (any, error) {
 // total returns a counter's value, and whether the field must be set to that, since the count was not read from it.
 func (f field) total(added json.RawMessage) (_ json.RawMessage, sets bool) {
 	var stored, read, n big.Int
-	if read.UnmarshalJSON(f.read) != nil || n.UnmarshalJSON(added) != nil { // it is no Counter
+	if f.read != nil && read.UnmarshalJSON(f.read) != nil || n.UnmarshalJSON(added) != nil { // it is no Counter; a zero one may be omitted
 		return nil, false
 	}
 	sets = f.stored != nil && stored.UnmarshalJSON(f.stored) != nil || stored.Cmp(&read) != 0
@@ -144,35 +145,61 @@ func (d differ) array(f field) (any, error) {
 
 // moved reports whether a value that was removed from path may have gone elsewhere, edited or not, without what the type does not show of it.
 func (d differ) moved(path string, stored, before json.RawMessage) bool {
-	return d.turnsUp(stored, before) || before != nil && !isNumber(stored) && hides(stored, before) && receives(d.whole, path, before)
+	if before == nil || !hides(stored, before) {
+		return false
+	} else if bytes.Count(d.whole.after, before) >= bytes.Count(d.whole.before, before) {
+		return true
+	}
+	had := members(before)
+	return !isNumber(stored) && anyChanged(d.whole, func(at string, was, is map[string]json.RawMessage) bool {
+		held := strings.HasPrefix(path, at+"/")
+		for name, value := range is {
+			quoted, _ := marshal(name) // it is a string
+			if !bytes.Equal(was[name], value) && (bytes.Equal(had[name], value) || !held && bytes.Contains(before, append(quoted, ':'))) {
+				return true
+			}
+		}
+		return was == nil
+	})
 }
 
-// receives reports whether f has a new object or element, or a change in one with a field of the same name
-// as a removed value's. The objects that held that value, at path, do not count.
-func receives(f field, path string, removed json.RawMessage) bool {
+// displaced reports whether an object that has changed may really have moved, and left what the type does not show of it
+// to another in its place: if some other has come to be just as it was, or a new one has a value that it has lost.
+func (d differ) displaced(f field, is map[string]json.RawMessage) bool {
+	had := members(f.before)
+	return f.path != "" && len(had) > 0 && hides(f.stored, f.before) && anyChanged(d.whole, func(_ string, was, other map[string]json.RawMessage) bool {
+		for name, value := range had {
+			if was == nil && !bytes.Equal(is[name], value) && bytes.Equal(other[name], value) {
+				return true
+			}
+		}
+		return maps.EqualFunc(had, other, same)
+	})
+}
+
+// anyChanged reports whether some object in f that is new or has changed passes a test. A new one had nil members, as has each new element of an array.
+func anyChanged(f field, test func(path string, was, is map[string]json.RawMessage) bool) bool {
 	was, is := members(f.before), members(f.after)
 	if bytes.Equal(f.before, f.after) || is["$inc"] != nil {
 		return false
 	} else if is == nil {
-		had := elements(f.before)
+		had := map[string]bool{}
+		for _, element := range elements(f.before) {
+			had[string(element)] = true
+		}
 		return slices.ContainsFunc(elements(f.after), func(element json.RawMessage) bool {
-			return (members(element) != nil || elements(element) != nil) && !slices.ContainsFunc(had, func(old json.RawMessage) bool { return bytes.Equal(old, element) })
+			return !had[string(element)] && anyChanged(field{path: f.path + "/-", after: element}, test)
 		})
 	}
 	for name := range is {
-		quoted, _ := marshal(name) // it is a string
-		like := !strings.HasPrefix(path, f.path+"/") && bytes.Contains(removed, append(quoted, ':'))
-		if like && !bytes.Equal(was[name], is[name]) || receives(field{path: f.path + "/" + pointerEscaper.Replace(name), before: was[name], after: is[name]}, path, removed) {
+		if anyChanged(field{path: f.path + "/" + pointerEscaper.Replace(name), before: was[name], after: is[name]}, test) {
 			return true
 		}
 	}
-	return was == nil
+	return test(f.path, was, is)
 }
 
-// turnsUp reports whether a value that was removed or changed is now elsewhere as it was, without what the type does not show of it.
-func (d differ) turnsUp(stored, before json.RawMessage) bool {
-	return before != nil && hides(stored, before) && bytes.Count(d.whole.after, before) >= bytes.Count(d.whole.before, before)
-}
+func same(a, b json.RawMessage) bool { return bytes.Equal(a, b) }
 
 // omitsEmpty reports whether the type leaves out an object at path once it has no declared fields, as omitzero does.
 // If it does not, the caller has removed the object: from a map, or by a nil pointer.

@@ -61,7 +61,12 @@ func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T
 		if err := change(&value); err != nil {
 			return nil, err
 		}
-		return json.Marshal(&value) // a field may marshal by a pointer, as it unmarshals
+		if encoded, err = json.Marshal(&value); err != nil { // a field may marshal by a pointer, as it unmarshals
+			return nil, err
+		} else if err := json.Unmarshal(encoded, new(T)); err != nil {
+			return nil, fmt.Errorf("the new value of %s could not be read again: %w", key, err)
+		}
+		return encoded, nil
 	})
 	return value, err
 }

@@ -156,13 +156,15 @@ func patchSent[T any](stored string, change func(*T)) (string, error) {
 
 func TestUpdateDocSetsACounterThatWasNotReadFromItsField(t *testing.T) {
 	type axle struct{ Km client.Counter }
+	type omitted struct{ N client.Counter }
 	type embedded struct{ Pads client.Counter }
 	type yard struct {
 		embedded
 		Axles map[string]axle
 		Spare *axle
 		Any   any
-		Self  *yard `json:"-"`
+		Self  *yard   `json:"-"`
+		Hoses omitted `json:",omitzero"`
 	}
 	driven := func(a axle) axle { a.Km.Add(120); return a }
 	for want, change := range map[string]func(*yard){
@@ -173,8 +175,9 @@ func TestUpdateDocSetsACounterThatWasNotReadFromItsField(t *testing.T) {
 		`{"Any":{"Km":80120}}`:                  func(y *yard) { y.Any = driven(y.Axles["a"]) },
 		`{"Any":{"$inc":3}}`:                    func(y *yard) { y.Any = client.Inc(3) },
 		`{"Pads":100}`:                          func(y *yard) { y.Pads = client.Counter{}; y.Pads.Add(100) },
+		`{"Hoses":{"N":12}}`:                    func(y *yard) { y.Hoses = omitted{}; y.Hoses.N.Add(12) },
 	} {
-		if got, err := patchSent(`{"Pads":800,"Axles":{"a":{"Km":80000}},"Spare":{"Km":7}}`, change); got != want || err != nil {
+		if got, err := patchSent(`{"Pads":800,"Hoses":{"N":90},"Axles":{"a":{"Km":80000}},"Spare":{"Km":7}}`, change); got != want || err != nil {
 			t.Errorf("sent %s, and returned %v; want %s", got, err, want)
 		}
 	}
@@ -190,23 +193,29 @@ func TestUpdateDocRefusesToMoveAValueWithMoreFieldsThoughItIsEditedToo(t *testin
 		Bays        map[string]fitted
 		List, Scrap []fitted
 		Log         struct{ By string }
+		Spare       fitted `json:",omitzero"`
+		Kind        string
 		Changes     client.Counter
 	}
 	const stored = `{"Front":{"Kind":"disc","serial":1},"Rear":{"Kind":"drum","serial":2},"Bays":{"a":{"Kind":"axle","serial":3}},
-		"List":[{"Kind":"door","serial":4},{"Kind":"hose"}],"Log":{"By":"Ann"}}`
+		"List":[{"Kind":"door","serial":4},{"Kind":"hose"}],"Log":{"By":"Ann"},"Spare":{"Kind":"pad","serial":5}}`
 	cracked := func(f fitted) fitted { f.Note = "cracked"; return f }
 	for name, c := range map[string]struct {
 		change func(*train)
 		sends  string // or else it is refused
 	}{
-		"to a new entry":     {change: func(w *train) { w.Bays = map[string]fitted{"b": cracked(w.Bays["a"])} }},
-		"to another array":   {change: func(w *train) { w.List, w.Scrap = w.List[1:], []fitted{cracked(w.List[0])} }},
-		"out of an array":    {change: func(w *train) { w.List, w.Bays["b"] = w.List[1:], cracked(w.List[0]) }},
-		"over another":       {change: func(w *train) { *w.Front, w.Rear = cracked(*w.Rear), nil }},
-		"two change places":  {change: func(w *train) { w.Front, w.Rear = w.Rear, w.Front }},
-		"it is only removed": {func(w *train) { w.Rear, w.Log.By = nil, "Bob"; w.Changes.Add(1) }, `{"Changes":{"$inc":1},"Log":{"By":"Bob"},"Rear":null}`},
-		"two are removed":    {func(w *train) { w.Rear, w.List = nil, w.List[1:] }, `{"List":[{"Kind":"hose"}],"Rear":null}`},
-		"it has no more":     {func(w *train) { w.List, w.Scrap = w.List[:1], []fitted{cracked(w.List[1])} }, `{"List":[{"Kind":"door","serial":4}],"Scrap":[{"Kind":"hose","Note":"cracked"}]}`},
+		"to a new entry":              {change: func(w *train) { w.Bays = map[string]fitted{"b": cracked(w.Bays["a"])} }},
+		"to another array":            {change: func(w *train) { w.List, w.Scrap = w.List[1:], []fitted{cracked(w.List[0])} }},
+		"out of an array":             {change: func(w *train) { w.List, w.Bays["b"] = w.List[1:], cracked(w.List[0]) }},
+		"over another":                {change: func(w *train) { *w.Front, w.Rear = cracked(*w.Rear), nil }},
+		"two change places":           {change: func(w *train) { w.Front, w.Rear = w.Rear, w.Front }},
+		"and another takes its place": {change: func(w *train) { w.Bays["b"], *w.Front = cracked(*w.Front), fitted{Kind: "new"} }},
+		"up, over its parent":         {change: func(w *train) { w.Kind, w.Rear = w.Rear.Kind, nil }},
+		"out of a field that is left out once it is empty": {change: func(w *train) { w.Bays["b"], w.Spare = w.Spare, fitted{} }},
+		"one is edited, and another added":                 {func(w *train) { w.Front.Kind, w.Bays["b"] = "worn", fitted{Kind: "new"} }, `{"Bays":{"b":{"Kind":"new"}},"Front":{"Kind":"worn"}}`},
+		"it is only removed":                               {func(w *train) { w.Rear, w.Log.By = nil, "Bob"; w.Changes.Add(1) }, `{"Changes":{"$inc":1},"Log":{"By":"Bob"},"Rear":null}`},
+		"two are removed":                                  {func(w *train) { w.Rear, w.List = nil, w.List[1:] }, `{"List":[{"Kind":"hose"}],"Rear":null}`},
+		"it has no more":                                   {func(w *train) { w.List, w.Scrap = w.List[:1], []fitted{cracked(w.List[1])} }, `{"List":[{"Kind":"door","serial":4}],"Scrap":[{"Kind":"hose","Note":"cracked"}]}`},
 	} {
 		if got, err := patchSent(stored, c.change); got != c.sends || errors.Is(err, client.ErrUnseenField) != (c.sends == "") {
 			t.Errorf("%s: sent %s, and returned %v; want %q", name, got, err, c.sends)
@@ -231,6 +240,15 @@ func TestUpdateStoresAFieldThatMarshalsByAPointer(t *testing.T) {
 	server.Close()
 	close(sent)
 	if got := <-sent; got != stored || err != nil {
+		t.Errorf("sent %s, and returned %v", got, err)
+	}
+}
+
+func TestUpdateDocAddsTheFirstElementOfASetBesideFieldsThatItDoesNotDeclare(t *testing.T) {
+	type kit struct {
+		Parts map[string]struct{} `json:",omitempty"`
+	}
+	if got, err := patchSent(`{"other":1}`, func(k *kit) { k.Parts = map[string]struct{}{"a": {}} }); got != `{"Parts":{"a":{}}}` || err != nil {
 		t.Errorf("sent %s, and returned %v", got, err)
 	}
 }

@@ -4,6 +4,7 @@ package clients_test
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,11 +13,31 @@ import (
 	"testing"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
 )
 
-// Each client reads "slow" and, meanwhile, "quick" and then "release". Once all are answered it reads "last", and then "afresh".
 func TestASlowAnswerDoesNotSetASessionBack(t *testing.T) {
 	t.Parallel()
+	overlap(t, sessionAt(1, 255), sessionAt(1, 256), "quick")
+}
+
+// If the member was restored between two answers, only the earlier incarnation's session can show what is lost.
+func TestOfTwoIncarnationsThatAnswerOverlappingCallsTheEarlierIsRemembered(t *testing.T) {
+	t.Parallel()
+	t.Run("it answers last", func(t *testing.T) { overlap(t, sessionAt(1, 255), sessionAt(2, 256), "slow") })
+	t.Run("it answers first", func(t *testing.T) { overlap(t, sessionAt(2, 256), sessionAt(1, 255), "quick") })
+}
+
+// But if it only restarted, and is restored before the next call, it is the later that would.
+func TestOfTwoIncarnationsThatAnswerOverlappingCallsTheLaterIsRememberedToo(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Clients15", "and not the session of the quick answer", func(t *testing.T) {
+		overlap(t, sessionAt(1, 255), sessionAt(2, 256), "quick")
+	})
+}
+
+// In overlap, each client reads "slow" and, meanwhile, "quick" and then "release". Once all are answered it reads "last", and then "afresh".
+func overlap(t *testing.T, slow, quick, kept string) {
 	for name, play := range map[string]func(t *testing.T, url string){
 		"go": func(t *testing.T, url string) {
 			depot, err := client.New(url, client.Options{})
@@ -51,7 +72,7 @@ func TestASlowAnswerDoesNotSetASessionBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sessions := map[string]string{"slow": sessionAt(0, 255), "quick": sessionAt(1, 0), "last": sessionAt(0, 1)}
+			sessions := map[string]string{"slow": slow, "quick": quick, "last": sessionAt(3, 1)}
 			asked, released, sent := make(chan struct{}), make(chan struct{}), make(chan string, 2)
 			member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				key := path.Base(r.URL.Path)
@@ -75,8 +96,8 @@ func TestASlowAnswerDoesNotSetASessionBack(t *testing.T) {
 			play(t, member.URL)
 			if len(sent) != cap(sent) {
 				t.Fatal("it did not make all its calls")
-			} else if got := <-sent; got != sessions["quick"] {
-				t.Errorf("after both answers it sent %s, and not the later session", got)
+			} else if got := <-sent; got != sessions[kept] {
+				t.Errorf("it sent %s, and not the session of the %s answer", got, kept)
 			} else if got := <-sent; got != sessions["last"] { // as another member's would be
 				t.Errorf("it sent %s, and not the session of an answer that nothing overlapped", got)
 			}
@@ -84,9 +105,9 @@ func TestASlowAnswerDoesNotSetASessionBack(t *testing.T) {
 	}
 }
 
-// sessionAt returns a session whose position ends in two bytes.
-func sessionAt(high, low byte) string {
+func sessionAt(incarnation, position uint64) string {
 	session := make([]byte, 49)
-	session[15], session[16] = high, low
+	binary.BigEndian.PutUint64(session[9:], position)
+	binary.BigEndian.PutUint64(session[17:], incarnation)
 	return base64.RawURLEncoding.EncodeToString(session)
 }

@@ -139,6 +139,9 @@ func arrays(u *user) {
 	u.want("the patch of another field", u.proxy.lastBody(), `{"ok":true}`)
 	u.do(request{Call: "update", Key: key, Append: map[string]json.RawMessage{"tags": raw(`17`)}})
 	u.want("the patch of the array", u.proxy.lastBody(), `{"tags":[`+stored+`,17]}`)
+	if strings.Contains(u.t.Name(), "/node/") { // to which this number is the same as a stored one
+		u.refused("unseen_field", request{Call: "update", Key: key, Patch: raw(`{"mass":0.12345678901234568}`)})
+	}
 	u.want("a scan past it", u.do(request{Call: "scan", Key: key, Docs: true}).Keys, []string{key})
 
 	u.refused("bad_request", request{Call: "update", Key: key, Append: map[string]json.RawMessage{"tags": raw(`{"pads":{"$inc":-4}}`)}})

@@ -481,7 +481,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks46: a rebuilt table took forgotten edits again from an old disk](bug-disks46-forgotten-edits-delivered-again.md) | 2027-01-06 | Fixed |
 | [Disks47: a rebuilt table could pass for a whole one](bug-disks47-partial-table-passes-for-whole.md) | 2027-01-06 | Fixed |
 | [Upgrade3: A resumed resync that release 1.0 had begun to send brought a deleted record back](bug-upgrade3-resync-that-release-1-began.md) | 2027-01-06 | Fixed |
-| [Clients15: A slow answer set a client's session back](bug-clients15-slow-answer-sets-session-back.md) | 2027-01-06 | Fixed |
+| [Clients15: A slow answer set a client's session back](bug-clients15-slow-answer-sets-session-back.md) | 2027-01-06 | Open |
 | [Clients16: A token that cannot read found a count by its tag](bug-clients16-count-by-its-tag.md) | 2027-01-06 | Fixed |
 | [Clients17: Import stopped on a valid file, and did not save the lines before a bad patch](bug-clients17-import-stops.md) | 2027-01-06 | Fixed |
 | [Clients18: An update that was sent again said that it had not been made](bug-clients18-update-sent-again.md) | 2027-01-06 | Fixed |
@@ -492,3 +492,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust16: A refilled disk does not wait for a member that none in reach knows of](bug-trust16-member-that-nobody-knows-of.md) | 2027-01-06 | Open |
 | [Removals2: The status let a disk go that had the last copy of another member's writes](bug-removals2-last-copy-of-anothers-edits.md) | 2027-01-06 | Fixed |
 | [Trust17: Edits counted as unsent while their holder was sending a snapshot](bug-trust17-unsent-beside-a-lease.md) | 2027-01-06 | Fixed |
+| [Clients19: JavaScript's update gave a new number another field's digits](bug-clients19-borrowed-digits.md) | 2027-01-06 | Fixed |
+| [Clients20: `depot resolve` discarded the value that had just been kept](bug-clients20-nested-conflicts.md) | 2027-01-06 | Fixed |
+| [Clients21: A command whose write was in doubt never showed what it replaced](bug-clients21-replaced-in-doubt.md) | 2027-01-06 | Fixed |
+| [Clients22: `depot delete` said "deleted" of a document that it had read in part](bug-clients22-partial-delete.md) | 2027-01-06 | Fixed |
+| [Clients23: The console showed an old value under "Saved"](bug-clients23-console-forgets-a-lost-session.md) | 2027-01-06 | Fixed |
+| [Clients24: Commands exited with 0 though their output was lost](bug-clients24-output-not-written.md) | 2027-01-06 | Fixed |

@@ -7,6 +7,7 @@
 **Cause.** A `Counter` that has been added to encodes only its increment, which was sent wherever it stood.
 
 **Fix.** An increment is sent only to a field that holds the count which was read. Any other field is set to the counter's value.
+A tester of that fix found that it missed a counter which `omitzero` leaves out, and that is mended too.
 
 **Test.** `TestUpdateDocSetsACounterThatWasNotReadFromItsField`.
 

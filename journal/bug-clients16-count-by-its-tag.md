@@ -6,8 +6,8 @@
 
 **Cause.** The tag of a document that has only counters is a plain hash of what it shows, and a precondition needed no right to read.
 
-**Fix.** `If-Match` with a tag needs `read`. A keyed tag would have changed every tag during an upgrade.
+**Fix.** `If-Match` with a document's tag needs `read`. A value's tag is made of dots, and shows nothing. A keyed tag would have changed every tag during an upgrade.
 
 **Test.** `TestAWriteOnlyTokenCannotFindACountByItsTag`.
 
-**Cost.** A token that cannot read gets 403 for a tag that somebody else has read for it. It can use that read's context.
+**Cost.** A token that cannot read gets 403 for a tag that somebody else has read for it. It can use that read's context. `depot-lab check` made such writes, and its authors now have a second token for them.

@@ -6,7 +6,7 @@
 
 **Cause.** Two chunks each found the document absent, and wrote it with no context. Only the member checked a patch in full.
 
-**Fix.** A batch that is refused for want of a context gets one for each key, and is sent again. A patch is checked as its line is read.
+**Fix.** A batch that is refused for want of a context is looked up and planned again. The first fix only sent it again with contexts, and a tester of that found that it added the file's count to a crew's increments. A patch is checked as its line is read.
 
 **Tests.** `TestADocumentIsImportedThoughItIsMadeAfterItWasLookedUp`, `TestABadLineIsNamed`.
 

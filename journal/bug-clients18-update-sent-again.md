@@ -10,4 +10,4 @@
 
 **Test.** `retries` in `TestEveryClientPassesTheSuite`.
 
-**Cost.** None.
+**Cost.** Every further attempt gets the same answer, so a program must look at the cause. One that goes on past the documented ten minutes writes twice, as a tester of the fix showed.

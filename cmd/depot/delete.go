@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -23,7 +24,7 @@ func (*deleteCmd) Help() string {
 }
 
 func (c *deleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	done, seen := receipt{Key: c.Key}, client.Context(c.Context)
+	done, seen, partial := receipt{Key: c.Key}, client.Context(c.Context), false
 	if seen == "" {
 		item, doc, err := c.read(ctx, depot, c.Key)
 		switch {
@@ -32,11 +33,11 @@ func (c *deleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		case doc != nil && len(doc.Conflicts) > 0:
 			return hasConflicts(*doc, "deleting it would discard every value")
 		case doc != nil && doc.Exists():
-			c.Docs, seen, done.Fields = true, doc.Context, doc.Doc
+			c.Docs, seen, done.Fields, partial = true, doc.Context, doc.Doc, doc.Partial
 		case len(item.Siblings) == 0:
 			return noValue(c.Key)
 		default:
-			seen, done.Replaced = item.Context, item.Siblings
+			seen, done.Replaced, partial = item.Context, item.Siblings, item.Partial
 		}
 		if err := checkSingle(item, "deleting it"); err != nil {
 			return err
@@ -50,7 +51,10 @@ func (c *deleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		done.Result, err = depot.DeleteDoc(ctx, c.Key, seen)
 	}
 	if err != nil {
-		return err
+		return done.failed(t, err)
+	} else if partial {
+		left := fail(exitFailed, "the same command again", "%s was too large to read whole, so some of it is left", c.Key)
+		return cmp.Or(done.print(t, "deleted part of", c.JSON), left)
 	}
 	return done.print(t, "deleted", c.JSON)
 }

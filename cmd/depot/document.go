@@ -8,6 +8,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"depotledger.example/depot/client"
 )
@@ -67,10 +69,19 @@ func (c *resolveCmd) resolveDocument(ctx context.Context, t *terminal, depot *cl
 	if !isTerminal(t.in) || c.Keep != "" || c.Value != nil { // Piped answers were written before the values were shown.
 		return unchanged
 	}
+	return c.settle(ctx, t, depot, doc, unchanged)
+}
+
+// settle asks about each conflict, and writes each answer. It returns unchanged if there was none.
+func (c *resolveCmd) settle(ctx context.Context, t *terminal, depot *client.Client, doc client.Document, unchanged error) error {
 	in := t.input(ctx)
 	defer in.Close()
 	lines, settled := bufio.NewReader(in), 0
 	for _, conflict := range doc.Conflicts {
+		if slices.ContainsFunc(doc.Conflicts, func(outer client.Conflict) bool { return strings.HasPrefix(conflict.Path, outer.Path+"/") }) {
+			t.notef("%s is inside another conflict, which a patch of it would decide: if it is still there, run this again", printable([]byte(conflict.Path)))
+			continue
+		}
 		var values [][]byte
 		for _, v := range conflict.Values {
 			values = append(values, v.Value)

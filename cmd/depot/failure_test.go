@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,7 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+
+	"depotledger.example/depot/client"
 )
 
 // These exit codes need a member that misbehaves, or an interrupt at one moment.
@@ -74,4 +79,65 @@ func TestReplicasThatDifferExitWith8IfTheirClocksAreEqualAndElseWith9(t *testing
 	york := replica("york", "1")
 	wantExit(t.Context(), t, 8, nil, "verify", replica("leeds", "1"), "--url", york, "--settle", "0")
 	wantExit(t.Context(), t, 9, nil, "verify", replica("leeds", "2"), "--url", york, "--settle", "0")
+}
+
+// holding returns a member whose one answer serves for any read. It passes writes on.
+func holding(t *testing.T, answer string, write http.HandlerFunc) (url string) {
+	return fakeMember(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			io.WriteString(w, answer)
+		} else {
+			write(w, r)
+		}
+	})
+}
+
+func saved(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, `{"dot":"1-2","context":"c"}`) }
+
+const oldRecord = `{"key":"k","context":"c","siblings":[{"dot":"1-1","value":"worn"}],"doc":{"pads":"worn"}}`
+
+func TestAWriteInDoubtShowsWhatItMayHaveReplaced(t *testing.T) {
+	url := holding(t, oldRecord, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	for _, args := range [][]string{{"put", "k", "v"}, {"delete", "k"}, {"delete", "k", "--docs"}, {"patch", "k", `{"pads":"new"}`}} {
+		var out, said strings.Builder
+		if code := run(t.Context(), append(args, "--url", url), nil, &out, &said); code != 7 || out.Len() > 0 || !strings.Contains(said.String(), "worn") {
+			t.Errorf("%s exited with %d, printed %q and said %q", args, code, &out, &said)
+		}
+	}
+}
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestACommandFailsIfItsOutputCannotBeWritten(t *testing.T) {
+	url := holding(t, oldRecord, saved)
+	for _, args := range [][]string{{"get", "k"}, {"put", "k", "v"}} {
+		if code := run(t.Context(), append(args, "--url", url), nil, fullDisk{}, io.Discard); code != exitFailed {
+			t.Errorf("%s exited with %d", args, code)
+		}
+	}
+}
+
+func TestADeleteOfPartOfADocumentSaysThatSomeIsLeft(t *testing.T) {
+	url := holding(t, `{"key":"k","context":"c","doc":{"pads":"worn"},"partial":true}`, saved)
+	wantExit(t.Context(), t, exitFailed, nil, "delete", "k", "--docs", "--url", url)
+}
+
+// A patch of a field replaces the other values of the object around it.
+func TestResolveLeavesAConflictThatIsInsideAnother(t *testing.T) {
+	patches := make(chan string, 2)
+	depot, err := client.New(holding(t, "", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		patches <- string(body)
+		saved(w, r)
+	}), client.Options{})
+	var doc client.Document
+	if err = errors.Join(err, json.Unmarshal([]byte(`{"conflicts":[{"path":"/brakes","values":[{"value":"removed"},{"value":{}}]},
+		{"path":"/brakes/pads","values":[{"value":1},{"value":2}]}]}`), &doc)); err == nil {
+		err = (&resolveCmd{Key: "k"}).settle(t.Context(), &terminal{in: strings.NewReader("1\n1\n"), out: io.Discard, err: io.Discard}, depot, doc, nil)
+	}
+	if err != nil || len(patches) != 1 || <-patches != `{"brakes":"removed"}` {
+		t.Errorf("it returned %v, and made a patch other than the first", err)
+	}
 }

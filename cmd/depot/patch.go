@@ -51,7 +51,7 @@ func (c *patchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 	if errors.Is(err, client.ErrBadRequest) {
 		return &failure{err: err, code: exitUsage}
 	} else if err != nil {
-		return err
+		return done.failed(t, err)
 	}
 	return done.print(t, "saved", c.JSON)
 }

@@ -40,11 +40,11 @@ func (c *putCmd) Run(ctx context.Context, t *terminal, depot *client.Client) err
 			return err
 		}
 	}
-	result, err := depot.Put(ctx, c.Key, value, old.Context)
-	if err != nil {
-		return err
+	done := receipt{Key: c.Key, Replaced: old.Siblings}
+	if done.Result, err = depot.Put(ctx, c.Key, value, old.Context); err != nil {
+		return done.failed(t, err)
 	}
-	return receipt{Key: c.Key, Result: result, Replaced: old.Siblings}.print(t, "saved", c.JSON)
+	return done.print(t, "saved", c.JSON)
 }
 
 // A contextFlag cannot be set empty. That would pass for no flag, and so a script
@@ -94,6 +94,14 @@ type receipt struct {
 	client.Result
 	Replaced []client.Sibling `json:"replaced,omitempty"`
 	Fields   json.RawMessage  `json:"replaced_fields,omitempty"` // of a document
+}
+
+// failed returns a write's error. If it may have been made, it first notes what that has replaced.
+func (r receipt) failed(t *terminal, err error) error {
+	if errors.Is(err, client.ErrOutcomeUnknown) && (r.Fields != nil || len(r.Replaced) > 0) {
+		_ = r.print(&terminal{out: t.err}, "may have changed", false) // only JSON can fail
+	}
+	return err
 }
 
 func (r receipt) print(t *terminal, did string, asJSON bool) error {

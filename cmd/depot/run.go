@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,9 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err := checkSettings(parser.Model); err != nil {
 		return report(stderr, err)
 	}
-	return report(stderr, command.Run(&terminal{in: stdin, out: stdout, err: stderr}))
+	out := &output{to: stdout}
+	err = command.Run(&terminal{in: stdin, out: out, err: stderr})
+	return report(stderr, cmp.Or(err, out.failure()))
 }
 
 func usageFailure(err error) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
@@ -24,6 +25,27 @@ type terminal struct {
 	out, err io.Writer
 }
 
+// An output remembers the first error in writing to it, so that nothing that prints need look.
+type output struct {
+	to     io.Writer
+	failed atomic.Pointer[error]
+}
+
+func (o *output) Write(p []byte) (int, error) {
+	n, err := o.to.Write(p)
+	if err != nil {
+		o.failed.CompareAndSwap(nil, &err)
+	}
+	return n, err
+}
+
+func (o *output) failure() error {
+	if err := o.failed.Load(); err != nil {
+		return fmt.Errorf("the command has run, but its output is not whole: %w", *err)
+	}
+	return nil
+}
+
 func (t *terminal) printf(format string, args ...any) { fmt.Fprintf(t.out, format, args...) }
 func (t *terminal) notef(format string, args ...any)  { fmt.Fprintf(t.err, format+"\n", args...) }
 
@@ -38,6 +60,9 @@ func (t *terminal) json(v any) error {
 func (t *terminal) table() *tabwriter.Writer { return tabwriter.NewWriter(t.out, 0, 0, 2, ' ', 0) }
 
 func isTerminal(stream any) bool {
+	if o, ok := stream.(*output); ok {
+		stream = o.to
+	}
 	f, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(f.Fd()))
 }

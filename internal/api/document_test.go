@@ -195,6 +195,8 @@ func TestAWriteOnlyTokenCannotFindACountByItsTag(t *testing.T) {
 		scanner.patch(key, `{"n":{"$inc":0}}`, ifMatchHeader, tag).refused(403, forbidden)
 		scanner.patch(key, `{"n":{"$inc":0}}`, ifMatchHeader, "*").is(200)
 	}
+	d.put("value", "whose tag says nothing of it").is(200)
+	scanner.put("value", "another", ifMatchHeader, d.get("value").resp.Header.Get("ETag")).is(200)
 }
 
 func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {

@@ -4,10 +4,12 @@ package console_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -71,6 +73,32 @@ func TestAWriteSparesTheValuesThatWereNotShown(t *testing.T) {
 	b.see(".record", "has changed since you opened it")
 	b.press("Keep d000's") // the older sibling, which is the binary one
 	d.holds("k", "\xff\x00 binary", "third")
+}
+
+func TestALostSessionIsSaidUntilItIsDismissed(t *testing.T) {
+	b, d, _ := start(t, 1)
+	var wentBack atomic.Bool
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if strings.HasPrefix(r.URL.Path, "/v1/kv/") && wentBack.CompareAndSwap(true, false) {
+			w.WriteHeader(http.StatusConflict)
+			io.WriteString(w, `{"code":"session_lost"}`)
+			return
+		}
+		depot.ServeHTTP(w, r)
+	})
+	d.add("k", "first")
+	b.open(d.console("view=records&key=k"))
+	b.replace("textarea", "first", "typed")
+	b.press("Save")
+	b.see(".record", "Saved on this depot's disk.")
+	wentBack.Store(true)
+	b.see("main", "Check your latest changes")
+	d.add("k", "later")
+	b.see(".record", "later")
+	b.see("main", "Check your latest changes")
+	b.await(`!document.body.textContent.includes("Saved on this")`)
+	b.press("Dismiss")
+	b.await(`!document.body.textContent.includes("Check your latest changes")`)
 }
 
 // loseFirstAnswer lets the browser's first write be made, and tells the browser that it failed.

@@ -22,25 +22,20 @@ function significantDigits(text: string): string {
 
 /** The numbers of a document that was read, by the values that JavaScript gave them. */
 export class Numbers {
-  readonly #texts = new Map<number, Set<string>>();
-  readonly #rounded = new Set<number>();
+  readonly #rounded = new Map<number, string>();
 
   constructor(doc: Json, spellings: unknown) {
     const note = (value: number, text: string) => {
-      this.#texts.set(value, (this.#texts.get(value) ?? new Set<string>()).add(text));
-      if (significantDigits(text) !== significantDigits(String(value))) this.#rounded.add(value);
+      if (significantDigits(text) !== significantDigits(String(value))) this.#rounded.set(value, text);
       return text;
     };
     write(doc, note, spellings);
   }
 
-  /** Returns the text of a number that the program has set, copied or moved. It refuses one that could be several. */
+  /** Returns the text of a number that the program has set. It refuses one that may as well be a copy of a rounded one. */
   readonly spell = (value: number): string => {
-    if (this.#rounded.has(value)) {
-      const texts = [...this.#texts.get(value)!];
-      if (texts.length > 1) throw new DepotError("unseen_field", `JavaScript cannot tell ${texts[0]} from ${texts[1]}, so it cannot say which to store`);
-      return texts[0];
-    }
+    const stored = this.#rounded.get(value);
+    if (stored) throw new DepotError("unseen_field", `JavaScript cannot tell ${value} from the stored ${stored}, so it cannot say which to store`);
     if (!Number.isFinite(value)) throw new DepotError("bad_request", `JSON cannot hold ${value}`);
     return String(value);
   };

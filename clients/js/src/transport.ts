@@ -198,18 +198,20 @@ export class Transport {
     const absent = call.method === "GET" && response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");
     const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
     // A replica that has lost some keys gives one with a refusal too, so that it can take the next write. A slow answer must not set it back.
-    if (session && (this.session === began || position(session) >= position(this.session))) this.session = session;
+    if (session && (this.session === began || !outranks(this.session, session))) this.session = session;
     if (!response.ok && !absent) throw await problem(response);
     if (session) this.behind = behind === null ? undefined : Number(behind);
     return response;
   }
 }
 
-/** Returns the bytes that order one replica's sessions. */
-function position(session: string): string {
+/** Reports whether a session is later in the same incarnation, or is of an earlier one, which a restore may have undone. */
+function outranks(session: string, other: string): boolean {
   try {
-    return atob(session.slice(12, 24).replaceAll("-", "+").replaceAll("_", "/")).slice(0, 8);
+    const [a, b] = [session, other].map((s) => atob(s.slice(12, 36).replaceAll("-", "+").replaceAll("_", "/")));
+    const [incarnation, its] = [a.slice(8, 16), b.slice(8, 16)];
+    return incarnation.length + its.length === 16 && (incarnation === its ? a.slice(0, 8) > b.slice(0, 8) : incarnation < its);
   } catch {
-    return "";
+    return false;
   }
 }

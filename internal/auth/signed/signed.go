@@ -88,7 +88,7 @@ func (s *Signer) Session(at Session) string {
 	defer s.macs.Put(m)
 	m.message = append(m.message[:0], formatSession)
 	m.message = binary.BigEndian.AppendUint64(m.message, uint64(at.Origin))
-	m.message = binary.BigEndian.AppendUint64(m.message, at.Position) // clients order sessions by these bytes
+	m.message = binary.BigEndian.AppendUint64(m.message, at.Position) // clients order sessions by these bytes, and the next
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Began)
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Stamp)
 	var buf [64]byte

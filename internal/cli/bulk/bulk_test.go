@@ -295,19 +295,31 @@ func TestEverySiblingThatExportWritesCanBeImported(t *testing.T) {
 
 // So it is when its lines are in two chunks, which are written at once.
 func TestADocumentIsImportedThoughItIsMadeAfterItWasLookedUp(t *testing.T) {
-	m := startMember(t)
-	api, crew := m.API, m.client(t)
-	var once sync.Once
-	m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/batch" {
-			once.Do(func() {
-				if _, err := crew.Patch(r.Context(), "k", json.RawMessage(`{"a":1,"b":2}`), ""); err != nil {
-					t.Error(err)
+	for name, c := range map[string]struct {
+		crews, want string
+		opts        Options
+		tally       Tally
+	}{
+		"its fields are merged":  {`{"a":1,"b":2}`, `{"a":1,"b":2,"c":3}`, parallel, Tally{Imported: 1}},
+		"its counter is spared":  {`{"a":{"$inc":5}}`, `{"a":5,"c":3}`, parallel, Tally{Imported: 1, Counters: 1}},
+		"it is skipped if asked": {`{"a":2}`, `{"a":2}`, Options{Parallel: 1, SkipExisting: true}, Tally{Skipped: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := startMember(t)
+			api, crew := m.API, m.client(t)
+			var once sync.Once
+			m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/v1/batch" {
+					once.Do(func() {
+						if _, err := crew.Patch(r.Context(), "k", json.RawMessage(c.crews), ""); err != nil {
+							t.Error(err)
+						}
+					})
 				}
+				api.ServeHTTP(w, r)
 			})
-		}
-		api.ServeHTTP(w, r)
-	})
-	mustImport(t, m.client(t), []string{`{"key":"k","doc":{"a":1,"c":3}}`}, parallel, Tally{Imported: 1})
-	wantExport(t, crew, []string{`{"key":"k","doc":{"a":1,"b":2,"c":3}}`})
+			mustImport(t, m.client(t), []string{`{"key":"k","doc":{"a":1,"c":3}}`}, c.opts, c.tally)
+			wantExport(t, crew, []string{`{"key":"k","doc":` + c.want + `}`})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -114,6 +115,11 @@ func (f facts) contradicts(other facts) bool {
 // importDocuments writes each line of which the replica lacks a value. Equal values
 // are no conflict, so it does no harm if an interrupted run writes a line as well.
 func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
+	return im.mergeDocuments(ctx, chunk, map[string]bool{})
+}
+
+// mergeDocuments is given the keys that have been counted as conflicts.
+func (im *importer) mergeDocuments(ctx context.Context, chunk []line, contested map[string]bool) error {
 	if len(chunk) == 0 {
 		return nil
 	}
@@ -153,49 +159,19 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 	}
 	im.add(Tally{Skipped: int64(len(chunk) - len(lacking) - len(waiting))})
 
-	var shared []line
-	contested := map[string]bool{}
-	for _, l := range lacking {
-		if lines[l.key] > 1 || held[l.key] != nil {
-			shared = append(shared, l)
-		}
-		if held[l.key].contradicts(l.fields) && !given[l.key].has(held[l.key]) {
-			contested[l.key] = true
-		}
-	}
-	im.add(Tally{Conflicts: int64(len(contested))})
-	contexts := map[string]client.Context{}
-	if err := im.addContexts(ctx, contexts, shared); err != nil {
-		return err
-	}
-	patch := func(batch []line) error {
-		ops := puts(batch)
-		for i := range ops {
-			ops[i].Context = contexts[ops[i].Key]
-		}
-		_, err := im.depot.Batch(ctx, ops)
-		return err
-	}
-	return im.writeAll(batches(lacking), func(batch []line) error {
-		err := patch(batch)
-		if errors.Is(err, client.ErrContextRequired) && !errors.Is(err, client.ErrOutcomeUnknown) { // a crew or another chunk has since made one
-			if err = im.addContexts(ctx, contexts, batch); err == nil {
-				err = patch(batch)
-			}
-		}
-		return err
-	})
-}
-
-// addContexts gives one to each key of some lines that has none. A patch without a context may not name a field
-// that exists. That of an empty patch has seen nothing else, so a patch with it replaces nothing.
-func (im *importer) addContexts(ctx context.Context, contexts map[string]client.Context, lines []line) error {
+	// A patch without a context may not name a field that exists. That of an
+	// empty patch has seen nothing else, so a patch with it replaces nothing.
 	var empty []line
-	for _, l := range lines {
-		if _, has := contexts[l.key]; !has {
-			empty, contexts[l.key] = append(empty, line{key: l.key, value: []byte("{}"), fields: facts{}}), ""
+	for _, l := range lacking {
+		if lines[l.key] > 1 || lines[l.key] == 1 && held[l.key] != nil {
+			empty, lines[l.key] = append(empty, line{key: l.key, value: []byte("{}"), fields: facts{}}), 0
+		}
+		if held[l.key].contradicts(l.fields) && !given[l.key].has(held[l.key]) && !contested[l.key] {
+			contested[l.key] = true
+			im.add(Tally{Conflicts: 1})
 		}
 	}
+	contexts := map[string]client.Context{}
 	for _, batch := range batches(empty) {
 		results, err := im.depot.Batch(ctx, puts(batch))
 		if err != nil {
@@ -205,7 +181,18 @@ func (im *importer) addContexts(ctx context.Context, contexts map[string]client.
 			contexts[l.key] = results[i].Context
 		}
 	}
-	return nil
+	return im.writeAll(batches(lacking), func(batch []line) error {
+		ops, blind := puts(batch), false
+		for i := range ops {
+			ops[i].Context = contexts[ops[i].Key]
+			blind = blind || ops[i].Context == ""
+		}
+		_, err := im.depot.Batch(ctx, ops)
+		if blind && errors.Is(err, client.ErrContextRequired) && !errors.Is(err, client.ErrOutcomeUnknown) { // a crew or another chunk has since made one
+			return cmp.Or(im.mergeDocuments(ctx, batch, contested), errCounted)
+		}
+		return err
+	})
 }
 
 func factsOf(doc client.Document) facts {

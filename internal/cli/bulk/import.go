@@ -134,6 +134,9 @@ func (im *importer) importValues(ctx context.Context, chunk []line) (err error) 
 	return im.writeAll(batches(p.lacking), func(batch []line) error { return im.write(ctx, batch) })
 }
 
+// errCounted says that a batch has been dealt with in another way, and is in the tally.
+var errCounted = errors.New("the batch has been counted")
+
 // writeAll writes batches. It halves one that is refused for want of room, until it has found the lines that are.
 func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 	for _, batch := range batches {
@@ -142,6 +145,7 @@ func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 		switch half := len(batch) / 2; {
 		case err == nil:
 			im.add(Tally{Imported: int64(len(batch))})
+		case err == errCounted:
 		case !noRoom || errors.Is(err, client.ErrOutcomeUnknown):
 			return err
 		case half == 0:

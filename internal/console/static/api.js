@@ -65,18 +65,21 @@ class Write {
   }
 }
 
-// position returns the bytes that order one replica's sessions.
-function position(session) {
+// outranks reports whether a session is later in the same incarnation, or is of an earlier one, which a restore may have undone.
+function outranks(session, other) {
   try {
-    return atob(session.slice(12, 24).replaceAll("-", "+").replaceAll("_", "/")).slice(0, 8);
+    const [a, b] = [session, other].map((s) => atob(s.slice(12, 36).replaceAll("-", "+").replaceAll("_", "/")));
+    const [incarnation, its] = [a.slice(8, 16), b.slice(8, 16)];
+    return incarnation.length + its.length === 16 && (incarnation === its ? a.slice(0, 8) > b.slice(0, 8) : incarnation < its);
   } catch {
-    return "";
+    return false;
   }
 }
 
 export class Client {
   behindSeconds = null; // as the last answer gave them, if it said that the replica is behind
   unsettled = new Set(); // the writes that are on their way, or in doubt
+  onSessionLost = () => {};
   #session = "";
 
   constructor(token, onUnauthenticated) {
@@ -92,14 +95,17 @@ export class Client {
       throw new Refusal("unreachable", "This depot is not answering.");
     });
     const session = response.headers.get("Depot-Session");
-    if (session && (this.#session === began || position(session) >= position(this.#session))) this.#session = session; // a slow answer must not set it back
+    if (session && (this.#session === began || !outranks(this.#session, session))) this.#session = session; // a slow answer must not set it back
     this.behindSeconds = response.headers.get("Depot-Behind");
     const absent = response.status === 404 && !options.method && response.headers.get("Content-Type") === "application/json";
     if (response.ok || absent) return response;
     const problem = await response.json().catch(() => ({}));
     const refusal = new Refusal(problem.code, `The depot answered ${response.status}: ${problem.detail ?? response.statusText}`, response.status, problem.in_doubt);
     if (refusal.code === "unauthenticated") this.onUnauthenticated(this.#withDoubts(refusal));
-    if (refusal.code === "session_lost") this.#session = "";
+    if (refusal.code === "session_lost") {
+      this.#session = "";
+      this.onSessionLost();
+    }
     throw refusal;
   }
 

@@ -46,6 +46,9 @@ function Console({ api, onSignOut }) {
   const view = Object.hasOwn(views, route.view) ? route.view : "network";
   const { value: status, error } = usePoll(async (signal) => ({ ...(await api.call("/v1/status", { signal })), behindSeconds: api.behindSeconds }), statusEveryMs);
   const rates = useRates(status);
+  // Any call may be the one to learn that, and the next succeeds. So it is said until it is dismissed.
+  const [wentBack, setWentBack] = useState(false);
+  api.onSessionLost = () => setWentBack(true);
   const demo = useDemo(api, status?.name);
   useEffect(() => void (document.title = `${views[view]} · ${status?.name ?? "Depot Ledger"}`), [view, status?.name]);
   const state = error ? "unreachable" : status?.state;
@@ -63,6 +66,10 @@ function Console({ api, onSignOut }) {
     <main>
       <h1 class="spoken">${views[view]}</h1>
       ${error && html`<p class="notice critical" role="alert">${error.message} What you see may be out of date.</p>`}
+      ${wentBack && html`<p class="notice critical bar" role="alert">
+        <span>This depot's disk has been replaced or put back. Check your latest changes: some may be gone.</span>
+        <button onClick=${() => setWentBack(false)}>Dismiss</button>
+      </p>`}
       ${!error && status && html`<${Caveats} status=${status} />`}
       ${demo && html`<${Demo} api=${api} demo=${demo} route=${route} />`}
       ${view === "network"

@@ -18,6 +18,7 @@ export function Record({ api, route, docs, onRead, onWritten }) {
   const { value: read, error } = usePoll(async (signal) => ({ item: await (docs ? api.getDocument(route.key, signal) : api.get(route.key, signal)), writes }), rereadEveryMs, [writes]);
   useEffect(() => onRead(read?.item), [read]);
   const [outcome, setOutcome] = useState({});
+  useEffect(() => void (error?.code === "session_lost" && outcome.done && setOutcome({})), [error]);
   // held is the read that the user is working from. Until they start, the screen follows the replica.
   const [held, setHeld] = useState(null);
   const shown = held?.writes === read?.writes ? held ?? read : read, item = shown?.item;

@@ -80,11 +80,15 @@ func (l Local) Run(ctx context.Context) error {
 		return err
 	}
 	for _, name := range []string{"fitter", "j.patel", "Søren Ødegård"} {
-		token, err := c.Depot(ctx, "token", "create", "--cluster", filepath.Dir(c.AdminDir()), "--name", name, "--rights", "write")
-		if err != nil {
-			return err
+		author := traffic.Author{Name: name}
+		for rights, token := range map[string]*string{"write": &author.Token, "read,write": &author.ReadingToken} {
+			text, err := c.Depot(ctx, "token", "create", "--cluster", filepath.Dir(c.AdminDir()), "--name", name, "--rights", rights)
+			if err != nil {
+				return err
+			}
+			*token = strings.TrimSpace(string(text))
 		}
-		l.Authors = append(l.Authors, traffic.Author{Name: name, Token: strings.TrimSpace(string(token))})
+		l.Authors = append(l.Authors, author)
 	}
 	var members []traffic.Member
 	for _, m := range c.Members() {

@@ -8,6 +8,7 @@ import json
 import os
 import random
 import ssl
+import struct
 import threading
 import time
 import uuid
@@ -74,12 +75,15 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_keeping.acquire, after_in_parent=_keeping.release, after_in_child=_keeping.release)
 
 
-def _position(session: str) -> bytes:
-    """Returns the bytes that order one replica's sessions."""
+def _outranks(session: str, other: str) -> bool:
+    """Says whether a session is later in the same incarnation, or is of an earlier one, which a restore may have undone."""
     try:
-        return base64.urlsafe_b64decode(session[12:24])[:8]
-    except ValueError:
-        return b""
+        (position, incarnation), (its_position, its_incarnation) = (
+            struct.unpack_from(">QQ", base64.urlsafe_b64decode(s[12:36])) for s in (session, other)
+        )
+    except (ValueError, struct.error):
+        return False
+    return (-incarnation, position) > (-its_incarnation, its_position)
 
 
 class Transport:
@@ -187,6 +191,6 @@ class Transport:
             behind = response.headers.get("Depot-Behind")
             self.behind = None if behind is None else float(behind)
             with _keeping:
-                if self.session == began or _position(session) >= _position(self.session):  # or a slow answer would set it back
+                if self.session == began or not _outranks(self.session, session):  # or a slow answer would set it back
                     self.session = session
         return response

@@ -33,8 +33,8 @@ const (
 // Member is a replica that clients can call.
 type Member struct{ Name, URL string }
 
-// Author is a token that may write, and the name in it.
-type Author struct{ Name, Token string }
+// Author is a token that may only write, and the name in it. ReadingToken may read too, as one must that gives a document's tag.
+type Author struct{ Name, Token, ReadingToken string }
 
 // Config describes the load.
 type Config struct {
