@@ -498,3 +498,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients22: `depot delete` said "deleted" of a document that it had read in part](bug-clients22-partial-delete.md) | 2027-01-06 | Fixed |
 | [Clients23: The console showed an old value under "Saved"](bug-clients23-console-forgets-a-lost-session.md) | 2027-01-06 | Fixed |
 | [Clients24: Commands exited with 0 though their output was lost](bug-clients24-output-not-written.md) | 2027-01-06 | Fixed |
+| [Ancestors9: Good patches were refused for as long as any member was away](bug-ancestors9-repeats-without-bounds.md) | 2027-01-06 | Fixed |

@@ -19,11 +19,12 @@ The rest is said by the original itself, so a copy needs to add nothing:
 
 An edit of the recovery's own, with the offsets, was not built. It could not be applied in one step with the copy, so either the counter would vanish for a moment, or the wrong total would show.
 
-**What is left.** A value from further back than the line goes: 128 lost overwrites in a row, or 16 of a document's. A write that would have to repeat over some 1,900 offsets, which keeps to that many so that it is not refused. And format 1.
+**What is left.** A value from further back than the line goes: 128 lost overwrites in a row, or 16 of a document's. A write that would have to repeat over some 1,900 offsets, which keeps to that many so that it is not refused.
+What does not fit in [the bounds on repeats](bug-ancestors9-repeats-without-bounds.md). And format 1.
 
 **The test.** `TestARecoveredWriteHidesTheValueBeforeOneThatWasLost`, `TestARecoveredSetHidesTheIncrementsBeforeOneThatWasLost`, `TestARecoveredPatchHidesTheValueBeforeALostOneOfAnotherOrigin` and those beside them pass.
-`TestARecoveredWriteHidesTheValueBeforeAWholeLineThatWasLost` and `TestARecoveredSetHidesTheIncrementsOfVeryManySumsBeforeOneThatWasLost` are expected to fail.
+`TestARecoveredWriteHidesTheValueBeforeAWholeLineThatWasLost`, `TestARecoveredPatchOfLongPathsHidesTheValueBeforeALostOneOfAnotherOrigin` and `TestARecoveredSetHidesTheIncrementsOfVeryManySumsBeforeOneThatWasLost` are expected to fail.
 The slow model of documents makes its copies without a log, so a history that has them is held to one generation.
 
-**The cost.** A recovered edit is up to 128 dots longer, and the recovery of a patch reads its document. A patch over another origin's recent one names up to 16 more versions, with its paths.
+**The cost.** A recovered edit is up to 128 dots longer, and the recovery of a patch reads its document. A patch over another origin's recent one is up to 256 bytes longer. While any member is away, that is every such patch.
 A set that soon follows another has about 30 bytes for each sum that the first replaced, and keeps them until the next.

@@ -559,3 +559,67 @@ func TestRepeatedOffsetsDoNotPileUp(t *testing.T) {
 		t.Errorf("a set takes %d bytes, though the offsets are stable", bytes)
 	}
 }
+
+// fieldsOf returns an object of so many fields, which all have one value.
+func fieldsOf(fields int, value any) string {
+	each := make([]string, fields)
+	for i := range each {
+		each[i] = fmt.Sprintf(`"f%d":%v`, i, value)
+	}
+	return "{" + strings.Join(each, ",") + "}"
+}
+
+// draftBoth drafts a patch with the context of a read, as one of a batch, in format 1, where it repeats nothing, and in format 2.
+func (d *depot) draftBoth(patch string, others int) (plain, repeating document.Drafted) {
+	w := document.Write{Patch: []byte(patch), Context: d.read(), Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024, Others: others}
+	plain, err := d.merge().Prepare(w)
+	if w.Stable = d.Watermark; err == nil {
+		repeating, err = d.merge().Prepare(w)
+	}
+	if err != nil {
+		d.t.Fatalf("%v", err)
+	}
+	return plain, repeating
+}
+
+func addedBytes(plain, repeating document.Drafted) int {
+	length := func(d document.Drafted) int {
+		e, _ := d.As(causal.Dot{Origin: 1, Counter: 1}, 0)
+		return len(causal.Batch{Edits: []causal.Edit{e}}.Append(nil))
+	}
+	return length(repeating) - length(plain)
+}
+
+func TestPatchesByTurnsStaySmallWhileNothingIsStable(t *testing.T) {
+	for _, shape := range []struct{ name, fields int }{{1, 1}, {10, 50}, {300, 4000}} {
+		depots := []*depot{newDepot(t, 1), newDepot(t, 2)}
+		for i := range 20 {
+			d, other := depots[i%2], depots[1-i%2]
+			d.hashes = true
+			patch := fmt.Sprintf(`{%q:%s}`, strings.Repeat("p", shape.name), fieldsOf(shape.fields, i))
+			plain, repeating := d.draftBoth(patch, 0)
+			if added := addedBytes(plain, repeating); added > 256 || repeating.Size() > plain.Size() {
+				t.Fatalf("patch %d of %d fields is %d bytes longer, and counts as %d for %d", i, shape.fields, added, repeating.Size(), plain.Size())
+			}
+			b, _, err := d.try(patch, d.read())
+			if err != nil {
+				t.Fatal(err)
+			}
+			other.Apply(b)
+		}
+	}
+}
+
+func TestRepeatedOffsetsCountTowardsNoLimitAndShareTheirRoom(t *testing.T) {
+	d := newDepot(t, 1)
+	d.hashes = true
+	for _, value := range []string{`{"$inc":21}`, "100"} {
+		if _, _, err := d.try(fieldsOf(500, value), d.read()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	plain, repeating := d.draftBoth(fieldsOf(500, 5), 999)
+	if added := addedBytes(plain, repeating); added == 0 || 1000*added > 2<<20 || repeating.Size() > plain.Size() {
+		t.Errorf("it is %d bytes longer, and counts as %d for %d", added, repeating.Size(), plain.Size())
+	}
+}

@@ -24,6 +24,8 @@ type Write struct {
 	Wraps bool
 	// Stable is the watermark. It is nil in format 1, where a write repeats nothing of those before it.
 	Stable causal.Clock
+	// Others is how many other writes are in its batch, which share the room for such repeats.
+	Others int
 
 	Dot   causal.Dot // that the edit will have
 	Cover causal.Cover
@@ -46,6 +48,10 @@ type draft struct {
 	needed map[*version]bool
 	// reliedOn has the versions whose offsets it repeats, or leaves to stand for those that it cuts.
 	reliedOn []causal.Dot
+	// cutBefore has the cuts that it need not make, since the context has seen an edit that made them.
+	cutBefore map[causal.Dot]causal.Cut
+	// repeatedBytes is what it takes to say again what edits that may be lost have said.
+	repeatedBytes int
 	// continued is the edit's Sums: where each series that it goes on with had stood.
 	continued []byte
 	// inherited says of each counter that the edit adds to whether its sum includes increments that the context had not seen.
@@ -61,7 +67,7 @@ type draft struct {
 func newDraft(d *Document, w Write, fields []field) *draft {
 	return &draft{
 		Write: w, doc: d, scope: scopeOf(fields), seen: sightOf(w.Context),
-		spent: map[*part]bool{}, needed: map[*version]bool{}, inherited: map[string]bool{},
+		spent: map[*part]bool{}, needed: map[*version]bool{}, inherited: map[string]bool{}, cutBefore: map[causal.Dot]causal.Cut{},
 	}
 }
 
@@ -96,7 +102,7 @@ func (d *Document) prepare(w Write, checkArrived func(*draft) error) (Drafted, e
 	}
 	mine := dr.version(text, fields)
 	drafted.edit, drafted.written, err = dr.edit(mine)
-	drafted.Sequels = dr.sequels
+	drafted.Sequels, drafted.repeatedBytes = dr.sequels, dr.repeatedBytes
 	drafted.padding = dr.padding.value + dr.padding.sums
 	drafted.keepCounters(mine)
 	return drafted, err
@@ -205,7 +211,7 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	if err != nil {
 		return causal.Edit{}, nil, err
 	}
-	replaces = append(replaces, d.carriers()...)
+	replaces = slices.Concat(replaces, d.repeatCuts(kept), d.carriers())
 	slices.SortFunc(replaces, func(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) })
 	d.doc.add(mine)
 	d.doc.nodes[""].settle()
@@ -243,12 +249,8 @@ func (d *Document) cure() string {
 // current reports whether the context is from a read that has seen all there is here, and so also whatever has cut what it saw.
 // One from a patch is never current. The writer's earlier patches may have removed a value that this edit overwrites, and left nothing in its
 // place to cut. Waiting for those would not do, since they may be lost and this edit recovered (R12). So it cuts that value again (R21).
-// It does the same after another origin's patch that may yet be lost, since a recovery can make up only for those of its own.
 func (d *draft) current() bool {
-	doubted := func(s causal.Seen) bool {
-		return s.Own || s.Dot.Origin != d.Dot.Origin && d.scope.replaces() && d.mayBeLost(s.Dot)
-	}
-	return !slices.ContainsFunc(d.Context, doubted) &&
+	return !slices.ContainsFunc(d.Context, func(s causal.Seen) bool { return s.Own }) &&
 		!slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
 }
 
@@ -260,6 +262,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 		if v.idle {
 			kept[v.Dot] = true
 		}
+		chose := false
 		cut, _ := causal.CutParts(len(v.parts)+v.dropped, func(i int) bool {
 			if v.idle || i >= len(v.parts) { // elsewhere, the edit that cut it may be still to come
 				return false
@@ -267,6 +270,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 			p := &v.parts[i]
 			chosen := d.spent[p] || p.seenByDot() && d.seen.dots[v.Dot] && d.scope.covers(p.path)
 			if chosen {
+				chose = true
 				wanted = wanted || !p.cut || !current
 				p.cut, p.dead = true, true
 			}
@@ -275,6 +279,8 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 		})
 		if wanted {
 			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Mark: v.Mark(), Cut: cut, Unseen: !d.Cover.Delivered(v.Dot)})
+		} else if chose {
+			d.cutBefore[v.Dot] = cut
 		}
 		if !kept[v.Dot] {
 			d.doc.memory -= v.memory()

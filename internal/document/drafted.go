@@ -14,14 +14,15 @@ type Drafted struct {
 	// They have the offsets for which a delete has no room (R23).
 	Sequels [][]byte
 
-	edit      causal.Edit
-	written   causal.Context
-	dot       causal.Dot
-	parts     int
-	counters  map[int]part // the parts of its counters, by their numbers
-	textBytes int
-	padding   int
-	inherited map[string]bool
+	edit          causal.Edit
+	written       causal.Context
+	dot           causal.Dot
+	parts         int
+	counters      map[int]part // the parts of its counters, by their numbers
+	textBytes     int
+	padding       int
+	repeatedBytes int
+	inherited     map[string]bool
 }
 
 func (d *Drafted) keepCounters(mine *version) {
@@ -41,9 +42,9 @@ func (d *Drafted) keepCounters(mine *version) {
 func (d Drafted) Counts() bool { return len(d.counters) > 0 }
 
 // Size returns about how many bytes the edit and its answer take. They spell out whole
-// paths, and so can be a hundred times as long as the patch.
+// paths, and so can be a hundred times as long as the patch. It leaves out what the edit only repeats.
 func (d Drafted) Size() int {
-	size := len(d.edit.Value) + len(d.edit.Sums) + d.padding
+	size := len(d.edit.Value) + len(d.edit.Sums) + d.padding - d.repeatedBytes
 	for _, value := range d.Sequels {
 		size += len(value)
 	}
@@ -54,7 +55,9 @@ func (d Drafted) Size() int {
 		size += seenBytes + len(s.Note)
 	}
 	for _, p := range d.counters {
-		size += seenBytes + len(p.path)
+		if !p.repeated {
+			size += seenBytes + len(p.path)
+		}
 	}
 	return size
 }

@@ -35,6 +35,38 @@ func (d *draft) mayBeLost(dot causal.Dot) bool {
 	return d.Stable != nil && d.Cover.Clock.Covers(carrier) && !d.Stable.Covers(carrier)
 }
 
+// What a write repeats counts towards no limit, so it has bounds of its own. While any member is away nothing is stable, and every write may go up to them.
+const (
+	// repeatedCutBytesMax is about twice the least that an edit takes.
+	repeatedCutBytesMax = 256
+	// repeatedOffsetBytesMax is for a whole batch, which must still fit in a frame.
+	repeatedOffsetBytesMax = 2 << 20
+)
+
+// repeatCuts cuts again from the nearest ancestors, if a current read has seen another origin's patch that may yet be lost (R21).
+// A recovery can make up only for those of the write's own origin.
+func (d *draft) repeatCuts(kept map[causal.Dot]bool) (repeats []causal.Replaced) {
+	doubted := func(s causal.Seen) bool { return s.Dot.Origin != d.Dot.Origin && d.mayBeLost(s.Dot) }
+	if !d.scope.replaces() || !slices.ContainsFunc(d.Context, doubted) || !d.current() {
+		return nil
+	}
+	described, room := causal.CutDescribed(d.scope.descriptions()...), repeatedCutBytesMax
+	for _, a := range nearestFirst(d.Context) {
+		cut, held := d.cutBefore[a.Dot]
+		if _, done := kept[a.Dot]; !held && (done || !d.seen.dots[a.Dot]) {
+			continue
+		} else if !held {
+			cut, kept[a.Dot] = described, false
+		}
+		delete(d.cutBefore, a.Dot)
+		if size := seenBytes + len(cut); size <= room {
+			repeats = append(repeats, causal.Replaced{Dot: a.Dot, Mark: a.Mark, Cut: cut, Unseen: !d.Cover.Delivered(a.Dot), Inherited: !held})
+			room, d.repeatedBytes = room-size, d.repeatedBytes+size
+		}
+	}
+	return repeats
+}
+
 // repeatOffsets returns the offsets that a write has seen in the counters which it replaces, and that may yet be lost (R23).
 // It is given what else is in the edit, and keeps to half of each limit, so that no write is refused for them.
 func (d *draft) repeatOffsets(textBytes int, offsets []part) (repeats []part) {
@@ -45,6 +77,7 @@ func (d *draft) repeatOffsets(textBytes int, offsets []part) (repeats []part) {
 	for _, p := range offsets {
 		room -= partBytes + len(p.path)
 	}
+	share := repeatedOffsetBytesMax / (d.Others + 1)
 	var paths []string
 	for path, n := range d.doc.nodes {
 		if n.counter != nil && d.scope.covers(path) {
@@ -57,11 +90,13 @@ func (d *draft) repeatOffsets(textBytes int, offsets []part) (repeats []part) {
 		for _, e := range c.entries {
 			if e.generation() < c.open { // it may be in a fold of release 1.0
 				continue
-			} else if repeat, wanted := d.repeatOffset(e, room > partBytes+len(path)); wanted {
+			} else if repeat, wanted := d.repeatOffset(e, room > partBytes+len(path) && share > len(path)+sumBytesMax); wanted {
+				share -= len(repeat.append(nil))
 				repeats, room = append(repeats, repeat), room-partBytes-len(path)
 			}
 		}
 	}
+	d.repeatedBytes += len(appendCounters(nil, repeats)) + len(ownNote(repeats, nil))
 	return repeats
 }
 

@@ -203,7 +203,7 @@ func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, 
 		stable = d.r.Watermark()
 	}
 	p.Drafted, p.refusal = doc.Prepare(document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Wraps: second, Stable: stable,
+		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Wraps: second, Stable: stable, Others: op.others,
 		Dot:   causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
 		Cover: cover, Forks: d.r.branches.Forks(), Foreign: foreign, ValuesMax: d.r.opts.MaxSiblings, Loss: d.r.damage.lossOver(op.Key),
 	})

@@ -516,3 +516,25 @@ func TestARecoveredSetHidesTheIncrementsOfVeryManySumsBeforeOneThatWasLost(t *te
 		})
 	})
 }
+
+// Each patch replaces all of the one before, which is then gone, and can be cut again only by its paths.
+func loseAWholePatchOfAnotherOrigin(t *testing.T, field string) {
+	loseTheWriteBetween(t, func(m *sim.Member, value string) {
+		m.Node().Replica().Branches().Renew() // as a restart does
+		m.Write(replica.Op{Key: document.Prefix + wagon, Value: fmt.Appendf(nil, `{%q:%q}`, field, value), Context: m.Doc(wagon).Context})
+	}, func(m *sim.Member) {
+		if m.Doc(wagon).Conflicted() {
+			t.Errorf("at %s the field is in conflict with the value from two patches before", m)
+		}
+	})
+}
+
+func TestARecoveredPatchHidesAWholePatchBeforeALostOneOfAnotherOrigin(t *testing.T) {
+	t.Parallel()
+	loseAWholePatchOfAnotherOrigin(t, "status")
+}
+
+func TestARecoveredPatchOfLongPathsHidesTheValueBeforeALostOneOfAnotherOrigin(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Ancestors4", "is in conflict", func(t *testing.T) { loseAWholePatchOfAnotherOrigin(t, strings.Repeat("s", 300)) })
+}
