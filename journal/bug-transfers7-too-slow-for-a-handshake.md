@@ -32,7 +32,7 @@ These are single runs of 17 real members, with one behind a router that queues 5
 
 **Tests.** `TestAWriteCrossesALineThatIsTooSlowForAPromptHandshake`, the stories in `patience_test.go`, and `TestFewCallersAreWaitedForAndOnlyWhileOwnCallsFail`.
 
-**Cost.** A cut of a slow peer's link takes 30 to 300 rounds to notice. The end that made the call notices sooner, once the line is back. Two cuts or stalls within one opening make a sound peer count as slow for five minutes.
+**Cost.** A cut of a slow peer's link takes 30 to 300 rounds to notice. An end that can call notices sooner, once the line is back. Two cuts or stalls within one opening make a sound peer count as slow for five minutes: see [Transfers18](bug-transfers18-stalled-peer-held-repair.md).
 The backlog on 64 kbit/s takes a third longer. While a member's own calls fail, strangers can hold 48 handshakes open for 300 rounds. Each silent call takes a second socket for its knock.
 
 **What is left.** Nothing is waited for beyond 300 rounds. In the simulation, which has no packet headers, a link is made on 64 bytes a second for each neighbour, very late on 32, and never on 16.

@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
 )
 
 // addressBytesMax is above the longest DNS name and a port.
@@ -170,11 +171,68 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 }
 
 // call connects to a member, and sends it a request. hangUp must be called.
-func (g *Gossip) call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (conn *transport.Conn, hangUp func(), err error) {
-	if conn, err = g.connector.Call(ctx, to); err == nil {
+func (g *Gossip) call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (*transport.Conn, func(), error) {
+	ctx, end := context.WithCancel(ctx)
+	call := &repairCall{g: g, to: to}
+	go func(first *link) {
+		defer end()
+		call.watch(ctx, first)
+	}(call.link())
+	var hangUp func()
+	conn, err := g.connector.Call(ctx, to)
+	if err == nil {
+		call.made.Store(conn)
 		hangUp, err = g.request(ctx, conn, kind, request)
 	}
-	return conn, hangUp, err
+	if err != nil {
+		end()
+		return nil, nil, err
+	}
+	return conn, func() { hangUp(); end() }, nil
+}
+
+// A repairCall follows one call that is not for a link.
+type repairCall struct {
+	g    *Gossip
+	to   causal.MemberID
+	made atomic.Pointer[transport.Conn]
+}
+
+// watch returns when the call has ended, or is not to be borne any longer. Its caller is held up by it, so it gets only the usual
+// time while there is a rival to ask, or a link other than the first on which to ask for a call back.
+func (c *repairCall) watch(ctx context.Context, first *link) {
+	e := c.g.Endpoint
+	for due := time.Now().Add(e.ConnectTimeout + e.AnswerTimeout); signal.Sleep(ctx, c.g.Round); {
+		if conn := c.made.Load(); conn != nil {
+			if conn.Silence() > e.Timeout && c.hasRival() {
+				return
+			}
+		} else if l := c.link(); time.Now().After(due) && (l != nil && l != first || c.hasRival()) {
+			return
+		}
+	}
+}
+
+func (c *repairCall) link() *link {
+	c.g.mu.Lock()
+	defer c.g.mu.Unlock()
+	return c.g.links[c.to]
+}
+
+// hasRival reports whether the link to its peer is quiet or gone, while another is prompt and has edits to give.
+func (c *repairCall) hasRival() bool {
+	g := c.g
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.links[c.to] != nil && !g.core.Peer(c.to).Quiet {
+		return false
+	}
+	for p := range g.core.Peers {
+		if !p.Quiet && !p.Late && len(p.Ahead) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // request sends a new connection's first frame. Unless that fails, hangUp must be called.

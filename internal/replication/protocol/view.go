@@ -14,14 +14,14 @@ type Peer struct {
 	// Ahead is its clock, where that was beyond this member's. It is nil until its first
 	// summary, must not be changed, and is good until the next Step.
 	Ahead causal.Clock
-	// Quiet says that the link has missed its heartbeats.
-	Quiet bool
+	// Quiet says that the link has missed its heartbeats, and Late that its messages have lately queued.
+	Quiet, Late bool
 }
 
 // Peer returns the zero value if there is no link to that member.
 func (c *Core) Peer(id causal.MemberID) Peer {
 	if l := c.link(id); l != nil {
-		return Peer{l.peer, l.status, l.ahead, l.quiet}
+		return Peer{l.peer, l.status, l.ahead, l.quiet, c.now.Before(l.lateUntil)}
 	}
 	return Peer{}
 }

@@ -136,10 +136,10 @@ func (c *call) overtime(ctx context.Context) {
 
 // overtaken knocks until a knock is answered promptly, or ctx ends. A connection that is still silent then is not waiting in any queue.
 func (c *call) overtaken(ctx context.Context) bool {
-	limit := c.AnswerTimeout * 3 / 5 // so that a cut's end is found as soon as by calling afresh
+	limit := c.knockTimeout()
 	for ctx.Err() == nil {
 		next := time.Now().Add(c.every(limit))
-		if c.knock(ctx, limit) {
+		if _, answered := c.knock(ctx, c.to.Address, limit); answered {
 			return ctx.Err() == nil
 		}
 		signal.Sleep(ctx, time.Until(next))
@@ -147,18 +147,32 @@ func (c *call) overtaken(ctx context.Context) bool {
 	return false
 }
 
-// knock reports whether anything comes back within some time, if only a refusal. It goes through a proxy, and costs a tenth of a handshake.
-func (c *call) knock(ctx context.Context, limit time.Duration) bool {
+// overtakenAt is call.overtaken for the end that answered. It knocks more rarely, since the other does too,
+// and goes only by knocks that are taken, since the NAT before a caller may refuse them all.
+func (e *Endpoint) overtakenAt(ctx context.Context, address func() string) bool {
+	for limit := e.knockTimeout(); signal.Sleep(ctx, e.Timeout); {
+		if taken, answered := e.knock(ctx, address(), limit); taken && answered {
+			return true
+		}
+	}
+	return false
+}
+
+// knockTimeout is such that a cut's end is found as soon as by calling afresh.
+func (e *Endpoint) knockTimeout() time.Duration { return e.AnswerTimeout * 3 / 5 }
+
+// knock reports whether it is taken, and whether anything comes back within some time, if only a refusal. It goes through a proxy, and costs a tenth of a handshake.
+func (e *Endpoint) knock(ctx context.Context, address string, limit time.Duration) (taken, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	socket, err := c.Network.Dial(ctx, c.to.Address)
+	socket, err := e.Network.Dial(ctx, address)
 	if err != nil {
-		return !timedOut(err)
+		return false, !timedOut(err)
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	if _, err = socket.Write([]byte(knockBytes)); err == nil {
 		_, _ = socket.Read(make([]byte, 1))
 	}
-	return ctx.Err() == nil
+	return true, ctx.Err() == nil
 }

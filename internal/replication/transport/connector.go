@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
 )
 
 // callBacksMax bounds the requests to call back that are being acted on.
@@ -99,6 +100,7 @@ func (c *Connector) dial(ctx context.Context, to causal.MemberID) (*Conn, error)
 }
 
 // Call connects to a member in either direction. It first tries the one that has not just failed.
+// That may take long if the member is slow, so the other is then begun beside it.
 func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error) {
 	first, second := c.dial, c.awaitCallBack
 	c.mu.Lock()
@@ -106,13 +108,36 @@ func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error)
 		first, second = second, first
 	}
 	c.mu.Unlock()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	var other *Conn
+	var again error
+	var beside sync.WaitGroup
+	waiting, firstEnded := context.WithCancel(ctx)
+	beside.Go(func() {
+		if !c.endpoint.uplink.patienceWith(to).slow() || !signal.Sleep(waiting, c.endpoint.AnswerTimeout) {
+			<-waiting.Done()
+		}
+		if again = ctx.Err(); again == nil {
+			other, again = second(ctx, to)
+		}
+		if again == nil {
+			end()
+		}
+	})
 	conn, err := first(ctx, to)
 	if err == nil {
-		return conn, nil
+		end()
 	}
-	conn, again := second(ctx, to)
-	if again != nil {
+	firstEnded()
+	beside.Wait()
+	switch {
+	case err != nil && again != nil:
 		return nil, errors.Join(err, again)
+	case err != nil:
+		return other, nil
+	case again == nil:
+		other.Close()
 	}
 	return conn, nil
 }
@@ -169,6 +194,9 @@ func (c *Connector) Serve(ctx context.Context, ln net.Listener, handle func(*Con
 	defer workers.Wait()
 	workers.Go(func() {
 		c.endpoint.Serve(ctx, ln, func(conn *Conn) {
+			conn.wire.overtaken = func(ctx context.Context) bool {
+				return c.endpoint.overtakenAt(ctx, func() string { m, _ := c.locate(conn.Peer); return m.Address })
+			}
 			if !c.handOver(ctx, conn) {
 				handle(conn)
 			}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 const (
@@ -25,6 +27,9 @@ type patience struct {
 	longest atomic.Int64 // of the waits since it became slow
 	// draining says that the remains of a connection are being read.
 	draining atomic.Bool
+	// promptAt is when the last handshake began that was prompt.
+	promptAt atomic.Pointer[time.Time]
+	prompted signal.Broadcast
 }
 
 // slow reports whether the peer has lately been slow. It is false of nil, which is a caller that has yet to say who it is.
@@ -44,6 +49,19 @@ func (p *patience) bears(timeout time.Duration) time.Duration {
 		return timeout
 	}
 	return min(max(slowPatience*timeout, waitsBorne*time.Duration(p.longest.Load())), patienceMax*timeout)
+}
+
+func (p *patience) notePromptHandshake(began time.Time) {
+	p.promptAt.Store(&began)
+	p.prompted.Send()
+}
+
+// awaitPromptHandshake reports whether one begins after some time, before ctx ends. It shows what a knock would, to an end that cannot call.
+func (p *patience) awaitPromptHandshake(ctx context.Context, after time.Time) bool {
+	return p.prompted.Until(ctx, func() (bool, error) {
+		at := p.promptAt.Load()
+		return at != nil && at.After(after), nil
+	}) == nil
 }
 
 // An opening is a connection's first round trips, which show both ends whether their line is slow.

@@ -56,12 +56,12 @@ type wire struct {
 
 	patience *patience // with its peer, once it is secure
 	opening  opening
-	// silentSince is set once it has been given up for its silence.
+	// silentSince is set if its last read has timed out, and no other has begun.
 	silentSince atomic.Pointer[time.Time]
 	closed      atomic.Bool
 	// answerTimeout takes the place of timeout during the handshake.
 	answerTimeout time.Duration
-	// overtaken is set if this end has made the call. See call.overtaken.
+	// overtaken is nil while this end cannot knock. See call.overtaken.
 	overtaken func(context.Context) bool
 	// hurriesFirstByte gives that a packet of its own, since a caller that has sent nothing is not waited for, and a full packet can take longer.
 	hurriesFirstByte bool
@@ -75,6 +75,10 @@ type wire struct {
 }
 
 func (w *wire) Read(p []byte) (n int, err error) {
+	// In this order, so that Close either ends this read or is seen by it. One that is left to readRemains has no other reader.
+	if w.silentSince.Store(nil); w.closed.Load() {
+		return 0, net.ErrClosed
+	}
 	now := time.Now()
 	w.waitingSince.Store(max(1, int64(now.Sub(w.opened))))
 	if n, err = w.read(p, now); n > 0 {
@@ -95,7 +99,7 @@ func (w *wire) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-// read waits for a timeout, and on a line that may be slow for as long as that bears, unless a knock overtakes it.
+// read waits for a timeout, and on a line that may be slow for as long as that bears, unless a knock or a later handshake overtakes it.
 func (w *wire) read(p []byte, began time.Time) (int, error) {
 	timeout := w.timeout
 	if w.patient() {
@@ -109,17 +113,20 @@ func (w *wire) read(p []byte, began time.Time) (int, error) {
 		return n, err
 	}
 	_ = w.SetReadDeadline(began.Add(w.bears()))
-	if w.overtaken != nil {
-		silent, heard := context.WithCancel(context.Background())
-		var knocker sync.WaitGroup
-		defer knocker.Wait()
-		defer heard()
-		knocker.Go(func() {
-			if w.overtaken(silent) {
-				_ = w.SetReadDeadline(began)
-			}
-		})
-	}
+	silent, heard := context.WithCancel(context.Background())
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	defer heard()
+	watchers.Go(func() {
+		if w.overtaken != nil && w.overtaken(silent) {
+			_ = w.SetReadDeadline(began)
+		}
+	})
+	watchers.Go(func() {
+		if w.patience != nil && w.patience.awaitPromptHandshake(silent, began) {
+			_ = w.SetReadDeadline(began)
+		}
+	})
 	return w.Conn.Read(p)
 }
 
@@ -153,6 +160,9 @@ func (w *wire) secure(peer causal.MemberID) {
 	w.judgeOpening()
 	w.opening.on = w.opening.longest >= w.timeout/longWaitShare
 	w.window = w.uplink.add(w, peer)
+	if time.Since(w.opened) < w.timeout/longWaitShare {
+		w.patience.notePromptHandshake(w.opened)
+	}
 }
 
 func (w *wire) Write(p []byte) (int, error) {

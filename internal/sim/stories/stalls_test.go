@@ -1,0 +1,157 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/sim"
+)
+
+// In these stories an ordinary line is taken for a slow one, which must not hold anything up.
+
+// stallTwice has one member call another, and holds up that opening twice. Each then takes the other for slow.
+func stallTwice(c *sim.Cluster, caller, called *sim.Member) {
+	const delay = 100 * time.Millisecond
+	c.Net.SetUncallable(caller, true)
+	c.Rounds(silenceRounds) // in which the first calls have ended
+	c.Net.Shape(caller, called, delay, 0)
+	c.Net.Reset(caller, called)
+	awaitHello(c, caller, called)
+	for range 2 {
+		c.Net.Cut(caller, called)
+		c.Rounds(3)
+		c.Net.Mend(caller, called)
+		c.Sleep(delay * 3 / 2)
+	}
+	c.Net.Shape(caller, called, sim.Delay, 0)
+	c.Rounds(3)
+	links := caller.Status().Neighbours + called.Status().Neighbours
+	c.Net.Cut(caller, called)
+	c.Rounds(4 * silenceRounds)
+	check(c, caller.Status().Neighbours+called.Status().Neighbours == links, "they bear no more silence than usual")
+	c.Net.Mend(caller, called)
+	c.Rounds(3)
+}
+
+// awaitHello returns once a member has begun a handshake with another, to which it had no connection.
+func awaitHello(c *sim.Cluster, caller, called *sim.Member) {
+	const helloBytesMin = 500
+	for before := c.Net.Sent(caller, called); c.Net.Sent(caller, called) < before+helloBytesMin; {
+		c.Sleep(time.Millisecond)
+	}
+}
+
+// outrunLog writes so much that a member which is cut off will need a state delta.
+func outrunLog(c *sim.Cluster, writer *sim.Member) {
+	for i := range 300 {
+		writer.Put(key(i), randomValue(2<<10), nil)
+	}
+	c.Rounds(3)
+}
+
+func awaitHalfAStateDelta(c *sim.Cluster, asker *sim.Member) {
+	c.Await("half a state delta", sim.ConvergeRounds, func() bool {
+		up := asker.Status().CatchUp
+		return up != nil && 2*up.Done > up.Total
+	})
+}
+
+func TestAStalledLinkIsReplacedThoughOnlyItsAnsweringEndCanCall(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		stallTwice(c, a, b)
+		c.Partition(a)
+		a.PowerCut()
+		c.Net.SetUncallable(a, false)
+		c.Net.SetUncallable(b, true)
+		a.Start()
+		b.Put(wagon, "x", nil)
+		c.Heal()
+		c.Converge()
+	})
+}
+
+// No call to it has ever failed, so that is the way which is tried first.
+func TestAStalledPeerThatHasGoneBehindNATIsAskedToCallBack(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		asker, sender := c.Members[0], c.Members[1]
+		stallTwice(c, asker, sender)
+		c.Partition(asker)
+		c.Net.Reset(asker, sender)
+		outrunLog(c, sender)
+		c.Heal()
+		awaitHello(c, asker, sender)
+		c.Net.SetUncallable(asker, false)
+		c.Net.SetUncallable(sender, true)
+		c.Converge()
+	})
+}
+
+// The asker calls again at once, when it has no link on which to ask for a call back.
+func TestAStalledPeerIsAskedToCallBackOnceItHasALinkAgain(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, RepairRate: 256 << 10}, func(c *sim.Cluster) {
+		asker, sender := c.Members[0], c.Members[1]
+		stallTwice(c, sender, asker)
+		c.Partition(asker)
+		c.Net.Reset(asker, sender)
+		outrunLog(c, sender)
+		c.Heal()
+		awaitHalfAStateDelta(c, asker)
+		c.Partition(asker)
+		c.Net.Reset(asker, sender)
+		c.Rounds(2 * silenceRounds)
+		c.Heal()
+		c.Converge()
+	})
+}
+
+// The asker has answered a call back, so it cannot knock.
+func TestAStateDeltaGoesOnThoughItsStalledSenderRestartsBehindNAT(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, RepairRate: 256 << 10}, func(c *sim.Cluster) {
+		asker, sender := c.Members[0], c.Members[1]
+		stallTwice(c, sender, asker)
+		c.Partition(asker)
+		c.Net.Reset(asker, sender)
+		outrunLog(c, sender)
+		c.Heal()
+		awaitHalfAStateDelta(c, asker)
+		c.Partition(asker)
+		sender.PowerCut()
+		sender.Start()
+		c.Heal()
+		c.Converge()
+	})
+}
+
+func TestAStalledSenderThatDiesIsLeftForAnother(t *testing.T) {
+	t.Parallel()
+	for name, await := range map[string]func(c *sim.Cluster, asker *sim.Member){
+		"while it sends": awaitHalfAStateDelta,
+		"while it is called": func(c *sim.Cluster, asker *sim.Member) {
+			awaitHello(c, asker, c.Members[1])
+			c.Net.SetUncallable(c.Members[1], true)
+			c.Rounds(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RepairRate: 256 << 10}, func(c *sim.Cluster) {
+				asker, sender, other := abc(c)
+				stallTwice(c, asker, sender)
+				c.Partition(asker)
+				c.Net.Reset(asker, sender)
+				outrunLog(c, sender)
+				c.Converge(sender, other)
+				c.Net.Mend(asker, sender)
+				await(c, asker)
+				sender.PowerCut()
+				c.Heal()
+				c.Converge(asker, other)
+			})
+		})
+	}
+}
