@@ -200,23 +200,27 @@ func (f Forks) CoveredBy(c Cover, d Dot) bool {
 
 // Resolve returns a context that names what c's reader saw, though it may have read before a fork was mended.
 // held is the key's versions. A dot that may name two edits stands for the one that has its mark. If none has, that is still to come or has gone.
-func (f Forks) Resolve(c Context, held []Version) (resolved Context) {
+// came reports whether an edit is known by its hash to have been delivered under a dot, which places one that has gone.
+func (f Forks) Resolve(c Context, held []Version, came func(Marked) bool) (resolved Context) {
 	for _, s := range c {
 		s.forget(func(a Marked) bool { return f.Doubles(a.Dot) })
 		if !f.Doubles(s.Dot) {
 			resolved = append(resolved, s)
 			continue
 		}
+		names := slices.DeleteFunc(f.Names(s.Dot, nil), func(name Dot) bool {
+			return name != s.Dot && slices.ContainsFunc(c, func(other Seen) bool { return other.Dot == name })
+		})
 		var meant []Dot
 		for _, v := range held {
-			twin := slices.Contains(f.Names(s.Dot, nil), v.Dot)
-			named := slices.ContainsFunc(c, func(other Seen) bool { return other.Dot == v.Dot })
-			if v.Mark() == s.Mark && (v.Dot == s.Dot || twin && !named) {
+			if v.Mark() == s.Mark && slices.Contains(names, v.Dot) {
 				meant = append(meant, v.Dot)
 			}
 		}
 		if len(meant) == 1 {
 			s.Dot = meant[0]
+		} else if at := slices.IndexFunc(names, func(name Dot) bool { return came(Marked{name, s.Mark}) }); at >= 0 {
+			s.Dot = names[at]
 		}
 		if len(meant) <= 1 {
 			resolved = append(resolved, s)

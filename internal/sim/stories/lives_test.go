@@ -630,7 +630,7 @@ func TestASetThatSawALongerLostLifeSparesTheIncrementsOfTheOther(t *testing.T) {
 }
 
 // The sum that it saw has gone from the record, and its dot has come only under the new name.
-func TestASetWithAStaleContextOfTheRenamedBranchIsRefused(t *testing.T) {
+func TestASetWithAStaleContextOfTheRenamedBranchReplacesWhatItSaw(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
@@ -639,6 +639,8 @@ func TestASetWithAStaleContextOfTheRenamedBranchIsRefused(t *testing.T) {
 		seen := a.Doc(wagon).Context
 		a.Patch(wagon, `{"km":{"$inc":2}}`, nil)
 		mend(c)
-		refusesSet(c, b, seen, document.ErrReadAgain)
+		b.Patch(wagon, `{"km":5}`, seen)
+		c.Converge()
+		a.WantDoc(wagon, `{"at":"second life","by":"first life","km":107}`)
 	})
 }
