@@ -446,6 +446,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ancestors5: A depot refuses a context that is too far ahead of it](bug-ancestors5-context-refused.md) | 2027-01-05 | Open |
 | [Ancestors6: A delete left an older value at a machine that had used its dots twice](bug-ancestors6-unknown-fork.md) | 2027-01-05 | Fixed |
 | [Ancestors7: A recovered patch and its original left different documents](bug-ancestors7-copy-cuts-too-much.md) | 2027-01-05 | Fixed |
+| [Ancestors8: A patch left an older field at a machine that had used its dots twice](bug-ancestors8-line-of-another-life.md) | 2027-01-06 | Fixed |
 | [Stranded7: copies that are made out of reach of a rename show twice](bug-stranded7-copies-of-a-renamed-life.md) | 2027-01-05 | Open |
 | [Stranded8: a member does not start on a disk whose writes get I/O errors](bug-stranded8-writes-that-get-io-errors.md) | 2027-01-05 | Fixed |
 | [Stranded9: an expired member whose disk has failed counts edits as unsent for ever](bug-stranded9-unsent-on-an-expired-disk.md) | 2027-01-05 | Fixed |

@@ -6,8 +6,8 @@ A set leaves an offset for each running sum that its context saw, and an offset 
 
 - A context that was read on the branch that is later renamed left what the branches share. The set now replaces that too, or is refused if the record no longer shows it. `TestASetThatWasReadBeforeAForkWasMendedReplacesWhatItSaw`.
 - A context lost a doubled sum once that had left the record. [C11](bug-c11-removals-across-a-fork.md) keeps it.
-- A context from one life was used at a holder of the other, or after its sum had gone from the renamed branch, and its offset took the wrong increments. That set is now refused with `read the document again`. It works once the member holds the sum that was seen. The context's other fields are replaced as usual.
-  `TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter`, `TestASetThatSawALostLifeIsRefusedUntilItsClientReadsAgain`.
+- A context from one life was used at a holder of the other, or after its sum had gone from the renamed branch, and its offset took the wrong increments. That set is now refused with `read the document again`. It works once the member has had the sum that was seen, as its record or [its trails](bug-ancestors5-context-refused.md) show. The context's other fields are replaced as usual.
+  `TestAContextFromOneLifeReplacesItsFieldsAtTheOtherAndNoCounter`, `TestASetWithAStaleContextOfTheRenamedBranchReplacesWhatItSaw`.
 - A set was made at a member that had neither life's edits, so nothing there showed a fork, and its offset was taken off the other life's increments. A write that replaces a sum which has not arrived is now refused,
   in either format. A sum that came as a recovered copy is judged by its mark like any other. `TestASetAtADepotThatHoldsNeitherLifeIsRefusedUntilItsSumHasCome`, `TestASetThatSawALongerLostLifeSparesTheIncrementsOfTheOther`,
   `TestAWriteIsRefusedOnlyIfItReplacesASumThatHasNotArrived`, `TestASetIsRefusedIfItsSumCameAsACopyOfAnotherLifes`.

@@ -45,7 +45,7 @@ func (c Context) HasHash() bool {
 
 // Memory estimates what c holds. A document's notes can be many times the size of the document.
 func (c Context) Memory() (bytes int) {
-	const seenBytes, ancestorBytes = 80, 32
+	const seenBytes, ancestorBytes = 80, 48
 	for _, s := range c {
 		bytes += seenBytes + ancestorBytes*len(s.Ancestors) + len(s.Note)
 	}

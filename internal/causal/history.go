@@ -99,11 +99,13 @@ func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
 func (f *Effect) trace(e *Edit, recovered bool) (line []Ancestor, truncated bool) {
 	traced := !recovered && !slices.ContainsFunc(e.Replaces, func(p Replaced) bool { return p.Cut != "" })
 	for _, p := range e.Replaces {
+		a := Ancestor{Marked: Marked{p.Dot, p.Mark}, Back: 1, Reach: Untraced}
 		if p.Cut != "" && (p.Unseen || p.Inherited) { // whoever reads this version may never have seen the rest of that one
-			truncated = truncated || !p.Inherited
-			continue
+			if a.Cut = p.Cut; p.Inherited || recovered || !p.fitsLine() {
+				truncated = truncated || !p.Inherited
+				continue
+			}
 		}
-		a := Ancestor{Marked{p.Dot, p.Mark}, 1, Untraced}
 		if p.Inherited {
 			a.Back = 2
 		}
@@ -117,4 +119,9 @@ func (f *Effect) trace(e *Edit, recovered bool) (line []Ancestor, truncated bool
 	}
 	line, tooMany := tidy(f.line, LineMax)
 	return line, truncated || tooMany
+}
+
+// fitsLine reports whether a line can say how much p cuts: only by description, and only in format 2.
+func (p Replaced) fitsLine() bool {
+	return p.Mark.IsHash() && p.Cut.Describes() && len(p.Cut) <= lineCutBytesMax
 }

@@ -10,13 +10,18 @@ import (
 )
 
 const (
-	// AncestorsMax is how many ancestors a line has room for, and it has one more for each further generation that it has whole.
-	// So a record that is overwritten again and again has a long line, and each sibling of a storm a short one.
+	// AncestorsMax is how many ancestors any line has room for. One of format 1 has one more for each further generation that it has whole.
 	AncestorsMax = 16
+	// ParentsMax is the most parents that a longer line may have, so that each sibling of a storm has a short one.
+	ParentsMax = 32
 	// LineMax bounds the longest.
 	LineMax = 128
 	// ContextAncestorsMax keeps the context of a much-conflicted key small enough for an HTTP header.
 	ContextAncestorsMax = 256
+	// sharedMax is how many versions and ancestors a record or a context has room for in format 2, where each ancestor may spare a refusal.
+	sharedMax = 512
+	// ancestorBytes is about what one takes without a cut, and lineCutBytesMax the longest cut that it may have.
+	ancestorBytes, lineCutBytesMax = 20, 256
 
 	// Untraced is the Reach of an ancestor whose parents the line may lack.
 	Untraced = math.MaxUint8
@@ -33,7 +38,18 @@ type Ancestor struct {
 	Back uint8
 	// Reach is how many generations of the line it takes to have all of this one's parents.
 	Reach uint8
+	// Cut, unless it is empty, describes the only parts of it that are ancestors. A patch cut those before it had come,
+	// so whoever has the line may never have seen the rest (R21). Such an ancestor is never traced.
+	Cut Cut
 }
+
+// with returns what two ways back to one ancestor say together.
+func (a Ancestor) with(b Ancestor) Ancestor {
+	return Ancestor{a.Marked, min(a.Back, b.Back), min(a.Reach, b.Reach), Removal{Cut: a.Cut}.with(b.Cut).Cut}
+}
+
+// weight is the room that a takes, in ancestors that have no cut.
+func (a Ancestor) weight() int { return 1 + len(a.Cut)/ancestorBytes }
 
 // Traces reports whether a write with c leaves no ancestor of its versions at a replica that lacks some edits (R29).
 // A version that has come has removed its own, so each way back from one that has not must end at one that has, or at a first value.
@@ -61,8 +77,8 @@ func (c Context) Traces(lacks func(Marked) bool) bool {
 // Lineage returns the line of a write that replaces c's versions, with at most room ancestors, and whether that lacks some of those versions.
 func (c Context) Lineage(room int) (line []Ancestor, truncated bool) {
 	for _, s := range c {
-		parent := Ancestor{Marked{s.Dot, s.Mark}, 1, Untraced}
-		if len(c) > AncestorsMax { // there is no room for any further back
+		parent := Ancestor{Marked: Marked{s.Dot, s.Mark}, Back: 1, Reach: Untraced}
+		if len(c) > ParentsMax { // there is no room for any further back
 			line = append(line, parent)
 		} else {
 			line = graft(line, parent, s.Ancestors, s.Truncated)
@@ -77,7 +93,6 @@ func (c Change) Inherit(held []Version) {
 	if len(c.Removes)+len(c.Cuts) == 0 || len(held) == 0 {
 		return
 	}
-	room := max(LineMax/len(held), AncestorsMax) // or a document would have a long line for each field
 	for i := range c.Adds {
 		v := &c.Adds[i]
 		if v.Truncated {
@@ -89,13 +104,29 @@ func (c Change) Inherit(held []Version) {
 				continue
 			}
 			if at, holds := findVersion(held, a.Dot); holds && !a.Mark.Differs(held[at].Mark()) && c.ends(&held[at]) {
+				a.Cut = "" // it has come, so whoever reads here has seen it all
 				found = graft(found, a, held[at].Ancestors, held[at].Truncated)
 			}
 		}
 		if found != nil {
-			v.Ancestors, v.Truncated = tidy(append(found, v.Ancestors...), room)
+			v.Ancestors, v.Truncated = tidy(append(found, v.Ancestors...), c.room(v.Mark(), held))
 		}
 	}
+}
+
+// room returns how long a line may be beside the versions that c leaves: an equal share or, in format 2, what they have not used.
+// A document would otherwise have a long line for each field.
+func (c Change) room(format Mark, held []Version) int {
+	if !format.IsHash() {
+		return max(LineMax/len(held), AncestorsMax)
+	}
+	left := sharedMax
+	for i := 0; i < len(held) && left > 0; i++ {
+		if !c.ends(&held[i]) {
+			left -= 1 + len(held[i].Ancestors)
+		}
+	}
+	return min(max(left, sharedMax/len(held), AncestorsMax), LineMax)
 }
 
 // ends reports whether c leaves nothing of v.
@@ -118,7 +149,8 @@ func graft(line []Ancestor, a Ancestor, own []Ancestor, truncated bool) []Ancest
 	}
 	line = slices.Grow(line, len(own)+2)
 	for _, older := range own {
-		line = append(line, Ancestor{older.Marked, further(max(older.Back, 1)), further(older.Reach)})
+		older.Back, older.Reach = further(max(older.Back, 1)), further(older.Reach)
+		line = append(line, older)
 	}
 	if a.Reach = further(uint8(min(len(own), 1))); truncated {
 		a.Reach = Untraced
@@ -137,7 +169,7 @@ func tidy(all []Ancestor, room int) (line []Ancestor, truncated bool) {
 	line = all[:0]
 	for _, a := range all {
 		if last := len(line) - 1; last >= 0 && line[last].Marked == a.Marked {
-			line[last].Back, line[last].Reach = min(line[last].Back, a.Back), min(line[last].Reach, a.Reach)
+			line[last] = line[last].with(a)
 		} else {
 			line = append(line, a)
 		}
@@ -148,11 +180,21 @@ func tidy(all []Ancestor, room int) (line []Ancestor, truncated bool) {
 		}
 		return a.Dot.Compare(b.Dot)
 	})
-	n := 0
-	for n < min(len(line), room) && n < AncestorsMax+max(0, int(line[len(line)-1-n].Back)-2) {
+	return nearest(line, fitting(line, room))
+}
+
+// fitting returns how many of a line's last ancestors there is room for.
+func fitting(line []Ancestor, room int) (n int) {
+	if len(line) > ParentsMax && line[len(line)-1-ParentsMax].Back <= 1 {
+		room = min(room, AncestorsMax)
+	}
+	for _, a := range slices.Backward(line) {
+		if room -= a.weight(); room < 0 || !a.Mark.IsHash() && n >= AncestorsMax+max(0, int(a.Back)-2) {
+			break
+		}
 		n++
 	}
-	return nearest(line, n)
+	return n
 }
 
 // nearest returns the last n of a line, which it leaves as it is, and whether that drops a parent.
@@ -199,15 +241,19 @@ func (s *Seen) Trim(stable Clock) {
 	}
 }
 
-// ShareRoom shortens c's lines to so many ancestors in all. They take turns, so that one long line does not crowd out the others' parents.
+// ShareRoom shortens c's lines to so many ancestors in all, or more if format 2 has room for them.
+// They take turns, so that one long line does not crowd out the others' parents.
 func (c Context) ShareRoom(room int) {
+	if slices.ContainsFunc(c, func(s Seen) bool { return s.Mark.IsHash() }) {
+		room = max(room, sharedMax-len(c))
+	}
 	shares := make([]int, len(c))
 	for before := -1; room > 0 && room != before; {
 		before = room
 		for i, s := range c {
 			if room > 0 && shares[i] < len(s.Ancestors) {
 				shares[i]++
-				room--
+				room -= s.Ancestors[len(s.Ancestors)-shares[i]].weight()
 			}
 		}
 	}
@@ -228,10 +274,12 @@ func (v *Version) ForgetAncestors() {
 	v.Ancestors, v.Truncated = nil, v.Truncated || len(v.Ancestors) > 0
 }
 
-// appendPlace appends where a is in its line, unless it is of format 1, which has no room for that.
+// appendPlace appends where a is in its line, unless it is of format 1, which has no room for that. A zero ahead of that says that its cut follows.
 func (a Ancestor) appendPlace(b []byte) []byte {
 	if !a.Mark.IsHash() {
 		return b
+	} else if a.Cut != "" || a.Back == 0 {
+		b = codec.AppendBytes(append(b, 0), a.Cut)
 	}
 	return append(b, a.Back, a.Reach)
 }
@@ -241,8 +289,12 @@ func readPlace(r *codec.Reader, m Marked, after int) Ancestor {
 	if !m.Mark.IsHash() {
 		return Ancestor{Marked: m, Back: uint8(min(after+1, Untraced))}
 	}
-	place := r.Narrow(2)
-	return Ancestor{m, uint8(place >> 8), uint8(place)}
+	a := Ancestor{Marked: m, Back: uint8(r.Narrow(1))}
+	if a.Back == 0 {
+		a.Cut, a.Back = Cut(r.Bytes()), uint8(r.Narrow(1))
+	}
+	a.Reach = uint8(r.Narrow(1))
+	return a
 }
 
 func appendLine(b []byte, line []Ancestor) []byte {

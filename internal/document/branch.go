@@ -238,13 +238,32 @@ func (d *Document) setForeignApart(w *Write, seen causal.Context) (foreign causa
 	apart := map[causal.Marked]bool{}
 	for _, s := range seen {
 		m := causal.Marked{Dot: s.Dot, Mark: s.Mark}
-		gone := w.Foreign != nil && w.Cover.Covers(s.Dot) && !d.record.Holds(s.Dot)
-		if d.record.Mistaken(m) || gone && w.Foreign(m) || w.Forks.Doubles(s.Dot) && !w.Cover.Covers(s.Dot) {
+		if d.isForeign(w, m) {
 			foreign, apart[m] = append(foreign, s), true
 		}
 	}
 	w.Context = seen.Without(func(m causal.Marked) bool { return apart[m] || d.record.Mistaken(m) })
 	return foreign
+}
+
+func (d *Document) isForeign(w *Write, m causal.Marked) bool {
+	gone := w.Foreign != nil && w.Cover.Covers(m.Dot) && !d.record.Holds(m.Dot)
+	return d.record.Mistaken(m) || gone && w.Foreign(m) || w.Forks.Doubles(m.Dot) && !w.Cover.Covers(m.Dot)
+}
+
+// seeBehind takes in the versions that were set apart. Their lines go back to what the branches share, which the write replaces here (R29).
+func (d *draft) seeBehind(foreign causal.Context) {
+	d.foreign = foreign
+	for _, s := range foreign {
+		for _, a := range s.Ancestors {
+			if !d.doc.isForeign(&d.Write, a.Marked) {
+				d.seen.add(a)
+				d.behind = append(d.behind, a)
+			} else if !slices.Contains(d.foreignBehind, a) {
+				d.foreignBehind = append(d.foreignBehind, a)
+			}
+		}
+	}
 }
 
 // checkArrived refuses a write that would replace a running sum which has not come (R23). That may be of a life

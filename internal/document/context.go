@@ -25,39 +25,36 @@ func (d *Document) Context(stable causal.Clock) causal.Context {
 // wholeContext is Context at any length, with the time of each of its versions.
 func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []int64) {
 	record := causal.Record{Versions: make([]causal.Version, 0, len(d.versions))}
-	notes, times := make([]string, 0, len(d.versions)), make([]int64, 0, len(d.versions))
+	parsed, times := make([]*version, 0, len(d.versions)), make([]int64, 0, len(d.versions))
 	read := d.versions
 	for _, v := range d.record.Versions {
-		note, truncated := "", v.Truncated
-		if !v.Tombstone {
-			if len(read) == 0 {
-				break
-			}
-			if note = noteOf(read[0].parts, func(p *part) bool { return !p.cut }); read[0].idle {
-				note = noteSpelled
-			}
-			truncated, read = truncated || replacesSums(read[0].parts), read[1:]
+		if v.Tombstone {
+			parsed = append(parsed, &version{})
+		} else if len(read) == 0 {
+			break
+		} else {
+			parsed, read = append(parsed, read[0]), read[1:]
 		}
-		seen := causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Tombstone: v.Tombstone, Ancestors: v.Ancestors, Truncated: truncated}
-		record.Versions, notes, times = append(record.Versions, seen), append(notes, note), append(times, v.Time)
+		record.Versions, times = append(record.Versions, v), append(times, v.Time)
 	}
-	ctx := record.Context(stable)
+	ctx, room := record.Context(stable), notedOffsetBytesMax
 	ctx.ShareRoom(causal.LineMax)
-	for i := range ctx {
-		ctx[i].Note = notes[i]
+	for i, v := range parsed {
+		s := &ctx[i]
+		if s.Note = noteOf(v.parts, func(p *part) bool { return !p.cut }); v.idle {
+			s.Note, s.Truncated = noteSpelled, true // since its offsets are not at hand
+		}
+		room = noteOffsets(s, v, room)
 	}
 	return ctx, times
-}
-
-// replacesSums reports whether a version has an offset of its own. No line can stand for that, since a sum is not removed by its dot (R23, R29).
-func replacesSums(parts []part) bool {
-	return slices.ContainsFunc(parts, func(p part) bool { return !p.cut && (p.kind == kindOffset && !p.repeated || p.kind == kindFoldOffset) })
 }
 
 // A sight is a context, arranged for looking things up.
 type sight struct {
 	dots map[causal.Dot]bool // ancestors too
-	sums latest
+	// partly has the ancestors that are known only by what a patch cut from them before they had come (R21).
+	partly map[causal.Dot]causal.Cut
+	sums   latest
 	// shared has the sums in which the writer's own increment followed others that it had not seen.
 	shared latest
 	folds  []seenFold
@@ -70,11 +67,11 @@ type seenFold struct {
 }
 
 func sightOf(ctx causal.Context) sight {
-	seen := sight{dots: make(map[causal.Dot]bool, len(ctx)), sums: latest{}, shared: latest{}}
+	seen := sight{dots: make(map[causal.Dot]bool, len(ctx)), partly: map[causal.Dot]causal.Cut{}, sums: latest{}, shared: latest{}}
 	for _, s := range ctx {
 		seen.dots[s.Dot] = true
 		for _, a := range s.Ancestors {
-			seen.dots[a.Dot] = true
+			seen.add(a)
 		}
 		for p, shared := range noted(s) {
 			if p.kind == kindFold {
@@ -87,6 +84,14 @@ func sightOf(ctx causal.Context) sight {
 		}
 	}
 	return seen
+}
+
+func (s sight) add(a causal.Ancestor) {
+	if a.Cut == "" {
+		s.dots[a.Dot] = true
+	} else {
+		s.partly[a.Dot], _ = s.partly[a.Dot].With(a.Cut)
+	}
 }
 
 // isLatest reports whether a sum that s has seen, wholly or in part, says more of its series than the others.
@@ -140,11 +145,23 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool, replaces []caus
 			ctx = append(ctx, s)
 		}
 		if _, cut := slices.BinarySearchFunc(replaces, s.Dot, func(p causal.Replaced, dot causal.Dot) int { return p.Dot.Compare(dot) }); cut && d.scope.replaces() || !needed {
-			parents = append(parents, s)
+			parents = append(parents, withoutOffsets(s))
 		}
 	}
-	ctx[0].Ancestors, ctx[0].Truncated = append(parents, d.foreign...).Lineage(causal.AncestorsMax)
-	ctx[0].Truncated = ctx[0].Truncated || replacesSums(mine.parts)
+	for _, s := range d.foreign {
+		parents = append(parents, withoutOffsets(s))
+	}
+	if d.Stable == nil {
+		ctx[0].Ancestors, ctx[0].Truncated = parents.Lineage(causal.AncestorsMax)
+	} else {
+		ctx[0].Ancestors, ctx[0].Truncated = parents.Lineage(causal.LineMax)
+		ctx[0].Trim(d.Stable)
+	}
+	offsetRoom := notedOffsetBytesMax
+	if d.WriteOnly { // who may have no right to the amounts
+		offsetRoom = 0
+	}
+	noteOffsets(&ctx[0], mine, offsetRoom)
 	if d.Patch != nil { // which may have left some of their fields
 		ctx = append(ctx, d.foreign...)
 	}

@@ -62,6 +62,8 @@ type draft struct {
 	sequels [][]byte
 	// foreign has the versions that the context saw of another branch than is held here. Context leaves them out.
 	foreign causal.Context
+	// behind and foreignBehind have the ancestors of those, which are of the branch that is held and of the other.
+	behind, foreignBehind []causal.Ancestor
 }
 
 func newDraft(d *Document, w Write, fields []field) *draft {
@@ -89,8 +91,8 @@ func (d *Document) prepare(w Write, checkArrived func(*draft) error) (Drafted, e
 	seen := d.spellOut(w.Context)
 	foreign := d.setForeignApart(&w, seen)
 	dr := newDraft(d, w, fields)
-	dr.foreign = foreign
-	if err := cmp.Or(dr.checkExact(seen, fields), dr.placeSums(), checkArrived(dr), dr.checkTraces(seen)); err != nil {
+	dr.seeBehind(foreign)
+	if err := cmp.Or(dr.checkExact(seen, fields), dr.seeReplaced(seen), dr.placeSums(), checkArrived(dr), dr.checkTraces(seen)); err != nil {
 		return Drafted{}, err
 	}
 	drafted := Drafted{Work: d.memory + len(text), textBytes: len(text), inherited: dr.inherited}
@@ -110,16 +112,18 @@ func (d *Document) prepare(w Write, checkArrived func(*draft) error) (Drafted, e
 
 // checkTraces refuses a write that could leave a value which is older than one that it replaces (R29).
 func (d *draft) checkTraces(ctx causal.Context) error {
-	lacks := func(m causal.Marked) bool {
-		if d.doc.record.Holds(m.Dot) {
-			return d.doc.record.Mistaken(m)
-		}
-		return !d.Cover.Covers(m.Dot) || d.Foreign != nil && d.Foreign(m)
-	}
-	if d.scope.replaces() && !ctx.Traces(lacks) {
+	if d.scope.replaces() && !ctx.Traces(d.lacks) {
 		return causal.ErrTooFarAhead
 	}
 	return nil
+}
+
+// lacks reports whether a version has not come, though another edit may have under its dot (R15).
+func (d *draft) lacks(m causal.Marked) bool {
+	if d.doc.record.Holds(m.Dot) {
+		return d.doc.record.Mistaken(m)
+	}
+	return !d.Cover.Covers(m.Dot) || d.Foreign != nil && d.Foreign(m)
 }
 
 // check passes a field that may be written to the document as it is here.
@@ -254,11 +258,19 @@ func (d *draft) current() bool {
 		!slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
 }
 
+// takenFrom returns the paths at which the write replaces the parts of a version.
+func (d *draft) takenFrom(dot causal.Dot) scope {
+	if d.seen.dots[dot] {
+		return d.scope
+	}
+	return d.scope.within(describedScope(d.seen.partly[dot].Descriptions()))
+}
+
 // cutHeld cuts by number from the versions that were read, and notes those that are kept (R21).
 func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 	current := d.current()
 	for _, v := range d.doc.versions {
-		wanted := d.needed[v]
+		wanted, taken := d.needed[v], d.takenFrom(v.Dot)
 		if v.idle {
 			kept[v.Dot] = true
 		}
@@ -268,7 +280,7 @@ func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
 				return false
 			}
 			p := &v.parts[i]
-			chosen := d.spent[p] || p.seenByDot() && d.seen.dots[v.Dot] && d.scope.covers(p.path)
+			chosen := d.spent[p] || p.seenByDot() && taken.covers(p.path)
 			if chosen {
 				chose = true
 				wanted = wanted || !p.cut || !current
@@ -314,7 +326,11 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 			return
 		}
 		p := removal(s)
-		p.Inherited = inherited
+		if p.Inherited = inherited; !d.seen.dots[s.Dot] {
+			if p.Cut = causal.CutDescribed(d.takenFrom(s.Dot).descriptions()...); p.Cut == "" { // which would take it all
+				return
+			}
+		}
 		if kept[s.Dot] = p.Cut != "" && d.awaits(s.Dot); kept[s.Dot] || room > describedBytesMax/2 {
 			replaces, room = append(replaces, p), room-len(p.Cut)
 		}
@@ -326,6 +342,18 @@ func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) 
 		p := removal(s)
 		p.Unseen = true
 		replaces, room = append(replaces, p), room-len(p.Cut)
+	}
+	for _, a := range d.behind {
+		cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"}, true)
+	}
+	for _, a := range d.foreignBehind {
+		taken := d.scope
+		if a.Cut != "" {
+			taken = taken.within(describedScope(a.Cut.Descriptions()))
+		}
+		if cut := causal.CutDescribed(taken.descriptions()...); cut != "" {
+			replaces, room = append(replaces, causal.Replaced{Dot: a.Dot, Mark: a.Mark, Cut: cut, Unseen: true, Inherited: true}), room-len(cut)
+		}
 	}
 	// A replica that gets this edit may hold an ancestor that has gone from here: until s arrives,
 	// or if an edit that the context has not seen removed it.

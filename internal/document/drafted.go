@@ -83,6 +83,7 @@ func (d Drafted) As(dot causal.Dot, time int64) (causal.Edit, causal.Context) {
 	written := slices.Clone(d.written)
 	if written[0].Dot = dot; spelled(written[0]) {
 		written[0].Note = ownNote(parts, d.inherited)
+		noteOffsets(&written[0], &version{parts: parts}, notedOffsetBytesMax)
 	}
 	return d.edit, written
 }

@@ -14,7 +14,7 @@ const contextBytesMax = 512 << 10
 // A note is what a context says of a version beside its dot. It is empty only if the dot
 // says all, so that the version may be removed whole. Otherwise it begins with one of these.
 const (
-	// noteSpelled is followed by the sums and folds that were seen, and then perhaps by a zero and the sums that were seen in part.
+	// noteSpelled is followed by any offsets that the context carries, by the sums and folds that were seen, and then perhaps by a zero and the sums that were seen in part.
 	noteSpelled = "\x00"
 	// noteUnspelled stands for all those of its version, whose amounts a write takes from the record.
 	noteUnspelled = "\x01"
@@ -59,6 +59,17 @@ func spelled(s causal.Seen) bool { return s.Note == "" || s.Note[:1] == noteSpel
 
 // noted yields each sum and fold that s spells out, and whether it was seen only in part.
 func noted(s causal.Seen) func(func(part, bool) bool) {
+	return func(yield func(part, bool) bool) {
+		for p, shared := range spelledParts(s) {
+			if p.kind != kindOffset && !yield(p, shared) {
+				return
+			}
+		}
+	}
+}
+
+// spelledParts is noted with the offsets too.
+func spelledParts(s causal.Seen) func(func(part, bool) bool) {
 	return func(yield func(part, bool) bool) {
 		if s.Note == "" || !spelled(s) {
 			return
@@ -107,6 +118,7 @@ func fit(ctx causal.Context, order func(i, j int) int) causal.Context {
 		} else if hasShared(*s) { // which the record cannot tell
 			return short()
 		} else {
+			*s = withoutOffsets(*s)
 			s.Note = noteUnspelled
 		}
 	}

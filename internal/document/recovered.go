@@ -20,7 +20,9 @@ func (d *Document) Outlived(value []byte, written causal.Context, cover causal.C
 	scope, line := scopeOf(fields), written[0].Ancestors
 	for _, v := range d.versions {
 		taken := func(p part) bool { return !p.dead && p.seenByDot() && scope.covers(p.path) }
-		named := func(a causal.Ancestor) bool { return a.Marked == causal.Marked{Dot: v.Dot, Mark: v.Mark()} }
+		named := func(a causal.Ancestor) bool {
+			return a.Cut == "" && a.Marked == causal.Marked{Dot: v.Dot, Mark: v.Mark()}
+		}
 		if slices.ContainsFunc(line, named) && slices.ContainsFunc(v.parts, taken) {
 			cut, _ := causal.CutParts(len(v.parts)+v.dropped, func(i int) bool { return i < len(v.parts) && taken(v.parts[i]) })
 			cuts = append(cuts, causal.Replaced{Dot: v.Dot, Mark: v.Mark(), Cut: cut, Unseen: true, Inherited: true})

@@ -34,6 +34,27 @@ func (s scope) covers(path string) bool {
 	return covered
 }
 
+// coversInside reports whether s covers a path and all that is inside it.
+func (s scope) coversInside(path string) bool {
+	return s[path] || path != "" && s.coversInside(parent(path))
+}
+
+// within returns the scope that covers only what both do.
+func (s scope) within(other scope) (both scope) {
+	if len(other) == 0 {
+		return nil
+	}
+	both = scope{}
+	for _, paths := range []scope{s, other} {
+		for path := range paths {
+			if s.covers(path) && other.covers(path) {
+				both[path] = s.coversInside(path) && other.coversInside(path)
+			}
+		}
+	}
+	return both
+}
+
 func parent(path string) string { return path[:max(0, strings.LastIndexByte(path, '/'))] }
 
 // A description is a path after one of these.

@@ -39,7 +39,7 @@ func (s shape) memory() int {
 }
 
 func versionsMemory(record causal.Record) (bytes int) {
-	const ancestorBytes = 32
+	const ancestorBytes = 48
 	for _, v := range record.Versions {
 		bytes += siblingBytes + len(v.Value) + len(v.Cut) + ancestorBytes*len(v.Ancestors)
 	}

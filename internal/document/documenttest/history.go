@@ -78,7 +78,7 @@ func (h *History) make(t *rapid.T, w Write, ctx causal.Context, shares, current 
 	written, err := accept(w.Patch, ctx)
 	if errors.Is(err, document.ErrContextRequired) || errors.Is(err, document.ErrNotACounter) || errors.Is(err, document.ErrReadAgain) && shares {
 		return
-	} else if errors.Is(err, causal.ErrTooFarAhead) && (causaltest.MayRefuse(ctx, has) || w.ReplacesMissingSum(ctx, has)) {
+	} else if errors.Is(err, causal.ErrTooFarAhead) && h.mayRefuse(w, ctx, has) {
 		return
 	} else if err != nil {
 		t.Fatal(err)
@@ -87,6 +87,13 @@ func (h *History) make(t *rapid.T, w Write, ctx causal.Context, shares, current 
 	t.Logf("%s with %v: %.200s", w.Dot, w.Saw, w.Patch)
 	h.model, h.builtOn = append(h.model, w), append(h.builtOn, builtOn)
 	h.contexts = slices.Insert(h.contexts, 0, held{written, w.Saw.With(w.Dot), w.Read, shares || !current && w.Increments()})
+}
+
+// mayRefuse reports whether a replica may refuse a write for the edits that it lacks (R29). A counter is a cause only if one of those is an increment (R23).
+func (h *History) mayRefuse(w Write, ctx causal.Context, has func(causal.Dot) bool) bool {
+	missing := slices.DeleteFunc(slices.Clone(h.model), func(other Write) bool { return !w.Saw[other.Dot] || has(other.Dot) })
+	increment := slices.ContainsFunc(missing, Write.Increments)
+	return causaltest.MayRefuse(ctx, has) || increment && w.ReplacesMissingSum(ctx, has)
 }
 
 // ReplacesMissingSum reports whether a replica that has some edits may refuse w for a counter (R23): it lacks a

@@ -161,6 +161,8 @@ type past struct {
 
 func firstValue(a *sim.Member) { a.Put(wagon, "pad worn", nil) }
 
+func countPads(a *sim.Member) { a.Patch(wagon, `{"pads":{"$inc":21}}`, nil) }
+
 func overwrite(m *sim.Member, times int, value func(int) string) (seen causal.Context) {
 	seen = m.Get(wagon).Context
 	for i := range times {
@@ -194,7 +196,7 @@ var longPasts = map[string]past{
 		return readAt(c, a, b, wagon)
 	}},
 	"a conflict of many": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
-		for i := range 2 * causal.AncestorsMax {
+		for i := range causal.ParentsMax {
 			a.Put(wagon, key(i), nil)
 		}
 		overwrite(a, 2, key)
@@ -208,17 +210,22 @@ var longPasts = map[string]past{
 	}},
 	"a field whose writer never reads": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, nil) }, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
 		seen := a.Doc(wagon).Context
-		for i := range 2 * causal.AncestorsMax {
+		for i := range causal.LineMax + 1 {
 			seen = a.Patch(wagon, fmt.Sprintf(`{"status":%d}`, i), seen)
 		}
 		return seen
 	}},
-	"a counter that has been set": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"pads":{"$inc":21}}`, nil) }, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+	"a counter that has been set": {document.Prefix + wagon, countPads, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
 		a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
 		return readAt(c, a, b, document.Prefix+wagon)
 	}},
-	"a counter that the tablet has set": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"pads":{"$inc":21}}`, nil) }, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+	"a counter that the tablet has set": {document.Prefix + wagon, countPads, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
 		return a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+	}},
+	"a counter that has gone on and been set": {document.Prefix + wagon, countPads, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		countPads(a)
+		a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+		return readAt(c, a, b, document.Prefix+wagon)
 	}},
 }
 
@@ -309,16 +316,33 @@ func TestAResumedMachineRefusesADeleteOverALongLineOfItsLostLife(t *testing.T) {
 
 // The price of R29. The promise is that a context is good at any member, and that one which is cut off takes writes.
 func TestADepotThatIsCutOffTakesAnyContext(t *testing.T) {
-	bugtest.ExpectFailure(t, "Ancestors5", "the context is refused", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, b, cutOff := abc(c)
-			p := longPasts["a counter that has been set"]
-			p.old(a)
-			settle(c)
-			isolate(c, cutOff)
-			check(c, deleteOrBeRefused(c, cutOff, p.key, p.later(c, a, b)), "the context is refused")
-			cutOff.WantDoc(wagon, "")
+	pasts := map[string]past{"a counter that has gone on": {document.Prefix + wagon, countPads, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		countPads(a)
+		return readAt(c, a, b, document.Prefix+wagon)
+	}}}
+	for _, name := range []string{"a wide record", "a line with no room", "a conflict of many"} {
+		pasts[name] = longPasts[name]
+	}
+	for name, p := range pasts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bugtest.ExpectFailure(t, "Ancestors5", "the context is refused", func(t *testing.T) { takenWhileCutOff(t, p) })
 		})
+	}
+}
+
+// takenWhileCutOff deletes a record at a depot that has only its old value.
+func takenWhileCutOff(t *testing.T, p past) {
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, cutOff := abc(c)
+		p.old(a)
+		settle(c)
+		isolate(c, cutOff)
+		check(c, deleteOrBeRefused(c, cutOff, p.key, p.later(c, a, b)), "the context is refused")
+		check(c, !cutOff.Get(p.key).Exists(), "the tablet has deleted the record, and is shown an older value")
+		c.Heal()
+		c.Converge()
+		check(c, !a.Get(p.key).Exists(), "the record is back")
 	})
 }
 

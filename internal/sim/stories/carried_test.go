@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/sim"
@@ -107,4 +108,182 @@ func TestASetAfterAForkIsMendedReplacesWhatItSawAtAnyStepOfEitherLife(t *testing
 			})
 		})
 	}
+}
+
+// The machine's next life has given the dot that the tablet saw to another record, and still shows the value from before.
+func TestAResumedMachineHidesTheFieldsBeforeAPatchOfItsLostLife(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		firstStatus(a)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, a)
+		for _, patch := range []string{`{"status":"pad ordered"}`, `{"status":"pad replaced"}`} {
+			a.Patch(wagon, patch, a.Doc(wagon).Context)
+		}
+		seen := a.Doc(wagon).Context
+		a.Revert(snapshot)
+		fill(a, 0, 10)
+		a.Patch(wagon, `{"status":"fit"}`, seen)
+		check(c, !a.Doc(wagon).Conflicted(), "the field is in conflict with the value from three patches before")
+		a.WantDoc(wagon, `{"status":"fit"}`)
+	})
+}
+
+// One depot has the lost life's first patch, and gets the tablet's before anybody knows of the fork.
+func TestAPatchAtAResumedMachineNamesTheLineOfItsLostLife(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		firstStatus(a)
+		settle(c)
+		snapshot := a.Snapshot()
+		a.Patch(wagon, `{"status":"pad ordered"}`, a.Doc(wagon).Context)
+		c.Converge()
+		isolate(c, a)
+		a.Patch(wagon, `{"status":"pad replaced"}`, a.Doc(wagon).Context)
+		seen := a.Doc(wagon).Context
+		a.Revert(snapshot)
+		fill(a, 0, 10)
+		a.Patch(wagon, `{"status":"fit"}`, seen)
+		mend(c)
+		check(c, !b.Doc(wagon).Conflicted(), "the field is in conflict with the value from two patches before")
+	})
+}
+
+func firstStatus(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, nil) }
+
+// The depot lacks every edit but the first, and the context names them all.
+func TestADepotThatIsCutOffTakesAContextThatSaysAllThatItReplaces(t *testing.T) {
+	const doc = document.Prefix + wagon
+	for name, p := range map[string]past{
+		"a counter that has been set":       longPasts["a counter that has been set"],
+		"a counter that the tablet has set": longPasts["a counter that the tablet has set"],
+		"many conflicts": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+			for range 6 {
+				seen := a.Get(wagon).Context
+				for i := range 18 {
+					a.Put(wagon, key(i), seen)
+				}
+				overwrite(a, 1, key)
+			}
+			return readAt(c, a, b, wagon)
+		}},
+		"many fields": {doc, firstStatus, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+			for i := range 400 {
+				a.Patch(wagon, fmt.Sprintf(`{"status%.*s":%d}`, i%8, "abcdefg", i), a.Doc(wagon).Context)
+			}
+			return readAt(c, a, b, doc)
+		}},
+		"a field whose writer never reads": {doc, firstStatus, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+			seen := a.Doc(wagon).Context
+			for i := range 100 {
+				seen = a.Patch(wagon, fmt.Sprintf(`{"status":%d}`, i), seen)
+			}
+			return seen
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			takenWhileCutOff(t, p)
+		})
+	}
+}
+
+// patchAhead has a tablet carry a context to a depot that is cut off from all others, and patch one of the two fields that it saw.
+// It returns what another tablet then reads there, which is only that patch.
+func patchAhead(c *sim.Cluster, from, cutOff *sim.Member) causal.Context {
+	settle(c)
+	isolate(c, cutOff)
+	from.Patch(wagon, `{"by":"Ann","status":"pad worn"}`, nil)
+	cutOff.Patch(wagon, `{"status":"pad ordered"}`, from.Doc(wagon).Context)
+	return cutOff.Doc(wagon).Context
+}
+
+func TestAContextOfAPatchThatWasMadeAheadReplacesOnlyWhatThatCut(t *testing.T) {
+	for name, story := range map[string]struct {
+		at    int
+		shows string
+	}{"where its parent is": {0, `{"by":"Ann"}`}, "where that has yet to come": {2, ""}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, cutOff := abc(c)
+				m := c.Members[story.at]
+				m.Delete(document.Prefix+wagon, patchAhead(c, a, cutOff))
+				m.WantDoc(wagon, story.shows)
+				c.Heal()
+				c.Converge()
+				b.WantDoc(wagon, `{"by":"Ann"}`)
+			})
+		})
+	}
+}
+
+// The third depot has neither the patch nor what that cut.
+func TestAContextOfAPatchThatWasMadeAheadIsTakenAtAThirdDepot(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Ancestors5", "the context is refused", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, cutOff := abc(c)
+			check(c, deleteOrBeRefused(c, b, document.Prefix+wagon, patchAhead(c, a, cutOff)), "the context is refused")
+		})
+	})
+}
+
+// The depot has the increments that the first set replaced, and not that set. Another field can be written meanwhile, and more is added.
+func TestASetOverOneThatHasNotComeIsExact(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, cutOff := abc(c)
+		countPads(cutOff)
+		settle(c)
+		isolate(c, cutOff)
+		a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+		cutOff.Patch(wagon, `{"pads":{"$inc":1}}`, nil)
+		seen := cutOff.Patch(wagon, `{"status":"fit"}`, a.Doc(wagon).Context)
+		cutOff.WantDoc(wagon, `{"pads":22,"status":"fit"}`)
+		cutOff.Patch(wagon, `{"pads":5}`, seen)
+		cutOff.WantDoc(wagon, `{"pads":6,"status":"fit"}`)
+		c.Heal()
+		c.Converge()
+		b.WantDoc(wagon, `{"pads":6,"status":"fit"}`)
+	})
+}
+
+// The first life's set replaced a sum whose dot the second has given to another increment.
+func TestASetOverOneOfALostLifeSparesTheIncrementsOfTheOther(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, a)
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		a.Patch(wagon, `{"km":7}`, a.Doc(wagon).Context)
+		seen := a.Doc(wagon).Context
+		a.Revert(snapshot)
+		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+		mend(c)
+		refusesSet(c, b, seen, causal.ErrTooFarAhead)
+	})
+}
+
+// The tablet's set has gone from the record, so its next answer has that only as an ancestor, without its offset.
+func TestAPatchsContextDoesNotLoseTheSetBeforeIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, _, cutOff := abc(c)
+		countPads(a)
+		settle(c)
+		isolate(c, cutOff)
+		seen := a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+		countPads(a)
+		a.Patch(wagon, `{"pads":200}`, a.Doc(wagon).Context)
+		seen = a.Patch(wagon, `{"status":"fit"}`, seen)
+		made := deleteOrBeRefused(c, cutOff, document.Prefix+wagon, seen)
+		check(c, !made || !cutOff.Get(document.Prefix+wagon).Exists(), "the tablet has deleted the document, and is shown increments that it had replaced")
+	})
 }
