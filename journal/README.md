@@ -430,6 +430,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers16: A start beside a silent neighbour waits five rounds](bug-transfers16-start-beside-a-silent-neighbour.md) | 2027-01-06 | Open |
 | [Transfers17: A read outlived its connection, and held trimming for 300 rounds](bug-transfers17-read-outlives-its-close.md) | 2027-01-06 | Fixed |
 | [Transfers18: A sound peer that was taken for slow held up convergence](bug-transfers18-stalled-peer-held-repair.md) | 2027-01-06 | Fixed |
+| [Transfers19: An asker waits up to 60 rounds for a dead sender to acknowledge a ping](bug-transfers19-asker-waits-for-its-ping.md) | 2027-01-06 | Open |
 | [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |
 | [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
 | [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |

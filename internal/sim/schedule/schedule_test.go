@@ -236,3 +236,12 @@ func TestANeighbourThatRefusesEveryCallIsAskedLast(t *testing.T) {
 		play(t, "TestRandomSchedules", schedule.Random(248194))
 	}
 }
+
+// The sender loses power behind a cut, and the asker's window waits for a ping to be acknowledged.
+func TestAnAskerLeavesASenderThatDiedWhileItsPingWasOnTheLine(t *testing.T) {
+	bugtest.ExpectFailure(t, "Transfers19", "no convergence in 20 rounds", func(t *testing.T) {
+		for range 3 {
+			play(t, "TestSchedulesOfUnevenMembers", schedule.UnevenMembers(9100042))
+		}
+	})
+}
