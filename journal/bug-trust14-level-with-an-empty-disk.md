@@ -6,7 +6,7 @@
 
 **Cause.** Any fresh report that the disk covered made it level, even that of a member which was waiting too.
 
-**Fix.** It says so only once a whole member vouches for it. Founders that have never begun need none, as before.
+**Fix.** It says so only once a whole member vouches for it. Founders were excepted, which was [wrong too](bug-trust18-level-with-a-founding-folder.md).
 
 **Test.** `TestAnEmptyDiskIsNotLevelWithTheRestForBeingAsEmptyAsAnother`.
 

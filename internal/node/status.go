@@ -137,7 +137,7 @@ func holdsBack(p replication.Peer) bool {
 
 func waitOf(view replication.View, members *roster.Roster, why string) health.Wait {
 	noneAhead := len(view.Poll.Ahead) == 0 && !view.Refused
-	w := health.Wait{Level: noneAhead && (view.Poll.Covered > 0 || why == nodestate.Founding && view.Poll.Waiting > 0)}
+	w := health.Wait{Level: noneAhead && view.Poll.Covered > 0, Founder: noneAhead && why == nodestate.Founding}
 	for _, id := range view.Poll.Unheard {
 		w.Unheard = append(w.Unheard, members.Name(id))
 	}

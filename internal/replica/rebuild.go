@@ -47,10 +47,19 @@ func RebuildOrigins(opts Options) error {
 // Rebuilt reports whether the table has been rebuilt, and no peer has completed it yet. That takes a full resync.
 func (o *Origins) Rebuilt() bool { return o.r.store.Retired().Partial() != nil }
 
-// mayHaveForgotten reports whether a batch that seems new may be one that was delivered, and removed, long ago. It needs the write lock.
+// mayHaveForgotten reports whether a batch that seems new may be one that was delivered, and removed, long ago:
+// as its original, or as any copy of that. It needs the write lock.
 func (o *Origins) mayHaveForgotten(b causal.Batch) bool {
-	partial, origin := o.r.store.Retired().Partial(), b.Original(0).Origin
-	return partial != nil && partial.Lost.Include(origin) && o.r.history.Clock[origin] == 0
+	partial, h := o.r.store.Retired().Partial(), &o.r.history
+	if partial == nil {
+		return false
+	}
+	last := b.Original(len(b.Edits) - 1)
+	forgotten := func(origin causal.Origin) bool { return partial.Lost.Include(origin) && h.Clock[origin] == 0 }
+	carried := func(s causal.Stretch) bool {
+		return s.Of.Origin == last.Origin && s.Of.Counter <= last.Counter && forgotten(s.Origin)
+	}
+	return forgotten(last.Origin) || slices.ContainsFunc(h.Copies, carried)
 }
 
 // vet passes an offer whose sender has carried out every removal that this replica may have forgotten.

@@ -116,6 +116,8 @@ type Wait struct {
 	Level          bool
 	// Alone says that its roster names no other member, and AllWaiting that it lacks only one which is not waiting too.
 	Alone, AllWaiting bool
+	// Founder says that its disk is a founding folder, and none is ahead. It cannot tell whether the cluster has begun.
+	Founder bool
 }
 
 // staleDisk says whom the member waits for, and whether that is all, since the operator may choose to do without them.
@@ -136,6 +138,8 @@ func staleDisk(why string, w Wait) *Condition {
 	case len(w.Unheard) > 0:
 		if c.Consequence += "; it has yet to hear from " + List(w.Unheard); w.Level {
 			c.Consequence += ", and is level with all the rest"
+		} else if w.Founder {
+			c.Consequence += ", and cannot tell whether the cluster has begun"
 		}
 	}
 	return c

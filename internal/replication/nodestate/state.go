@@ -51,7 +51,7 @@ type State struct {
 	// Stored is the own edits that the store had when a log was last set aside, for as long as that store is in use.
 	Stored causal.Clock `json:"stored,omitempty"`
 	// LogsPutBack are the dots by which the store has had edits of those logs.
-	LogsPutBack causal.Clock `json:"logs_put_back,omitempty"`
+	LogsPutBack causal.Clock `json:"carriers_put_back,omitempty"`
 	// Inherited is the own edits that the disk had when it was last Replaced.
 	Inherited causal.Clock `json:"inherited,omitempty"`
 	// Refill says that the records are gone, and need a full resync.

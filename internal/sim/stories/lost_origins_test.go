@@ -657,6 +657,44 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *tes
 	})
 }
 
+func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainThatCameAsACopy(t *testing.T) {
+	t.Parallel()
+	for name, again := range map[string]func(m *sim.Member, copied causal.Batch) causal.Batch{
+		"that copy":    func(_ *sim.Member, b causal.Batch) causal.Batch { return b },
+		"its original": func(_ *sim.Member, b causal.Batch) causal.Batch { return causal.Batch{First: b.Of, Edits: b.Edits} },
+		"another copy": func(m *sim.Member, b causal.Batch) causal.Batch {
+			return causal.Batch{First: endedRun(m).First, Of: b.Of, Edits: b.Edits}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				var copies []causal.Batch
+				for i := range manyRuns {
+					copies = append(copies, endedRun(a, lastOfRun(i)))
+					copies[i].Of = endedRun(a).First
+				}
+				deliverRuns(c, a, wagon, copies)
+				c.Converge()
+				deleteAll(a, lastOfRun)
+				awaitShortClocks(c, c.Members...)
+				settle(c)
+				c.Await("the log to drop the deletes", 100, func() bool { return len(a.Node().Replica().Log().Clock().OfMember(a.ID)) == 0 })
+				c.Partition(a)
+				a.Backup() // which flushes
+				c.Must(a.Stop())
+				rotRetiredOrigins(c, a)
+				startWithoutOrigins(c, a)
+				check(c, a.Node().Replica().Origins().Rebuilt(), "its table is whole")
+				for i, b := range copies {
+					_, _ = a.Node().Replica().Branches().NewSource(causal.Clock{}).Deliver(c.T.Context(), [][]byte{again(a, b).Append(nil)}) // which refuses many
+					check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
+				}
+			})
+		})
+	}
+}
+
 func TestAcceptingARebuiltTableBringsNothingBackThoughNoPeerCanCompleteIt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

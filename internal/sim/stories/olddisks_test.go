@@ -703,3 +703,19 @@ func TestAnEmptyDiskIsNotLevelWithTheRestForBeingAsEmptyAsAnother(t *testing.T) 
 		check(c, saysOfItsWait(a, "yet to hear from c") && !saysOfItsWait(a, "level with all the rest"), "it says %v", a.Status().Conditions)
 	})
 }
+
+func TestAFoundingFolderIsNotLevelWithTheRestForBeingAsEmptyAsAnother(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, whole := abc(c)
+		a.Put(wagon, "x", nil)
+		settle(c)
+		c.Partition(whole)
+		installCopy(c, a)
+		installCopy(c, b)
+		a.Start()
+		b.Start()
+		staysSilent(c, sim.ConvergeRounds, a, b)
+		check(c, saysOfItsWait(a, "yet to hear from c, and cannot tell whether the cluster has begun"), "it says %v", a.Status().Conditions)
+	})
+}

@@ -19,6 +19,7 @@ const (
 
 // These tables are kept twice, so in the tree their keys follow a side.
 const (
+	tableOldPartial   = 'e' // -> a clock, if a build before release 1.1 left the retired origins partial
 	tableForgotten    = 'f' // -> the position up to which incarnations may be missing, after damage to both sides
 	tableEra          = 'g' // -> the current era of idempotency records
 	tableDoubt        = 'h' // -> the first era in which no idempotency record that has been lost is still owed

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -123,4 +124,13 @@ func (t *Retired) complete(c *retiredChange, lower causal.Clock) error {
 	}
 	c.partial = nil
 	return nil
+}
+
+// refuseOldPartial keeps a table from passing for whole that an unreleased build left partial. That kept too little to complete it by.
+func (t *Retired) refuseOldPartial() error {
+	value, err := t.store.mirrored.get([]byte{tableOldPartial})
+	if len(value) > 0 {
+		return errors.New("a build before release 1.1 has rebuilt its retired origins; let it finish its resync among members of that build, or give this member an empty disk")
+	}
+	return err
 }

@@ -123,7 +123,7 @@ func (s *Store) open() (err error) {
 	}
 	s.retired.store = s
 	s.retired.take(&retiredChange{sum: s.progress.retired, partial: s.progress.Partial})
-	if err = errors.Join(s.Idempotency.load(), s.Trails.loadAges()); err != nil {
+	if err = errors.Join(s.Idempotency.load(), s.Trails.loadAges(), s.retired.refuseOldPartial()); err != nil {
 		s.tree.Close()
 	}
 	return err
