@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -22,6 +21,7 @@ type field struct {
 // A differ finds the patch that makes the caller's change, and no other.
 type differ struct {
 	whole     field
+	changes   []change
 	conflicts []Conflict
 	// recode passes a document through the caller's type.
 	recode func(doc json.RawMessage) json.RawMessage
@@ -151,55 +151,69 @@ func (d differ) moved(path string, stored, before json.RawMessage) bool {
 		return true
 	}
 	had := members(before)
-	return !isNumber(stored) && anyChanged(d.whole, func(at string, was, is map[string]json.RawMessage) bool {
-		held := strings.HasPrefix(path, at+"/")
-		for name, value := range is {
+	return !isNumber(stored) && slices.ContainsFunc(d.changes, func(c change) bool {
+		held := strings.HasPrefix(path, c.path+"/")
+		for name, value := range c.is {
 			quoted, _ := marshal(name) // it is a string
-			if !bytes.Equal(was[name], value) && (bytes.Equal(had[name], value) || !held && bytes.Contains(before, append(quoted, ':'))) {
+			if !bytes.Equal(c.was[name], value) && (bytes.Equal(had[name], value) || !held && bytes.Contains(before, append(quoted, ':'))) {
 				return true
 			}
 		}
-		return was == nil
+		return c.was == nil
 	})
 }
 
-// displaced reports whether an object that has changed may really have moved, and left what the type does not show of it
-// to another in its place: if some other has come to be just as it was, or a new one has a value that it has lost.
+// displaced reports whether an object that has changed may really have moved, and left what the type does not show of it to another
+// in its place: if some other has come to be just as it was, or a new one has all its old values, or any while it keeps none.
 func (d differ) displaced(f field, is map[string]json.RawMessage) bool {
 	had := members(f.before)
-	return f.path != "" && len(had) > 0 && hides(f.stored, f.before) && anyChanged(d.whole, func(_ string, was, other map[string]json.RawMessage) bool {
-		for name, value := range had {
-			if was == nil && !bytes.Equal(is[name], value) && bytes.Equal(other[name], value) {
-				return true
-			}
-		}
-		return maps.EqualFunc(had, other, same)
+	if len(had) == 0 || !hides(f.stored, f.before) {
+		return false
+	}
+	kept := shared(had, is)
+	return kept < len(had) && slices.ContainsFunc(d.changes, func(c change) bool {
+		n := shared(had, c.is)
+		return n == len(had) && (c.was == nil || n == len(c.is)) || c.was == nil && n > 0 && kept == 0
 	})
 }
 
-// anyChanged reports whether some object in f that is new or has changed passes a test. A new one had nil members, as has each new element of an array.
-func anyChanged(f field, test func(path string, was, is map[string]json.RawMessage) bool) bool {
-	was, is := members(f.before), members(f.after)
-	if bytes.Equal(f.before, f.after) || is["$inc"] != nil {
-		return false
-	} else if is == nil {
-		had := map[string]bool{}
-		for _, element := range elements(f.before) {
-			had[string(element)] = true
-		}
-		return slices.ContainsFunc(elements(f.after), func(element json.RawMessage) bool {
-			return !had[string(element)] && anyChanged(field{path: f.path + "/-", after: element}, test)
-		})
-	}
-	for name := range is {
-		if anyChanged(field{path: f.path + "/" + pointerEscaper.Replace(name), before: was[name], after: is[name]}, test) {
-			return true
+// shared counts the members that two objects have alike.
+func shared(a, b map[string]json.RawMessage) (n int) {
+	for name, value := range a {
+		if bytes.Equal(b[name], value) {
+			n++
 		}
 	}
-	return test(f.path, was, is)
+	return n
 }
 
-func same(a, b json.RawMessage) bool { return bytes.Equal(a, b) }
+// A change is an object that is new or has changed. A new one had nil members, as has each new element of an array.
+type change struct {
+	path    string
+	was, is map[string]json.RawMessage
+}
+
+func appendChanges(changes []change, f field) []change {
+	was, is := members(f.before), members(f.after)
+	if bytes.Equal(f.before, f.after) || is["$inc"] != nil {
+		return changes
+	} else if is != nil {
+		for name := range is {
+			changes = appendChanges(changes, field{path: f.path + "/" + pointerEscaper.Replace(name), before: was[name], after: is[name]})
+		}
+		return append(changes, change{f.path, was, is})
+	}
+	had := map[string]bool{}
+	for _, element := range elements(f.before) {
+		had[string(element)] = true
+	}
+	for _, element := range elements(f.after) {
+		if !had[string(element)] {
+			changes = appendChanges(changes, field{path: f.path + "/-", after: element})
+		}
+	}
+	return changes
+}
 
 // omitsEmpty reports whether the type leaves out an object at path once it has no declared fields, as omitzero does.
 // If it does not, the caller has removed the object: from a map, or by a nil pointer.

@@ -60,7 +60,12 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 			return Result{}, err
 		}
 	}
-	patch, err := differ{whole, doc.Conflicts, recode[T]}.diff(whole)
+	for _, encoded := range []json.RawMessage{whole.after, whole.read} {
+		if encoded != nil && !hasIncrement(encoded) && recode[T](encoded) == nil { // as when a map's values marshal by a pointer
+			return Result{}, fmt.Errorf("the type %T cannot read what it writes of %s", value, key)
+		}
+	}
+	patch, err := differ{whole, appendChanges(nil, whole), doc.Conflicts, recode[T]}.diff(whole)
 	if err != nil || patch == nil && doc.Exists() {
 		return Result{Context: doc.Context}, err
 	} else if patch == nil {

@@ -252,3 +252,27 @@ func TestUpdateDocAddsTheFirstElementOfASetBesideFieldsThatItDoesNotDeclare(t *t
 		t.Errorf("sent %s, and returned %v", got, err)
 	}
 }
+
+func TestUpdateDocTellsAnEditBesideANewObjectFromAMove(t *testing.T) {
+	type task struct {
+		Title string
+		Done  bool
+		Inner *task `json:",omitempty"`
+	}
+	tick := func(tasks *map[string]task) {
+		(*tasks)["a"], (*tasks)["b"] = task{Title: "oil", Done: true}, task{Title: "wash"}
+	}
+	if got, err := patchSent(`{"a":{"Title":"oil","Done":false,"by":"Ann"}}`, tick); got != `{"a":{"Done":true},"b":{"Done":false,"Title":"wash"}}` {
+		t.Errorf("sent %s, and returned %v", got, err)
+	}
+	nest := func(root *task) { was := *root; *root = task{Title: "service", Inner: &was} }
+	if got, err := patchSent(`{"Title":"oil","Done":false,"by":"Ann"}`, nest); !errors.Is(err, client.ErrUnseenField) {
+		t.Errorf("sent %s, and returned %v", got, err)
+	}
+}
+
+func TestUpdateDocRefusesATypeThatCannotReadWhatItWrites(t *testing.T) {
+	if got, err := patchSent(`{"coal":12345}`, func(loads *map[string]big.Int) { (*loads)["coal"] = *big.NewInt(7) }); got != "" || err == nil {
+		t.Errorf("sent %s, and returned %v", got, err)
+	}
+}

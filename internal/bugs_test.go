@@ -22,7 +22,11 @@ func testSources(t *testing.T) (sources []byte) {
 			sources = append(sources, read(t, p.Dir, file)...)
 		}
 	}
-	return slices.Concat(sources, read(t, "../clients/suite_test.go"), read(t, "../clients/overlap_test.go"))
+	ofClients, _ := filepath.Glob("../clients/*_test.go")
+	for _, file := range ofClients {
+		sources = append(sources, read(t, file)...)
+	}
+	return sources
 }
 
 func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {

@@ -6,8 +6,8 @@
 
 **Cause.** It decoded through a pointer, and encoded a copy, on which such a method is not found.
 
-**Fix.** It encodes through the pointer too. That does not reach the values of a map, as a tester of the fix found, so it also refuses a value that it could not read again.
+**Fix.** It encodes through the pointer too. That does not reach the values of a map, as a tester of the fix found, so it also refuses a value that it could not read again. So does `UpdateDoc`, which dropped such an edit.
 
-**Tests.** `TestUpdateStoresAFieldThatMarshalsByAPointer`, `TestUpdateStoresNothingThatItCouldNotReadAgain`.
+**Tests.** `TestUpdateStoresAFieldThatMarshalsByAPointer`, `TestUpdateStoresNothingThatItCouldNotReadAgain`, `TestUpdateDocRefusesATypeThatCannotReadWhatItWrites`.
 
 **Cost.** One more decoding.

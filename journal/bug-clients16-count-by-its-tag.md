@@ -6,7 +6,7 @@
 
 **Cause.** The tag of a document that has only counters is a plain hash of what it shows, and a precondition needed no right to read.
 
-**Fix.** `If-Match` with a document's tag needs `read`. A value's tag is made of dots, and shows nothing. A keyed tag would have changed every tag during an upgrade.
+**Fix.** `If-Match` with a tag needs `read`. That goes for a value too: a tester found one through the hash in its tag, in 4,712 calls, while only documents were guarded. A keyed tag would have changed every tag during an upgrade.
 
 **Test.** `TestAWriteOnlyTokenCannotFindACountByItsTag`.
 

@@ -45,7 +45,7 @@ type checkCmd struct {
 	URLs      []string          `group:"On real machines" name:"urls" xor:"mode" and:"remote" help:"Check these running members, while faults are made from outside."`
 	Record    string            `group:"On real machines" and:"remote" type:"path" help:"A new file to record to."`
 	Token     string            `group:"On real machines" env:"DEPOT_TOKEN" help:"A token that may read and write."`
-	Authors   map[string]string `group:"On real machines" name:"author" placeholder:"NAME=TOKEN" help:"Write with these tokens, and check that each value names its author."`
+	Authors   map[string]string `group:"On real machines" name:"author" placeholder:"NAME=TOKEN" help:"Write with these tokens, which must read too, and check that each value names its author."`
 	Destroyed []string          `group:"On real machines" placeholder:"NAME" help:"Members whose disks were destroyed during the run."`
 	Judge     string            `group:"On real machines" xor:"mode" type:"existingfile" placeholder:"RECORD" help:"Only check a record that was made before."`
 }
@@ -75,7 +75,7 @@ func (c checkCmd) Run(ctx context.Context, out io.Writer) error {
 func (c checkCmd) remote(ctx context.Context, load check.Load, out io.Writer) error {
 	load.Rerun += fmt.Sprintf(" --urls %s --record NEW-FILE", strings.Join(c.URLs, ","))
 	for name, token := range c.Authors {
-		load.Authors = append(load.Authors, traffic.Author{Name: name, Token: token})
+		load.Authors = append(load.Authors, traffic.Author{Name: name, Token: token, ReadingToken: token})
 	}
 	run := check.Remote{Load: load, URLs: c.URLs, Token: c.Token, Record: c.Record, Destroyed: c.Destroyed}
 	if err := run.Run(ctx); err != nil {

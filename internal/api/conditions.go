@@ -38,8 +38,8 @@ func (c writeCall) precondition() (*replica.Precondition, error) {
 		return nil, badRequest.with("a write understands only %s: *", ifNoneMatchHeader)
 	case noneMatch != nil || slices.Equal(match, star):
 		return &replica.Precondition{Exists: match != nil}, nil
-	case c.space == documents && !c.grant.Allows(token.Read): // it could try the tags of guesses
-		return nil, forbidden.with("%s with a document's tag needs the %s right", ifMatchHeader, token.Read)
+	case !c.grant.Allows(token.Read): // it could try the tags of guesses
+		return nil, forbidden.with("%s with a tag needs the %s right", ifMatchHeader, token.Read)
 	}
 	// A tag that is weak, or not of our making, is understood, and matches nothing.
 	p := &replica.Precondition{Exists: true, Tags: []replica.Tag{}}

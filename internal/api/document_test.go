@@ -195,8 +195,8 @@ func TestAWriteOnlyTokenCannotFindACountByItsTag(t *testing.T) {
 		scanner.patch(key, `{"n":{"$inc":0}}`, ifMatchHeader, tag).refused(403, forbidden)
 		scanner.patch(key, `{"n":{"$inc":0}}`, ifMatchHeader, "*").is(200)
 	}
-	d.put("value", "whose tag says nothing of it").is(200)
-	scanner.put("value", "another", ifMatchHeader, d.get("value").resp.Header.Get("ETag")).is(200)
+	d.put("value", "whose hash is in its tag").is(200)
+	scanner.do("PUT", keyPath+"value", "another", ifMatchHeader, d.get("value").resp.Header.Get("ETag")).refused(403, forbidden)
 }
 
 func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {

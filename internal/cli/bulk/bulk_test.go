@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
 )
 
 var parallel = Options{Parallel: 4}
@@ -322,4 +323,23 @@ func TestADocumentIsImportedThoughItIsMadeAfterItWasLookedUp(t *testing.T) {
 			wantExport(t, crew, []string{`{"key":"k","doc":` + c.want + `}`})
 		})
 	}
+}
+
+func TestACounterIsSparedThoughItIsMadeAfterItsDocumentWasLookedUp(t *testing.T) {
+	bugtest.ExpectFailure(t, "Clients17", `"pads":805`, func(t *testing.T) {
+		m := startMember(t)
+		api, crew := m.API, m.client(t)
+		_, err := crew.Patch(t.Context(), "k", json.RawMessage(`{"bay":1}`), "")
+		must(t, err)
+		var once sync.Once
+		m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/batch" {
+				once.Do(func() { _, _ = crew.Patch(r.Context(), "k", json.RawMessage(`{"pads":{"$inc":5}}`), "") })
+			}
+			api.ServeHTTP(w, r)
+		})
+		_, err = Import(t.Context(), m.client(t), file([]string{`{"key":"k","doc":{"pads":800}}`}), parallel)
+		must(t, err)
+		wantExport(t, crew, []string{`{"key":"k","doc":{"bay":1,"pads":5}}`})
+	})
 }

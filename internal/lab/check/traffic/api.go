@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/lab/check/history"
@@ -129,7 +128,7 @@ func (a *api) send(ctx context.Context, member Member, c call, session string) r
 		// By the clock, so that a retry often has another token.
 		author := a.authors[int(op.Start.Microseconds())%len(a.authors)]
 		op.Author, headers["Authorization"] = author.Name, "Bearer "+author.Token
-		if c.ifMatch != "" && strings.HasPrefix(c.path, "/v1/docs") {
+		if c.ifMatch != "" {
 			headers["Authorization"] = "Bearer " + author.ReadingToken
 		}
 	}

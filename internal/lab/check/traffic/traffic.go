@@ -33,7 +33,7 @@ const (
 // Member is a replica that clients can call.
 type Member struct{ Name, URL string }
 
-// Author is a token that may only write, and the name in it. ReadingToken may read too, as one must that gives a document's tag.
+// Author is a token that may only write, and the name in it. ReadingToken may read too, as one must that gives a tag.
 type Author struct{ Name, Token, ReadingToken string }
 
 // Config describes the load.
