@@ -9,10 +9,12 @@ import (
 
 // A Query chooses keys to scan. Its zero value chooses every key with a value.
 type Query struct {
-	Prefix        string
-	After         string // start after this key
-	PageSize      int    // 100 if zero, 10,000 at most
-	ConflictsOnly bool   // only keys with two or more siblings, or documents with a conflict
+	Prefix   string
+	After    string // start after this key
+	PageSize int    // 100 if zero, 10,000 at most
+	// It finds conflicts by their index, without reading every record, and is off since a scan should leave nothing out unasked. Turn it on to
+	// list what needs resolving. Reading all took 12 s for 40 million values; see journal/conflict-index.md.
+	ConflictsOnly bool // only keys with two or more siblings, or documents with a conflict
 }
 
 // A Page is part of a scan of values.

@@ -28,23 +28,29 @@ type checkCmd struct {
 	GossipInterval time.Duration `group:"On this machine" default:"250ms" help:"Passed to each member."`
 	Retention      time.Duration `group:"On this machine" default:"5s" help:"Passed to each member. Outages last up to twice as long."`
 	LogLimit       string        `group:"On this machine" default:"16KiB" help:"Passed to each member."`
-	LinkMbit       uint16        `group:"On this machine" help:"Limits each member's link, so that faults interrupt transfers. 0 is unlimited."`
+	// LinkMbit makes transfers last long enough to be interrupted. It is off since runs then take longer. Turn it on after a change to transfers.
+	// The gain was not measured, and there is no journal entry.
+	LinkMbit uint16 `group:"On this machine" help:"Limits each member's link, so that faults interrupt transfers. 0 is unlimited."`
 	// Flips checks repair too: one run of 40 s flipped 17 bits. It is off since the load pauses at each flip. Turn it on after a change to
 	// storage. See journal/flipped-bits-from-outside.md.
-	Flips      bool   `group:"On this machine" help:"Also flip bits in the members' files."`
+	Flips bool `group:"On this machine" help:"Also flip bits in the members' files."`
+	// Uncallable checks the calls back that NAT needs; that gain was not measured. It is off since most members can be called. Turn it on after a
+	// change to links or transfers. See journal/call-back.md.
 	Uncallable int    `group:"On this machine" help:"How many members can only call out, as from behind NAT."`
 	Binary     string `group:"On this machine" type:"existingfile" help:"The depot program. By default it is built from this module."`
-	// Upgrade checks mixed releases too; that gain was not measured. It is off since it needs a second program. Turn it on before a release, or
-	// after a change of format. See journal/upgrades.md.
+	// Upgrade checks mixed releases too: one run made 12 upgrades and 4 reversals, and both planted faults were caught. It is off since it needs a
+	// second program. Turn it on before a release, or after a change of format. See journal/upgrades.md.
 	Upgrade bool   `group:"On this machine" help:"Also upgrade members to a newer program and back, and then finalize the upgrade."`
 	Newer   string `group:"On this machine" type:"existingfile" help:"That program. By default it is built from this module, with a format that this release cannot read."`
 	// Keep leaves the evidence to look at. It is off since that takes disk. Turn it on to study a run that passes. The gain was not measured, and
 	// there is no journal entry.
 	Keep bool `group:"On this machine" help:"Keep the record and the members' folders even if the run passes."`
 
-	URLs      []string          `group:"On real machines" name:"urls" xor:"mode" and:"remote" help:"Check these running members, while faults are made from outside."`
-	Record    string            `group:"On real machines" and:"remote" type:"path" help:"A new file to record to."`
-	Token     string            `group:"On real machines" env:"DEPOT_TOKEN" help:"A token that may read and write."`
+	URLs   []string `group:"On real machines" name:"urls" xor:"mode" and:"remote" help:"Check these running members, while faults are made from outside."`
+	Record string   `group:"On real machines" and:"remote" type:"path" help:"A new file to record to."`
+	Token  string   `group:"On real machines" env:"DEPOT_TOKEN" help:"A token that may read and write."`
+	// Authors lets a check of real machines judge authors too. It is off since only their operator can make the tokens. Give them if you can. The
+	// gain was not measured, and there is no journal entry.
 	Authors   map[string]string `group:"On real machines" name:"author" placeholder:"NAME=TOKEN" help:"Write with these tokens, which must read too, and check that each value names its author."`
 	Destroyed []string          `group:"On real machines" placeholder:"NAME" help:"Members whose disks were destroyed during the run."`
 	Judge     string            `group:"On real machines" xor:"mode" type:"existingfile" placeholder:"RECORD" help:"Only check a record that was made before."`

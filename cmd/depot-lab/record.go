@@ -19,16 +19,18 @@ import (
 )
 
 type recordCmd struct {
-	Seed       uint64        `help:"Decides the settings, the faults and the clients' choices. 0 draws a new one."`
-	Faults     string        `default:"plain" help:"Kinds of fault, with commas. Also plain, known, all or none."`
-	Duration   time.Duration `default:"1m" help:"No phase begins after this long."`
-	Phase      time.Duration `default:"7s" help:"The load between two surveys."`
-	Members    int           `default:"5" help:"How many members found the cluster."`
-	Uncallable int           `help:"How many of them can only call out, as from behind NAT."`
-	Hands      int           `default:"3" help:"How many faults may be under way at once."`
-	Rate       int           `default:"500" help:"Pieces of work a second. Each is one to six calls."`
-	Binary     string        `type:"existingfile" help:"The depot program. By default it is built from this module."`
-	Out        string        `type:"path" help:"A folder for the record and the logs. By default it is a new one, which is kept if the run fails."`
+	Seed     uint64        `help:"Decides the settings, the faults and the clients' choices. 0 draws a new one."`
+	Faults   string        `default:"plain" help:"Kinds of fault, with commas. Also plain, known, all or none."`
+	Duration time.Duration `default:"1m" help:"No phase begins after this long."`
+	Phase    time.Duration `default:"7s" help:"The load between two surveys."`
+	Members  int           `default:"5" help:"How many members found the cluster."`
+	// Uncallable checks the calls back that NAT needs; that gain was not measured. It is off since most members can be called. Turn it on after a
+	// change to links or transfers. See journal/call-back.md.
+	Uncallable int    `help:"How many of them can only call out, as from behind NAT."`
+	Hands      int    `default:"3" help:"How many faults may be under way at once."`
+	Rate       int    `default:"500" help:"Pieces of work a second. Each is one to six calls."`
+	Binary     string `type:"existingfile" help:"The depot program. By default it is built from this module."`
+	Out        string `type:"path" help:"A folder for the record and the logs. By default it is a new one, which is kept if the run fails."`
 	// Keep leaves the evidence to look at. It is off since that takes disk. Turn it on to study a run that passes. The gain was not measured, and
 	// there is no journal entry.
 	Keep bool `help:"Keep the record and the members' folders even if the run passes."`

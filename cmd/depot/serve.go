@@ -47,8 +47,8 @@ type serveCmd struct {
 	// CORSOrigin lets another site's pages call the API. It is off since the console is the member's own, and no other site should be trusted
 	// unasked. Set it for a web application that is served elsewhere. The gain was not measured, and there is no journal entry.
 	CORSOrigin []string `env:"DEPOT_CORS_ORIGIN" name:"cors-origin" placeholder:"ORIGIN" help:"A web site whose pages may call the API, such as https://tablet.example, or * for any."`
-	// InsecureHTTP spares clients the certificates. It is off since anybody on the network could read tokens and records. Turn it on only behind a
-	// proxy that ends TLS, on a private link. The gain was not measured, and there is no journal entry.
+	// InsecureHTTP spares clients the certificates. It is off since anybody on the network could read tokens and records. Turn it on behind a
+	// proxy that ends TLS, or for a test cluster, on a private network. The gain was not measured, and there is no journal entry.
 	InsecureHTTP bool `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
 	// AcceptStaleData ends a wait that lasts as long as another depot's outage; the time gained was not measured. It is off since the member may
 	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See

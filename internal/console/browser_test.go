@@ -17,6 +17,8 @@ import (
 	"depotledger.example/depot/internal/console/browsertest"
 )
 
+// screenshots renews the pictures in the guides. It is off since a test should leave no files. Give it after the console's look has changed.
+// The gain was not measured, and there is no journal entry.
 var screenshots = flag.String("screenshots", "", "a folder to save pictures of the console in")
 
 // patience is how long any one wait may take. It only ends a test that has failed.

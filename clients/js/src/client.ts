@@ -16,14 +16,20 @@ export interface WriteOptions extends ReadOptions {
   copies?: number;
   /** Writes only if this replica still holds the record with that `etag`. */
   ifMatch?: string;
-  /** Writes only if this replica holds nothing for the key. */
+  /**
+   * Writes only if this replica holds nothing for the key, which orders its writers; that gain was not measured. It is off since
+   * most writes replace something. Turn it on to claim a key. See journal/conditional-writes-and-copies.md.
+   */
   ifAbsent?: boolean;
 }
 
 export interface ScanOptions extends ReadOptions {
   prefix?: string;
   after?: string;
-  /** Only records that have a conflict. */
+  /**
+   * Only records that have a conflict, found by an index: reading all took 12 s for 40 million values. It is off so that nothing
+   * is left out unasked. Turn it on to list what needs resolving. See journal/conflict-index.md.
+   */
   conflicts?: boolean;
   pageSize?: number;
 }

@@ -52,10 +52,12 @@ type Setting struct {
 	Pin      bool          `default:"true" negatable:"" group:"Members" help:"Give one-core members cores of their own, if there are enough."`
 
 	Dir string `type:"existingdir" help:"Where to make the members' folders (default: the temporary folder)."`
-	// Keep leaves the evidence to look at. It is off since that takes disk. Turn it on to study a run that passes. The gain was not measured, and
-	// there is no journal entry.
-	Keep          bool          `help:"Leave the folders and logs behind."`
-	Patience      time.Duration `default:"${patience=5m}" help:"How long to wait for the replicas to become equal."`
-	Profile       string        `type:"path" placeholder:"FILE" help:"Write a CPU profile of one member under the timed load."`
-	ProfileMember int           `default:"-1" help:"The member to profile (default: the last)."`
+	// Keep leaves the evidence to look at, which otherwise goes even if the run fails. It is off since that takes disk. Turn it on to study a run.
+	// The gain was not measured, and there is no journal entry.
+	Keep     bool          `help:"Leave the folders and logs behind."`
+	Patience time.Duration `default:"${patience=5m}" help:"How long to wait for the replicas to become equal."`
+	// Profile shows where a member's time goes. It is off since it adds to the time that is measured. Turn it on to trace a slow run. The gain was
+	// not measured; journal/timer-slack.md says what a profile misses.
+	Profile       string `type:"path" placeholder:"FILE" help:"Write a CPU profile of one member under the timed load."`
+	ProfileMember int    `default:"-1" help:"The member to profile (default: the last)."`
 }

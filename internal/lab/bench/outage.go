@@ -27,8 +27,8 @@ type Outage struct {
 	// EveryRecord measures the largest state delta: 24.9 s for two million records. It is off since the outage is long. Turn it on after a change
 	// to transfers. See journal/catching-up.md.
 	EveryRecord bool `help:"Keep it away until every record has changed, instead. Set --log-limit so that the logs roll."`
-	// Kill measures the start too: a member took 18 to 33 s to be level before that was cured. It is off since an outage is normally of the link.
-	// Turn it on after a change to the start. See journal/quick-restart.md.
+	// Kill measures the start too; what that adds in this benchmark was not measured. It is off since an outage is normally of the link. Turn it
+	// on after a change to the start. See journal/quick-restart.md.
 	Kill      bool          `help:"Kill it, instead of cutting its links."`
 	After     time.Duration `default:"30s" help:"Load after it is back. It should outlast the catch-up."`
 	OneSender bool          `default:"true" negatable:"" help:"Its only neighbour is another real member on one core. Otherwise it is linked to every stand-in."`

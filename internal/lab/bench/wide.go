@@ -13,10 +13,12 @@ import (
 
 // Wide is many members on one machine, a few of them cut off.
 type Wide struct {
-	Setting  `embed:""`
-	Away     int           `default:"6" help:"Members that are cut off all through the load, and go on editing."`
-	Idle     time.Duration `default:"20s" help:"How long to count idle traffic, after as long a rest; 0 skips it."`
-	Restarts int           `default:"0" help:"Then restart members this many times in all, each time with an edit, and count idle traffic again."`
+	Setting `embed:""`
+	Away    int           `default:"6" help:"Members that are cut off all through the load, and go on editing."`
+	Idle    time.Duration `default:"20s" help:"How long to count idle traffic, after as long a rest; 0 skips it."`
+	// Restarts shows what old origins cost when idle; that gain was not measured. It is off since it lengthens the run. Turn it on after a change
+	// to clocks or reports. See journal/retiring-origins.md.
+	Restarts int `default:"0" help:"Then restart members this many times in all, each time with an edit, and count idle traffic again."`
 }
 
 // Measure runs the benchmark.

@@ -23,7 +23,9 @@ type Setting struct {
 
 // Faults are the members that leave. Their times count from the end of the warm-up.
 type Faults struct {
-	Away    int           `default:"12" help:"Members that are cut off throughout."`
+	Away int `default:"12" help:"Members that are cut off throughout."`
+	// Cut and Kill each measure a catch-up too; what that gains was not measured. They are off since the plain run is the baseline.
+	// Turn one on after a change to repair or to the overlay. See journal/tuning-by-simulation.md.
 	Cut     int           `default:"0" help:"Members that are cut off for a while, and go on editing."`
 	CutAt   time.Duration `default:"1s" help:"When."`
 	CutFor  time.Duration `default:"20s" help:"For how long."`

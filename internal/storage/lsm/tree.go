@@ -46,6 +46,8 @@ type Options struct {
 	MustExist bool
 	ReadOnly  bool
 	// NoCompaction is for a tree that takes only a few flushes, and has no room to be rewritten.
+	// It is off since any other tree would grow ever deeper, and only a store that is mended in memory turns it on. The gain was not measured, and
+	// there is no journal entry.
 	NoCompaction bool
 	// Fences, in order, part keys that are used so differently that they should
 	// never share a table.

@@ -167,6 +167,8 @@ class Client:
         status: Json = self._transport.call("GET", "/v1/status")[0]
         return status
 
+    # conflicts finds them by an index: reading all took 12 s for 40 million values. It is off so that nothing is left out unasked.
+    # Turn it on to list what needs resolving. See journal/conflict-index.md.
     def _scan(self, space: str, prefix: str, after: str, conflicts: bool, limit: int) -> Iterator[Json]:
         while True:
             page, _ = self._transport.call("GET", f"/v1/{space}?" + _query(prefix=prefix, after=after, conflicts=conflicts, limit=limit))
@@ -174,6 +176,8 @@ class Client:
             if not (after := page.get("next", "")):
                 return
 
+    # if_absent orders one replica's writers; that gain was not measured. It is off since most writes replace something.
+    # Turn it on to claim a key. See journal/conditional-writes-and-copies.md.
     def _write(self, method: str, path: str, body: bytes | None, context: str, **options: Any) -> Written:
         return records.parse_written(*self._send(method, path, body, context, **options))
 
