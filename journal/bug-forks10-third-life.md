@@ -9,8 +9,14 @@ The member says `salvage_waits`, logs that another life has used the dot, and ne
 
 **Fix.** An origin has four twins, and a life takes the first that is not shown to be another's. `TestRecoveryKeepsTheWritesOfEachLifeThatLosesItsStore` shows it. Each copy that is delivered now looks under four names for removals that wait, where it looked under one.
 
-**What is left.** Recovery still refuses in the same way, and keeps the log, in two cases. Each has a test that is expected to fail.
+A life that was resumed from a snapshot of one that has been recovered begins under that one's twin. It now goes on under another from where they part, and a running sum that crosses there gets an interim offset.
+`TestRecoveryKeepsTheWritesOfALifeThatWasResumedFromARecoveredOne` shows it. Each batch that is recovered under a twin is looked for under all four.
 
-- A fifth such life: `TestRecoveryKeepsTheWritesOfMoreLivesThanAnOriginHasTwins`.
-- A life that was resumed from a snapshot of one that has been recovered, and so begins under that one's twin: `TestRecoveryKeepsTheWritesOfALifeThatWasResumedFromARecoveredOne`.
-  It would have to change its name midway, while its patches name the edits that the two share. That was not tried.
+**What is left.** Each case has a test that is expected to fail.
+
+- A fifth such life is refused in the same way, and its log is kept: `TestRecoveryKeepsTheWritesOfMoreLivesThanAnOriginHasTwins`. If it has no dot in common with one of the four, it shares that one's twin,
+  and a counter lacks the increments of one: `TestMoreLivesThanAnOriginHasTwinsKeepTheirIncrementsThoughTheyDoNotOverlap`. More twins would only move the limit. A name that is drawn from the life's first hash has none,
+  but the removals that wait for a copy are found by working its former name out from its new one. That was not built.
+- A life that was resumed from a recovered one is refused from where it sets a counter that either has added to, since its offset would have to be split between two twins: `TestRecoveryKeepsASetByALifeThatWasResumedFromARecoveredOne`.
+- If such a life has reached another member, which returns after the recovery, the edits that the two lives share show and count twice: `TestALifeThatWasResumedFromARecoveredOneShowsOnceThoughAHolderOfItReturns`.
+  That member's branch and the first twin then have the same edits, and only then part. It was the same while recovery refused.

@@ -16,7 +16,7 @@ Renaming in doubt would bring back replaced values of 600 origins at every long 
 
 **What has made it rarer.** In format 2 a member keeps the trails of all that is not stable, for up to a day at full load, and those of its neighbours for a week. A member that lacks the first life keeps that from being stable until it expires.
 `TestAForkIsFoundWithoutItsAuthorWhileItsHolderHoldsTrimmingBack` shows it. That takes up to 20 GB while a depot is away, and a seek for each 11 minutes of it in every lookup. It yields to a disk that is short of room.
-Seed 930 of `TestSchedulesOfTroubledReverts` still meets the bug, where a flipped bit takes the trails of the first life's only holder. In seed 4472 replicas differ after such a flip and a recovery, which has not been traced.
+Seed 930 of `TestSchedulesOfTroubledReverts` still meets the bug, where a flipped bit takes the trails of the first life's only holder. Seed 4472, where replicas differed after such a flip and a recovery, was [Forks12](bug-forks12-removal-that-no-trail-can-judge.md).
 
 **What was weighed and not built:**
 

@@ -15,6 +15,8 @@ type clues struct {
 	renamed causal.Fork // whose branch they go on from, or zero
 	kept    bool        // they go on from the branch that has kept its name
 	parted  bool        // they do not go on from what has the origin's name here
+	// twins has those that hold some of their dots: true if nothing there is known to be another life's.
+	twins map[causal.Origin]bool
 }
 
 var errNoClues = errors.New("the clues have yet to be gathered")
@@ -27,6 +29,9 @@ func (s *Salvage) gatherClues(ctx context.Context) error {
 			return nil
 		}
 		c := s.clues[b.Original(0).Origin]
+		if c.twins == nil {
+			c.twins = map[causal.Origin]bool{}
+		}
 		c.parted = c.parted || s.overtaken(b)
 		if err := s.r.lock.Lock(ctx); err != nil {
 			return err
@@ -68,6 +73,12 @@ func (s *Salvage) weigh(c *clues, m causal.Marked) {
 	for _, f := range s.r.branches.forks {
 		if f = f.Branch(); f.Origin != f.As && f.Doubles(m.Dot) && s.r.marks.found(f.Dot(m.Dot), m.Mark) == causal.Common {
 			c.renamed = f
+		}
+	}
+	for _, twin := range m.Origin.Twins() {
+		if d := (causal.Dot{Origin: twin, Counter: m.Counter}); s.r.history.Covers(d) {
+			own, known := c.twins[twin]
+			c.twins[twin] = (own || !known) && s.r.marks.judge(d, m.Mark) != causal.Parted
 		}
 	}
 	finding := s.r.marks.found(m.Dot, m.Mark)

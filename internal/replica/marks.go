@@ -194,6 +194,7 @@ func (m *marks) find(key string, v causal.Marked) (meant causal.Dot, waits bool)
 			return name, false
 		case causal.Unknown:
 			meant = cmp.Or(meant, name)
+			waits = waits || v.Mark != 0 && m.r.quarantined.Own.Covers(name) // edit recovery may bring it back under a twin
 		}
 	}
 	return meant, waits || meant == causal.Dot{}

@@ -119,11 +119,11 @@ func (rc *recovery) recover() error {
 	if err := rc.recoverIncoming(); err != nil {
 		return err
 	}
+	if err := rc.surveyQuarantined(); err != nil { // first, since removals may be waiting for its edits
+		return fmt.Errorf("read the log that was set aside: %w", err)
+	}
 	if err := r.pending.review(); err != nil {
 		return err
-	}
-	if err := rc.surveyQuarantined(); err != nil {
-		return fmt.Errorf("read the log that was set aside: %w", err)
 	}
 	if err := rc.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,9 @@ var ErrAwaitsTrails = errors.New("some recovered edits cannot be told from anoth
 var errUnsurveyed = errors.New("only the later batches can say which branch this is of")
 
 type salvagedBranch struct {
-	fork      causal.Fork
+	fork causal.Fork
+	// root is fork, unless the life was resumed from a recovered one. It is then that one's, whose twin has the edits that they share.
+	root      causal.Fork
 	documents map[string]*salvagedDocument
 }
 
@@ -192,7 +195,9 @@ func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 	placed := Salvaged{Batch: b, Had: s.recognise(b, finding)}
 	placed.Nameless = !named && (s.renamed[made.Origin] == nil || s.renamed[made.Origin].fork.As.IsTwin(made.Origin))
 	if branch := s.renamed[made.Origin]; branch != nil {
-		s.rename(&placed, branch)
+		if !s.rename(&placed, branch) {
+			return placed, fmt.Errorf("another life of this machine has used the dot %s, and shares a counter that it sets", made)
+		}
 		if !placed.Had && r.history.Covers(placed.Of) {
 			if placed.Had = true; s.judge(placed.Batch, placed.Of) == causal.Parted {
 				return placed, fmt.Errorf("another life of this machine has used the dot %s", made)
@@ -205,11 +210,13 @@ func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 	return placed, nil
 }
 
-// loosen keeps b from depending on versions whose dots are the other life's here.
+// loosen keeps b from depending on versions whose dots are the other life's here, or that have been renamed with it though nothing could judge them.
 func (s *Salvage) loosen(b causal.Batch) {
 	for _, e := range b.Edits {
 		for i, p := range e.Replaces {
-			e.Replaces[i].Unseen = p.Unseen || s.r.history.Covers(p.Dot) && s.r.marks.foreign(causal.Marked{Dot: p.Dot, Mark: p.Mark}, 0)
+			branch := s.renamed[p.Dot.Origin]
+			renamed := branch != nil && branch.root.Doubles(p.Dot)
+			e.Replaces[i].Unseen = p.Unseen || renamed || s.r.history.Covers(p.Dot) && s.r.marks.foreign(causal.Marked{Dot: p.Dot, Mark: p.Mark}, 0)
 		}
 	}
 }
@@ -231,11 +238,12 @@ func (s *Salvage) finding(b causal.Batch) causal.Finding {
 	return finding
 }
 
-// twinFor returns the twin that has b, or else the first that is not known to be another life's. If all are, so is the one that it returns.
+// twinFor returns the twin that has b, or else the first that is not known to be another life's. Two lives must not share one even if their
+// dots differ, since their running sums would be one series. If all are taken it returns the first with room for b, or one that will refuse it.
 func (s *Salvage) twinFor(b causal.Batch) (twin causal.Origin, has bool) {
 	made := b.Original(0)
 	twins := made.Origin.Twins()
-	twin = twins[0]
+	twin, free := twins[0], causal.Origin(0)
 	for _, o := range slices.Backward(twins[:]) {
 		finding := causal.Unknown
 		if d := (causal.Dot{Origin: o, Counter: made.Counter}); s.r.history.Covers(d) {
@@ -244,10 +252,12 @@ func (s *Salvage) twinFor(b causal.Batch) (twin causal.Origin, has bool) {
 		if finding == causal.Common {
 			return o, true
 		} else if finding == causal.Unknown {
-			twin = o
+			if twin = o; b.Hash == 0 || !s.r.history.Copies.Carry(o) || s.clues[made.Origin].twins[o] {
+				free = o
+			}
 		}
 	}
-	return twin, false
+	return cmp.Or(free, twin), false
 }
 
 // presume stands in for the finding of a batch that only the survey speaks for.
@@ -284,8 +294,19 @@ func (s *Salvage) recognise(b causal.Batch, finding causal.Finding) bool {
 	if finding == causal.Parted && s.renamed[made.Origin] == nil {
 		twin, _ := s.twinFor(b)
 		s.follow(causal.Fork{Origin: made.Origin, Common: s.firstOfTwin(twin, made) - 1, As: twin})
+	} else if branch := s.renamed[made.Origin]; branch != nil && branch.fork.As.IsTwin(made.Origin) && b.Hash != 0 && len(s.rumours) == 0 {
+		s.partAgain(b, branch)
 	}
 	return s.r.history.Covers(made) && s.renamed[made.Origin] == nil
+}
+
+// partAgain goes on under another twin from where b's life parts from the recovered one that it was resumed from.
+func (s *Salvage) partAgain(b causal.Batch, from *salvagedBranch) {
+	made := b.Original(0)
+	if twin, has := s.twinFor(b); has || s.r.marks.found(from.fork.Dot(made), b.Mark()) == causal.Parted {
+		s.follow(causal.Fork{Origin: made.Origin, Common: made.Counter - 1, As: twin})
+		s.renamed[made.Origin].root = from.root
+	}
 }
 
 // renamedBy returns the fork under whose new name the replica has b, or a copy of it, if there is one.
@@ -307,7 +328,7 @@ func (s *Salvage) renamedBy(b causal.Batch) (causal.Fork, bool) {
 
 func (s *Salvage) follow(f causal.Fork) {
 	if known := s.renamed[f.Origin]; known == nil || known.fork.As != f.As {
-		s.renamed[f.Origin] = &salvagedBranch{f, map[string]*salvagedDocument{}}
+		s.renamed[f.Origin] = &salvagedBranch{f, f, map[string]*salvagedDocument{}}
 	}
 }
 
@@ -343,8 +364,10 @@ func (s *Salvage) judgeByRecord(b causal.Batch, edit int, d causal.Dot) causal.F
 	return causal.Parted
 }
 
-// rename gives b its branch's name, and so too the offsets in its patches.
-func (s *Salvage) rename(b *Salvaged, branch *salvagedBranch) {
+// rename gives b its branch's name, and so too the offsets in its patches. It cannot if one may span the sums of two twins.
+func (s *Salvage) rename(b *Salvaged, branch *salvagedBranch) (ok bool) {
+	ok = true
+	shared := func(d causal.Dot) bool { return branch.root.Doubles(d) && !branch.fork.Doubles(d) }
 	for i := range b.Edits {
 		e := &b.Edits[i]
 		if !document.IsKey(e.Key) {
@@ -354,7 +377,13 @@ func (s *Salvage) rename(b *Salvaged, branch *salvagedBranch) {
 		}
 		doc, v := branch.documents[e.Key], causal.Version{Dot: b.Original(i), Tombstone: e.Tombstone, Value: e.Value}
 		if b.Hash != 0 { // only a twin's fork is a guess
-			doc.Lost = func(from causal.Dot) bool { return branch.fork.As.IsTwin(from.Origin) && s.lost(b.Batch, from) }
+			doc.Lost = func(from causal.Dot) bool {
+				return branch.fork.As.IsTwin(from.Origin) && (shared(from) || s.lost(b.Batch, from))
+			}
+		}
+		doc.Renames = func(last, _ causal.Dot) bool {
+			ok = ok && (branch.root == branch.fork || !branch.root.Doubles(last))
+			return branch.fork.Doubles(last)
 		}
 		doc.Learn(e.Sums)
 		s.r.values.renamePatch(doc.Branch, &v)
@@ -368,6 +397,7 @@ func (s *Salvage) rename(b *Salvaged, branch *salvagedBranch) {
 	}
 	b.Of, b.Renamed = branch.fork.Dot(b.Original(0)), true
 	b.Seal()
+	return ok
 }
 
 // Correct makes the edits that keep what two branches share of a running sum from counting twice. Making them again changes nothing.

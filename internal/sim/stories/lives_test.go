@@ -2,6 +2,7 @@ package stories
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -95,24 +96,185 @@ func TestRecoveryKeepsTheWritesOfMoreLivesThanAnOriginHasTwins(t *testing.T) {
 
 func TestRecoveryKeepsTheWritesOfALifeThatWasResumedFromARecoveredOne(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks10", "another life of this machine has used", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
-			a, b, _ := abc(c)
+	livesResumedFromRecoveredOnes(t, false)
+}
+
+// A third member has the last life's originals, with those that it shares with the one before. It comes back once both have been recovered.
+func TestALifeThatWasResumedFromARecoveredOneShowsOnceThoughAHolderOfItReturns(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks10", `is \["x" "x"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 4, Memory: unflushed}, func(c *sim.Cluster) {
+			a, b, holder := abc(c)
 			a.Put("common", "x", nil)
 			settle(c)
 			snapshot := a.Snapshot()
+			isolate(c, holder)
 			fill(a, 100, 10)
 			for life := range 2 {
-				settle(c)
+				c.Rounds(5)
 				isolate(c, a)
 				a.Revert(snapshot)
 				a.Put(key(life), "x", nil)
 				snapshot = a.Snapshot()
-				a.Put(key(10+life), "x", nil)
-				loseTheStoreAndMend(c, a)
+				if a.Put(key(10+life), "x", nil); life == 1 {
+					c.Net.Mend(a, holder)
+					c.Converge(a, holder)
+				}
+				a.PowerCut()
+				damageStore(c, a)
+				c.Heal()
+				c.Partition(holder)
+				a.Start()
+				c.Rounds(3 * sim.ConvergeRounds)
 			}
-			b.Want(key(1), "x")
+			mend(c)
+			b.Want(key(0), "x")
 		})
+	})
+}
+
+func TestRecoveryKeepsASetByALifeThatWasResumedFromARecoveredOne(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks10", "shares a counter that it sets", func(t *testing.T) { livesResumedFromRecoveredOnes(t, true) })
+}
+
+// Each life is resumed from the middle of the one before, replaces a write that they share, and adds to a counter before and after its own snapshot.
+func livesResumedFromRecoveredOnes(t *testing.T, lastSets bool) {
+	const lives = 3
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		settle(c)
+		snapshot, want := a.Snapshot(), `{"km":1133}`
+		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		fill(a, 100, 10)
+		for life := range lives {
+			settle(c)
+			isolate(c, a)
+			a.Revert(snapshot)
+			a.Put("replaced", key(life), a.Get("replaced").Context)
+			a.Put(key(life), "x", nil)
+			a.Patch(wagon, `{"km":{"$inc":10}}`, nil)
+			snapshot = a.Snapshot()
+			if a.Patch(wagon, `{"km":{"$inc":1}}`, nil); lastSets && life == lives-1 {
+				a.Patch(wagon, `{"km":0}`, a.Doc(wagon).Context)
+				want = `{"km":102}`
+			}
+			loseTheStoreAndMend(c, a)
+		}
+		for range 2 {
+			for life := range lives {
+				b.Want(key(life), "x")
+			}
+			b.Want("replaced", key(lives-1))
+			b.WantDoc(wagon, want)
+			loseTheStoreAndMend(c, a)
+		}
+		b.Patch(wagon, `{"km":5}`, b.Doc(wagon).Context)
+		c.Converge()
+		a.WantDoc(wagon, `{"km":5}`)
+	})
+}
+
+func TestALifeThatIsRecoveredInDoubtStillReplacesItsOwnWrites(t *testing.T) {
+	t.Parallel()
+	eitherSideOfTheHorizon(t, sim.Config{Members: 3, Memory: unflushed, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		settle(c)
+		snapshot := a.Snapshot()
+		fill(a, 0, 30)
+		forgetTrails(c, b, other)
+		isolate(c, a)
+		a.Revert(snapshot)
+		a.Delete("deleted", a.Put("deleted", "x", nil))
+		a.Put("replaced", "new", a.Put("replaced", "old", nil))
+		a.PowerCut()
+		damageStore(c, a)
+		a.Start()
+		c.Heal()
+		tell(c, a)
+		mend(c)
+		b.Want("deleted")
+		b.Want("replaced", "new")
+	})
+}
+
+func TestRecoveryBringsBackNoWriteWhoseRemovalNoTrailCouldJudge(t *testing.T) {
+	t.Parallel()
+	removalPastTheTrails(t, 2, 2)
+}
+
+func TestABystanderKeepsARemovalOfAnotherLifesWriteThatNoTrailCanJudge(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks12", `with equal clocks`, func(t *testing.T) { removalPastTheTrails(t, 3, 2) })
+}
+
+func TestADeleteTakesAnotherLifesWriteThoughItsOwnMemberCannotJudgeThat(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks12", `"deleted" at a is \["x"\]`, func(t *testing.T) { removalPastTheTrails(t, 2, 1) })
+}
+
+// removalPastTheTrails has b delete a write of a's second life, which then loses its store. No trail says that the first life had another edit
+// under that dot, and the members from some index on have restarted, so that their memory does not either.
+func removalPastTheTrails(t *testing.T, members, restarted int) {
+	sim.Run(t, sim.Config{Members: members, Memory: unflushed, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		snapshot := a.Snapshot()
+		fill(a, 0, 30)
+		for range 3 {
+			for range 5 {
+				b.Delete("passing", b.Put("passing", "x", nil))
+			}
+			forgetLogs(c, c.Members[restarted:]...)
+			b.Backup() // which flushes the store
+		}
+		isolate(c, a)
+		a.Revert(snapshot)
+		b.Delete("deleted", a.Put("deleted", "x", nil))
+		a.Put("second life", "acknowledged", nil)
+		a.PowerCut()
+		damageStore(c, a)
+		a.Start()
+		c.Heal()
+		tell(c, a)
+		mend(c)
+		b.Want("second life", "acknowledged")
+		a.Want("deleted")
+	})
+}
+
+func TestRecoveredLivesThatDoNotOverlapKeepTheirIncrements(t *testing.T) {
+	t.Parallel()
+	livesThatDoNotOverlap(t, 0, 1)
+	livesThatDoNotOverlap(t, 1, 0)
+}
+
+func TestMoreLivesThanAnOriginHasTwinsKeepTheirIncrementsThoughTheyDoNotOverlap(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks10", `"km":5004`, func(t *testing.T) { livesThatDoNotOverlap(t, 0, 1, 2, 3, 4) })
+}
+
+// livesThatDoNotOverlap resumes a from snapshots of its first life, in some order. They are so far apart that no two of the lives have a dot in common.
+func livesThatDoNotOverlap(t *testing.T, order ...int) {
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		var snapshots []sim.Snapshot
+		for range order {
+			a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+			settle(c)
+			snapshots = append(snapshots, a.Snapshot())
+			fill(a, 100, 10)
+			erase(a, 100, 10)
+		}
+		for _, i := range order {
+			settle(c)
+			isolate(c, a)
+			a.Revert(snapshots[i])
+			a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+			loseTheStoreAndMend(c, a)
+		}
+		b.WantDoc(wagon, fmt.Sprintf(`{"km":%d}`, 1001*len(order)))
 	})
 }
 
