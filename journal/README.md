@@ -384,7 +384,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks8: Ordinary faults were taken for a resumed machine](bug-forks8-doubt-after-ordinary-faults.md) | 2027-01-05 | Fixed |
 | [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Fixed |
 | [Forks10: A third life that loses its store finds its twin taken](bug-forks10-third-life.md) | 2027-01-06 | Open |
-| [Forks11: A counter comes out short after a second life is recovered](bug-forks11-set-after-a-recovered-life.md) | 2027-01-06 | Open |
+| [Forks11: A counter comes out short after a second life is recovered](bug-forks11-set-after-a-recovered-life.md) | 2027-01-06 | Fixed |
 | [Forks12: A removal of another life's write is dropped where no trail can judge it](bug-forks12-removal-that-no-trail-can-judge.md) | 2027-01-06 | Open |
 | [Forks13: A life that was recovered in doubt did not replace its own writes](bug-forks13-own-removals-in-doubt.md) | 2027-01-06 | Fixed |
 | [Forks14: Two recovered lives shared a twin, and one lost its increments](bug-forks14-two-lives-under-one-twin.md) | 2027-01-06 | Fixed |

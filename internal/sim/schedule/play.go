@@ -52,7 +52,7 @@ func (s *Schedule) Play(t *testing.T) Tally {
 	if s.reverts {
 		p.reverts = &reverts{play: p, sightings: map[string][]sighting{}}
 	}
-	s.Config.SpareUnsent = s.Seed%3 == 0 // in the rest, own edits must often leave by a state delta
+	s.Config.SpareUnsent = s.Config.SpareUnsent || s.Seed%3 == 0 // in the rest, own edits must often leave by a state delta
 	sim.Run(t, s.Config, func(c *sim.Cluster) {
 		p.Cluster = c
 		defer p.calls.Wait()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"time"
 
@@ -170,6 +171,17 @@ func (r *reverts) revert(d *depot) {
 		return
 	}
 	d.cutPower(0, 0)
+	r.destroy(func(causal.Dot) bool { return true })
+	r.mu.Lock()
+	clear(r.since)
+	r.reverted = true
+	d.disks, d.origins = d.disks+1, d.origins[:0]
+	r.mu.Unlock()
+	d.Revert(*r.taken)
+}
+
+// destroy is told which of its writes the machine has lost, while it is off. Those that another disk has stay sure.
+func (r *reverts) destroy(lost func(causal.Dot) bool) {
 	elsewhere := map[*oracle.Write]bool{}
 	r.mu.Lock()
 	since := maps.Clone(r.since)
@@ -186,14 +198,26 @@ func (r *reverts) revert(d *depot) {
 		cancel()
 	}
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	for w := range r.since {
-		w.Sure = w.Sure && elsewhere[w]
+		w.Sure = w.Sure && (elsewhere[w] || !lost(w.Dot))
 	}
-	clear(r.since)
-	r.reverted = true
-	d.disks, d.origins = d.disks+1, d.origins[:0]
-	r.mu.Unlock()
-	d.Revert(*r.taken)
+}
+
+// droppedFromLog returns the edits that a machine which is off has only in its store. A real member keeps those in its log until they have left.
+func (r *reverts) droppedFromLog(d *depot) causal.Clock {
+	dropped, origin := causal.Clock{}, r.taken.Origin()
+	if r.Config.SpareUnsent || r.Config.LogLimit > wal.LimitMin {
+		return dropped
+	}
+	_, err := wal.RecoverBatches(d.Disk.FS(), path.Join(sim.DataDir, replica.LogDir), d.ID, func(b causal.Batch) error {
+		if _, found := dropped[origin]; !found && b.First.Origin == origin {
+			dropped[origin] = b.First.Counter - 1
+		}
+		return nil
+	})
+	r.Must(err)
+	return dropped
 }
 
 // restart cuts the machine's power. Its store is lost only while it is reverted and alone, when it has the only copy of nobody else's edits.
@@ -204,6 +228,7 @@ func (r *reverts) restart(loseStore bool) {
 	}
 	if d.cutPower(0, 0); loseStore {
 		r.count(LifeRecovered)
+		r.destroy(r.droppedFromLog(d).Covers)
 		for _, f := range d.Disk.Files(replica.StoreDir + "/MANIFEST") {
 			d.Disk.Flip(f.Path, f.Size/2)
 		}

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim/schedule"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -93,16 +92,20 @@ func TestTroubledRevertsThatOnceFailed(t *testing.T) {
 	}
 }
 
-// Damage took the only trails of the first life, and the machine guessed where its fork was.
+// Damage took the only trails of the first life, and the machine guessed where its fork was. In the last it dropped the removals of its second life's writes.
 func TestTroubledRevertsThatNeedTheOperator(t *testing.T) {
-	for _, seed := range []uint64{1064, 3120, 500160} {
+	for _, seed := range []uint64{1064, 3120, 500160, 4472} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
 	}
 }
 
-// The counter is set with a context of the first life, after the second has been recovered. No trail is damaged.
+// The second life outgrows its log, and then loses its store. A real member's log has kept all its writes, and the simulation's may not.
 func TestACounterIsExactThoughItIsSetAfterAnotherLifeHasBeenRecovered(t *testing.T) {
-	bugtest.ExpectFailure(t, "Forks11", "the counter is", func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(4484)) })
+	for _, spare := range []bool{true, false} {
+		s := schedule.TroubledReverts(4484)
+		s.Config.SpareUnsent = spare
+		t.Run(fmt.Sprint("the log keeps unsent edits: ", spare), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", s) })
+	}
 }
 
 // In the first no log was left to show the fork. In the second a branch came between a meeting and its state delta.
