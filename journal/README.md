@@ -388,6 +388,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks12: A removal of another life's write is dropped where no trail can judge it](bug-forks12-removal-that-no-trail-can-judge.md) | 2027-01-06 | Open |
 | [Forks13: A life that was recovered in doubt did not replace its own writes](bug-forks13-own-removals-in-doubt.md) | 2027-01-06 | Fixed |
 | [Forks14: Two recovered lives shared a twin, and one lost its increments](bug-forks14-two-lives-under-one-twin.md) | 2027-01-06 | Fixed |
+| [Forks15: A setting that was left in place answered a later doubt](bug-forks15-word-left-in-place.md) | 2027-01-06 | Fixed |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
 | [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Fixed |

@@ -319,5 +319,16 @@ func storedOfOneLife(s nodestate.State, own causal.Clock) causal.Clock {
 // provenance is what the replica needs of that.
 func (f *folder) provenance() replica.Provenance {
 	s := f.nodeState.Get()
-	return replica.Provenance{Replaced: s.Replaced(), Inherited: s.Inherited, Resume: f.opts.ResumedFrom}
+	p := replica.Provenance{Replaced: s.Replaced(), Inherited: s.Inherited}
+	if f.opts.ResumedFrom.String() != s.SpentResume {
+		p.Resume = f.opts.ResumedFrom
+	}
+	return p
+}
+
+// spendResume keeps a setting that has been left in place from answering a later doubt (R15). A start without it lets it be given again.
+func (f *folder) spendResume(whole bool) {
+	if word := f.opts.ResumedFrom.String(); word != f.nodeState.Get().SpentResume && (whole || word == "") {
+		f.nodeState.Change(func(s *nodestate.State) { s.SpentResume = word })
+	}
 }

@@ -145,6 +145,7 @@ func (n *Node) keep(ctx context.Context) {
 			n.train(ctx, current)
 			n.retireOrigins(ctx, current)
 		}
+		n.folder.spendResume(current.gossip.Ready() && current.gossip.LevelOnOwnEdits() && !current.editRecovery.unfinished.Load())
 		if round%markerRounds == 0 || n.folder.markerSpent() {
 			n.folder.renewMarks()
 		}

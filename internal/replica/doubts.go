@@ -39,6 +39,17 @@ func (r *Resume) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// String returns what UnmarshalText reads.
+func (r Resume) String() string {
+	switch {
+	case r.Never:
+		return "never"
+	case r.Told():
+		return r.From.UTC().Format(time.RFC3339Nano)
+	}
+	return ""
+}
+
 // Told reports whether the operator has said.
 func (r Resume) Told() bool { return r.Never || !r.From.IsZero() }
 

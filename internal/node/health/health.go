@@ -151,7 +151,8 @@ func editsInDoubt(f Facts) *Condition {
 	}
 	return &Condition{"edits_in_doubt", Critical, "this member has gone back in time, and its last edits are too old to compare with the others'",
 		"they stay on its disk, and it answers 503 about keys until it meets a member that can compare them, or is told what has happened",
-		"start it once with --resumed-from=TIME if the machine was resumed from a snapshot of its memory that was taken then, or --resumed-from=never if only its disk went back"}
+		"start it once with --resumed-from=TIME if the machine was resumed from a snapshot of its memory that was taken then, or --resumed-from=never if only its disk went back; " +
+			"if it has that very setting from an earlier time, first start it without"}
 }
 
 func syncing(f Facts) *Condition {

@@ -54,6 +54,8 @@ type State struct {
 	LogsPutBack causal.Clock `json:"carriers_put_back,omitempty"`
 	// Inherited is the own edits that the disk had when it was last Replaced.
 	Inherited causal.Clock `json:"inherited,omitempty"`
+	// SpentResume is the operator's word on a resume, once the member has been whole with it, and level with a neighbour. It answers no later doubt.
+	SpentResume string `json:"spent_resume,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

@@ -650,6 +650,59 @@ func TestTheTimeOfASnapshotPlacesAForkThatNobodyCanCompare(t *testing.T) {
 	}
 }
 
+// The setting stays in place after it has answered for an image, and the machine is later resumed.
+func TestAWordThatIsLeftInPlaceAnswersNoLaterDoubt(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){"nothing else": func(*sim.Cluster, *sim.Member) {}, "its store is lost": damageStore} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				imageInDoubt(c)
+				c.Must(a.Stop())
+				a.Options.ResumedFrom.Never = true
+				a.Start()
+				mend(c)
+				pastTheTrails(c)
+				befall(c, a)
+				a.Start()
+				c.Heal()
+				tell(c, a)
+				mend(c)
+				b.Want("second life", "acknowledged")
+			})
+		})
+	}
+}
+
+func TestAWordCanBeGivenAgainAfterAStartWithoutIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+		for range 2 {
+			imageInDoubt(c)
+			tell(c, c.Members[0])
+			mend(c)
+			c.Members[0].Want("deleted")
+		}
+	})
+}
+
+// imageInDoubt puts back an image of a's disk whose last write has been deleted, and which nobody can compare.
+func imageInDoubt(c *sim.Cluster) {
+	a, b, other := abc(c)
+	settle(c)
+	isolate(c, a)
+	deleted := a.Put("deleted", "x", nil)
+	image := a.Disk.Image()
+	c.Heal()
+	fill(a, 100, 5)
+	settle(c)
+	outliveLastWrites(c, deleted, b, other)
+	a.RollBack(image)
+	a.Start()
+	c.Await("it to ask the operator", 4*sim.ConvergeRounds, func() bool { return has(a, "edits_in_doubt") })
+}
+
 // Edit recovery asks nobody once it has proof of another life.
 func TestRecoveryPutsAProvenForkInItsPlacePastTheTrails(t *testing.T) {
 	t.Parallel()
