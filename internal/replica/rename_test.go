@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 var doubled = causal.Dot{Origin: causal.NewOrigin(9, 1), Counter: 1}
@@ -63,5 +64,48 @@ func TestARemovalThatMeantNeitherKnownBranchWaitsForAThird(t *testing.T) {
 	d.deliver(life(200, "second"))
 	if d.want(wagon, "first", "second", "tablet"); d.PendingRemovals() != 1 {
 		t.Error("the removal was forgotten")
+	}
+}
+
+// The member has a version under the branch's new name, and no longer under its old. That is a removal only if nothing else explains it.
+func TestARenameRemovesUnderTheNewNameOnlyWhatWasRemovedUnderTheOld(t *testing.T) {
+	t.Parallel()
+	edit := func(d causal.Dot, key string) []byte {
+		return causal.Batch{First: d, Time: 100, Edits: []causal.Edit{{Key: key, Value: []byte("x")}}}.Append(nil)
+	}
+	for name, scene := range map[string]struct{ goneOn, damaged, removed bool }{
+		"the old name has gone on":                   {goneOn: true, removed: true},
+		"a state delta of the other branch took it":  {},
+		"the old name has gone on, and is in a hole": {goneOn: true, damaged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDepot(t, 1, restful)
+			d.deliver(edit(doubled, wagon))
+			head := d.Branches().Heads(causal.Clock{doubled.Origin: 1})[0]
+			f := causal.NewFork(causal.Head{}, head, head)
+			if scene.goneOn {
+				d.deliver(edit(causal.Dot{Origin: doubled.Origin, Counter: 2}, "next"))
+			}
+			d.surround("spoilt")
+			if d.deliver(edit(f.Dot(doubled), wagon)); scene.damaged {
+				d.rot("spoilt")
+				must(t, d.Damage().survey())
+			} else {
+				must(t, d.Damage().commit(func(b *store.Batch) { b.Change(wagon, causal.Change{Removes: []causal.Dot{doubled}}) }))
+			}
+			must(t, d.store.Flush(d.ctx))
+			d.stop()
+			must(t, Rename(d.opts, Forked{Fork: f}))
+			records := d.on(d.files).store.Remnants(wagon)
+			defer records.Close()
+			held := records.Valid() && records.Key() == wagon
+			if held {
+				c := records.Peek().Cursor()
+				held = c.Valid()
+			}
+			if held == scene.removed {
+				t.Errorf("the version is held: %v", held)
+			}
+		})
 	}
 }
