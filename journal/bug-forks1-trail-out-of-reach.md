@@ -24,7 +24,7 @@ The trails take up to 25 GB more, if the disk has that beside the room for a ful
 
 **What is left.** Three that know of a resume still put the fork after the last batch that is known to be common, which may be too early. Each has a test that is expected to fail.
 
-- The resumed process itself, if it is still running: `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged`.
+- The resumed process itself, if it is still running: `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged`. Seed 9100416 of `TestSchedulesOfTroubledReverts` meets it too.
 - Edit recovery, once it has proof of another life: `TestRecoveryPutsAProvenForkInItsPlacePastTheTrails`.
 - Another holder of the branch, whose own trails have a gap. It takes common writes again without their deletes, and so differs from one that renames from the fork: `TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently`.
 

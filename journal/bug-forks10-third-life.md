@@ -15,7 +15,7 @@ A life that was resumed from a snapshot of one that has been recovered begins un
 **What is left.** Each case has a test that is expected to fail.
 
 - A fifth such life is refused in the same way, and its log is kept: `TestRecoveryKeepsTheWritesOfMoreLivesThanAnOriginHasTwins`. If it has no dot in common with one of the four, it shares that one's twin,
-  and a counter lacks the increments of one: `TestMoreLivesThanAnOriginHasTwinsKeepTheirIncrementsThoughTheyDoNotOverlap`. More twins would only move the limit. A name that is drawn from the life's first hash has none,
+  and a counter that both add to is wrong: `TestMoreLivesThanAnOriginHasTwinsKeepTheirIncrementsThoughTheyDoNotOverlap`. More twins would only move the limit. A name that is drawn from the life's first hash has none,
   but the removals that wait for a copy are found by working its former name out from its new one. That was not built.
 - A life that was resumed from a recovered one is refused from where it sets a counter that either has added to, since its offset would have to be split between two twins: `TestRecoveryKeepsASetByALifeThatWasResumedFromARecoveredOne`.
 - If such a life has reached another member, which returns after the recovery, the edits that the two lives share show and count twice: `TestALifeThatWasResumedFromARecoveredOneShowsOnceThoughAHolderOfItReturns`.

@@ -246,13 +246,13 @@ func removalPastTheTrails(t *testing.T, members, restarted int) {
 
 func TestRecoveredLivesThatDoNotOverlapKeepTheirIncrements(t *testing.T) {
 	t.Parallel()
-	livesThatDoNotOverlap(t, 0, 1)
-	livesThatDoNotOverlap(t, 1, 0)
+	livesThatDoNotOverlap(t, 0, 1, 2, 3)
+	livesThatDoNotOverlap(t, 2, 0, 3, 1)
 }
 
 func TestMoreLivesThanAnOriginHasTwinsKeepTheirIncrementsThoughTheyDoNotOverlap(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks10", `"km":5004`, func(t *testing.T) { livesThatDoNotOverlap(t, 0, 1, 2, 3, 4) })
+	bugtest.ExpectFailure(t, "Forks10", `want \{"km":5005\}`, func(t *testing.T) { livesThatDoNotOverlap(t, 0, 1, 2, 3, 4) })
 }
 
 // livesThatDoNotOverlap resumes a from snapshots of its first life, in some order. They are so far apart that no two of the lives have a dot in common.
