@@ -79,14 +79,15 @@ func TestARenameRemovesUnderTheNewNameOnlyWhatWasRemovedUnderTheOld(t *testing.T
 		"the old name has gone on, and is in a hole": {goneOn: true, damaged: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := newDepot(t, 1, restful)
-			d.deliver(edit(doubled, wagon))
+			d, writer := newDepot(t, 1, restful), newDepot(t, 2, restful)
+			writer.deliver(edit(doubled, wagon))
+			writer.surround("spoilt")
+			d.transfer(writer) // so that its log cannot mend the hole
 			head := d.Branches().Heads(causal.Clock{doubled.Origin: 1})[0]
 			f := causal.NewFork(causal.Head{}, head, head)
 			if scene.goneOn {
 				d.deliver(edit(causal.Dot{Origin: doubled.Origin, Counter: 2}, "next"))
 			}
-			d.surround("spoilt")
 			if d.deliver(edit(f.Dot(doubled), wagon)); scene.damaged {
 				d.rot("spoilt")
 				must(t, d.Damage().survey())

@@ -99,6 +99,34 @@ func TestRecoveryKeepsTheWritesOfALifeThatWasResumedFromARecoveredOne(t *testing
 	livesResumedFromRecoveredOnes(t, false)
 }
 
+// No trail of the first life says that the sum which the last goes on from is not that one's.
+func TestASumThatTwoRecoveredLivesShareCountsOncePastTheTrails(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed, TrailEra: 1}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		settle(c)
+		snapshot := a.Snapshot()
+		fill(a, 100, 10)
+		forgetTrails(c, b, other)
+		for life := range 2 {
+			isolate(c, a)
+			if a.Revert(snapshot); life == 0 {
+				a.Patch(wagon, `{"km":{"$inc":10}}`, nil)
+				snapshot = a.Snapshot()
+			}
+			a.Patch(wagon, fmt.Sprintf(`{"km":{"$inc":%d}}`, 1+life), nil)
+			a.PowerCut()
+			damageStore(c, a)
+			a.Start()
+			if c.Heal(); life == 0 {
+				tell(c, a)
+			}
+			mend(c)
+		}
+		b.WantDoc(wagon, `{"km":13}`)
+	})
+}
+
 // A third member has the last life's originals, with those that it shares with the one before. It comes back once both have been recovered.
 func TestALifeThatWasResumedFromARecoveredOneShowsOnceThoughAHolderOfItReturns(t *testing.T) {
 	t.Parallel()
