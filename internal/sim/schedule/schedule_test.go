@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim/schedule"
 	"depotledger.example/depot/internal/storage/wal"
 )
