@@ -28,6 +28,8 @@ The trails take up to 25 GB more, if the disk has that beside the room for a ful
 - Edit recovery, once it has proof of another life: `TestRecoveryPutsAProvenForkInItsPlacePastTheTrails`.
 - Another holder of the branch, whose own trails have a gap. It takes common writes again without their deletes, and so differs from one that renames from the fork: `TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently`.
 
+In seeds 9200622 and 9200910 a counter is too high, after a holder with damaged trails has put the fork where it had no digest. They look like the third, and have not been traced further.
+
 Making the first two wait as well was tried. It stranded the writes of [C6](bug-c6-corrected-clock.md)'s machine, and of two stories of recovery, which leave by themselves and are right, so it was undone. The third cannot wait, since the author may be gone.
 
 **Why the disk cannot tell.** Take a disk whose last write, *w*, nobody had confirmed. In one history it is an image taken after *w*, which then spread and was deleted. In another the machine was resumed from just before *w*, made it, and lost power.
