@@ -24,7 +24,7 @@ type Hole struct {
 	Layer uint64 `json:",omitempty"`
 	// Floor, unless it is zero, is no higher than the sequence number of any of that, none of which had been put back.
 	Floor uint64 `json:",omitempty"`
-	// Awaits, if it is not nil, is the block or the summary that the disk would not read, and all that the hole lacks. See Reread.
+	// Awaits, if it is not nil, is the block or the summary that the disk would not read, and all that the hole lacks. See Reread and remaining.
 	Awaits *Place `json:",omitempty"`
 	// Rewritten says that the tables around it have been, without what it lacks. See Rewrite.
 	Rewritten bool `json:",omitempty"`
@@ -214,11 +214,6 @@ func (t *Tree) Mend(from, to []byte, entries []sstable.Entry, known []Hole) (mem
 	if d.regained(known, mended) {
 		return 0, ErrMoreDamage
 	}
-	for _, h := range d.open {
-		if h.Awaits != nil && h.span().overlaps(mended) {
-			d.abandon(*h.Awaits)
-		}
-	}
 	open := d.open
 	d.open = nil
 	for _, h := range open {
@@ -232,6 +227,7 @@ func (t *Tree) Mend(from, to []byte, entries []sstable.Entry, known []Hole) (mem
 		below, inside, above := h, h, h
 		s := h.span().within(mended)
 		below.To, inside.From, inside.To, above.From = s.from, s.from, s.to, s.to
+		inside.Awaits = nil // the block comes back only for the rest
 		d.mended = append(d.mended, mendedHole{inside, t.flushed + Flush(len(t.frozen)) + 1})
 		for _, rest := range []Hole{below, above} {
 			if bytes.Compare(rest.From, rest.To) < 0 {

@@ -279,7 +279,7 @@ func TestAFlushFromBeforeAMendLeavesTheChangesToItsKeysAsChanges(t *testing.T) {
 	}
 }
 
-// A block that came back after a Mend would undo it, and one that a compaction has left out is in no table.
+// A block comes back only for the keys that have not been mended, and one that a compaction has left out is in no table.
 func TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace(t *testing.T) {
 	for name, story := range map[string]struct {
 		meanwhile func(*subject, Hole)
@@ -291,7 +291,8 @@ func TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace(t *tes
 			s.want[string(key(0))] = "mended"
 			_, err := s.Mend(key(0), key(1), []sstable.Entry{{Key: key(0), Value: []byte("mended"), Whole: true}}, s.Holes())
 			must(s.t, err)
-		}, false},
+		}, true},
+		"a mend that leaves some keys no value": {func(s *subject, _ Hole) { s.mendAway(5, 25) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			files := disktest.New()
@@ -520,23 +521,28 @@ func TestTablesThatCanBeOpenedAgainTakeTheirOldPlaces(t *testing.T) {
 	}
 }
 
-// mendSome deletes a few keys, if they lie in a hole. As a repair does, it writes only those that it can see.
 func (s *subject) mendSome() {
-	first, known := s.random.IntN(damagedKeys-50), s.Holes()
-	if firstHole(known, span{key(first), key(first + 50)}) == nil {
+	first := s.random.IntN(damagedKeys - 50)
+	s.mendAway(first, first+50)
+}
+
+// mendAway deletes some keys, if any lies in a hole. As a repair does, it writes only those that it can see.
+func (s *subject) mendAway(first, end int) {
+	known := s.Holes()
+	if firstHole(known, span{key(first), key(end)}) == nil {
 		return
 	}
 	var entries []sstable.Entry
 	w := s.Walk()
 	w.Lenient = true
-	for w.Seek(key(first), key(first+50)); w.Valid(); w.Next() {
+	for w.Seek(key(first), key(end)); w.Valid(); w.Next() {
 		entries = append(entries, sstable.Entry{Key: bytes.Clone(w.Key()), Whole: true})
 	}
 	must(s.t, w.Close())
-	if _, err := s.Mend(key(first), key(first+50), entries, known); !errors.Is(err, ErrMoreDamage) {
+	if _, err := s.Mend(key(first), key(end), entries, known); !errors.Is(err, ErrMoreDamage) {
 		must(s.t, err)
-		for n := range 50 {
-			delete(s.want, string(key(first+n)))
+		for n := first; n < end; n++ {
+			delete(s.want, string(key(n)))
 		}
 	}
 }

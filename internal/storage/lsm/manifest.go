@@ -79,10 +79,7 @@ func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest 
 	m := manifest{Sequence: v.sequence, Metadata: v.metadata, Past: v.past, Timeline: v.timeline, Holes: append(known.asOf(flushed), holes...), Lost: known.lost}
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
-		for _, table := range p.tables {
-			if table.file.unopened && !known.awaited(Place{table.file.id, summaryOffset}) { // or it could undo a Mend
-				continue
-			}
+		for _, table := range known.remaining(&p) {
 			saved.Tables = append(saved.Tables, table.saved(v.seqNum))
 		}
 		m.Partitions = append(m.Partitions, saved)
@@ -142,6 +139,7 @@ func (t *Tree) load() (_ *version, err error) {
 	t.damage.add(m.Holes...)
 	maps.Copy(t.damage.lost, m.Lost)
 	files, history := map[uint64]*file{}, flushHistory{m.Metadata, m.Past, m.Timeline, t.opts.seqNum(m.Metadata)}
+	failed := map[uint64]error{} // a table must not be open in one of its parts and unopened in another
 	partitions := make([]partition, len(m.Partitions))
 	for i, saved := range m.Partitions {
 		p := &partitions[i]
@@ -151,10 +149,11 @@ func (t *Tree) load() (_ *version, err error) {
 		var tables []virtualTable
 		for _, s := range saved.Tables {
 			f := files[s.Table]
-			if f == nil {
+			if err = failed[s.Table]; f == nil && err == nil {
 				f, err = t.opts.openSaved(s)
 			}
 			if errors.Is(err, disk.ErrDamaged) {
+				failed[s.Table] = err
 				t.opts.tell(err)
 				if f, err = t.damage.loseTable(s, history.seqNum, m.Holes, err), nil; f == nil {
 					continue
@@ -177,7 +176,7 @@ func (t *Tree) load() (_ *version, err error) {
 	return v, nil
 }
 
-// loseTable makes a hole of a table that cannot be opened, unless it is among the earlier ones.
+// loseTable makes a hole of a table that cannot be opened, but for the keys of the earlier ones that await it.
 // If the disk may yet read the table, it returns a file that keeps its place.
 func (d *damage) loseTable(s savedTable, seqNum uint64, earlier []Hole, cause error) (f *file) {
 	at := Place{s.Table, summaryOffset}
@@ -186,8 +185,8 @@ func (d *damage) loseTable(s savedTable, seqNum uint64, earlier []Hole, cause er
 	if disk.Unreadable(cause) {
 		awaits, f = &at, &file{Table: sstable.Unopened(s.From, s.To, s.Stamp), id: s.Table, unopened: true}
 	}
-	if !slices.ContainsFunc(earlier, func(h Hole) bool { return h.awaits(at) }) {
-		d.add(s.describe(new(file), seqNum).holes(span{s.From, s.To}, awaits)...)
+	for _, keys := range (span{s.From, s.To}).without(awaiting(earlier, at)) {
+		d.add(s.describe(new(file), seqNum).holes(keys, awaits)...)
 	}
 	return f
 }

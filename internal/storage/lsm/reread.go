@@ -14,6 +14,35 @@ type Place struct {
 
 func (h Hole) awaits(at Place) bool { return h.Awaits != nil && *h.Awaits == at }
 
+// awaiting returns the keys of those of some holes that would end if a place could be read.
+func awaiting(holes []Hole, at Place) (keys []span) {
+	for _, h := range holes {
+		if h.awaits(at) {
+			keys = append(keys, h.span())
+		}
+	}
+	return union(keys)
+}
+
+// remaining returns p's virtual tables as a manifest names them, and as they must be when a place is read again.
+// They lack the keys that no hole awaits of such a place, whose old entries would undo a Mend.
+func (d *damage) remaining(p *partition) (tables []virtualTable) {
+	for _, table := range p.tables {
+		f := table.file
+		var gone []span
+		if f.unopened {
+			gone = table.without(awaiting(d.open, Place{f.id, summaryOffset}))
+		}
+		for offset, block := range f.blocksAt(d.lost[f.id]) {
+			if keys := awaiting(d.open, Place{f.id, offset}); len(keys) > 0 {
+				gone = append(gone, block.without(keys)...)
+			}
+		}
+		tables = append(tables, table.less(gone)...)
+	}
+	return tables
+}
+
 // Reread ends the holes whose blocks or tables can be read after all, as a marginal sector's may, and reports whether there were any.
 func (t *Tree) Reread(ctx context.Context) (ended bool, err error) {
 	for _, h := range t.Holes() {
@@ -83,11 +112,9 @@ func (c *compactor) regain(ctx context.Context, at Place, opened *file) (bool, e
 	if len(d.lost[at.Table]) == 0 {
 		delete(d.lost, at.Table)
 	}
-	if old := t.current; opened != nil {
-		t.current = old.withOpened(opened)
-		old.release()
-	}
-	t.damage = d
+	old := t.current
+	t.current, t.damage = old.withRegained(t.damage, opened), d
+	old.release()
 	t.epoch++
 	return true, nil
 }
@@ -102,14 +129,15 @@ func (d *damage) forgetAnnotations(was []Hole, at Place) {
 	}
 }
 
-// withOpened returns v with a table in the place that has been kept for it. The manifest has it there already.
-func (v *version) withOpened(f *file) *version {
+// withRegained returns v with only what remains of each table, and with one that has been opened, if any, in the place that was kept for it.
+// The next manifest has that with the end of the holes.
+func (v *version) withRegained(known *damage, opened *file) *version {
 	partitions := make([]partition, len(v.partitions))
 	for i, p := range v.partitions {
-		tables := slices.Clone(p.tables)
+		tables := known.remaining(&p)
 		for j, table := range tables {
-			if table.file.id == f.id {
-				tables[j] = newVirtualTable(f, table.span)
+			if opened != nil && table.file.id == opened.id {
+				tables[j] = newVirtualTable(opened, table.span)
 			}
 		}
 		partitions[i] = partition{span: p.span}.with(tables...)
@@ -136,11 +164,6 @@ func (d *damage) finalized(spared []Hole) *damage {
 	}
 	c.final = true
 	return c
-}
-
-// awaited reports whether some hole would end if a place could be read.
-func (d *damage) awaited(at Place) bool {
-	return slices.ContainsFunc(d.open, func(h Hole) bool { return h.awaits(at) })
 }
 
 // abandon makes sure that a block is never read again.

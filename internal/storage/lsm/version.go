@@ -32,6 +32,21 @@ func (s span) within(other span) span {
 	return s
 }
 
+// without returns the keys of s that are in none of some others, in order. All have an end.
+func (s span) without(others []span) (rest []span) {
+	for _, other := range union(others) {
+		if !other.overlaps(s) {
+			continue
+		} else if bytes.Compare(s.from, other.from) < 0 {
+			rest = append(rest, span{s.from, other.from})
+		}
+		if s.from = other.to; !isBelow(s.from, s.to) {
+			return rest
+		}
+	}
+	return append(rest, s)
+}
+
 // A file is a table of the tree's. It is closed when no version has it, and no Long.
 type file struct {
 	*sstable.Table
@@ -54,8 +69,22 @@ func (f *file) span() span {
 	return span{from, to}
 }
 
-// A virtualTable is the part of an SSTable that one partition uses. It is the whole table
-// unless the partition's bounds have changed since that was begun.
+// blocksAt returns the keys of f's blocks at some offsets.
+func (f *file) blocksAt(offsets []int64) map[int64]span {
+	if len(offsets) == 0 || f.unopened {
+		return nil
+	}
+	blocks := map[int64]span{}
+	for b := range f.Blocks(0) {
+		if b.Offset == b.Owner && slices.Contains(offsets, b.Offset) {
+			blocks[b.Offset] = span{bytes.Clone(b.From), bytes.Clone(b.To)}
+		}
+	}
+	return blocks
+}
+
+// A virtualTable is a part of an SSTable that one partition uses. It is the whole table
+// unless the partition's bounds have changed since that was begun, or damage has cut it.
 type virtualTable struct {
 	file *file
 	span
@@ -64,6 +93,17 @@ type virtualTable struct {
 
 func newVirtualTable(f *file, s span) virtualTable {
 	return virtualTable{f, s, max(1, f.BytesBefore(s.to)-f.BytesBefore(s.from))}
+}
+
+// less returns the parts of a virtual table that lie outside some spans.
+func (table virtualTable) less(gone []span) (parts []virtualTable) {
+	if len(gone) == 0 {
+		return []virtualTable{table}
+	}
+	for _, s := range table.without(gone) {
+		parts = append(parts, newVirtualTable(table.file, s))
+	}
+	return parts
 }
 
 // A partition is a span of keys that is compacted on its own. It never changes.

@@ -1,0 +1,145 @@
+package lsm
+
+import (
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+// A marginal is a tree on a disk whose sectors fail and recover. It needs fake time.
+type marginal struct {
+	*subject
+	files *disktest.Disk
+
+	mu    sync.Mutex
+	fails func(path string, offset int64) bool
+}
+
+func newMarginal(t *testing.T, seed uint64) *marginal {
+	m := &marginal{files: disktest.New()}
+	m.subject = newSubject(t, m.options(), seed)
+	return m
+}
+
+func (m *marginal) options() Options {
+	m.files.Before(func(op errorfs.Op) error {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if op.Kind == errorfs.OpFileReadAt && m.fails != nil && m.fails(op.Path, op.Offset) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	opts := options(m.files)
+	opts.MemtableBytes = 1 << 20 // so that only damage brings a compaction
+	opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
+	return opts
+}
+
+func (m *marginal) fail(reads func(path string, offset int64) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.fails = reads
+}
+
+// failBlock fails a table's nth block. A negative n counts from the end, and fails all that follows too.
+func (m *marginal) failBlock(f *file, n int) {
+	var offsets []int64
+	for b := range f.Blocks(0) {
+		offsets = append(offsets, b.Offset)
+	}
+	table, at := m.opts.path(tableName(f.id)), offsets[(n%len(offsets)+len(offsets))%len(offsets)]
+	m.fail(func(path string, offset int64) bool { return path == table && (offset == at || n < 0 && offset > at) })
+}
+
+// fill flushes a change to each of the first 900 keys, and returns their table.
+func (m *marginal) fill() *file {
+	for n := range 900 {
+		m.Apply([]sstable.Entry{m.entry(n)})
+	}
+	m.flush()
+	synctest.Wait()
+	tables := m.current.partitionOf(key(0)).tables
+	return tables[len(tables)-1].file
+}
+
+func (m *marginal) restart() {
+	m.Close()
+	m.files = m.files.Crash(0, 1)
+	m.open(m.options())
+}
+
+// wantAllBack has the disk recover. A block can be read again only once its table is open.
+func (m *marginal) wantAllBack() {
+	m.t.Helper()
+	m.fail(nil)
+	for range 2 {
+		_, err := m.Reread(m.t.Context())
+		must(m.t, err)
+	}
+	for range 2 {
+		if refused := m.wantRightOrRefused(); refused > 0 {
+			m.t.Fatalf("%d keys are still refused, in %v", refused, m.Holes())
+		}
+		m.flush()
+		m.restart()
+	}
+}
+
+func TestTheKeysThatAMendLeavesComeBackWithTheirBlockOrTable(t *testing.T) {
+	atAStart := func(m *marginal, f *file) { m.failBlock(f, -1); m.restart() }
+	for name, story := range map[string]func(*marginal, *file){
+		"a block": func(m *marginal, f *file) { m.failBlock(f, 0); m.scrub(); m.mendAway(5, 25) },
+		"a block, across a start": func(m *marginal, f *file) {
+			m.failBlock(f, 0)
+			m.scrub()
+			m.mendAway(5, 25)
+			m.flush()
+			m.restart()
+		},
+		"a table": func(m *marginal, f *file) { atAStart(m, f); m.mendAway(0, 300); m.mendAway(400, 600) },
+		"a table that a start opens": func(m *marginal, f *file) {
+			atAStart(m, f)
+			m.mendAway(400, 600)
+			m.flush()
+			m.fail(nil)
+			m.restart()
+		},
+		"a table that a start opens only at its second try": func(m *marginal, f *file) {
+			atAStart(m, f)
+			m.mendAway(400, 600)
+			m.flush()
+			m.Close()
+			m.opts.OnDamage = func(error) { m.fail(nil) }
+			m.open(m.opts)
+		},
+		"a table that was open for the mend, and then is not": func(m *marginal, f *file) {
+			atAStart(m, f)
+			m.flush()
+			m.fail(nil)
+			m.restart()
+			_, err := m.Mend(key(400), key(600), nil, m.Holes()) // they are all as they should be
+			must(m.t, err)
+			m.flush()
+			atAStart(m, f)
+			m.wantRightOrRefused()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newMarginal(t, 1)
+				story(m, m.fill())
+				time.Sleep(time.Minute) // for any compaction
+				m.wantAllBack()
+			})
+		})
+	}
+}
