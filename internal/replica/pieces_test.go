@@ -326,8 +326,21 @@ func (w *rottingWorld) Recover(t *rapid.T) { w.any(t).recoverSectors() }
 
 func (w *rottingWorld) Piece(t *rapid.T) {
 	d := w.any(t)
+	if ranges := d.Damage().Ranges(); len(ranges) > 0 {
+		w.piece(d, ranges[0])
+	}
+}
+
+// PieceOne leaves the rest of a hole to its block.
+func (w *rottingWorld) PieceOne(t *rapid.T) {
+	if d, key := w.any(t), rapid.SampledFrom(rottingKeys).Draw(t, "key"); d.store.Holes().Hold(key) {
+		w.piece(d, store.Range{From: key, To: keyAfter(key)})
+	}
+}
+
+func (w *rottingWorld) piece(d *depot, keys store.Range) {
 	peers := slices.DeleteFunc(w.others(d), func(peer *depot) bool { return !d.whole().CoversAll(peer.whole()) })
-	if ranges := d.Damage().Ranges(); len(ranges) > 0 && d.piece(ranges[0], peers...) {
+	if d.piece(keys, peers...) {
 		*w.pieced++
 	}
 }

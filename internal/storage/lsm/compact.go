@@ -278,18 +278,20 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 	return c.replace(p, first, len(p.tables), out.tables)
 }
 
-// renew writes one virtual table again, and leaves the others as they are. It needs c.compacting.
+// renew writes one virtual table again, and leaves the others as they are. Its lost blocks stay in their place, as parts of the old table.
+// It needs c.compacting.
 func (c *compactor) renew(ctx context.Context, p *partition, i int) error {
 	tables, f := p.tables[i:i+1], p.tables[i].file
 	out := &output{tree: c.tree, ctx: ctx, style: BaseStyle, rest: c.compactionRest(tables, 0), operator: c.tree.opts.operatorUnder(c.tree.Metadata())}
 	if out.seqNum, out.merged, out.spans, out.plain, out.mended = f.seqNum, f.merged, f.spans, f.plain, f.mended; f.Filtered() {
 		out.style = l0Style
 	}
-	if err := c.writeMerged(tables, false, out); err != nil || c.toRenew(p) != i { // it may have found a bad block
+	known := c.tree.known()
+	if err := c.writeMerged(tables, false, out); err != nil || !slices.Equal(c.tree.known().lost[f.id], known.lost[f.id]) { // a block must be in just one of the two
 		out.discard()
 		return err
 	}
-	return c.replace(p, i, i+1, out.tables)
+	return c.replace(p, i, i+1, append(out.tables, tables[0].less(known.readable(tables[0]))...))
 }
 
 // replace installs some virtual tables in the place of those of p's from one up to another.
@@ -313,9 +315,7 @@ func (c *compactor) overtaken(j job, known []Hole) bool {
 }
 
 func (c *compactor) writeMerged(tables []virtualTable, alone bool, out *output) (err error) {
-	v, known := c.tree.useKnown()
-	v.release()
-	m := merge{tree: c.tree, lost: known.lost}
+	m := merge{tree: c.tree, lost: c.tree.known().lost}
 	for m.start(nil, nil, tables); m.next(nil); {
 		if alone && c.tree.opts.Expired != nil && c.tree.opts.Expired(m.key) {
 			err = out.pace(&m, nil)

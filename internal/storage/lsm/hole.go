@@ -119,10 +119,12 @@ func firstHole(holes []Hole, s span) error {
 func only(key []byte) span { return span{key, append(slices.Clip(key), 0)} }
 
 // Holes returns the holes, which may overlap, in the order in which they were found.
-func (t *Tree) Holes() []Hole {
+func (t *Tree) Holes() []Hole { return t.known().open }
+
+func (t *Tree) known() *damage {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.damage.open
+	return t.damage
 }
 
 // AddHole makes a hole of keys that the caller has its own reason to doubt. The next flush makes it durable.

@@ -133,23 +133,34 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 	if err := disk.MakeDir(files, dir); err != nil {
 		return err
 	}
-	for id := range t.current.files {
+	t.mu.RLock()
+	known, flushed := t.damage.finalized(nil), t.flushed
+	t.mu.RUnlock()
+	for id := range t.current.named(known) {
 		if err := vfs.LinkOrCopy(files, t.opts.path(tableName(id)), files.PathJoin(dir, tableName(id))); err != nil {
 			return err
 		}
 	}
-	t.mu.RLock()
-	m := t.current.manifest(t.damage.finalized(nil), t.flushed, nil) // which names only the tables that have been linked
-	t.mu.RUnlock()
-	return m.save(files, dir)
+	return t.current.manifest(known, flushed, nil).save(files, dir)
+}
+
+// named returns the tables that v's manifest would name.
+func (v *version) named(known *damage) map[uint64]*file {
+	files := map[uint64]*file{}
+	for _, p := range v.partitions {
+		for _, table := range known.remaining(&p) {
+			files[table.file.id] = table.file
+		}
+	}
+	return files
 }
 
 // checkTails keeps a checkpoint from losing the whole of a table that the tree can still read.
 func (t *Tree) checkTails() (err error) {
-	v := t.useCurrent()
+	v, known := t.useKnown()
 	defer v.release()
 	var buf []byte
-	for _, f := range v.files {
+	for _, f := range v.named(known.finalized(nil)) {
 		if buf, err = t.readTail(f, buf); err != nil {
 			break
 		}

@@ -1,6 +1,9 @@
 package lsm
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A hole that one table's damage has made lies in a layer: the flushes above that table are whole,
 // and still say what they have changed, until a compaction folds them into it. So the caller can
@@ -75,41 +78,45 @@ const sparedShare = 4
 const sparedDepthMax = depthMax * 3 / 2
 
 // spares reports whether p's older tables should be left alone, so as to keep the layers above a hole.
-// Unless the disk may yet read a block there, they are only while the tree can afford that. They are not if one of them
-// could not be opened again, and cannot be renewed.
+// Unless the disk may yet read a block there, they are only while the tree can afford that, and each could be opened again.
 func (c *compactor) spares(p *partition) bool {
 	return c.sparedLayer(p) > 0
 }
 
 // sparedLayer returns the highest Layer of the holes for whose sake p is spared, or zero.
 func (c *compactor) sparedLayer(p *partition) (layer uint64) {
-	v, known := c.tree.useKnown()
-	v.release()
+	known := c.tree.known()
 	awaited := c.awaitsSurvey(p)
 	for _, h := range known.open {
 		if h.Layer > 0 && h.span().overlaps(p.span) && (awaited || !p.foldedAcross(h.span(), h.Layer-1)) {
 			layer = max(layer, h.Layer)
 		}
 	}
-	unopenable := func(table virtualTable) bool {
-		return slices.Contains(known.lost[table.file.id], summaryOffset) && !p.renews(table, known)
-	}
-	costly := slices.ContainsFunc(p.tables, unopenable) || p.l0Bytes > sparedShare*max(p.baseBytes, c.tree.opts.MemtableBytes) && !p.awaitsBlock(known.open)
-	if layer == 0 || len(p.tables) > sparedDepthMax || costly && !awaited {
+	costly := slices.ContainsFunc(p.tables, known.unopenable) || p.l0Bytes > sparedShare*max(p.baseBytes, c.tree.opts.MemtableBytes)
+	if layer == 0 || len(p.tables) > sparedDepthMax || costly && !awaited && !p.awaitsBlock(known.open) {
 		return 0
 	}
 	return layer
 }
 
-// renews reports whether a table that has lost only its summary must be written again by itself, so that another's block keeps its place.
+// unopenable reports whether a table that is open has lost its summary, so that a start would lose all of it.
+func (d *damage) unopenable(table virtualTable) bool {
+	return slices.Contains(d.lost[table.file.id], summaryOffset)
+}
+
+// readable returns the keys of a virtual table that are in none of its lost blocks.
+func (d *damage) readable(table virtualTable) []span {
+	return table.without(slices.Collect(maps.Values(table.file.blocksAt(d.lost[table.file.id]))))
+}
+
+// renews reports whether what can be read of an unopenable table must be written again by itself, so that a block keeps its place.
 func (p *partition) renews(table virtualTable, known *damage) bool {
-	return slices.Equal(known.lost[table.file.id], []int64{summaryOffset}) && p.awaitsBlock(known.open)
+	return known.unopenable(table) && p.awaitsBlock(known.open) && len(known.readable(table)) > 0
 }
 
 // toRenew returns the first such table of p's, or -1.
 func (c *compactor) toRenew(p *partition) int {
-	v, known := c.tree.useKnown()
-	v.release()
+	known := c.tree.known()
 	return slices.IndexFunc(p.tables, func(table virtualTable) bool { return p.renews(table, known) })
 }
 

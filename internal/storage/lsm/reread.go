@@ -25,7 +25,8 @@ func awaiting(holes []Hole, at Place) (keys []span) {
 }
 
 // remaining returns p's virtual tables as a manifest names them, and as they must be when a place is read again.
-// They lack the keys that no hole awaits of such a place, whose old entries would undo a Mend.
+// They lack the keys that no hole awaits of such a place, whose old entries would undo a Mend. So a table that has been renewed
+// is named only while its block is awaited.
 func (d *damage) remaining(p *partition) (tables []virtualTable) {
 	for _, table := range p.tables {
 		f := table.file
@@ -34,7 +35,7 @@ func (d *damage) remaining(p *partition) (tables []virtualTable) {
 			gone = table.without(awaiting(d.open, Place{f.id, summaryOffset}))
 		}
 		for offset, block := range f.blocksAt(d.lost[f.id]) {
-			if keys := awaiting(d.open, Place{f.id, offset}); len(keys) > 0 {
+			if keys := awaiting(d.open, Place{f.id, offset}); len(keys) > 0 || d.unopenable(table) {
 				gone = append(gone, block.without(keys)...)
 			}
 		}

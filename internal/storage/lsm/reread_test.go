@@ -143,3 +143,86 @@ func TestTheKeysThatAMendLeavesComeBackWithTheirBlockOrTable(t *testing.T) {
 		})
 	}
 }
+
+// A table's last sector holds its summary, and the end of its last block.
+func TestATableWhoseLastSectorFailsCostsOneBlockAndOnlyUntilThatRecovers(t *testing.T) {
+	for name, meanwhile := range map[string]func(*marginal){
+		"nothing": func(*marginal) {},
+		"a start": (*marginal).restart,
+		"a checkpoint": func(m *marginal) {
+			must(m.t, m.Checkpoint(m.t.Context(), m.files, "/checkpoint"))
+			copied, opts := *m.subject, m.opts
+			opts.Dir, opts.ReadOnly = "/checkpoint", true
+			if copied.open(opts); copied.wantRightOrRefused() != m.wantRightOrRefused() || len(copied.Holes()) != len(m.Holes()) {
+				m.t.Errorf("its holes are %v, and the tree's %v", copied.Holes(), m.Holes())
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newMarginal(t, 1)
+				m.fill()
+				f := m.fill()
+				m.fill()
+				m.failBlock(f, -1)
+				m.scrub()
+				refused := m.wantRightOrRefused()
+				time.Sleep(time.Minute) // for any compaction
+				if meanwhile(m); refused == 0 || m.wantRightOrRefused() != refused {
+					t.Errorf("%d keys were refused, and now %d are", refused, m.wantRightOrRefused())
+				}
+				m.wantAllBack()
+			})
+		})
+	}
+}
+
+// The change of a block that is in the old table and in the new would be made twice, and one that is in neither would be lost.
+func TestABlockThatFailsWhileItsTableIsRenewedKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		f := m.fill()
+		m.compactor.compacting.Lock()
+		m.failBlock(f, -1)
+		m.scrub()
+		m.failBlock(f, 1)
+		m.compactor.compacting.Unlock()
+		time.Sleep(time.Minute)
+		m.wantAllBack()
+	})
+}
+
+// Nothing here destroys a byte, so no key may stay refused.
+func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
+	for seed := range uint64(12) {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMarginal(t, seed)
+			m.fill()
+			for range 40 {
+				switch tables := m.current.partitionOf(key(0)).tables; m.random.IntN(8) {
+				case 0:
+					m.edit(300, 900)
+				case 1:
+					m.flush()
+				case 2, 3:
+					if f := tables[m.random.IntN(len(tables))].file; !f.unopened {
+						m.failBlock(f, m.random.IntN(5)-1)
+					}
+					m.scrub()
+				case 4, 5:
+					first := m.random.IntN(900)
+					m.mendAway(first, first+1+m.random.IntN(200))
+				case 6:
+					m.flush()
+					m.restart()
+				case 7:
+					_, err := m.Reread(t.Context())
+					must(t, err)
+				}
+				time.Sleep(time.Minute) // for any compaction
+				m.wantRightOrRefused()
+			}
+			m.wantAllBack()
+		})
+	}
+}
