@@ -402,6 +402,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes11: A full or read-only disk with damaged trails hid a fork](bug-holes11-head-taken-on-trust.md) | 2027-01-05 | Fixed |
 | [Holes12: A pass over the log skipped a member's own edits when the window was empty](bug-holes12-pass-over-an-empty-window.md) | 2027-01-06 | Fixed |
 | [Holes13: a survey stood though a block had come back, and a repair undid its removals](bug-holes13-survey-without-a-block.md) | 2027-01-06 | Fixed |
+| [Holes14: a repair of some of a block's keys gave up the only good copy of the rest](bug-holes14-repair-of-part-of-a-block.md) | 2027-01-06 | Fixed |
+| [Holes15: a bad sector at a table's end gave up every block that its partition awaited](bug-holes15-last-sector-of-a-table.md) | 2027-01-06 | Fixed |
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
 | [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
 | [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |

@@ -17,6 +17,7 @@ or the log had been replayed into it, which a member does after 60 rounds in whi
 | a state delta with the hole in it | the copies are [pieced together](bug-holes4-late-good-copy.md) | `TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere` |
 | a state delta that could not tell what to remove, and that no peer can repeat | the dots that it was sent of those keys are kept in a list, which is installed with it. Once the block is back, its removals are carried out from that | `TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole`, `TestAStateDeltaIsFinishedWhenTheBlockThatItCouldNotReadComesBack` |
 | another table in the partition, whose end is damaged | that table alone is written again, in its place | `TestABlockKeepsItsPlaceThoughAnotherTableCouldNotBeOpenedAgain` |
+| a repair of some of its keys, or the loss of its own table's end | see [Holes14](bug-holes14-repair-of-part-of-a-block.md) and [Holes15](bug-holes15-last-sector-of-a-table.md) | |
 | any rename | the block is still awaited if it is from before the branch, and the rename changes none of its records | `TestASectorThatRecoversAfterARenameOfOtherRecordsEndsItsHole` |
 | a rebuilding of the retired origins | the hole's survey says which origins the block can have, and the rebuilt table covers them | `TestASectorThatRecoversAfterTheRetiredOriginsWereRebuiltEndsItsHole` |
 
