@@ -219,8 +219,8 @@ func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
 					_, err := m.Reread(t.Context())
 					must(t, err)
 				}
-				time.Sleep(time.Minute) // for any compaction
 				m.wantRightOrRefused()
+				time.Sleep(time.Minute) // for any compaction
 			}
 			m.wantAllBack()
 		})
