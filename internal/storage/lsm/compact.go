@@ -286,8 +286,8 @@ func (c *compactor) renew(ctx context.Context, p *partition, i int) error {
 	if out.seqNum, out.merged, out.spans, out.plain, out.mended = f.seqNum, f.merged, f.spans, f.plain, f.mended; f.Filtered() {
 		out.style = l0Style
 	}
-	known := c.tree.known()
-	if err := c.writeMerged(tables, false, out); err != nil || !slices.Equal(c.tree.known().lost[f.id], known.lost[f.id]) { // a block must be in just one of the two
+	known := c.known()
+	if err := c.writeMerged(tables, false, out); err != nil || !slices.Equal(c.known().lost[f.id], known.lost[f.id]) { // a block must be in just one of the two
 		out.discard()
 		return err
 	}
@@ -315,7 +315,7 @@ func (c *compactor) overtaken(j job, known []Hole) bool {
 }
 
 func (c *compactor) writeMerged(tables []virtualTable, alone bool, out *output) (err error) {
-	m := merge{tree: c.tree, lost: c.tree.known().lost}
+	m := merge{tree: c.tree, lost: c.known().lost}
 	for m.start(nil, nil, tables); m.next(nil); {
 		if alone && c.tree.opts.Expired != nil && c.tree.opts.Expired(m.key) {
 			err = out.pace(&m, nil)

@@ -119,12 +119,10 @@ func firstHole(holes []Hole, s span) error {
 func only(key []byte) span { return span{key, append(slices.Clip(key), 0)} }
 
 // Holes returns the holes, which may overlap, in the order in which they were found.
-func (t *Tree) Holes() []Hole { return t.known().open }
-
-func (t *Tree) known() *damage {
+func (t *Tree) Holes() []Hole {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.damage
+	return t.damage.open
 }
 
 // AddHole makes a hole of keys that the caller has its own reason to doubt. The next flush makes it durable.
@@ -259,6 +257,13 @@ func (t *Tree) settleDamage(added []Hole) (unkept []uint64) {
 	}
 	t.damage = d
 	return unkept
+}
+
+// known returns the damage that is known now.
+func (c *compactor) known() *damage {
+	c.tree.mu.RLock()
+	defer c.tree.mu.RUnlock()
+	return c.tree.damage
 }
 
 // worn reports whether p has a damaged table. It needs mu.

@@ -85,7 +85,7 @@ func (c *compactor) spares(p *partition) bool {
 
 // sparedLayer returns the highest Layer of the holes for whose sake p is spared, or zero.
 func (c *compactor) sparedLayer(p *partition) (layer uint64) {
-	known := c.tree.known()
+	known := c.known()
 	awaited := c.awaitsSurvey(p)
 	for _, h := range known.open {
 		if h.Layer > 0 && h.span().overlaps(p.span) && (awaited || !p.foldedAcross(h.span(), h.Layer-1)) {
@@ -116,7 +116,7 @@ func (p *partition) renews(table virtualTable, known *damage) bool {
 
 // toRenew returns the first such table of p's, or -1.
 func (c *compactor) toRenew(p *partition) int {
-	known := c.tree.known()
+	known := c.known()
 	return slices.IndexFunc(p.tables, func(table virtualTable) bool { return p.renews(table, known) })
 }
 
