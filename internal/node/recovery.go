@@ -25,6 +25,8 @@ type editRecovery struct {
 	inDoubt    atomic.Bool  // the last pass needed the operator's word
 	kept       atomic.Int64 // files that have been read, and may hold or have held the only copy of something
 	held       causal.Clock // the last own edits that the logs are known to have held; it never changes
+	// others is the last edits of other members that can be read in the logs. It is nil until a pass has read them to their ends.
+	others atomic.Pointer[causal.Clock]
 
 	// The rest belongs to the goroutine of Node.keep.
 	logs        []wal.Quarantined // until no pass is left to make
@@ -42,6 +44,9 @@ func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) {
 	s.logs, s.acceptStale, s.held = r.Quarantined().Logs, acceptStale, r.Quarantined().Own
 	s.unfinished.Store(len(s.logs) > 0)
 	s.urgent.Store(len(s.logs) > 0)
+	if len(s.logs) == 0 {
+		s.others.Store(&causal.Clock{})
+	}
 }
 
 // noteLogHeld remembers all that the disk had, if a log that has just been set aside says so exactly (R16).
@@ -82,6 +87,9 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	if s.doubts = errors.Is(err, replica.ErrAwaitsTrails); s.doubts || passing(err) || ctx.Err() != nil {
 		return // next round
 	}
+	if remains != nil {
+		s.others.Store(new(pass.others))
+	}
 	s.inDoubt.Store(errors.Is(err, replica.ErrInDoubt))
 	if err = errors.Join(err, pass.refused); err != nil && !s.inDoubt.Load() { // which is a condition
 		n.opts.Logger.Error("some recovered edits are not put back, and will be tried again", "error", err)
@@ -119,6 +127,16 @@ func (s *editRecovery) unsent(r *replica.Replica, delivered stability.Unsent) ui
 	own := r.Clock().OfMember(r.Origin().Member())
 	own.Join(r.Origins().With(own).Lacking(s.held))
 	return delivered.Held.Lacks(own)
+}
+
+// othersOutside counts the edits of other members that the logs hold and the replica lacks. Logs that are yet to be read count as one.
+func (s *editRecovery) othersOutside(r *replica.Replica) uint64 {
+	others := s.others.Load()
+	if others == nil {
+		return 1
+	}
+	clock := r.Clock()
+	return clock.Lacks(r.Origins().With(clock).Lacking(*others))
 }
 
 // passing reports whether an error says only that the replica takes no edits just now.
@@ -159,6 +177,7 @@ type recoveryPass struct {
 	sent    causal.Clock // as in a shadow
 	blocked bool         // it has left some own edit for a later pass
 	refused error        // why the replica would not take one
+	others  causal.Clock // the last edits of other members that it has read
 
 	// The stretch of copies being made.
 	nextCopy, nextOriginal causal.Dot
@@ -167,6 +186,7 @@ type recoveryPass struct {
 
 // run returns what is left of the logs, unless it could not read them to their ends.
 func (s *recoveryPass) run() (all []*wal.Remains, _ error) {
+	s.others = causal.Clock{}
 	for _, log := range s.logs {
 		remains, err := log.Recover(s.putBack)
 		if err != nil {
@@ -211,6 +231,7 @@ func (s *recoveryPass) putBack(entry wal.Entry, b causal.Batch) error {
 		return nil
 	}
 	if b.First.Origin.Member() != s.self {
+		s.others.Raise(b.Dot(len(b.Edits) - 1))
 		if s.readiness(b) != causal.Ready || s.sent != nil {
 			return nil
 		}

@@ -108,7 +108,7 @@ func (n *Node) Status() Status {
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
 		EditsWritten: n.written.Load(), EditsDelivered: c.Delivered.Load(), EditsDuplicate: c.Duplicates.Load(),
 		UnsentEdits: facts.Unsent, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
-		UnsharedEdits: max(facts.Unsent, replication.Unshared(current.gossip)), // the first has those of a log that was set aside
+		UnsharedEdits: current.unshared(facts),
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
 
 		WaitingFor: append(facts.Holding, facts.Resyncing...), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
@@ -127,6 +127,12 @@ func (n *Node) Status() Status {
 			DeltaRecordsReceived: c.RecordsReceived.Load(), DeltaRecordsRead: c.RecordsRead.Load(), DeltaRecordsSent: c.RecordsSent.Load(),
 		},
 	}
+}
+
+// unshared counts the edits that may be on this disk alone, with those of a log that was set aside.
+func (in *incarnation) unshared(facts health.Facts) uint64 {
+	outside := in.editRecovery.othersOutside(in.replica) // first, so that one which is put back meanwhile is not missed
+	return outside + max(facts.Unsent, replication.Unshared(in.gossip))
 }
 
 // holdsBack reports whether trimming is waiting for a peer for longer than

@@ -150,6 +150,29 @@ func TestEditsThatNoMemberInReachHasReportedAreCountedWhoeverMadeThem(t *testing
 	})
 }
 
+func TestADiskMayNotGoWhileALogThatWasSetAsideHasAnothersLastCopy(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		author, holder, far := abc(c)
+		far.Put(wagon, "x", nil)
+		settle(c)
+		c.Partition(far)
+		fill(author, 0, 50)
+		c.Converge(author, holder)
+		author.Wipe()
+		holder.PowerCut()
+		damageStore(c, holder)
+		holder.Start()
+		for range 30 {
+			c.Rounds(1)
+			check(c, !mayGo(holder), "with the edits in its old log alone, its disk may go")
+		}
+		c.Heal()
+		c.Await("its disk to be free to go", 2*sim.ConvergeRounds, func() bool { return mayGo(holder) })
+		check(c, len(far.Items()) == 51, "nobody else has the edits")
+	})
+}
+
 func TestADiskMayGoWhileTheOtherMembersKeepWriting(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
