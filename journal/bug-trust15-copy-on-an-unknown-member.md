@@ -8,7 +8,7 @@ Found by an independent tester of the operator's tools.
 
 **Cause.** An empty disk waits for every member that the members it knows of know of (R16). Only the lost disk and Derby knew of Derby, which had counted as a copy at once.
 
-**Fix.** A *newcomer* counts as no copy, for `Depot-Copies`, `unsent_edits`, the `unsent` line or a drain. It is a member that this one's identity does not list, until its admission is stable or is reported by another member that is no newcomer.
+**Fix.** A *newcomer* counts as no copy, for `Depot-Copies`, `unsent_edits`, the `unsent` line or a drain. It is a member that this one's identity does not list, until its admission is reported by another member that is no newcomer ([Trust19](bug-trust19-copy-that-no-voucher-knows-of.md), [Trust20](bug-trust20-start-forgets-a-witness.md)).
 A caller that is not in the roster counts as none either. So if a write was confirmed on two disks and its author's is lost, the next waits for the other. What is left is [Trust16](bug-trust16-member-that-nobody-knows-of.md).
 
 **Not chosen.** Waiting until *every* member holds the admission would bear any number of lost disks. But then one depot that is away keeps a new one from counting, and with it holds up the removal of the one that it replaces.

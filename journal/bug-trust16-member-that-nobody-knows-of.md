@@ -5,7 +5,7 @@
 Found by an independent tester of the operator's tools. It is what is left of [Trust15](bug-trust15-copy-on-an-unknown-member.md).
 
 **How it shows.** York adds Derby while the others are out of reach, and its edits reach only Derby. Derby is cut off, York loses its disk, and the others return. York answers without those edits until Derby calls. None is lost.
-With one lost disk those edits were never confirmed as being on two, unless the admission had become stable by the expiry of every older member. With more, such as York's and that of the only other member that had heard of Derby, they may have been.
+With one lost disk those edits were never confirmed as being on two. With more, such as York's and that of the only other member that had heard of Derby, they may have been.
 
 **Why no member can fix it.** Take a second history, in which Derby was never added and York made no such edit. After the loss, York's disk and those of all the members in reach are the same in both, and so is all that they can send.
 In the second York must answer in the end, since nobody is missing. So it answers in the first too.

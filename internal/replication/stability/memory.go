@@ -17,6 +17,8 @@ type MemberState struct {
 	Sighted uint64 `json:"sighted,omitempty"`
 	// Reported counts the edits that it had at a recent report, which would show it that its disk was rolled back (R16).
 	Reported uint64 `json:"reported,omitempty"`
+	// Witness is the member by which an empty disk would learn of it (newcomers.go).
+	Witness causal.MemberID `json:"witness,omitempty"`
 }
 
 // rememberRounds is how often Reported is brought up to date, since under load that costs a write.

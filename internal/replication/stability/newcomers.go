@@ -22,34 +22,71 @@ func (t Copies) Established(id causal.MemberID) bool {
 }
 
 func (t Copies) reviewNewcomers() {
-	maps.DeleteFunc(t.admissions, func(id causal.MemberID, d causal.Dot) bool { return t.members[id] == nil || t.origins.isStable(d) })
-	// If there is no older member, nobody but a newcomer can vouch for an empty disk.
-	anyOlder := len(t.admissions) < len(t.members)
+	maps.DeleteFunc(t.admissions, func(id causal.MemberID, _ causal.Dot) bool { return t.members[id] == nil })
 	for id, m := range t.members {
-		_, recent := t.admissions[id]
-		m.newcomer = recent && anyOlder
+		_, m.newcomer = t.admissions[id]
 	}
-	for found := true; found; {
-		found = false
-		for id, admission := range t.admissions {
-			if m := t.members[id]; m.newcomer && t.witnessed(admission) {
-				m.newcomer, found = false, true
-			}
-		}
+	// A witness that still stands comes first, so that the Memory changes rarely.
+	for t.establish(t.standingWitness) || t.establish(t.newWitness) {
 	}
 }
 
-// witnessed reports whether a member that is no newcomer has reported an edit that is not stable. A damaged
-// one will do, since it keeps the roster apart from its records too.
-func (t Copies) witnessed(edit causal.Dot) bool {
-	for _, m := range t.members {
-		if m.newcomer || !m.holds.reported {
-			continue
-		}
-		for d := range t.origins.onDisk(m.statement) {
-			if d.Origin == edit.Origin && d.Counter >= edit.Counter {
-				return true
+// establish ends the status of each newcomer for which a witness is found, and reports whether there was any.
+func (t Copies) establish(witness func(causal.MemberID) causal.MemberID) (found bool) {
+	for id := range t.admissions {
+		if m := t.members[id]; m.newcomer {
+			if w := witness(id); w != 0 {
+				m.Witness, m.newcomer, found = w, false, true
 			}
+		}
+	}
+	return found
+}
+
+// standingWitness returns the witness that is remembered, unless it has been removed or may have lost its disk.
+func (t Copies) standingWitness(id causal.MemberID) causal.MemberID {
+	w := t.members[id].Witness
+	if w == id || t.Established(w) && !t.members[w].claims.waiting {
+		return w
+	}
+	return 0
+}
+
+// newWitness returns a member that is no newcomer, and has reported the admission of one. If the identity
+// lists no other member, whichever calls an empty disk vouches for it. So one that they all know of is its own witness.
+func (t Copies) newWitness(id causal.MemberID) causal.MemberID {
+	for w, m := range t.members {
+		if !m.newcomer && t.shows(m, t.admissions[id]) {
+			return w
+		}
+	}
+	if len(t.admissions) == len(t.members) && t.Reported(id) > 0 && t.knownToAll(id) {
+		return id
+	}
+	return 0
+}
+
+// knownToAll passes over members that have yet to be filled, since they will learn of it from whichever fills them.
+func (t Copies) knownToAll(id causal.MemberID) bool {
+	admission := t.admissions[id]
+	for other, m := range t.members {
+		if other != id && t.Reported(other) > 0 && (m.Expired || !t.origins.isStable(admission)) && !t.shows(m, admission) {
+			return false
+		}
+	}
+	return true
+}
+
+// shows reports whether a member's report has an admission. A damaged one will do, since it keeps the roster apart from its records too.
+func (t Copies) shows(m *member, admission causal.Dot) bool {
+	if !m.holds.reported {
+		return false
+	} else if t.origins.isStable(admission) {
+		return t.holdingOf(m.statement).reported // afresh, since the watermark may have passed a member that is expired
+	}
+	for d := range t.origins.onDisk(m.statement) {
+		if d.Origin == admission.Origin && d.Counter >= admission.Counter {
+			return true
 		}
 	}
 	return false

@@ -36,7 +36,7 @@ type Tracker struct {
 	reviewedAt   time.Time
 	retiredEdits uint64 // as of the last round
 	sending      sending
-	admissions   map[causal.MemberID]causal.Dot // those that are not stable
+	admissions   map[causal.MemberID]causal.Dot // of the members that the identity does not list
 	arrivals     arrivals
 	software     Software // this member's own
 	allPinned    int      // the lowest pin, at the last review

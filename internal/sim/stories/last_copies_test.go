@@ -55,6 +55,72 @@ func TestANewMemberIsNoCopyUntilAnOlderOneHoldsItsAdmission(t *testing.T) {
 	})
 }
 
+// wantCopies has a member write, gives that time to reach another, and checks how many copies it counts.
+func wantCopies(c *sim.Cluster, author, holder *sim.Member, when string, want int) {
+	c.T.Helper()
+	written := author.Put(when, "x", nil)
+	c.Await("the write to arrive", 2*sim.ConvergeRounds, func() bool { return holder.Clock().Covers(written[0].Dot) })
+	copies := awaitCopies(author, written, 2, 5*c.Config.Round)
+	check(c, copies == want, "%s it counts %d copies, want %d", when, copies, want)
+}
+
+func TestAStartRemembersWhoHoldsAnAdmission(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, witness, away := abc(c)
+		settle(c)
+		away.PowerCut()
+		added := c.Join(a)
+		c.Rounds(sim.ConvergeRounds)
+		witness.PowerCut()
+		c.Must(a.Stop())
+		a.Start()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		wantCopies(c, a, added, "after a start", 2)
+		_, err := a.Node().RemoveMember(c.T.Context(), witness.Name, true)
+		c.Must(err)
+		c.Rounds(2)
+		wantCopies(c, a, added, "without the witness", 1)
+	})
+}
+
+func TestANewMemberIsNoCopyThoughTheOlderOnesHaveExpired(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, older := c.Members[0], c.Members[1]
+		a.Put(wagon, "x", nil)
+		settle(c)
+		added := c.Recruit()
+		c.Partition(older)
+		c.Must(a.Node().AddMember(c.T.Context(), added.Member))
+		added.Start()
+		c.Await("the admission to be stable", 200, func() bool { return a.Watermark().CoversAll(a.Clock()) })
+		wantCopies(c, a, added, "beside an expired member", 1)
+		c.Heal()
+		c.Converge()
+		c.Rounds(5)
+		older.PowerCut()
+		wantCopies(c, a, added, "with a witness", 2)
+	})
+}
+
+func TestASoleFounderCountsNoMemberThatAnotherHasNotHeardOf(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a, late := c.Members[0], c.Recruit()
+		c.Must(a.Node().AddMember(c.T.Context(), late.Member)) // so that no admission is stable
+		first := c.Join(a)
+		wantCopies(c, a, first, "with the first member", 2)
+		first.PowerCut()
+		second := c.Join(a)
+		wantCopies(c, a, second, "with one that the first has not heard of", 1)
+		first.Start()
+		c.Rounds(sim.ConvergeRounds)
+		first.PowerCut()
+		wantCopies(c, a, second, "with a witness", 2)
+	})
+}
+
 func TestARefilledDiskWaitsForAMemberThatNoneInReachKnowsOf(t *testing.T) {
 	t.Parallel()
 	for name, then := range map[string]func(c *sim.Cluster, a, b *sim.Member){
