@@ -132,6 +132,9 @@ func (n *Node) Status() Status {
 // unshared counts the edits that may be on this disk alone, with those of a log that was set aside.
 func (in *incarnation) unshared(facts health.Facts) uint64 {
 	outside := in.editRecovery.othersOutside(in.replica) // first, so that one which is put back meanwhile is not missed
+	if facts.Removed && !facts.Owes && !facts.Forced {
+		return outside // it has no member in reach, but the last to refuse it held all
+	}
 	return outside + max(facts.Unsent, replication.Unshared(in.gossip))
 }
 
@@ -165,8 +168,9 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unsent: current.editRecovery.unsent(current.replica, view.Unsent), Stranded: view.Unsent.Stranded,
 		Isolated: view.Links == 0 && len(view.Peers) > 0,
 		Leaving:  members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
-		Owes:  disk.Owes || (!disk.Removed || view.Links > 0) && !disk.Forced && !members.Forced(self), // only a refusal says what the others hold, and a link may bring more
-		Owing: members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
+		Forced: disk.Forced || members.Forced(self),
+		Owes:   disk.Owes || (!disk.Removed || view.Links > 0) && !disk.Forced && !members.Forced(self), // only a refusal says what the others hold, and a link may bring more
+		Owing:  members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),
 	}
 	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.quarantined(quarantinedStorePrefix)

@@ -69,6 +69,8 @@ func (g *Gossip) dial(to causal.MemberID) {
 		} else if errors.Is(err, wire.RefusedRemoved) {
 			dialed()
 			removal{g}.hearRemoved(conn, detail)
+		} else if errors.Is(err, wire.RefusedStale) && kind == wire.KindRemovedLink {
+			removal{g}.hearStale()
 		}
 		g.Logger.Debug("no link", "to", g.name(to), "error", err)
 	})

@@ -109,6 +109,14 @@ func (g removal) hearRemoved(conn *transport.Conn, detail []byte) {
 	}
 }
 
+// hearStale notes that a peer knows nothing of the removal, and may have lost what was handed over.
+func (g removal) hearStale() {
+	if disk := g.NodeState.Get(); !disk.Owes && !disk.Forced {
+		g.NodeState.Change(func(s *nodestate.State) { s.Owes = !s.Forced })
+		g.saveNodeState()
+	}
+}
+
 // owes tells a peer that has refused this member what it holds, and reports whether the peer lacks any of that.
 // The refusal said what the peer has of removed members' edits, and in format 1 nothing more can be asked.
 func (g removal) owes(conn *transport.Conn, peerHas causal.Clock) bool {

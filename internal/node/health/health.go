@@ -47,6 +47,8 @@ type Facts struct {
 	// Stranded says that the Unsent edits, which no other member is known to hold, have stopped leaving.
 	Stranded bool
 	Unsent   uint64
+	// Forced says that it was removed with no handing over.
+	Forced bool
 	// Owes says that it was removed with edits that others may lack. Owing names other
 	// members that say so, and Reopened those that have been let in to drain again.
 	Owes            bool

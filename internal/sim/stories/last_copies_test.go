@@ -269,3 +269,17 @@ func TestEditsThatALeaseHolderHasAreNotUnsent(t *testing.T) {
 		check(c, mayGo(a), "its disk may not go")
 	})
 }
+
+func TestARemovedMemberThatAnEmptyDiskTurnsAwayMayNotGo(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		staying, gone := c.Members[0], c.Members[1]
+		gone.Put(wagon, "x", nil)
+		settle(c)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, staying, gone, false))
+		c.Await("its disk to be free to go", sim.ConvergeRounds, func() bool { return handedOver(gone) && mayGo(gone) })
+		staying.Wipe()
+		staying.Start()
+		c.Await("it to say that it has the last copy", sim.ConvergeRounds, func() bool { return !handedOver(gone) && !mayGo(gone) })
+	})
+}
