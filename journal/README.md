@@ -502,6 +502,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust15: A write was confirmed on a member that its author's next disk would not wait for](bug-trust15-copy-on-an-unknown-member.md) | 2027-01-06 | Fixed |
 | [Trust16: A refilled disk does not wait for a member that none in reach knows of](bug-trust16-member-that-nobody-knows-of.md) | 2027-01-06 | Open |
 | [Removals2: The status let a disk go that had the last copy of another member's writes](bug-removals2-last-copy-of-anothers-edits.md) | 2027-01-06 | Fixed |
+| [Removals5: A new member waited for one that nobody could remove](bug-removals5-unlisted-member.md) | 2027-01-06 | Fixed |
 | [Removals4: A removed member said that its disk could go after an empty disk had turned it away](bug-removals4-refused-by-an-empty-disk.md) | 2027-01-06 | Fixed |
 | [Trust19: A write was still confirmed on a member that its author's next disk would not wait for](bug-trust19-copy-that-no-voucher-knows-of.md) | 2027-01-06 | Fixed |
 | [Trust20: A start made a new member no copy again](bug-trust20-start-forgets-a-witness.md) | 2027-01-06 | Fixed |

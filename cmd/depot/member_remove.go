@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/identity"
 )
 
 const drainPoll = 250 * time.Millisecond
@@ -27,7 +29,11 @@ func (*memberRemoveCmd) Help() string {
 }
 
 func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	if err := c.remove(ctx, t, depot); errors.Is(err, client.ErrNotFound) {
+	err := c.remove(ctx, t, depot)
+	if c.Force && errors.Is(err, client.ErrNotFound) {
+		err = c.removeUnlisted(ctx, t, depot)
+	}
+	if errors.Is(err, client.ErrNotFound) {
 		return noMember(c.Name)
 	} else if err != nil {
 		return err
@@ -43,6 +49,19 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal, depot *client.Cl
 	}
 	t.printf("removed %s\n", c.Name)
 	return nil
+}
+
+// removeUnlisted declares a member from its identity, and removes it. Its admission may have been lost with a disk, while later identities list it.
+func (c *memberRemoveCmd) removeUnlisted(ctx context.Context, t *terminal, depot *client.Client) error {
+	issued, err := identity.Load(c.member(c.Name).identity())
+	if err != nil {
+		return client.ErrNotFound
+	}
+	m := issued.Self()
+	if err := depot.AddMember(ctx, m.Name, uint32(m.ID), m.Address); err != nil {
+		return fmt.Errorf("declare %s: %w", m.Name, err)
+	}
+	return c.remove(ctx, t, depot)
 }
 
 func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal, depot *client.Client) error {
