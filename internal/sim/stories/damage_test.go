@@ -261,7 +261,7 @@ func TestAStateDeltaNamesItsHolesAndTheAskerRemovesNothingThere(t *testing.T) {
 		c.Await("the resync", sim.ConvergeRounds, func() bool { return asker.Status().FullResyncs == 1 })
 		c.Await("the asker to repair its own damage, and not the sender's", 10, func() bool { return has(asker, "no_good_copy") && len(asker.Node().Damaged()) == 1 })
 
-		good.Wipe() // so the only good copy is what the asker has kept
+		good.Wipe() // so the only copy of those records is the older one that the asker has kept
 		_, err := sender.Node().RemoveMember(c.T.Context(), good.Name, true)
 		c.Must(err)
 		c.Rounds(2)
