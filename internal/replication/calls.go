@@ -202,11 +202,12 @@ type repairCall struct {
 
 // watch returns when the call has ended, or is not to be borne any longer. Its caller is held up by it, so it gets only the usual
 // time while there is a rival to ask, or a link other than the first on which to ask for a call back.
+// Its caller writes and reads in turn, so no read would find the peer dead while a write waits.
 func (c *repairCall) watch(ctx context.Context, first *link) {
 	e := c.g.Endpoint
 	for due := time.Now().Add(e.ConnectTimeout + e.AnswerTimeout); signal.Sleep(ctx, c.g.Round); {
 		if conn := c.made.Load(); conn != nil {
-			if conn.Silence() > e.Timeout && c.hasRival() {
+			if stuck, dead := conn.Stuck(); dead || max(stuck, conn.Silence()) > e.Timeout && c.hasRival() {
 				return
 			}
 		} else if l := c.link(); time.Now().After(due) && (l != nil && l != first || c.hasRival()) {

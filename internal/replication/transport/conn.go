@@ -137,6 +137,19 @@ func (c *Conn) Silence() time.Duration {
 	return c.wire.waiting()
 }
 
+// Stuck returns for how long a write has waited for its window with nothing acknowledged, and no Receive beside it.
+// dead says that this is twice the silence that is borne, or that a later handshake shows the line not to be to blame.
+// That proves nothing at an end which sends more than its peer may be ready to read.
+func (c *Conn) Stuck() (stuck time.Duration, dead bool) {
+	w := c.wire
+	since := w.stuckSince.Load()
+	if since == nil {
+		return 0, false
+	}
+	stuck = time.Since(*since)
+	return stuck, stuck > 2*w.patience.bears(w.timeout) || stuck > w.timeout && w.patience.promptSince(*since)
+}
+
 // Slow reports whether its peer's line has lately been slow, so that the connection bears more silence.
 func (c *Conn) Slow() bool { return c.wire.patience.slow() }
 

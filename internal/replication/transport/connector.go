@@ -100,7 +100,7 @@ func (c *Connector) dial(ctx context.Context, to causal.MemberID) (*Conn, error)
 }
 
 // Call connects to a member in either direction. It first tries the one that has not just failed.
-// That may take long if the member is slow, so the other is then begun beside it.
+// That may take long if the member is slow, so the other is then begun beside it, and the first is tried again for as long as that lasts.
 func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error) {
 	first, second := c.dial, c.awaitCallBack
 	c.mu.Lock()
@@ -114,10 +114,11 @@ func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error)
 	var again error
 	var beside sync.WaitGroup
 	waiting, firstEnded := context.WithCancel(ctx)
+	defer firstEnded()
+	retrying, secondEnded := context.WithCancel(ctx)
 	beside.Go(func() {
-		if !c.endpoint.uplink.patienceWith(to).slow() || !signal.Sleep(waiting, c.endpoint.AnswerTimeout) {
-			<-waiting.Done()
-		}
+		defer secondEnded()
+		c.awaitSlow(waiting, to)
 		if again = ctx.Err(); again == nil {
 			other, again = second(ctx, to)
 		}
@@ -126,10 +127,13 @@ func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error)
 		}
 	})
 	conn, err := first(ctx, to)
-	if err == nil {
-		end()
+	if err != nil {
+		firstEnded()
 	}
-	firstEnded()
+	for err != nil && c.awaitSlow(retrying, to) {
+		conn, err = first(retrying, to)
+	}
+	end()
 	beside.Wait()
 	switch {
 	case err != nil && again != nil:
@@ -140,6 +144,16 @@ func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error)
 		other.Close()
 	}
 	return conn, nil
+}
+
+// awaitSlow leaves the usual time for an answer, and then reports whether a member is or becomes slow before ctx ends.
+func (c *Connector) awaitSlow(ctx context.Context, id causal.MemberID) bool {
+	for signal.Sleep(ctx, c.endpoint.AnswerTimeout) {
+		if c.endpoint.uplink.patienceWith(id).slow() {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Connector) noteUncallable(id causal.MemberID, uncallable bool) {

@@ -58,10 +58,12 @@ func (p *patience) notePromptHandshake(began time.Time) {
 
 // awaitPromptHandshake reports whether one begins after some time, before ctx ends. It shows what a knock would, to an end that cannot call.
 func (p *patience) awaitPromptHandshake(ctx context.Context, after time.Time) bool {
-	return p.prompted.Until(ctx, func() (bool, error) {
-		at := p.promptAt.Load()
-		return at != nil && at.After(after), nil
-	}) == nil
+	return p.prompted.Until(ctx, func() (bool, error) { return p.promptSince(after), nil }) == nil
+}
+
+func (p *patience) promptSince(t time.Time) bool {
+	at := p.promptAt.Load()
+	return at != nil && at.After(t)
 }
 
 // An opening is a connection's first round trips, which show both ends whether their line is slow.

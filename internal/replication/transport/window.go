@@ -90,7 +90,15 @@ func unacknowledged(socket net.Conn) int {
 func (w *wire) drain() (err error) {
 	const pauseMin, pauseShare = time.Millisecond, 8
 	w.extendWrite(time.Now())
-	for began := time.Now(); err == nil && unacknowledged(w.Conn) > 0; {
+	defer w.stuckSince.Store(nil)
+	for began, last := time.Now(), 0; err == nil; {
+		left := unacknowledged(w.Conn)
+		if left == 0 {
+			break
+		} else if left != last || w.waiting() > 0 { // a read finds out by itself whether the peer is dead
+			w.stuckSince.Store(new(time.Now()))
+		}
+		last = left
 		time.Sleep(min(max(time.Since(began)/pauseShare, pauseMin), drainPauseMax))
 		_, err = w.Conn.Write(nil) // which fails if the socket has, or its deadline has passed
 	}

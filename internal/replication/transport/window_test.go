@@ -94,6 +94,48 @@ func TestAShortWriteWaitsForBytesThatAreLate(t *testing.T) {
 	})
 }
 
+func TestAWriteThatNobodyAcknowledgesIsStuckUnlessAReadWaitsBesideIt(t *testing.T) {
+	for name, scene := range map[string]struct {
+		rate   int
+		before func(w *wire)
+		dead   time.Duration // or zero for never
+	}{
+		"a dead peer": {0, func(*wire) {}, 2 * timeout},
+		"a slow one":  {0, func(w *wire) { w.patience.learn(0, timeout) }, 2 * slowPatience * timeout},
+		"a slow one that is back": {0, func(w *wire) {
+			w.patience.learn(0, timeout)
+			time.AfterFunc(time.Second, func() { w.patience.notePromptHandshake(time.Now()) })
+		}, timeout},
+		"a read":      {0, func(w *wire) { w.waitingSince.Store(1) }, 0},
+		"a slow line": {1, func(*wire) {}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var e Endpoint
+			e.send(1, lostBytesMin)
+			w, _ := e.slowWire(max(1, scene.rate))
+			ctx, hangUp := context.WithCancel(t.Context())
+			if scene.rate == 0 {
+				w.Conn = deafSocket{w.Conn.(*slowSocket), ctx}
+			}
+			w.secure(1)
+			scene.before(w)
+			var writer sync.WaitGroup
+			defer writer.Wait()
+			defer hangUp()
+			writer.Go(func() { _, _ = w.Write(make([]byte, windowFirst+1)) })
+			var died time.Duration
+			for began := time.Now(); died == 0 && time.Since(began) < patienceMax*timeout; time.Sleep(timeout) {
+				if _, dead := (&Conn{wire: w}).Stuck(); dead {
+					died = time.Since(began) - timeout
+				}
+			}
+			if died != scene.dead {
+				t.Errorf("%s: taken for dead after %v, and not %v", name, died, scene.dead)
+			}
+		})
+	}
+}
+
 // A path that drops large packets fails every handshake with one peer.
 func TestAHandshakeThatOthersOvertakeRationsNone(t *testing.T) {
 	for _, overtaken := range []bool{true, false} {

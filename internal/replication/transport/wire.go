@@ -72,6 +72,8 @@ type wire struct {
 	uplink  *uplink
 	wrote   atomic.Int64 // after opened
 	window  window
+	// stuckSince is set while a write waits for its window. It is when bytes were last acknowledged, or a read last waited beside it.
+	stuckSince atomic.Pointer[time.Time]
 }
 
 func (w *wire) Read(p []byte) (n int, err error) {

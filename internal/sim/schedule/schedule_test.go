@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim/schedule"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -243,9 +242,7 @@ func TestANeighbourThatRefusesEveryCallIsAskedLast(t *testing.T) {
 
 // The sender loses power behind a cut, and the asker's window waits for a ping to be acknowledged.
 func TestAnAskerLeavesASenderThatDiedWhileItsPingWasOnTheLine(t *testing.T) {
-	bugtest.ExpectFailure(t, "Transfers19", "no convergence in 20 rounds", func(t *testing.T) {
-		for range 3 {
-			play(t, "TestSchedulesOfUnevenMembers", schedule.UnevenMembers(9100042))
-		}
-	})
+	for range 3 {
+		play(t, "TestSchedulesOfUnevenMembers", schedule.UnevenMembers(9100042))
+	}
 }
