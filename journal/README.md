@@ -437,7 +437,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers16: A start beside a silent neighbour waits five rounds](bug-transfers16-start-beside-a-silent-neighbour.md) | 2027-01-06 | Open |
 | [Transfers17: A read outlived its connection, and held trimming for 300 rounds](bug-transfers17-read-outlives-its-close.md) | 2027-01-06 | Fixed |
 | [Transfers18: A sound peer that was taken for slow held up convergence](bug-transfers18-stalled-peer-held-repair.md) | 2027-01-06 | Fixed |
-| [Transfers19: An asker waits up to 60 rounds for a dead sender to acknowledge a ping](bug-transfers19-asker-waits-for-its-ping.md) | 2027-01-06 | Open |
+| [Transfers19: An asker waits up to 60 rounds for a dead sender to acknowledge a ping](bug-transfers19-asker-waits-for-its-ping.md) | 2027-01-06 | Fixed |
+| [Transfers20: A peer that became slow during a call was not asked to call back](bug-transfers20-slow-during-a-call.md) | 2027-01-06 | Fixed |
 | [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |
 | [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
 | [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |
@@ -465,6 +466,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded14: a second life is recovered again once the first has been retired](bug-stranded14-recovered-again-after-a-retirement.md) | 2027-01-05 | Fixed |
 | [Stranded15: replicas differ if a stretch of copies lies inside a batch of the other life](bug-stranded15-copy-inside-a-batch.md) | 2027-01-06 | Fixed |
 | [Upgrade2: An upgrade takes a sound folder for an old one](bug-upgrade2-needless-wait.md) | 2027-01-05 | Open |
+| [Disks50: A failed read made a sound disk count as an old one](bug-disks50-edits-that-cannot-be-counted.md) | 2027-01-06 | Fixed |
+| [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Fixed |
 | [Disks35: a member with a damaged roster could not remove one that was gone](bug-disks35-removal-beside-a-damaged-roster.md) | 2027-01-05 | Fixed |
 | [Disks36: damage that edit recovery met left a writable disk for a shadow](bug-disks36-shadow-on-a-sound-disk.md) | 2027-01-05 | Fixed |
 | [Disks37: a rebuilt table covered edits that were still to be put back](bug-disks37-rebuilt-table-covers-a-log.md) | 2027-01-05 | Fixed |

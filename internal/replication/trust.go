@@ -107,7 +107,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 		return
 	}
 	had := g.Replica.Clock()
-	if had.Join(logHeld); reported > g.Replica.Origins().Total(had) && !g.Replica.Branches().JustRenamed() {
+	if had.Join(logHeld); reported > g.Replica.Origins().TotalAtMost(had) && !g.Replica.Branches().JustRenamed() {
 		g.markStale(nodestate.PeerHeard)
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {

@@ -483,6 +483,36 @@ func TestARetiredOriginThatCannotBeReadIsNotTakenForLostEdits(t *testing.T) {
 	})
 }
 
+// Its count of its edits, which it compares with what its peer has heard it report, needs the table of retired origins.
+func TestEditsThatCannotBeCountedAreNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	for _, rolledBack := range []bool{false, true} {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			retire(c, a)
+			b.Put(wagon, "x", nil)
+			settle(c)
+			a.Backup() // which flushes
+			if image := a.Disk.Image(); rolledBack {
+				b.Put(wagon, "y", nil)
+				c.Converge()
+				c.Rounds(3)
+				c.Partition(a)
+				a.RollBack(image)
+				a.Start()
+			} else {
+				c.Partition(a)
+				restart(c, a)
+			}
+			turnReadOnly(c, a) // so it is not opened again
+			defer a.Disk.FailReads(sim.EveryRead)()
+			c.Heal()
+			c.Rounds(10)
+			check(c, a.Node().Ready() != rolledBack, "rolled back: %t, and ready: %[1]t", rolledBack)
+		})
+	}
+}
+
 func TestARequestThatWaitsOutAStartIsToldOfAReadThatFailsMeanwhile(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
