@@ -73,7 +73,9 @@ func TestAStartRemembersWhoHoldsAnAdmission(t *testing.T) {
 		added := c.Join(a)
 		c.Rounds(sim.ConvergeRounds)
 		witness.PowerCut()
+		added.PowerCut() // or it would pass on the witness's last report
 		c.Must(a.Stop())
+		added.Start()
 		a.Start()
 		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
 		wantCopies(c, a, added, "after a start", 2)
