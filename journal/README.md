@@ -521,3 +521,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks48: a rebuilt table took forgotten copies again](bug-disks48-forgotten-copies-delivered-again.md) | 2027-01-06 | Fixed |
 | [Disks49: a folder of an unreleased build was misread](bug-disks49-folder-of-an-unreleased-build.md) | 2027-01-06 | Fixed |
 | [Trust18: A copy of a founding folder said that it was level with all the rest](bug-trust18-level-with-a-founding-folder.md) | 2027-01-06 | Fixed |
+| [Forks16: An origin that was retired in format 1 had no digest to compare](bug-forks16-no-digest-after-retirement.md) | 2027-01-06 | Fixed |

@@ -60,10 +60,22 @@ func hashOf(b causal.Batch) (hash uint64) {
 	return hash
 }
 
+// prior returns the digest that a Ready batch goes on from. In format 1 that is all that its own can be
+// made of, so an origin that goes on though it has been swept takes it from the trails. It needs the write lock.
+func (b *Branches) prior(batch causal.Batch) causal.Digest {
+	digest, held := b.digests[batch.First.Origin]
+	if before := headBefore(batch, 0).Dot; !held && batch.Hash == 0 && before.Counter > 0 {
+		if end, _ := b.r.store.Trails.Reaching(before); end.Dot == before {
+			return end.Digest
+		}
+	}
+	return digest
+}
+
 // extend takes in a batch that is being delivered, and returns its origin's digests before and after,
 // the first as the log keeps it. It needs the write lock.
 func (b *Branches) extend(batch causal.Batch, hash uint64) (prior, after causal.Digest) {
-	prior = b.digests[batch.First.Origin]
+	prior = b.prior(batch)
 	after = prior.Then(batch, hash)
 	if b.digests[batch.First.Origin] = after; prior.IsHash() {
 		prior = 0
@@ -164,7 +176,7 @@ func (b *Branches) isOldName(d causal.Dot) bool {
 // admits reports whether a Ready batch goes on with the branch that is held here, and
 // is not of one that is known to have been renamed. It needs the write lock.
 func (b *Branches) admits(batch causal.Batch) bool {
-	prior := b.digests[batch.First.Origin]
+	prior := b.prior(batch)
 	return prior.Admits(batch) && !slices.ContainsFunc(b.forks, func(f causal.Fork) bool {
 		return batch.Last() == f.Witness.Dot && f.Witness.Judge(causal.Head{Dot: batch.Last(), Digest: prior.Then(batch, hashOf(batch))}) == causal.Common
 	})

@@ -114,16 +114,16 @@ func retireTheFirstLife(c *sim.Cluster, edits int) {
 
 func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsOriginHasBeenRetired(t *testing.T) {
 	t.Parallel()
-	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){"nothing else": func(*sim.Cluster, *sim.Member) {}, "its store is lost": damageStore} {
+	for name, storeLost := range map[string]bool{"nothing else": false, "its store is lost": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
 				a, b, _ := abc(c)
-				retireTheFirstLife(c, 10)
-				befall(c, a)
+				if retireTheFirstLife(c, 10); storeLost {
+					damageStore(c, a)
+				}
 				a.Start()
-				c.Heal()
-				if c.Rounds(sim.ConvergeRounds); has(a, "edits_in_doubt") { // as in format 1, which keeps no digest of a retired origin
+				if c.Heal(); !storeLost { // the end proves a fork, but any of the four edits before that may be common
 					tell(c, a)
 				}
 				c.Rounds(2 * sim.ConvergeRounds)
@@ -143,7 +143,7 @@ func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsOriginWasRetiredWith
 
 func TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
+	inBothFormats(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		retireTheFirstLife(c, 5)
 		damageStore(c, a)
@@ -380,7 +380,7 @@ func TestAnImageOfAStoppedMemberBringsNothingBackThoughItsOriginHasBeenRetired(t
 	for name, scene := range map[string]struct {
 		refilled bool
 		formats  format.Range
-	}{"at a peer that saw that": {}, "at a peer that was refilled since": {refilled: true}, "in format 1, which keeps no such digest": {formats: older}} {
+	}{"at a peer that saw that": {}, "at a peer that was refilled since": {refilled: true}, "in format 1": {formats: older}, "refilled in format 1": {true, older}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2, Formats: scene.formats}, func(c *sim.Cluster) {
@@ -409,15 +409,46 @@ func TestAnImageOfAStoppedMemberBringsNothingBackThoughItsOriginHasBeenRetired(t
 				c.Partition(a)
 				a.RollBack(image)
 				a.Start()
-				if c.Net.Mend(a, b); scene.formats == older {
-					tell(c, a)
-				}
+				c.Net.Mend(a, b)
 				c.Rounds(sim.ConvergeRounds)
 				check(c, !has(a, "edits_in_doubt"), "b cannot compare the origin's end")
 				wantNothingBack(c, `{"km":20}`)
 			})
 		})
 	}
+}
+
+// The origin is retired short of what a damaged log had. An image then brings the rest, and is put back once more.
+func TestAnImageIsComparedWithEditsThatCameAfterTheirOriginWasRetired(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		settle(c)
+		isolate(c, a)
+		origin := a.Put("early", "x", nil)[0].Dot.Origin
+		short := a.Disk.Image()
+		deleted := lastWrites(a)
+		a.PowerCut()
+		image := a.Disk.Image()
+		a.RollBack(short)
+		a.Start()
+		c.Heal()
+		for i := range 3 {
+			fill(a, 100+5*i, 5)
+			forgetLogs(c, a, b, other)
+		}
+		c.Await("the origin to leave the clocks", 60, every(c.Members, func(m *sim.Member) bool { return m.Node().Replica().Clock()[origin] == 0 }))
+		a.RollBack(image)
+		a.Start()
+		mend(c)
+		b.Want("deleted", "x")
+		b.Delete("deleted", deleted)
+		forgetLogs(c, b, other)
+		a.RollBack(image)
+		a.Start()
+		wantNothingBack(c, `{"km":20}`)
+		wantNoDoubt(c)
+	})
 }
 
 // secondLifeOnSilentLinks has a machine that is resumed see no end of its links, which Revert would show it at once.

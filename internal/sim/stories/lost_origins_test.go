@@ -110,6 +110,18 @@ func deleteAll(m *sim.Member, key func(int) string) {
 // rotRetiredOrigins damages their file, and each block that has nothing else, on both sides of the store.
 func rotRetiredOrigins(c *sim.Cluster, m *sim.Member) {
 	retired := func(key []byte) bool { return len(key) > 1 && key[0] != 'r' && key[1] == 'q' }
+	rotBlocks(c, m, func(from, to []byte) bool { return retired(from) && retired(to) })
+	m.Disk.Flip(m.Disk.Files("retired.json")[0].Path, 40)
+}
+
+// rotRecord damages the blocks that may have a key's record.
+func rotRecord(c *sim.Cluster, m *sim.Member, key string) {
+	rotBlocks(c, m, func(from, to []byte) bool {
+		return "r" <= string(from) && string(from) <= "r"+key && "r"+key < string(to) && string(to) < "s"
+	})
+}
+
+func rotBlocks(c *sim.Cluster, m *sim.Member, chosen func(from, to []byte) bool) {
 	for _, f := range storeFiles(m) {
 		if !strings.HasSuffix(f.Path, disk.TableSuffix) {
 			continue
@@ -117,13 +129,12 @@ func rotRetiredOrigins(c *sim.Cluster, m *sim.Member) {
 		table, err := sstable.Open(m.Disk.FS(), f.Path)
 		c.Must(err)
 		for b := range table.Blocks(0) {
-			if retired(b.From) && retired(b.To) {
+			if chosen(b.From, b.To) {
 				m.Disk.Flip(f.Path, b.Offset+3)
 			}
 		}
 		c.Must(table.Close())
 	}
-	m.Disk.Flip(m.Disk.Files("retired.json")[0].Path, 40)
 }
 
 // startWithoutOrigins returns once the member has come to that damage, and has opened its replica again.
@@ -215,10 +226,11 @@ func forgetDeletedVersions(c *sim.Cluster, logged, recordsToo bool) {
 	a.Backup() // which flushes
 	c.Must(a.Stop())
 	if rotRetiredOrigins(c, a); recordsToo {
-		rotAt(a, 10)
+		rotRecord(c, a, lastOfRun(200))
 	}
 	startWithoutOrigins(c, a)
 	check(c, a.Node().Replica().Origins().Rebuilt(), "the story needs a table that has been rebuilt")
+	check(c, sound(a) != recordsToo, "its damaged ranges are %v", a.Node().Damaged())
 	if !recordsToo {
 		a.Want(firstOfRun(0), "x")
 		a.Want("only here", "x")
@@ -286,7 +298,7 @@ func TestAMemberThatHasLostItsRetiredOriginsHoldsNoVersionThatItDoesNotCover(t *
 		b.Restore(b.Backup()) // so that it is not whole, and no resync is asked of it
 		b.Start()
 		rotRetiredOrigins(c, a)
-		rotAt(a, 75)
+		rotRecord(c, a, lastOfRun(400))
 		startWithoutOrigins(c, a)
 		c.Heal()
 		c.Rounds(10)

@@ -202,7 +202,8 @@ func TestACounterThatIsRemovedBeforeItsCopiesAreRenamedKeepsTheOtherLifesIncreme
 		"the remover has the originals before them": {common: "iv", first: "i", rest: "iViii", steps: "ad 0d"},
 		"it has none of that life":                  {common: "i", first: "v", spread: "I", rest: "i", steps: "ad 0d"},
 		"and the first life has an increment":       {common: "i", first: "i", spread: "I", rest: "i", steps: "bc ad 0d"},
-		"it is the first life that is renamed":      {common: "i", first: "vvi", spread: "VVVV", rest: "i", steps: "ad |a 0d bd |d cd"},
+		"it is the first life that is renamed":      {common: "i", first: "vv", spread: "VV", rest: "i", steps: "ad |a 0d bd |d cd"},
+		"and that has an increment of its own":      {common: "i", first: "vvi", spread: "VVVV", rest: "i", steps: "ad |a 0d bd |d cd"},
 	})
 }
 

@@ -120,3 +120,24 @@ func TestARenameMovesTheLongTrails(t *testing.T) {
 		t.Error("the branch lacks its new name")
 	}
 }
+
+// Release 1.0 renames a branch's trails, and knows nothing of the ends that are kept for good.
+func TestAnEndOfFormatOneIsNotBelievedOnceItsOriginHasForked(t *testing.T) {
+	t.Parallel()
+	s := newAgingStore(t, 0)
+	defer s.Close()
+	end := causal.Head{Dot: causal.Dot{Origin: longOrigin, Counter: 9}, Digest: 1 << 20}
+	b := s.NewBatch()
+	b.KeepEnd(end)
+	b.Commit(0)
+	for _, common := range []uint64{9, 8} {
+		s.mu.Lock()
+		s.progress.Branches.Forks = causal.Forks{{Origin: longOrigin, Common: common, As: renamedOrigin}}
+		s.mu.Unlock()
+		_, one := s.Trails.Reaching(end.Dot)
+		_, each := s.Trails.ReachingEach([]causal.Dot{end.Dot})[end.Dot]
+		if want := common == end.Counter; one != want || each != want {
+			t.Errorf("with a fork after %d, the end is found: %v and %v", common, one, each)
+		}
+	}
+}

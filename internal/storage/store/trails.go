@@ -52,14 +52,22 @@ func trailEntry(era uint64, t causal.Trail) sstable.Entry {
 // KeepEnd keeps for good the head at which an origin was retired, so that a disk which ends there can always be compared.
 func (b *Batch) KeepEnd(end causal.Head) { b.entries = appendEnd(b.entries, end) }
 
-// appendEnd leaves out a digest of format 1, since that format's program would leave it behind in a rename.
 func appendEnd(entries []sstable.Entry, end causal.Head) []sstable.Entry {
-	if !end.Digest.IsHash() {
+	if end.Digest == 0 {
 		return entries
 	}
 	trail := causal.NewTrail(causal.Dot{Origin: end.Origin, Counter: end.Counter - 1})
 	trail.Extend(end, nil)
 	return append(entries, trailEntry(lastingEra, trail))
+}
+
+// leftBehind reports whether a trail is an end that release 1.0 may have left under its old name, since that knows nothing of lastingEra.
+func (t *Trails) leftBehind(era uint64, trail causal.Trail) bool {
+	if era != lastingEra {
+		return false
+	}
+	end, found := trail.Reaching(trail.Last)
+	return found && !end.Digest.IsHash() && t.s.Forks().Doubles(end.Dot)
 }
 
 // extend takes in a batch. It needs the store's mu.
@@ -165,7 +173,7 @@ func (t *Trails) ReachingEach(dots []causal.Dot) map[causal.Dot]causal.Head {
 			if trail.Origin != d.Origin || trail.Last < d.Counter { // the walk cannot go back to the one that it stands at
 				trail = firstTrail(w, era, d)
 			}
-			return has(t.believed(trail), d)
+			return !t.leftBehind(era, trail) && has(t.believed(trail), d)
 		})
 		_ = w.Close() // what cannot be read is missing
 	}
@@ -197,7 +205,7 @@ func (t *Trails) stored(eras []uint64, d causal.Dot, visit func(era uint64, _ ca
 			w = lenientWalk(t.s.tree)
 		}
 		for seekTrails(w, era, d); w.Valid(); w.Next() {
-			if trail, ok := parseTrail(w.Value()); ok && !visit(era, trail) {
+			if trail, ok := parseTrail(w.Value()); ok && !t.leftBehind(era, trail) && !visit(era, trail) {
 				return w.Close()
 			}
 		}
