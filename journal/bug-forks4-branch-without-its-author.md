@@ -5,7 +5,7 @@
 **How it shows.** A resumed machine's new writes reach a member that was cut off from its first life. That member meets the others before the machine does, or the machine is gone. If their trails no longer have the digest, it takes a state delta across the fork.
 It then shows writes that no other does, under equal clocks, or drops them. `depot verify` finds the difference.
 
-The machine could miss it too, if it lost its store, and its first life had retired the origin after exactly as many edits as the second made. That is fixed in format 2: the trails keep a retired origin's last digest for good, in about 50 bytes,
+The machine could miss it too, if it lost its store, and its first life had retired the origin after exactly as many edits as the second made. That is fixed, [unless release 1.0 retired the origin](bug-forks16-no-digest-after-retirement.md): the trails keep a retired origin's last digest for good, in about 50 bytes,
 and state deltas and searches carry it. `TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst` and `TestAnImageOfAStoppedMemberBringsNothingBackThoughItsOriginHasBeenRetired` show it.
 
 **Cause.** [Keeping what nobody can compare](bug-forks1-trail-out-of-reach.md) needs a reason to doubt, and only an author has one: nobody else should ever hold more of its edits than it does.

@@ -208,6 +208,7 @@ func (f *folder) quarantine(damage error) error {
 		if s.Stale == "" && !s.Refill && !refill {
 			why = nodestate.DamagedLog
 		}
+		s.DamagedCopy = s.DamagedCopy || s.Stale == nodestate.Copied
 		s.Stale, s.LogHeld, s.Used, s.Refill = why, nil, false, s.Refill || refill
 		s.Clear = replicaFolders(s.Refill)
 	})
@@ -296,10 +297,15 @@ func (f *folder) noteProvenance(r *replica.Replica) {
 		if s.LogsOwn = r.Quarantined().Own; s.Replaced() {
 			s.Inherited = r.Clock().OfMember(r.Origin().Member())
 		}
+		if s.Stale == nodestate.Copied || s.DamagedCopy {
+			s.InCopy, s.DamagedCopy = s.Inherited.Clone(), false
+			s.InCopy.Join(s.LogsOwn)
+		}
 	})
 	state := f.nodeState.Get()
 	spared := state.Recovered.Clone()
 	spared.Join(state.Stored)
+	spared.Join(state.InCopy)
 	r.Branches().Doubts().Spare(spared)
 }
 

@@ -176,6 +176,9 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.quarantined(quarantinedStorePrefix)
 	f.Wait = waitOf(view, members, disk.Stale)
 	f.EditsInDoubt = current.editRecovery.inDoubt.Load() || len(current.replica.Branches().Doubts().Waiting()) > 0
+	for _, author := range current.replica.Branches().Doubts().Holding() {
+		f.DoubtsOf = append(f.DoubtsOf, members.Name(author))
+	}
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.unfinished.Load(), current.replica.RetriesInDoubt()
 	f.LogDamaged, f.QuarantinedFiles = current.replica.Log().Damaged(), int(current.editRecovery.kept.Load())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,6 +81,8 @@ type Doubts struct {
 	waiting map[causal.Origin]uncompared
 	// heard has the first edit in doubt of other members' origins.
 	heard causal.Clock
+	// held has the head of each of those for whose sake a link has been refused.
+	held causal.Clock
 }
 
 // uncompared is the counters of the edits that nobody could compare.
@@ -92,7 +95,7 @@ func (b *Branches) Doubts() *Doubts { return &b.r.doubts }
 func (d *Doubts) load() {
 	r := d.r
 	d.left, d.found, d.stable = causal.Clock{}, causal.Clock{}, r.Watermark().OfMember(r.opts.Member)
-	d.waiting, d.heard = map[causal.Origin]uncompared{}, causal.Clock{}
+	d.waiting, d.heard, d.held = map[causal.Origin]uncompared{}, causal.Clock{}, causal.Clock{}
 	for _, last := range r.history.Clock.OfMember(r.opts.Member).Dots() {
 		renamed := r.branches.forks.Doubles(causal.Dot{Origin: last.Origin, Counter: last.Counter + 1})
 		if p := r.opts.Provenance; !renamed && !p.Replaced && p.Inherited[last.Origin] == 0 {
@@ -155,6 +158,27 @@ func (d *Doubts) Hear(waiting causal.Clock) causal.Clock {
 	defer d.mu.Unlock()
 	maps.Copy(d.heard, waiting)
 	return d.heard.Clone()
+}
+
+// Hold notes that a peer cannot compare this replica's head of an origin that its author has in doubt, and returns the reason to refuse it.
+func (d *Doubts) Hold(head causal.Dot) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held.Raise(head)
+	return fmt.Errorf("this member holds edits of %s that their author has in doubt, and the peer cannot compare them", head.Origin)
+}
+
+// Holding returns the authors of the origins that are still held. One that has since gone on was shown to be common.
+func (d *Doubts) Holding() (authors []causal.MemberID) {
+	had := d.r.origins.committed()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, head := range d.held.Dots() {
+		if had.Last(head.Origin) <= head.Counter {
+			authors = append(authors, head.Origin.Member())
+		}
+	}
+	return slices.Compact(authors)
 }
 
 func (d *Doubts) leave(o causal.Origin) {

@@ -20,6 +20,8 @@ type Trails struct {
 	// owed counts the times that gaps may have been left. asked and settled are what it was at the last search, and the last that needed no other.
 	owed, asked, settled atomic.Uint64
 	unsaved              atomic.Bool // some have been filled since the last Save
+	// provisional says that a search was owed in format 1. Not every neighbour can be asked there, so format 2 begins with another.
+	provisional atomic.Bool
 }
 
 // Trails returns the replica's part in repairing its trails.
@@ -29,6 +31,8 @@ func (t *Trails) load() error {
 	owed, err := t.r.store.Trails.Owed()
 	if owed {
 		t.owed.Add(1)
+	} else if !t.r.writer.hashes() && len(t.r.history.Clock) > 0 && err == nil { // release 1.0 leaves gaps without a word
+		t.owe()
 	}
 	return err
 }
@@ -167,10 +171,17 @@ func (t *Trails) oweFor(offer Offer) {
 	}
 }
 
-// Owed reports whether there may be gaps that the neighbours can fill, and gives the number to end a search with. A peer of format 1 cannot be asked.
+// Owed reports whether there may be gaps that the neighbours can fill, and gives the number to end a search with.
 func (t *Trails) Owed() (search uint64, owed bool) {
+	final := t.r.writer.hashes()
+	if final && t.provisional.Swap(false) {
+		t.owed.Add(1)
+	}
 	search = t.owed.Load()
-	return search, search != t.settled.Load() && t.r.writer.hashes()
+	if owed = search != t.settled.Load(); owed && !final {
+		t.provisional.Store(true)
+	}
+	return search, owed
 }
 
 // Awaited reports whether the trails may soon have more than they do: from the log, or from neighbours that have yet to be asked, if there are any.
@@ -181,10 +192,10 @@ func (t *Trails) Awaited(neighbours bool) bool {
 }
 
 // Unsettled reports whether the trails may yet have more than they do, however long the neighbours take to answer.
+// Like Awaited it counts on no neighbour in format 1, where none may be able to.
 func (t *Trails) Unsettled() bool {
 	damaged := t.Awaited(false)
-	_, owed := t.Owed()
-	return damaged || owed
+	return damaged || t.owed.Load() != t.settled.Load() && t.r.writer.hashes()
 }
 
 // EndSearch says that the neighbours have been asked, and whether that is the end of it.
@@ -200,7 +211,7 @@ func (t *Trails) EndSearch(ctx context.Context, search uint64, settled bool) err
 		return err
 	}
 	defer r.lock.Unlock()
-	if t.settled.Store(search); t.owed.Load() == search {
+	if t.settled.Store(search); t.owed.Load() == search && !t.provisional.Load() {
 		b := r.store.NewBatch()
 		b.OweTrails(false)
 		b.Commit(0)

@@ -87,7 +87,6 @@ type Gossip struct {
 	ready     atomic.Bool
 	level     atomic.Bool // as of the last look: see Behind
 	acked     signal.Broadcast
-	saidWaits sync.Once // for another member's edits in doubt
 
 	// mu guards the rest. Nothing waits for the network or a sync under it.
 	mu        sync.Mutex

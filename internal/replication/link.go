@@ -49,8 +49,6 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, open
 				l.conn.Close()
 			}
 		})
-	} else if errors.Is(err, fork.ErrHoldsDoubted) {
-		g.saidWaits.Do(func() { g.Logger.Warn("some links wait for a member that says edits_in_doubt", "error", err) })
 	}
 	if err != nil {
 		return err

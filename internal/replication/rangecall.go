@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
@@ -23,6 +24,14 @@ func (p rangePeers) Linked() []causal.MemberID {
 	p.g.mu.Lock()
 	defer p.g.mu.Unlock()
 	return slices.Sorted(maps.Keys(p.g.links))
+}
+
+func (p rangePeers) ServingTrails() []causal.MemberID {
+	p.g.mu.Lock()
+	defer p.g.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.g.links)), func(id causal.MemberID) bool {
+		return max(p.g.links[id].conn.Format, p.g.tracker.View(id).Software.Reads) < format.Second
+	})
 }
 
 func (p rangePeers) RosterUnknown() bool { return p.g.RosterUnknown() }

@@ -44,6 +44,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"log_unreadable critical":       func(f *Facts) { f.QuarantinedFiles = 1 },
 		"dots_used_twice warning":       func(f *Facts) { f.Forked = "d204" },
 		"edits_in_doubt critical":       func(f *Facts) { f.EditsInDoubt = true },
+		"holds_doubted_edits critical":  func(f *Facts) { f.DoubtsOf = []string{"d204"} },
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },
 		"retries_in_doubt warning":      func(f *Facts) { f.RetriesInDoubt = true },
 		"salvage_waits warning":         func(f *Facts) { f.RecoveringEdits = true },

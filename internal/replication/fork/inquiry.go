@@ -3,7 +3,6 @@ package fork
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -86,14 +85,11 @@ func (m *meeting) containDoubts(theirs causal.Clock) error {
 		} else if finding, err := m.judge(replica.Step{Head: h}); err != nil {
 			return err
 		} else if finding == causal.Unknown {
-			return fmt.Errorf("%w: those of %s", ErrHoldsDoubted, h.Origin)
+			return m.branches.Doubts().Hold(h.Dot)
 		}
 	}
 	return nil
 }
-
-// ErrHoldsDoubted lasts until the member that made the edits has settled its doubt, and met this one again.
-var ErrHoldsDoubted = errors.New("this member holds edits that their author has in doubt, and the peer cannot compare them")
 
 // inquireIntoOwn looks into this member's origins that went on or ended without it.
 func (m *meeting) inquireIntoOwn(theirs, retired causal.Clock) error {

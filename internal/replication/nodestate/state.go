@@ -56,6 +56,10 @@ type State struct {
 	Inherited causal.Clock `json:"inherited,omitempty"`
 	// SpentResume is the operator's word on a resume, once the member has been whole with it, and level with a neighbour. It answers no later doubt.
 	SpentResume string `json:"spent_resume,omitempty"`
+	// InCopy is the own edits that the folder had, in its store or its logs, when it was last found to be Copied.
+	InCopy causal.Clock `json:"in_copy,omitempty"`
+	// DamagedCopy says that damage has taken that reason's place before InCopy could be noted.
+	DamagedCopy bool `json:"damaged_copy,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

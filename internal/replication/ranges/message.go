@@ -16,7 +16,7 @@ const (
 	requestCopy = iota
 	requestReach
 	requestRelay
-	requestTrails // since format 2
+	requestTrails // only to a program that reads format 2
 )
 
 // A reply begins with one of these.

@@ -50,6 +50,8 @@ var errResyncFirst = errors.New("this member must first complete a full resync")
 type Peers interface {
 	// Linked returns the members that have a live link to this one.
 	Linked() []causal.MemberID
+	// ServingTrails returns those of them whose programs can be asked for trails.
+	ServingTrails() []causal.MemberID
 	// RosterUnknown reports whether there may be members that this one has forgotten.
 	RosterUnknown() bool
 	// AskRange sends a request to any member, and returns what Serve made of it there.

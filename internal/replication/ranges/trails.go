@@ -29,7 +29,7 @@ func (r *Repairer) RepairTrails(ctx context.Context) {
 			signal.Sleep(ctx, r.Round/2)
 			continue
 		}
-		peers := r.Peers.Linked()
+		peers := r.Peers.ServingTrails()
 		if len(peers) == 0 {
 			signal.Sleep(ctx, r.Round/8) // the first link may be a short one
 			continue

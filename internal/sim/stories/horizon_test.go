@@ -144,13 +144,33 @@ func TestAResumedMachineKeepsItsWritesPastTheTrailsThoughItsOriginWasRetiredWith
 func TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst(t *testing.T) {
 	t.Parallel()
 	inBothFormats(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
-		a, b, _ := abc(c)
 		retireTheFirstLife(c, 5)
-		damageStore(c, a)
-		a.Start()
-		c.Heal()
-		c.Rounds(3 * sim.ConvergeRounds)
-		b.Want(key(1000), "x")
+		wantTheSecondLifeRecovered(c)
+	})
+}
+
+func wantTheSecondLifeRecovered(c *sim.Cluster) {
+	a, b, _ := abc(c)
+	damageStore(c, a)
+	a.Start()
+	c.Heal()
+	c.Rounds(3 * sim.ConvergeRounds)
+	b.Want(key(1000), "x")
+}
+
+// recoverBesideAnOriginThatReleaseOneRetired is that story at peers that have kept no end. Damage to all their trails stands in for that release.
+func recoverBesideAnOriginThatReleaseOneRetired(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
+		retireTheFirstLife(c, 5)
+		for _, m := range c.Members[1:] {
+			m.Backup() // which flushes
+			c.Must(m.Stop())
+			rotBlocks(c, m, func(from, to []byte) bool { return string(from) < "w" && "v\xff" < string(to) })
+			m.Start()
+			scrub(c, m)
+			check(c, sound(m), "the damage was not to the trails alone")
+		}
+		wantTheSecondLifeRecovered(c)
 	})
 }
 

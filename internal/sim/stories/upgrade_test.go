@@ -265,7 +265,7 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"Stranded12": {TestARecoveredIncrementShowsThatAnotherLifeHasGoneOnWithItsSum, "deed 01 counts 0 times"},
 		"C14":        {TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome, "is shown an older value"},
 		"Ancestors4": {TestARecoveredPatchHidesTheValueBeforeOneThatWasLost, "is in conflict"},
-		"Forks4":     {TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst, `at b is \[\]`},
+		"Forks4":     {recoverBesideAnOriginThatReleaseOneRetired, `at b is \[\]`},
 		"Forks7":     {TestABranchThatIsRenamedTwiceFromOneBatchDoesNotGetItsOldNameBack, "with equal clocks"},
 		"Holes2":     {TestEditsThatCameWithAHoleCountAsNoCopy, "counts none as unsent"},
 		"O1":         {TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain, "its disk may go"},
