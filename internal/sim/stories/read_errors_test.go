@@ -483,34 +483,27 @@ func TestARetiredOriginThatCannotBeReadIsNotTakenForLostEdits(t *testing.T) {
 	})
 }
 
-// Its count of its edits, which it compares with what its peer has heard it report, needs the table of retired origins.
+// A member compares this count with what its peer has heard it report.
 func TestEditsThatCannotBeCountedAreNotTakenForLost(t *testing.T) {
 	t.Parallel()
-	for _, rolledBack := range []bool{false, true} {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a, b := c.Members[0], c.Members[1]
-			retire(c, a)
-			b.Put(wagon, "x", nil)
-			settle(c)
-			a.Backup() // which flushes
-			if image := a.Disk.Image(); rolledBack {
-				b.Put(wagon, "y", nil)
-				c.Converge()
-				c.Rounds(3)
-				c.Partition(a)
-				a.RollBack(image)
-				a.Start()
-			} else {
-				c.Partition(a)
-				restart(c, a)
-			}
-			turnReadOnly(c, a) // so it is not opened again
-			defer a.Disk.FailReads(sim.EveryRead)()
-			c.Heal()
-			c.Rounds(10)
-			check(c, a.Node().Ready() != rolledBack, "rolled back: %t, and ready: %[1]t", rolledBack)
-		})
-	}
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		const newEdits = 10
+		a := c.Members[0]
+		retire(c, a)
+		c.Partition(a)
+		a.Backup() // which flushes
+		restart(c, a)
+		r := a.Node().Replica()
+		clock := r.Clock()
+		want := r.Origins().Total(clock)
+		for random := range uint64(newEdits) { // origins whose pages are not in memory
+			clock[causal.NewOrigin(2, 400*random)] = 1
+		}
+		defer a.Disk.FailReads(sim.EveryRead)()
+		got := r.Origins().TotalAtMost(clock)
+		wantError(c, "the replica", r.Failure(), disk.ErrReadsFail)
+		check(c, got >= want+newEdits && got <= want+clock.Total(), "it counts %d edits of %d", got, want+newEdits)
+	})
 }
 
 func TestARequestThatWaitsOutAStartIsToldOfAReadThatFailsMeanwhile(t *testing.T) {
