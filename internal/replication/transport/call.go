@@ -136,34 +136,37 @@ func (c *call) overtime(ctx context.Context) {
 
 // overtaken knocks until a knock is answered promptly, or ctx ends. A connection that is still silent then is not waiting in any queue.
 func (c *call) overtaken(ctx context.Context) bool {
-	limit := c.knockTimeout()
-	for ctx.Err() == nil {
-		next := time.Now().Add(c.every(limit))
-		if _, answered := c.knock(ctx, c.to.Address, limit); answered {
-			return ctx.Err() == nil
-		}
-		signal.Sleep(ctx, time.Until(next))
+	knocking, end := context.WithCancel(ctx)
+	defer end()
+	var knocks sync.WaitGroup
+	for more := true; more; more = signal.Sleep(knocking, c.every(c.knockEvery())) {
+		knocks.Go(func() {
+			if _, answered := c.knock(knocking, c.to.Address); answered {
+				end()
+			}
+		})
 	}
-	return false
+	knocks.Wait()
+	return ctx.Err() == nil
 }
 
 // overtakenAt is call.overtaken for the end that answered. It knocks more rarely, since the other does too,
 // and goes only by knocks that are taken, since the NAT before a caller may refuse them all.
 func (e *Endpoint) overtakenAt(ctx context.Context, address func() string) bool {
-	for limit := e.knockTimeout(); signal.Sleep(ctx, e.Timeout); {
-		if taken, answered := e.knock(ctx, address(), limit); taken && answered {
+	for signal.Sleep(ctx, e.Timeout) {
+		if taken, answered := e.knock(ctx, address()); taken && answered {
 			return true
 		}
 	}
 	return false
 }
 
-// knockTimeout is such that a cut's end is found as soon as by calling afresh.
-func (e *Endpoint) knockTimeout() time.Duration { return e.AnswerTimeout * 3 / 5 }
+// knockEvery is such that a cut's end is found as soon as by calling afresh.
+func (e *Endpoint) knockEvery() time.Duration { return e.AnswerTimeout * 3 / 5 }
 
-// knock reports whether it is taken, and whether anything comes back within some time, if only a refusal. It goes through a proxy, and costs a tenth of a handshake.
-func (e *Endpoint) knock(ctx context.Context, address string, limit time.Duration) (taken, answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+// knock reports whether it is taken, and whether anything comes back as soon as a prompt handshake would, if only a refusal. It goes through a proxy, and costs a tenth of a handshake.
+func (e *Endpoint) knock(ctx context.Context, address string) (taken, answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, e.AnswerTimeout)
 	defer cancel()
 	socket, err := e.Network.Dial(ctx, address)
 	if err != nil {

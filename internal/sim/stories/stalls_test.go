@@ -155,3 +155,23 @@ func TestAStalledSenderThatDiesIsLeftForAnother(t *testing.T) {
 		})
 	}
 }
+
+// A knock takes two round trips, so on this line longer than it is between two of them.
+func TestDeadCallsAreGivenUpOnALineWithALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		c.Net.Shape(a, b, c.Config.Round*17/20, 0)
+		c.Rounds(sim.ConvergeRounds)
+		for _, mute := range []bool{true, false} {
+			c.Net.SetMute(a, mute)
+			c.Net.SetMute(b, mute)
+			if mute {
+				c.Net.Reset(a, b)
+				c.Rounds(40)
+			}
+		}
+		a.Put(wagon, "x", nil)
+		c.Converge()
+	})
+}

@@ -1,0 +1,13 @@
+# Transfers21: On a line with a long round trip a dead call was borne for 300 rounds
+
+2027-01-06. Fixed.
+
+**How it showed.** Found by an independent tester of [Transfers7's fix](bug-transfers7-too-slow-for-a-handshake.md), on real processes. Two members behind proxies had a round trip of 1.7 rounds. After a cut they took 299 rounds to agree, where release 1.0 took 12.
+
+**Cause.** An overdue call ends when a knock is answered. A knock takes two round trips and was allowed three rounds, though a prompt handshake is allowed five. So between the two no knock ever succeeded.
+
+**Fix.** A knock is allowed as long as a handshake. They overlap, so that they come as often as before.
+
+**Test.** `TestDeadCallsAreGivenUpOnALineWithALongRoundTrip`.
+
+**Cost.** Two knocks can be under way at once, and a slow line whose knocks take three to five rounds has its call made afresh. The figures in Transfers7's entry were not measured again.
