@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -206,7 +205,7 @@ func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {
 	spellsProbe := func(sum int) bool {
 		key := fmt.Sprint(sum)
 		d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, sum)).is(200)
-		context, _ := base64.RawURLEncoding.DecodeString(scanner.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, probe)).is(200).Context)
+		context := d.spelling(key, scanner.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, probe)))
 		return bytes.Contains(context, binary.AppendVarint(nil, probe))
 	}
 	if spellsProbe(100) != spellsProbe(101) {
@@ -282,12 +281,11 @@ func TestTheContextOfAnIncrementShowsNoOtherClientsSumToATokenThatCannotRead(t *
 	d.patch("live", fmt.Sprintf(`{"n":{"$inc":%d}}`, sum-1)).is(200)
 	d.patch("replaced", fmt.Sprintf(`{"n":{"$inc":%d}}`, sum-1)).is(200)
 	d.patch("replaced", `{"n":0}`, contextHeader, d.doc("replaced").Context).is(200)
-	spells := func(r *reply) bool {
-		context, _ := base64.RawURLEncoding.DecodeString(r.is(200).Context)
-		return bytes.Contains(context, binary.AppendVarint(nil, sum))
+	spells := func(key string, r *reply) bool {
+		return bytes.Contains(d.spelling(key, r), binary.AppendVarint(nil, sum))
 	}
 	for _, key := range []string{"live", "replaced"} {
-		if written, read := spells(writer.patch(key, `{"n":{"$inc":1}}`)), spells(d.doc(key)); written || !read {
+		if written, read := spells(key, writer.patch(key, `{"n":{"$inc":1}}`)), spells(key, d.doc(key)); written || !read {
 			t.Errorf("%s: the sum is in the writer's context: %v, and in a reader's: %v", key, written, read)
 		}
 	}
@@ -301,4 +299,11 @@ func TestADigestNamesADocumentThatItCoversInPart(t *testing.T) {
 	if d.partial != "b" {
 		t.Errorf("it names %q", d.partial)
 	}
+}
+
+// spelling returns the bytes of the context in an answer about a document, as a client has them unless they are encrypted.
+func (d *depot) spelling(key string, r *reply) []byte {
+	context, err := d.id.Signer().OpenContext(document.Prefix+key, r.is(200).Context)
+	d.must(err)
+	return context.Append(nil)
 }

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"slices"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 )
@@ -20,4 +22,15 @@ func TestAFingerprintDoesNotSayThatALineIsTruncated(t *testing.T) {
 	if of(true) != of(false) {
 		t.Error("the flag changes it")
 	}
+}
+
+// Release 1.0 reads the record of a write, drops that flag, and signs the context afresh.
+func TestARetryAtRelease1GetsTheContextOfTheFirstAnswer(t *testing.T) {
+	bugtest.ExpectFailure(t, "Upgrade6", "the retry gets another context", func(t *testing.T) {
+		first := causal.Context{{Dot: causal.Dot{Origin: 1, Counter: 2}, Mark: 7, Truncated: true}}
+		again := slices.Clone(first)
+		if again[0].Truncated = false; !slices.Equal(first.Append(nil), again.Append(nil)) {
+			t.Error("the retry gets another context")
+		}
+	})
 }

@@ -3,17 +3,21 @@
 //
 // A signed string is base64url of a format byte, a payload and a MAC under the
 // cluster's secret. So what opens was made by a member of this cluster, and a
-// context was made for the key that it is used with. Nothing is encrypted, and
-// nothing expires.
+// context was made for the key that it is used with. Nothing expires. A context
+// that has hashes is encrypted too, since those would give away what was written.
 package signed
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"hash"
+	"slices"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -29,8 +33,9 @@ var (
 // The format byte gives the kind in its high half and the version in its low
 // half. The MAC covers it, so one kind never opens as the other.
 const (
-	formatContext = 0x11
-	formatSession = 0x21
+	formatContext          = 0x11
+	formatEncryptedContext = 0x12
+	formatSession          = 0x21
 )
 
 const (
@@ -42,7 +47,8 @@ var encoding = base64.RawURLEncoding.Strict()
 
 // A Signer signs and opens under one secret. It is safe for concurrent use.
 type Signer struct {
-	macs sync.Pool // of *mac: keying an HMAC costs more than using it
+	macs  sync.Pool // of *mac: keying an HMAC costs more than using it
+	block cipher.Block
 }
 
 // A Session is a moment in one replica's history, as the replica describes it.
@@ -56,6 +62,8 @@ type Session struct {
 func New(secret []byte) *Signer {
 	s := new(Signer)
 	s.macs.New = func() any { return &mac{hash: hmac.New(sha256.New, secret)} }
+	key, _ := hkdf.Key(sha256.New, secret, nil, "contexts", 32) // it fails only for a far longer key
+	s.block, _ = aes.NewCipher(key)                             // and this for a key of another length
 	return s
 }
 
@@ -63,15 +71,36 @@ func New(secret []byte) *Signer {
 func (s *Signer) AppendContext(dst []byte, key string, c causal.Context) []byte {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
-	m.message = c.Append(append(m.message[:0], formatContext))
-	return m.appendSigned(dst, key)
+	if !slices.ContainsFunc(c, hasHash) { // so release 1.0 can open it
+		m.message = c.Append(append(m.message[:0], formatContext))
+		return m.appendSigned(dst, key)
+	}
+	m.message = c.Append(append(m.message[:0], formatEncryptedContext))
+	m.message = append(m.message, m.tag(key, m.message)...)
+	s.crypt(m.message)
+	return encoding.AppendEncode(dst, m.message)
+}
+
+func hasHash(s causal.Seen) bool {
+	return s.Mark.IsHash() || slices.ContainsFunc(s.Ancestors, func(a causal.Ancestor) bool { return a.Mark.IsHash() })
+}
+
+// crypt encrypts or decrypts the payload of a signed string. Its MAC is the nonce, so a retry gets the same text.
+func (s *Signer) crypt(raw []byte) {
+	payload, tag := raw[1:len(raw)-macBytes], raw[len(raw)-macBytes:]
+	cipher.NewCTR(s.block, tag).XORKeyStream(payload, payload)
 }
 
 // OpenContext returns the context in text, if it was signed for key.
 func (s *Signer) OpenContext(key, text string) (causal.Context, error) {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
-	payload, ok := m.open(formatContext, key, text)
+	raw, format := m.decode(text), byte(formatContext)
+	if raw != nil && raw[0] == formatEncryptedContext {
+		s.crypt(raw)
+		format = formatEncryptedContext
+	}
+	payload, ok := m.open(format, key, raw)
 	if !ok {
 		return nil, ErrBadContext
 	}
@@ -99,7 +128,7 @@ func (s *Signer) Session(at Session) string {
 func (s *Signer) OpenSession(text string) (Session, error) {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
-	payload, ok := m.open(formatSession, "", text)
+	payload, ok := m.open(formatSession, "", m.decode(text))
 	if !ok || len(payload) != sessionBytes {
 		return Session{}, ErrBadSession
 	}
@@ -130,12 +159,19 @@ func (m *mac) appendSigned(dst []byte, key string) []byte {
 	return encoding.AppendEncode(dst, m.message)
 }
 
-// open returns a payload that is valid until m is used again.
-func (m *mac) open(format byte, key, text string) (payload []byte, ok bool) {
+// decode returns the bytes of a signed string, which are valid until m is used again, or nil.
+func (m *mac) decode(text string) []byte {
 	raw, err := encoding.AppendDecode(m.message[:0], []byte(text))
 	m.message = raw
 	// Decoding skips line ends, which would give one text many spellings.
-	if err != nil || encoding.EncodedLen(len(raw)) != len(text) || len(raw) < 1+macBytes || raw[0] != format {
+	if err != nil || encoding.EncodedLen(len(raw)) != len(text) || len(raw) < 1+macBytes {
+		return nil
+	}
+	return raw
+}
+
+func (m *mac) open(format byte, key string, raw []byte) (payload []byte, ok bool) {
+	if raw == nil || raw[0] != format {
 		return nil, false
 	}
 	message, tag := raw[:len(raw)-macBytes], raw[len(raw)-macBytes:]
