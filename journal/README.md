@@ -389,6 +389,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks13: A life that was recovered in doubt did not replace its own writes](bug-forks13-own-removals-in-doubt.md) | 2027-01-06 | Fixed |
 | [Forks14: Two recovered lives shared a twin, and one lost its increments](bug-forks14-two-lives-under-one-twin.md) | 2027-01-06 | Fixed |
 | [Forks15: A setting that was left in place answered a later doubt](bug-forks15-word-left-in-place.md) | 2027-01-06 | Fixed |
+| [Forks16: An old name in the trimming queue removed the other life's value](bug-forks16-old-name-trims-a-value.md) | 2027-01-06 | Fixed |
+| [Forks17: An old name stayed in the trimming queue if it was uncovered during a state delta](bug-forks17-old-name-during-a-state-delta.md) | 2027-01-06 | Fixed |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
 | [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Fixed |
@@ -468,6 +470,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Upgrade2: An upgrade takes a sound folder for an old one](bug-upgrade2-needless-wait.md) | 2027-01-05 | Open |
 | [Disks50: A failed read made a sound disk count as an old one](bug-disks50-edits-that-cannot-be-counted.md) | 2027-01-06 | Fixed |
 | [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Fixed |
+| [Disks52: A read-only start sends a write that a power cut can still take, and its retry is made again](bug-disks52-sent-from-memory-alone.md) | 2027-01-06 | Open |
 | [Disks35: a member with a damaged roster could not remove one that was gone](bug-disks35-removal-beside-a-damaged-roster.md) | 2027-01-05 | Fixed |
 | [Disks36: damage that edit recovery met left a writable disk for a shadow](bug-disks36-shadow-on-a-sound-disk.md) | 2027-01-05 | Fixed |
 | [Disks37: a rebuilt table covered edits that were still to be put back](bug-disks37-rebuilt-table-covers-a-log.md) | 2027-01-05 | Fixed |

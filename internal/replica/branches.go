@@ -170,7 +170,7 @@ func (b *Branches) HoldsRenamed(f causal.Fork) (bool, error) {
 
 // isOldName reports whether a dot can be here only as it was before a rename. It needs the write lock.
 func (b *Branches) isOldName(d causal.Dot) bool {
-	return b.forks.Doubles(d) && !b.r.history.Covers(d) && b.r.transfers.incoming.Load() == nil // an install queues its tombstones first
+	return b.forks.Doubles(d) && !b.r.history.Covers(d)
 }
 
 // admits reports whether a Ready batch goes on with the branch that is held here, and

@@ -224,8 +224,8 @@ func (d *Damage) requeue() error {
 		}
 		task.Yield(r.ctx)
 	}
-	if err = errors.Join(err, records.Close()); err == nil { // damage may have uncovered entries that were trimmed or renamed long ago
-		err = r.trimmer.dequeueBeyondClock(func(d causal.Dot) bool { return r.origins.hasSwept(d) || r.branches.isOldName(d) })
+	if err = errors.Join(err, records.Close()); err == nil {
+		err = r.trimmer.dequeueUncovered()
 	}
 	if err == nil {
 		err = r.lock.Lock(r.ctx)

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/store"
@@ -109,4 +112,52 @@ func TestARenameRemovesUnderTheNewNameOnlyWhatWasRemovedUnderTheOld(t *testing.T
 			}
 		})
 	}
+}
+
+// renamedTombstone returns a member that has renamed a branch of one delete. It has yet to find
+// the damage to the block which took the old name out of its trimming queue.
+func renamedTombstone(t *testing.T) *depot {
+	const beside = "beside the old name"
+	d := newDepot(t, 1, restful)
+	d.deliver(causal.Batch{First: doubled, Time: 100, Edits: []causal.Edit{{Key: wagon, Tombstone: true}}}.Append(nil))
+	head := d.Branches().Heads(causal.Clock{doubled.Origin: 1})[0]
+	must(t, d.store.Flush(d.ctx))
+	d.stop()
+	must(t, Rename(d.opts, Forked{Fork: causal.NewFork(causal.Head{}, head, head)}))
+	d = d.on(d.files)
+	d.delete(beside)
+	d.spoilFirst(beside, func(a, b string) int { return strings.Compare(b, a) }) // the queue's table is the last
+	return d
+}
+
+// wantTrimmed makes everything stable, and demands an empty queue, which has been repaired.
+func (d *depot) wantTrimmed() {
+	d.t.Helper()
+	d.stabilise()
+	time.Sleep(2 * d.opts.Round)
+	if n, err := d.store.QueueLength(); n > 0 || err != nil || len(d.store.Holes()) > 0 || d.damage.found.Load() == 0 {
+		d.t.Fatalf("%d tombstones are queued (%v), and the holes are %v", n, err, d.store.Holes())
+	}
+}
+
+func TestAnOldNameLeavesTheQueueThoughDamageUncoversItDuringAStateDelta(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, sender := renamedTombstone(t), newDepot(t, 2)
+		sender.put("another", "x", nil)
+		_, parts := d.ask(sender)
+		d.scrub()
+		time.Sleep(time.Minute) // in which the queue is repaired
+		d.finish(parts)
+		d.wantTrimmed()
+	})
+}
+
+func TestAnOldNameThatDamageUncoversInTheQueueTrimsNoValueOfTheOtherBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := renamedTombstone(t)
+		d.deliver(life(200, "other life"))
+		d.scrub()
+		d.wantTrimmed()
+		d.want(wagon, "other life")
+	})
 }

@@ -34,6 +34,14 @@ func (d *depot) rotNewest(text string) {
 
 func (d *depot) rotFirst(text string, order func(a, b string) int) {
 	d.t.Helper()
+	d.spoilFirst(text, order)
+	if d.scrub(); len(d.Damage().Ranges()) != 1 {
+		d.t.Fatalf("the damage is %q", d.Damage().Ranges())
+	}
+}
+
+func (d *depot) spoilFirst(text string, order func(a, b string) int) {
+	d.t.Helper()
 	must(d.t, d.store.Flush(d.ctx))
 	names, err := d.files.List(d.path(StoreDir))
 	must(d.t, err)
@@ -47,9 +55,6 @@ func (d *depot) rotFirst(text string, order func(a, b string) int) {
 			must(d.t, errors.Join(err, f.Close()))
 			break
 		}
-	}
-	if d.scrub(); len(d.Damage().Ranges()) != 1 {
-		d.t.Fatalf("the damage is %q", d.Damage().Ranges())
 	}
 }
 

@@ -34,6 +34,7 @@ type trimmer struct {
 	toTrim     signal.Nudge  // sent when there may be more to trim
 	toCollapse chan string   // keys
 	removed    atomic.Uint64 // queue entries dealt with in this incarnation
+	putOff     atomic.Bool   // dequeueUncovered is due again once no state delta is incoming
 
 	// The queue holds nothing that done covers, unless a transfer has been installed since, or a repair.
 	done     causal.Clock
@@ -131,6 +132,12 @@ func (t *trimmer) trim() {
 // trimSome drops a batch of tombstones, and says how long to rest before the next.
 func (t *trimmer) trimSome() (rest time.Duration, err error) {
 	r := t.r
+	if r.transfers.incoming.Load() == nil && t.putOff.Swap(false) {
+		if err := t.dequeueUncovered(); err != nil && r.ctx.Err() == nil {
+			t.putOff.Store(true)
+			return 0, err
+		}
+	}
 	if installs := r.installs.Load(); t.repaired.Swap(false) || installs != t.installs {
 		t.done, t.installs = causal.Clock{}, installs
 	}
@@ -140,8 +147,8 @@ func (t *trimmer) trimSome() (rest time.Duration, err error) {
 		return 0, err
 	}
 	took := time.Since(began)
-	if !t.dropTombstones(queued) {
-		return 0, nil
+	if done, err := t.dropTombstones(queued); !done {
+		return 0, err
 	}
 	if t.worked += took; len(queued) < trimBatch {
 		rest, t.done, t.worked = passRest*t.worked, stable.Clone(), 0
@@ -159,29 +166,73 @@ func (t *trimmer) trimSome() (rest time.Duration, err error) {
 	return min(rest, r.opts.Round), nil
 }
 
-// dropTombstones removes each from its record without reading that, and from the
+// dropTombstones removes each from its record, as a rule without reading that, and from the
 // queue. It waits out a transfer, whose entries are queued before its records are installed.
-func (t *trimmer) dropTombstones(queued []store.Queued) (done bool) {
+func (t *trimmer) dropTombstones(queued []store.Queued) (done bool, err error) {
 	r := t.r
 	if len(queued) == 0 {
-		return true
+		return true, nil
 	}
 	if err := r.lock.Lock(r.ctx); err != nil {
-		return false // the replica has stopped
+		return false, nil // the replica has stopped
 	}
 	defer r.lock.Unlock()
 	if r.transfers.incoming.Load() != nil {
-		return false
+		return false, nil
+	}
+	spared := make([]bool, len(queued))
+	for i, q := range queued {
+		if spared[i], err = t.mayNameAValue(q); err != nil {
+			return false, err
+		}
 	}
 	b := r.store.NewBatch()
-	for _, q := range queued {
-		b.Change(q.Key, causal.Change{Removes: []causal.Dot{r.history.Copies.Original(q.Dot)}})
+	for i, q := range queued {
+		if !spared[i] {
+			b.Change(q.Key, causal.Change{Removes: []causal.Dot{r.history.Copies.Original(q.Dot)}})
+		}
 		b.Dequeue(q.Dot)
 	}
 	t.removed.Add(uint64(len(queued)))
 	r.tombstones.stale.Store(true)
 	b.Commit(0)
-	return true
+	return true, nil
+}
+
+// mayNameAValue reports whether an entry may be one that damage has uncovered under a renamed branch's old name, which the other
+// branch has given to a value (R15). It cannot tell in a hole, whose end queues its tombstones again. It needs the write lock.
+func (t *trimmer) mayNameAValue(q store.Queued) (bool, error) {
+	r := t.r
+	dot := r.history.Copies.Original(q.Dot)
+	if !r.branches.forks.Doubles(q.Dot) && !r.branches.forks.Doubles(dot) {
+		return false, nil
+	}
+	record, err := r.store.Read(q.Key)
+	if err == nil {
+		defer record.Close()
+		c := record.Cursor()
+		c.SkipThrough(causal.Dot{Origin: dot.Origin, Counter: dot.Counter - 1})
+		if err = c.Err(); err == nil {
+			return c.Before(dot) && !c.Head().Tombstone, nil
+		}
+	}
+	if store.IsHole(err) {
+		return true, nil
+	}
+	return false, err
+}
+
+// dequeueUncovered drops the entries that damage may have uncovered, which were trimmed or renamed long ago.
+func (t *trimmer) dequeueUncovered() error {
+	r := t.r
+	return t.dequeueBeyondClock(func(d causal.Dot) bool {
+		old := r.branches.isOldName(d)
+		if old && r.transfers.incoming.Load() != nil { // an install queues its tombstones first
+			t.putOff.Store(true)
+			old = false
+		}
+		return old || r.origins.hasSwept(d)
+	})
 }
 
 // dequeueBeyondClock drops those of the queue's entries that the clock does not cover and that
