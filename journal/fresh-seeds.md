@@ -100,3 +100,10 @@ member asked it first, was refused, and began again. It never asked the neighbou
 One whose replay has failed is now asked last for four rounds. The seed failed 83 times in 100 before, and none after. `TestANeighbourThatRefusesEveryCallIsAskedLast`
 
 At `9b468cb`, all of 240,000 passed: 200,000 random ones from seed 100000, and 40,000 of slow transfers. Those include 137422, 167454, 248194 and 266274.
+
+## A judge that asks too much of a scan
+
+2027-01-06. `TestSchedulesOfDictionaries` fails now and then at seed 9100301: "a has lost …, which it had acknowledged or shown". **The judge is wrong, and has not been changed.**
+A play with extra notes showed that the lost dot is the declaration of a dictionary, made at 29.441 s on a disk with no room for it, and never synced. A scan at 31.843 s was the first to credit it.
+The judge credits a scan with the member's whole clock. But while the log waits for room, a scan waits only for the edits of keys in its range, and a declaration is in no client's range. So no client had seen it.
+A judge as strict would credit a scan with the edits of the keys in its range, as it does a read of one key.
