@@ -389,8 +389,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks13: A life that was recovered in doubt did not replace its own writes](bug-forks13-own-removals-in-doubt.md) | 2027-01-06 | Fixed |
 | [Forks14: Two recovered lives shared a twin, and one lost its increments](bug-forks14-two-lives-under-one-twin.md) | 2027-01-06 | Fixed |
 | [Forks15: A setting that was left in place answered a later doubt](bug-forks15-word-left-in-place.md) | 2027-01-06 | Fixed |
-| [Forks16: An old name in the trimming queue removed the other life's value](bug-forks16-old-name-trims-a-value.md) | 2027-01-06 | Fixed |
-| [Forks17: An old name stayed in the trimming queue if it was uncovered during a state delta](bug-forks17-old-name-during-a-state-delta.md) | 2027-01-06 | Fixed |
+| [Forks20: An old name in the trimming queue removed the other life's value](bug-forks20-old-name-trims-a-value.md) | 2027-01-06 | Fixed |
+| [Forks21: An old name stayed in the trimming queue if it was uncovered during a state delta](bug-forks21-old-name-during-a-state-delta.md) | 2027-01-06 | Fixed |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes2: Edits that a hole had lost counted as held](bug-holes2-holes-counted-as-copies.md) | 2027-01-05 | Fixed |
 | [Holes3: An old disk's write in a lost range can leave replicas that differ](bug-holes3-old-write-in-a-lost-range.md) | 2027-01-05 | Fixed |

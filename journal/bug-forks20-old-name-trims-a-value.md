@@ -1,6 +1,6 @@
-# Forks16: An old name in the trimming queue removed the other life's value
+# Forks20: An old name in the trimming queue removed the other life's value
 
-2027-01-06. Fixed. Found by its developer while fixing [Forks17](bug-forks17-old-name-during-a-state-delta.md).
+2027-01-06. Fixed. Found by its developer while fixing [Forks21](bug-forks21-old-name-during-a-state-delta.md).
 
 **How it showed.** A member renamed a branch that had deleted a key. The other life had put a value under that key with the same dot. After damage to the trimming queue the member no longer had the value, and nothing said so.
 

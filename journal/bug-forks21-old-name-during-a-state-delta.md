@@ -1,4 +1,4 @@
-# Forks17: An old name stayed in the trimming queue if it was uncovered during a state delta
+# Forks21: An old name stayed in the trimming queue if it was uncovered during a state delta
 
 2027-01-06. Fixed. Found by the random schedules.
 
