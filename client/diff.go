@@ -164,16 +164,19 @@ func (d differ) moved(path string, stored, before json.RawMessage) bool {
 }
 
 // displaced reports whether an object that has changed may really have moved, and left what the type does not show of it to another
-// in its place: if some other has come to be just as it was, or a new one has all its old values, or any while it keeps none.
+// in its place: if some other has come to be just as it was, or a new one has all its old values, or any while it keeps none and is not the root.
 func (d differ) displaced(f field, is map[string]json.RawMessage) bool {
 	had := members(f.before)
 	if len(had) == 0 || !hides(f.stored, f.before) {
 		return false
 	}
 	kept := shared(had, is)
-	return kept < len(had) && slices.ContainsFunc(d.changes, func(c change) bool {
+	return slices.ContainsFunc(d.changes, func(c change) bool {
 		n := shared(had, c.is)
-		return n == len(had) && (c.was == nil || n == len(c.is)) || c.was == nil && n > 0 && kept == 0
+		if n == len(had) && n == len(c.is) {
+			return true
+		}
+		return c.was == nil && (n == len(had) && kept < n || n > 0 && kept == 0 && f.path != "")
 	})
 }
 

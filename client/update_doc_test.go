@@ -213,6 +213,7 @@ func TestUpdateDocRefusesToMoveAValueWithMoreFieldsThoughItIsEditedToo(t *testin
 		"up, over its parent":         {change: func(w *train) { w.Kind, w.Rear = w.Rear.Kind, nil }},
 		"out of a field that is left out once it is empty": {change: func(w *train) { w.Bays["b"], w.Spare = w.Spare, fitted{} }},
 		"one is edited, and another added":                 {func(w *train) { w.Front.Kind, w.Bays["b"] = "worn", fitted{Kind: "new"} }, `{"Bays":{"b":{"Kind":"new"}},"Front":{"Kind":"worn"}}`},
+		"unedited, and its like takes its place":           {change: func(w *train) { w.Bays["b"], *w.Front = *w.Front, cracked(*w.Front) }},
 		"it is only removed":                               {func(w *train) { w.Rear, w.Log.By = nil, "Bob"; w.Changes.Add(1) }, `{"Changes":{"$inc":1},"Log":{"By":"Bob"},"Rear":null}`},
 		"two are removed":                                  {func(w *train) { w.Rear, w.List = nil, w.List[1:] }, `{"List":[{"Kind":"hose"}],"Rear":null}`},
 		"it has no more":                                   {func(w *train) { w.List, w.Scrap = w.List[:1], []fitted{cracked(w.List[1])} }, `{"List":[{"Kind":"door","serial":4}],"Scrap":[{"Kind":"hose","Note":"cracked"}]}`},
@@ -263,6 +264,10 @@ func TestUpdateDocTellsAnEditBesideANewObjectFromAMove(t *testing.T) {
 		(*tasks)["a"], (*tasks)["b"] = task{Title: "oil", Done: true}, task{Title: "wash"}
 	}
 	if got, err := patchSent(`{"a":{"Title":"oil","Done":false,"by":"Ann"}}`, tick); got != `{"a":{"Done":true},"b":{"Done":false,"Title":"wash"}}` {
+		t.Errorf("sent %s, and returned %v", got, err)
+	}
+	begin := func(root *task) { root.Title, root.Done, root.Inner = "service", true, &task{Title: "wash"} }
+	if got, err := patchSent(`{"Title":"oil","Done":false,"by":"Ann"}`, begin); err != nil {
 		t.Errorf("sent %s, and returned %v", got, err)
 	}
 	nest := func(root *task) { was := *root; *root = task{Title: "service", Inner: &was} }
