@@ -521,6 +521,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients23: The console showed an old value under "Saved"](bug-clients23-console-forgets-a-lost-session.md) | 2027-01-06 | Fixed |
 | [Clients24: Commands exited with 0 though their output was lost](bug-clients24-output-not-written.md) | 2027-01-06 | Fixed |
 | [Ancestors9: Good patches were refused for as long as any member was away](bug-ancestors9-repeats-without-bounds.md) | 2027-01-06 | Fixed |
+| [Ancestors10: Longer lines had good batches refused while any member was away](bug-ancestors10-lines-too-long.md) | 2027-01-06 | Fixed |
 | [Disks48: a rebuilt table took forgotten copies again](bug-disks48-forgotten-copies-delivered-again.md) | 2027-01-06 | Fixed |
 | [Disks49: a folder of an unreleased build was misread](bug-disks49-folder-of-an-unreleased-build.md) | 2027-01-06 | Fixed |
 | [Trust18: A copy of a founding folder said that it was level with all the rest](bug-trust18-level-with-a-founding-folder.md) | 2027-01-06 | Fixed |

@@ -18,7 +18,6 @@ A patch's answer has all that the patch's own context had, so a depot may refuse
 | a version that a mended fork renamed, and that has been replaced | only the record was asked for its new name, so a level cluster refused it for good | the trails are asked too | `TestAContextFromAResumedMachineIsTakenOnceTheForkIsMended`, `TestASetAfterAForkIsMendedReplacesWhatItSawAtAnyStepOfEitherLife` |
 | a set of a counter | nothing said which sums it had replaced, so a write to any field was refused | the context has its offsets | `TestASetOverOneThatHasNotComeIsExact` |
 | a patch that was made with a carried context | its line could not name a parent that its readers had not seen | the line has that parent, with the paths that were cut | `TestAContextOfAPatchThatWasMadeAheadReplacesOnlyWhatThatCut` |
-| a few conflicts, or many fields, or over 16 patches with no read | a line had room for 16 ancestors, unless it was narrow | it has 128, and a record 512 | `TestADepotThatIsCutOffTakesAContextThatSaysAllThatItReplaces` |
 
 Refusals in `depot-lab record --faults cut,pause --members 4 --rate 300 --duration 50s`, on busy cores. Real runs differ each time.
 
@@ -27,10 +26,9 @@ Refusals in `depot-lab record --faults cut,pause --members 4 --rate 300 --durati
 | 2 | 30 in 5,278 writes | 4 in 4,018 | 2 |
 | 3 | 31 in 4,381 | 7 in 3,563 | 1 |
 
-With the old room of 128 for a record, 12 and 22 were left. Most runs still have some, so the suite still excuses them.
+Those figures are with longer lines, which have been [undone](bug-ancestors10-lines-too-long.md). With the old room of 128 for a record, 12 and 22 were left, and the rest of the undoing has not been measured. Most runs still have some, so the suite still excuses them.
 
-**The cost.** Until it is stable, a record with several much-overwritten siblings or fields keeps up to 512 ancestors in place of 128, about 11 kB, and its context names them. The answer to a patch has up to 128 in place of 16, and none that lie behind stable ones.
-A context has up to 4 KiB of offsets. An ancestor takes 16 more bytes of memory. Format 2's lines and contexts have changed, and format 1's have not.
+**The cost.** A context has up to 4 KiB of offsets. An ancestor takes 16 more bytes of memory. Format 2's lines and contexts have changed, and format 1's have not.
 
 **What was tried, and not kept.** C14's entry has the first designs. Those that never refuse either lose writes across a fork, or put a line of any length in every edit and context. A second attempt had these too, and left 2 refusals in the first run above:
 
@@ -39,7 +37,8 @@ A context has up to 4 KiB of offsets. An ancestor takes 16 more bytes of memory.
   It still refused a set that saw more increments than a line holds, which is any busy counter after a long cut.
 - *Tracing a patch that was made ahead* through all that it cut, so that a third depot could take its context. The line takes the edit's word that it names every parent of each ancestor.
   But a patch leaves out an ancestor whose dot its depot holds as another life's, and the edit cannot say so. An older value could then show.
+- *Lines of 128 of any breadth, also in a patch's answer, and 512 for a record.* They spared a context with a few conflicts, many fields, or over 16 patches with no read, and had good batches refused with 413 (Ancestors10).
 - *Lines of 250, and 900 names in a context.* That only moves the limit.
 
-**The tests.** `TestADepotThatIsCutOffTakesAnyContext` and `TestAContextOfAPatchThatWasMadeAheadIsTakenAtAThirdDepot` are expected to fail. The recorder reports each refusal under this name. It and `depot-lab check` fail one that has no such cause:
+**The tests.** `TestADepotThatIsCutOffTakesAnyContext`, `TestADepotThatIsCutOffTakesAContextWithABroadPast` and `TestAContextOfAPatchThatWasMadeAheadIsTakenAtAThirdDepot` are expected to fail. The recorder reports each refusal under this name. It and `depot-lab check` fail one that has no such cause:
 where the context has been at no other disk, or the two have been level since. The schedules and models know what each member has, and allow it only if a version is missing there, and so is one at which its line ends, or the write replaces its sum.

@@ -10,16 +10,13 @@ import (
 )
 
 const (
-	// AncestorsMax is how many ancestors any line has room for. One of format 1 has one more for each further generation that it has whole.
+	// AncestorsMax is how many ancestors a line has room for, and it has one more for each further generation that it has whole.
+	// So a record that is overwritten again and again has a long line, and each sibling of a storm a short one.
 	AncestorsMax = 16
-	// ParentsMax is the most parents that a longer line may have, so that each sibling of a storm has a short one.
-	ParentsMax = 32
 	// LineMax bounds the longest.
 	LineMax = 128
 	// ContextAncestorsMax keeps the context of a much-conflicted key small enough for an HTTP header.
 	ContextAncestorsMax = 256
-	// sharedMax is how many versions and ancestors a record or a context has room for in format 2, where each ancestor may spare a refusal.
-	sharedMax = 512
 	// ancestorBytes is about what one takes without a cut, and lineCutBytesMax the longest cut that it may have.
 	ancestorBytes, lineCutBytesMax = 20, 256
 
@@ -78,7 +75,7 @@ func (c Context) Traces(lacks func(Marked) bool) bool {
 func (c Context) Lineage(room int) (line []Ancestor, truncated bool) {
 	for _, s := range c {
 		parent := Ancestor{Marked: Marked{s.Dot, s.Mark}, Back: 1, Reach: Untraced}
-		if len(c) > ParentsMax { // there is no room for any further back
+		if len(c) > AncestorsMax { // there is no room for any further back
 			line = append(line, parent)
 		} else {
 			line = graft(line, parent, s.Ancestors, s.Truncated)
@@ -93,6 +90,7 @@ func (c Change) Inherit(held []Version) {
 	if len(c.Removes)+len(c.Cuts) == 0 || len(held) == 0 {
 		return
 	}
+	room := max(LineMax/len(held), AncestorsMax) // or a document would have a long line for each field
 	for i := range c.Adds {
 		v := &c.Adds[i]
 		if v.Truncated {
@@ -109,24 +107,9 @@ func (c Change) Inherit(held []Version) {
 			}
 		}
 		if found != nil {
-			v.Ancestors, v.Truncated = tidy(append(found, v.Ancestors...), c.room(v.Mark(), held))
+			v.Ancestors, v.Truncated = tidy(append(found, v.Ancestors...), room)
 		}
 	}
-}
-
-// room returns how long a line may be beside the versions that c leaves: an equal share or, in format 2, what they have not used.
-// A document would otherwise have a long line for each field.
-func (c Change) room(format Mark, held []Version) int {
-	if !format.IsHash() {
-		return max(LineMax/len(held), AncestorsMax)
-	}
-	left := sharedMax
-	for i := 0; i < len(held) && left > 0; i++ {
-		if !c.ends(&held[i]) {
-			left -= 1 + len(held[i].Ancestors)
-		}
-	}
-	return min(max(left, sharedMax/len(held), AncestorsMax), LineMax)
 }
 
 // ends reports whether c leaves nothing of v.
@@ -185,11 +168,8 @@ func tidy(all []Ancestor, room int) (line []Ancestor, truncated bool) {
 
 // fitting returns how many of a line's last ancestors there is room for.
 func fitting(line []Ancestor, room int) (n int) {
-	if len(line) > ParentsMax && line[len(line)-1-ParentsMax].Back <= 1 {
-		room = min(room, AncestorsMax)
-	}
 	for _, a := range slices.Backward(line) {
-		if room -= a.weight(); room < 0 || !a.Mark.IsHash() && n >= AncestorsMax+max(0, int(a.Back)-2) {
+		if room -= a.weight(); room < 0 || n >= AncestorsMax+max(0, int(a.Back)-2) {
 			break
 		}
 		n++
@@ -241,12 +221,8 @@ func (s *Seen) Trim(stable Clock) {
 	}
 }
 
-// ShareRoom shortens c's lines to so many ancestors in all, or more if format 2 has room for them.
-// They take turns, so that one long line does not crowd out the others' parents.
+// ShareRoom shortens c's lines to so many ancestors in all. They take turns, so that one long line does not crowd out the others' parents.
 func (c Context) ShareRoom(room int) {
-	if slices.ContainsFunc(c, func(s Seen) bool { return s.Mark.IsHash() }) {
-		room = max(room, sharedMax-len(c))
-	}
 	shares := make([]int, len(c))
 	for before := -1; room > 0 && room != before; {
 		before = room

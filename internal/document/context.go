@@ -151,12 +151,7 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool, replaces []caus
 	for _, s := range d.foreign {
 		parents = append(parents, withoutOffsets(s))
 	}
-	if d.Stable == nil {
-		ctx[0].Ancestors, ctx[0].Truncated = parents.Lineage(causal.AncestorsMax)
-	} else {
-		ctx[0].Ancestors, ctx[0].Truncated = parents.Lineage(causal.LineMax)
-		ctx[0].Trim(d.Stable)
-	}
+	ctx[0].Ancestors, ctx[0].Truncated = parents.Lineage(causal.AncestorsMax)
 	offsetRoom := notedOffsetBytesMax
 	if d.WriteOnly { // who may have no right to the amounts
 		offsetRoom = 0

@@ -623,3 +623,46 @@ func TestRepeatedOffsetsCountTowardsNoLimitAndShareTheirRoom(t *testing.T) {
 		t.Errorf("it is %d bytes longer, and counts as %d for %d", added, repeating.Size(), plain.Size())
 	}
 }
+
+// A batch may have 1,000 patches, in a body of 8 MiB, and with 16 MiB of paths.
+func TestAPatchAtADepotThatIsJustBehindFitsAFullBatch(t *testing.T) {
+	for name, next := range map[string]func(d *depot, patch string, last causal.Context) causal.Context{
+		"a writer that never reads": (*depot).write,
+		"a conflict in every round": func(d *depot, patch string, _ causal.Context) causal.Context {
+			seen := d.read()
+			for range 4 {
+				d.write(patch, seen)
+			}
+			d.write(patch, d.read())
+			return d.read()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, behind := newDepot(t, 1), newDepot(t, 2)
+			a.hashes, behind.hashes = true, true
+			var seen causal.Context
+			for i := range causal.LineMax {
+				seen = next(a, fieldsOf(50, i), seen)
+			}
+			behind.take(a)
+			seen = next(a, fieldsOf(50, 0), seen)
+			drafted, err := behind.merge().Prepare(document.Write{
+				Patch: []byte(fieldsOf(50, 1)), Context: seen, Dot: behind.NextDot(), Cover: behind.Cover, ValuesMax: 1024, Stable: behind.Watermark,
+			})
+			if err != nil || drafted.Size() > 16<<20/1000 {
+				t.Fatalf("the patch counts as %d bytes: %v", drafted.Size(), err)
+			}
+		})
+	}
+}
+
+func TestAContextStaysSmallWhileNothingIsStable(t *testing.T) {
+	d := newDepot(t, 1)
+	d.hashes = true
+	for i := range 4 * causal.LineMax {
+		d.write(fmt.Sprintf(`{"f%d":%d}`, i%4, i), d.read())
+	}
+	if size := len(d.read().Append(nil)); size > 3<<10 {
+		t.Fatalf("the context of four fields has %d bytes", size)
+	}
+}

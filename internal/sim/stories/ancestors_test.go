@@ -196,7 +196,7 @@ var longPasts = map[string]past{
 		return readAt(c, a, b, wagon)
 	}},
 	"a conflict of many": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
-		for i := range causal.ParentsMax {
+		for i := range 2 * causal.AncestorsMax {
 			a.Put(wagon, key(i), nil)
 		}
 		overwrite(a, 2, key)

@@ -156,10 +156,21 @@ func firstStatus(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, nil) }
 
 // The depot lacks every edit but the first, and the context names them all.
 func TestADepotThatIsCutOffTakesAContextThatSaysAllThatItReplaces(t *testing.T) {
-	const doc = document.Prefix + wagon
 	for name, p := range map[string]past{
 		"a counter that has been set":       longPasts["a counter that has been set"],
 		"a counter that the tablet has set": longPasts["a counter that the tablet has set"],
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			takenWhileCutOff(t, p)
+		})
+	}
+}
+
+// Longer lines would name all of these pasts, but had good batches refused (Ancestors10).
+func TestADepotThatIsCutOffTakesAContextWithABroadPast(t *testing.T) {
+	const doc = document.Prefix + wagon
+	for name, p := range map[string]past{
 		"many conflicts": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
 			for range 6 {
 				seen := a.Get(wagon).Context
@@ -186,7 +197,7 @@ func TestADepotThatIsCutOffTakesAContextThatSaysAllThatItReplaces(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			takenWhileCutOff(t, p)
+			bugtest.ExpectFailure(t, "Ancestors5", "the context is refused", func(t *testing.T) { takenWhileCutOff(t, p) })
 		})
 	}
 }
