@@ -298,3 +298,19 @@ func TestAPatchsContextDoesNotLoseTheSetBeforeIt(t *testing.T) {
 		check(c, !made || !cutOff.Get(document.Prefix+wagon).Exists(), "the tablet has deleted the document, and is shown increments that it had replaced")
 	})
 }
+
+// The first patch at b was made ahead, so its line ends there. Format 1 cannot say that of an ancestor, which passes for a first value.
+func TestADeleteLeavesNoValueFromBeforeAnAncestorThatWasMadeAhead(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, third := abc(c)
+		settle(c)
+		isolate(c, b)
+		firstStatus(a)
+		c.Converge(a, third)
+		b.Patch(wagon, `{"status":"pad ordered"}`, a.Doc(wagon).Context)
+		b.Patch(wagon, `{"status":"pad replaced"}`, b.Doc(wagon).Context)
+		made := deleteOrBeRefused(c, third, document.Prefix+wagon, b.Doc(wagon).Context)
+		check(c, !made || !third.Get(document.Prefix+wagon).Exists(), "the tablet has deleted the document, and is shown an older value")
+	})
+}

@@ -264,6 +264,7 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"Stranded7":  {func(t *testing.T) { recoverBesideOneMember(t, false) }, `"second life" at b is|with equal clocks`},
 		"Stranded12": {TestARecoveredIncrementShowsThatAnotherLifeHasGoneOnWithItsSum, "deed 01 counts 0 times"},
 		"C14":        {TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome, "is shown an older value"},
+		"C14 ahead":  {TestADeleteLeavesNoValueFromBeforeAnAncestorThatWasMadeAhead, "is shown an older value"},
 		"Ancestors4": {TestARecoveredPatchHidesTheValueBeforeOneThatWasLost, "is in conflict"},
 		"Forks4":     {recoverBesideAnOriginThatReleaseOneRetired, `at b is \[\]`},
 		"Forks7":     {TestABranchThatIsRenamedTwiceFromOneBatchDoesNotGetItsOldNameBack, "with equal clocks"},
