@@ -510,6 +510,44 @@ func TestAFoldedSumThatHasForkedCountsOnce(t *testing.T) {
 	}
 }
 
+// The set saw the second life's sum, which includes 1000 that now count in the first's. Only a restored sum says how much that is.
+func TestASetThatSawARenamedSumIsRefusedUntilWhatTheBranchesShareIsKnown(t *testing.T) {
+	york, leeds, resumed := newDepot(t, 1), newDepot(t, 2), newDepot(t, 2)
+	leeds.write(`{"km":{"$inc":1000}}`, nil)
+	resumed.take(leeds)
+	resumed.Origin = leeds.Origin
+	leeds.write(`{"km":{"$inc":100}}`, nil)
+	york.take(leeds)
+	b, _, _ := resumed.try(`{"km":{"$inc":20}}`, nil)
+	seen := resumed.read()
+
+	fork := causal.Fork{Origin: leeds.Origin, Common: 1, As: causal.NewOrigin(2, 70)}
+	seen[0].Dot, york.forks = fork.Dot(seen[0].Dot), causal.Forks{fork}
+	b.First, b.Of, b.Edits[0].Replaces = causal.Dot{Origin: causal.NewOrigin(2, 71), Counter: 1}, fork.Dot(b.First), nil
+	york.Apply(b)
+	correct := func(origin causal.Origin, lost func(causal.Dot) bool) {
+		branch := document.NewBranch(fork)
+		branch.Lost = lost
+		branch.Learn(b.Edits[0].Sums)
+		york.Apply(causal.Batch{First: causal.Dot{Origin: origin, Counter: 1}, Edits: []causal.Edit{{Key: key, Value: branch.Corrections()[0]}}})
+		york.shows(`{"km":1120}`)
+	}
+	refused := func(when string) {
+		if _, _, err := york.try(`{"km":5}`, seen); !errors.Is(err, document.ErrReadAgain) {
+			t.Fatalf("%s the set got %v, and the document is %s", when, err, york.merge().View().JSON)
+		}
+	}
+
+	refused("before any correction")
+	correct(causal.NewOrigin(2, 80), func(causal.Dot) bool { return true })
+	refused("after an interim correction")
+	york.write(`{"by":"tablet"}`, seen) // which leaves the counter alone
+	york.write(`{"by":null}`, york.read())
+	correct(causal.NewOrigin(2, 81), nil)
+	york.write(`{"km":5}`, seen)
+	york.shows(`{"km":105}`)
+}
+
 // The log has dropped the branch, and the trails have only a hash of the counter's path.
 func TestARenameFindsAHashedPathInTheRecord(t *testing.T) {
 	leeds := newDepot(t, 2)

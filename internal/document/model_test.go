@@ -24,6 +24,7 @@ type depot struct {
 	t     fataler
 	now   int64 // by its own clock, which may be wrong
 	loss  *document.Loss
+	forks causal.Forks
 	wraps bool // as in format 2
 	// hashes says that it writes format 2, in which lines say how far they can be traced.
 	hashes bool
@@ -57,7 +58,7 @@ func (d *depot) read() causal.Context {
 
 // try makes a patch, or a delete if that is empty.
 func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written causal.Context, err error) {
-	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024, Loss: d.loss, Wraps: d.wraps}
+	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, Forks: d.forks, ValuesMax: 1024, Loss: d.loss, Wraps: d.wraps}
 	if d.hashes {
 		w.Stable = d.Watermark
 	}

@@ -71,3 +71,32 @@ func TestAStateDeltaDoesNotBringBackAnOriginalWhoseCopyWasReplaced(t *testing.T)
 	d.want("lost", "x")
 	d.want(wagon, "y")
 }
+
+func TestAnEditThatComesAgainUnderAnotherDotStaysReplaced(t *testing.T) {
+	author := newDepot(t, 1)
+	author.put(wagon, "x", nil)
+	original := author.lastBatch()
+	copied := func() []byte {
+		b, err := causal.ParseBatch(original)
+		must(t, err)
+		b.First, b.Of = causal.Dot{Origin: DrawOrigin(1), Counter: 1}, b.First
+		return b.Append(nil)
+	}
+	for name, carriers := range map[string][2][]byte{
+		"a copy after its original":  {original, copied()},
+		"an original after its copy": {copied(), original},
+		"a copy after another":       {copied(), copied()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDepot(t, 2)
+			d.deliver(carriers[0])
+			d.put(wagon, "y", d.get(wagon).Context)
+			d.deliver(carriers[1])
+			if len(d.Clock()) != 3 {
+				t.Fatalf("the clock is %v, want both carriers and the write", d.Clock())
+			}
+			d.want(wagon, "y")
+			d.crash().want(wagon, "y")
+		})
+	}
+}
