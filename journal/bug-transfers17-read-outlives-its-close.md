@@ -9,6 +9,6 @@ That moved the deadline of the second read out to 300 rounds, and the lease last
 
 **Fix.** Only a connection with no reader is left for its remains, and no read begins once it is closed.
 
-**Test.** `TestCloseEndsEveryReadThoughOneHadTimedOut`. The seed passed 40 plays of 40. `TestSchedulesOfSplitRecords` at seed 722016 was stalled in the same read: it failed 4 plays of 10 before this fix, and none of 10 after.
+**Test.** `TestCloseEndsEveryReadThoughOneHadTimedOut`. The seed passed 40 plays of 40. `TestSchedulesOfSplitRecords` at seed 722016 was stalled in the same read: it failed 4 plays of 10 before this fix, and none of 10 after. So was `TestSchedulesOfRottingDisks` at seed 7100168, in 2 plays of 377 before, and none of 595 after.
 
 **Cost.** None.
