@@ -454,7 +454,7 @@ func (w *transferWorld) settle() {
 		}
 		for _, key := range slices.Concat(w.keys, w.docKeys) {
 			listed, err := d.conflicts.table().Has(key)
-			if must(w.t, err); listed != d.get(key).Conflicted() {
+			if must(w.t, err); listed != (d.get(key).Conflicted() && !roster.Reserved(key)) {
 				w.fail("depot %d lists %q as a conflict: %v", i, key, listed)
 			}
 		}
