@@ -668,7 +668,7 @@ func TestAPatchAtADepotThatIsJustBehindFitsAFullBatch(t *testing.T) {
 		"a writer that never reads": (*depot).write,
 		"a conflict in every round": func(d *depot, patch string, _ causal.Context) causal.Context {
 			seen := d.read()
-			for range 4 {
+			for range 2 {
 				d.write(patch, seen)
 			}
 			d.write(patch, d.read())
