@@ -532,3 +532,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-06 | Fixed |
 | [Tokens3: A token that may only write worked out other clients' values from its own contexts](bug-tokens3-hashes-in-contexts.md) | 2027-01-06 | Fixed |
 | [Upgrade6: A retry at a member that has gone back to 1.0 gets another context](bug-upgrade6-retry-after-going-back.md) | 2027-01-06 | Open |
+| [Forks22: A recovered delete missed a copy that came in the same group](bug-forks22-copy-in-the-same-group.md) | 2027-01-06 | Fixed |
+| [Forks23: An image that was recovered again brought back edits from before the operator's time](bug-forks23-image-recovered-again.md) | 2027-01-06 | Fixed |

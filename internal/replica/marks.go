@@ -202,7 +202,8 @@ func (m *marks) find(key string, v causal.Marked) (meant causal.Dot, waits bool)
 
 // held returns the mark of a key's version, or zero if none is known.
 func (m *marks) held(key string, d causal.Dot) causal.Mark {
-	if b, found := m.inGroup(d); found && b.Edits[d.Counter-b.First.Counter].Key == key {
+	carrier, _ := m.r.history.Carrier(d) // the group has a copy under that
+	if b, found := m.inGroup(carrier); found && b.Edits[carrier.Counter-b.First.Counter].Key == key {
 		return b.Mark()
 	}
 	record, err := m.r.store.Read(key)

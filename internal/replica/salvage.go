@@ -35,6 +35,7 @@ type Salvage struct {
 type doubt struct {
 	first  uint64 // counter
 	parted bool   // a later one is of another branch, which is taken to begin at first, as in a meeting
+	placed bool   // an earlier pass put the fork after first, perhaps on the operator's word, so the later ones prove nothing
 }
 
 // ErrAwaitsTrails says that a pass must be made again, once the trails are no longer Unsettled.
@@ -150,8 +151,10 @@ func (s *Salvage) survey(ctx context.Context) error {
 		switch finding := s.finding(b); {
 		case finding == causal.Common || renamed:
 			delete(doubts, made.Origin)
-		case (finding == causal.Parted || s.outlives(b)) && doubted:
-			doubts[made.Origin] = doubt{d.first, true}
+		case (finding == causal.Parted || s.outlives(b)) && doubted && !d.parted && !d.placed:
+			twin, recovered := s.twinFor(b)
+			placed := recovered && s.firstOfTwin(twin, made) > d.first && s.wentBack(made.Origin)
+			doubts[made.Origin] = doubt{d.first, !placed, placed}
 		case finding == causal.Unknown && !doubted && r.history.Covers(made) && !r.opts.Provenance.Resume.Follows(b.Time):
 			doubts[made.Origin] = doubt{first: made.Counter}
 		}
@@ -268,8 +271,7 @@ func (s *Salvage) presume(made causal.Dot) (causal.Finding, error) {
 	} else if d.parted {
 		return causal.Parted, nil
 	}
-	// The cluster has more of the origin than these logs ever held only if the disk has gone back in time.
-	wentBack := s.r.history.Last(made.Origin) > s.r.quarantined.Own[made.Origin] && !s.r.doubts.spares(made)
+	wentBack := s.wentBack(made.Origin) && !s.r.doubts.spares(made)
 	resume := s.r.opts.Provenance.Resume
 	if wentBack && !resume.Told() {
 		return causal.Unknown, ErrInDoubt
@@ -280,6 +282,9 @@ func (s *Salvage) presume(made causal.Dot) (causal.Finding, error) {
 	}
 	return causal.Unknown, nil
 }
+
+// wentBack reports whether the cluster has more of an origin than these logs ever held, which it can only if the disk has gone back in time.
+func (s *Salvage) wentBack(o causal.Origin) bool { return s.r.history.Last(o) > s.r.quarantined.Own[o] }
 
 // recognise reports whether the replica has b under its own name, or by a rename. It notes which branch the log is on.
 func (s *Salvage) recognise(b causal.Batch, finding causal.Finding) bool {

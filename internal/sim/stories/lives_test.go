@@ -227,6 +227,72 @@ func TestALifeThatIsRecoveredInDoubtStillReplacesItsOwnWrites(t *testing.T) {
 	})
 }
 
+// recoverAnImageFromAnEarlyTime has an unsure operator keep edits that the others had, and that only b's memory can still judge.
+func recoverAnImageFromAnEarlyTime(c *sim.Cluster) (image sim.Image, early time.Time) {
+	a, b, other := abc(c)
+	settle(c)
+	isolate(c, a)
+	old := a.Put("old", "x", nil)
+	c.Rounds(2)
+	early = time.Now()
+	c.Rounds(2)
+	a.Delete("deleted", a.Put("deleted", "x", nil))
+	image = a.Disk.Image()
+	mend(c)
+	a.Delete("old", old)
+	fill(a, 0, 400)
+	for range 3 {
+		for range 5 {
+			b.Delete("passing", b.Put("passing", "x", nil))
+		}
+		forgetLogs(c, other)
+		b.Backup() // which flushes the store
+	}
+	putBackWithoutAStore(c, a, image)
+	isolate(c, b) // so that it gets the copies in one group
+	tellTheTime(c, a, early)
+	b.Want("old")
+	return image, early
+}
+
+func putBackWithoutAStore(c *sim.Cluster, m *sim.Member, image sim.Image) {
+	m.RollBack(image)
+	damageStore(c, m)
+	m.Start()
+	c.Rounds(3 * sim.ConvergeRounds)
+}
+
+func tellTheTime(c *sim.Cluster, m *sim.Member, from time.Time) {
+	c.T.Helper()
+	check(c, has(m, "edits_in_doubt"), "it does not ask the operator")
+	c.Must(m.Stop())
+	m.Options.ResumedFrom.From = from
+	m.Start()
+	m.Options.ResumedFrom.From = time.Time{}
+	c.Rounds(sim.ConvergeRounds)
+	mend(c)
+}
+
+func TestADeleteThatIsKeptInDoubtTakesItsOwnCopyAtAMemberThatRemembersTheOriginal(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 3, Memory: unflushed, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		recoverAnImageFromAnEarlyTime(c)
+		c.Members[1].Want("deleted")
+	})
+}
+
+func TestAnImageThatIsRecoveredAgainBringsNothingBackFromBeforeTheOperatorsTime(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 3, Memory: unflushed, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		image, early := recoverAnImageFromAnEarlyTime(c)
+		putBackWithoutAStore(c, a, image)
+		b.Want("old")
+		tellTheTime(c, a, early)
+		b.Want("old")
+	})
+}
+
 func TestRecoveryBringsBackNoWriteWhoseRemovalNoTrailCouldJudge(t *testing.T) {
 	t.Parallel()
 	removalPastTheTrails(t, 2, 2)
