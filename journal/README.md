@@ -525,10 +525,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks48: a rebuilt table took forgotten copies again](bug-disks48-forgotten-copies-delivered-again.md) | 2027-01-06 | Fixed |
 | [Disks49: a folder of an unreleased build was misread](bug-disks49-folder-of-an-unreleased-build.md) | 2027-01-06 | Fixed |
 | [Trust18: A copy of a founding folder said that it was level with all the rest](bug-trust18-level-with-a-founding-folder.md) | 2027-01-06 | Fixed |
-| [Forks16: An origin that was retired in format 1 had no digest to compare](bug-forks16-no-digest-after-retirement.md) | 2027-01-06 | Fixed |
+| [Forks16: An origin that was retired in format 1 had no digest to compare](bug-forks16-no-digest-after-retirement.md) | 2027-01-06 | Open |
 | [Forks17: Gaps in the trails were not filled in format 1, and those of release 1.0 never](bug-forks17-gaps-in-format-1.md) | 2027-01-06 | Fixed |
 | [Forks18: A copied folder kept its edits in doubt if its store was lost too](bug-forks18-copied-folder-without-its-store.md) | 2027-01-06 | Fixed |
-| [Forks19: A holder of edits in doubt refused links without saying why](bug-forks19-holder-without-a-condition.md) | 2027-01-06 | Fixed |
+| [Forks19: A holder of edits in doubt refused links without saying why](bug-forks19-holder-without-a-condition.md) | 2027-01-06 | Open |
 | [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-06 | Fixed |
 | [Tokens3: A token that may only write worked out other clients' values from its own contexts](bug-tokens3-hashes-in-contexts.md) | 2027-01-06 | Fixed |
 | [Upgrade6: A retry at a member that has gone back to 1.0 gets another context](bug-upgrade6-retry-after-going-back.md) | 2027-01-06 | Open |

@@ -40,5 +40,5 @@ Those figures are with longer lines, which have been [undone](bug-ancestors10-li
 - *Lines of 128 of any breadth, also in a patch's answer, and 512 for a record.* They spared a context with a few conflicts, many fields, or over 16 patches with no read, and had good batches refused with 413 (Ancestors10).
 - *Lines of 250, and 900 names in a context.* That only moves the limit.
 
-**The tests.** `TestADepotThatIsCutOffTakesAnyContext`, `TestADepotThatIsCutOffTakesAContextWithABroadPast` and `TestAContextOfAPatchThatWasMadeAheadIsTakenAtAThirdDepot` are expected to fail. The recorder reports each refusal under this name. It and `depot-lab check` fail one that has no such cause:
+**The tests.** `TestADepotThatIsCutOffTakesAnyContext`, `TestADepotThatIsCutOffTakesAContextWithABroadPast`, `TestAContextOfAPatchThatWasMadeAheadIsTakenAtAThirdDepot` and `TestAContextFromAResumedMachineIsTakenThoughTheTrailsHaveExpired` are expected to fail. The recorder reports each refusal under this name. It and `depot-lab check` fail one that has no such cause:
 where the context has been at no other disk, or the two have been level since. The schedules and models know what each member has, and allow it only if a version is missing there, and so is one at which its line ends, or the write replaces its sum.

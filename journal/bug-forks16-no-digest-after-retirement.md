@@ -1,6 +1,6 @@
 # Forks16: An origin that was retired in format 1 had no digest to compare
 
-2027-01-06. Fixed.
+2027-01-06. Open, and narrowed that day.
 
 Found by an independent tester of forks, on real processes. The fix of [Forks1](bug-forks1-trail-out-of-reach.md) caused it.
 
@@ -19,3 +19,4 @@ Until Forks1 a guess hid both: a disk that ended just where its peer did was tak
 
 **What it costs.** About 50 bytes for each origin that is retired in format 1, and one read of the trails when such an origin goes on.
 What release 1.0 itself has forgotten stays forgotten. If every peer in reach ran that when it took such edits, or when it retired an origin whose trail has since expired, an image that ends there still waits for the operator.
+`TestAnImageNeedsNoOperatorThoughReleaseOneRetiredItsOrigin` shows both, and is expected to fail. Damage to the trails stands in there for that release.

@@ -1,6 +1,6 @@
 # Forks19: A holder of edits in doubt refused links without saying why
 
-2027-01-06. Fixed.
+2027-01-06. Open, and narrowed that day.
 
 Found by an independent tester of forks, by reading.
 
@@ -12,3 +12,4 @@ Found by an independent tester of forks, by reading.
 `TestAHolderOfEditsInDoubtSaysSoThoughTheirAuthorHasBeenWiped` follows them, and `TestAHolderOfEditsInDoubtGoesOnOnceTheirAuthorHasBeenTold` shows the condition end.
 
 **What it costs.** The holder still waits for a person. Forgetting the doubt when the author is refilled would be a guess, since the wipe says nothing of what the edits were, and a wrong one is [Forks4](bug-forks4-branch-without-its-author.md).
+`TestAHolderOfEditsInDoubtNeedsNoRestartOnceTheirAuthorHasBeenWiped` shows that wait, and is expected to fail.

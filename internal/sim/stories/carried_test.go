@@ -60,6 +60,27 @@ func TestAContextFromAResumedMachineIsTakenOnceTheForkIsMended(t *testing.T) {
 	}
 }
 
+func TestAContextFromAResumedMachineIsTakenThoughTheTrailsHaveExpired(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Ancestors5", "has every edit, and refuses the context", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+			var seen causal.Context
+			liveTwice(c, func(a *sim.Member) { a.Put(wagon, "common", nil) }, func(a *sim.Member) { fill(a, 0, 10) }, func(a *sim.Member) {
+				for _, value := range []string{"pad worn", "pad ordered", "pad replaced"} {
+					seen = a.Get(wagon).Context
+					a.Put(wagon, value, seen)
+				}
+			})
+			mend(c)
+			forgetTrails(c, c.Members...)
+			mend(c)
+			for _, m := range c.Members {
+				check(c, deleteOrBeRefused(c, m, wagon, seen), "%s has every edit, and refuses the context", m)
+			}
+		})
+	})
+}
+
 // Each write to the counter is another power of two, so the total says just which are left. The context is read at any step of either life.
 func TestASetAfterAForkIsMendedReplacesWhatItSawAtAnyStepOfEitherLife(t *testing.T) {
 	for seed := range uint64(24) {

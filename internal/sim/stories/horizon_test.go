@@ -162,16 +162,20 @@ func wantTheSecondLifeRecovered(c *sim.Cluster) {
 func recoverBesideAnOriginThatReleaseOneRetired(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
 		retireTheFirstLife(c, 5)
-		for _, m := range c.Members[1:] {
-			m.Backup() // which flushes
-			c.Must(m.Stop())
-			rotBlocks(c, m, func(from, to []byte) bool { return string(from) < "w" && "v\xff" < string(to) })
-			m.Start()
-			scrub(c, m)
-			check(c, sound(m), "the damage was not to the trails alone")
-		}
+		rotAllTrails(c, c.Members[1:]...)
 		wantTheSecondLifeRecovered(c)
 	})
+}
+
+func rotAllTrails(c *sim.Cluster, members ...*sim.Member) {
+	for _, m := range members {
+		m.Backup() // which flushes
+		c.Must(m.Stop())
+		rotBlocks(c, m, func(from, to []byte) bool { return string(from) < "w" && "v\xff" < string(to) })
+		m.Start()
+		scrub(c, m)
+		check(c, sound(m), "the damage was not to the trails alone")
+	}
 }
 
 // outliveALastWrite has a's last write before some copy of its disk spread, and be deleted and trimmed, until nobody has its digest.
@@ -441,34 +445,57 @@ func TestAnImageOfAStoppedMemberBringsNothingBackThoughItsOriginHasBeenRetired(t
 // The origin is retired short of what a damaged log had. An image then brings the rest, and is put back once more.
 func TestAnImageIsComparedWithEditsThatCameAfterTheirOriginWasRetired(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
-		a, b, other := abc(c)
-		settle(c)
-		isolate(c, a)
-		origin := a.Put("early", "x", nil)[0].Dot.Origin
-		short := a.Disk.Image()
-		deleted := lastWrites(a)
-		a.PowerCut()
-		image := a.Disk.Image()
+	inBothFormats(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) { imageAfterARetirement(c, true, func() {}) })
+}
+
+// Damage to all the peers' trails stands in for that release, which keeps no digest of an origin that it has retired.
+func TestAnImageNeedsNoOperatorThoughReleaseOneRetiredItsOrigin(t *testing.T) {
+	t.Parallel()
+	for name, goesOn := range map[string]bool{"it ends where that did": false, "its last edits came afterwards": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bugtest.ExpectFailure(t, "Forks16", "it waits for the operator", func(t *testing.T) {
+				sim.Run(t, sim.Config{Members: 3, RetireAfter: 2, Formats: older}, func(c *sim.Cluster) {
+					imageAfterARetirement(c, goesOn, func() { rotAllTrails(c, c.Members...) })
+				})
+			})
+		})
+	}
+}
+
+func imageAfterARetirement(c *sim.Cluster, goesOn bool, retired func()) {
+	a, b, other := abc(c)
+	settle(c)
+	isolate(c, a)
+	origin := a.Put("early", "x", nil)[0].Dot.Origin
+	short := a.Disk.Image()
+	deleted := lastWrites(a)
+	a.PowerCut()
+	image := a.Disk.Image()
+	if goesOn {
 		a.RollBack(short)
-		a.Start()
-		c.Heal()
-		for i := range 3 {
-			fill(a, 100+5*i, 5)
-			forgetLogs(c, a, b, other)
-		}
-		c.Await("the origin to leave the clocks", 60, every(c.Members, func(m *sim.Member) bool { return m.Node().Replica().Clock()[origin] == 0 }))
+	}
+	a.Start()
+	c.Heal()
+	for i := range 3 {
+		fill(a, 100+5*i, 5)
+		forgetLogs(c, a, b, other)
+	}
+	c.Await("the origin to leave the clocks", 60, every(c.Members, func(m *sim.Member) bool { return m.Node().Replica().Clock()[origin] == 0 }))
+	if retired(); goesOn {
 		a.RollBack(image)
 		a.Start()
-		mend(c)
-		b.Want("deleted", "x")
-		b.Delete("deleted", deleted)
-		forgetLogs(c, b, other)
-		a.RollBack(image)
-		a.Start()
-		wantNothingBack(c, `{"km":20}`)
-		wantNoDoubt(c)
-	})
+	}
+	mend(c)
+	b.Want("deleted", "x")
+	b.Delete("deleted", deleted)
+	forgetLogs(c, b, other)
+	a.RollBack(image)
+	a.Start()
+	c.Rounds(2 * sim.ConvergeRounds)
+	check(c, !has(a, "edits_in_doubt"), "it waits for the operator")
+	wantNothingBack(c, `{"km":20}`)
+	wantNoDoubt(c)
 }
 
 // secondLifeOnSilentLinks has a machine that is resumed see no end of its links, which Revert would show it at once.

@@ -3,6 +3,7 @@ package stories
 import (
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -145,19 +146,8 @@ func TestAnImageWhoseMarkerIsDeletedKeepsNothingInDoubtThoughItsStoreIsLost(t *t
 func TestAHolderOfEditsInDoubtSaysSoThoughTheirAuthorHasBeenWiped(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
-		a, b, holder := abc(c)
-		secondLifeOnAnIsland(c)
-		a.Start()
-		c.Rounds(10)
-		c.Net.Mend(a, b)
-		c.Rounds(sim.ConvergeRounds)
-		check(c, has(a, "edits_in_doubt"), "the author has no doubt")
-		isolate(c, holder)
-		a.Wipe()
-		a.Start()
-		c.Rounds(sim.ConvergeRounds)
-		c.Heal()
-		c.Rounds(2 * sim.ConvergeRounds)
+		_, b, holder := abc(c)
+		wipeAnAuthorInDoubt(c)
 		check(c, has(holder, "holds_doubted_edits") && !has(b, "holds_doubted_edits"), "the holder does not say why it has no link")
 		holder.Want("second life", "acknowledged")
 		holder.Put("meanwhile", "x", nil)
@@ -172,6 +162,35 @@ func TestAHolderOfEditsInDoubtSaysSoThoughTheirAuthorHasBeenWiped(t *testing.T) 
 		mend(c)
 		holder.Want("second life", "acknowledged")
 	})
+}
+
+func TestAHolderOfEditsInDoubtNeedsNoRestartOnceTheirAuthorHasBeenWiped(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks19", `"meanwhile" at b is \[\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			_, b, holder := abc(c)
+			wipeAnAuthorInDoubt(c)
+			holder.Put("meanwhile", "x", nil)
+			c.Rounds(4 * sim.ConvergeRounds)
+			b.Want("meanwhile", "x")
+		})
+	})
+}
+
+func wipeAnAuthorInDoubt(c *sim.Cluster) {
+	a, b, holder := abc(c)
+	secondLifeOnAnIsland(c)
+	a.Start()
+	c.Rounds(10)
+	c.Net.Mend(a, b)
+	c.Rounds(sim.ConvergeRounds)
+	check(c, has(a, "edits_in_doubt"), "the author has no doubt")
+	isolate(c, holder)
+	a.Wipe()
+	a.Start()
+	c.Rounds(sim.ConvergeRounds)
+	c.Heal()
+	c.Rounds(2 * sim.ConvergeRounds)
 }
 
 // The image's last writes have reached a member that is behind.
