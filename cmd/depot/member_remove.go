@@ -54,7 +54,7 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal, depot *client.Cl
 // removeUnlisted declares a member from its identity, and removes it. Its admission may have been lost with a disk, while later identities list it.
 func (c *memberRemoveCmd) removeUnlisted(ctx context.Context, t *terminal, depot *client.Client) error {
 	issued, err := identity.Load(c.member(c.Name).identity())
-	if err != nil {
+	if err != nil || issued.Self().Name != c.Name { // a path such as "hull/" leads to an identity too
 		return client.ErrNotFound
 	}
 	m := issued.Self()
