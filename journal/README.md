@@ -509,9 +509,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust16: A refilled disk does not wait for a member that none in reach knows of](bug-trust16-member-that-nobody-knows-of.md) | 2027-01-06 | Open |
 | [Removals2: The status let a disk go that had the last copy of another member's writes](bug-removals2-last-copy-of-anothers-edits.md) | 2027-01-06 | Fixed |
 | [Removals5: A new member waited for one that nobody could remove](bug-removals5-unlisted-member.md) | 2027-01-06 | Fixed |
+| [Removals6: A removal by force of a name with a slash added the member](bug-removals6-name-with-a-slash.md) | 2027-01-06 | Fixed |
 | [Removals4: A removed member said that its disk could go after an empty disk had turned it away](bug-removals4-refused-by-an-empty-disk.md) | 2027-01-06 | Fixed |
 | [Trust19: A write was still confirmed on a member that its author's next disk would not wait for](bug-trust19-copy-that-no-voucher-knows-of.md) | 2027-01-06 | Fixed |
 | [Trust20: A start made a new member no copy again](bug-trust20-start-forgets-a-witness.md) | 2027-01-06 | Fixed |
+| [Trust21: A sole founder took a member that it remembered no report of for an empty one](bug-trust21-unheard-taken-for-empty.md) | 2027-01-06 | Fixed |
+| [Trust22: Closing a witness beside an expired member left no copies](bug-trust22-no-copies-without-the-witness.md) | 2027-01-06 | Fixed |
 | [Removals3: The status let a disk go whose old log had the last copy of another member's writes](bug-removals3-last-copy-in-a-log-set-aside.md) | 2027-01-06 | Fixed |
 | [Trust17: Edits counted as unsent while their holder was sending a snapshot](bug-trust17-unsent-beside-a-lease.md) | 2027-01-06 | Fixed |
 | [Clients19: JavaScript's update gave a new number another field's digits](bug-clients19-borrowed-digits.md) | 2027-01-06 | Fixed |

@@ -9,7 +9,7 @@ Each time Leeds vouched for York's new disk, and had never heard of Derby.
 
 **Cause.** Two shortcuts. If the identity listed no other member, all counted, though they need not know of each other. And a stable admission needed no witness, though the watermark passes members that are expired.
 
-**Fix.** Only a report makes a witness. If the identity lists no other member, one that all the others hold the admission of is its own witness, and can be that of the rest. Members that have yet to report any edit are passed over, since they will learn of it when they are filled.
+**Fix.** Only a report makes a witness. If the identity lists no other member, one that all the others hold the admission of is its own witness, and can be that of the rest. Later members that have yet to report any edit are passed over ([Trust21](bug-trust21-unheard-taken-for-empty.md)).
 
 **Tests.** `TestANewMemberIsNoCopyThoughTheOlderOnesHaveExpired` and `TestASoleFounderCountsNoMemberThatAnotherHasNotHeardOf`, in both formats.
 

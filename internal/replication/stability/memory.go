@@ -19,6 +19,8 @@ type MemberState struct {
 	Reported uint64 `json:"reported,omitempty"`
 	// Witness is the member by which an empty disk would learn of it (newcomers.go).
 	Witness causal.MemberID `json:"witness,omitempty"`
+	// KnownToAll says that every member has reported its admission.
+	KnownToAll bool `json:"known_to_all,omitempty"`
 }
 
 // rememberRounds is how often Reported is brought up to date, since under load that costs a write.

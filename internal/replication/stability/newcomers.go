@@ -26,9 +26,40 @@ func (t Copies) reviewNewcomers() {
 	for id, m := range t.members {
 		_, m.newcomer = t.admissions[id]
 	}
+	t.rememberKnown()
 	// A witness that still stands comes first, so that the Memory changes rarely.
 	for t.establish(t.standingWitness) || t.establish(t.newWitness) {
 	}
+}
+
+// rememberKnown notes the stable admissions once every member has reported them. The last report
+// of one that later expires no longer shows that, and it matters only when the witnesses have gone.
+func (t Copies) rememberKnown() {
+	var stable []*member
+	for id, admission := range t.admissions {
+		if m := t.members[id]; !m.KnownToAll && t.origins.isStable(admission) {
+			stable = append(stable, m)
+		}
+	}
+	if len(stable) > 0 && t.allHoldWatermark() {
+		for _, m := range stable {
+			m.KnownToAll = true
+		}
+	}
+}
+
+func (t Copies) allHoldWatermark() bool {
+	for _, m := range t.members { // first, since this is cheap
+		if m.Expired || !m.holds.reported {
+			return false
+		}
+	}
+	for _, m := range t.members {
+		if !t.holdingOf(m.statement).reported {
+			return false
+		}
+	}
+	return true
 }
 
 // establish ends the status of each newcomer for which a witness is found, and reports whether there was any.
@@ -60,17 +91,22 @@ func (t Copies) newWitness(id causal.MemberID) causal.MemberID {
 			return w
 		}
 	}
-	if len(t.admissions) == len(t.members) && t.Reported(id) > 0 && t.knownToAll(id) {
+	if len(t.admissions) == len(t.members) && (t.members[id].KnownToAll || t.Reported(id) > 0 && t.knownToAll(id)) {
 		return id
 	}
 	return 0
 }
 
-// knownToAll passes over members that have yet to be filled, since they will learn of it from whichever fills them.
+// knownToAll passes over members that have yet to report, if their own admission brings this one with it.
+// Any other may have been filled, though no report of it is remembered.
 func (t Copies) knownToAll(id causal.MemberID) bool {
 	admission := t.admissions[id]
 	for other, m := range t.members {
-		if other != id && t.Reported(other) > 0 && (m.Expired || !t.origins.isStable(admission)) && !t.shows(m, admission) {
+		later := t.admissions[other].Origin == admission.Origin && t.admissions[other].Counter > admission.Counter
+		if other == id || later && t.Reported(other) == 0 {
+			continue
+		}
+		if (m.Expired || !t.origins.isStable(admission)) && !t.shows(m, admission) {
 			return false
 		}
 	}

@@ -109,9 +109,11 @@ func TestANewMemberIsNoCopyThoughTheOlderOnesHaveExpired(t *testing.T) {
 func TestASoleFounderCountsNoMemberThatAnotherHasNotHeardOf(t *testing.T) {
 	t.Parallel()
 	inBothFormats(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-		a, late := c.Members[0], c.Recruit()
+		a := c.Members[0]
+		first, late := c.Recruit(), c.Recruit()
+		c.Must(a.Node().AddMember(c.T.Context(), first.Member))
 		c.Must(a.Node().AddMember(c.T.Context(), late.Member)) // so that no admission is stable
-		first := c.Join(a)
+		first.Start()
 		wantCopies(c, a, first, "with the first member", 2)
 		first.PowerCut()
 		second := c.Join(a)
@@ -120,6 +122,44 @@ func TestASoleFounderCountsNoMemberThatAnotherHasNotHeardOf(t *testing.T) {
 		c.Rounds(sim.ConvergeRounds)
 		first.PowerCut()
 		wantCopies(c, a, second, "with a witness", 2)
+	})
+}
+
+func TestASoleFounderWaitsForAnEarlierMemberThatItRemembersNoReportOf(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 1, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, earlier := c.Members[0], c.Recruit()
+		c.Must(a.Node().AddMember(c.T.Context(), earlier.Member)) // after a kill, one that was filled looks no different
+		added := c.Join(a)
+		wantCopies(c, a, added, "beside an unheard member", 1)
+		c.Await("the admission to be stable", 200, func() bool { return a.Watermark().CoversAll(a.Clock()) })
+		wantCopies(c, a, added, "beside an expired member", 1)
+		_, err := a.Node().RemoveMember(c.T.Context(), earlier.Name, true)
+		c.Must(err)
+		c.Rounds(2)
+		wantCopies(c, a, added, "after its removal", 2)
+	})
+}
+
+func TestAMemberThatAllKnewOfOutlastsItsWitness(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, witness := c.Members[0], c.Members[1]
+		settle(c)
+		added, newest := c.Join(a), c.Join(a)
+		settle(c)
+		c.Rounds(sim.ConvergeRounds)
+		newest.PowerCut()
+		a.Put(wagon, "x", nil)
+		c.Await("the newest to expire", 200, func() bool { return a.Watermark().CoversAll(a.Clock()) })
+		c.Must(a.Stop())
+		a.Start()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		witness.PowerCut()
+		_, err := a.Node().RemoveMember(c.T.Context(), witness.Name, true)
+		c.Must(err)
+		c.Rounds(2)
+		wantCopies(c, a, added, "without the witness", 2)
 	})
 }
 
