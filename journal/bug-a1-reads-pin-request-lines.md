@@ -1,6 +1,6 @@
 # A1: Reads pinned their request lines in memory
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** With a read-only token, 1,000 reads that spelled `?limit=1` with a million zeros took an empty member to 1,197 MiB. Revoking the token freed nothing.
 

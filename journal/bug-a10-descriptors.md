@@ -1,6 +1,6 @@
 # A10 S6: Idle connections used up the descriptors
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** Strangers connected and said nothing. The next flush could open no file, and the member said `disk_failed` until it was restarted.
 

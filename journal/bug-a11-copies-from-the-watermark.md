@@ -1,6 +1,6 @@
 # A11, R6, P1: Depot-Copies counted disks that lacked the write
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** A write on one disk was answered with `Depot-Copies: 3`, once two members had been declared that never ran.
 

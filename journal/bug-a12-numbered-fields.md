@@ -1,6 +1,6 @@
 # A12: Python's update overwrote a conflict that it did not show
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** `wagon["axles"][3] = "fit"` replaced two crews' values of that axle.
 

@@ -1,6 +1,6 @@
 # A14: Clients gave part of a document as the whole
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** Python showed 34 of 56 defects, and no sign of the rest.
 

@@ -1,6 +1,6 @@
 # A15: A token that expired during a slow body still wrote
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** Ops that were sent three seconds after their token had expired were made.
 

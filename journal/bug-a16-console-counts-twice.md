@@ -1,6 +1,6 @@
 # A16: The console counted an increment twice
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** A save got no answer, its user corrected another field and saved again, and -4 became -8.
 

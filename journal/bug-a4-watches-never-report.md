@@ -1,6 +1,6 @@
 # A4: Watches of documents stopped for good
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** Twenty watches of 200 documents reported nothing for as long as they were left, sent keep-alives, and took the whole core.
 

@@ -1,6 +1,6 @@
 # A5: No budget counted the contexts of documents
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** Four scans of documents with long paths of counters took a member with `--memory 128MiB` to 1,619 MiB.
 

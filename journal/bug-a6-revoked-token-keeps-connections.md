@@ -1,6 +1,6 @@
 # A6: A revoked token kept every connection
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** A token was shown once on each of 1,024 connections, which then asked only for `/healthz`. Crews and the operator got `overloaded`, after the revocation too.
 

@@ -1,6 +1,6 @@
 # A7: UpdateDoc erased fields that its type does not declare
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** Adding to a list of structs stripped the other elements of their undeclared fields. Clearing the last declared field of an `omitzero` struct removed the whole object.
 

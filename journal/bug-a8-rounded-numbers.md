@@ -1,6 +1,6 @@
 # A8: An update stored rounded numbers
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** In JavaScript, adding to a list of 64-bit tags stored the others rounded. Python did the same to long fractions, and Go to numbers in an `any`. Python also took any answer with an integer of over 4,300 digits for a broken connection.
 

@@ -1,6 +1,6 @@
 # A9: The Go client retried after any pause
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the API and the clients in release 1.0.
 
 **How it showed.** An answer was lost, a lid was closed for twenty minutes, and the retry counted an increment twice.
 

@@ -1,6 +1,6 @@
 # Ancestors1: A full line of ancestors forgot the latest values
 
-2027-01-05. Fixed. Its cure has since been replaced by [that of C14](bug-c14-older-value-shows.md).
+2027-01-05. Fixed. Its cure has since been replaced by [that of C14](bug-c14-older-value-shows.md). Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** After 16 writes of a record, two overwrites during a cut were still enough for [C14](bug-c14-older-value-shows.md). The first cure for that also made a case worse:
 a tablet that read such a record, and wrote it twice at a cut-off depot, no longer hid the value that it had read.

@@ -1,6 +1,6 @@
 # Ancestors2: A write left a value that its context had named
 
-2027-01-05. Fixed. Its cure has since been replaced by [that of C14](bug-c14-older-value-shows.md).
+2027-01-05. Fixed. Its cure has since been replaced by [that of C14](bug-c14-older-value-shows.md). Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** The schedule of rotting disks with seed 600001 showed a value beside a write that had replaced it, in about a third of its runs. It needed no damage.
 

@@ -1,6 +1,6 @@
 # Ancestors6: A delete left an older value at a machine that had used its dots twice
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A tablet read a wide record after three overwrites. The machine that had made them was resumed from an earlier snapshot, and wrote other keys. It took the tablet's delete, and went on showing the value from before those three.
 

@@ -1,6 +1,6 @@
 # Ancestors7: A recovered patch and its original left different documents
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** One depot made an object of a field's value. Another then patched the document twice, the second time inside that object, and its log lost all but that last patch.
 Its copy hid the old value. A member that had the original, and not the first depot's patch, showed that value as a conflict. The clocks were equal, and they differed for good if that patch was lost.

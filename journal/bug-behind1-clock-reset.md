@@ -1,6 +1,6 @@
 # Behind1: A member whose clock was reset said that it had just been level
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** After five minutes without power, and with its clock a year back, a member that was cut off sent `Depot-Behind: 0`.
 

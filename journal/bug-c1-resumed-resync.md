@@ -1,6 +1,6 @@
 # C1: A resumed full resync brought a deleted record back
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 **How it showed.** A full resync was cut in the middle of a record that is sent in pieces. After it had resumed, the asker showed a deleted value of the key before, for good, under equal clocks.
 

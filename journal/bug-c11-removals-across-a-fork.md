@@ -1,6 +1,6 @@
 # C11: Deletes with carried contexts are dropped after a fork
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 An acknowledged delete or overwrite left the value that it had seen, at some replicas or all. There were three ways:
 

@@ -1,6 +1,6 @@
 # C13: Marks that agree, and gaps in the trails
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 A resumed machine could lose a write in two ways. Marks were 12 or 16 bits of the time, and a resumed clock runs through the same milliseconds again, so two lives could agree far oftener than chance.
 And a head that no trail had counted as common, though damage and long state deltas left gaps in the trails that nothing filled.

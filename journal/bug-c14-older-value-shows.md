@@ -1,6 +1,6 @@
 # C14 P15: A value shows after its descendant was replaced
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 **How it showed.** A tablet read a record's third value at one depot, and deleted it at another that was cut off. That depot then got the first value from a third, and showed it. If the edits in between are lost with a disk, it stays for good.
 

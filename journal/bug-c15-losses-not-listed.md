@@ -1,6 +1,6 @@
 # C15 P10: Ranges that were given up were never listed
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 **How it showed.** A member was killed part way through accepting a loss. The next run succeeded and listed only the rest, so 180 records were gone and no run had said so.
 

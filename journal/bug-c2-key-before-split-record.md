@@ -1,6 +1,6 @@
 # C2: A full resync removed a sibling that nobody had replaced
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 **How it showed.** While a record was half way in, the asker gained a key just before it: by a write, or by a restart that undid some trimming. The record then lost the siblings of its earlier pieces, at that replica, for good.
 

@@ -1,6 +1,6 @@
 # C3: A log that was set aside was never replayed, so its good copies were given up
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 **How it showed.** A cut-off depot had one bad bit in a table and one in its log. Accepting the loss destroyed 18 writes that were in sound blocks of that log.
 

@@ -1,6 +1,6 @@
 # C5: Two acceptances of one loss left replicas that differ
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 **How it showed.** Two operators accepted one loss at once, at two members. Both succeeded, and a record had one value at one member and two at the other, under equal clocks.
 

@@ -1,6 +1,6 @@
 # C7: Edit recovery discards a resumed machine's writes
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 A resumed machine took writes while cut off, and its log was then set aside. It caught up with its first life's edits, which covered the same dots, so recovery took every write for one that it had, and deleted the files.
 

@@ -1,6 +1,6 @@
 # C8: Copies hide a fork, and each side drops the other's write
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 A machine's first life recovered an edit as a copy. The machine was then resumed from an earlier snapshot, and gave that dot to a new write. No digest disagreed, since the others had the first branch only as a copy, and each replica dropped whichever came second.
 

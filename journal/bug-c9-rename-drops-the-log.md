@@ -1,6 +1,6 @@
 # C9: A rename drops the only good copy of unsent writes
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of causality in release 1.0.
 
 A member that merely held a branch had to rename it, and that emptied its log. A damaged block in its store then took writes that had reached nobody.
 

@@ -1,6 +1,6 @@
 # Check1: a member exits if its disk turns read-only while it starts
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check.
 
 **How it showed.** In `depot-lab record --faults readonly,cut`, seed 597193759, a member exited with "read-only file system". Its unsent edits would have stayed on its disk until it was started again.
 

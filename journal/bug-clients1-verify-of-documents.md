@@ -1,6 +1,6 @@
 # Clients1: `depot verify` misjudged some documents
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** By reading. It could say that two members agree on a document of which it had seen only a part, and that they differ when only a member's name did.
 

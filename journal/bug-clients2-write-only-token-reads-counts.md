@@ -1,6 +1,6 @@
 # Clients2: A token that cannot read could find a count
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** In four ways. Whether an increment was refused for overflow told whether the count was above any chosen number. The context of an increment spelled out the depot's running sum, with other clients' increments in it.
 An increment that would take that sum past 64 bits began a new one, which its context showed, so trying amounts found the sum. And a patch that was padded to a limit was refused or not by the digits of the count, or the bytes of the sum.

@@ -1,6 +1,6 @@
 # Clients3: The example archive missed some removals
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** `who` did not report a part that went with its wagon, or with `{"parts": null}`.
 

@@ -1,6 +1,6 @@
 # Clients5: The console and JavaScript could still repeat a write after a sleep
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** An answer was lost, and the tablet slept for twenty minutes while the retry was connecting. The retry then went out, to a member that had forgotten the first. These are twins of [A9](bug-a9-retry-after-a-pause.md).
 

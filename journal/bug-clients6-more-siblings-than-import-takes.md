@@ -1,6 +1,6 @@
 # Clients6: Export writes more siblings than an import takes
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** Depots that are cut off from each other can together give one key more than 1,024 siblings, or 16 MiB of them, and one field as many values. Export wrote them all and said nothing. An import at a member with the same settings left some out.
 

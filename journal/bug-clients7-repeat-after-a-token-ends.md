@@ -1,6 +1,6 @@
 # Clients7: A write that was made was reported as refused, since its unseen repeat was
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A write was made, and its answer was lost. A browser [sent it again by itself](bug-logs4-refusal-of-a-repeat.md), after its token had ended or its member had been removed. The JavaScript client threw an error that means "not made", and the console asked for a token and said no more.
 Behind a proxy that repeats requests all three clients did the same, and for any 503 too.

@@ -1,6 +1,6 @@
 # Clients9: Every problem said `"in_doubt": false`, even one whose outcome is unknown
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** The API's description says that the field is present only if a write may have been repeated unseen. It was in every problem, so a client that was written from the description doubted every refusal, and an `outcome_unknown` denied its own doubt. The three clients and the console were not misled.
 

@@ -1,6 +1,6 @@
 # Counters2: A busy document of 20,000 patches could never be set or deleted
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** Every write that replaced anything got 428 and was told to read again, for as long as anyone else kept changing the document. One counter that 600 depots change gets there after 34 rounds of restarts.
 

@@ -1,6 +1,6 @@
 # Counters3: An object left a value that its context had seen
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** In the slow model, with contexts cut down to 110 bytes. A patch made an object of a field whose value its reader had seen, and that value stayed beside it as a conflict.
 

@@ -1,6 +1,6 @@
 # D1 A3: A document's context was cut short in silence
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 **How it showed.** With some 12,000 running sums in one document, a counter that was read as 40 and set to 100 became 121. Plain fields conflicted with what they overwrote, and a delete left most of the document.
 

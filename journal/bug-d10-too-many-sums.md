@@ -1,6 +1,6 @@
 # D10: A small document of counters takes no more increments
 
-2027-01-05. Open.
+2027-01-05. Open. Found by an independent review of documents in release 1.0.
 
 **How it showed.** At about 56,000 running sums a document of 22 kB answers 413 to an increment that begins another. The error said to write all its fields again, which was refused too. At 120,000, which concurrent depots can reach, it was read in part for ever.
 

@@ -1,6 +1,6 @@
 # D11: An increment inside an array was stored as text
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 **How it showed.** `Counter.Add(-4)` inside a slice replaced a count of 800 with `{"$inc":-4}`. `inc` did the same in Python and JavaScript.
 

@@ -1,6 +1,6 @@
 # D12: A restart forgot which counters to fold
 
-2027-01-05. Withdrawn: no counter is folded any more, which is a cost and not a fix.
+2027-01-05. Withdrawn: no counter is folded any more, which is a cost and not a fix. Found by an independent review of documents in release 1.0.
 
 **How it showed.** After its depots had restarted, a quiet counter kept five entries for 200 rounds, where the guide promised one number.
 

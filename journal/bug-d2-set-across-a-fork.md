@@ -1,6 +1,6 @@
 # D2: A set of a counter across a fork gives a wrong total
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 A set leaves an offset for each running sum that its context saw, and an offset names its series by dots alone. After a machine was resumed from a snapshot, that went wrong in several ways.
 

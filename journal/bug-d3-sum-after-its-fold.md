@@ -1,6 +1,6 @@
 # D3 P11: A sum that went on after its fold counted twice
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 **How it showed.** A backup with unsent increments was put back after a fold, or a machine was resumed from a snapshot. 100 + 20 + 1 + 1 + 1 was a conflict of 223 and `null`, and an export and import then showed 223 alone.
 

@@ -1,6 +1,6 @@
 # D4: A lost increment was taken off a stocktake
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 **How it showed.** An increment of 10 was lost, and the loss accepted. A set to 5,000 that had seen it, beside 100 that it had not, gave 5,090.
 

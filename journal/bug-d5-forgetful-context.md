@@ -1,6 +1,6 @@
 # D5: The context of an increment forgot what had been read
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 **How it showed.** A client read 24,000, the counter was folded, and the client took 4. A set to 50 with the answer's context gave 8,050.
 

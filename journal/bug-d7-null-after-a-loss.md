@@ -1,6 +1,6 @@
 # D7: A loss that took no increment left a counter with no total
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 **How it showed.** After an accepted loss, increments of 255 in all, none of them damaged, were a conflict of 270 and `null`.
 

@@ -1,6 +1,6 @@
 # D8: A fold overtook a slow write
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 **How it showed.** With no fault, 400 - 1 became a conflict of 499 and `null`.
 

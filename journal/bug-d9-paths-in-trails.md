@@ -1,6 +1,6 @@
 # D9: Increments left whole paths in the trails
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of documents in release 1.0.
 
 **How it showed.** Twenty patches of 88 kB left 77 MB at every member, which no delete freed. With 65 such origins an offer passed the limit of a frame, and no disk could be refilled.
 

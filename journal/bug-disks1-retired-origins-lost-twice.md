@@ -1,6 +1,6 @@
 # Disks1: losing a page of retired origins set the store aside
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** Every copy of a page of retired origins was damaged, and the page was not in memory. The store was set aside and the member refilled. Records of which that store was the only copy, as in a cluster of one, were not served again.
 

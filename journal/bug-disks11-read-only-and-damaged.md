@@ -1,6 +1,6 @@
 # Disks11: a member cannot start on a read-only disk whose log is damaged
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A start found the log, or both manifests, damaged on a read-only file system, and exited. The edits that could still be read stayed there.
 

@@ -1,6 +1,6 @@
 # Disks14: A read that failed during a start wiped acknowledged writes from the log
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** Four writes were acknowledged, and the power was cut. The next start failed on a read error that soon passed. The one after was ready, with one record and no sign of damage.
 

@@ -1,6 +1,6 @@
 # Disks17: A sector of the log that failed only during a start was written over
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** Four writes were acknowledged, and the power was cut. During the next start one sector of the log began to fail, and afterwards it recovered. One write never reached a peer.
 

@@ -1,6 +1,6 @@
 # Disks18: A read that failed during a start hid a lost write
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A disk lost the log's last write, which had been acknowledged. In the next start one read of `log/synced` failed. The member answered without that write, and with no sign of damage.
 

@@ -1,6 +1,6 @@
 # Disks19: Edits do not leave a read-only disk that holds a branch to be renamed
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member held one life of a resumed machine, its peers held the other, and its disk turned read-only. Its own acknowledged writes did not leave, even after a restart.
 

@@ -1,6 +1,6 @@
 # Disks30: a store that was set aside took the revocations with it
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A cluster of one lost both manifests. It wrote its new, empty roster over `roster.json`, and once it was told to answer it took a revoked token again.
 

@@ -1,6 +1,6 @@
 # Disks31: a lost write passed for a torn one when its witness was damaged
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** The disk dropped the log's last write, and the sector of `log/synced` was bad or had changed. The member answered without that acknowledged write. So it did if it had no descriptor for the file at that moment.
 

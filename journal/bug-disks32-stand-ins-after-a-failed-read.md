@@ -1,6 +1,6 @@
 # Disks32: a failed read had sound log files noted as missing
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A read failed for a moment in the start that set a log aside. The files that had not been read got stand-ins, so the member would name a loss that it had not had.
 

@@ -1,6 +1,6 @@
 # Disks33: a damaged neighbour's old answer counted in `Depot-Copies`
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A neighbour with one hole said that it held a write. A second hole took that write, and a retry still counted the neighbour, for as long as the link lasted.
 

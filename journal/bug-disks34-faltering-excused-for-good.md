@@ -1,6 +1,6 @@
 # Disks34: the schedules excused failed reads for good
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** Once a member's reads had failed, a schedule excused `disk_failed`, a stopped replica and retries in doubt there until its end. So did a disk that had been read-only. A refusal that outlasted its fault would have passed.
 

@@ -1,6 +1,6 @@
 # Disks35: a member with a damaged roster could not remove one that was gone
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** The roster's records were damaged, and the only other member was gone for good. The acceptance of the loss waited for that member, and its removal was refused as `damaged`, for ever. So was a revocation.
 

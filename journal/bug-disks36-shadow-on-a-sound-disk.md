@@ -1,6 +1,6 @@
 # Disks36: damage that edit recovery met left a writable disk for a shadow
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member had set its log aside, and its edit recovery came to a lost page of retired origins. It said that its disk was read-only, and answered nothing until it was restarted.
 

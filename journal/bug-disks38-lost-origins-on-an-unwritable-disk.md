@@ -1,6 +1,6 @@
 # Disks38: lost retired origins stranded the writes on a disk that took no more
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** On a full disk the member rebuilt its table ten times a second, and made no link. On a read-only disk it did not start.
 

@@ -1,6 +1,6 @@
 # Disks39: release 1.0 would take a rebuilt table for a whole one
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A folder whose retired origins had been rebuilt could go back to release 1.0 before its resync. That release passes over the key which says so. It would send state deltas from the partial table, as in [Disks41](bug-disks41-accepted-rebuilt-table.md), with nobody asked.
 

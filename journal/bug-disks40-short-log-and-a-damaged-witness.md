@@ -1,6 +1,6 @@
 # Disks40: a log that ended cleanly was trusted beside a damaged witness
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** The log's last file had lost its end at the edge of a block, and `log/synced` was damaged. The member answered without an acknowledged write, and said nothing.
 

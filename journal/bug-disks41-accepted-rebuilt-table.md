@@ -1,6 +1,6 @@
 # Disks41: an accepted, rebuilt table can bring a deleted value back
 
-2027-01-05. Open.
+2027-01-05. Open. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member has [rebuilt its retired origins](bug-disks1-retired-origins-lost-twice.md). It holds a delete that its log lacks, and that no peer in reach has. The operator starts it with `--accept-stale-data`.
 Its state delta no longer covers the deleted version, so the peer kept that, and gave it back in the resync.

@@ -1,6 +1,6 @@
 # Disks42: a rebuilt table can claim copies that were never made
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** Some edits came as copies, and later as themselves with more after them. Both origins were retired, and both their pages are lost. The rebuilding takes the later edits for copies too, so the copies' entry is too high.
 No entry ever fell, so the member's clock and its digest still differed from the others' after the resync.

@@ -1,6 +1,6 @@
 # Disks44: a witness that a power cut tore was taken for a damaged one
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** By reading, and then in a test. Since [Disks40](bug-disks40-short-log-and-a-damaged-witness.md), a plain power cut could set a sound log aside. The member then waited for the others, and named a loss that there was not.
 

@@ -1,6 +1,6 @@
 # Disks5: a member that has lost its roster accepts a loss without asking the others
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A founder was cut off, with its roster's records and both their copies damaged ([S3](bug-s3-forgotten-revocation.md)). It said `no_good_copy`, and the loss was accepted at once. When the link came back, a sound member that had joined later gave up its records, and a revocation with them.
 

@@ -1,6 +1,6 @@
 # Disks9: a member that had lost its roster acted as if it knew it
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** The roster's records and both copies in the store were damaged, and that was found at a start, with `roster.json` damaged, missing or old. The member let any token ask for its status and accept a loss.
 An acceptance then asked only the members that it remembered, and the others gave up their good copies. It also sent all its records to a member that had been removed.

@@ -1,6 +1,6 @@
 # Documents1: A recovered patch showed beside a value that its writer had deleted
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** The slow model failed about once in 2,000 histories with recovered edits. A client deleted a document, and wrote a field again with the context of that delete. A replica that got the patch as a copy, and not the delete, showed both values.
 

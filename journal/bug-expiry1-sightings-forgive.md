@@ -1,6 +1,6 @@
 # Expiry1: Sightings forgave a stuck member
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member with a full disk was still waited for after five retentions. Its line dropped now and then, each time while one of the others was down.
 

@@ -1,6 +1,6 @@
 # Forks2: Damage after a rename uncovers trails and queue entries under their old names
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 New schedules that mix reverts with damage found three ways in which a rename met a damaged store:
 

@@ -1,6 +1,6 @@
 # Forks3: Edit recovery drops another life's writes that it cannot judge at once
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 A resumed machine took writes while it was cut off, and then lost its store. [Recovery](bug-c7-recovery-of-another-life.md) judged each batch of its log alone, took one of which nothing was known for a duplicate, and deleted the files. That lost writes in two ways:
 

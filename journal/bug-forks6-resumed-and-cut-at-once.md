@@ -1,6 +1,6 @@
 # Forks6: A resumed machine that dies before it misses its peers looks like an old disk
 
-2027-01-05. Fixed, on 2027-01-06. Found while Forks8 was being fixed.
+2027-01-05. Fixed, on 2027-01-06. Found while Forks8 was being fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A machine is resumed from a snapshot of its memory, past the trails and with no sign. It takes a write, and is killed or loses power while a link looks alive: within some five rounds, or at any time if that link is to a member that lacks the first life.
 Its disk said that it was in touch, so the write was taken for the first life's. It never spread, and a resync dropped it.

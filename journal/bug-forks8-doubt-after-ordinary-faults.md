@@ -1,6 +1,6 @@
 # Forks8: Ordinary faults were taken for a resumed machine
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 [Keeping what nobody can compare](bug-forks1-trail-out-of-reach.md) brought deleted values back, and counted increments twice, where no machine had been resumed. Random schedules of damage and old disks showed it, once their trails were short:
 

@@ -1,6 +1,6 @@
 # Forks9: A resumed machine that loses its log, and then its store, drops its writes
 
-2027-01-05. Fixed, on 2027-01-06. Found after Forks8 had been fixed, as a cost of that.
+2027-01-05. Fixed, on 2027-01-06. Found after Forks8 had been fixed, as a cost of that. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A machine is resumed from a snapshot of its memory, past the trails, and takes writes while it is cut off. Its log is damaged and set aside, and its store is then lost too, before it has met a peer.
 Edit recovery could read those writes, and took them for the first life's.

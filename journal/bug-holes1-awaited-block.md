@@ -1,6 +1,6 @@
 # Holes1: A hole could never be mended once its unreadable table was lost
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** `RottingDisks` seed 300217. Every repair of one range failed with "more damage has been found meanwhile", and so did accepting its loss. `Documents` seed 63 met it in a few runs of a hundred.
 

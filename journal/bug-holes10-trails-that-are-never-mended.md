@@ -1,6 +1,6 @@
 # Holes10: A disk that takes no writes made no link once its trails were damaged
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** In a test of [Holes6](bug-holes6-no-table-can-be-read.md). The member refused every peer that was behind it, "until the gaps in its trails have been filled", so its unsent edits stayed on its disk.
 

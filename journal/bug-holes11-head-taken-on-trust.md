@@ -1,6 +1,6 @@
 # Holes11: A full or read-only disk with damaged trails hid a fork
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** In a story of a resumed machine. The holder of its longer life had damaged trails, on a disk that took no writes. A peer with the shorter life was brought level with it, and never got the second life's first write.
 Replicas then differed for good, under equal clocks, though the disk was repaired.

@@ -1,6 +1,6 @@
 # Holes2: Edits that a hole had lost counted as held
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A depot had the only good copy of some of its edits. A hub had lost them with a block, and a third member had taken the hub's hole. `unsent_edits` was 0, which is when the runbook lets a disk go.
 A retry of such a write was told `Depot-Copies: 2`, and a removed member with the only good copy of a range said that its disk might go.

@@ -1,6 +1,6 @@
 # Holes3: An old disk's write in a lost range can leave replicas that differ
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** An accepted loss brought back a value whose overwrite was lost. A disk from before the loss, which still had that overwrite, then returned with an unsent write to the same key.
 A member that got the write from a log kept the old value beside it. One that got it by a state delta removed the old value. They differed under equal clocks.

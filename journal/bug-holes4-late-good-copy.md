@@ -1,6 +1,6 @@
 # Holes4: A hole that has spread takes in the only good copy too
 
-2027-01-06. Fixed. Until format 2 is in use it is [Upgrade1](bug-upgrade1-before-the-finalization.md).
+2027-01-06. Fixed. Until format 2 is in use it is [Upgrade1](bug-upgrade1-before-the-finalization.md). Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it shows.** A hub loses a block of a depot's edits while that depot is away, and the others [take its hole](bug-s8-a-hole-holds-back-edits.md). The depot returns to a gap that no log has, so it takes the hole too, and refuses keys that it had in good order.
 If the hub can backdate its repair, all ends by itself. If its disk has been replaced, every member says `no_good_copy` until the operator accepts a loss. That was tried, and lost no record, but it needs an answer from every member.

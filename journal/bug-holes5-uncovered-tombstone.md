@@ -1,6 +1,6 @@
 # Holes5: A tombstone that damage had uncovered was counted for ever
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check.
 
 **How it showed.** In [the check of release 1.1](check-of-release-1-1.md) one member counted a tombstone for 300 quiet rounds, across restarts. It had been restored from an old backup, and its log shows a full resync that came with holes.
 

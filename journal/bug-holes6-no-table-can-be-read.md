@@ -1,6 +1,6 @@
 # Holes6: A member none of whose tables can be read never starts
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** `RottingDisks` seed 9200100, every time. A new member lost two sectors, in its tables, and its next start failed with "the disk is failing its reads". Nothing was lost or set aside, but its unsent edits stayed on that disk.
 

@@ -1,6 +1,6 @@
 # Holes7: A pieced copy undid the removals of a state delta that was staged before the damage
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** In a test of [pieced copies](bug-holes4-late-good-copy.md), which brought the bug. A replaced value was back beside its successor, with no loss declared.
 

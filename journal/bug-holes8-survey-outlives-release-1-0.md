@@ -1,6 +1,6 @@
 # Holes8: A survey outlived a run of release 1.0, which keeps no removals
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** In a test of [pieced copies](bug-holes4-late-good-copy.md). A member with a surveyed hole went back to release 1.0, and came forward again. Once the upgrade was finalized, a pieced copy had a replaced value, with no loss declared.
 

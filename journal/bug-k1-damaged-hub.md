@@ -1,6 +1,6 @@
 # K1: One bad bit at a hub stopped sound depots, and spread to them
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** Two depots behind NAT reached each other only through a hub, which lost a block before it had passed their edits on. No edit crossed from then on. After the retention they expired each other, took the hole, and all three said `no_good_copy`. That was `RottingDisks` seed 7075189.
 

@@ -1,6 +1,6 @@
 # K11: reads hang if the disk fills during an install
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** Something else filled the disk while a state delta was being installed, and every read waited until there was room.
 

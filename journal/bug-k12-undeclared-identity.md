@@ -1,6 +1,6 @@
 # K12: An identity that was never declared was a member that nobody could see or remove
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** A failed `depot member add` leaves an identity. Its holder copied and deleted records, was in no list, and could not be removed.
 

@@ -1,6 +1,6 @@
 # K13: `import --skip-existing` left out a value of the file
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** A key had two lines, 1,500 apart. The first was taken for a crew's edit, and the second was skipped. Documents had the same fault.
 

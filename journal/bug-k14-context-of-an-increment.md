@@ -1,6 +1,6 @@
 # K14: A set left the increment that its own context had seen
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** Add 5, add 3, and set to 100 with the second answer's context: the counter was 108.
 

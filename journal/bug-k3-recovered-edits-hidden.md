@@ -1,6 +1,6 @@
 # K3: After a bad bit in its log, a depot answered without writes that it could read
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** A cut-off depot lost power, and one bit of its log flipped. With any other depot away, it answered "fit to run" though it had acknowledged "cracked axle", for up to a week.
 

@@ -1,6 +1,6 @@
 # K4, A2: After a bad bit in the log, a retry wrote again
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** An increment of -4 was answered, the log was damaged elsewhere, and the retry made it -8.
 

@@ -1,6 +1,6 @@
 # K5: An expired member with no room to resync never sent its writes
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** A depot came back after more than the retention, with a disk that was over half full. Its acknowledged writes stayed on that disk for good, with its links up.
 

@@ -1,6 +1,6 @@
 # K6: A rolled-back disk on slow links answered before its neighbours had
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 A start waited two seconds for its neighbours. With round trips of 700 ms that ended in the middle of their handshakes, and a disk that had been rolled back showed deleted records with every link up. The other half of K6 is [O6](bug-o6-sole-founders-backup.md).
 

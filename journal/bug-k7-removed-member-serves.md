@@ -1,6 +1,6 @@
 # K7: A removed member served deleted records to revoked tokens
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** A closed depot's machine was left on. It went on answering with a record that had since been deleted, to a token that had since been revoked.
 

@@ -1,6 +1,6 @@
 # K8: A revocation never reached a member whose disk was full
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 **How it showed.** After 300 rounds with its links up, a full member still served a revoked token. A stolen token that may write can fill every disk itself.
 

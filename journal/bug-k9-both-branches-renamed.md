@@ -1,6 +1,6 @@
 # K9: Replicas differ when both branches of a fork are renamed
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the known defects and failing seeds in release 1.0.
 
 Members that have not heard of a rename can find the same fork again, and rename the other branch. The old origin is then in no clock. A removal by a carried context was looked at
 only once its old dot was covered, so it waited for ever, while replicas that had met it under the old name hid the value. That also made

@@ -1,6 +1,6 @@
 # Lab1: A benchmark that missed the bound on convergence exited with 0
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** `split` took 26.1 rounds among 600 members, printed MISSED, and succeeded.
 

@@ -1,6 +1,6 @@
 # Logs1: A retry wrote again after its first attempt had come back from a peer
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A write reached a peer, and its member's disk was then replaced, restored or rolled back, or had only pretended to sync it. The member caught up, showed the write, and made it again for a retry. The schedules exempted these cases.
 

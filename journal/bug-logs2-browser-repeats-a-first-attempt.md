@@ -1,6 +1,6 @@
 # Logs2: A browser repeated a write that called itself a first attempt
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A save from the console was made, and its member lost its log and restarted. Chromium found its connection closed, and sent the request again by itself, with `Idempotency-First-Attempt: true`. It was made twice.
 

@@ -1,6 +1,6 @@
 # Logs3: A full disk lost the idempotency records of a log that was set aside
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member with a damaged log started on a nearly full disk, and lost power before there was room. A retry then wrote again.
 

@@ -1,6 +1,6 @@
 # Logs4: A page was told that a write was refused, though it had been made
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A save was made, and its connection closed with no answer. Chromium [sent it again by itself](bug-logs2-browser-repeats-a-first-attempt.md), and that got 503. The console showed a plain refusal, and saving again made a second version. The JavaScript client threw an error that means "not made".
 

@@ -1,6 +1,6 @@
 # Logs5: A member cannot start with a damaged log and no room at all
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A start found its log damaged, on a disk with 200 bytes free or less and no ballast, and exited with "no space left".
 

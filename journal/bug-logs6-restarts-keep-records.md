@@ -1,6 +1,6 @@
 # Logs6: Idempotency records never expire at a member that keeps restarting
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member that always restarted within ten minutes kept every idempotency record, and any `retries_in_doubt` lasted as long.
 A quiet member whose log had been set aside also began its doubt again at every start.

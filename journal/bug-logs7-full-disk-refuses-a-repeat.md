@@ -1,6 +1,6 @@
 # Logs7: A page took disk_full for proof that its write was not made
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** As [Logs4](bug-logs4-refusal-of-a-repeat.md) did, when the browser's repeat was answered `disk_full`. Saving again made a second version.
 

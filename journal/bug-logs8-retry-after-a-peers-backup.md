@@ -1,6 +1,6 @@
 # Logs8: A retry wrote again after another member's backup was restored
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A write reached a peer, and its member's disk was then filled from that peer's backup. The member showed the write, and made it again for a retry.
 

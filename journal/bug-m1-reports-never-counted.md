@@ -1,6 +1,6 @@
 # M1: Trimming stopped while writes went on, and nothing said so
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of trimming in release 1.0.
 
 **How it showed.** With two full lines, or syncs of 200 ms among nine writers, the watermark stood still for as long as the writes lasted. `waiting_for` was empty.
 

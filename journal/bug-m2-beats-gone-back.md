@@ -1,6 +1,6 @@
 # M2: A healthy member stayed expired after a lost disk and a wrong clock
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of trimming in release 1.0.
 
 **How it showed.** A depot's clock had once been fast. It lost its disk, and its neighbours restarted. Members further off ignored all its reports, and expired it.
 

@@ -1,6 +1,6 @@
 # M3: A stuck member never expired if the others restarted
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of trimming in release 1.0.
 
 **How it showed.** A member with a full disk stayed linked for five retentions. The others restarted in turn, and trimming never went on.
 

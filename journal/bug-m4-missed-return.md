@@ -1,6 +1,6 @@
 # M4: A depot that was away for a tenth of the retention was refused
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of trimming in release 1.0.
 
 **How it showed.** A depot came back from a long outage while a bystander was cut off. The bystander returned during the depot's next, short outage, and expired it, or trimmed past it.
 

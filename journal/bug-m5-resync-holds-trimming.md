@@ -1,6 +1,6 @@
 # M5: An expired depot's slow resync stopped all trimming, unnamed
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of trimming in release 1.0.
 
 **How it showed.** An expired depot came back on a slow line. The watermark stood still for the whole resync, while the status said that nobody was waited for.
 

@@ -1,6 +1,6 @@
 # Memory1: Idempotency records and lists of members were in no budget
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A token made one batch whose answer had 8 MB, and then 256 one-byte writes at once under its idempotency key. A member with `--memory 128MiB` reached 1,606 MiB.
 Among 600 members, 1,000 unread lists of them took another 150 MiB.

@@ -1,6 +1,6 @@
 # O1: A drained member said that its disk could go while it had the only copy of another's writes
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** Crewe's 500 writes were on its own disk and on York's. Crewe lost its disk, and York was closed by the runbook. York said that it had nothing to hand over, was wiped, and the writes were gone.
 

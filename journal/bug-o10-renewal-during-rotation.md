@@ -1,6 +1,6 @@
 # O10: A certificate that was renewed during a rotation stopped the next start
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** The operator copied `member.crt` alone, as the command said. The depot ignored it, and could not start after its next power cut.
 

@@ -1,6 +1,6 @@
 # O11: A joiner never learned who a removed founder was
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** At the joiner that founder's versions were by `member-1`, `depot verify` reported a difference, and `depot member remove --force` found no such member.
 

@@ -1,6 +1,6 @@
 # O12: Two removals that crossed left a cluster that could never write again
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** Two depots that were cut off were each asked to remove the other. Both ended `leaving`, and refused writes, removals and additions.
 

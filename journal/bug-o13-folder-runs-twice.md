@@ -1,6 +1,6 @@
 # O13: A folder that ran twice cost a counter its total
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** A member's folder was copied, and both machines ran. Six increments were a conflict of 7 and `null`.
 

@@ -1,6 +1,6 @@
 # O14: A scrub said that it found no damage after finding some in the log
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** With a sector of the log overwritten, `depot scrub` printed "found no damage", and exited with 0.
 

@@ -1,6 +1,6 @@
 # O15 D6: Import stopped for good at a document that export wrote
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** Two depots filled one set past 4,096 fields. Export wrote it, and every import stopped there, with its batch and all that followed unsaved.
 

@@ -1,6 +1,6 @@
 # O16: Peers that had restarted did not expose a rolled-back disk
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 A member that has made no edit is shown its rollback only by a peer that has heard it report more. Peers kept that count in memory, so if they had restarted too, it answered from the old disk for the whole of its catch-up.
 

@@ -1,6 +1,6 @@
 # O2: A restore resumed the old store's transfer
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** An operator moved `store` and `log` away during a refill, and restored a backup. The start resumed the refill, whose chunks removed nothing from the backup, so deleted records came back for good.
 

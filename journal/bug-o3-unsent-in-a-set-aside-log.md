@@ -1,6 +1,6 @@
 # O3: There was no unsent line while edits waited in a log that was set aside
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** After one bad bit, the `unsent` line went, with 299 edits on that disk alone, and the runbook then let the disk go. The count was also a round old, and stood still on a failed disk.
 

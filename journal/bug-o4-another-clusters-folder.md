@@ -1,6 +1,6 @@
 # O4: The install step let in another cluster's records
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 Copying a founder's folder onto a machine that had been in another cluster overwrote `standing.json`, the only record of whose data was there. The member served the old store, and its
 records and removals spread to every depot. A lost or damaged `standing.json` went the same way.

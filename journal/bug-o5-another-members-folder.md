@@ -1,6 +1,6 @@
 # O5: A new member answered from a removed member's folder
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 A new identity that was installed beside a removed member's `data/` was ready at once on the old records. It also inherited that member's removal, so it never called anyone. The folder named its cluster, and not its member.
 

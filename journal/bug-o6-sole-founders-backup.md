@@ -1,6 +1,6 @@
 # O6: A backup from when the founder was alone answered at once
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 A cluster was founded with one member, backed up, and grown. Restored from that backup, the founder found no other member in its roster, and declared itself whole. It showed deleted records, and took revoked tokens. This is also the first half of K6.
 

@@ -1,6 +1,6 @@
 # O7: A restored disk answered without a peer that was waiting too
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 Two of three members were waiting, and one of them had all its records. It was left out of the count, so the third, which was far behind, vouched alone. The restored disk showed a record that it had shown as deleted.
 

@@ -1,6 +1,6 @@
 # O8: A folder that was moved aside and back was trusted
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 The runbook moves `data` aside and refills the member. If the old folder was moved back, its marker came with it, so the member answered from it while cut off.
 

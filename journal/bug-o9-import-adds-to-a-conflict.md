@@ -1,6 +1,6 @@
 # O9: Import added a count to a counter that is in conflict
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of the operator's procedures in release 1.0.
 
 **How it showed.** A counter of 12, in conflict with a string, became 22 when a file with 10 was imported.
 

@@ -1,6 +1,6 @@
 # P12: A counter that was made after a loss conflicted with null
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check of release 1.0.
 
 **How it showed.** A counter that was first written just after an accepted loss was read as 5, folded, and set to 40. It was a conflict of 40 and `null`.
 

@@ -1,6 +1,6 @@
 # P13: A refilled disk answered without a write that another member still held
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check of release 1.0.
 
 A write was confirmed on two disks. Its author lost its disk while the other holder was away, caught up with a majority, and showed the value that it had overwritten. A majority meets another majority, but a write needs none.
 

@@ -1,6 +1,6 @@
 # P14: An old disk answers while it is cut off
 
-2027-01-05. Open.
+2027-01-05. Open. Found by the promise check of release 1.0.
 
 A member that was rebuilt from its founding folder answered as an empty store, and one whose disk image was put back answered with old records.
 

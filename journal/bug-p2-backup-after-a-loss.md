@@ -1,6 +1,6 @@
 # P2: A backup from before an accepted loss kept its edits until a second one
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check of release 1.0.
 
 **How it showed.** A backup with an unsent edit was restored after a loss had been accepted. The member said `no_good_copy` beside sound peers, and none of its edits left.
 

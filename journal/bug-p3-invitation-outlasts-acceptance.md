@@ -1,6 +1,6 @@
 # P3: A sound member took another's holes after an acceptance had ended
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check of release 1.0.
 
 **How it showed.** Soon after a loss had been accepted, an old disk came back. A sound member took its hole, refused keys that it had in good order, and a second loss had to be accepted.
 

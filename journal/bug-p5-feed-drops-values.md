@@ -1,6 +1,6 @@
 # P5: The feed listed puts with no value, and moved on
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check of release 1.0.
 
 **How it showed.** While one member's dictionary was being repaired, its feed gave 50 puts without their values. The archive that followed it never got them.
 

@@ -1,6 +1,6 @@
 # P6: No edit was called unsent while the only peers had expired
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check of release 1.0.
 
 **How it showed.** A member whose one remaining peer had expired took a write, and `unsent_edits` was 0.
 

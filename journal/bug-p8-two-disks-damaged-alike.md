@@ -1,6 +1,6 @@
 # P8: The same bad block at two members held back all their edits
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check of release 1.0.
 
 **How it showed.** Two members that had only each other lost the same block, once those edits had left both logs. Their disks had room. None of their edits reached a third until an operator accepted a loss.
 

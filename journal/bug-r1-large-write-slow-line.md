@@ -1,6 +1,6 @@
 # R1: One large write could stop all of a depot's edits on a slow line
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of replication in release 1.0.
 
 **How it showed.** A batch of 5 MiB at a depot on 1 Mbit/s had reached nobody after eleven minutes, and every later edit waited behind it. Inwards, 1 MiB on 256 kbit/s often did not arrive either.
 

@@ -1,6 +1,6 @@
 # R2: A depot with a slow disk or line never finished a state delta
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of replication in release 1.0.
 
 **How it showed.** With syncs of over half a second, or a line of about 100 kbit/s, every sender said "that snapshot is gone", for ever.
 

@@ -1,6 +1,6 @@
 # R3 K2: With many depots behind NAT, some never got a link
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of replication in release 1.0.
 
 **How it showed.** With 40 depots that could only call out, and one that could be called, nine never had a link. Their writes never left. This is also K2.
 

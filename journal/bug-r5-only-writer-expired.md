@@ -1,6 +1,6 @@
 # R5: The only writer was expired
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of replication in release 1.0.
 
 **How it showed.** Among twelve members with two neighbours each, one wrote without a pause. After a retention it was refused, and made a full resync.
 

@@ -1,6 +1,6 @@
 # R7: A depot on a slow line threw away a state delta from every neighbour
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of replication in release 1.0.
 
 **How it showed.** A transfer that needed 74 rounds took 239, since the depot left 15 senders after ten rounds each.
 

@@ -1,6 +1,6 @@
 # Repairs1: A neighbour that could not be called held up repairs from the rest
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** In about one run in ten of the test below, a member had not copied a repaired range after 20 rounds, though a neighbour in reach had it.
 

@@ -1,6 +1,6 @@
 # S1: a read error that passes loses a block for good
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** A disk failed its reads for a moment, as when its link is reset. Each block that was tried became a hole for good. Where no peer had a copy, the only way on was to accept the loss of writes that were all on the disk.
 

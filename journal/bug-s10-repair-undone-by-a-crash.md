@@ -1,6 +1,6 @@
 # S10: a repair that a crash undoes drops a value
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** A block was repaired from a peer while two flushes were queued, and the member stopped before the repair's own flush. After the second repair it had equal clocks, no condition and one value too few, and a refill spread that.
 

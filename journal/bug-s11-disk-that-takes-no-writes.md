@@ -1,6 +1,6 @@
 # S11, R4: acknowledged writes never leave a disk that takes no more
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** Once a write to the log had failed, or waited for room, a member opened no link and ended no round. It counted no unsent edits, and each call that it made leaked a socket. On a read-only file system it could not be restarted.
 

@@ -1,6 +1,6 @@
 # S12: A member on a full disk forgot that it must not answer
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 A member with no byte free learned that its disk was old, or that it had expired, and could not save that. After a restart with no link it showed deleted records.
 

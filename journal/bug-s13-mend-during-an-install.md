@@ -1,6 +1,6 @@
 # S13: a mend during an install forgets retired origins
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** One copy of the table of retired origins was mended from the other between an install's flush and its manifest. After a restart the store had no hole, and lacked an origin that the install had brought.
 

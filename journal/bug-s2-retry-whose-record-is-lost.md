@@ -1,6 +1,6 @@
 # S2: A retry wrote again when both copies of its record were lost
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** Reads failed on both sides of the table of idempotency records. The store mended both to nothing, and the retry of an increment counted twice.
 

@@ -1,6 +1,6 @@
 # S3: a revoked token works again once the roster and its copies are damaged
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** The roster's records and both copies of their values were holes. After a restart, a member that was cut off knew only its founders, and answered an admin token that it had revoked.
 

@@ -1,6 +1,6 @@
 # S4: a read error that passes sets the whole store aside
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** A member's reads failed for a second during a scrub. Both copies of its table of retired origins counted as lost, so its store was set aside and it started empty.
 

@@ -1,6 +1,6 @@
 # S5: a member cannot start on a full disk
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** On a full XFS every start exited. On any full disk, a start that found its two manifests unequal waited for ever. An empty member exited if its disk filled during its first start.
 

@@ -1,6 +1,6 @@
 # S7: Writes that were lost with a missing log file were not named
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** A cut-off member started without one segment. It caught up, deleted what it had set aside, and showed no condition, though 280 acknowledged writes were gone.
 

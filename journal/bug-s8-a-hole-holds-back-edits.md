@@ -1,6 +1,6 @@
 # S8 K10 P7: One bad block held back all of a member's edits
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** A cut-off depot with a short disk lost one block. None of its 3,000 sound edits, and none that it made later, left it until an operator accepted a loss. Two members that had only each other, and lost the same block, did the same with roomy disks.
 

@@ -1,6 +1,6 @@
 # S9 P9: A lost dictionary's values were never named, and stopped scans
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by an independent review of storage in release 1.0.
 
 **How it showed.** Every member lost a dictionary's record and its file. The operator was told of one small range, and 560 of 600 values outside it answered `undecodable` for good. Every scan stopped at the first. `Dictionaries` seed 6031001 met it.
 

@@ -1,6 +1,6 @@
 # Sets1: The offset of a recovered sum is renamed with the other life
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A resumed machine's increment was recovered from a damaged log as a copy, and the counter was then set. Once the first life had been renamed, one replica showed 5 or 1005 and the others 105, under equal clocks.
 It came with [D2's cure by refusal](bug-d2-set-across-a-fork.md), which took the marks off offsets, and was in no release.

@@ -1,6 +1,6 @@
 # Stranded1: edits wait in a log that was set aside, on a disk that takes no writes
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member had room to set its damaged log aside, but its disk was full, or then turned read-only, or could not hold the refill of its store. Its unsent edits stayed in that log for as long.
 

@@ -1,6 +1,6 @@
 # Stranded11: a shadow takes more memory than the guides allow
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A real member with `--memory 128MiB` sent 160 MiB of log from a read-only disk whose store was damaged. It peaked at 434 MiB, where 256 are allowed. This came with the fix of [Disks11](bug-disks11-read-only-and-damaged.md), and was never released.
 

@@ -1,6 +1,6 @@
 # Stranded13: a mended disk copies again what its shadow has sent under a branch's new name
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A machine was resumed from a snapshot, and others had renamed its second life. Its log lost all of that life that had spread, and kept the next batch. The rest left from a [shadow](bug-disks11-read-only-and-damaged.md), and showed twice on every member once the disk was repaired.
 

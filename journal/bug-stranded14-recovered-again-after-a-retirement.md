@@ -1,6 +1,6 @@
 # Stranded14: a second life is recovered again once the first has been retired
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A resumed machine's damaged log had been recovered under its origin's twin, and was kept for its unreadable edits. After the origin's retirement and a restart, the members did not converge.
 

@@ -1,6 +1,6 @@
 # Stranded2: a rename that has no room holds back a member's edits
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member with a full disk and a branch to rename opened no link, so its edits stayed. If the disk filled during the rename, the member neither answered nor sent until there was room.
 

@@ -1,6 +1,6 @@
 # Stranded3: a failed disk counts edits as unsent that have left
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** The edits of a member whose disk had failed left and became stable, and it went on counting them in `unsent_edits`. The runbook says to wait for that to be zero.
 

@@ -1,6 +1,6 @@
 # Stranded4: edits stay in a damaged log that cannot show which life it is of
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A machine was resumed from a snapshot, and other members had renamed one of its lives. Its disk then took no writes, and its log had lost the fork's witness and the last batch that the peers hold of that life, and the batch after each.
 The edits that followed stayed on the disk until that was repaired.

@@ -1,6 +1,6 @@
 # Stranded5: a shadow sends a renamed branch again, under its old name
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A resumed machine's second life had spread and been renamed. Its log was then damaged on a read-only disk, and the values that it had written showed twice. This came with the fix of [Disks11](bug-disks11-read-only-and-damaged.md), and was never released.
 

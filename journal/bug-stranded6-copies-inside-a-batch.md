@@ -1,6 +1,6 @@
 # Stranded6: copies that end inside a batch of the other life never leave
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A resumed machine recovered its edits as copies, before it knew of its other life. Its peers refused those as of another branch, and no meeting found the fork.
 

@@ -1,6 +1,6 @@
 # Stranded8: a member does not start on a disk whose writes get I/O errors
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A real member whose syncs failed with EIO exited at every start, and its unsent edits stayed on the disk.
 

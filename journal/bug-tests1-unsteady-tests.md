@@ -1,6 +1,6 @@
 # Tests1: Tests failed now and then
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 | test | cause | cure |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Tokens1: A restart forgot a revocation that had come without its record
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A full member, or one behind it, refused a revoked token, and took it again after a restart with no link.
 

@@ -1,6 +1,6 @@
 # Transfers1: An expired member was refused again by its own slow resync
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** If the install was slow and writes went on, a member needed a second full resync, or one after another.
 

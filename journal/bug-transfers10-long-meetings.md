@@ -1,6 +1,6 @@
 # Transfers10: An old disk with many own edits got no link
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found by the promise check.
 
 **How it showed.** In `depot-lab check --link-mbit 10`, a member whose disk had been rolled back had no link for 479 rounds. It was sending its neighbours all that its line would carry.
 

@@ -1,6 +1,6 @@
 # Transfers11: A stranger could hold every turn for a handshake
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A stranger called a real member four times a second, and acknowledged no answer. A neighbour that could only call out had no link after 42 s. With release 1.0 it linked at once.
 

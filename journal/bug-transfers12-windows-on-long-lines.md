@@ -1,6 +1,6 @@
 # Transfers12: A window halved the speed of a long line after an ordinary cut
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** In the simulation, 1 MiB crossed a line of 1 Mbit/s with a round trip of 600 ms in 13 rounds after a cut. With the windows of [Transfers6](bug-transfers6-very-slow-line.md) it took 27, and a longer backlog would pass the bound.
 

@@ -1,6 +1,6 @@
 # Transfers13: A member waited for a slow frame that its other neighbours had
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** `TestABacklogLeavesADepotOnAVerySlowLine` took from 255 to 457 of its 532 rounds, in steps of one copy of the write.
 

@@ -1,6 +1,6 @@
 # Transfers15: A call that was cut during its meeting was not made again for 60 rounds
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member that could only call out was cut off while it sent a long question, and its peer restarted meanwhile. It had no link 20 rounds after the network had healed.
 

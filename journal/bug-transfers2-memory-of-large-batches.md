@@ -1,6 +1,6 @@
 # Transfers2: Peers' large batches took a member past its memory
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** 16 of 17 members with `--memory 64MiB` each saved two batches of 5 MiB at once. They peaked at 247 to 434 MiB, where the guide says to allow 256.
 

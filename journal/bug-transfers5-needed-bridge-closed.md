@@ -1,6 +1,6 @@
 # Transfers5: A needed bridge was closed, and not made again for many rounds
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A hub that had to do the calling had 39 depots, and nothing failed. A write still took 30 rounds to reach them all, since some always had no link.
 

@@ -1,6 +1,6 @@
 # Transfers6: A backlog does not leave on a very slow line with many neighbours
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A real member with 16 neighbours on 64 kbit/s saved 1 MiB, of which one copy needs 131 s. After 840 s it had sent 8.5 MiB, and no other member had the write. In the simulation, small writes did no better.
 

@@ -1,6 +1,6 @@
 # Transfers8: A depot with a very slow disk never finished a state delta
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** With every sync taking 70 rounds, the asker began its transfer again for ever.
 

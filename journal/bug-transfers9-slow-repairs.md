@@ -1,6 +1,6 @@
 # Transfers9: Damage was never repaired over a slow line, or from a slow disk
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A damaged value of 512 KiB stayed refused for good on 64 kbit/s. So did any damaged key, for as long as writes went on, if the peers' syncs took seven rounds.
 

@@ -1,6 +1,6 @@
 # Trimming1: A member on a full disk forgot a peer's watermark
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** `TestSchedulesOfRottingDisks` seed 46 failed about once in 70 runs with "waited 40 rounds for trimming". One member's watermark stayed behind for one origin. The damage in that schedule had no part in it.
 

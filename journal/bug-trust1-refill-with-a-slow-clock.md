@@ -1,6 +1,6 @@
 # Trust1: An old session stopped a depot that was refilled under a clock that was behind
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 Incarnations are numbered from the wall clock once a disk is lost. If that was behind, the lost disk's sessions looked newer than the refill, so after the next restart one of them made a cut-off depot stop answering until its link was back.
 

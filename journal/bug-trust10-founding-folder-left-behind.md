@@ -1,6 +1,6 @@
 # Trust10: A founding folder answered as an empty store, though it knew that the cluster had grown
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A founder was installed from a copy of its folder, took writes, and the cluster grew. Then the operator's own folder was served in its place. It was ready at once, and said that no key had a value.
 

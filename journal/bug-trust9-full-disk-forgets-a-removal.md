@@ -1,6 +1,6 @@
 # Trust9: A member on a full disk forgot that it was removed, and a revocation
 
-2027-01-05. Fixed.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 A member with no byte free heard that it was removed, or that a token was revoked, and could not save that. After a restart with no link it served records again, to that token too.
 
