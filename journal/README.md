@@ -494,8 +494,6 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients12: Update stored `{}` for a field that marshals by a pointer](bug-clients12-marshal-by-pointer.md) | 2027-01-06 | Fixed |
 | [Clients13: The command line changed arguments that are not UTF-8](bug-clients13-arguments-not-utf8.md) | 2027-01-06 | Fixed |
 | [Clients14: Forked Python processes read each other's answers](bug-clients14-python-fork.md) | 2027-01-06 | Fixed |
-| [Disks46: a rebuilt table took forgotten edits again from an old disk](bug-disks46-forgotten-edits-delivered-again.md) | 2027-01-05 | Fixed |
-| [Disks47: a rebuilt table could pass for a whole one](bug-disks47-partial-table-passes-for-whole.md) | 2027-01-05 | Fixed |
 | [Disks46: a rebuilt table took forgotten edits again from an old disk](bug-disks46-forgotten-edits-delivered-again.md) | 2027-01-06 | Fixed |
 | [Disks47: a rebuilt table could pass for a whole one](bug-disks47-partial-table-passes-for-whole.md) | 2027-01-06 | Fixed |
 | [Upgrade3: A resumed resync that release 1.0 had begun to send brought a deleted record back](bug-upgrade3-resync-that-release-1-began.md) | 2027-01-06 | Fixed |
