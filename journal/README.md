@@ -408,6 +408,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes14: a repair of some of a block's keys gave up the only good copy of the rest](bug-holes14-repair-of-part-of-a-block.md) | 2027-01-06 | Fixed |
 | [Holes15: a bad sector at a table's end gave up every block that its partition awaited](bug-holes15-last-sector-of-a-table.md) | 2027-01-06 | Fixed |
 | [Holes16: two sectors that fail for a moment make a member refuse every key, until a loss is accepted](bug-holes16-both-copies-for-a-moment.md) | 2027-01-06 | Open |
+| [Holes17: release 1.0 forgot the lost blocks of a table in parts, and deleted values came back](bug-holes17-table-in-parts-at-release-1-0.md) | 2027-01-06 | Fixed |
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
 | [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
 | [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |

@@ -80,11 +80,29 @@ func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest 
 	for _, p := range v.partitions {
 		saved := savedPartition{From: p.from}
 		for _, table := range known.remaining(&p) {
-			saved.Tables = append(saved.Tables, table.saved(v.seqNum))
+			for _, part := range table.less(known.mendedKeys(table.file, m.Holes)) {
+				saved.Tables = append(saved.Tables, part.saved(v.seqNum))
+			}
 		}
 		m.Partitions = append(m.Partitions, saved)
 	}
 	return m
+}
+
+// mendedKeys returns the keys of f's lost blocks that are no longer in the holes that those left. A manifest must not count on Lost
+// to hide them: release 1.0 forgets that if it fails to open one part of a table, and may then open the next.
+// The other keys stay, since tablesOver finds the damaged table by them.
+func (d *damage) mendedKeys(f *file, holes []Hole) (keys []span) {
+	for offset, block := range f.blocksAt(d.lost[f.id]) {
+		var left []span
+		for _, h := range holes {
+			if (h.Layer == f.seqNum+1 || h.awaits(Place{f.id, offset})) && h.span().overlaps(block) {
+				left = append(left, h.span())
+			}
+		}
+		keys = append(keys, block.without(left)...)
+	}
+	return keys
 }
 
 // save makes m what dir holds. Its tables must be there, and synced.

@@ -226,3 +226,25 @@ func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
 		})
 	}
 }
+
+// Release 1.0 forgets a table's lost blocks if it fails to open one of the table's parts, though it may then open the next.
+func TestAManifestNamesNoMendedKeysOfALostBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		f := m.fill()
+		for _, block := range []int{0, 2} {
+			m.failBlock(f, block)
+			m.scrub()
+		}
+		m.mendAway(25, 900) // some of one block, and all of the other
+		m.flush()
+		saved, _, err := m.readManifest()
+		must(t, err)
+		m.Close()
+		delete(saved.Lost, f.id)
+		must(t, saved.save(m.files, m.opts.Dir))
+		m.fail(nil)
+		m.open(m.options())
+		m.wantRightOrRefused()
+	})
+}
