@@ -174,7 +174,7 @@ func (d differ) displaced(f field, is map[string]json.RawMessage) bool {
 	return slices.ContainsFunc(d.changes, func(c change) bool {
 		n := shared(had, c.is)
 		if n == len(had) && n == len(c.is) {
-			return true
+			return c.path != f.path
 		}
 		return c.was == nil && (n == len(had) && kept < n || n > 0 && kept == 0 && f.path != "")
 	})
@@ -206,12 +206,12 @@ func appendChanges(changes []change, f field) []change {
 		}
 		return append(changes, change{f.path, was, is})
 	}
-	had := map[string]bool{}
+	had := map[string]int{}
 	for _, element := range elements(f.before) {
-		had[string(element)] = true
+		had[string(element)]++
 	}
 	for _, element := range elements(f.after) {
-		if !had[string(element)] {
+		if had[string(element)]--; had[string(element)] < 0 {
 			changes = appendChanges(changes, field{path: f.path + "/-", after: element})
 		}
 	}

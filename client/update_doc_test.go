@@ -281,3 +281,21 @@ func TestUpdateDocRefusesATypeThatCannotReadWhatItWrites(t *testing.T) {
 		t.Errorf("sent %s, and returned %v", got, err)
 	}
 }
+
+func TestUpdateDocSeesAMoveIntoAListThatHasItsLike(t *testing.T) {
+	type part struct{ Kind string }
+	type bogie struct {
+		Front part
+		Scrap []part
+	}
+	scrap := func(b *bogie) { b.Scrap, b.Front = append(b.Scrap, b.Front), part{"drum"} }
+	if got, err := patchSent(`{"Front":{"Kind":"disc","serial":1},"Scrap":[{"Kind":"disc"}]}`, scrap); !errors.Is(err, client.ErrUnseenField) {
+		t.Errorf("sent %s, and returned %v", got, err)
+	}
+}
+
+func TestUpdateDocTakesNoObjectForItsOwnCopy(t *testing.T) {
+	if got, err := patchSent(`{"id":9007199254740993}`, func(doc *map[string]any) { (*doc)["gone"] = nil }); got != "" || err != nil {
+		t.Errorf("sent %s, and returned %v", got, err)
+	}
+}

@@ -471,7 +471,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded15: replicas differ if a stretch of copies lies inside a batch of the other life](bug-stranded15-copy-inside-a-batch.md) | 2027-01-06 | Fixed |
 | [Upgrade2: An upgrade takes a sound folder for an old one](bug-upgrade2-needless-wait.md) | 2027-01-05 | Open |
 | [Disks50: A failed read made a sound disk count as an old one](bug-disks50-edits-that-cannot-be-counted.md) | 2027-01-06 | Fixed |
-| [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Fixed |
+| [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Open |
 | [Disks52: A read-only start sends a write that a power cut can still take, and its retry is made again](bug-disks52-sent-from-memory-alone.md) | 2027-01-06 | Open |
 | [Disks35: a member with a damaged roster could not remove one that was gone](bug-disks35-removal-beside-a-damaged-roster.md) | 2027-01-05 | Fixed |
 | [Disks36: damage that edit recovery met left a writable disk for a shadow](bug-disks36-shadow-on-a-sound-disk.md) | 2027-01-05 | Fixed |
@@ -532,7 +532,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks17: Gaps in the trails were not filled in format 1, and those of release 1.0 never](bug-forks17-gaps-in-format-1.md) | 2027-01-06 | Fixed |
 | [Forks18: A copied folder kept its edits in doubt if its store was lost too](bug-forks18-copied-folder-without-its-store.md) | 2027-01-06 | Fixed |
 | [Forks19: A holder of edits in doubt refused links without saying why](bug-forks19-holder-without-a-condition.md) | 2027-01-06 | Open |
-| [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-06 | Fixed |
+| [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-06 | Open |
 | [Tokens3: A token that may only write worked out other clients' values from its own contexts](bug-tokens3-hashes-in-contexts.md) | 2027-01-06 | Fixed |
 | [Upgrade6: A retry at a member that has gone back to 1.0 gets another context](bug-upgrade6-retry-after-going-back.md) | 2027-01-06 | Open |
 | [Forks22: A recovered delete missed a copy that came in the same group](bug-forks22-copy-in-the-same-group.md) | 2027-01-06 | Fixed |

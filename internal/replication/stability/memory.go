@@ -27,12 +27,11 @@ type MemberState struct {
 const rememberRounds = 5
 
 // Reported returns how many edits a member had at its last report, which may have come before this start.
-// Reports with unproven edits are passed over, since a sound disk may lose those.
 func (t *Tracker) Reported(id causal.MemberID) uint64 {
 	m := t.members[id]
 	if m == nil {
 		return 0
-	} else if m.stamp.Beat == 0 || m.claims.unproven {
+	} else if m.stamp.Beat == 0 {
 		return m.Reported
 	}
 	return m.claims.delivered

@@ -164,9 +164,6 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	}
 	before := m.statement
 	if r.Claims != nil {
-		if r.Claims.unproven {
-			m.Reported = t.Reported(r.Member)
-		}
 		m.claims, m.clock, m.uncounted = r.Claims.summary, heard.last, true
 	} else if r.Since != m.stamp.Since {
 		return false

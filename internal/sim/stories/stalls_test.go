@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -159,9 +160,18 @@ func TestAStalledSenderThatDiesIsLeftForAnother(t *testing.T) {
 // A knock takes two round trips, so on this line longer than it is between two of them.
 func TestDeadCallsAreGivenUpOnALineWithALongRoundTrip(t *testing.T) {
 	t.Parallel()
+	cutALongLine(t, 850*time.Millisecond)
+}
+
+func TestDeadCallsAreGivenUpThoughAKnockTakesLongerThanAHandshakeMay(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Transfers21", "for the members to converge", func(t *testing.T) { cutALongLine(t, 1350*time.Millisecond) })
+}
+
+func cutALongLine(t *testing.T, delay time.Duration) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		c.Net.Shape(a, b, c.Config.Round*17/20, 0)
+		c.Net.Shape(a, b, delay, 0)
 		c.Rounds(sim.ConvergeRounds)
 		for _, mute := range []bool{true, false} {
 			c.Net.SetMute(a, mute)

@@ -252,43 +252,50 @@ func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
 	})
 }
 
-// It has shown that edit to no client. One that it had synced and reported must still be missed.
+// It has shown that edit to no client.
 func TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne(t *testing.T) {
 	t.Parallel()
-	for _, rolledBack := range []bool{false, true} {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a, b := c.Members[0], c.Members[1]
-			settle(c)
-			image := a.Disk.Image()
-			b.Put(key(0), "synced", nil)
-			c.Converge()
-			c.Rounds(3)
-			release := a.Disk.HangSyncs(".log")
-			b.Put(wagon, "x", nil)
-			c.Rounds(2)
-			a.Disk.SetReadOnly(true)
-			release()
-			_ = a.Stop()
-			a.Start()
-			c.Rounds(10)
-			check(c, a.Clock().CoversAll(b.Clock()), "the edit is not in the system's memory")
-			_, err := tryRead(c, a, replica.Session{})
-			check(c, err != nil, "a client was shown the edit")
-			a.PowerCutKeeping(0)
-			if a.Disk.SetReadOnly(false); rolledBack {
-				a.RollBack(image)
-			}
-			a.Start()
-			check(c, !a.Clock().CoversAll(b.Clock()), "the edit has outlived the power cut")
-			stale := false
-			for range 100 {
-				c.Sleep(sim.Delay)
-				stale = stale || has(a, "stale_disk")
-			}
-			check(c, stale == rolledBack, "rolled back: %t, and stale: %t", rolledBack, stale)
-			c.Converge()
-		})
-	}
+	bugtest.ExpectFailure(t, "Disks51", "stale: true", func(t *testing.T) { loseAnUnprovenEdit(t, false) })
+}
+
+func TestADiskThatLosesASyncedEditBesideAnUnprovenOneIsTakenForAnOldOne(t *testing.T) {
+	t.Parallel()
+	loseAnUnprovenEdit(t, true)
+}
+
+func loseAnUnprovenEdit(t *testing.T, rolledBack bool) {
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		image := a.Disk.Image()
+		b.Put(key(0), "synced", nil)
+		c.Converge()
+		c.Rounds(3)
+		release := a.Disk.HangSyncs(".log")
+		b.Put(wagon, "x", nil)
+		c.Rounds(2)
+		a.Disk.SetReadOnly(true)
+		release()
+		_ = a.Stop()
+		a.Start()
+		c.Rounds(10)
+		check(c, a.Clock().CoversAll(b.Clock()), "the edit is not in the system's memory")
+		_, err := tryRead(c, a, replica.Session{})
+		check(c, err != nil, "a client was shown the edit")
+		a.PowerCutKeeping(0)
+		if a.Disk.SetReadOnly(false); rolledBack {
+			a.RollBack(image)
+		}
+		a.Start()
+		check(c, !a.Clock().CoversAll(b.Clock()), "the edit has outlived the power cut")
+		stale := false
+		for range 100 {
+			c.Sleep(sim.Delay)
+			stale = stale || has(a, "stale_disk")
+		}
+		check(c, stale == rolledBack, "rolled back: %t, and stale: %t", rolledBack, stale)
+		c.Converge()
+	})
 }
 
 func TestAcknowledgedWritesLeaveAFailedDiskWhileItsOriginsAreBeingRetired(t *testing.T) {

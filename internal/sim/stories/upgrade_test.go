@@ -268,7 +268,6 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"Ancestors4": {TestARecoveredPatchHidesTheValueBeforeOneThatWasLost, "is in conflict"},
 		"Forks4":     {recoverBesideAnOriginThatReleaseOneRetired, `at b is \[\]`},
 		"Forks7":     {TestABranchThatIsRenamedTwiceFromOneBatchDoesNotGetItsOldNameBack, "with equal clocks"},
-		"Disks51":    {TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne, "stale: true"},
 		"Holes2":     {TestEditsThatCameWithAHoleCountAsNoCopy, "counts none as unsent"},
 		"O1":         {TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain, "its disk may go"},
 		"P4":         {TestAnAcceptedLossUndoesNoRemovalThatWasInNoDamagedBlock, "the deleted record is back"},
