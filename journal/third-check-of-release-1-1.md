@@ -17,7 +17,7 @@ Neither lost a confirmed write outside an accepted loss, or left replicas that d
 | B7, B17 | A refilled disk answered without writes that an expired member held | [Trust12](bug-trust12-expired-holder.md), fixed |
 | B5, D27 | Before the finalization, a counter that was set to 5 read 15 | [Upgrade5](bug-upgrade5-counter-set-twice.md), fixed |
 | D48 | A token that may only write worked out others' values | [Tokens3](bug-tokens3-hashes-in-contexts.md), fixed |
-| B9 | A dead call on a long line was borne for 300 rounds | [Transfers21](bug-transfers21-knock-on-a-long-line.md), fixed |
+| B9 | A dead call on a long line was borne for 300 rounds | [Transfers21](bug-transfers21-knock-on-a-long-line.md), narrowed |
 | D52 | `edits_not_leaving` named edits that had left | [Trust17](bug-trust17-unsent-beside-a-lease.md), fixed in format 2 |
 | D11 | A retry after going back to 1.0 got another context. It failed both checks of an upgrade from 1.0 | [Upgrade6](bug-upgrade6-retry-after-going-back.md), open |
 | B13, D3 | 428 for a carried context, in every recorded run that did not excuse it | [Ancestors5](bug-ancestors5-context-refused.md), open |
@@ -35,7 +35,6 @@ Neither lost a confirmed write outside an accepted loss, or left replicas that d
 
 - A peer that lags may remove an original and keep its twin's copy, after an operator has given too early a time (`marks.find`).
 - A read's line of 128 ancestors may still make a large batch too large at a depot that lacks them.
-- A block that fails during the renewal of its table may be given up, though the new table has it.
 - If only the asker takes its peer for slow, and a call back is lost, it may wait 30 rounds.
 
 ## What the recorder's judge lets pass

@@ -116,6 +116,8 @@ func TestASoleFounderCountsNoMemberThatAnotherHasNotHeardOf(t *testing.T) {
 		first.Start()
 		wantCopies(c, a, first, "with the first member", 2)
 		first.PowerCut()
+		_, err := a.Node().RemoveMember(c.T.Context(), late.Name, true) // or it alone would hold back the second
+		c.Must(err)
 		second := c.Join(a)
 		wantCopies(c, a, second, "with one that the first has not heard of", 1)
 		first.Start()

@@ -54,6 +54,8 @@ type compactor struct {
 	intake     intake
 	queued     atomic.Int32 // calls to Compact
 	fellDue    atomic.Bool  // for its L0 bytes, since the tree was opened
+	// rewritten are the tables that are about to be replaced. It needs the tree's mu.
+	rewritten []virtualTable
 }
 
 func (c *compactor) partitionBytesMax(v *version) int64 {
@@ -271,7 +273,9 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 		out.spans = out.seqNum - seqNumUnder(p.tables[first:])
 	}
 	known := c.tree.Holes()
-	if err := c.writeMerged(p.tables[first:], first == 0, out); err != nil || c.overtaken(j, known) {
+	err := c.writeMerged(p.tables[first:], first == 0, out)
+	defer c.noteRewritten(p.tables[first:])()
+	if err != nil || c.overtaken(j, known) {
 		out.discard()
 		return err
 	}
@@ -287,11 +291,24 @@ func (c *compactor) renew(ctx context.Context, p *partition, i int) error {
 		out.style = l0Style
 	}
 	known := c.known()
-	if err := c.writeMerged(tables, false, out); err != nil || !slices.Equal(c.known().lost[f.id], known.lost[f.id]) { // a block must be in just one of the two
+	err := c.writeMerged(tables, false, out)
+	defer c.noteRewritten(tables)()
+	if err != nil || !slices.Equal(c.known().lost[f.id], known.lost[f.id]) { // a block must be in just one of the two
 		out.discard()
 		return err
 	}
 	return c.replace(p, i, i+1, append(out.tables, tables[0].less(known.readable(tables[0]))...))
+}
+
+// noteRewritten keeps a read that fails from making a hole in some tables, until end is called. What replaces them has that block, and the hole would await it for ever.
+func (c *compactor) noteRewritten(tables []virtualTable) (end func()) {
+	set := func(tables []virtualTable) {
+		c.tree.mu.Lock()
+		defer c.tree.mu.Unlock()
+		c.rewritten = tables
+	}
+	set(tables)
+	return func() { set(nil) }
 }
 
 // replace installs some virtual tables in the place of those of p's from one up to another.

@@ -174,7 +174,8 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 	}
 	t.mu.Lock()
 	offsets := t.damage.lost[f.id]
-	if t.current.files[f.id] == nil || slices.Contains(offsets, offset) {
+	rewritten := awaits != nil && isBlock && slices.ContainsFunc(t.compactor.rewritten, func(table virtualTable) bool { return table.file == f && table.overlaps(hole.span()) })
+	if t.current.files[f.id] == nil || rewritten || slices.Contains(offsets, offset) {
 		t.mu.Unlock()
 		return hole
 	}

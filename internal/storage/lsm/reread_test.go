@@ -248,3 +248,19 @@ func TestAManifestNamesNoMendedKeysOfALostBlock(t *testing.T) {
 		m.wantRightOrRefused()
 	})
 }
+
+func TestABlockThatFailsOnceItHasBeenRewrittenLeavesNoHole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		f := m.fill()
+		m.installing.Lock() // so the compaction waits with its new table
+		compacted := make(chan error)
+		go func() { compacted <- m.Compact(t.Context()) }()
+		time.Sleep(time.Minute)
+		m.failBlock(f, 0)
+		m.wantRightOrRefused()
+		m.installing.Unlock()
+		must(t, <-compacted)
+		m.wantAllBack()
+	})
+}
