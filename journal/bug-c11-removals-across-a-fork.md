@@ -11,4 +11,5 @@ An acknowledged delete or overwrite left the value that it had seen, at some rep
 The schedules' ledger excused all this, by demanding a removal only of a context that had just been read at the same replica. It now demands it of every context.
 
 `TestReplicasAgreeOnADeleteThatCrossesARename`, `TestADeleteFromBeforeARenameRemovesWhatItSaw`, `TestADeleteAfterARenameRemovesWhatItSaw` and `TestADeleteAtAHolderOfTheOtherBranchRemovesWhatItSaw` show it.
-A write whose context names a version that has gone, and is not recent, now reads the trails. A removal of a life that was lost stays pending for good, as that of any lost dot does.
+
+**Cost.** A write whose context names a version that has gone, and is not recent, now reads the trails. A removal of a life that was lost stays pending for good, as that of any lost dot does.

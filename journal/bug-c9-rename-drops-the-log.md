@@ -7,5 +7,7 @@ A member that merely held a branch had to rename it, and that emptied its log. A
 A rename now first reads the records, and applies the log again to any that are damaged. And the member's own unstable edits stay in its log, unless they are of the renamed branch. They no longer depend on that branch's versions,
 and their removals find those by their marks.
 
-`TestARenameKeepsTheOnlyGoodCopyOfUnsentWrites` and `TestTheLogKeepsUnsentWritesThroughARename` show it. A rename now reads the records twice, and copies those edits.
+`TestARenameKeepsTheOnlyGoodCopyOfUnsentWrites` and `TestTheLogKeepsUnsentWritesThroughARename` show it.
+
+**Cost.** A rename now reads the records twice, and copies those edits.
 The renamed branch itself, and an origin's edits from the first that offsets one of its sums, still have only the store until they have been sent.

@@ -9,3 +9,5 @@ The second life outgrew its 16 KiB, so its first edits were only in the store. R
 
 **Fix.** Where the log is made to drop unsent edits, the ledger no longer demands those that it has dropped when the store is lost, unless another disk has them. It does the same at a revert. The faults are as they were.
 `TestACounterIsExactThoughItIsSetAfterAnotherLifeHasBeenRecovered` plays the seed in that way, and also with a real member's log, where every increment is demanded. The product has not changed.
+
+**Cost.** None to the product. In the seeds whose log drops edits, the ledger could miss an overcount as large as the dropped increments.

@@ -12,5 +12,5 @@ if a later batch is of another branch, that begins after the last which is known
 
 `TestRecoveryWaitsForTheTrailsThatTellTwoLivesApart` and `TestRecoveryKeepsTheWritesThatPrecedeTheFirstSignOfAFork` show it.
 
-Such a pass reads the log twice. A member whose last own batches cannot be judged answers only once its neighbours have been asked for their trails: minutes after a refill, and some 250 rounds if one of them does not answer.
+**Cost.** Such a pass reads the log twice. A member whose last own batches cannot be judged answers only once its neighbours have been asked for their trails: minutes after a refill, and some 250 rounds if one of them does not answer.
 With no link it waits for one, unless it is the only member or has `--accept-stale-data`. If nothing at all shows the fork, [the writes are kept in doubt](bug-forks1-trail-out-of-reach.md).

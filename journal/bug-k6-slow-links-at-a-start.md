@@ -6,4 +6,4 @@ A start waited two seconds for its neighbours. With round trips of 700 ms that e
 
 The two seconds now bound only the reaching of a neighbour. A call that has connected, or a peer's that has finished its handshake, is waited for until it brings a clock or fails. `TestAStartWaitsForNeighboursWhoseCallsHaveConnected` shows it.
 
-A start beside a neighbour that is paused, or a proxy that takes calls and passes nothing on, now answers after five rounds and not two seconds ([Transfers16](bug-transfers16-start-beside-a-silent-neighbour.md)). At the very worst it takes 15 rounds more.
+**Cost.** A start beside a neighbour that is paused, or a proxy that takes calls and passes nothing on, now answers after five rounds and not two seconds ([Transfers16](bug-transfers16-start-beside-a-silent-neighbour.md)). At the very worst it takes 15 rounds more.

@@ -6,4 +6,6 @@ A new identity that was installed beside a removed member's `data/` was ready at
 
 The [owner file](bug-o4-another-clusters-folder.md) names both. In a folder of release 1.0 the store's last incarnation says whose it is. The folder is refused, and is not taken as a backup, since it may hold the only copy of its owner's edits.
 
-`TestAFolderIsRefusedToAllButItsOwner` shows it. The first start on a folder of release 1.0 opens the store once more.
+`TestAFolderIsRefusedToAllButItsOwner` shows it.
+
+**Cost.** The first start on a folder of release 1.0 opens the store once more.

@@ -18,3 +18,5 @@
 The race detector also shuffles Go's scheduler, which is why such tests fail under it: that one failed 1 in 80 without the shuffle, and 1 in 7 with it.
 
 The product was at fault in two more: Repairs1 and Trimming1.
+
+**Cost.** None, apart from what those entries and K9's record.

@@ -6,4 +6,5 @@ A sole founder that was rebuilt from its founding folder listened for four round
 This is a twin of [K6](bug-k6-slow-links-at-a-start.md).
 
 It now listens for six connect timeouts, which is enough on the slowest link on which a call connects at all. `TestASoleFounderThatIsRebuiltGivesSlowCallsTimeToBringAClock` shows it.
-An installed cluster first answers after twelve rounds, and not four.
+
+**Cost.** An installed cluster first answers after twelve rounds, and not four.

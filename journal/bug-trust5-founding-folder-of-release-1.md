@@ -4,4 +4,6 @@
 
 [P14](bug-p14-disk-with-no-trace.md) was noticed by a marker that release 1.0 did not make, so it was not fixed for any cluster that already existed.
 
-A founding folder with no marker is now taken for a copy. `TestAFoundingFolderOfRelease1IsNotTrusted` shows it. A cluster that release 1.0 founded, and this one starts for the first time, answers only once all its founders have started.
+A founding folder with no marker is now taken for a copy. `TestAFoundingFolderOfRelease1IsNotTrusted` shows it.
+
+**Cost.** A cluster that release 1.0 founded, and this one starts for the first time, answers only once all its founders have started.

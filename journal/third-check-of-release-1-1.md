@@ -9,8 +9,9 @@ Nearly all of those found something, and many of the finds were made by the fix 
 | --- | --- | --- | --- | --- |
 | early: `depot-lab record`, `depot-lab check`, and a checker of its own | `164890f` to `665174d` | 64 | 2.9 million | 8,069 |
 | on the merged fixes: the same three | `cf7e708` | 21 | 735,000 | about 2,300 |
+| after the last of those fixes: the same three | `237616a`, `888a207` | 24 | 1.1 million | 2,653 |
 
-Neither lost a confirmed write outside an accepted loss, or left replicas that differed.
+None lost a confirmed write outside an accepted loss, or left replicas that differed.
 
 | promise | what was seen | now |
 | --- | --- | --- |
