@@ -455,6 +455,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust9: A member on a full disk forgot that it was removed, and a revocation](bug-trust9-full-disk-forgets-a-removal.md) | 2027-01-05 | Fixed |
 | [Trust10: A founding folder answered as an empty store, though it knew that the cluster had grown](bug-trust10-founding-folder-left-behind.md) | 2027-01-05 | Fixed |
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
+| [Tests2: A story let the news of a drain through, now and then](bug-tests2-news-that-a-cut-held-up.md) | 2027-01-06 | Fixed |
 | [Upgrade1: Some bugs remain until an upgrade is finalized](bug-upgrade1-before-the-finalization.md) | 2027-01-05 | Open |
 | [Ancestors5: A depot refuses a context that is too far ahead of it](bug-ancestors5-context-refused.md) | 2027-01-05 | Open |
 | [Ancestors6: A delete left an older value at a machine that had used its dots twice](bug-ancestors6-unknown-fork.md) | 2027-01-05 | Fixed |

@@ -637,18 +637,42 @@ func TestALeaverThatLosesItsDiskTakesNoWriteThatItsRemovalWouldStrand(t *testing
 	})
 }
 
+// removeBesideHalfAndWipe drains a member while two of its four peers are cut off. The cut still holds up the news on its way to those.
+func removeBesideHalfAndWipe(c *sim.Cluster) (leaving *sim.Member, unaware []*sim.Member) {
+	a, leaving, aware := abc(c)
+	c.Converge()
+	c.Partition(a, leaving, aware)
+	c.Await("the removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+	leaving.Wipe()
+	return leaving, c.Members[3:]
+}
+
 // Some depot is always away.
 func TestHalfOfTheOthersAreEnoughForADrainThatNoRefillForgets(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
-		a, leaving, aware := abc(c)
-		c.Converge()
-		c.Partition(a, leaving, aware)
-		c.Await("the removal", sim.ConvergeRounds, remove(c, a, leaving, false))
-		leaving.Wipe()
-		c.Heal()
-		c.Partition(a, aware)
+		leaving, unaware := removeBesideHalfAndWipe(c)
+		for _, m := range unaware {
+			c.Net.Reset(leaving, m) // or its last words may arrive before its start breaks the connection
+		}
+		c.Repartition(leaving, unaware[0], unaware[1])
 		leaving.Start()
 		staysSilent(c, sim.ConvergeRounds, leaving)
+	})
+}
+
+func TestARefillThatHearsOfItsDrainStaysSilentAndRefusesWritesForGood(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+		leaving, unaware := removeBesideHalfAndWipe(c)
+		c.Heal()
+		c.Sleep(0) // in which all that was held up arrives
+		c.Partition(leaving, unaware[0], unaware[1])
+		leaving.Start()
+		always(c, sim.ConvergeRounds, func(m *sim.Member) { check(c, m != leaving, "%s answers", m) })
+		_, err := tryRead(c, leaving, replica.Session{})
+		wantError(c, "a read", err, node.ErrSyncing)
+		_, err = tryWrite(c, leaving, wagon)
+		wantError(c, "a write", err, node.ErrRemoved)
 	})
 }
