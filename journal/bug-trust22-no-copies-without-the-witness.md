@@ -12,4 +12,4 @@ Found by an independent tester of the fix for [Trust19](bug-trust19-copy-that-no
 
 **Test.** `TestAMemberThatAllKnewOfOutlastsItsWitness`, in both formats.
 
-**Cost.** One more optional field in the node state, which release 1.0 passes over. Nothing is noted while a member is expired, or has not reported since this one started. If that was always so, Trust19's cost applies: the expired member must return or be removed.
+**Cost.** One more optional field in the node state, which release 1.0 passes over. Nothing is noted while a member is expired, or has not reported since this one started. If that was always so, Trust19's cost applies: the expired member must return or be removed ([Trust23](bug-trust23-drain-waits-for-an-expired-member.md)).

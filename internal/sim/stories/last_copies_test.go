@@ -6,6 +6,8 @@ import (
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -163,6 +165,71 @@ func TestAMemberThatAllKnewOfOutlastsItsWitness(t *testing.T) {
 		c.Rounds(2)
 		wantCopies(c, a, added, "without the witness", 2)
 	})
+}
+
+// upgradeBesideExpired leaves the last founder with two members that it added. Both knew of each other, but one expired before the founder left release 1.0.
+func upgradeBesideExpired(c *sim.Cluster) (founder, added, expired *sim.Member) {
+	founder, witness := c.Members[0], c.Members[1]
+	settle(c)
+	expired, added = c.Join(founder), c.Join(founder)
+	settle(c)
+	expired.PowerCut()
+	founder.Put(wagon, "x", nil)
+	expire(c, expired, founder, witness, added)
+	settle(c, founder, witness, added)
+
+	c.Must(founder.Stop())
+	standing, err := nodestate.Load(founder.Disk.FS(), sim.DataDir)
+	c.Must(err)
+	standing.Change(func(s *nodestate.State) {
+		members := map[causal.MemberID]stability.MemberState{}
+		for id, m := range s.Stability.Members {
+			members[id] = stability.MemberState{Held: m.Held, Expired: m.Expired, Resynced: m.Resynced} // as release 1.0 leaves it
+		}
+		s.Stability.Members = members
+	})
+	c.Must(standing.Save())
+	founder.Start()
+	c.Converge()
+	c.Rounds(sim.ConvergeRounds)
+	c.Await("the witness's removal", sim.ConvergeRounds, remove(c, founder, witness, false))
+	witness.Wipe()
+	c.Rounds(sim.ConvergeRounds)
+	return founder, added, expired
+}
+
+func TestAnExpiredMemberHoldsUpNeitherCopiesNorADrainAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Trust23", "(?s)it counts 1 copies.*rounds for the founder's removal", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+			founder, added, _ := upgradeBesideExpired(c)
+			if copies := awaitCopies(founder, founder.Put("last", "x", nil), 2, 5*c.Config.Round); copies != 2 {
+				c.T.Errorf("it counts %d copies", copies)
+			}
+			c.Await("the founder's removal", sim.ConvergeRounds, remove(c, added, founder, false))
+		})
+	})
+}
+
+func TestADrainThatAnExpiredMemberHoldsUpEndsWhenThatReturnsOrIsRemoved(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(c *sim.Cluster, added, expired *sim.Member){
+		"it returns":    func(_ *sim.Cluster, _, expired *sim.Member) { expired.Start() },
+		"it is removed": func(c *sim.Cluster, added, expired *sim.Member) { remove(c, added, expired, true)() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+				founder, added, expired := upgradeBesideExpired(c)
+				founder.Put("last", "x", nil)
+				remove(c, added, founder, false)()
+				c.Rounds(sim.ConvergeRounds)
+				then(c, added, expired)
+				c.Await("the founder's removal", sim.ConvergeRounds, remove(c, added, founder, false))
+				added.Want("last", "x")
+			})
+		})
+	}
 }
 
 func TestARefilledDiskWaitsForAMemberThatNoneInReachKnowsOf(t *testing.T) {
