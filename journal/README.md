@@ -541,3 +541,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks23: An image that was recovered again brought back edits from before the operator's time](bug-forks23-image-recovered-again.md) | 2027-01-06 | Fixed |
 | [Forks24: A repair keeps a renamed branch's old name, and loses the other life's write](bug-forks24-repair-keeps-an-old-name.md) | 2027-01-06 | Open |
 | [Holes18: A block that failed just as its compaction ended left a hole for good](bug-holes18-block-that-fails-once-rewritten.md) | 2027-01-06 | Fixed |
+| [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |

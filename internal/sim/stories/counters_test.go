@@ -371,10 +371,14 @@ func TestATagOutlastsTheCollapseOfAPatchThatHasNothingLeft(t *testing.T) {
 		c.Partition(a)
 		a.Patch(padStock, `{"pads":1}`, nil)
 		b.Patch(padStock, `{"pads":2}`, a.Doc(padStock).Context)
-		c.Heal()
-		c.Converge()
+		c.Converge(b, d)
+		c.Partition(b) // so that the first patch cannot be stable before it has been read
+		c.Net.Mend(a, d)
+		c.Converge(a, d)
 		before := d.Doc(padStock)
 		check(c, len(before.Context) == 2, "the first patch has gone too soon")
+		c.Heal()
+		c.Converge()
 		for range 60 {
 			time.Sleep(time.Second)
 			d.Doc(padStock)

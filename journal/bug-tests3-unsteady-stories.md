@@ -1,0 +1,11 @@
+# Tests3: More tests failed now and then
+
+2027-01-06. Fixed.
+
+Found by running every test hundreds of times with Go's scheduler shuffled, as the race detector shuffles it. Those in which the product was at fault have entries of their own.
+
+| test | cause | cure |
+| --- | --- | --- |
+| `TestATagOutlastsTheCollapseOfAPatchThatHasNothingLeft` | its first read raced the watermark, after which a patch may rightly be collapsed. It failed in setting its scene | a member is kept from that patch until the read is over. It demands the same, and its mutation is caught |
+
+**Cost.** None.
