@@ -542,3 +542,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks24: A repair keeps a renamed branch's old name, and loses the other life's write](bug-forks24-repair-keeps-an-old-name.md) | 2027-01-06 | Open |
 | [Holes18: A block that failed just as its compaction ended left a hole for good](bug-holes18-block-that-fails-once-rewritten.md) | 2027-01-06 | Fixed |
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
+| [Holes19: a repair that ended during a compaction brought a deleted value back](bug-holes19-repair-during-a-compaction.md) | 2027-01-06 | Fixed |
+| [Holes20: a walk passed over a block of which the store had no hole](bug-holes20-gap-with-no-hole.md) | 2027-01-06 | Fixed |

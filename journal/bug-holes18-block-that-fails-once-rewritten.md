@@ -6,8 +6,10 @@
 
 **Cause.** A compaction read the block, and saw no hole. Before it installed its table, a read met the failing sector. The hole then awaited a table that was gone, though the new one had its keys.
 
-**Fix.** From the end of its merge until its install, a failed read of one of its tables is refused and makes no hole, as one already was after the install.
+**A failed attempt.** From the end of the merge until the install, a failed read of one of its tables made no hole. That caused [Holes20](bug-holes20-gap-with-no-hole.md).
+
+**Fix.** The hole is made, and the compaction is dropped, as for [Holes19](bug-holes19-repair-during-a-compaction.md).
 
 **Test.** `TestABlockThatFailsOnceItHasBeenRewrittenLeavesNoHole`.
 
-**Cost.** If that compaction is dropped, the sector is found by the next read.
+**Cost.** That of Holes19.

@@ -51,11 +51,12 @@ type compactor struct {
 	tree *Tree
 	// compacting is held to take virtual tables away or change partitions' bounds.
 	compacting signal.Mutex
-	intake     intake
-	queued     atomic.Int32 // calls to Compact
-	fellDue    atomic.Bool  // for its L0 bytes, since the tree was opened
-	// rewritten are the tables that are about to be replaced. It needs the tree's mu.
-	rewritten []virtualTable
+	// replacing is held to note damage, and to install a compaction's tables. So a block is lost either before
+	// that, which drops the compaction, or once its table is gone. It is taken after the tree's installing.
+	replacing signal.Mutex
+	intake    intake
+	queued    atomic.Int32 // calls to Compact
+	fellDue   atomic.Bool  // for its L0 bytes, since the tree was opened
 }
 
 func (c *compactor) partitionBytesMax(v *version) int64 {
@@ -273,13 +274,13 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 		out.spans = out.seqNum - seqNumUnder(p.tables[first:])
 	}
 	known := c.tree.Holes()
-	err := c.writeMerged(p.tables[first:], first == 0, out)
-	defer c.noteRewritten(p.tables[first:])()
+	m := &merge{tree: c.tree, lost: c.known().lost}
+	err := c.writeMerged(m, p.tables[first:], first == 0, out)
 	if err != nil || c.overtaken(j, known) {
 		out.discard()
 		return err
 	}
-	return c.replace(p, first, len(p.tables), out.tables)
+	return c.replace(p, first, len(p.tables), out, nil, func() bool { return m.hasRead(c.known().lost, p.tables[first:]) })
 }
 
 // renew writes one virtual table again, and leaves the others as they are. Its lost blocks stay in their place, as parts of the old table.
@@ -291,31 +292,29 @@ func (c *compactor) renew(ctx context.Context, p *partition, i int) error {
 		out.style = l0Style
 	}
 	known := c.known()
-	err := c.writeMerged(tables, false, out)
-	defer c.noteRewritten(tables)()
-	if err != nil || !slices.Equal(c.known().lost[f.id], known.lost[f.id]) { // a block must be in just one of the two
+	if err := c.writeMerged(&merge{tree: c.tree, lost: known.lost}, tables, false, out); err != nil {
 		out.discard()
 		return err
 	}
-	return c.replace(p, i, i+1, append(out.tables, tables[0].less(known.readable(tables[0]))...))
+	return c.replace(p, i, i+1, out, tables[0].less(known.readable(tables[0])), func() bool {
+		return !slices.Equal(c.known().lost[f.id], known.lost[f.id]) // a block must be in just one of the two
+	})
 }
 
-// noteRewritten keeps a read that fails from making a hole in some tables, until end is called. What replaces them has that block, and the hole would await it for ever.
-func (c *compactor) noteRewritten(tables []virtualTable) (end func()) {
-	set := func(tables []virtualTable) {
-		c.tree.mu.Lock()
-		defer c.tree.mu.Unlock()
-		c.rewritten = tables
+// replace installs an output, and some virtual tables that are kept, in the place of those of p's from one up to another.
+// It drops the output instead, if damage has outdated that.
+func (c *compactor) replace(p *partition, first, end int, out *output, kept []virtualTable, outdated func() bool) error {
+	c.tree.installing.Lock()
+	defer c.tree.installing.Unlock()
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	if outdated() {
+		out.discard()
+		return nil
 	}
-	set(tables)
-	return func() { set(nil) }
-}
-
-// replace installs some virtual tables in the place of those of p's from one up to another.
-func (c *compactor) replace(p *partition, first, end int, tables []virtualTable) error {
-	return c.tree.install(change{partitions: func(current []partition) []partition {
+	return installLocked(c.tree, change{partitions: func(current []partition) []partition {
 		now := &current[slices.IndexFunc(current, func(q partition) bool { return bytes.Equal(q.from, p.from) })]
-		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], tables, now.tables[end:])...)
+		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], out.tables, kept, now.tables[end:])...)
 		return current
 	}})
 }
@@ -331,13 +330,12 @@ func (c *compactor) overtaken(j job, known []Hole) bool {
 	return !j.asked || c.awaitsSurvey(j.partition) || j.awaitsBlock(c.tree.Holes()) && !j.awaitsBlock(known)
 }
 
-func (c *compactor) writeMerged(tables []virtualTable, alone bool, out *output) (err error) {
-	m := merge{tree: c.tree, lost: c.known().lost}
+func (c *compactor) writeMerged(m *merge, tables []virtualTable, alone bool, out *output) (err error) {
 	for m.start(nil, nil, tables); m.next(nil); {
 		if alone && c.tree.opts.Expired != nil && c.tree.opts.Expired(m.key) {
-			err = out.pace(&m, nil)
+			err = out.pace(m, nil)
 		} else {
-			err = c.tree.writeFolded(&m, false, alone, out)
+			err = c.tree.writeFolded(m, false, alone, out)
 		}
 		if err != nil {
 			return err

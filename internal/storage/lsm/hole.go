@@ -160,9 +160,10 @@ func (t *Tree) Spoil(key []byte, cause error) *HoleError {
 }
 
 // lose notes damage that a read of f has met: to one block, or else to the summary, which
-// costs nothing while the table is open. It returns the hole that this leaves in the read.
+// costs nothing while the table is open. It returns the hole that this leaves in the read,
+// and whether the tree has noted it, which it does not once the table has been compacted away.
 // Nothing is written at once, since a crash would only leave the damage to be found again.
-func (t *Tree) lose(f *file, cause error) (hole Hole) {
+func (t *Tree) lose(f *file, cause error) (hole Hole, noted bool) {
 	block, isBlock := errors.AsType[*sstable.BlockError](cause)
 	offset := summaryOffset
 	if isBlock {
@@ -172,12 +173,13 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 	if disk.Unreadable(cause) {
 		awaits = &Place{f.id, offset}
 	}
+	t.compactor.replacing.Lock()
 	t.mu.Lock()
+	t.compactor.replacing.Unlock()
 	offsets := t.damage.lost[f.id]
-	rewritten := awaits != nil && isBlock && slices.ContainsFunc(t.compactor.rewritten, func(table virtualTable) bool { return table.file == f && table.overlaps(hole.span()) })
-	if t.current.files[f.id] == nil || rewritten || slices.Contains(offsets, offset) {
+	if noted = slices.Contains(offsets, offset); noted || t.current.files[f.id] == nil {
 		t.mu.Unlock()
-		return hole
+		return hole, noted
 	}
 	t.damage = t.damage.clone()
 	if t.damage.lost[f.id] = append(slices.Clip(offsets), offset); isBlock {
@@ -192,7 +194,7 @@ func (t *Tree) lose(f *file, cause error) (hole Hole) {
 	t.mu.Unlock()
 	t.toCompact.Send()
 	t.opts.tell(cause)
-	return hole
+	return hole, true
 }
 
 // tell reports damage to the owner, if there is any.
@@ -204,6 +206,10 @@ func (o *Options) tell(damage error) {
 
 // ErrMoreDamage says that a Mend must be worked out again.
 var ErrMoreDamage = errors.New("more damage has been found meanwhile")
+
+// errCompactedAway ends a lenient walk that cannot read a block of a table that is gone. Its keys may be sound
+// in another by now, so nothing would ever repair what the caller made of the gap. A new walk will not meet it.
+var errCompactedAway = fmt.Errorf("%w: %w, in a table that has since been compacted away", disk.ErrReadsFail, ErrMoreDamage)
 
 // Mend applies entries as Apply does, and with them ends the holes between two keys. The entries
 // must leave every key there as it should be, those that a lenient walk finds among them.

@@ -25,6 +25,11 @@ type change struct {
 func (t *Tree) install(c change) error {
 	t.installing.Lock()
 	defer t.installing.Unlock()
+	return installLocked(t, c)
+}
+
+// installLocked is install for a caller that holds installing.
+func installLocked(t *Tree, c change) error {
 	old := t.current
 	partitions := c.partitions(slices.Clone(old.partitions))
 	next := t.newVersion(partitions, historyAfter(t, old.flushHistory, c.metadata, partitions))

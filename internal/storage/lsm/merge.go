@@ -78,14 +78,18 @@ func (p *tableSource) key(found bool) ([]byte, error) {
 	if err == nil {
 		return nil, nil
 	}
-	hole, isHole := errors.AsType[*HoleError](p.merge.tree.holeFrom(p.file, err))
-	if !isHole {
+	block, isBlock := errors.AsType[*sstable.BlockError](err)
+	if !isBlock {
 		return nil, err
 	}
+	m := p.merge
+	hole, noted := m.tree.lose(p.file, err)
 	if bytes.Compare(hole.From, p.to) >= 0 { // it is another virtual table's
 		return nil, nil
+	} else if m.lenient && !noted {
+		return nil, errCompactedAway
 	}
-	p.merge.holes = append(slices.Clip(p.merge.holes), hole.Hole)
+	m.holes, m.unread = append(slices.Clip(m.holes), hole), append(m.unread, unreadBlock{Place{p.file.id, block.Offset}, string(p.to)})
 	p.cursor.Reset(p.file.Table)
 	return p.seek(hole.To)
 }
@@ -212,12 +216,35 @@ type merge struct {
 	lost  map[uint64][]int64
 	holes []Hole
 	since *uint64 // if not nil, blocks of that sequence number or less are left out
+	// lenient says that the caller goes on through holes, and so counts on the tree to have them.
+	lenient bool
+	unread  []unreadBlock // beside those that were lost
 
 	heads []head // a heap: the least key first, and of equal keys the newest
 	key   []byte
 	stack stack
 	taken int // keys so far, counted once for each source
 	err   error
+}
+
+// An unreadBlock is one that a merge has found damaged, in the virtual table that ends at some key.
+type unreadBlock struct {
+	Place
+	to string
+}
+
+// hasRead reports whether a merge of all of some virtual tables has read a block that is lost now. A Mend
+// could not see its entries, and would be undone by them. Or its hole would await a table that is gone.
+func (m *merge) hasRead(lost map[uint64][]int64, tables []virtualTable) bool {
+	for _, table := range tables {
+		id := table.file.id
+		for offset, keys := range table.file.blocksAt(lost[id]) {
+			if table.overlaps(keys) && !slices.Contains(m.lost[id], offset) && !slices.Contains(m.unread, unreadBlock{Place{id, offset}, string(table.to)}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // A head is a source in a merge's heap. Until it is placed, its key is only a lower bound.

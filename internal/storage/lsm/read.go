@@ -136,7 +136,7 @@ func (w *Walk) Seek(from, to []byte) bool {
 }
 
 func (w *Walk) enter(from []byte) {
-	w.partition = w.version.partitionOf(from)
+	w.partition, w.merge.lenient = w.version.partitionOf(from), w.Lenient
 	w.merge.start(from, w.memtables, w.tables())
 }
 

@@ -108,7 +108,7 @@ func (c *compactor) regain(ctx context.Context, at Place, opened *file) (bool, e
 	if d.open = slices.DeleteFunc(d.open, func(h Hole) bool { return h.awaits(at) }); len(d.open) == len(t.damage.open) {
 		return false, nil // it has been mended meanwhile
 	}
-	d.forgetAnnotations(t.damage.open, at)
+	d.renewAround(t.damage.open, at)
 	d.lost[at.Table] = slices.DeleteFunc(slices.Clone(d.lost[at.Table]), func(offset int64) bool { return offset == at.Offset })
 	if len(d.lost[at.Table]) == 0 {
 		delete(d.lost, at.Table)
@@ -120,12 +120,15 @@ func (c *compactor) regain(ctx context.Context, at Place, opened *file) (bool, e
 	return true, nil
 }
 
-// forgetAnnotations makes new holes of the tree's own that overlap a place, since what was noted of them was found without its entries.
-func (d *damage) forgetAnnotations(was []Hole, at Place) {
+// renewAround makes new holes of those that overlap a place, since a Mend may have been worked out without its entries.
+// So was the annotation of one of the tree's own.
+func (d *damage) renewAround(was []Hole, at Place) {
 	for i, h := range d.open {
-		if len(h.Note) == 0 && slices.ContainsFunc(was, func(ended Hole) bool { return ended.awaits(at) && ended.span().overlaps(h.span()) }) {
+		if slices.ContainsFunc(was, func(ended Hole) bool { return ended.awaits(at) && ended.span().overlaps(h.span()) }) {
 			d.found++
-			d.open[i].Annotation, d.open[i].serial = nil, d.found
+			if d.open[i].serial = d.found; len(h.Note) == 0 {
+				d.open[i].Annotation = nil
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package lsm
 import (
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -21,6 +22,7 @@ type marginal struct {
 
 	mu    sync.Mutex
 	fails func(path string, offset int64) bool
+	pause atomic.Pointer[func(errorfs.Op)]
 }
 
 func newMarginal(t *testing.T, seed uint64) *marginal {
@@ -31,6 +33,9 @@ func newMarginal(t *testing.T, seed uint64) *marginal {
 
 func (m *marginal) options() Options {
 	m.files.Before(func(op errorfs.Op) error {
+		if pause := m.pause.Load(); pause != nil {
+			(*pause)(op)
+		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if op.Kind == errorfs.OpFileReadAt && m.fails != nil && m.fails(op.Path, op.Offset) {

@@ -133,7 +133,8 @@ func (t *Tree) exportTable(w io.Writer, f *file, lost []int64) (err error) {
 // holeFrom turns the error of a read of f into a HoleError, if it is one block's.
 func (t *Tree) holeFrom(f *file, err error) error {
 	if errors.As(err, new(*sstable.BlockError)) {
-		return &HoleError{t.lose(f, err)}
+		hole, _ := t.lose(f, err)
+		return &HoleError{hole}
 	}
 	return err
 }

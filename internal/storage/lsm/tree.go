@@ -124,7 +124,7 @@ func Open(opts Options) (_ *Tree, err error) {
 		opts: opts, epoch: 1, damage: new(damage).clone(), installing: signal.NewMutex(),
 		active: newMemtable(&opts, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
-	t.compactor = compactor{tree: t, compacting: signal.NewMutex()}
+	t.compactor = compactor{tree: t, compacting: signal.NewMutex(), replacing: signal.NewMutex()}
 	if t.current, err = t.load(); err != nil {
 		return nil, err
 	}
