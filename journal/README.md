@@ -544,3 +544,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
 | [Holes19: a repair that ended during a compaction brought a deleted value back](bug-holes19-repair-during-a-compaction.md) | 2027-01-06 | Fixed |
 | [Holes20: a walk passed over a block of which the store had no hole](bug-holes20-gap-with-no-hole.md) | 2027-01-06 | Fixed |
+| [Ranges1: The listed ranges left out lost keys that were not ASCII](bug-ranges1-bounds-cut-in-a-character.md) | 2027-01-06 | Fixed |
