@@ -545,3 +545,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes19: a repair that ended during a compaction brought a deleted value back](bug-holes19-repair-during-a-compaction.md) | 2027-01-06 | Fixed |
 | [Holes20: a walk passed over a block of which the store had no hole](bug-holes20-gap-with-no-hole.md) | 2027-01-06 | Fixed |
 | [Ranges1: The listed ranges left out lost keys that were not ASCII](bug-ranges1-bounds-cut-in-a-character.md) | 2027-01-06 | Fixed |
+| [Partial1: The context of a partial read removed a field that it had not shown](bug-partial1-context-of-a-partial-read.md) | 2027-01-06 | Fixed |
+| [Partial2: An increment of a very large document lost the earlier ones](bug-partial2-increment-of-a-partial-read.md) | 2027-01-06 | Fixed |

@@ -38,6 +38,10 @@ func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []
 		record.Versions, times = append(record.Versions, v), append(times, v.Time)
 	}
 	ctx, room := record.Context(stable), notedOffsetBytesMax
+	if d.partial && len(ctx) > 0 {
+		last := ctx[len(ctx)-1].Dot
+		ctx = ctx.Without(func(a causal.Marked) bool { return d.leavesOut(a.Dot, last) })
+	}
 	ctx.ShareRoom(causal.LineMax)
 	for i, v := range parsed {
 		s := &ctx[i]
@@ -47,6 +51,13 @@ func (d *Document) wholeContext(stable causal.Clock) (_ causal.Context, times []
 		room = noteOffsets(s, v, room)
 	}
 	return ctx, times
+}
+
+// leavesOut reports whether the record may have a version that a partial read has not reached. A patch that
+// was read may have cut only some of it and still name it as an ancestor, which a write would take for seen.
+func (d *Document) leavesOut(dot, lastRead causal.Dot) bool {
+	given := d.record.Versions
+	return dot.Compare(lastRead) > 0 && (d.record.Holds(dot) || d.more && dot.Compare(given[len(given)-1].Dot) > 0)
 }
 
 // A sight is a context, arranged for looking things up.

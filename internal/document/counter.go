@@ -251,6 +251,8 @@ func (d *draft) increment(p *part) {
 		own := e.whole()
 		if own.first.Origin != d.Dot.Origin || own.generation != c.open {
 			continue
+		} else if d.doc.partial && !e.live() { // its last sum, or a later offset, may have been left out
+			return
 		}
 		if total := own.amount.plus(p.amount); (total.wraps == 0 || d.Wraps) && !d.Loss.ends(own) {
 			p.sum.first, p.sum.amount, p.sum.began = own.first, total, own.began

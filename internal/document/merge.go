@@ -29,6 +29,7 @@ type Document struct {
 	spare    []node // are allocated together
 	memory   int
 	partial  bool
+	more     bool // the record had more versions than were given
 }
 
 // A node is all that the versions have at one path.
@@ -93,7 +94,7 @@ func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_
 func (d *Document) Memory() int { return d.memory }
 
 // LeaveOutRest notes that the record had more versions than Merge was given.
-func (d *Document) LeaveOutRest() { d.partial = true }
+func (d *Document) LeaveOutRest() { d.partial, d.more = true, true }
 
 func (d *Document) add(v *version) {
 	d.versions, d.memory = append(d.versions, v), d.memory+v.memory()
