@@ -547,3 +547,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ranges1: The listed ranges left out lost keys that were not ASCII](bug-ranges1-bounds-cut-in-a-character.md) | 2027-01-06 | Fixed |
 | [Partial1: The context of a partial read removed a field that it had not shown](bug-partial1-context-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Partial2: An increment of a very large document lost the earlier ones](bug-partial2-increment-of-a-partial-read.md) | 2027-01-06 | Fixed |
+| [Reads1: A hung sync held up a read of a key that was on the disk](bug-reads1-hung-sync-of-another-key.md) | 2027-01-06 | Fixed |

@@ -39,9 +39,9 @@ func (rd *reader) end() uint64 {
 	return rd.r.applied.Load()
 }
 
-// narrowed is given a position up to which edits may have changed some keys. While a write waits for room, it returns that of the last which has.
+// narrowed is given a position up to which edits may have changed some keys. While a write waits for room, or a sync hangs, it returns that of the last which has.
 func (rd *reader) narrowed(position uint64, shown func(key string) bool) (last uint64) {
-	if !rd.r.volume.Waiting() {
+	if position <= rd.durable() || !rd.r.volume.Waiting() && !rd.r.log.Hung() {
 		return position
 	}
 	for cursor := rd.r.log.From(rd.durable() + 1); cursor.Position() <= position; {

@@ -239,6 +239,39 @@ func TestAFailedSyncStopsWritesAndSparesReadsOfWhatIsDurable(t *testing.T) {
 	}
 }
 
+func TestAHungSyncHoldsUpNoReadOfAnotherKeyThatHashesAlike(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		var alike string
+		for i := 0; alike == "" || d.touched.slot(alike) != d.touched.slot(wagon); i++ {
+			alike = fmt.Sprint("alike/", i)
+		}
+		d.put(alike, "x", nil)
+		release := make(chan struct{})
+		defer close(release)
+		d.files.Before(func(op errorfs.Op) error {
+			if isLogSync(op) {
+				<-release
+			}
+			return nil
+		})
+		briefly := func() context.Context {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			t.Cleanup(cancel)
+			return ctx
+		}
+		_, _, err := d.Write(briefly(), Request{Ops: []Op{{Key: wagon, Value: []byte("y")}}})
+		wantError(t, "the write", err, ErrOutcomeUnknown)
+		if item, _, err := d.Get(briefly(), alike); err != nil || len(item.Siblings) != 1 {
+			t.Errorf("a read of a durable value: %v, %v", item, err)
+		}
+		_, _, err = d.Get(briefly(), wagon)
+		wantError(t, "a read of the unsynced value", err, context.DeadlineExceeded)
+		_, _, err = d.Scan(briefly(), Query{Limit: 10})
+		wantError(t, "a scan that passes it", err, context.DeadlineExceeded)
+	})
+}
+
 // Idempotency records share their edits' log entries, and can be larger than the edits.
 func TestTheLogLimitCountsIdempotencyRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

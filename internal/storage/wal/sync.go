@@ -26,6 +26,13 @@ func (l *Log) Sync(ctx context.Context, position uint64) error {
 	}
 }
 
+// Hung reports whether a sync has gone on for over a second.
+func (l *Log) Hung() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.syncing > l.synced && l.err == nil && time.Since(l.syncBegan) > time.Second
+}
+
 // SyncSoon is Sync for a caller that no edit waits for. It begins no sync sooner than
 // gap after the last, and so shares somebody else's if it can.
 func (l *Log) SyncSoon(ctx context.Context, position uint64, gap time.Duration) error {
