@@ -548,3 +548,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Partial1: The context of a partial read removed a field that it had not shown](bug-partial1-context-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Partial2: An increment of a very large document lost the earlier ones](bug-partial2-increment-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Reads1: A hung sync held up a read of a key that was on the disk](bug-reads1-hung-sync-of-another-key.md) | 2027-01-06 | Fixed |
+| [Forks25: A recovered overwrite took the original at a member that lagged, and left the copy](bug-forks25-lagging-member-holds-the-original.md) | 2027-01-06 | Fixed |

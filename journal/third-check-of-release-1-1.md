@@ -32,9 +32,9 @@ None lost a confirmed write outside an accepted loss, or left replicas that diff
 - **Slow lines.** Behind one tester's proxy, which buffers deeply, 256 KiB had not reached eight neighbours after 520 rounds at 64 kbit/s, where [Transfers14](bug-transfers14-slow-line-behind-a-proxy.md) says that is enough. A sender was once dropped as slow 168 s into a state delta.
 - **Fresh schedules.** Seeds 9200622 and 9200910 of the troubled reverts count too much, and look like [Forks1](bug-forks1-trail-out-of-reach.md).
 
-## Read, and not reproduced
+## Suspected on reading
 
-- A peer that lags may remove an original and keep its twin's copy, after an operator has given too early a time (`marks.find`).
+- A peer that lags removed an original and kept its twin's copy: [Forks25](bug-forks25-lagging-member-holds-the-original.md), fixed.
 - A read's line of 128 ancestors may still make a large batch too large at a depot that lacks them.
 - If only the asker takes its peer for slow, and a call back is lost, it may wait 30 rounds.
 

@@ -53,7 +53,7 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 	g.r.marks.note(b.First, len(b.Edits), b.Mark())
 	var mistaken []store.Waiting // they meant other edits, made under the same dots (R15)
 	for i := range b.Edits {
-		elsewhere := g.r.marks.aim(&b.Edits[i])
+		elsewhere := g.r.marks.aim(&b.Edits[i], b.Of.Origin)
 		for _, p := range elsewhere {
 			g.r.pending.add(g.writes, p)
 		}

@@ -153,14 +153,18 @@ func (m *marks) astray(b causal.Batch, from *Source) bool {
 }
 
 // aim points the removals of versions that e's origin did not have at those that they meant. No link vouches for these.
-// It returns those that must wait for another branch.
-func (m *marks) aim(e *causal.Edit) (waiting []causal.Pending) {
+// It returns those that must wait for another branch. If e is a copy, of is the origin that it goes by. Under a twin it means that
+// twin's copy of a version, though a replica that lags may still hold the original, which has the same mark.
+func (m *marks) aim(e *causal.Edit, of causal.Origin) (waiting []causal.Pending) {
 	if !slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return p.Unseen }) {
 		return nil
 	}
 	var aimed []causal.Replaced
 	for _, p := range e.Replaces {
-		if p.Unseen && p.Mark != 0 && m.r.branches.forks.CoveredBy(m.r.history.Cover, p.Dot) {
+		marked, copied := p.Unseen && p.Mark != 0, causal.Dot{Origin: of, Counter: p.Dot.Counter}
+		if marked && of.IsTwin(p.Dot.Origin) && m.held(e.Key, copied) == p.Mark {
+			p.Dot = copied
+		} else if marked && m.r.branches.forks.CoveredBy(m.r.history.Cover, p.Dot) {
 			meant, waits := m.find(e.Key, causal.Marked{Dot: p.Dot, Mark: p.Mark})
 			if waits {
 				waiting = append(waiting, causal.Pending{Key: e.Key, Removal: causal.Removal{Dot: p.Dot, Cut: p.Cut, Mark: p.Mark}})

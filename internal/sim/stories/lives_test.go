@@ -281,6 +281,51 @@ func TestADeleteThatIsKeptInDoubtTakesItsOwnCopyAtAMemberThatRemembersTheOrigina
 	})
 }
 
+// The lagging member holds a value and its copy, which have one mark, when the copy of their overwrite comes. The original overwrite comes later.
+func TestAWriteThatIsKeptInDoubtTakesItsOwnCopyAtAMemberThatStillHoldsTheOriginal(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed, TrailEra: 1, Formats: older}, func(c *sim.Cluster) {
+		a, b, lagging := abc(c)
+		fill(b, 0, 100) // so that a replay is less than a state delta
+		settle(c)
+		early := time.Now()
+		c.Rounds(2)
+		seen := a.Put(wagon, "fit", nil)
+		c.Converge()
+		isolate(c, lagging)
+		seen = a.Put(wagon, "pad worn", seen)
+		image := a.Disk.Image()
+		a.Put(wagon, "pad replaced", seen)
+		for range 3 {
+			for range 5 {
+				b.Delete("passing", b.Put("passing", "x", nil))
+			}
+			c.Rounds(10)
+			b.Backup() // which flushes the store
+		}
+		c.Must(b.Stop())
+		b.Start()
+		putBackWithoutAStore(c, a, image)
+		c.Must(a.Stop())
+		a.Options.ResumedFrom.From = early
+		a.Start()
+		c.Rounds(sim.ConvergeRounds)
+		b.Want(wagon, "pad worn", "pad replaced")
+
+		c.Net.Mend(a, lagging)
+		for end := time.Now().Add(sim.ConvergeRounds * c.Config.Round); len(lagging.Clock().OfMember(a.ID)) == 1 && time.Now().Before(end); {
+			c.Sleep(sim.Delay / 2)
+		}
+		c.Net.Cut(a, lagging) // before it can send a state delta
+		lagging.Want(wagon, "fit", "pad worn")
+		c.Net.Mend(b, lagging)
+		c.Rounds(sim.ConvergeRounds)
+		check(c, lagging.Status().Repair.StateDeltas == 0, "it has taken a state delta")
+		lagging.Want(wagon, "pad worn", "pad replaced")
+		mend(c)
+	})
+}
+
 func TestAnImageThatIsRecoveredAgainBringsNothingBackFromBeforeTheOperatorsTime(t *testing.T) {
 	t.Parallel()
 	inBothFormats(t, sim.Config{Members: 3, Memory: unflushed, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
