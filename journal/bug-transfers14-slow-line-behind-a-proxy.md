@@ -19,6 +19,7 @@ A line may be quick for a handshake and too slow for what follows. So a young co
 **Cost.** That of Transfers7, and one more socket for each peer while its remains are read.
 
 **What is left.** A proxy that takes in more than its line carries in 300 rounds still silences the links. `TestABacklogLeavesThoughAProxyHoldsMoreOfItThanAnySilenceThatIsBorne` is expected to fail.
+No rate is enough behind every proxy. Behind an independent tester's, which buffers deeply, 256 KiB had not reached eight neighbours after 520 rounds at 64 kbit/s. That was not traced: the simulator's proxy delivers it in under 200.
 Windows could go by acknowledgements from the peer itself. That was not built: it is a new frame, and a sender would have to read while it writes, which only a link does.
 
 **What to do.** Let the member's own TCP cross the line, by forwarding its port, or give every member a longer `--gossip-interval`.

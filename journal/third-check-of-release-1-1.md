@@ -27,16 +27,17 @@ None lost a confirmed write outside an accepted loss, or left replicas that diff
 
 ## Not traced
 
-- **The bound.** Six recorded runs took 95 to 133 rounds of 100 ms, while a resync, a scrub or a repair was still going on. The machine's load was over 100, so overload is likely, and is not proved. Seed 965433309 of `--faults all` missed twice.
+- **The bound.** Six recorded runs took 95 to 133 rounds of 100 ms, while a resync, a scrub or a repair was still going on. The machine's load was over 100, so overload is likely, and is not proved. Seed 965433309 of `--faults all` missed twice. One of those was a repair, which can miss with no load: [Holes21](bug-holes21-a-call-for-each-range.md).
   One survey of 316 took 22.5 rounds, beside a peer of 1.0.
-- **Slow lines.** Behind one tester's proxy, which buffers deeply, 256 KiB had not reached eight neighbours after 520 rounds at 64 kbit/s, where [Transfers14](bug-transfers14-slow-line-behind-a-proxy.md) says that is enough. A sender was once dropped as slow 168 s into a state delta.
+- **Slow lines.** Behind one tester's proxy, which buffers deeply, 256 KiB had not reached eight neighbours after 520 rounds at 64 kbit/s, where [Transfers14](bug-transfers14-slow-line-behind-a-proxy.md) said that is enough. Its known issue no longer does. A sender was once dropped as slow 168 s into a state delta.
 - **Fresh schedules.** Seeds 9200622 and 9200910 of the troubled reverts count too much, and look like [Forks1](bug-forks1-trail-out-of-reach.md).
 
 ## Suspected on reading
 
 - A peer that lags removed an original and kept its twin's copy: [Forks25](bug-forks25-lagging-member-holds-the-original.md), fixed.
-- A read's line of 128 ancestors may still make a large batch too large at a depot that lacks them.
-- If only the asker takes its peer for slow, and a call back is lost, it may wait 30 rounds.
+- A read's line of 128 ancestors makes a large batch too large at a depot that lacks them: [Ancestors11](bug-ancestors11-long-line-from-a-read.md), open.
+- If only the asker takes its peer for slow, and a call back is lost, it waits 30 rounds: [Transfers22](bug-transfers22-lost-call-back.md), open.
+- A partition of over 168 tables gives up a block that the disk could read again: [Holes22](bug-holes22-too-many-parts.md), open.
 
 ## What the recorder's judge lets pass
 

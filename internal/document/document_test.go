@@ -12,6 +12,7 @@ import (
 	jsonpatch "github.com/evanphx/json-patch/v5"
 	"pgregory.net/rapid"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/document/documenttest"
@@ -675,22 +676,33 @@ func TestAPatchAtADepotThatIsJustBehindFitsAFullBatch(t *testing.T) {
 			return d.read()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			a, behind := newDepot(t, 1), newDepot(t, 2)
-			a.hashes, behind.hashes = true, true
-			var seen causal.Context
-			for i := range causal.LineMax {
-				seen = next(a, fieldsOf(50, i), seen)
-			}
-			behind.take(a)
-			seen = next(a, fieldsOf(50, 0), seen)
-			drafted, err := behind.merge().Prepare(document.Write{
-				Patch: []byte(fieldsOf(50, 1)), Context: seen, Dot: behind.NextDot(), Cover: behind.Cover, ValuesMax: 1024, Stable: behind.Watermark,
-			})
-			if err != nil || drafted.Size() > 16<<20/1000 {
-				t.Fatalf("the patch counts as %d bytes: %v", drafted.Size(), err)
-			}
+		t.Run(name, func(t *testing.T) { patchJustBehind(t, next) })
+	}
+}
+
+func TestAPatchWithALongLineFromAReadFitsAFullBatch(t *testing.T) {
+	bugtest.ExpectFailure(t, "Ancestors11", `the patch counts as \d+ bytes: <nil>`, func(t *testing.T) {
+		patchJustBehind(t, func(d *depot, patch string, _ causal.Context) causal.Context {
+			d.write(patch, d.read())
+			return d.read()
 		})
+	})
+}
+
+func patchJustBehind(t *testing.T, next func(d *depot, patch string, last causal.Context) causal.Context) {
+	a, behind := newDepot(t, 1), newDepot(t, 2)
+	a.hashes, behind.hashes = true, true
+	var seen causal.Context
+	for i := range causal.LineMax {
+		seen = next(a, fieldsOf(50, i), seen)
+	}
+	behind.take(a)
+	seen = next(a, fieldsOf(50, 0), seen)
+	drafted, err := behind.merge().Prepare(document.Write{
+		Patch: []byte(fieldsOf(50, 1)), Context: seen, Dot: behind.NextDot(), Cover: behind.Cover, ValuesMax: 1024, Stable: behind.Watermark,
+	})
+	if err != nil || drafted.Size() > 16<<20/1000 {
+		t.Fatalf("the patch counts as %d bytes: %v", drafted.Size(), err)
 	}
 }
 

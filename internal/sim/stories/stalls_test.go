@@ -157,6 +157,38 @@ func TestAStalledSenderThatDiesIsLeftForAnother(t *testing.T) {
 	}
 }
 
+// The sender has restarted, so only the asker remembers that their line was slow. The sender soon gives up calling back, and is not asked again.
+func TestACallBackThatIsLostIsAskedForAgainThoughItsPeerHasBeenSlow(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Transfers22", "for the members to converge", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+			asker, sender := c.Members[0], c.Members[1]
+			c.Net.SetUncallable(sender, true)
+			settle(c)
+			c.Net.Shape(asker, sender, 2*time.Second, 0)
+			c.Net.Reset(asker, sender)
+			sender.Put(wagon, "x", nil)
+			c.Await("a slow link", 300, func() bool { return c.Level() })
+			c.Partition(asker)
+			c.Net.Reset(asker, sender)
+			c.Net.Shape(asker, sender, sim.Delay, 0)
+			fill(sender, 0, 1000)
+			c.Rounds(silenceRounds)
+			c.Must(sender.Stop())
+			c.Heal()
+			sender.Start()
+			for sender.Status().Neighbours == 0 {
+				c.Sleep(sim.Delay)
+			}
+			c.Net.SetUncallable(asker, true)
+			c.Rounds(silenceRounds)
+			c.Net.SetUncallable(asker, false)
+			check(c, !c.Level(), "it has needed no call back")
+			c.Converge()
+		})
+	})
+}
+
 // A knock takes two round trips, so on this line longer than it is between two of them.
 func TestDeadCallsAreGivenUpOnALineWithALongRoundTrip(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,62 @@
+package stories
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/sim"
+)
+
+// These stories are about damage in many separate places, each of which takes a call of its own.
+
+// scatterDamage parts a pair, and spoils every third block or so of some of them. It heals the line with a round trip of 0.3 rounds.
+func scatterDamage(c *sim.Cluster, members ...*sim.Member) {
+	stock(c)
+	c.Partition(c.Members[0])
+	for _, m := range members {
+		table := storeFiles(m)[0]
+		for at := int64(5000); at < table.Size*9/10; at += 9000 {
+			m.Disk.Flip(table.Path, at)
+		}
+		scrub(c, m)
+		check(c, len(m.Node().Damaged()) >= 40, "%s has only %d damaged ranges", m, len(m.Node().Damaged()))
+	}
+	c.Net.Shape(c.Members[0], c.Members[1], 150*time.Millisecond, 0)
+	c.Heal()
+}
+
+func TestManySmallRangesAreRepairedWithinTheBound(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Holes21", "rounds for the damage to be repaired", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			scatterDamage(c, c.Members[0])
+			c.Await("the damage to be repaired", sim.ConvergeRounds, every(c.Members, sound))
+		})
+	})
+}
+
+func TestALossOfManySmallRangesIsAcceptedForACallerThatWaits(t *testing.T) {
+	t.Parallel()
+	acceptScattered(t, time.Hour, 1)
+}
+
+func TestAnAcceptanceThatIsCutShortGoesOnWhereItWas(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Holes21", "no call has ended", func(t *testing.T) { acceptScattered(t, 20*time.Second, 15) })
+}
+
+func acceptScattered(t *testing.T, patience time.Duration, calls int) {
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		scatterDamage(c, c.Members...)
+		for range calls {
+			ctx, cancel := context.WithTimeout(c.T.Context(), patience)
+			_, err := c.Members[0].Node().AcceptLoss(ctx)
+			if cancel(); err == nil {
+				return
+			}
+		}
+		check(c, false, "no call has ended, and %d ranges are left", len(c.Members[0].Node().Damaged()))
+	})
+}
