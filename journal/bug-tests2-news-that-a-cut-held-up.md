@@ -19,6 +19,9 @@ With the readers made to run at either place, and the other way closed, the stor
 **Fix.** `Cluster.Repartition` moves a cut without opening it, and the story breaks the leaver's old connections first. That is the scene that it had in most runs, and its demands, limits and timing are unchanged.
 The other scene is now a story too: `TestARefillThatHearsOfItsDrainStaysSilentAndRefusesWritesForGood`. Both passed 1,500 shuffled runs.
 
+**Its twins.** Other stories heal and cut in one instant too, and are unchanged, since none was seen to depend on the order. Every story passed once with the readers made to run after each mending.
+The 134 that move a cut, remove a member or demand silence were then repeated for 19 minutes with that order drawn at random, and none failed.
+
 **Tried first.** `Repartition` alone. It failed 1 run in 600, which showed the second way.
 
 **Cost.** None. The product is unchanged.
