@@ -8,7 +8,7 @@
 
 **Fix.** That comparison uses an upper bound, which needs no read. It is exact unless a retired origin is still in the clock, so a disk that is both old and failing is still noticed.
 
-**Test.** `TestEditsThatCannotBeCountedAreNotTakenForLost` checks the count. Only the seed reaches the comparison with a failing read: traced, it did so five times, each time with the peer's figure above the old count and within the new, and passed.
+**Test.** `TestEditsThatCannotBeCountedAreNotTakenForLost` checks the count. `TestAFailedReadMakesNoDiskOldButOneThatIs` checks the comparison, with no link. The seed reaches it with a failing read too: traced, it did so five times, each time with the peer's figure above the old count and within the new, and passed.
 A story for it was tried and given up. The pages that the count needs are nearly always in memory, and otherwise the link's own lookups fail first.
 
 **Cost.** While reads fail, this one check misses a loss of fewer edits than such origins have made.

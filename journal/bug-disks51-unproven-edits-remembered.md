@@ -8,6 +8,10 @@
 A power cut took them, and a peer then said that it had reported more than it had (R16).
 
 **Tried, and undone.** Peers remembered the count of the last report that had no unproven edits. An independent tester of that fix showed, on real processes, that an old disk then answered with an overwritten value: one unproven edit made a peer forget all that the report proved.
-A needless wait is the lesser bug. A report that gave both counts would serve, and has not been tried.
+A needless wait is the lesser bug.
 
-**Test.** `TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne` is expected to fail.
+**Tried, and not kept.** Peers went by a count of the proven edits alone, which is what a second count in the report would give them. That lets an old disk answer too. An unproven edit may have been synced and shown, since a power cut can take
+the note of that. To a peer, a disk that is then put back to before the edit looks just like one that never synced it, so any fix must first tell those two apart on the read-only disk itself.
+The note of [pending entries](bug-disks52-sent-from-memory-alone.md) nearly does, but it can be out of date, which there costs only time, and here would cost a right answer.
+
+**Test.** `TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne` is expected to fail. `TestADiskThatLosesAnUnprovenEditWhichItHasShownIsTakenForAnOldOne` passes, and fails with either attempt, each of which is a mutation.

@@ -213,6 +213,20 @@ func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {
 	}
 }
 
+// A set leaves an offset of each running sum, which a reader's context spells out. The token has been handed the context that it sets with.
+func TestAWriteOnlyTokenCannotFindACountByTheContextOfItsSet(t *testing.T) {
+	d := running(t)
+	scanner := d.as(d.sign(d.authority.NewGrant(token.Write)))
+	const count = 7340512986341
+	spellsCount := func(setter *depot, key string) bool {
+		d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, count)).is(200)
+		return bytes.Contains(d.spelling(key, setter.patch(key, `{"n":0}`, contextHeader, d.doc(key).Context)), binary.AppendVarint(nil, count))
+	}
+	if reader, writer := spellsCount(d, "read"), spellsCount(scanner, "written"); !reader || writer {
+		t.Errorf("the count is in a reader's context: %t, and in that of a token which may only write: %t", reader, writer)
+	}
+}
+
 // Each patch is a little shorter than the last, so the first to be taken measures whatever else counts towards the limit.
 func TestAWriteOnlyTokenCannotFindACountByWhatIsTooLarge(t *testing.T) {
 	d := running(t)

@@ -263,6 +263,43 @@ func TestADiskThatLosesASyncedEditBesideAnUnprovenOneIsTakenForAnOldOne(t *testi
 	loseAnUnprovenEdit(t, true)
 }
 
+// A power cut takes the note that an edit was synced, so the only report to count it calls it unproven. But a client has seen it.
+func TestADiskThatLosesAnUnprovenEditWhichItHasShownIsTakenForAnOldOne(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		old := b.Put(wagon, "old", nil)
+		settle(c)
+		c.Sleep(10*c.Config.Round + c.Config.Round/3)
+		image := a.Disk.Image()
+		shown := b.Put(wagon, "new", old)
+		for !a.Clock().Covers(shown[0].Dot) {
+			c.Sleep(sim.Delay)
+		}
+		c.Partition(a)
+		a.Want(wagon, "new")
+		a.PowerCut()
+		a.Disk.SetReadOnly(true)
+		a.Start()
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		proven, err := a.Node().Replica().DurableClock(c.T.Context())
+		check(c, err == nil && !proven.Covers(shown[0].Dot), "the edit is proven (%v)", err)
+
+		a.PowerCut()
+		a.Disk.Mend()
+		a.RollBack(image)
+		a.Start()
+		stale := false
+		for range 100 {
+			c.Sleep(sim.Delay)
+			stale = stale || has(a, "stale_disk")
+		}
+		check(c, stale, "the old disk is trusted")
+		c.Converge()
+	})
+}
+
 func loseAnUnprovenEdit(t *testing.T, rolledBack bool) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
