@@ -114,6 +114,9 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 		if values, kept, damaged, err = m.read(dots); err == nil {
 			copyLost, err = r.store.RosterLost() // afterwards, since the read may find that
 		}
+		if r.opts.ReadOnly { // so no more will be synced
+			return 0, err
+		}
 		return r.log.Head(), err
 	})
 	lost := damaged && copyLost

@@ -255,6 +255,7 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 		First:     stored + 1,
 		VoidAt:    renamed,
 		ReadOnly:  r.opts.ReadOnly,
+		HoldFor:   idempotencyLife, // after which no retry is owed the record that a power cut could take
 		Unproven:  r.opts.ReadOnly && r.opts.InMemory,
 		Budget:    r.opts.Budget,
 		Stored:    rc.stored,

@@ -71,14 +71,20 @@ func (l *losses) spoilLog(m *sim.Member) {
 	l.pretends[m] = l.pretends[m] || how < 2
 	switch how {
 	case 0:
-		m.Disk.LoseWriteAt(sim.On("write", logDir))
+		m.Disk.LoseWriteAt(nextLogWrite())
 	case 1:
-		m.Disk.MisdirectWriteAt(sim.On("write", logDir), f.Path, offset)
+		m.Disk.MisdirectWriteAt(nextLogWrite(), f.Path, offset)
 	case 2, 3:
 		m.Disk.Unreadable(f.Path, offset)
 	default:
 		m.Disk.Flip(f.Path, offset)
 	}
+}
+
+// nextLogWrite passes over the note that announces a block, which would otherwise take most faults in that block's place.
+func nextLogWrite() func(sim.Op) bool {
+	block, note := sim.On("write", ".log"), sim.Nth(2, sim.On("write", logDir+"/synced"))
+	return func(op sim.Op) bool { return block(op) && sim.On("", logDir)(op) || note(op) }
 }
 
 // restart cuts a member's power. The start may set off a misdirected write, so what is left is looked at twice.

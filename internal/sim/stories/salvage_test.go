@@ -338,9 +338,10 @@ func TestTheDoubtAfterADamagedLogLastsItsTimeHoweverOftenTheMemberRestarts(t *te
 	})
 }
 
-// pretendToSync makes a disk drop the log's next block, and the note that it was synced.
+// pretendToSync makes a disk drop the log's next block, and the notes that it was pending and that it was synced.
 func pretendToSync(m *sim.Member) {
 	m.Disk.LoseWriteAt(sim.On("write", "/window/"))
+	m.Disk.LoseWriteAt(sim.On("write", "/synced"))
 	m.Disk.LoseWriteAt(sim.On("write", "/synced"))
 }
 

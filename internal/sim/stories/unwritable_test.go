@@ -592,35 +592,3 @@ func TestAMemberAtItsQuotaAnswersSendsAndHearsRevocations(t *testing.T) {
 		})
 	}
 }
-
-func TestARetryIsMadeOnceThoughAReadOnlyStartSentWhatAPowerCutThenTook(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Disks52", "the write was made 2 times", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a, b := c.Members[0], c.Members[1]
-			settle(c)
-			release, first := a.Disk.HangSyncs(".log"), make(chan error, 1)
-			go func() {
-				_, err := keyedWrite(c, a, "once", []byte("x"))
-				first <- err
-			}()
-			c.Rounds(2)
-			a.Disk.SetReadOnly(true)
-			release()
-			wantError(c, "the first attempt", <-first, replica.ErrOutcomeUnknown)
-			_ = a.Stop()
-			a.Start()
-			c.Rounds(sim.ConvergeRounds)
-			c.Partition(a)
-			a.PowerCut()
-			a.Disk.Mend()
-			a.Start()
-			c.Rounds(10)
-			_, _ = keyedWrite(c, a, "once", []byte("x")) // which it may refuse
-			c.Heal()
-			c.Converge()
-			made := len(b.Values("job/once"))
-			check(c, made <= 1, "the write was made %d times", made)
-		})
-	})
-}

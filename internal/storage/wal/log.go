@@ -76,6 +76,8 @@ type Options struct {
 	VoidAt uint64
 	// ReadOnly makes a log that can only be read, and writes nothing to open.
 	ReadOnly bool
+	// HoldFor is how long such a log counts as not synced the entries that were being written when it stopped.
+	HoldFor time.Duration
 	// Scratch says that the log will never be opened again, and so needs no witness.
 	Scratch bool
 	// Unproven says that no entry is known to be on a disk.
@@ -166,7 +168,7 @@ func Open(opts Options) (*Log, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	if l.stop = stop; opts.ReadOnly {
 		l.halt(ErrClosed)
-		if err := l.findUnproven(w); err != nil {
+		if err := l.findUnproven(ctx, w); err != nil {
 			return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.Close())
 		}
 		return l, nil

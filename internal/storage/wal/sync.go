@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
 )
 
 // Sync waits until the entries up to position are on the disk. Callers that
@@ -105,7 +107,7 @@ func (l *Log) write() error {
 
 	l.mu.Lock()
 	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
-	entries := l.tail.allFrom(l.written + 1)
+	entries, unsynced := l.tail.allFrom(l.written+1), positions{l.synced + 1, head}
 	if sync {
 		l.syncing, l.syncBegan = head, time.Now()
 		l.thisSync, l.nextSync = l.nextSync, l.thisSync
@@ -114,6 +116,9 @@ func (l *Log) write() error {
 	if err != nil {
 		return err
 	}
+	if l.witness.pending.Load() || slices.ContainsFunc(entries, l.isOwn) {
+		l.witness.announce(unsynced)
+	}
 	if err := l.window.append(entries); err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
@@ -121,7 +126,9 @@ func (l *Log) write() error {
 		if err := l.window.sync(); err != nil {
 			return fmt.Errorf("sync the log: %w", err)
 		}
-		l.witness.note(l.window.last(), l.opts.Member) // before anything is acknowledged
+		if err := l.witness.note(l.window.last(), l.opts.Member); err != nil { // before anything is acknowledged
+			return fmt.Errorf("note that the log is synced: %w", err)
+		}
 	}
 
 	l.mu.Lock()
@@ -143,6 +150,8 @@ func (l *Log) write() error {
 	return nil
 }
 
+func (l *Log) isOwn(e Entry) bool { return !e.Hole() && e.First.Origin.Member() == l.opts.Member }
+
 // LeaveOutUnsynced lowers a clock, which covers every entry, to what is on the disk.
 func (l *Log) LeaveOutUnsynced(c causal.Clock) {
 	l.mu.Lock()
@@ -160,16 +169,42 @@ func (l *Log) LeaveOutUnproven(c causal.Clock) {
 	}
 }
 
-func (l *Log) findUnproven(w witness) error {
-	l.firstUnproven = map[causal.Origin]uint64{}
-	for c := l.From(max(l.opts.First, w.next)); ; {
+// findUnproven is for a log that is opened read-only. Entries that the witness calls pending count as not synced, so that the own ones do not leave (R5).
+// That ends after HoldFor, since the system may have written that word to the disk, and a power cut taken the next.
+func (l *Log) findUnproven(ctx context.Context, w witness) (err error) {
+	if l.firstUnproven, err = l.firstFrom(max(l.opts.First, w.next)); err != nil || l.opts.Unproven { // whose witness is of no disk
+		return err
+	}
+	p := w.pending
+	if p.first < l.opts.First || l.head < p.first || p.last < l.head { // a word that is out of date, or none
+		return nil
+	}
+	l.synced = p.first - 1
+	if l.firstUnsynced, err = l.firstFrom(p.first); err != nil {
+		return err
+	}
+	l.workers.Go(func() {
+		if signal.Sleep(ctx, l.opts.HoldFor) {
+			l.mu.Lock()
+			l.synced, l.firstUnsynced = l.head, nil
+			l.mu.Unlock()
+			l.progressed.Send()
+		}
+	})
+	return nil
+}
+
+// firstFrom returns each origin's first counter from a position on.
+func (l *Log) firstFrom(position uint64) (map[causal.Origin]uint64, error) {
+	first := map[causal.Origin]uint64{}
+	for c := l.From(position); ; {
 		entries, err := c.Next()
 		if errors.Is(err, ErrDropped) || err == nil && len(entries) == 0 { // the first is damage, which a replay reports
-			return nil
+			return first, nil
 		} else if err != nil {
-			return err
+			return nil, err
 		}
-		noteFirst(l.firstUnproven, entries)
+		noteFirst(first, entries)
 	}
 }
 

@@ -2,8 +2,13 @@ package wal
 
 import (
 	"maps"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -31,4 +36,80 @@ func TestAClockCanBeLoweredToWhatIsSynced(t *testing.T) {
 			t.Errorf("the synced clock is %v", clock)
 		}
 	})
+}
+
+// stopInASync returns a log's disk as a killed process leaves it, with an entry of each of some origins that has not been synced.
+func stopInASync(t *testing.T, files *disktest.Disk, l *Log, origins ...causal.Origin) *disktest.Disk {
+	files.Before(func(op errorfs.Op) error {
+		if disktest.IsSync(op) {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	var entries []Entry
+	for _, o := range origins {
+		entries = append(entries, entry(o, 1))
+	}
+	if l.Sync(t.Context(), l.Append(entries...)) == nil {
+		t.Fatal("the sync has not failed")
+	}
+	return files.Crash(100, 0)
+}
+
+func openReadOnly(t *testing.T, files *disktest.Disk) *Log {
+	opts := options(files, 1<<24)
+	opts.ReadOnly, opts.HoldFor = true, time.Hour
+	return open(t, opts)
+}
+
+func TestOwnEntriesThatWereBeingWrittenAreNotTakenForSynced(t *testing.T) {
+	for _, earlier := range []uint64{0, 1, 54, 55, 56, 100} { // around where a note outgrows its sector
+		files := disktest.New()
+		l := open(t, options(files, 1<<24))
+		for run := range earlier {
+			add(t, l, causal.NewOrigin(own.Member(), run+2), 1, 1)
+		}
+		l = openReadOnly(t, stopInASync(t, files, l, other, own))
+		clock := l.Clock()
+		if l.LeaveOutUnsynced(clock); l.Head() != earlier+2 || l.Synced() != earlier || clock.Total() != earlier {
+			t.Errorf("of %d entries %d were synced, and it says %d, with %d edits", l.Head(), earlier, l.Synced(), clock.Total())
+		}
+	}
+}
+
+// A shadow's entries are copies of acknowledged ones, and it may run out of memory as it writes them.
+func TestALogThatIsOnNoDiskHoldsNothingBack(t *testing.T) {
+	files := disktest.New()
+	opts := options(stopInASync(t, files, open(t, options(files, 1<<24)), own), 1<<24)
+	opts.ReadOnly, opts.Unproven, opts.HoldFor = true, true, time.Hour
+	if l := open(t, opts); l.Synced() != 1 {
+		t.Errorf("%d entries of %d may leave", l.Synced(), l.Head())
+	}
+}
+
+// The start may have dropped the entry as torn, so that another is acknowledged in its place.
+func TestAWritableStartEndsTheWordThatEntriesArePending(t *testing.T) {
+	files := disktest.New()
+	files = stopInASync(t, files, open(t, options(files, 1<<24)), own)
+	disktest.Rewrite(t, files, segmentPaths(t, files)[0], func([]byte) []byte { return nil })
+	add(t, open(t, options(files, 1<<24)), own, 1, 1)
+	if l := openReadOnly(t, files.Crash(0, 0)); l.Head() != 1 || l.Synced() != 1 {
+		t.Errorf("%d entries of %d count as synced", l.Synced(), l.Head())
+	}
+}
+
+func TestAWitnessThatLacksRoomDoesNotStopTheLog(t *testing.T) {
+	files, notes := disktest.New(), 0
+	l := open(t, options(files, 1<<24))
+	files.Before(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, witnessName) {
+			if notes++; notes > 1 {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})
+	if add(t, l, own, 1, 2); notes < 2 {
+		t.Error("no note has failed")
+	}
 }

@@ -32,10 +32,22 @@ type witness struct {
 	place              // where the synced part of a segment ends
 	next  uint64       // the position after it
 	own   causal.Clock // this member's last edits in it
+	// pending has the entries that were being written and had yet to be synced, if some were this member's.
+	pending positions
 	// abridged says that own is not known.
 	abridged bool
 	// illegible says that it may have vouched for anything, but that damage has taken its word.
 	illegible bool
+}
+
+// positions are those from first to last. The zero value has none.
+type positions struct{ first, last uint64 }
+
+func (p positions) append(b []byte) []byte {
+	if p == (positions{}) { // which is what a note's padding reads as
+		return b
+	}
+	return codec.AppendUint(codec.AppendUint(b, p.first), p.last)
 }
 
 // readWitness fails if it cannot tell what the file holds. Until the log is witnessed, one that is missing, torn or has never been written says nothing.
@@ -64,9 +76,9 @@ func (w witness) append(b []byte) []byte {
 		body = append(body, make([]byte, max(0, noteBytes-len(body)))...)
 		return binary.BigEndian.AppendUint32(codec.AppendBytes(b, body), crc32.Checksum(body, castagnoli)^mask)
 	}
-	body := w.own.Append(slices.Clone(head))
+	body := w.pending.append(w.own.Append(slices.Clone(head)))
 	if len(body) > noteBytes || w.abridged {
-		b = seal(b, head, math.MaxUint32)
+		b = seal(b, w.pending.append(causal.Clock{}.Append(head)), math.MaxUint32)
 	}
 	if w.abridged {
 		return b
@@ -83,9 +95,9 @@ func parseWitness(data []byte) (w witness, legible bool) {
 	}
 	r = codec.NewReader(body)
 	w = witness{place: place{uint32(r.Uint()), int64(r.Uint())}, next: r.Uint(), own: causal.ReadClock(r), abridged: abridged}
-	if abridged {
+	if w.pending = (positions{r.Uint(), r.Uint()}); abridged {
 		if whole, legible := parseWitness(crc[crc32.Size:]); legible && whole.place == w.place { // unless it is torn, or of another sync
-			return whole, true
+			w.own, w.abridged = whole.own, false
 		}
 	}
 	return w, true
@@ -112,13 +124,15 @@ func tornWitness(data []byte) bool {
 	return r.Failed() || dots <= size/dotBytesMin && size <= dots*dotBytesMax
 }
 
-// A witnessFile is written over after every sync, and is itself synced only once the log is
-// quiet. So it outlives a killed process at once, and costs a write no second sync.
-// The log does without it if it fails.
+// A witnessFile is written over after every sync, and before own entries are written. It is itself synced only
+// once the log is quiet. So it outlives a killed process at once, and costs a write no second sync.
+// The log does without it if it fails, unless that leaves it saying that synced entries are pending.
 type witnessFile struct {
 	files         vfs.FS
 	dir           string
 	file          vfs.File // nil if it could not be opened
+	last          witness  // as of the last sync of the log
+	pending       atomic.Bool
 	notes         atomic.Uint64
 	seen, settled uint64 // notes, as of the last settle and the last sync
 	witnessed     bool
@@ -126,36 +140,55 @@ type witnessFile struct {
 
 // openWitness makes the log witnessed if it can, with what its witness has said so far.
 func openWitness(opts Options, found witness) *witnessFile {
-	w := &witnessFile{files: disk.Impatient(opts.FS), dir: opts.Dir}
+	w := &witnessFile{files: disk.Impatient(opts.FS), dir: opts.Dir, last: found}
+	w.last.pending = positions{} // since the start has synced them, or their positions will be used again
 	if opts.ReadOnly || opts.Scratch {
 		return w
 	}
 	w.witnessed = disk.Exists(w.files, w.files.PathJoin(w.dir, witnessedName)) && !found.illegible
-	if w.file, _ = w.files.OpenReadWrite(w.files.PathJoin(w.dir, witnessName)); !w.witnessed {
-		w.write(found)
+	if w.file, _ = w.files.OpenReadWrite(w.files.PathJoin(w.dir, witnessName)); !w.witnessed || found.pending != w.last.pending {
+		_ = w.write(w.last)
 		w.sync()
 	}
 	return w
 }
 
-// note records that all of seg is synced.
-func (w *witnessFile) note(seg *segment, member causal.MemberID) {
-	w.write(witness{place: place{seg.salt, seg.bytes}, next: seg.next, own: seg.clockOf(member)})
+// announce records that the entries which are not synced, and are about to be written, have not been acknowledged.
+func (w *witnessFile) announce(unsynced positions) {
+	note := w.last
+	if note.pending = unsynced; w.write(note) == nil {
+		w.pending.Store(true)
+	}
 }
 
-func (w *witnessFile) write(note witness) {
-	if w.file == nil {
-		return
+// note records that all of seg is synced. If it fails they must not be acknowledged, since a read-only start would hold them back.
+// That is risked for want of room, which is no failure of the disk.
+func (w *witnessFile) note(seg *segment, member causal.MemberID) error {
+	w.last = witness{place: place{seg.salt, seg.bytes}, next: seg.next, own: seg.clockOf(member)}
+	if err := w.write(w.last); err == nil {
+		w.pending.Store(false)
+	} else if w.pending.Load() && !disk.NoSpace(err) {
+		return err
 	}
-	if _, err := w.file.WriteAt(note.append(make([]byte, 0, sectorBytes)), 0); err == nil {
+	return nil
+}
+
+func (w *witnessFile) write(note witness) error {
+	if w.file == nil {
+		return fs.ErrClosed
+	}
+	_, err := w.file.WriteAt(note.append(make([]byte, 0, sectorBytes)), 0)
+	if err == nil {
 		w.notes.Add(1)
 	}
+	return err
 }
 
-// settle syncs the file if nothing has been noted since the last call.
+// settle syncs the file if nothing has been noted since the last call. It does not while entries are
+// pending, or a power cut would bring that word back after they had been acknowledged.
 func (w *witnessFile) settle() {
 	notes := w.notes.Load()
-	if notes == w.seen {
+	if notes == w.seen && !w.pending.Load() {
 		w.sync()
 	}
 	w.seen = notes
