@@ -33,7 +33,7 @@ type call struct {
 	idempotencyKey string
 	unsent         bool // the key was drawn for this call, and no attempt can have landed yet
 	lastEventID    string
-	// absentOK takes a 404 that is not a problem document as an answer.
+	// absentOK takes a replica's own 404 as an answer: it has a session, unlike a gateway's, and is no problem document.
 	absentOK bool
 	header   http.Header
 	// These, unless nil, receive the answer's headers of the same names.
@@ -74,8 +74,10 @@ func marshal(v any) ([]byte, error) {
 	var b bytes.Buffer
 	encoder := json.NewEncoder(&b)
 	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(v)
-	return bytes.TrimSpace(b.Bytes()), err
+	if err := encoder.Encode(v); err != nil {
+		return nil, err
+	}
+	return bytes.TrimSpace(b.Bytes()), checkText(v, b.Bytes())
 }
 
 func (c *Client) get(ctx context.Context, path string, answer any) error {
@@ -186,7 +188,7 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 		return nil, err
 	}
 	absent := req.absentOK && resp.StatusCode == http.StatusNotFound &&
-		strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json")
+		strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json") && resp.Header.Get("Depot-Session") != ""
 	if resp.StatusCode/100 != 2 && !absent {
 		defer resp.Body.Close()
 		return nil, readProblem(resp)

@@ -35,7 +35,7 @@ func (d differ) diff(f field) (any, error) {
 	is := members(f.after)
 	if added := is["$inc"]; added != nil {
 		total, sets := f.total(added)
-		if !sets {
+		if !sets && (string(f.read) != newCount || f.stored == nil && !d.conflicted(f.path)) {
 			return f.after, nil
 		}
 		f.after = total
@@ -59,6 +59,10 @@ func (d differ) diff(f field) (any, error) {
 		return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
 	}
 	return f.after, nil // which marshals as null if it is absent
+}
+
+func (d differ) conflicted(path string) bool {
+	return slices.ContainsFunc(d.conflicts, func(c Conflict) bool { return c.Path == path })
 }
 
 // total returns a counter's value, and whether the field must be set to that, since the count was not read from it.

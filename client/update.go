@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,6 +53,7 @@ func Read[T any](ctx context.Context, c *Client, key string, merge func(a, b T) 
 // does, starting from T's zero value if there are none, lets change edit the
 // result, and stores and returns it. A sibling that is not a T is an error,
 // never dropped. Fields that T does not declare are dropped, as by encoding/json.
+// An integer that T has rounded, as any does from 2^53, is not written back: that is refused with [ErrUnseenField].
 func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T) T, change func(*T) error) (T, error) {
 	var value T
 	_, err := c.Modify(ctx, key, func(item Item) (encoded []byte, err error) {
@@ -66,9 +68,33 @@ func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T
 		} else if err := json.Unmarshal(encoded, new(T)); err != nil {
 			return nil, fmt.Errorf("the new value of %s could not be read again: %w", key, err)
 		}
-		return encoded, nil
+		for _, sibling := range item.Siblings {
+			if keepsRounded(sibling.Value, recode[T](sibling.Value), encoded) {
+				return nil, fmt.Errorf("%s: %w", key, ErrUnseenField)
+			}
+		}
+		return encoded, checkText(&value, encoded)
 	})
 	return value, err
+}
+
+// keepsRounded reports whether a stored value has an integer that is shown as another, which is then in what would be written.
+func keepsRounded(stored, shown json.RawMessage, written []byte) bool {
+	if isNumber(stored) {
+		return !bytes.ContainsAny(stored, ".eE") && hides(stored, shown) && bytes.Contains(written, shown)
+	}
+	shownMembers, shownElements := members(shown), elements(shown)
+	for name, member := range members(stored) {
+		if keepsRounded(member, shownMembers[name], written) {
+			return true
+		}
+	}
+	for i, element := range elements(stored) {
+		if i < len(shownElements) && keepsRounded(element, shownElements[i], written) {
+			return true
+		}
+	}
+	return false
 }
 
 func fold[T any](item Item, merge func(a, b T) T) (T, error) {

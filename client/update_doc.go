@@ -30,7 +30,8 @@ var (
 //
 // A field that is in conflict is left at its zero value, and changing it is refused with
 // [ErrUnseenConflict]. For a quantity that several writers add to, declare a [Counter].
-// If nothing changed, nothing is written, and the result has only the read's context.
+// If nothing changed, nothing is written, and the result has only the read's context. But with
+// [IfMatch], [IfAbsent] or [Copies] an empty patch is sent, so that the replica judges those.
 //
 // Sent again with its [IdempotencyKey], an update that was made is a different patch. Its error is then both
 // [ErrOutcomeUnknown] and [ErrIdempotencyMismatch], which says that the first write with that key was made.
@@ -45,6 +46,7 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 	if err := json.Unmarshal(doc.Doc, &value); err != nil {
 		return Result{}, fmt.Errorf("decode the document %s: %w", key, err)
 	}
+	markRead(reflect.ValueOf(&value))
 	whole := field{stored: doc.Doc}
 	if whole.before, err = marshal(&value); err != nil {
 		return Result{}, err
@@ -66,7 +68,7 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 		}
 	}
 	patch, err := differ{whole, appendChanges(nil, whole), doc.Conflicts, recode[T]}.diff(whole)
-	if err != nil || patch == nil && doc.Exists() {
+	if err != nil || patch == nil && doc.Exists() && len(call{}.with(opts).header) == 0 {
 		return Result{Context: doc.Context}, err
 	} else if patch == nil {
 		patch = struct{}{}

@@ -3,6 +3,7 @@
 package clients_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,7 +37,7 @@ func goClient(t *testing.T, _ *stage) driver {
 		case errors.Is(err, client.ErrBadRequest):
 			return answer{Error: "bad_request"}
 		case answered:
-			return answer{Error: string(problem.Code)}
+			return answer{Error: cmp.Or(string(problem.Code), "http_error")}
 		}
 		return withError(a, err)
 	}

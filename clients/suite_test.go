@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -29,6 +30,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				tell func(*user)
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
+				{"claims", claims}, {"gateways", gateways},
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
 			} {
@@ -48,6 +50,42 @@ func TestJavaScriptEndsARetryThatSleptWhateverItsTimeout(t *testing.T) {
 	project := installPackage(t)
 	run(t, ".", "cp", "testdata/sleep.mjs", project)
 	run(t, project, "node", "sleep.mjs")
+}
+
+func TestJavaScriptSaysWhenItWouldChangeAValue(t *testing.T) {
+	t.Parallel()
+	project := installPackage(t)
+	run(t, ".", "cp", "testdata/values.mjs", project)
+	run(t, project, "node", "values.mjs")
+}
+
+// A second attempt would find the file spent, and store an empty value.
+func TestPythonTakesNoFileForAValue(t *testing.T) {
+	t.Parallel()
+	need(t, "Python", "python3", "--version")
+	run(t, ".", "env", "PYTHONPATH=python/src", "python3", "-B", "-c", `
+import io, unittest
+from depot_ledger import Client
+unittest.TestCase().assertRaises(TypeError, Client("http://127.0.0.1:1", "token", retry_for=0).put, "k", io.BytesIO(b"x"))`)
+}
+
+func TestPythonKeepsNoSessionFromAnAnswerThatIsCutInItsHeaders(t *testing.T) {
+	t.Parallel()
+	need(t, "Python", "python3", "--version")
+	var answered atomic.Bool
+	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if session := r.Header.Get("Depot-Session"); session != "" {
+			t.Errorf("it sent the session %q", session)
+		}
+		if answered.Swap(true) {
+			io.WriteString(w, `{"key":"k","context":"c","siblings":[]}`)
+		} else if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			io.WriteString(conn, "HTTP/1.1 200 OK\r\nDepot-Session: half")
+			conn.Close()
+		}
+	}))
+	defer member.Close()
+	run(t, ".", "env", "PYTHONPATH=python/src", "python3", "-B", "-c", `import sys, depot_ledger; depot_ledger.Client(sys.argv[1], "token").get("k")`, member.URL)
 }
 
 // Processes that share a connection read each other's answers.
@@ -200,6 +238,33 @@ func conditions(u *user) {
 	u.do(free)
 	u.refused("precondition_failed", free)
 	u.wantValues(u.do(request{Call: "get", Key: key}), "free")
+}
+
+// In claims, an update finds its change made already. That was by another caller, so its precondition must fail.
+func claims(u *user) {
+	const key = "bay/4"
+	claim := request{Call: "update", Key: key, Patch: raw(`{"booked":1}`), Options: options{IfAbsent: true}}
+	u.do(claim)
+	u.refused("precondition_failed", claim)
+	next := request{Call: "update", Key: key, Patch: raw(`{"booked":2}`), Options: options{IfMatch: u.do(request{Call: "get_doc", Key: key}).ETag}}
+	u.do(next)
+	u.refused("precondition_failed", next)
+	next.Options = options{IfMatch: u.do(request{Call: "get_doc", Key: key}).ETag, Copies: 2}
+	u.want("copies", u.do(next).Copies, 2)
+	u.want("the document", u.do(request{Call: "get_doc", Key: key}).Doc, raw(`{"booked":2}`))
+}
+
+// In gateways, a proxy that has no route to the member answers in JSON.
+func gateways(u *user) {
+	u.proxy.onReads(func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusNotFound)
+		io.WriteString(w, `{"message":"no route"}`)
+	})
+	defer u.proxy.onReads(nil)
+	u.refused("http_error", request{Call: "get", Key: "wagon/1"})
+	u.refused("http_error", request{Call: "get_doc", Key: "wagon/1"})
 }
 
 // In retries, increments are made and their answers lost. Each must count once.

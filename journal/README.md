@@ -553,3 +553,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes22: A table that is repaired in very many places is given up, though the disk can read it again](bug-holes22-too-many-parts.md) | 2027-01-06 | Open |
 | [Ancestors11: A batch is refused as too large at a depot that lacks what its reads saw](bug-ancestors11-long-line-from-a-read.md) | 2027-01-06 | Open |
 | [Transfers22: A call back that is lost is awaited for 30 rounds, if its peer has been slow](bug-transfers22-lost-call-back.md) | 2027-01-06 | Open |
+| [Clients29: An update that changed nothing dropped its precondition](bug-clients29-precondition-of-an-empty-update.md) | 2027-01-06 | Fixed |
+| [Clients30: Go sent a stocktake as an increment](bug-clients30-stocktake-sent-as-an-increment.md) | 2027-01-06 | Fixed |
+| [Clients31: Clients confirmed a value that they had changed](bug-clients31-values-changed-in-silence.md) | 2027-01-06 | Fixed |
+| [Clients32: Python kept half of a session, and was refused for good](bug-clients32-half-a-session.md) | 2027-01-06 | Fixed |
+| [Clients33: A gateway's 404 was taken for a missing record](bug-clients33-a-gateways-404.md) | 2027-01-06 | Fixed |
+| [Clients34: A scan's page ended between a key's value and its document](bug-clients34-page-ends-within-a-key.md) | 2027-01-06 | Fixed |
+| [Clients35: The archive example took an inspection for a fitting](bug-clients35-inspection-taken-for-a-fitting.md) | 2027-01-06 | Fixed |

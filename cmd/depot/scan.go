@@ -46,6 +46,7 @@ func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q
 	table := t.table()
 	defer table.Flush()
 	var listed uint
+	var valued string // the last key that had a value; its document comes next, and --after would pass that too
 	rows := func(found any) string {
 		if doc, ok := found.(client.Document); ok {
 			return documentRows(doc)
@@ -53,8 +54,12 @@ func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q
 		return valueRows(found.(client.Item))
 	}
 	for item, err := range l.scan(ctx, depot, q) {
+		doc, isDoc := item.(client.Document)
+		another := !isDoc || doc.Key != valued
 		switch {
 		case err != nil:
+		case another && listed > 0 && listed == l.Limit:
+			return nil
 		case l.JSON:
 			err = t.json(item)
 		case listed == 0:
@@ -62,8 +67,13 @@ func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q
 		default:
 			_, err = fmt.Fprint(table, rows(item))
 		}
-		if listed++; err != nil || listed == l.Limit {
+		if another {
+			listed++
+		}
+		if err != nil || listed == l.Limit && (isDoc || l.Values) {
 			return err
+		} else if !isDoc {
+			valued = item.(client.Item).Key
 		}
 		if listed%listPage == 0 {
 			table.Flush()

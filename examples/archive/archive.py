@@ -80,7 +80,7 @@ def who(db, part):
         if isinstance(parts, dict) and op != "found" and part not in parts:
             continue
         has = isinstance(parts, dict) and parts.get(part) is not None
-        if op != "found" and (isinstance(parts, dict) or wagon in fitted):
+        if op != "found" and (wagon not in fitted if has else isinstance(parts, dict) or wagon in fitted):
             yield author, "fitted" if has else "removed", wagon, member, when
         (fitted.add if has else fitted.discard)(wagon)
 

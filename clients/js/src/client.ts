@@ -3,7 +3,7 @@ import { parseSpellings } from "./numbers.js";
 import { diff, touches } from "./patch.js";
 import type { Changes, Document, Item, JsonObject, Op, WatchEvent, Written } from "./records.js";
 import { backoff, type ClientOptions, sleep, Transport, worthRetrying } from "./transport.js";
-import { encode, encodeOp, keyPath, parseDocument, parseEvents, parseItem, query } from "./wire.js";
+import { encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
 
 export interface ReadOptions {
   signal?: AbortSignal;
@@ -77,7 +77,8 @@ export class Client {
 
   /**
    * Reads a document, lets `change` edit it in place, and sends only the fields that changed.
-   * It returns undefined if none did. To add to a number, set the field to `inc(n)`.
+   * It returns undefined if none did, unless a precondition or `copies` needs an empty patch to be sent.
+   * To add to a number, set the field to `inc(n)`.
    *
    * A field in conflict is missing from what `change` sees. Setting it throws "unseen_conflict", since
    * that would discard values that nobody was shown: resolve it with {@link getDoc} and {@link patch}.
@@ -94,7 +95,8 @@ export class Client {
     await change(after as T);
     const body = diff(read.doc ?? {}, parseSpellings(text).doc, after);
     const patch = JSON.parse(body);
-    if (Object.keys(patch).length === 0) return undefined;
+    const judged = options && ("ifMatch" in options || options.ifAbsent || options.copies);
+    if (Object.keys(patch).length === 0 && !judged) return undefined;
     const hidden = read.conflicts.find(({ path }) => touches(patch, path));
     if (hidden) throw new DepotError("unseen_conflict", `${hidden.path} of ${key} has values that were not shown`);
     return this.#write("PATCH", keyPath("docs", key), body, read.context, options).catch((error) => {
@@ -150,7 +152,7 @@ export class Client {
 
   /** Returns a page of every edit after a position. An empty position is the oldest edit still kept. */
   async changes(after = "now", options: ReadOptions & { prefix?: string; limit?: number } = {}): Promise<Changes> {
-    return this.#get("/v1/changes" + query({ after, prefix: options.prefix, limit: options.limit }), options);
+    return parseChanges(await this.#get("/v1/changes" + query({ after, prefix: options.prefix, limit: options.limit }), options));
   }
 
   /** Returns the replica's account of itself. It answers while syncing too. */

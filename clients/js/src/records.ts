@@ -64,6 +64,8 @@ export interface Change extends Accepted {
   op: string;
   value?: Json;
   value_base64?: string;
+  /** As for a {@link Document}. */
+  rounded: boolean;
 }
 
 /** A page of the feed. Ask again from `next`: at once if there is `more`, and otherwise after a pause. */

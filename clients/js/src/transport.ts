@@ -199,7 +199,7 @@ export class Transport {
     const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
     // A replica that has lost some keys gives one with a refusal too, so that it can take the next write. A slow answer must not set it back.
     if (session && (this.session === began || !outranks(this.session, session))) this.session = session;
-    if (!response.ok && !absent) throw await problem(response);
+    if (!response.ok && !(absent && session)) throw await problem(response); // a gateway's 404 has no session
     if (session) this.behind = behind === null ? undefined : Number(behind);
     return response;
   }

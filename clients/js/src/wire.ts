@@ -1,5 +1,5 @@
 import { DepotError } from "./errors.js";
-import type { Document, Item, Op } from "./records.js";
+import type { Changes, Document, Item, Op } from "./records.js";
 
 export function keyPath(space: string, key: string): string {
   // fetch tidies these two out of a path however they are escaped, and would call another one.
@@ -27,6 +27,8 @@ export function encode(value: unknown): string {
 export function encodeOp(op: Op): object {
   if (op.op !== "put" || typeof op.value === "string") return op;
   const { value, ...rest } = op;
+  // Anything else would be stored as an empty value, or as the wrong bytes.
+  if (!ArrayBuffer.isView(value) || value.BYTES_PER_ELEMENT !== 1) throw new TypeError("a value must be a string or a Uint8Array");
   return { ...rest, value_base64: btoa(Array.from(value, (byte) => String.fromCharCode(byte)).join("")) };
 }
 
@@ -45,6 +47,10 @@ export function parseItem({ key, context, siblings, partial = false }: any): Ite
 
 export function parseDocument({ key, context, doc, conflicts, partial = false }: any): Document {
   return { key, context, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded: holdsUnsafe(doc) || holdsUnsafe(conflicts) };
+}
+
+export function parseChanges(page: Changes): Changes {
+  return { ...page, changes: page.changes.map((change) => ({ ...change, rounded: holdsUnsafe(change.value) })) };
 }
 
 function holdsUnsafe(value: unknown): boolean {

@@ -74,7 +74,8 @@ class Client:
     def update(self, key: str, change: Callable[[Json], object], **options: Any) -> Written | None:
         """Reads a document, lets ``change`` edit it in place, and sends only the fields that changed.
 
-        It returns None if none did. To add to a number, set the field to ``inc(n)``. A field in conflict
+        It returns None if none did, unless a precondition or ``copies`` needs an empty patch to be sent.
+        To add to a number, set the field to ``inc(n)``. A field in conflict
         is missing from what ``change`` sees. Setting it raises ``unseen_conflict``, since that would
         discard values that nobody was shown: resolve it with :meth:`get_doc` and :meth:`patch`.
         It raises ``partial`` for a document that is too large to read whole.
@@ -87,7 +88,8 @@ class Client:
             raise DepotError("partial", f"{key} is too large to read whole")
         after = copy.deepcopy(read.doc or {})
         change(after)
-        if not (patch := diff(read.doc or {}, after)):
+        judged = options.get("if_match") is not None or options.get("if_absent") or options.get("copies")
+        if not (patch := diff(read.doc or {}, after)) and not judged:
             return None
         for conflict in read.conflicts:
             if touches(patch, conflict.path):

@@ -136,7 +136,8 @@ class Op:
 
 
 def as_bytes(value: bytes | str) -> bytes:
-    return value.encode() if isinstance(value, str) else value
+    """Raises TypeError for a file or an iterator, which a second attempt would find spent."""
+    return value.encode() if isinstance(value, str) else bytes(memoryview(value))
 
 
 def _value(data: Json) -> bytes:

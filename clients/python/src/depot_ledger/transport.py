@@ -137,8 +137,11 @@ class Transport:
             self._connect(connection)
             if left and left() <= 0:  # a pause may also come while a connection is being made
                 raise NotSent("unreachable", "it is too late to send the write again")
-            response = self._send(connection, method, path, body, headers)
-            return loads(response.read()), response.headers
+            began = self.session
+            response = self._send(connection, method, path, body, {"Depot-Session": began, **headers})
+            data = loads(response.read())
+            self._keep_session(began, response)
+            return data, response.headers
         except BaseException as error:
             connection.close()
             if isinstance(error, BROKEN):
@@ -150,7 +153,11 @@ class Transport:
         connection = self._new_connection(silence)
         try:
             self._connect(connection)
-            for line in self._send(connection, "GET", path, None, headers):
+            began = self.session
+            response = self._send(connection, "GET", path, None, {"Depot-Session": began, **headers})
+            for number, line in enumerate(response):
+                if number == 0:
+                    self._keep_session(began, response)
                 if line.endswith(b"\n"):
                     yield line.decode().rstrip("\r\n")
             raise DepotError("unreachable", f"{self.url.netloc} ended the stream")
@@ -180,17 +187,19 @@ class Transport:
     def _send(
         self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> http.client.HTTPResponse:
-        began = self.session
-        headers = {"Authorization": f"Bearer {self.token}", "Depot-Session": began, **headers}
+        headers = {"Authorization": f"Bearer {self.token}", **headers}
         connection.request(method, self.url.path.rstrip("/") + path, body, {k: v for k, v in headers.items() if v})
         response = connection.getresponse()
         absent = method == "GET" and response.status == 404 and response.headers.get_content_type() == "application/json"
-        if response.status // 100 != 2 and not absent:
+        if response.status // 100 != 2 and not (absent and "Depot-Session" in response.headers):  # a gateway's 404 has none
             raise _problem(response)
+        return response
+
+    def _keep_session(self, began: str, response: http.client.HTTPResponse) -> None:
+        """Needs some of the body to have come, since http.client takes a connection's end for that of the headers."""
         if session := response.headers.get("Depot-Session"):
             behind = response.headers.get("Depot-Behind")
             self.behind = None if behind is None else float(behind)
             with _keeping:
                 if self.session == began or not _outranks(self.session, session):  # or a slow answer would set it back
                     self.session = session
-        return response

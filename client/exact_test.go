@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"depotledger.example/depot/client"
+)
+
+// sends returns the body of the write that use makes, if any, at a replica that gives one answer to everything.
+func sends(answer string, use func(*client.Client) error) (string, error) {
+	sent := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); r.Method != http.MethodGet {
+			sent <- string(body)
+			io.WriteString(w, "{}")
+		} else {
+			io.WriteString(w, answer)
+		}
+	}))
+	depot, _ := client.New(server.URL, client.Options{})
+	err := use(depot)
+	server.Close()
+	close(sent)
+	return <-sent, err
+}
+
+func TestANewCounterSetsItsFieldThoughThatReadsAsZero(t *testing.T) {
+	type store struct {
+		Pads client.Counter `json:"pads,omitzero"`
+	}
+	const zero, conflict, absent = `{"doc":{"pads":0}}`, `{"doc":{},"conflicts":[{"path":"/pads"}]}`, `{"doc":{}}`
+	const set, increment = `{"pads":100}`, `{"pads":{"$inc":100}}`
+	for _, c := range []struct {
+		read     string
+		replaces bool
+		sends    string
+		err      error
+	}{
+		{zero, true, set, nil}, {conflict, true, "", client.ErrUnseenConflict}, {absent, true, increment, nil},
+		{zero, false, increment, nil}, {conflict, false, increment, nil}, {absent, false, increment, nil},
+	} {
+		got, err := sends(c.read, func(depot *client.Client) error {
+			_, err := client.UpdateDoc(context.Background(), depot, "k", func(s *store) error {
+				if c.replaces {
+					s.Pads = client.Counter{}
+				}
+				s.Pads.Add(100)
+				return nil
+			})
+			return err
+		})
+		if got != c.sends || !errors.Is(err, c.err) {
+			t.Errorf("%+v: sent %s, and returned %v", c, got, err)
+		}
+	}
+}
+
+func TestUpdateDoesNotWriteBackAnIntegerThatItHasRounded(t *testing.T) {
+	const read = `{"siblings":[{"value":"{\"parts\":[{\"serial\":9007199254740993}],\"mass\":1.50}"}]}`
+	for field, want := range map[string]error{"mass": client.ErrUnseenField, "parts": nil} {
+		got, err := sends(read, func(depot *client.Client) error {
+			_, err := client.Update(context.Background(), depot, "k", nil, func(v *map[string]any) error { (*v)[field] = 7; return nil })
+			return err
+		})
+		if !errors.Is(err, want) || (got == "") != (want != nil) {
+			t.Errorf("a change of %s sent %s, and returned %v", field, got, err)
+		}
+	}
+}
+
+func TestTextThatIsNotUTF8IsRefusedAndNotReplaced(t *testing.T) {
+	for text, want := range map[string]error{"pad-\xe4": client.ErrBadRequest, "pad-\ufffd": nil} {
+		for _, write := range []func(*client.Client) error{
+			func(depot *client.Client) error {
+				_, err := depot.Patch(context.Background(), "k", map[string]any{"parts": map[string]bool{text: true}}, "")
+				return err
+			},
+			func(depot *client.Client) error {
+				_, err := client.UpdateDoc(context.Background(), depot, "k", func(w *wagon) error { w.Note = text; return nil })
+				return err
+			},
+			func(depot *client.Client) error {
+				_, err := client.Update(context.Background(), depot, "k", nil, func(v *[]string) error { *v = []string{text}; return nil })
+				return err
+			},
+		} {
+			if got, err := sends(`{"doc":{}}`, write); !errors.Is(err, want) || (got == "") != (want != nil) {
+				t.Errorf("%q: sent %s, and returned %v", text, got, err)
+			}
+		}
+	}
+}
