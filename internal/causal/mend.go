@@ -63,7 +63,7 @@ func (r Record) To(next Record) (c Change) {
 		}
 	}
 	for _, v := range next.Versions {
-		if i, held := findVersion(r.Versions, v.Dot); !held || !v.Cut.includes(r.Versions[i].Cut) {
+		if i, held := findVersion(r.Versions, v.Dot); !held || v.Mark() != r.Versions[i].Mark() || !v.Cut.includes(r.Versions[i].Cut) {
 			c.Adds, c.Removes = append(c.Adds, v), append(c.Removes, v.Dot)
 		} else if v.Cut != r.Versions[i].Cut {
 			c.Cuts = append(c.Cuts, Removal{Dot: v.Dot, Cut: v.Cut})

@@ -120,6 +120,8 @@ func (c Change) Then(next Change) Change {
 	for _, v := range next.Adds {
 		if i, found := findVersion(c.Adds, v.Dot); !found {
 			c.Adds = slices.Insert(c.Adds, i, v)
+		} else if v.Mark() != c.Adds[i].Mark() { // damage has taken the rename that lay between them (R15)
+			c.Adds[i] = v
 		}
 	}
 	return c

@@ -148,6 +148,9 @@ func (p *Repair) Add(c RangeCopy) error {
 		peer = []witness{p.r.damage.peerWitness(c)}
 	}
 	for key, record := range p.records {
+		if !c.Exact.Clock.CoversAll(c.Clock) {
+			sent[key] = p.withoutOldNames(sent[key], causal.Remnant{})
+		}
 		joined := causal.Remnant{Record: record, Exact: p.exact}.Join(causal.Remnant{Record: sent[key], Exact: c.Exact})
 		p.records[key] = sift(key, sift(key, joined, record, p.witnesses...), sent[key], peer...)
 	}
@@ -282,6 +285,7 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 	if !p.Ask.Remnants && p.back == nil { // the peer knows of every cut that was made here before, unless an accepted loss has undone it
 		left.Versions = slices.DeleteFunc(slices.Clone(left.Versions), func(v causal.Version) bool { return sent.Holds(v.Dot) })
 	}
+	left = p.withoutOldNames(left, causal.Remnant{Record: sent, Exact: p.exact})
 	record, pending := causal.Remnant{Record: left}.Join(causal.Remnant{Record: sent, Exact: p.exact}), slices.Values(p.pending)
 	if record = sift(key, record, sent, p.witnesses...); p.Ask.Remnants {
 		record = sift(key, record, left, p.r.damage.ownWitness(p.damaged))
@@ -317,6 +321,25 @@ func (p *Repair) mend(b *store.Batch, key string, left, sent causal.Record) caus
 		}
 	}
 	return record
+}
+
+// withoutOldNames drops the versions that damage has uncovered under their names from before a rename, which are now another life's (R15).
+// The trails tell, or another remnant that is exact in that dot.
+func (p *Repair) withoutOldNames(record causal.Record, other causal.Remnant) causal.Record {
+	forks := p.r.branches.Forks()
+	if len(forks) == 0 {
+		return record
+	}
+	return causal.Record{Versions: slices.DeleteFunc(slices.Clone(record.Versions), func(v causal.Version) bool {
+		if !forks.Doubles(v.Dot) {
+			return false
+		} else if other.Exact.Covers(v.Dot) && other.Holds(v.Dot) {
+			return other.Mistaken(causal.Marked{Dot: v.Dot, Mark: v.Mark()})
+		}
+		carrier, _ := p.r.origins.committed().Carrier(v.Dot)
+		end, _ := p.r.store.Trails.Reaching(carrier)
+		return end.Digest.Link().Judge(v.Mark()) == causal.Parted
+	})}
 }
 
 // withoutAncestors drops the versions that others are known to have replaced, by edits that have been lost.

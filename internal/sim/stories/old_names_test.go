@@ -4,20 +4,16 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
+// Both lives write one key under one dot. Then one of the tables that were made since is damaged, or none.
 func TestDamageToARenamesTableUncoversNoValueUnderItsOldName(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks24", "after the repair a has", damageEachTableSinceARename)
-}
-
-// Both lives write one key under one dot. Then one of the tables that were made since is damaged, or none.
-func damageEachTableSinceARename(t *testing.T) {
 	for _, second := range []string{"put", "delete"} {
 		for nth := -1; nth < 10; nth++ {
 			t.Run(fmt.Sprint(second, nth), func(t *testing.T) {
@@ -65,5 +61,142 @@ func damageEachTableSinceARename(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// renameBesideAnotherLife has a rename its second life's write of the wagon, and then take its first life's write of a key,
+// which has the same dot. Each of the three is in a table of its own. It returns the values, which have so many bytes.
+func renameBesideAnotherLife(c *sim.Cluster, key string, bytes int) (first, second string) {
+	a := c.Members[0]
+	for range 8 { // so that the later tables are not worth a compaction
+		a.Put("a/"+rand.Text(), noiseOf(bytes*4+16<<10), nil)
+	}
+	settle(c)
+	a.Backup() // which flushes
+	c.Rounds(20)
+	snapshot, first, second := a.Snapshot(), noiseOf(bytes), noiseOf(bytes)
+	a.Put(key, first, nil)
+	a.Put("z", "x", nil) // so that the block which has it at a peer might have the wagon
+	c.Converge()
+	c.Partition(a)
+	a.Revert(snapshot)
+	a.Put(wagon, second, nil)
+	a.Backup()
+	mend(c)
+	a.Backup()
+	return first, second
+}
+
+// noiseOf returns a value that is stored as it is.
+func noiseOf(bytes int) string {
+	value := make([]byte, bytes)
+	_, _ = rand.Read(value)
+	return string(value)
+}
+
+func TestARepairPrefersTheOtherLifesWriteToAnOldName(t *testing.T) {
+	t.Parallel()
+	for _, bytes := range []int{100, 40 << 10} {
+		for _, lost := range []string{"the rename", "the rename and the write"} {
+			for _, trailEra := range []uint64{0, 1} {
+				t.Run(fmt.Sprintf("%d bytes, without %s, with eras of %d", bytes, lost, trailEra), func(t *testing.T) {
+					sim.Run(t, sim.Config{Members: 2, TrailEra: trailEra}, func(c *sim.Cluster) {
+						a := c.Members[0]
+						first, second := renameBesideAnotherLife(c, wagon, bytes)
+						forgetTrails(c, c.Members...)
+						if flipInNewestTable(c, a, []byte(second[:32])); lost != "the rename" {
+							flipInNewestTable(c, a, []byte(first[:32]))
+						}
+						scrub(c, a)
+						c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
+						check(c, a.Status().Damage.RepairedParts > 0, "nothing was damaged")
+						a.Want(wagon, first, second)
+					})
+				})
+			}
+		}
+	}
+}
+
+// acceptLossOfARename damages the table of a's rename, and all that b has of the wagon. One of them then accepts the loss.
+func acceptLossOfARename(c *sim.Cluster, second string, acceptor *sim.Member) {
+	a, b := c.Members[0], c.Members[1]
+	forgetLogs(c, a, b)
+	c.Partition(a)
+	flipInNewestTable(c, a, []byte(second[:32]))
+	rotRecord(c, b, wagon)
+	scrub(c, a, b)
+	c.Heal()
+	c.Await("it to say that there is no good copy", 30, func() bool { return has(acceptor, "no_good_copy") })
+	_, err := acceptor.Node().AcceptLoss(c.T.Context())
+	c.Must(err)
+	c.Await("the other to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+}
+
+func TestAnAcceptedLossKeepsTheOtherLifesWriteAboveAnOldName(t *testing.T) {
+	t.Parallel()
+	for _, bytes := range []int{100, 40 << 10} {
+		for acceptor := range 2 {
+			t.Run(fmt.Sprintf("%d bytes, at member %d", bytes, acceptor), func(t *testing.T) {
+				sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+					first, second := renameBesideAnotherLife(c, wagon, bytes)
+					acceptLossOfARename(c, second, c.Members[acceptor])
+					for _, m := range c.Members {
+						check(c, slices.Contains(m.Values(wagon), first), "%s lacks the first life's write, whose block was sound", m)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The removal is in a sound table, but under the new name.
+func TestAnAcceptedLossBringsBackNoValueUnderItsOldName(t *testing.T) {
+	t.Parallel()
+	for acceptor := range 2 {
+		t.Run(fmt.Sprint("at member ", acceptor), func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				_, second := renameBesideAnotherLife(c, "another key", 100)
+				a.Put(wagon, "later", a.Get(wagon).Context)
+				acceptLossOfARename(c, second, c.Members[acceptor])
+				for _, m := range c.Members {
+					m.Want(wagon, "later")
+				}
+			})
+		})
+	}
+}
+
+// The set keeps its dot, and the rename changes the offset in its value.
+func TestARenameChangesTheOffsetsInAWideDocument(t *testing.T) {
+	t.Parallel()
+	for _, notes := range []int{1, 2000} {
+		t.Run(fmt.Sprint(notes, " notes"), func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 5}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				var text strings.Builder
+				for range notes {
+					text.WriteString(rand.Text())
+				}
+				a.Patch(wagon, fmt.Sprintf(`{"notes":%q}`, text.String()), nil)
+				settle(c)
+				snapshot := a.Snapshot()
+				isolate(c, b)
+				a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+				c.Rounds(5)
+				c.Heal()
+				c.Partition(a, b)
+				a.Revert(snapshot)
+				a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+				c.Await("b to have the second life", sim.ConvergeRounds, func() bool { return strings.Contains(string(b.Doc(wagon).Document.JSON), `"km":20`) })
+				b.Patch(wagon, `{"km":5}`, b.Doc(wagon).Context)
+				c.Rounds(7)
+				mend(c)
+				for _, m := range []*sim.Member{a, b, other} {
+					m.WantDoc(wagon, fmt.Sprintf(`{"km":105,"notes":%q}`, text.String()))
+				}
+			})
+		})
 	}
 }

@@ -80,8 +80,8 @@ func (r *Reader) Next() bool {
 	r.taken, r.change, r.adder = r.taken[:0], causal.Change{}, nil
 	for r.err == nil && len(r.waiting) > 0 && (len(r.taken) == 0 || r.waiting[0].dot == r.taken[0].dot) {
 		s := heap.Pop(&r.waiting).(*stream)
-		if len(r.change.Adds) == 0 {
-			r.adder = s
+		if len(r.change.Adds) == 0 || len(s.head.Removes) > 0 || len(s.head.Adds) > 0 && s.head.Adds[0].Mark() != r.change.Adds[0].Mark() {
+			r.adder = s // as Then will take its version, if it has one
 		}
 		if r.taken = append(r.taken, s); len(r.taken) == 1 {
 			r.change = s.head
