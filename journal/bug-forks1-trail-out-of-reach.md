@@ -24,11 +24,11 @@ The trails take up to 25 GB more, if the disk has that beside the room for a ful
 
 **What is left.** Three that know of a resume still put the fork after the last batch that is known to be common, which may be too early. Each has a test that is expected to fail.
 
-- The resumed process itself, if it is still running: `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged`. Seed 9100416 of `TestSchedulesOfTroubledReverts` meets it too.
+- The resumed process itself, if it is still running: `TestAForkIsPutInItsPlaceThoughItsOnlyTrailWasDamaged`. Seed 9100416 of `TestSchedulesOfTroubledReverts` meets it too: none of the origin is stable in the snapshot, the peer can judge none of its 21 edits, and the counter is too high by just the two increments from before the snapshot.
 - Edit recovery, once it has proof of another life: `TestRecoveryPutsAProvenForkInItsPlacePastTheTrails`.
 - Another holder of the branch, whose own trails have a gap. It takes common writes again without their deletes, and so differs from one that renames from the fork: `TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently`.
 
-In seeds 9200622 and 9200910 a counter is too high, after a holder with damaged trails has put the fork where it had no digest. They look like the third, and have not been traced further.
+Seeds 9200622 and 9200910 looked like the third, and are [Forks26](bug-forks26-rename-without-the-shared-sum.md).
 
 Making the first two wait as well was tried. It stranded the writes of [C6](bug-c6-corrected-clock.md)'s machine, and of two stories of recovery, which leave by themselves and are right, so it was undone. The third cannot wait, since the author may be gone.
 

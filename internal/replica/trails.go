@@ -198,6 +198,28 @@ func (t *Trails) Unsettled() bool {
 	return damaged || t.owed.Load() != t.settled.Load() && t.r.writer.hashes()
 }
 
+// Lost returns the first edit that is not stable of each other member's origin, where no trail has it.
+func (t *Trails) Lost() causal.Clock {
+	r, lost := t.r, causal.Clock{}
+	if r.enter() != nil {
+		return nil
+	}
+	defer r.leave()
+	stable := r.Watermark().Clone()
+	for _, f := range r.branches.Forks() { // a new origin's earlier dots name nothing
+		stable.Raise(causal.Dot{Origin: f.As, Counter: f.Common})
+	}
+	for o, n := range r.Clock() {
+		if n > stable[o] && o.Member() != r.opts.Member {
+			lost[o] = stable[o] + 1
+		}
+	}
+	for d := range r.store.Trails.ReachingEach(lost.Dots()) {
+		delete(lost, d.Origin)
+	}
+	return lost
+}
+
 // EndSearch says that the neighbours have been asked, and whether that is the end of it.
 func (t *Trails) EndSearch(ctx context.Context, search uint64, settled bool) error {
 	r := t.r

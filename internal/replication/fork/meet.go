@@ -25,13 +25,13 @@ type hello struct {
 	links int
 	heads []causal.Head
 	forks causal.Forks
-	// copied is how far copies go beyond the heads, and doubted is Doubts.Waiting. They are sent since format 2.
-	copied, doubted causal.Clock
+	// copied is how far copies go beyond the heads, doubted is Doubts.Waiting, and lost is Trails.Lost. They are sent since format 2.
+	copied, doubted, lost causal.Clock
 }
 
 func (h hello) append(b []byte, agreed int) []byte {
 	if b = h.forks.Append(appendHeads(codec.AppendUint(b, h.links), h.heads)); agreed >= format.Second {
-		b = h.doubted.Append(h.copied.Append(b))
+		b = h.lost.Append(h.doubted.Append(h.copied.Append(b)))
 	}
 	return b
 }
@@ -40,7 +40,7 @@ func parseHello(payload []byte, agreed int) (hello, error) {
 	r := codec.NewReader(payload)
 	h := hello{links: int(r.Uint()), heads: causal.ReadHeads(r), forks: causal.ReadForks(r)}
 	if agreed >= format.Second {
-		h.copied, h.doubted = causal.ReadClock(r), causal.ReadClock(r)
+		h.copied, h.doubted, h.lost = causal.ReadClock(r), causal.ReadClock(r), causal.ReadClock(r)
 	}
 	return h, r.Done()
 }
@@ -77,7 +77,12 @@ type meeting struct {
 // If this end is to give up a branch, the replica has failed with replica.Forked.
 func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller bool, links int) (common causal.Clock, _ error) {
 	m := &meeting{ctx: ctx, conn: conn, replica: r, branches: r.Branches(), self: r.Origin().Member()}
-	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks(), m.branches.Copied(), m.branches.Doubts().Waiting()}
+	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks(), m.branches.Copied(), m.branches.Doubts().Waiting(), nil}
+	if conn.Format >= format.Second && r.Trails().Unsettled() {
+		stop := wire.KeepOpen(ctx, conn, pingEvery)
+		m.own.lost = r.Trails().Lost()
+		stop()
+	}
 	steps := []func() error{m.greet, m.hearHello, m.listen, m.inquire, m.endTurn, m.listen}
 	if caller {
 		steps = []func() error{m.hearHello, m.greet, m.endTurn, m.listen, m.inquire, m.endTurn}
@@ -187,9 +192,10 @@ func (m *meeting) leftUnjudged(judged []causal.Head) bool {
 
 // givesWay reports whether this end's branch is the one to rename. Either would do, and all who hold it
 // must follow. So it is that of the end with fewer links, or else of the origin's own member.
+// But a rename learns from the trails what the branches' running sums share, so an end that alone has lost those keeps its name.
 func (m *meeting) givesWay(o causal.Origin) bool {
 	author := o.Member()
-	return cmp.Or(cmp.Compare(m.own.links, m.peer.links), compareBool(m.conn.Peer == author, m.self == author), cmp.Compare(m.conn.Peer, m.self)) < 0
+	return cmp.Or(compareBool(m.own.lost[o] > 0, m.peer.lost[o] > 0), cmp.Compare(m.own.links, m.peer.links), compareBool(m.conn.Peer == author, m.self == author), cmp.Compare(m.conn.Peer, m.self)) < 0
 }
 
 func compareBool(a, b bool) int {

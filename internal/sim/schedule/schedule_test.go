@@ -99,6 +99,13 @@ func TestTroubledRevertsThatNeedTheOperator(t *testing.T) {
 	}
 }
 
+// A holder of the first life renamed it, though its log and its trails had lost what the lives' running sums share.
+func TestTroubledRevertsInWhichAHolderHasLostASharedSum(t *testing.T) {
+	for _, seed := range []uint64{9200622, 9200910} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
+	}
+}
+
 // The second life outgrows its log, and then loses its store. A real member's log has kept all its writes, and the simulation's may not.
 func TestACounterIsExactThoughItIsSetAfterAnotherLifeHasBeenRecovered(t *testing.T) {
 	for _, spare := range []bool{true, false} {

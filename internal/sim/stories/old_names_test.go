@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -65,7 +66,7 @@ func TestDamageToARenamesTableUncoversNoValueUnderItsOldName(t *testing.T) {
 }
 
 // renameBesideAnotherLife has a rename its second life's write of the wagon, and then take its first life's write of a key,
-// which has the same dot. Each of the three is in a table of its own. It returns the values, which have so many bytes.
+// which has the same dot. Each of the three is in a table of its own, though large ones may then be compacted. It returns the values, which have so many bytes.
 func renameBesideAnotherLife(c *sim.Cluster, key string, bytes int) (first, second string) {
 	a := c.Members[0]
 	for range 8 { // so that the later tables are not worth a compaction
@@ -104,6 +105,7 @@ func TestARepairPrefersTheOtherLifesWriteToAnOldName(t *testing.T) {
 						a := c.Members[0]
 						first, second := renameBesideAnotherLife(c, wagon, bytes)
 						forgetTrails(c, c.Members...)
+						c.Rounds(7) // for the compactions of the start
 						if flipInNewestTable(c, a, []byte(second[:32])); lost != "the rename" {
 							flipInNewestTable(c, a, []byte(first[:32]))
 						}
@@ -122,7 +124,7 @@ func TestARepairPrefersTheOtherLifesWriteToAnOldName(t *testing.T) {
 func acceptLossOfARename(c *sim.Cluster, second string, acceptor *sim.Member) {
 	a, b := c.Members[0], c.Members[1]
 	forgetLogs(c, a, b)
-	c.Partition(a)
+	isolate(c, a) // in which time the compactions of the start end
 	flipInNewestTable(c, a, []byte(second[:32]))
 	rotRecord(c, b, wagon)
 	scrub(c, a, b)
@@ -135,18 +137,16 @@ func acceptLossOfARename(c *sim.Cluster, second string, acceptor *sim.Member) {
 
 func TestAnAcceptedLossKeepsTheOtherLifesWriteAboveAnOldName(t *testing.T) {
 	t.Parallel()
-	for _, bytes := range []int{100, 40 << 10} {
-		for acceptor := range 2 {
-			t.Run(fmt.Sprintf("%d bytes, at member %d", bytes, acceptor), func(t *testing.T) {
-				sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-					first, second := renameBesideAnotherLife(c, wagon, bytes)
-					acceptLossOfARename(c, second, c.Members[acceptor])
-					for _, m := range c.Members {
-						check(c, slices.Contains(m.Values(wagon), first), "%s lacks the first life's write, whose block was sound", m)
-					}
-				})
+	for acceptor := range 2 {
+		t.Run(fmt.Sprint("at member ", acceptor), func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				first, second := renameBesideAnotherLife(c, wagon, 100)
+				acceptLossOfARename(c, second, c.Members[acceptor])
+				for _, m := range c.Members {
+					check(c, slices.Contains(m.Values(wagon), first), "%s lacks the first life's write, whose block was sound", m)
+				}
 			})
-		}
+		})
 	}
 }
 
@@ -199,4 +199,60 @@ func TestARenameChangesTheOffsetsInAWideDocument(t *testing.T) {
 			})
 		})
 	}
+}
+
+// outliveASharedSum has both lives of a go on with one running sum, and some members hold the first. Their logs drop its increment, and damage takes their trails.
+// The second life is the longer, and its side has more links.
+func outliveASharedSum(c *sim.Cluster, holders ...*sim.Member) {
+	a := c.Members[0]
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	settle(c)
+	snapshot, first := a.Snapshot(), append([]*sim.Member{a}, holders...)
+	isolate(c, first...)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	for i := range 40 {
+		fill(a, 10*i, 10)
+		c.Converge(first...)
+	}
+	c.Repartition(holders...)
+	a.Revert(snapshot)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	fill(a, 1000, 500)
+	isolate(c, holders[0]) // or it would fetch its trails from one that has yet to lose them
+	for _, m := range holders {
+		m.Backup() // which flushes
+		c.Must(m.Stop())
+		m.Start()
+		c.Rounds(3) // for the compactions of the start
+		rotBlocks(c, m, func(from, to []byte) bool { return string(from) < "w" && "v" < string(to) })
+		scrub(c, m)
+		c.Rounds(3)
+		check(c, sound(m) && m.Node().Replica().Trails().Unsettled(), "the damage at %s was not to the trails alone", m)
+	}
+	c.Repartition(holders...)
+	c.Rounds(sim.ConvergeRounds)
+}
+
+func TestASumThatTwoLivesShareCountsOnceThoughAHolderOfOneHasLostItsTrails(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		outliveASharedSum(c, c.Members[1])
+		mend(c)
+		c.Members[0].WantDoc(wagon, `{"km":1120}`)
+	})
+}
+
+// They have asked each other, so neither hopes for more.
+func TestASumThatTwoLivesShareCountsOnceThoughEveryHolderOfOneHasLostItsTrails(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks26", `"km":2120`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 6, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			outliveASharedSum(c, c.Members[1:3]...)
+			c.Await("the search to end", 300, func() bool { return !c.Members[1].Node().Replica().Trails().Unsettled() })
+			c.Repartition(c.Members[2]) // so that only one of them names the branch
+			c.Rounds(sim.ConvergeRounds)
+			mend(c)
+			c.Members[0].WantDoc(wagon, `{"km":1120}`)
+		})
+	})
 }
