@@ -540,7 +540,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks22: A recovered delete missed a copy that came in the same group](bug-forks22-copy-in-the-same-group.md) | 2027-01-06 | Fixed |
 | [Forks23: An image that was recovered again brought back edits from before the operator's time](bug-forks23-image-recovered-again.md) | 2027-01-06 | Fixed |
 | [Forks24: A repair keeps a renamed branch's old name, and loses the other life's write](bug-forks24-repair-keeps-an-old-name.md) | 2027-01-06 | Fixed |
-| [Forks25: A rename left the offsets of a wide document as they were](bug-forks25-rename-of-a-wide-document.md) | 2027-01-06 | Fixed |
+| [Forks27: A rename left the offsets of a wide document as they were](bug-forks27-rename-of-a-wide-document.md) | 2027-01-06 | Fixed |
 | [Forks26: A rename without trails counts a shared sum twice](bug-forks26-rename-without-the-shared-sum.md) | 2027-01-06 | Open |
 | [Holes18: A block that failed just as its compaction ended left a hole for good](bug-holes18-block-that-fails-once-rewritten.md) | 2027-01-06 | Fixed |
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |

@@ -1,4 +1,4 @@
-# Forks25: A rename left the offsets of a wide document as they were
+# Forks27: A rename left the offsets of a wide document as they were
 
 2027-01-06. Fixed. Found by its developer while fixing [Forks24](bug-forks24-repair-keeps-an-old-name.md), by reading. The cause is in release 1.0 too.
 
