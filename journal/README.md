@@ -517,6 +517,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust21: A sole founder took a member that it remembered no report of for an empty one](bug-trust21-unheard-taken-for-empty.md) | 2027-01-06 | Fixed |
 | [Trust22: Closing a witness beside an expired member left no copies](bug-trust22-no-copies-without-the-witness.md) | 2027-01-06 | Fixed |
 | [Trust23: A drain waits for an expired member that cannot show what it knew](bug-trust23-drain-waits-for-an-expired-member.md) | 2027-01-06 | Open |
+| [Trust24: Reports that were queued on a slow line passed for fresh](bug-trust24-queued-reports.md) | 2027-01-06 | Fixed |
 | [Removals3: The status let a disk go whose old log had the last copy of another member's writes](bug-removals3-last-copy-in-a-log-set-aside.md) | 2027-01-06 | Fixed |
 | [Trust17: Edits counted as unsent while their holder was sending a snapshot](bug-trust17-unsent-beside-a-lease.md) | 2027-01-06 | Fixed |
 | [Clients19: JavaScript's update gave a new number another field's digits](bug-clients19-borrowed-digits.md) | 2027-01-06 | Fixed |

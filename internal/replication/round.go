@@ -79,6 +79,9 @@ func (g *Gossip) reviewBudget(since time.Duration) (spare float64) {
 
 // round gives the core the durable clock, and raises the watermark.
 func (g *Gossip) round(spare float64) error {
+	g.mu.Lock()
+	echoes := g.tracker.Echoes() // first, since they say that the clock is later than those polls
+	g.mu.Unlock()
 	clock := g.Replica.SyncedClock(g.ctx, true)
 	roster, claim := g.rosterAt(clock)
 	g.receiver.Review(deltaHost{g}.ahead())
@@ -95,6 +98,9 @@ func (g *Gossip) round(spare float64) error {
 	}
 	g.change(func() {
 		g.setRoster(roster)
+		if g.Endpoint.Format.InUse() >= format.Second { // read under mu, so that no report has come by a later format
+			round.Echoes, round.NewNonce = echoes, newNonce
+		}
 		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending})
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.logExpiries(g.NodeState.Get().Stability)

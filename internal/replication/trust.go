@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -11,7 +13,7 @@ import (
 )
 
 // This file brings what peers and clients say to package nodestate, which decides
-// whether the member answers (R16). All but Ready, RosterUnknown, Distrust and saveNodeState need Gossip.mu.
+// whether the member answers (R16). All but Ready, RosterUnknown, Distrust, saveNodeState and newNonce need Gossip.mu.
 
 // listeningTimeouts, in connect timeouts, is enough for a neighbour's call to time out, and for its next to bring its clock
 // over the slowest link on which a call connects at all.
@@ -123,6 +125,14 @@ func (g *Gossip) judgeOrigins() {
 			g.refuse(nil)
 		}
 	}
+}
+
+// newNonce names a poll. It is random, since a lost disk takes every counter with it, and the wall clock may have gone back.
+// Its top bit is set, so it is never zero, and always of one length.
+func newNonce() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.LittleEndian.Uint64(b[:]) | 1<<63
 }
 
 // judgeDisk ends a wait once the durable clock has caught up.

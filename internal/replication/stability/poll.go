@@ -23,19 +23,21 @@ type Poll struct {
 	Unheard, Ahead []causal.MemberID
 }
 
-// freshFrom is the first of a member's reports that counts in a poll. The one before
-// may have lain at a neighbour for any time.
+// freshFrom is the first of a member's reports that counts in a poll of format 1, which has no echoes.
+// The one before may have lain at a neighbour for any time. So may more, on a slow line (Upgrade1).
 const freshFrom = 2
 
 // A ballot is one member's part in a poll.
 type ballot struct {
-	heard int // reports since the wait began
+	heard int  // reports since the poll opened
+	fresh bool // one of them was made since
 	// holds is met by any fresh report, and vouches only by one whose author was not waiting.
 	holds, vouches target
 }
 
-func (b *ballot) hear(s statement) {
-	if b.heard++; b.heard >= freshFrom {
+func (b *ballot) hear(s statement, nonce uint64) {
+	if b.heard++; nonce == 0 && b.heard >= freshFrom || slices.ContainsFunc(s.claims.echoes, func(e Echo) bool { return e.nonce == nonce }) {
+		b.fresh = true
 		b.holds.hear(s)
 		if !s.claims.waiting {
 			b.vouches.hear(s)
@@ -76,14 +78,18 @@ func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 }
 
 // noteWaiting opens a poll when this member begins to wait, and tells the others when that changes.
-func (t *Tracker) noteWaiting(waiting bool) {
-	if waiting != t.waiting {
-		t.waiting, t.urgent = waiting, true
+// An empty disk learns of format 2 only from a peer, and then begins again.
+func (t *Tracker) noteWaiting(r Round) {
+	if t.newNonce = r.NewNonce; r.Waiting != t.waiting || r.Waiting && t.newNonce != nil && t.nonce == 0 {
+		t.waiting, t.urgent = r.Waiting, true
 		t.openPoll()
 	}
 }
 
 func (t *Tracker) openPoll() {
+	if t.nonce = 0; t.waiting && t.newNonce != nil {
+		t.nonce = t.newNonce()
+	}
 	for _, m := range t.members {
 		m.ballot = ballot{}
 	}
@@ -94,7 +100,7 @@ func (t *Tracker) pollReport(m *member, before summary) {
 	if m.claims.waiting && !before.waiting || m.claims.delivered < before.delivered {
 		t.pollHeirs(m)
 	}
-	m.ballot.hear(m.statement)
+	m.ballot.hear(m.statement, t.nonce)
 }
 
 // pollHeirs is for a member that has been removed, or may have lost edits. Unless it had been covered, it may
@@ -110,7 +116,7 @@ func (t *Tracker) Poll(clock causal.Clock) Poll {
 	p, covers := Poll{Others: len(t.members)}, t.coverer(clock)
 	for id, m := range t.members {
 		switch vouches := m.ballot.vouches.met(covers); {
-		case m.ballot.heard >= freshFrom && m.claims.waiting:
+		case m.ballot.fresh && m.claims.waiting:
 			p.Waiting++
 		case m.Expired:
 		case vouches:
@@ -119,7 +125,7 @@ func (t *Tracker) Poll(clock causal.Clock) Poll {
 			p.Pending = append(p.Pending, id)
 		}
 		switch {
-		case m.ballot.heard < freshFrom:
+		case !m.ballot.fresh:
 			p.Unheard = append(p.Unheard, id)
 		case !m.ballot.holds.met(covers):
 			p.Ahead = append(p.Ahead, id)

@@ -50,7 +50,10 @@ func (d Difference) entries() int { return len(d.Gone) + len(d.Changed) }
 //
 // No difference at or below the sender's watermark is sent. So a clock may arrive with
 // more or less there than its author claimed, but the same link brings that watermark.
-type Series struct{ last packed }
+type Series struct {
+	last   packed
+	echoes []Echo
+}
 
 // A summary is all that a report claims, apart from the clock.
 type summary struct {
@@ -67,6 +70,10 @@ type summary struct {
 	withheld causal.Clock
 	// unproven says that some of those may not be on its disk.
 	unproven bool
+	// nonce names the author's poll, if it waits, and echoes the polls that it has heard of; since format 2.
+	// In Claims, echoes has only those that differ from the last in the Series, since hundreds may wait at once.
+	nonce  uint64
+	echoes []Echo
 }
 
 // A summary's flags. Format 1 has only the first.
@@ -75,6 +82,7 @@ const (
 	flagWithheld
 	flagDamaged
 	flagUnproven
+	flagPolls
 )
 
 // A verdict says that a member is expired until it claims a later resync.
@@ -83,12 +91,12 @@ type verdict struct {
 	resynced uint64
 }
 
-// Entries counts those that r sends of its clock.
+// Entries counts those that r sends of its clock and its echoes.
 func (r Report) Entries() int {
 	if r.Claims == nil {
 		return 0
 	}
-	return r.Claims.Clock.entries() + len(r.Claims.withheld)
+	return r.Claims.Clock.entries() + len(r.Claims.withheld) + len(r.Claims.echoes)
 }
 
 // Append appends s's encoding to b.
@@ -139,10 +147,14 @@ func (s summary) appendFlags(b []byte) []byte {
 	if s.unproven {
 		flags |= flagUnproven
 	}
-	if len(s.withheld) == 0 {
-		return codec.AppendUint(b, flags)
+	var rest []byte
+	if len(s.withheld) > 0 {
+		flags, rest = flags|flagWithheld, s.withheld.Append(rest)
 	}
-	return s.withheld.Append(codec.AppendUint(b, flags|flagWithheld))
+	if s.nonce != 0 || len(s.echoes) > 0 {
+		flags, rest = flags|flagPolls, codec.AppendList(codec.AppendUint(rest, s.nonce), s.echoes, Echo.append)
+	}
+	return append(codec.AppendUint(b, flags), rest...)
 }
 
 func readSummary(r *codec.Reader) summary {
@@ -151,6 +163,9 @@ func readSummary(r *codec.Reader) summary {
 	s.damaged, s.unproven = flags&flagDamaged != 0, flags&flagUnproven != 0
 	if s.stranded = flags&flagStranded != 0; flags&flagWithheld != 0 {
 		s.withheld = causal.ReadClock(r)
+	}
+	if flags&flagPolls != 0 {
+		s.nonce, s.echoes = r.Uint(), codec.ReadList(r, 3, readEcho)
 	}
 	s.retention = time.Duration(min(r.Uint(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
 	s.software = readSoftware(r)

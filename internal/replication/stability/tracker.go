@@ -22,13 +22,17 @@ type Tracker struct {
 	retention, setting time.Duration
 	wary               time.Duration // as in Memory
 	waiting            bool          // as in Round
+	newNonce           func() uint64 // as in Round
+	nonce              uint64        // of this member's poll, or zero (echo.go)
 
 	members map[causal.MemberID]*member // all but self
-	origins origins
-	own     statement
-	ownAt   time.Time // of the last report that was due
-	urgent  bool      // the next report must not wait for the interval
-	beats   beats
+	// strangers has the nonces of those that wait, and are not declared.
+	strangers map[causal.MemberID]uint64
+	origins   origins
+	own       statement
+	ownAt     time.Time // of the last report that was due
+	urgent    bool      // the next report must not wait for the interval
+	beats     beats
 	// resynced is this member's claim; it is expired while declaredExpired is higher.
 	resynced, declaredExpired uint64
 
@@ -82,7 +86,7 @@ type member struct {
 func NewTracker(self causal.MemberID, round, retention time.Duration, memory Memory) *Tracker {
 	t := &Tracker{self: self, round: round, retention: retention, setting: retention, members: map[causal.MemberID]*member{}}
 	t.resynced, t.wary = memory.Resynced, memory.Wary
-	t.origins.numbers = map[causal.Origin]int{}
+	t.origins.numbers, t.strangers = map[causal.Origin]int{}, map[causal.MemberID]uint64{}
 	t.beats = beats{next: memory.BeatLimit, limit: memory.BeatLimit}
 	for id, state := range memory.Members {
 		t.members[id] = &member{MemberState: state}
@@ -100,6 +104,7 @@ func (t *Tracker) SetMembers(ids []causal.MemberID) {
 	for _, id := range ids {
 		if declared[id] = t.members[id]; declared[id] == nil {
 			declared[id] = &member{}
+			delete(t.strangers, id)
 		}
 	}
 	delete(declared, t.self)
@@ -149,6 +154,7 @@ func (t *Tracker) Report(id causal.MemberID, has Stamp, sent *Series) (r Report,
 	r = Report{Member: id, Stamp: s.stamp}
 	if news = r.Beat > has.Beat && r.Since > 0; news && r.Since != has.Since {
 		r.Claims, sent.last = &Claims{s.claims, t.origins.difference(sent.last, s.clock)}, s.clock
+		r.Claims.echoes, sent.echoes = toggle(sent.echoes, s.claims.echoes), s.claims.echoes
 	}
 	return r, news
 }
@@ -157,14 +163,19 @@ func (t *Tracker) Report(id causal.MemberID, has Stamp, sent *Series) (r Report,
 func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	if r.Claims != nil {
 		heard.last = t.origins.apply(heard.last, r.Claims.Clock)
+		heard.echoes = toggle(heard.echoes, r.Claims.echoes)
 	}
 	m := t.members[r.Member]
+	if m == nil && r.Claims != nil {
+		t.hearStranger(r.Member, r.Claims.nonce)
+	}
 	if m == nil || r.Beat <= m.stamp.Beat {
 		return false
 	}
 	before := m.statement
 	if r.Claims != nil {
 		m.claims, m.clock, m.uncounted = r.Claims.summary, heard.last, true
+		m.claims.echoes = heard.echoes
 	} else if r.Since != m.stamp.Since {
 		return false
 	}
@@ -245,6 +256,10 @@ type Round struct {
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
+	// NewNonce returns a number that is not zero, and that no poll has had. It is nil in format 1.
+	NewNonce func() uint64
+	// Echoes is what Tracker.Echoes returned before Clock was read.
+	Echoes []Echo
 	// Damaged says that it may have lost some of the edits in Clock (R14). It needs format 2.
 	Damaged  bool
 	Software Software
@@ -262,7 +277,7 @@ func (t *Tracker) unstable(r Round) packed {
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.setWatermark(r.Watermark)
 	t.origins.retired, t.retiredEdits = r.Retired, r.RetiredEdits
-	t.noteWaiting(r.Waiting)
+	t.noteWaiting(r)
 	t.urgent, t.software = t.urgent || t.software.Pinned > 0 && t.software != r.Software, r.Software
 	t.urgent = t.urgent || r.Damaged != t.own.claims.damaged
 	t.Copies().reviewNewcomers()
@@ -308,6 +323,8 @@ func (t *Tracker) report(r Round) {
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,
 		waiting:   t.waiting,
+		nonce:     t.nonce,
+		echoes:    r.Echoes,
 		stranded:  t.sending.stranded,
 		damaged:   r.Damaged,
 		retention: t.setting,

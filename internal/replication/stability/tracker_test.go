@@ -18,6 +18,7 @@ type depot struct {
 	*Tracker
 	clock, watermark causal.Clock
 	waits            bool
+	newNonce         func() uint64
 }
 
 // A cluster is some depots whose reports the test carries. Member n is depots[n-1].
@@ -47,7 +48,7 @@ func (c *cluster) tracker(id causal.MemberID, memory Memory) *Tracker {
 func (d *depot) origin() causal.Origin { return causal.NewOrigin(d.self, 0) }
 
 func (d *depot) step(now time.Time) {
-	raised, _ := d.Step(Round{Now: now, Clock: d.clock, Claim: d.clock, Watermark: d.watermark, Waiting: d.waits})
+	raised, _ := d.Step(Round{Now: now, Clock: d.clock, Claim: d.clock, Watermark: d.watermark, Waiting: d.waits, NewNonce: d.newNonce, Echoes: d.Echoes()})
 	d.watermark.Join(raised)
 }
 

@@ -719,3 +719,45 @@ func TestAFoundingFolderIsNotLevelWithTheRestForBeingAsEmptyAsAnother(t *testing
 		check(c, saysOfItsWait(a, "yet to hear from c, and cannot tell whether the cluster has begun"), "it says %v", a.Status().Conditions)
 	})
 }
+
+// The holder's reports from before the write are still on their way when the wait begins, and come one after another.
+func TestARefilledDiskTakesNoQueuedReportForAFreshOne(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, holder, relay := abc(c)
+		seen := a.Put(wagon, "fit", nil)
+		settle(c)
+		c.Net.Cut(a, relay)
+		c.Net.SetProxied(holder, true)
+		c.Net.SetProxied(relay, true)
+		const queueRounds = 30
+		for half := range time.Duration(2 * queueRounds) { // slowly, so that the line never falls silent
+			c.Net.Shape(holder, relay, half*c.Config.Round/2, 0)
+			c.Rounds(1)
+		}
+		a.Put(wagon, "cracked wheel", seen)
+		c.Converge(a, holder)
+		a.Wipe()
+		c.Net.Cut(a, holder)
+		c.Net.Mend(a, relay)
+		a.Start()
+		c.Await("it to be ready", 4*queueRounds+sim.ConvergeRounds, a.Node().Ready) // a route, a subscription, its report and the echo
+		check(c, slices.Equal(a.Values(wagon), []string{"cracked wheel"}), "it answered without its write")
+	})
+}
+
+// The full member cannot take the admission, so to it the new one is a stranger.
+func TestAMemberJoinsWhileAnothersDiskIsFull(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, full := c.Members[0], c.Members[1]
+		a.Put(wagon, "x", nil)
+		settle(c)
+		full.Disk.SetCapacity(full.Disk.Used())
+		wantError(c, "the first write to fail", fillUntilRefused(c, full), replica.ErrDiskFull)
+		c.Rounds(10)
+		joined := c.Join(a)
+		c.Await("it to be ready", sim.ConvergeRounds, joined.Node().Ready)
+		check(c, !full.Clock().CoversAll(a.Clock()), "the admission has reached the full disk")
+	})
+}
