@@ -563,3 +563,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients33: A gateway's 404 was taken for a missing record](bug-clients33-a-gateways-404.md) | 2027-01-06 | Fixed |
 | [Clients34: A scan's page ended between a key's value and its document](bug-clients34-page-ends-within-a-key.md) | 2027-01-06 | Fixed |
 | [Clients35: The archive example took an inspection for a fitting](bug-clients35-inspection-taken-for-a-fitting.md) | 2027-01-06 | Fixed |
+| [Clients25: One run of import wrote lines twice, and brought deleted records back](bug-clients25-import-writes-twice.md) | 2027-01-06 | Fixed |

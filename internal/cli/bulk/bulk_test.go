@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -82,8 +83,8 @@ func TestASecondRunFinishesWithoutTheReplicaRememberingTheFirst(t *testing.T) {
 }
 
 func TestABatchLeftInFlightByAKilledRunIsNotDoubled(t *testing.T) {
-	// The second run's requests are: is the replica empty, a scan, a read of the first key, the batch.
-	for landsBefore := 1; landsBefore <= 4; landsBefore++ {
+	// The second run's requests are: is the replica empty, a scan, a read of the first key, is the name taken, the batch.
+	for landsBefore := 1; landsBefore <= 5; landsBefore++ {
 		t.Run(fmt.Sprint("lands before request ", landsBefore), func(t *testing.T) {
 			m := startMember(t)
 			api, lines, other := m.API, wagons(50), `{"key":"other","value":"v"}`
@@ -137,6 +138,65 @@ func TestWhatWasDeletedCanBeImportedAgainAtOnce(t *testing.T) {
 	}
 	mustImport(t, depot, lines, parallel, Tally{Imported: 3})
 	wantExport(t, depot, lines)
+}
+
+func deleteAll(t *testing.T, depot *client.Client) {
+	for item, err := range depot.Scan(t.Context(), client.Query{}) {
+		if err == nil {
+			_, err = depot.Delete(t.Context(), item.Key, item.Context)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestSiblingsThatWereDeletedCanBeImportedAgainAtOnce(t *testing.T) {
+	depot := startMember(t).client(t)
+	lines := []string{`{"key":"k","value":"same"}`, `{"key":"k","value":"same"}`, `{"key":"k","value":"other"}`}
+	for _, skip := range []bool{false, false, true} {
+		mustImport(t, depot, lines, Options{Parallel: 1, SkipExisting: skip}, Tally{Imported: 3})
+		wantExport(t, depot, lines)
+		deleteAll(t, depot)
+	}
+}
+
+func TestOneRunDoesNotBringBackWhatACrewDeletesBeforeTheAnswerComes(t *testing.T) {
+	for _, answer := range []string{"slow", "lost"} {
+		t.Run(answer, func(t *testing.T) {
+			m := startMember(t)
+			api, crew := m.API, m.client(t)
+			var answered atomic.Bool
+			m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/v1/batch" || answered.Swap(true) {
+					api.ServeHTTP(w, r)
+					return
+				}
+				held := httptest.NewRecorder()
+				api.ServeHTTP(held, r)
+				deleteAll(t, crew)
+				if answer == "lost" {
+					panic(http.ErrAbortHandler)
+				}
+				w.Write(held.Body.Bytes())
+			})
+			mustImport(t, m.client(t), wagons(3), parallel, Tally{Imported: 3})
+			wantExport(t, crew, []string{""})
+		})
+	}
+}
+
+func TestAnImportIsRightThoughAProxyDropsConditions(t *testing.T) {
+	m := startMember(t)
+	api := m.API
+	m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Del("If-Match")
+		api.ServeHTTP(w, r)
+	})
+	depot := m.client(t)
+	_, err := Import(t.Context(), depot, file(wagons(3)), parallel)
+	must(t, err)
+	wantExport(t, depot, wagons(3))
 }
 
 func TestAnotherValueIsNeverReplaced(t *testing.T) {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -124,14 +125,21 @@ func (im *importer) importValues(ctx context.Context, chunk []line) (err error) 
 	if err == nil && len(p.lacking) > 0 && len(p.lacking) < len(chunk) {
 		p, err = im.plan(ctx, chunk)
 	}
-	if err == nil && len(p.waiting) > 0 {
-		err = im.waiting.add(p.waiting, p.others.marks)
-	}
 	if err != nil {
 		return err
 	}
-	im.add(Tally{Skipped: int64(len(chunk) - len(p.lacking) - len(p.waiting)), Conflicts: p.conflicts})
-	return im.writeAll(batches(p.lacking), func(batch []line) error { return im.write(ctx, batch) })
+	return im.carryOut(ctx, p, chunk, len(chunk), 0)
+}
+
+// carryOut does what is planned for so many of a chunk's lines.
+func (im *importer) carryOut(ctx context.Context, p plan, chunk []line, lines, turn int) error {
+	if len(p.waiting) > 0 {
+		if err := im.waiting.add(p.waiting, p.others.marks); err != nil {
+			return err
+		}
+	}
+	im.add(Tally{Skipped: int64(lines - len(p.lacking) - len(p.waiting)), Conflicts: p.conflicts})
+	return im.writeAll(batches(p.lacking), func(batch []line) error { return im.write(ctx, chunk, batch, turn) })
 }
 
 // errCounted says that a batch has been dealt with in another way, and is in the tally.
@@ -159,27 +167,52 @@ func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 	return nil
 }
 
-// write names a batch by its contents, so that two runs make it once.
-func (im *importer) write(ctx context.Context, batch []line) error {
+// write names a batch of a chunk by its contents, so that two runs make it once. If the name is taken, the replica would
+// repeat its answer to an earlier run, whose values may have been deleted since. Those that are lacking then take the next name.
+func (im *importer) write(ctx context.Context, chunk, batch []line, turn int) error {
+	name := nameOf(batch, turn)
+	taken, err := im.taken(ctx, name, batch[0])
+	if err != nil {
+		return err
+	} else if !taken {
+		_, err := im.depot.Batch(ctx, puts(batch), name)
+		return err
+	}
+	p, err := im.plan(ctx, chunk) // or a key's other lines would be taken for this one, or for a crew's
+	if err != nil {
+		return err
+	}
+	numbers := map[int64]bool{}
+	for _, l := range batch {
+		numbers[l.number] = true
+	}
+	elsewhere := func(l line) bool { return !numbers[l.number] }
+	p.lacking, p.waiting, p.conflicts = slices.DeleteFunc(p.lacking, elsewhere), slices.DeleteFunc(p.waiting, elsewhere), 0
+	return cmp.Or(im.carryOut(ctx, p, chunk, len(batch), turn+1), errCounted)
+}
+
+func nameOf(batch []line, turn int) client.WriteOption {
 	hash := sha256.New()
 	for _, l := range batch {
 		fmt.Fprintf(hash, "%d %s\n%d %s", l.number, l.key, len(l.value), l.value)
 	}
-	results, err := im.depot.Batch(ctx, puts(batch), client.IdempotencyKey(fmt.Sprintf("import-%x", hash.Sum(nil))))
-	if err != nil {
-		return err
+	if turn > 0 { // the first name is the one that release 1.0 gives
+		fmt.Fprintf(hash, "\nturn %d", turn)
 	}
-	item, err := im.depot.Get(ctx, batch[0].key)
-	if err != nil || slices.ContainsFunc(item.Siblings, func(s client.Sibling) bool { return s.Dot == results[0].Dot }) {
-		return err
+	return client.IdempotencyKey(fmt.Sprintf("import-%x", hash.Sum(nil)))
+}
+
+// taken reports whether the replica has made a write under name. It asks with a put whose condition is never met,
+// since a retry is looked for first. To read back afterwards could not tell a repeated answer from a crew's quick delete.
+func (im *importer) taken(ctx context.Context, name client.WriteOption, l line) (bool, error) {
+	_, err := im.depot.Put(ctx, l.key, l.value, "", name, client.IfMatch(""))
+	switch {
+	case errors.Is(err, client.ErrPreconditionFailed):
+		return false, nil
+	case err == nil, errors.Is(err, client.ErrIdempotencyMismatch): // it is made only if a proxy drops the condition
+		return true, nil
 	}
-	// The same batch was imported minutes ago and has been deleted since, so the
-	// replica repeated its answer and wrote nothing.
-	p, err := im.plan(ctx, batch)
-	if err == nil && len(p.lacking) > 0 {
-		_, err = im.depot.Batch(ctx, puts(p.lacking))
-	}
-	return err
+	return false, cmp.Or(ctx.Err(), err)
 }
 
 func (im *importer) add(t Tally) {
