@@ -564,3 +564,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients34: A scan's page ended between a key's value and its document](bug-clients34-page-ends-within-a-key.md) | 2027-01-06 | Fixed |
 | [Clients35: The archive example took an inspection for a fitting](bug-clients35-inspection-taken-for-a-fitting.md) | 2027-01-06 | Fixed |
 | [Clients25: One run of import wrote lines twice, and brought deleted records back](bug-clients25-import-writes-twice.md) | 2027-01-06 | Fixed |
+| [Clients26: A retry that waited in a paused member's socket counted twice](bug-clients26-retry-waits-out-a-pause.md) | 2027-01-06 | Fixed |

@@ -13,6 +13,8 @@ const (
 	eraFile = "era.json"
 	// eraSaveGapMax bounds the running time that a crash leaves uncounted. The gaps double up to it, so that short runs count too.
 	eraSaveGapMax = time.Minute
+	// eraLatenessMax is how much of a late round's delay counts as running time. The rest may have been a pause, with retries waiting in sockets.
+	eraLatenessMax = 10 * time.Second
 )
 
 // An eraNote is the content of eraFile. Without one an era's age starts from nothing, which only keeps records for longer.
@@ -28,8 +30,9 @@ type eraNote struct {
 // eras counts the running time of the eras, across restarts. It belongs to the start, and then to housekeeping.
 type eras struct {
 	r              *Replica
-	found          eraNote // at the start, if it is believed
-	began          time.Time
+	found          eraNote       // at the start, if it is believed
+	age            time.Duration // of the present era
+	counted        time.Time     // when age was right
 	opened, saveAt time.Time
 }
 
@@ -56,20 +59,22 @@ func (e *eras) doubt() {
 // resume goes on with the era, once the log has been replayed, and before the flush that begins the incarnation.
 func (e *eras) resume() {
 	table := &e.r.store.Idempotency
-	e.opened, e.began = time.Now(), time.Now()
+	e.opened, e.counted = time.Now(), time.Now()
 	if era := table.Era(); e.found.Era > era { // a crash took its beginning back, and its records have been replayed into the one before
 		table.BeginEra(era + 1)
 	} else if e.found.Era == era {
-		e.began = e.began.Add(-e.found.Age)
+		e.age = e.found.Age
 	}
 }
 
 // tend is part of housekeeping.
 func (e *eras) tend() {
-	ended, owed := time.Since(e.began) >= idempotencyLife, e.owed()
+	now := time.Now()
+	e.age, e.counted = e.age+min(now.Sub(e.counted), e.r.opts.Round+eraLatenessMax), now
+	ended, owed := e.age >= idempotencyLife, e.owed()
 	if ended {
 		e.r.writer.beginEra()
-		e.began = time.Now()
+		e.age, e.counted = 0, time.Now()
 	}
 	if owed && (ended || !time.Now().Before(e.saveAt)) {
 		e.save()
@@ -86,7 +91,7 @@ func (e *eras) expiry() uint64 { return max(e.found.Expiry, e.r.store.Idempotenc
 
 func (e *eras) save() {
 	r := e.r
-	note := eraNote{r.incarnation, r.store.Idempotency.Era(), time.Since(e.began), e.expiry()}
+	note := eraNote{r.incarnation, r.store.Idempotency.Era(), e.age, e.expiry()}
 	_ = disk.Save(disk.Impatient(r.volume), r.path(eraFile), note) // the next is tried all the same
 	e.saveAt = time.Now().Add(min(time.Since(e.opened), eraSaveGapMax))
 }

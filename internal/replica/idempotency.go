@@ -13,8 +13,8 @@ import (
 )
 
 // idempotencyLife is the least time for which a retry gets the first answer.
-// Idempotency records are kept by era, and an era is counted in running time (eras.go), so neither a
-// restart nor a jump of the wall clock cuts that short.
+// Idempotency records are kept by era, and an era is counted in running time (eras.go), so no
+// restart, pause or jump of the wall clock cuts that short.
 const idempotencyLife = 10 * time.Minute
 
 const idempotencyIDBytes = 16

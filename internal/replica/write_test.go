@@ -98,6 +98,33 @@ func TestARetryGetsTheFirstAnswerForTenMinutesAndAcrossACrash(t *testing.T) {
 	})
 }
 
+// A pause shows as one round that is very late. A retry may have waited in a socket all that while.
+func TestAPauseCutsNoIdempotencyRecordsLifeShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, request := newDepot(t, 1, func(o *Options) { o.Round = 24 * time.Hour }), named("once", wagon)
+		synctest.Wait()
+		d.opts.Round = time.Second // housekeeping sleeps on, and the test takes its place
+		run := func(span time.Duration) {
+			for range span / time.Second {
+				time.Sleep(time.Second)
+				d.eras.tend()
+			}
+		}
+		run(idempotencyLife - time.Second)
+		first := d.send(request)
+		run(5 * time.Second) // its era ends
+		time.Sleep(time.Hour)
+		run(idempotencyLife / 2)
+		if again := d.send(request); !reflect.DeepEqual(again, first) {
+			t.Fatalf("the retry got %v, and the first %v", again, first)
+		}
+		run(idempotencyLife / 2)
+		if reflect.DeepEqual(d.send(request), first) {
+			t.Error("the record is still kept")
+		}
+	})
+}
+
 func TestDoubtEndsAndIdempotencyRecordsExpireThoughTheReplicaKeepsRestarting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, request := newDepot(t, 1), named("once", wagon)
