@@ -17,7 +17,7 @@ type importCmd struct {
 	File string `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
-	SkipExisting bool `help:"Leave alone any key that has a value which is not in the file."`
+	SkipExisting bool `help:"Leave alone any key that has a value which is not in the file, or only part of a line."`
 	Parallel     int  `default:"4" help:"How many batches to send at once."`
 	remote
 }

@@ -266,6 +266,50 @@ func TestSkipExistingKnowsTheValuesOfOtherChunks(t *testing.T) {
 	}
 }
 
+func TestSkipExistingLooksUpKeysThoughTheMemberWasEmpty(t *testing.T) {
+	m := startMember(t)
+	api, crew := m.API, m.client(t)
+	var once sync.Once
+	m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/batch" {
+			once.Do(func() { _, _ = crew.Put(r.Context(), "z", []byte("the crew's"), "") })
+		}
+		api.ServeHTTP(w, r)
+	})
+	mustImport(t, m.client(t), append(wagons(1000), `{"key":"z","value":"old"}`), Options{Parallel: 1, SkipExisting: true}, Tally{Imported: 1000, Skipped: 1})
+	wantExport(t, crew, append(wagons(1000), `{"key":"z","value":"the crew's"}`))
+}
+
+func TestSkipExistingTellsARemovedFieldFromAnInterruptedRun(t *testing.T) {
+	const fit, bay = `{"status":"fit","parts":{"axle":true,"pad":true}}`, `{"status":"fit","bay":1}`
+	const both = `{"bay":1,"parts":{"axle":true,"pad":true},"status":"fit"}`
+	of := func(doc string) []string { return []string{`{"key":"k","doc":` + doc + `}`} }
+	for name, c := range map[string]struct{ held, removal, want string }{
+		"a field was removed":       {both, `{"parts":{"pad":null}}`, `{"bay":1,"parts":{"axle":true},"status":"fit"}`},
+		"an object was emptied":     {both, `{"parts":{"pad":null,"axle":null}}`, `{"bay":1,"parts":{},"status":"fit"}`},
+		"no line had been written":  {`{}`, `{}`, both},
+		"one line had been written": {fit, `{}`, both},
+		"the other had been":        {bay, `{}`, both},
+	} {
+		for _, apart := range []int{0, 1000} {
+			t.Run(fmt.Sprint(name, ", of lines ", apart, " apart"), func(t *testing.T) {
+				depot := startMember(t).client(t)
+				_, err := depot.Patch(t.Context(), "k", json.RawMessage(c.held), "")
+				must(t, err)
+				doc, err := depot.GetDoc(t.Context(), "k")
+				must(t, err)
+				_, err = depot.Patch(t.Context(), "k", json.RawMessage(c.removal), doc.Context)
+				must(t, err)
+				_, err = Import(t.Context(), depot, file(slices.Concat(of(fit), wagons(apart), of(bay))), Options{Parallel: 4, SkipExisting: true})
+				must(t, err)
+				if doc, err = depot.GetDoc(t.Context(), "k"); err != nil || string(doc.Doc) != c.want {
+					t.Errorf("got %s and %v, want %s", doc.Doc, err, c.want)
+				}
+			})
+		}
+	}
+}
+
 func TestAnImportGoesOnPastLinesThatThereIsNoRoomFor(t *testing.T) {
 	depot := startMember(t).client(t)
 	good := append(wagons(1200), `{"key":"a","doc":{"n":1}}`, `{"key":"z","doc":{"n":1}}`)

@@ -61,6 +61,9 @@ func patchesOf(doc client.Document) ([]json.RawMessage, error) {
 // field's path. That a field is an object is one of them.
 type facts map[fingerprint][]fingerprint
 
+// root is the field that is the document itself.
+var root fingerprint = sha256.Sum256(nil)
+
 func (f facts) addDocument(doc json.RawMessage) error {
 	if !bytes.HasPrefix(doc, []byte("{")) {
 		return errors.New(`"doc" must be an object`)
@@ -88,6 +91,12 @@ func (f facts) add(path string, value json.RawMessage) error {
 		}
 	}
 	return nil
+}
+
+func (f facts) merge(other facts) {
+	for field, values := range other {
+		f[field] = append(f[field], values...)
+	}
 }
 
 // has reports whether f has each of other's values.
@@ -132,24 +141,29 @@ func (im *importer) mergeDocuments(ctx context.Context, chunk []line, contested 
 	if err != nil {
 		return err
 	}
-	given, lines := map[string]facts{}, map[string]int{}
+	// A line is written whole. So a document has been edited if it has more than the lines that it has whole.
+	given, whole, lines := map[string]facts{}, map[string]facts{}, map[string]int{}
 	for _, l := range chunk {
 		if lines[l.key]++; given[l.key] == nil {
-			given[l.key] = facts{}
+			given[l.key], whole[l.key] = facts{}, facts{root: l.fields[root]}
 		}
-		for field, values := range l.fields {
-			given[l.key][field] = append(given[l.key][field], values...)
+		if given[l.key].merge(l.fields); held[l.key].has(l.fields) {
+			whole[l.key].merge(l.fields)
 		}
 	}
-	var lacking, waiting []line
+	var present, lacking, waiting []line
 	for _, l := range chunk {
 		switch {
 		case held[l.key].has(l.fields):
-		case im.waiting != nil && !given[l.key].has(held[l.key]):
+			present = append(present, l)
+		case im.waiting != nil && !whole[l.key].has(held[l.key]):
 			waiting = append(waiting, l)
 		default:
 			lacking = append(lacking, l)
 		}
+	}
+	if im.waiting != nil {
+		im.waiting.note(append(present, lacking...))
 	}
 	if lacking, err = im.spareCounters(ctx, lacking, held); err == nil && len(waiting) > 0 {
 		err = im.waiting.add(waiting, func(key string) []fingerprint { return held[key].marks(key) })

@@ -18,7 +18,7 @@ import (
 // Options tunes an import.
 type Options struct {
 	Parallel int // chunks in flight, at least 1
-	// SkipExisting leaves alone a key that has a value which the input lacks.
+	// SkipExisting leaves alone a key that has a value which the input lacks, and a document that has only part of a line.
 	// Without it, the input's value joins that one as a sibling.
 	// The flag in cmd/depot/import.go says why it is off, and when to use it; see journal/import.md.
 	SkipExisting bool
@@ -38,7 +38,7 @@ type importer struct {
 	// waiting is nil unless keys with other values are to be left alone.
 	waiting *waitingList
 	refused omissions
-	// wasEmpty spares a first load from looking up every key.
+	// wasEmpty spares a first load from looking up every key, unless crews' values are to be left alone.
 	wasEmpty bool
 
 	mu    sync.Mutex
@@ -53,7 +53,7 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	if err != nil {
 		return Tally{}, err
 	}
-	im := &importer{depot: depot, wasEmpty: len(first.Items) == 0 && first.Next == ""}
+	im := &importer{depot: depot, wasEmpty: !opts.SkipExisting && len(first.Items) == 0 && first.Next == ""}
 	if opts.SkipExisting {
 		if im.waiting, err = newWaitingList(); err != nil {
 			return Tally{}, err
@@ -63,9 +63,6 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(opts.Parallel)
 	readErr := readChunks(r, func(chunk []line) bool {
-		if im.waiting != nil {
-			im.waiting.note(chunk)
-		}
 		group.Go(func() error {
 			if err := im.importChunk(groupCtx, chunk); err != nil {
 				return fmt.Errorf("lines %d to %d: %w", chunk[0].number, chunk[len(chunk)-1].number, err)
@@ -87,7 +84,7 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 // importWaiting imports the lines that waited, if their keys' other values have all turned up in the input.
 func (im *importer) importWaiting(ctx context.Context) error {
 	waiting, conflicts := im.waiting, im.tally.Conflicts
-	im.waiting, im.wasEmpty = nil, false
+	im.waiting = nil
 	defer func() { im.tally.Conflicts = conflicts }() // those values are the input's own
 	return waiting.settle(func(lines []line, wanted bool) error {
 		if wanted {
@@ -117,6 +114,9 @@ func (im *importer) importChunk(ctx context.Context, chunk []line) error {
 func (im *importer) importValues(ctx context.Context, chunk []line) (err error) {
 	if len(chunk) == 0 {
 		return nil
+	}
+	if im.waiting != nil {
+		im.waiting.note(chunk)
 	}
 	p := plan{lacking: chunk}
 	if !im.wasEmpty {

@@ -16,10 +16,10 @@ import (
 // too is known only at its end, since a key's lines may lie anywhere. It is kept in files, to bound memory.
 type waitingList struct {
 	given, waiting *os.File
-	givenBuffer    *bufio.Writer // of a mark for each value of the input
 
-	mu      sync.Mutex
-	encoder *gob.Encoder
+	mu          sync.Mutex
+	givenBuffer *bufio.Writer // of a mark for each value that the input accounts for
+	encoder     *gob.Encoder
 }
 
 // A waiter is the lines that one key lacks, and the marks of its values that were not among the chunk's.
@@ -36,8 +36,12 @@ func mark(key string, field, value fingerprint) fingerprint {
 	return sha256.Sum256(slices.Concat(field[:], value[:], []byte(key)))
 }
 
+// marks leaves out that the document exists, since an interrupted run may have made it empty.
 func (f facts) marks(key string) (marks []fingerprint) {
 	for field, values := range f {
+		if field == root {
+			continue
+		}
 		for _, value := range values {
 			marks = append(marks, mark(key, field, value))
 		}
@@ -69,9 +73,11 @@ func (w *waitingList) close() {
 	_, _ = w.given.Close(), w.waiting.Close()
 }
 
-// note records that the input has these lines.
-func (w *waitingList) note(chunk []line) {
-	for _, l := range chunk {
+// note records that the values of these lines are no sign of a crew's edit.
+func (w *waitingList) note(lines []line) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, l := range lines {
 		for _, m := range l.marks() {
 			_, _ = w.givenBuffer.Write(m[:]) // its flush reports a failure
 		}
