@@ -6,10 +6,17 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"iter"
 	"net/http"
 	"net/url"
+	"time"
 )
+
+// silenceMax is three of the gaps between a replica's keep-alive comments. A proxy may hold a dead stream open for ever.
+const silenceMax = 45 * time.Second
+
+var errSilent = fmt.Errorf("the replica has sent nothing for %v", silenceMax)
 
 // An EventKind says what a watch is reporting.
 type EventKind string
@@ -33,8 +40,8 @@ type Event struct {
 }
 
 // Watch yields changes to the keys under prefix, as this replica sees them. It
-// reconnects and resumes by itself, and ends with an error when ctx does or the
-// replica refuses it for good. To mirror a prefix, scan on Ready and on Reset.
+// reconnects and resumes by itself, after 45 seconds of silence too, and ends with an error
+// when ctx does or the replica refuses it for good. To mirror a prefix, scan on Ready and on Reset.
 func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
 	return c.WatchFrom(ctx, prefix, "")
 }
@@ -82,12 +89,16 @@ func (w *watch) follow(ctx context.Context) error {
 	if w.docs {
 		path += "&docs=true"
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(silenceMax, func() { cancel(errSilent) })
 	resp, err := w.client.send(ctx, call{method: http.MethodGet, path: path, lastEventID: w.lastID})
+	silence.Stop()
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	for stream := bufio.NewReader(resp.Body); ; {
+	for stream := bufio.NewReader(timedReader{resp.Body, silence}); ; {
 		event, err := readEvent(stream, w.docs)
 		if err != nil {
 			return fmt.Errorf("watch %s: %w", w.client.base, err)
@@ -107,6 +118,18 @@ func (w *watch) follow(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// A timedReader runs a timer only while it waits for bytes, so that neither a slow consumer nor a long event is taken for silence.
+type timedReader struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (r timedReader) Read(p []byte) (int, error) {
+	r.silence.Reset(silenceMax)
+	defer r.silence.Stop()
+	return r.Reader.Read(p)
 }
 
 // readEvent returns the next whole server-sent event of a kind that we know.

@@ -566,3 +566,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients25: One run of import wrote lines twice, and brought deleted records back](bug-clients25-import-writes-twice.md) | 2027-01-06 | Fixed |
 | [Clients26: A retry that waited in a paused member's socket counted twice](bug-clients26-retry-waits-out-a-pause.md) | 2027-01-06 | Fixed |
 | [Clients27: `import --skip-existing` wrote beside a crew's value, and put back a removed field](bug-clients27-skip-existing-misses-edits.md) | 2027-01-06 | Fixed |
+| [Clients28: Go's watch hung on a stream that had gone silent](bug-clients28-silent-watch.md) | 2027-01-06 | Fixed |
