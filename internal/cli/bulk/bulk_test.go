@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -124,6 +125,43 @@ func TestABatchLeftInFlightByAKilledRunIsNotDoubled(t *testing.T) {
 				t.Fatal("the first run's batch never landed")
 			}
 			wantExport(t, depot, append(lines, other))
+		})
+	}
+}
+
+func TestAnImportThatStopsSaysWhetherABatchIsInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		unanswered         string // the method of the first chunk's request that hangs
+		interrupt, inDoubt bool
+	}{
+		"interrupted in a batch":     {http.MethodPost, true, true},
+		"interrupted before a batch": {http.MethodPut, true, false},
+		"another chunk is refused":   {http.MethodPost, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, interrupt := context.WithCancel(t.Context())
+			defer interrupt()
+			m, hung := startMember(t), make(chan struct{})
+			api := m.API
+			m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Path == "/v1/kv/wagon/01000":
+					if <-hung; c.interrupt {
+						interrupt()
+					}
+					w.WriteHeader(http.StatusForbidden)
+				case r.Method == c.unanswered:
+					io.Copy(io.Discard, r.Body)
+					close(hung)
+					<-r.Context().Done()
+				default:
+					api.ServeHTTP(w, r)
+				}
+			})
+			_, err := Import(ctx, m.client(t), file(wagons(1001)), parallel)
+			if err == nil || errors.Is(err, client.ErrOutcomeUnknown) != c.inDoubt || errors.Is(err, context.Canceled) != c.interrupt {
+				t.Errorf("got %v", err)
+			}
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,8 @@ type importer struct {
 	refused omissions
 	// wasEmpty spares a first load from looking up every key, unless crews' values are to be left alone.
 	wasEmpty bool
+	// inDoubt says that a batch went unanswered, though something else may be why the import stops.
+	inDoubt atomic.Bool
 
 	mu    sync.Mutex
 	tally Tally
@@ -78,6 +81,9 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	if ctx.Err() != nil {
 		err = ctx.Err()
 	}
+	if im.inDoubt.Load() && !errors.Is(err, client.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w, and a batch that was under way may have been saved (%w)", err, client.ErrOutcomeUnknown)
+	}
 	return im.tally, err
 }
 
@@ -104,7 +110,11 @@ func (im *importer) importChunk(ctx context.Context, chunk []line) error {
 			documents = append(documents, l)
 		}
 	}
-	return errors.Join(im.importValues(ctx, values), im.importDocuments(ctx, documents))
+	err := errors.Join(im.importValues(ctx, values), im.importDocuments(ctx, documents))
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		im.inDoubt.Store(true)
+	}
+	return err
 }
 
 // importValues copes with a batch that an interrupted run left in flight. If
