@@ -107,7 +107,8 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 			return err
 		}
 		// A refusal speaks only for its own attempt, so doubt is never cleared.
-		inDoubt = inDoubt || write && mayHaveLanded(err)
+		// A call that is cut short fails with its context's cause, which in an errgroup is another call's refusal.
+		inDoubt = inDoubt || write && (mayHaveLanded(err) || errors.Is(err, context.Cause(ctx)))
 		if inDoubt {
 			req.sendBy, req.unsent = &giveUp, false
 		}

@@ -185,6 +185,20 @@ func TestScanGoesOnPastAnEmptyPage(t *testing.T) {
 	}
 }
 
+func TestAWriteThatAnotherCallsFailureCutsShortIsInDoubt(t *testing.T) {
+	for _, cause := range []error{&client.Error{Status: 403, Code: client.ErrForbidden}, &net.OpError{Op: "dial", Err: io.EOF}} {
+		ctx, cancel := context.WithCancelCause(context.Background())
+		defer cancel(nil)
+		c, _ := play(t, client.Options{}, func(_ http.ResponseWriter, r *http.Request) {
+			cancel(cause)
+			<-r.Context().Done()
+		})
+		if _, err := c.Put(ctx, "k", []byte("v"), ""); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 func TestWatchResumesAfterItsLastWholeEvent(t *testing.T) {
 	c, s := play(t, client.Options{},
 		answer("", "event: ready\ndata: {}\n\n"),

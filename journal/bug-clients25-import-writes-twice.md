@@ -13,7 +13,8 @@ If the name is taken the chunk is looked up again, and the batch's lacking lines
 A header that marks a repeated answer was not built. Release 1.0 sends none, and it could not tell an earlier run from this run's own retry.
 
 **Beside it.** The same tester suspected that an interrupted import exits with 130, which says that no write is in doubt, while a batch is unanswered. It did, and one chunk's refusal hid another's doubt too. Import now says so, and exits with 7.
+The test of that showed its developer a fault in the Go client. A write that was cancelled failed with its context's cause, and if that was another call's refusal, as in an `errgroup`, it was said not to have been made. It is now in doubt.
 
-**Tests.** `TestAnImportThatStopsSaysWhetherABatchIsInDoubt`, `TestOneRunDoesNotBringBackWhatACrewDeletesBeforeTheAnswerComes`, `TestSiblingsThatWereDeletedCanBeImportedAgainAtOnce`, `TestAnImportIsRightThoughAProxyDropsConditions`.
+**Tests.** `TestAWriteThatAnotherCallsFailureCutsShortIsInDoubt`, `TestAnImportThatStopsSaysWhetherABatchIsInDoubt`, `TestOneRunDoesNotBringBackWhatACrewDeletesBeforeTheAnswerComes`, `TestSiblingsThatWereDeletedCanBeImportedAgainAtOnce`, `TestAnImportIsRightThoughAProxyDropsConditions`.
 
 **Cost.** A refused put for each batch takes the place of a read, so a member's metrics and a proxy's log show a 412 for each.
