@@ -66,7 +66,7 @@ type checker struct {
 }
 
 func newChecker(t *testing.T) *checker {
-	listed, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", root+"/internal/api", root+"/internal/node").Output()
+	listed, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", root+"/internal/api", root+"/internal/node", root+"/internal/cli/bulk").Output()
 	must(t, err)
 	exports := map[string]string{}
 	for line := range strings.Lines(string(listed)) {
