@@ -518,6 +518,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust22: Closing a witness beside an expired member left no copies](bug-trust22-no-copies-without-the-witness.md) | 2027-01-06 | Fixed |
 | [Trust23: A drain waits for an expired member that cannot show what it knew](bug-trust23-drain-waits-for-an-expired-member.md) | 2027-01-06 | Open |
 | [Trust24: Reports that were queued on a slow line passed for fresh](bug-trust24-queued-reports.md) | 2027-01-06 | Fixed |
+| [Trust27: A member with a slow disk never read its roster again](bug-trust27-slow-disk-never-reads-its-roster.md) | 2027-01-06 | Fixed |
+| [Trust28: A restored member with a slow disk ended its wait by its backup's member list](bug-trust28-wait-ends-by-an-old-roster.md) | 2027-01-06 | Fixed |
 | [Removals3: The status let a disk go whose old log had the last copy of another member's writes](bug-removals3-last-copy-in-a-log-set-aside.md) | 2027-01-06 | Fixed |
 | [Trust17: Edits counted as unsent while their holder was sending a snapshot](bug-trust17-unsent-beside-a-lease.md) | 2027-01-06 | Fixed |
 | [Clients19: JavaScript's update gave a new number another field's digits](bug-clients19-borrowed-digits.md) | 2027-01-06 | Fixed |

@@ -10,7 +10,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 )
 
-// roster returns the roster, with any change that has just been delivered.
+// roster returns the roster, with any change that has just been delivered, unless the disk takes over a round to give that.
 func (n *Node) roster() *roster.Roster {
 	r := n.incarnation.Load().replica
 	if !r.Membership().RosterChanged() {
@@ -34,9 +34,10 @@ func (n *Node) MemberName(id causal.MemberID) string {
 
 // Revoked reports whether the token with that ID has been revoked, or may have been for all that this member can tell.
 func (n *Node) Revoked(tokenID string) bool {
-	unknown := n.incarnation.Load().gossip.RosterUnknown()                     // first, since it ends once the roster is whole
+	current := n.incarnation.Load()
+	unknown := current.gossip.RosterUnknown()                                  // first, since it ends once the roster is whole
 	_, heard := slices.BinarySearch(n.folder.nodeState.Get().Revoked, tokenID) // likewise, it is dropped once the roster has it
-	return unknown || heard || n.roster().Revoked(tokenID)
+	return unknown || heard || current.replica.Membership().Awaits(roster.Fact{Revoked: tokenID}) || n.roster().Revoked(tokenID)
 }
 
 // RosterLost reports whether damage may have made this member forget a revocation. That ends with its repair.

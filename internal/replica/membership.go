@@ -20,7 +20,8 @@ type Membership struct {
 	r           *Replica
 	rosterEdits atomic.Uint64 // rises before the clock covers a change to the roster
 	roster      atomic.Pointer[rosterAt]
-	filed       *rosterAt // the last that rosterFile is known to hold; it is housekeeping's
+	loading     atomic.Pointer[rosterLoad] // nil unless one is running
+	filed       *rosterAt                  // the last that rosterFile is known to hold; it is housekeeping's
 }
 
 // rosterFile has the roster's values once more, outside the store. It may lag, so it never shows that a roster is whole.
@@ -33,6 +34,7 @@ func (r *Replica) Membership() *Membership { return &r.membership }
 type rosterAt struct {
 	*roster.Roster
 	edits  uint64
+	clock  causal.Clock // from before it was read
 	values [][]byte
 	dots   map[string]causal.Dot // one version of each record that could be read
 	// unrecorded are those of the values that are bans, and whose records have gone, as with a store that was set aside.
@@ -80,22 +82,82 @@ func (m *Membership) KnownTo(shared causal.Clock) bool {
 	return shared.CoversAll(needed) && shared.CoversAll(m.r.Watermark())
 }
 
-// CurrentRoster returns a roster with every change that the clock covered when
-// it was called.
+// ReadAfter returns a clock all of whose changes Roster has from now on. The caller must not change it.
+func (m *Membership) ReadAfter() causal.Clock { return m.roster.Load().clock }
+
+// Awaits reports whether Roster is out of date, and the store has the record of a revocation or a forced removal. It waits for no lock and no
+// sync, so a crash may take that record back. That is reason enough to turn a caller away, but not to tell a member that it has been removed (R5).
+func (m *Membership) Awaits(ban roster.Fact) bool {
+	if !m.RosterChanged() || m.r.enter() != nil {
+		return false
+	}
+	defer m.r.leave()
+	key, _ := ban.Record()
+	record, err := m.r.store.Get(key)
+	return err == nil && len(record.Siblings()) > 0
+}
+
+// CurrentRoster returns a roster with every change that the clock covered when it was called.
+// If ctx ends first the load goes on, since a slow disk may never finish one in the time that any caller has.
 func (m *Membership) CurrentRoster(ctx context.Context) (*roster.Roster, error) {
-	for {
-		known, edits := m.roster.Load(), m.rosterEdits.Load()
-		if known != nil && known.edits == edits {
+	for edits := m.rosterEdits.Load(); ; {
+		if known := m.roster.Load(); known != nil && known.edits >= edits {
 			return known.Roster, nil
 		}
-		fresh, err := m.load(ctx, known)
+		load, err := m.beginLoad()
 		if err != nil {
 			return nil, err
 		}
-		if fresh.Roster, fresh.edits = roster.New(m.r.opts.Founders, fresh.values), edits; m.roster.CompareAndSwap(known, fresh) {
-			return fresh.Roster, nil
+		select {
+		case <-load.ended:
+			if load.err != nil {
+				return nil, load.err
+			}
+		case <-ctx.Done():
+			return nil, m.r.explain(ctx.Err())
 		}
 	}
+}
+
+// A rosterLoad is one run of refresh, which all who wait for the roster share.
+type rosterLoad struct {
+	ended chan struct{}
+	err   error
+}
+
+// beginLoad returns the load that is running, and begins one if none is.
+func (m *Membership) beginLoad() (*rosterLoad, error) {
+	if err := m.r.enter(); err != nil {
+		return nil, err
+	}
+	defer m.r.leave()
+	for {
+		if running := m.loading.Load(); running != nil {
+			return running, nil
+		}
+		if load := (&rosterLoad{ended: make(chan struct{})}); m.loading.CompareAndSwap(nil, load) {
+			m.r.users.Go(func() {
+				load.err = m.refresh()
+				m.loading.Store(nil)
+				close(load.ended)
+			})
+			return load, nil
+		}
+	}
+}
+
+// refresh replaces a roster that is out of date.
+func (m *Membership) refresh() error {
+	known, clock, edits := m.roster.Load(), m.r.Clock(), m.rosterEdits.Load()
+	if known != nil && known.edits == edits {
+		return nil
+	}
+	fresh, err := m.load(m.r.ctx, known)
+	if err == nil {
+		fresh.Roster, fresh.edits, fresh.clock = roster.New(m.r.opts.Founders, fresh.values), edits, clock
+		m.roster.Store(fresh)
+	}
+	return err
 }
 
 // load reads the roster's values. It also keeps a copy of them, which stands in for damaged

@@ -265,6 +265,7 @@ func (g *Gossip) locate(id causal.MemberID) (roster.Member, bool) {
 // track is Conn.CloseWith, and also closes conn if its peer is removed, or its format goes out of use.
 func (g *Gossip) track(ctx context.Context, conn *transport.Conn) (hangUp func()) {
 	g.followPeer(conn)
+	hangUpIfBanned(g, conn)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.conns[conn] = true; g.roster.Removed(conn.Peer) || conn.Format < g.formatMin { // since the call began

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -8,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
+	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
@@ -15,7 +18,7 @@ import (
 // lastRound is what the last round found. Gossip.mu guards it.
 type lastRound struct {
 	clock          causal.Clock // durable
-	rostered       causal.Clock // the last that the roster was read after; only the rounds' goroutine uses it
+	rostered       causal.Clock // as much of that as the roster reflected; only the rounds' goroutine uses it
 	raised         causal.Clock // the entries by which the watermark can rise
 	stable         uint64       // edits under the watermark
 	watermarkMoved time.Time
@@ -83,14 +86,19 @@ func (g *Gossip) round(spare float64) error {
 	echoes := g.tracker.Echoes() // first, since they say that the clock is later than those polls
 	g.mu.Unlock()
 	clock := g.Replica.SyncedClock(g.ctx, true)
-	roster, claim := g.rosterAt(clock)
+	lost := g.Replica.Membership().RosterLost() // before it is read, since only a start makes it so
+	roster, rostered := g.rosterAt(clock)
+	claim := rostered.Clone()
+	if lost {
+		clear(claim)
+	}
 	g.receiver.Review(deltaHost{g}.ahead())
 	sending := g.sender.Review(deltaHost{g}.asker)
 	proven := clock.Clone()
 	g.Replica.Log().LeaveOutUnproven(proven) // which are offered, since they may have been acknowledged, but not vouched for
 	claim.Meet(proven)
 	round := stability.Round{
-		Wall: g.WallClock(), Clock: clock, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
+		Wall: g.WallClock(), Clock: clock, Rostered: rostered, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
 		Software: g.software(), TellsWithheld: g.Endpoint.Format.InUse() >= format.Second, Unproven: !proven.CoversAll(clock),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
 		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil || g.InMemory,
@@ -114,24 +122,42 @@ func (g *Gossip) round(spare float64) error {
 		}
 		r.clock, r.stable, r.lag = clock, round.Watermark.Total()+round.RetiredEdits, time.Duration(g.lag.Swap(0))*time.Millisecond
 		g.judgeOrigins()
-		g.judgeDisk(clock)
+		g.judgeDisk(rostered)
 		g.judgeLevel()
 	})
 	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets
 }
 
 // rosterAt returns the roster, and how much of a clock it is known to reflect. It is read after the clock, so that no
-// report is counted before whom it admitted. If the disk cannot give it, the claim stays where it was, and so does the watermark.
+// report is counted before whom it admitted. If the disk cannot give it in time, that is only as much as it reflected before.
 func (g *Gossip) rosterAt(clock causal.Clock) (*roster.Roster, causal.Clock) {
 	ctx, cancel := g.Replica.Volume().Patience(g.ctx, g.Round)
 	defer cancel()
-	lost := g.Replica.Membership().RosterLost() // first, since only a start makes it so
-	if _, err := g.Replica.Membership().CurrentRoster(ctx); err == nil && !lost {
-		g.rounds.rostered = clock
+	rostered := clock
+	if _, err := g.Replica.Membership().CurrentRoster(ctx); err != nil {
+		rostered = g.Replica.Membership().ReadAfter().Clone()
+		rostered.Join(g.rounds.rostered)
+		rostered.Meet(clock)
+		hangUpOnBanned(g)
 	}
-	claim := clock.Clone()
-	claim.Meet(g.rounds.rostered)
-	return g.Replica.Roster(), claim
+	g.rounds.rostered = rostered
+	return g.Replica.Roster(), rostered
+}
+
+// hangUpOnBanned does not wait for the roster to show a forced removal, which on a disk that hangs or has failed it never may.
+func hangUpOnBanned(g *Gossip) {
+	g.mu.Lock()
+	conns := slices.Collect(maps.Keys(g.conns))
+	g.mu.Unlock()
+	for _, conn := range conns {
+		hangUpIfBanned(g, conn)
+	}
+}
+
+func hangUpIfBanned(g *Gossip, conn *transport.Conn) {
+	if g.Replica.Membership().Awaits(roster.Fact{Removed: conn.Peer}) {
+		conn.Close()
+	}
 }
 
 // logExpiries names the members that have expired since some memory, before the watermark passes them. It needs mu.

@@ -135,7 +135,7 @@ func newNonce() uint64 {
 	return binary.LittleEndian.Uint64(b[:]) | 1<<63
 }
 
-// judgeDisk ends a wait once the durable clock has caught up.
+// judgeDisk ends a wait once the durable clock has caught up. The roster must reflect that clock, or a member that it admits would not be asked.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.NodeState.Get()
 	if g.trust.poll = (stability.Poll{}); before.Whole() || g.InMemory {

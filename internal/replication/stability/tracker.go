@@ -240,8 +240,9 @@ func (t *Tracker) Hurry() { t.urgent = true }
 type Round struct {
 	// Now measures waits. Wall may jump, and only starts the beats off high.
 	Now, Wall time.Time
-	// Clock is durable, and SetMembers has been told of every member it admits.
+	// Clock is durable. SetMembers has been told of every member that Rostered admits, which is all of Clock if it is nil.
 	Clock     causal.Clock
+	Rostered  causal.Clock
 	Watermark causal.Clock
 	// Retired, unless it is nil, has the origins that both may leave out, which made RetiredEdits (R17).
 	Retired      causal.Retired
@@ -297,6 +298,9 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	}
 	if mayRaise := t.knowsTheMembers(r); !review || !mayRaise {
 		return causal.Clock{}, reported
+	}
+	if r.Rostered != nil { // or a report would be counted before whom its author has admitted
+		r.Clock = r.Rostered
 	}
 	raised = t.minimum(r)
 	t.allPinned = t.lowestPin()
