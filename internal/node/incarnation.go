@@ -83,7 +83,7 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, RecoveringEdits: current.editRecovery.unfinished.Load,
-		InMemory: current.shadow != nil, Partial: current.shadow != nil && current.shadow.sent != nil,
+		SetAside: current.editRecovery.setAside, InMemory: current.shadow != nil, Partial: current.shadow != nil && current.shadow.sent != nil,
 	}, ln)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)

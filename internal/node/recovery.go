@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,6 +28,8 @@ type editRecovery struct {
 	held       causal.Clock // the last own edits that the logs are known to have held; it never changes
 	// others is the last edits of other members that can be read in the logs. It is nil until a pass has read them to their ends.
 	others atomic.Pointer[causal.Clock]
+	// undelivered is what a later pass may yet put back, for the members that wait to answer (R16).
+	undelivered atomic.Pointer[stability.Undelivered]
 
 	// The rest belongs to the goroutine of Node.keep.
 	logs        []wal.Quarantined // until no pass is left to make
@@ -44,9 +47,18 @@ func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) {
 	s.logs, s.acceptStale, s.held = r.Quarantined().Logs, acceptStale, r.Quarantined().Own
 	s.unfinished.Store(len(s.logs) > 0)
 	s.urgent.Store(len(s.logs) > 0)
+	s.undelivered.Store(&stability.Undelivered{Edits: r.Quarantined().All})
 	if len(s.logs) == 0 {
 		s.others.Store(&causal.Clock{})
 	}
+}
+
+func (s *editRecovery) setAside() stability.Undelivered { return *s.undelivered.Load() }
+
+// unblocked reports whether an edit has come that the last pass lacked for another member's.
+func (s *editRecovery) unblocked(r *replica.Replica) bool {
+	awaits := s.setAside().Awaits
+	return len(awaits) > 0 && len(delivered(r).Lacking(awaits)) < len(awaits)
 }
 
 // noteLogHeld remembers all that the disk had, if a log that has just been set aside says so exactly (R16).
@@ -66,6 +78,7 @@ func (f *folder) noteLogHeld(r *replica.Replica) error {
 // recoverOwnEdits restores the own edits that no peer had, in up to three passes. The first delivers those that
 // fit as they are. Copies are made of the rest once the neighbours have no original to bring, so that they leave
 // though the node still waits for others (R16). The last is made when it has caught up, and only then does it answer.
+// Another is made whenever it would put back more of other members' edits, since those may be waiting for them.
 func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	s := &current.editRecovery
 	defer s.notePutBack(ctx, &n.folder, current.replica)
@@ -78,7 +91,7 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	}
 	caughtUp := current.gossip.Ready()
 	pass := recoveryPass{ctx: ctx, replica: current.replica, logs: s.logs, self: n.Self().ID, remake: caughtUp || s.levelRounds > recoveryRounds}
-	wanted := !s.begun || caughtUp || pass.remake && s.unfinished.Load()
+	wanted := !s.begun || caughtUp || pass.remake && s.unfinished.Load() || s.unblocked(current.replica)
 	if !wanted || s.pause > 0 && caughtUp == s.caughtUp {
 		return
 	}
@@ -89,6 +102,7 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	}
 	if remains != nil {
 		s.others.Store(new(pass.others))
+		s.undelivered.Store(pass.undelivered())
 	}
 	s.inDoubt.Store(errors.Is(err, replica.ErrInDoubt))
 	if err = errors.Join(err, pass.refused); err != nil && !s.inDoubt.Load() { // which is a condition
@@ -98,6 +112,9 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	s.unfinished.Store(err != nil || pass.blocked)
 	// What even a copy cannot bring back is as good as unreadable, and is not waited for.
 	s.urgent.Store(s.urgent.Load() && !(caughtUp && (remains != nil || s.acceptStale)))
+	if !s.urgent.Load() { // it answers without the rest, and so may the others
+		s.undelivered.Store(&stability.Undelivered{})
+	}
 	if caughtUp && !s.unfinished.Load() {
 		s.logs, s.remains = nil, remains
 		n.folder.nodeState.Change(func(disk *nodestate.State) { disk.Recovered = s.held })
@@ -178,6 +195,8 @@ type recoveryPass struct {
 	blocked bool         // it has left some own edit for a later pass
 	refused error        // why the replica would not take one
 	others  causal.Clock // the last edits of other members that it has read
+	// left is the last of those that it has left for a later pass, and awaits the first of each origin that they lack.
+	left, awaits causal.Clock
 
 	// The stretch of copies being made.
 	nextCopy, nextOriginal causal.Dot
@@ -186,7 +205,7 @@ type recoveryPass struct {
 
 // run returns what is left of the logs, unless it could not read them to their ends.
 func (s *recoveryPass) run() (all []*wal.Remains, _ error) {
-	s.others = causal.Clock{}
+	s.others, s.left, s.awaits = causal.Clock{}, causal.Clock{}, causal.Clock{}
 	for _, log := range s.logs {
 		remains, err := log.Recover(s.putBack)
 		if err != nil {
@@ -232,7 +251,7 @@ func (s *recoveryPass) putBack(entry wal.Entry, b causal.Batch) error {
 	}
 	if b.First.Origin.Member() != s.self {
 		s.others.Raise(b.Dot(len(b.Edits) - 1))
-		if s.readiness(b) != causal.Ready || s.sent != nil {
+		if !s.fits(b) {
 			return nil
 		}
 		return s.deliver(b)
@@ -243,6 +262,34 @@ func (s *recoveryPass) putBack(entry wal.Entry, b causal.Batch) error {
 		return err
 	}
 	return s.putBackOwn(placed)
+}
+
+// fits reports whether another member's batch is to be put back now. If it is left for later, it notes what that lacks.
+func (s *recoveryPass) fits(b causal.Batch) bool {
+	var readiness causal.Readiness
+	lacked := causal.Dot{Origin: b.First.Origin, Counter: b.First.Counter - 1}
+	s.replica.Inspect(func(clock causal.Clock) {
+		has := s.replica.Origins().With(clock)
+		if readiness = has.Readiness(b); readiness == causal.Dependent {
+			lacked, _ = has.Dependency(b)
+		}
+	})
+	if readiness == causal.Duplicate || readiness == causal.Ready && s.sent == nil {
+		return readiness == causal.Ready
+	}
+	s.left.Raise(b.Last())
+	s.awaits[lacked.Origin] = min(lacked.Counter, cmp.Or(s.awaits[lacked.Origin], lacked.Counter))
+	return false
+}
+
+// undelivered describes what a pass that has read the logs to their ends has left.
+func (s *recoveryPass) undelivered() *stability.Undelivered {
+	if copiesToCome := s.blocked && !s.remake; copiesToCome {
+		s.left.Join(s.replica.Quarantined().Own)
+	} else if s.sent == nil {
+		return &stability.Undelivered{Edits: s.left, Awaits: s.awaits}
+	}
+	return &stability.Undelivered{Edits: s.left}
 }
 
 func (s *recoveryPass) putBackOwn(placed replica.Salvaged) error {

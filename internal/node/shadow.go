@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -161,6 +162,9 @@ func (s *shadow) recoverEdits(outcome *editRecovery) error {
 	}
 	s.cut, s.waits, outcome.held = err != nil, pass.blocked && !pass.remake, r.Quarantined().Own
 	outcome.unfinished.Store(s.cut || pass.blocked || pass.refused != nil)
+	if outcome.undelivered.Store(&stability.Undelivered{Edits: r.Quarantined().All}); remains != nil {
+		outcome.undelivered.Store(pass.undelivered())
+	}
 	for _, log := range remains {
 		had := delivered(r)
 		had.Clock.Join(s.sent)

@@ -26,8 +26,8 @@ type Quarantine struct {
 type Quarantined struct {
 	// Logs has the oldest first.
 	Logs []wal.Quarantined
-	// Own is the last own edits that they are known to have held, readable or not.
-	Own causal.Clock
+	// Own is the last own edits that they are known to have held, readable or not. All has those of every member.
+	Own, All causal.Clock
 	// NewLogFrom is the first position of the log that took the place of the last, if this start took over from that.
 	NewLogFrom uint64
 }
@@ -39,15 +39,16 @@ func (r *Replica) Quarantined() Quarantined { return r.quarantined }
 func (rc *recovery) surveyQuarantined() error {
 	r := rc.r
 	q := &r.quarantined
-	q.Logs, q.Own = nil, causal.Clock{}
+	q.Logs, q.Own, q.All = nil, causal.Clock{}, causal.Clock{}
 	for _, dir := range r.opts.Quarantine.Logs {
 		log := wal.Quarantined{FS: r.volume, Dir: dir, Member: r.opts.Member}
-		own, err := log.LastOwn()
+		last, err := log.Last()
 		if err != nil {
 			return err
 		}
 		q.Logs = append(q.Logs, log)
-		q.Own.Join(own)
+		q.All.Join(last)
+		q.Own.Join(last.OfMember(r.opts.Member))
 		q.Own.Join(r.opts.Quarantine.Own)
 	}
 	return nil

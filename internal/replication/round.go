@@ -85,6 +85,11 @@ func (g *Gossip) round(spare float64) error {
 	g.mu.Lock()
 	echoes := g.tracker.Echoes() // first, since they say that the clock is later than those polls
 	g.mu.Unlock()
+	undelivered := g.SetAside()
+	if staged := g.receiver.Staged(); staged != nil {
+		staged.Join(undelivered.Edits)
+		undelivered = stability.Undelivered{Edits: staged}
+	}
 	clock := g.Replica.SyncedClock(g.ctx, true)
 	lost := g.Replica.Membership().RosterLost() // before it is read, since only a start makes it so
 	roster, rostered := g.rosterAt(clock)
@@ -100,8 +105,8 @@ func (g *Gossip) round(spare float64) error {
 	round := stability.Round{
 		Wall: g.WallClock(), Clock: clock, Rostered: rostered, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
 		Software: g.software(), TellsWithheld: g.Endpoint.Format.InUse() >= format.Second, Unproven: !proven.CoversAll(clock),
-		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(),
-		Waiting:      !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil || g.InMemory,
+		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(), Undelivered: undelivered,
+		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil || g.InMemory,
 		Damaged: g.Endpoint.Format.InUse() >= format.Second && g.Replica.Damage().Any(), // after the clock, which may have come with a hole
 	}
 	g.change(func() {
@@ -109,6 +114,7 @@ func (g *Gossip) round(spare float64) error {
 		if g.Endpoint.Format.InUse() >= format.Second { // read under mu, so that no report has come by a later format
 			round.Echoes, round.NewNonce = echoes, newNonce
 		}
+		round.BelowFloor = len(g.Replica.Origins().With(rostered).Lacking(g.NodeState.Get().Floor)) > 0
 		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending})
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.logExpiries(g.NodeState.Get().Stability)

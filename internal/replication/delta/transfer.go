@@ -64,7 +64,8 @@ type Receiver struct {
 	host   Host
 	shown  atomic.Pointer[Progress]
 	noRoom atomic.Pointer[error]
-	spool  atomic.Pointer[spool]
+	spool  atomic.Pointer[spool] // while it takes more
+	staged atomic.Pointer[spool] // until it has been drained
 
 	mu       sync.Mutex
 	senders  *progress.Senders
@@ -76,7 +77,18 @@ func NewReceiver(opts Options, host Host) *Receiver {
 	removeSpool(opts.Replica.Volume())
 	r := &Receiver{Options: opts, host: host, senders: progress.NewSenders(opts.Round, opts.Rate)}
 	r.noteNoRoom(nil)
+	if incoming := opts.Replica.Transfers().Incoming(); incoming != nil {
+		r.staged.Store(&spool{has: incoming.Offer.Clock})
+	}
 	return r
+}
+
+// Staged returns the clock that the incoming delta and its spool would bring, or nil if there is none.
+func (r *Receiver) Staged() causal.Clock {
+	if s := r.staged.Load(); s != nil {
+		return s.clock()
+	}
+	return nil
 }
 
 // Progress returns nil if no state delta is on its way.
@@ -200,6 +212,8 @@ func (in *inbound) ask(ask replica.Ask, after string) (replica.Offer, error) {
 func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) error {
 	spool := r.startSpool(ctx, incoming.Sender, incoming.Offer.Clock)
 	defer r.closeSpool(spool)
+	r.staged.Store(spool)
+	defer r.staged.Store(nil)
 
 	in, err := r.fillIncoming(ctx, incoming, in)
 	if in != nil {

@@ -394,3 +394,32 @@ func TestALinkThatHasLatelyQueuedIsNotReplacedForAShortSilence(t *testing.T) {
 		}
 	}
 }
+
+// The rig's replica never takes a watermark up, like one with a hole.
+func TestAWatermarkThatCannotBeTakenUpIsStillCountedAndToldToLaterLinks(t *testing.T) {
+	r := newRig(t)
+	r.clock = outage(4)
+	r.connect(2, Status{}, r.clock)
+	r.hear(2, Message{Summary: &Summary{Watermark: r.clock.Dots()}})
+	r.pass(3 * r.Round)
+	r.Step(r.at, LinkUp{Peer: 3})
+	if told := r.Take(r.at, 3).Message.Summary.Watermark; !slices.Equal(told, r.clock.Dots()) {
+		t.Errorf("a later link is told of %v", told)
+	}
+
+	author := stability.NewTracker(2, time.Second, time.Hour, stability.Memory{})
+	author.SetMembers([]causal.MemberID{1, 2})
+	var there, back [2]stability.Series
+	for range 4 {
+		r.at = r.at.Add(r.Round)
+		r.step(Round{Round: stability.Round{Clock: r.clock.Clone(), Waiting: true, TellsWithheld: true}, Spare: 1})
+		report, _ := r.Tracker.Report(1, author.Stamp(1), &there[0])
+		author.Hear(report, &there[1], r.at)
+		author.Step(stability.Round{Now: r.at, Clock: r.clock, Claim: r.clock, Watermark: r.clock})
+		report, _ = author.Report(2, r.Tracker.Stamp(2), &back[0])
+		r.Tracker.Hear(report, &back[1], r.at)
+	}
+	if p := r.Tracker.Poll(r.clock); p.Covered != 1 {
+		t.Errorf("%+v", p)
+	}
+}

@@ -12,6 +12,7 @@ import (
 type round struct {
 	clock, watermark causal.Clock // as last told to the links
 	before           causal.Clock // the clock of the round before
+	untaken          causal.Clock // as in stability.Round
 	busy             bool
 	sending          int
 	linger           time.Duration
@@ -26,20 +27,26 @@ func (c *Core) endRound(e Round) {
 	if e.Stopped {
 		e.StableAt = c.stableAtLinks()
 	}
+	r, told := &c.round, causal.Clock{}
+	for _, l := range c.links {
+		if !c.nodeState.Refused && e.Clock.CoversAll(l.watermark) {
+			told.Join(l.watermark)
+			clear(l.watermark)
+		}
+	}
+	r.untaken = r.untaken.Beyond(e.Watermark)
+	r.untaken.Join(told)
+	e.Untaken = r.untaken
 	raised, reported := c.Tracker.Step(e.Round)
 	if reported {
 		c.passOn(c.Self)
 	}
-	for _, l := range c.links {
-		if !c.nodeState.Refused && e.Clock.CoversAll(l.watermark) {
-			raised.Join(l.watermark)
-			clear(l.watermark)
-		}
-	}
+	raised.Join(told)
+	r.untaken.Join(raised)
 	c.ready.RaiseWatermark = raised
 
-	r, watermark := &c.round, e.Watermark.Clone()
-	watermark.Join(raised)
+	watermark := e.Watermark.Clone()
+	watermark.Join(r.untaken) // a later link needs it too, to read the reports that leave it out
 	newEdits := e.Clock.Beyond(r.clock)
 	clockChanges, watermarkChanges := newEdits.Dots(), watermark.Beyond(r.watermark).Dots()
 	// What a state delta has installed is in no log here, so no push will carry it.
@@ -76,7 +83,7 @@ func (c *Core) forgetRetired() {
 	if c.Retired == nil {
 		return
 	}
-	awaited := []causal.Clock{c.repair.overdue, c.round.installed}
+	awaited := []causal.Clock{c.repair.overdue, c.round.installed, c.round.untaken}
 	for _, l := range c.links {
 		awaited = append(awaited, l.ahead, l.watermark, l.level, l.lag.lastRound, l.lag.oldest)
 	}

@@ -79,8 +79,13 @@ func (o *origins) onDisk(s statement) iter.Seq[causal.Dot] {
 	if s.claims.unproven {
 		withheld = nil
 	}
+	return o.claimed(s.clock, withheld)
+}
+
+// claimed yields the later of two entries for each origin, apart from what is stable or retired.
+func (o *origins) claimed(clock packed, withheld causal.Clock) iter.Seq[causal.Dot] {
 	return func(yield func(causal.Dot) bool) {
-		for d := range o.dots(s.clock) {
+		for d := range o.dots(clock) {
 			if !withheld.Covers(d) && !yield(d) {
 				return
 			}
@@ -96,6 +101,19 @@ func (o *origins) onDisk(s statement) iter.Seq[causal.Dot] {
 // isStable reports whether an edit is under the watermark, or its origin is retired.
 func (o *origins) isStable(d causal.Dot) bool {
 	return o.watermark.Covers(d) || o.retired != nil && d.Counter <= o.retired.Last(d.Origin)
+}
+
+// stablePart returns what is stable or retired of a clock, given some more edits that are stable.
+func (o *origins) stablePart(clock, more causal.Clock) causal.Clock {
+	stable := causal.Clock{}
+	for origin, counter := range clock {
+		last := max(o.watermark[origin], more[origin])
+		if last < counter && o.retired != nil {
+			last = max(last, o.retired.Last(origin))
+		}
+		stable[origin] = min(counter, last)
+	}
+	return stable
 }
 
 func (o *origins) dot(e entry) causal.Dot {

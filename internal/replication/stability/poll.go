@@ -1,7 +1,6 @@
 package stability
 
 import (
-	"cmp"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -33,6 +32,7 @@ type ballot struct {
 	fresh bool // one of them was made since
 	// holds is met by any fresh report, and vouches only by one whose author was not waiting.
 	holds, vouches target
+	expired        bool // the member was, when they came
 }
 
 func (b *ballot) hear(s statement, nonce uint64) {
@@ -52,28 +52,38 @@ type target struct {
 	covered       bool
 }
 
-func (t *target) hear(s statement) { t.first, t.latest = cmp.Or(t.first, &s), &s }
+func (t *target) hear(s statement) {
+	if t.latest = &s; t.first == nil || !s.claims.undelivered.bearsOut(t.first.claims.undelivered) {
+		t.first = &s
+	}
+}
+
+func (t *target) either(test func(statement) bool) bool {
+	return t.first != nil && (test(*t.first) || test(*t.latest))
+}
 
 func (t *target) met(covers func(statement) bool) bool {
-	t.covered = t.covered || t.first != nil && (covers(*t.first) || covers(*t.latest))
+	t.covered = t.covered || t.either(covers)
 	return t.covered
 }
 
 // coverer returns the test of whether clock has all that a report claims.
+//
+// A report leaves out what is stable, so that part is tested by its author's count. Only edits that are known to be stable may make
+// that up, since a copy of an expired member has others in their place. In format 1 a report may leave out what a lease withholds too.
+// So there any edit counts, unless this member is known to have been trimmed past, or the author has expired somebody.
 func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
-	total := clock.Total() + t.retiredEdits
+	stable := t.origins.stablePart(clock, t.untaken)
+	total, stableTotal := clock.Total()+t.retiredEdits, stable.Total()+t.retiredEdits
 	return func(s statement) bool {
-		for d := range t.origins.dots(s.clock) {
+		known := stableTotal
+		for d := range t.origins.claimed(s.clock, s.claims.withheld) {
 			if !clock.Covers(d) {
 				return false
 			}
+			known += d.Counter - min(d.Counter, stable[d.Origin])
 		}
-		for origin, counter := range s.claims.withheld {
-			if counter > clock[origin] && (t.origins.retired == nil || counter > t.origins.retired.Last(origin)) {
-				return false
-			}
-		}
-		return total >= s.claims.delivered // its clock leaves out what is stable
+		return known >= s.claims.delivered || !t.tellsWithheld && !t.belowFloor && len(s.claims.verdicts) == 0 && total >= s.claims.delivered
 	}
 }
 
@@ -114,7 +124,18 @@ func (t *Tracker) pollHeirs(of *member) {
 // Poll returns the state of the poll. No report counts unless the last Round said Waiting.
 func (t *Tracker) Poll(clock causal.Clock) Poll {
 	p, covers := Poll{Others: len(t.members)}, t.coverer(clock)
+	has := causal.Cover{Clock: clock, Retired: t.origins.retired}
+	coversAll := func(s statement) bool { return covers(s) && len(has.Lacking(s.claims.undelivered.Edits)) == 0 }
+	// This one is asked afresh each time, since what they await may yet come from another member, or from this one's own disk.
+	noneToCome := len(has.Lacking(t.undelivered.Edits)) == 0 || t.undelivered.stuck(has)
+	coversAllButStuck := func(s statement) bool { return noneToCome && s.claims.undelivered.stuck(has) && covers(s) }
 	for id, m := range t.members {
+		// The watermark passes an expired member, and may then make up the count of what only that one holds as stable.
+		// So its reports count only if they have come since, and no floor shows that it may be so. Its resync ends that.
+		if m.Expired != m.ballot.expired && !m.ballot.holds.covered {
+			m.ballot = ballot{expired: m.Expired}
+		}
+		doubted := m.Expired && t.belowFloor && !m.ballot.holds.covered
 		switch vouches := m.ballot.vouches.met(covers); {
 		case m.ballot.fresh && m.claims.waiting:
 			p.Waiting++
@@ -127,7 +148,7 @@ func (t *Tracker) Poll(clock causal.Clock) Poll {
 		switch {
 		case !m.ballot.fresh:
 			p.Unheard = append(p.Unheard, id)
-		case !m.ballot.holds.met(covers):
+		case doubted, !m.ballot.holds.met(coversAll) && !m.ballot.holds.either(coversAllButStuck):
 			p.Ahead = append(p.Ahead, id)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 )
 
@@ -145,5 +146,91 @@ func TestAStrangersPollIsEchoedByAllUntilItEnds(t *testing.T) {
 		if echoes := d.Echoes(); len(echoes) > 0 {
 			t.Errorf("member %d still echoes %v", d.self, echoes)
 		}
+	}
+}
+
+// vouchesBesideOtherEdits has a member with five edits that the author lacks hear of two that are stable there, of which it has some.
+func vouchesBesideOtherEdits(has uint64, r Round, oneHasExpired bool) bool {
+	c := newCluster(3)
+	a, b := c.depots[0], c.depots[1]
+	b.clock[b.origin()], b.watermark[b.origin()], b.members[3].Expired = 2, 2, oneHasExpired
+	r.Waiting, r.Clock = true, causal.Clock{b.origin(): has, c.depots[2].origin(): 5}
+	for range 4 {
+		r.Now, r.Claim = c.now, r.Clock
+		a.Step(r)
+		b.hear(a, c.now)
+		c.tell(b, a)
+	}
+	return a.Poll(r.Clock).Covered > 0
+}
+
+type retiring causal.Clock
+
+func (r retiring) Last(o causal.Origin) uint64 { return r[o] }
+
+func TestOtherEditsDoNotMakeUpForTheStableOnes(t *testing.T) {
+	if vouches := vouchesBesideOtherEdits; vouches(1, Round{TellsWithheld: true}, false) || vouches(1, Round{BelowFloor: true}, false) || vouches(1, Round{}, true) {
+		t.Error("a member vouches for one that lacks a stable edit")
+	}
+	stable := causal.Clock{causal.NewOrigin(2, 0): 2}
+	for name, r := range map[string]Round{"under the watermark": {Watermark: stable}, "yet to be taken up": {Untaken: stable}, "retiring": {Retired: retiring(stable)}} {
+		if r.TellsWithheld = true; !vouchesBesideOtherEdits(2, r, true) {
+			t.Errorf("edits that are %s do not count", name)
+		}
+	}
+}
+
+func TestOtherEditsDoNotMakeUpForTheStableOnesBeforeTheUpgradeIsFinalized(t *testing.T) {
+	bugtest.ExpectFailure(t, "Upgrade1", "lacks a stable edit", func(t *testing.T) {
+		if vouchesBesideOtherEdits(1, Round{}, false) {
+			t.Error("a member vouches for one that lacks a stable edit")
+		}
+	})
+}
+
+func TestUndeliveredEditsAreWaitedForUnlessNothingCanDeliverThem(t *testing.T) {
+	c := newCluster(2)
+	a, b := c.depots[0], c.depots[1]
+	lost := causal.NewOrigin(1, 9)
+	var own, theirs Undelivered
+	want := func(when string, ahead int) {
+		t.Helper()
+		for range 4 {
+			c.now = c.now.Add(time.Second)
+			a.Step(Round{Now: c.now, Clock: a.clock, Claim: a.clock, Waiting: true, TellsWithheld: true, Undelivered: own})
+			b.hear(a, c.now)
+			b.clock[b.origin()]++ // so that its latest report is never covered
+			b.Step(Round{Now: c.now, Clock: b.clock, Claim: b.clock, TellsWithheld: true, Undelivered: theirs})
+			a.hear(b, c.now)
+		}
+		a.clock[b.origin()] = b.clock[b.origin()] - 1
+		if p := a.Poll(a.clock); len(p.Unheard) > 0 || len(p.Ahead) != ahead {
+			t.Fatalf("%s: %+v", when, p)
+		}
+	}
+	theirs = Undelivered{Edits: causal.Clock{lost: 5}}
+	want("before the log has been read", 1)
+	theirs.Awaits = causal.Clock{lost: 2}
+	want("when they follow an edit that nobody has", 0)
+	own.Edits = causal.Clock{lost: 2}
+	want("when this member's own log may have that", 1)
+	own.Awaits = causal.Clock{lost: 1}
+	want("when that is stuck too", 0)
+	a.clock[lost] = 2
+	want("when it has come", 1)
+	theirs = Undelivered{}
+	want("when they have been given up", 0)
+}
+
+func TestAWatermarkThatHasPassedAMemberDoesNotMakeUpItsCount(t *testing.T) {
+	c := newCluster(3)
+	a, b, other := c.depots[0], c.depots[1], c.depots[2]
+	b.clock[b.origin()], b.watermark[b.origin()], b.members[3].Expired = 1, 1, true
+	a.waits, a.clock[other.origin()] = true, 1
+	c.run(4*time.Second, c.depots[:2])
+	a.Poll(a.clock)
+	a.members[2].Expired, a.watermark[other.origin()] = true, 1
+	if a.step(c.now); !slices.Contains(a.Poll(a.clock).Unheard, 2) {
+		t.Errorf("%+v", a.Poll(a.clock))
 	}
 }

@@ -74,6 +74,8 @@ type summary struct {
 	// In Claims, echoes has only those that differ from the last in the Series, since hundreds may wait at once.
 	nonce  uint64
 	echoes []Echo
+	// undelivered is what its disk has besides; since format 2.
+	undelivered Undelivered
 }
 
 // A summary's flags. Format 1 has only the first.
@@ -83,6 +85,7 @@ const (
 	flagDamaged
 	flagUnproven
 	flagPolls
+	flagUndelivered
 )
 
 // A verdict says that a member is expired until it claims a later resync.
@@ -96,7 +99,8 @@ func (r Report) Entries() int {
 	if r.Claims == nil {
 		return 0
 	}
-	return r.Claims.Clock.entries() + len(r.Claims.withheld) + len(r.Claims.echoes)
+	u := r.Claims.undelivered
+	return r.Claims.Clock.entries() + len(r.Claims.withheld) + len(r.Claims.echoes) + len(u.Edits) + len(u.Awaits)
 }
 
 // Append appends s's encoding to b.
@@ -154,6 +158,9 @@ func (s summary) appendFlags(b []byte) []byte {
 	if s.nonce != 0 || len(s.echoes) > 0 {
 		flags, rest = flags|flagPolls, codec.AppendList(codec.AppendUint(rest, s.nonce), s.echoes, Echo.append)
 	}
+	if u := s.undelivered; len(u.Edits) > 0 {
+		flags, rest = flags|flagUndelivered, u.Awaits.Append(u.Edits.Append(rest))
+	}
 	return append(codec.AppendUint(b, flags), rest...)
 }
 
@@ -166,6 +173,9 @@ func readSummary(r *codec.Reader) summary {
 	}
 	if flags&flagPolls != 0 {
 		s.nonce, s.echoes = r.Uint(), codec.ReadList(r, 3, readEcho)
+	}
+	if flags&flagUndelivered != 0 {
+		s.undelivered = Undelivered{causal.ReadClock(r), causal.ReadClock(r)}
 	}
 	s.retention = time.Duration(min(r.Uint(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
 	s.software = readSoftware(r)

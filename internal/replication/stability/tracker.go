@@ -45,6 +45,11 @@ type Tracker struct {
 	software     Software // this member's own
 	allPinned    int      // the lowest pin, at the last review
 
+	// These are as in the last Round.
+	untaken                   causal.Clock
+	undelivered               Undelivered
+	tellsWithheld, belowFloor bool
+
 	quorumAt    time.Time // when a majority was last known to be heard
 	quorumSince time.Time // when it was first heard, after the last spell without one
 	median      uint64    // edits that a majority has delivered
@@ -244,6 +249,10 @@ type Round struct {
 	Clock     causal.Clock
 	Rostered  causal.Clock
 	Watermark causal.Clock
+	// Untaken is stable too, though the replica has yet to take it into Watermark, as while it has a hole.
+	Untaken causal.Clock
+	// BelowFloor says that Clock lacks edits that a peer has shown this member to need (R16).
+	BelowFloor bool
 	// Retired, unless it is nil, has the origins that both may leave out, which made RetiredEdits (R17).
 	Retired      causal.Retired
 	RetiredEdits uint64
@@ -254,6 +263,8 @@ type Round struct {
 	TellsWithheld bool
 	// Unproven says that some of that rest may not be on the disk after all.
 	Unproven bool
+	// Undelivered was read before Clock, so that no edit is in neither. It too is reported only if TellsWithheld.
+	Undelivered Undelivered
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
@@ -278,6 +289,7 @@ func (t *Tracker) unstable(r Round) packed {
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.setWatermark(r.Watermark)
 	t.origins.retired, t.retiredEdits = r.Retired, r.RetiredEdits
+	t.untaken, t.undelivered, t.tellsWithheld, t.belowFloor = r.Untaken, r.Undelivered, r.TellsWithheld, r.BelowFloor
 	t.noteWaiting(r)
 	t.urgent, t.software = t.urgent || t.software.Pinned > 0 && t.software != r.Software, r.Software
 	t.urgent = t.urgent || r.Damaged != t.own.claims.damaged
@@ -336,6 +348,9 @@ func (t *Tracker) report(r Round) {
 	}
 	if withheld := r.Clock.Beyond(r.Claim); r.TellsWithheld && len(withheld) > 0 {
 		c.withheld, c.unproven = withheld, r.Unproven
+	}
+	if edits := (causal.Cover{Clock: r.Clock, Retired: r.Retired}).Lacking(r.Undelivered.Edits); r.TellsWithheld && len(edits) > 0 {
+		c.undelivered = Undelivered{edits, r.Undelivered.Awaits}
 	}
 	for _, id := range t.Expired() {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})

@@ -278,6 +278,7 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"Trust8":     {TestARefilledDiskWaitsForTheEditsOfALeaseHolderOnASlowLine, "it answered from an old disk"},
 		"Trust17":    {TestEditsThatALeaseHolderHasAreNotUnsent, "beside a lease it counts 1 unsent"},
 		"Trust24":    {TestARefilledDiskTakesNoQueuedReportForAFreshOne, "it answered without its write"},
+		"Trust26":    {TestARefilledDiskWaitsForAWriteInALogThatWasSetAside, "it answered without the write"},
 		"K8":         {TestARevocationReachesAFullMemberAndThoseBehindIt, "for the revocation"},
 		"Tokens1":    {TestARestartForgetsNoRevocationThatCameWithoutItsRecord, "for the revocation"},
 		"M4":         {TestAMemberThatMissedADepotsReturnDoesNotCountFromTheOutageBefore, "cost it a resync"},

@@ -81,19 +81,19 @@ func (f keptFile) read(keep func(Entry) error) (whole bool, err error) {
 	return read == f.next && f.lost == 0, nil
 }
 
-// LastOwn returns the last of the member's edits that the log is known to have held, readable or not. It reads little but indexes.
-func (q Quarantined) LastOwn() (causal.Clock, error) {
+// Last returns the last edits that the log is known to have held, readable or not. It reads little but indexes.
+func (q Quarantined) Last() (causal.Clock, error) {
 	missing, err := q.missing()
 	if err != nil {
 		return nil, err
 	}
-	own := causal.Clock{}
+	last := causal.Clock{}
 	for _, held := range missing {
-		own.Join(held.OfMember(q.Member))
+		last.Join(held)
 	}
-	return own, q.allFiles(func(f keptFile) error {
-		own.Join(f.clock(q.isOwn))
-		own.Join(f.held.OfMember(q.Member))
+	return last, q.allFiles(func(f keptFile) error {
+		last.Join(f.clock(anyMember))
+		last.Join(f.held)
 		return nil
 	})
 }
