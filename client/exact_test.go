@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
@@ -69,6 +70,23 @@ func TestUpdateDoesNotWriteBackAnIntegerThatItHasRounded(t *testing.T) {
 		})
 		if !errors.Is(err, want) || (got == "") != (want != nil) {
 			t.Errorf("a change of %s sent %s, and returned %v", field, got, err)
+		}
+	}
+}
+
+func TestUpdateDoesNotWriteBackWhatDecodingHasChanged(t *testing.T) {
+	type part struct {
+		Serial any    `json:"serial"`
+		Name   string `json:"name"`
+	}
+	for _, stored := range []string{`{"Serial":9007199254740993}`, "{\"name\":\"pad-\xe4\"}"} {
+		read := `{"siblings":[{"value_base64":"` + base64.StdEncoding.EncodeToString([]byte(stored)) + `"}]}`
+		got, err := sends(read, func(depot *client.Client) error {
+			_, err := client.Update(context.Background(), depot, "k", nil, func(*part) error { return nil })
+			return err
+		})
+		if !errors.Is(err, client.ErrUnseenField) {
+			t.Errorf("%q: sent %s, and returned %v", stored, got, err)
 		}
 	}
 }

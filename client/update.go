@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"unicode/utf8"
 )
 
 // modifyAttempts bounds the rereads on a key that stays at the limit of siblings.
@@ -53,7 +54,7 @@ func Read[T any](ctx context.Context, c *Client, key string, merge func(a, b T) 
 // does, starting from T's zero value if there are none, lets change edit the
 // result, and stores and returns it. A sibling that is not a T is an error,
 // never dropped. Fields that T does not declare are dropped, as by encoding/json.
-// An integer that T has rounded, as any does from 2^53, is not written back: that is refused with [ErrUnseenField].
+// An integer that T has rounded, as any does from 2^53, or text that was not UTF-8, is not written back: that is refused with [ErrUnseenField].
 func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T) T, change func(*T) error) (T, error) {
 	var value T
 	_, err := c.Modify(ctx, key, func(item Item) (encoded []byte, err error) {
@@ -69,7 +70,8 @@ func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T
 			return nil, fmt.Errorf("the new value of %s could not be read again: %w", key, err)
 		}
 		for _, sibling := range item.Siblings {
-			if keepsRounded(sibling.Value, recode[T](sibling.Value), encoded) {
+			replaced := !utf8.Valid(sibling.Value) && bytes.ContainsRune(encoded, utf8.RuneError)
+			if replaced || keepsRounded(sibling.Value, recode[T](sibling.Value), encoded) {
 				return nil, fmt.Errorf("%s: %w", key, ErrUnseenField)
 			}
 		}
@@ -83,8 +85,11 @@ func keepsRounded(stored, shown json.RawMessage, written []byte) bool {
 	if isNumber(stored) {
 		return !bytes.ContainsAny(stored, ".eE") && hides(stored, shown) && bytes.Contains(written, shown)
 	}
-	shownMembers, shownElements := members(shown), elements(shown)
-	for name, member := range members(stored) {
+	storedMembers, shownMembers, shownElements := members(stored), members(shown), elements(shown)
+	for name, member := range storedMembers {
+		if shownMembers[name] == nil {
+			name = twin(name, shownMembers, storedMembers)
+		}
 		if keepsRounded(member, shownMembers[name], written) {
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 )
 
 // These say why [UpdateDoc] wrote nothing. [Client.GetDoc] shows all that is stored, and [Client.Patch] changes it.
@@ -30,8 +31,8 @@ var (
 //
 // A field that is in conflict is left at its zero value, and changing it is refused with
 // [ErrUnseenConflict]. For a quantity that several writers add to, declare a [Counter].
-// If nothing changed, nothing is written, and the result has only the read's context. But with
-// [IfMatch], [IfAbsent] or [Copies] an empty patch is sent, so that the replica judges those.
+// If nothing changed, nothing is written, and the result has only the read's context.
+// No [Copies] are awaited then, but [IfMatch] and [IfAbsent] must still hold.
 //
 // Sent again with its [IdempotencyKey], an update that was made is a different patch. Its error is then both
 // [ErrOutcomeUnknown] and [ErrIdempotencyMismatch], which says that the first write with that key was made.
@@ -68,8 +69,10 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 		}
 	}
 	patch, err := differ{whole, appendChanges(nil, whole), doc.Conflicts, recode[T]}.diff(whole)
-	if err != nil || patch == nil && doc.Exists() && len(call{}.with(opts).header) == 0 {
+	if err != nil || patch == nil && doc.Exists() && doc.meets(opts) {
 		return Result{Context: doc.Context}, err
+	} else if patch == nil && doc.Exists() { // the replica refuses this, and knows whether an earlier attempt was made
+		patch, opts = struct{}{}, append(slices.Clip(opts), matchNothing)
 	} else if patch == nil {
 		patch = struct{}{}
 	}
@@ -78,6 +81,17 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 		err = fmt.Errorf("%w: a write with this idempotency key has been made, so if that was this update, do not send it again: %w", ErrOutcomeUnknown, err)
 	}
 	return result, err
+}
+
+// meets reports whether a document that exists meets the preconditions among some options.
+func (d Document) meets(opts []WriteOption) bool {
+	header := call{}.with(opts).header
+	return header.Get("If-None-Match") == "" && slices.Contains([]string{"", "*", d.ETag}, header.Get("If-Match"))
+}
+
+func matchNothing(req *call) {
+	req.header.Del("If-None-Match")
+	IfMatch("")(req)
 }
 
 // recode returns what a T shows of a document, or nil if it cannot hold it.

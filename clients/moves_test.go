@@ -37,3 +37,27 @@ func TestUpdateDocRefusesToReplaceAPartWithOneOfItsKind(t *testing.T) {
 		}
 	})
 }
+
+// A count of zero looks like that of the field in conflict, which was not shown.
+func TestUpdateDocRefusesToMoveAZeroCounterOntoAConflict(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Clients11", "sent as an increment", func(t *testing.T) {
+		type stock struct{ Spare, Pads client.Counter }
+		member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			io.WriteString(w, `{"context":"c","doc":{"Spare":0},"conflicts":[{"path":"/Pads"}]}`)
+		}))
+		defer member.Close()
+		depot, err := client.New(member.URL, client.Options{})
+		must(t, err)
+		_, err = client.UpdateDoc(t.Context(), depot, "k", func(s *stock) error {
+			s.Pads = s.Spare
+			s.Pads.Add(100)
+			return nil
+		})
+		if err == nil {
+			t.Error("it was sent as an increment")
+		} else if !errors.Is(err, client.ErrUnseenConflict) {
+			t.Error(err)
+		}
+	})
+}

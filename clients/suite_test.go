@@ -249,9 +249,17 @@ func claims(u *user) {
 	next := request{Call: "update", Key: key, Patch: raw(`{"booked":2}`), Options: options{IfMatch: u.do(request{Call: "get_doc", Key: key}).ETag}}
 	u.do(next)
 	u.refused("precondition_failed", next)
-	next.Options = options{IfMatch: u.do(request{Call: "get_doc", Key: key}).ETag, Copies: 2}
-	u.want("copies", u.do(next).Copies, 2)
-	u.want("the document", u.do(request{Call: "get_doc", Key: key}).Doc, raw(`{"booked":2}`))
+
+	// An empty patch would be a write, which a concurrent delete had not seen.
+	before := u.do(request{Call: "get_doc", Key: key})
+	next.Options = options{IfMatch: before.ETag, Copies: 2}
+	u.want("copies", u.do(next).Copies, 0)
+	u.do(request{Call: "delete_doc", Key: key, Context: before.Context})
+	u.want("the deleted document", u.do(request{Call: "get_doc", Key: key}).Doc, nil)
+
+	claim.Options.IdempotencyKey = "claim"
+	u.do(claim)
+	u.refused("outcome_unknown", claim)
 }
 
 // In gateways, a proxy that has no route to the member answers in JSON.

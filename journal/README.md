@@ -571,3 +571,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients26: A retry that waited in a paused member's socket counted twice](bug-clients26-retry-waits-out-a-pause.md) | 2027-01-06 | Fixed |
 | [Clients27: `import --skip-existing` wrote beside a crew's value, and put back a removed field](bug-clients27-skip-existing-misses-edits.md) | 2027-01-06 | Fixed |
 | [Clients28: Go's watch hung on a stream that had gone silent](bug-clients28-silent-watch.md) | 2027-01-06 | Fixed |
+| [Ranges2: The audit log said that a refused run had accepted a loss](bug-ranges2-audit-of-a-refused-acceptance.md) | 2027-01-06 | Fixed |
+| [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Open |

@@ -11,6 +11,7 @@ So is changing such an object while another comes to be just as it was, or a new
 
 **What is left.** An object that is moved and edited, while another takes its place, can look just like one that is edited beside a new one: `TestUpdateDocRefusesToReplaceAPartWithOneOfItsKind` is expected to fail. Its undeclared fields then stay under their name.
 Refusing whenever another object has a value that it lost was tried. That refused ticking one task while adding another, and still missed a part that is replaced by its like. Go's values have no identity, so no comparison is exact. Declaring every field of such a type is.
+A tester of Clients30's fix found the same of a `Counter` that reads as zero and is moved onto a field in conflict: it is sent as an increment. `TestUpdateDocRefusesToMoveAZeroCounterOntoAConflict` is expected to fail.
 
 **Tests.** `TestUpdateDocRefusesToMoveAValueWithMoreFieldsThoughItIsEditedToo`, `TestUpdateDocTellsAnEditBesideANewObjectFromAMove`, `TestUpdateDocSeesAMoveIntoAListThatHasItsLike`, `TestUpdateDocTakesNoObjectForItsOwnCopy`, `TestUpdateDocAddsTheFirstElementOfASetBesideFieldsThatItDoesNotDeclare`.
 

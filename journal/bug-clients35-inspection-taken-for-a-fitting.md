@@ -6,7 +6,7 @@
 
 **Cause.** It did not ask whether the wagon had the part.
 
-**Fix.** It does.
+**Fix.** It says "changed it" of a part that the wagon has. A first fix left those edits out, and an independent tester found that this hid the second of two concurrent fittings.
 
 **Test.** `TestScripts`, in `changes.txtar`.
 

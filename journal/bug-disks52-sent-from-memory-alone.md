@@ -14,6 +14,8 @@ A killed process leaves both notes in the system's memory, so that is nearly alw
 So the entries are held for ten minutes only, after which no retry is owed. If they then leave, and a power cut takes them, their author catches up as before.
 
 A first version also held back the copies that a shadow had been writing when its memory ran out. `TestMoreWritesLeaveAReadOnlyDiskThanItsMemberHasMemory` showed that before it was merged.
+An independent tester of the fix found that a start held back a forced removal, and yet refused that member by it. A power cut then took the removal, and the member stayed shut out.
+So nothing is held if a pending entry changes the roster: `TestARemovalThatAReadOnlyStartActsOnLeavesIt`. That was never released either.
 
 **Not chosen.**
 - To hold back all that is beyond `log/synced` strands acknowledged writes, since that file lags after a power cut.
@@ -21,6 +23,7 @@ A first version also held back the copies that a shadow had been writing when it
 - The mended disk looks just as it does after any power cut during a write. So to put retries in doubt there would refuse them after every power cut.
 
 **What is left.** A shadow opens the log as a writable one, and has put the pending entries into its store before it sends anything. To drop them there instead would lose an acknowledged write if the note were old.
+A write that shares its sync with a change of the roster leaves with that, as before.
 
 **Tests.** `TestARetryIsMadeOnceThoughAPowerCutTookWhatAReadOnlyStartHadRead`, `TestAWriteLeavesADiskThatFailsDuringItIfAcknowledgedAndOnlyIfSynced`, `TestAnAcknowledgedWriteLeavesAReadOnlyDiskThatCallsItPending`.
 The seed passed 100 plays of 100, and failed 4 of 100 without the note. `TestARetryIsMadeOnceThoughAShadowSentWhatAPowerCutThenTook` is expected to fail.

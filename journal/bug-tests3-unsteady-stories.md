@@ -7,5 +7,6 @@ Found by running every test hundreds of times with Go's scheduler shuffled, as t
 | test | cause | cure |
 | --- | --- | --- |
 | `TestATagOutlastsTheCollapseOfAPatchThatHasNothingLeft` | its first read raced the watermark, after which a patch may rightly be collapsed. It failed in setting its scene | a member is kept from that patch until the read is over. It demands the same, and its mutation is caught |
+| `TestScripts`, in `rotate.txtar`, on two cores | it copied the data folders of running members, and a temporary file went while `cp` read its folder | it copies them before they start |
 
 **Cost.** None.

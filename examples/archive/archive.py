@@ -73,15 +73,15 @@ def update(db, depot):
 
 
 def who(db, part):
-    """Yields each edit that fitted or removed a part. A null removes it, and so does a removal of all the parts, or of the wagon."""
+    """Yields each edit that fitted, changed or removed a part. A null removes it, and so does a removal of all the parts, or of the wagon."""
     fitted = set()  # the wagons that have it
     for op, patch, author, wagon, member, when in db.execute(EDITS):
         parts = None if op == "delete_doc" else loads(patch).get("parts", {})
         if isinstance(parts, dict) and op != "found" and part not in parts:
             continue
         has = isinstance(parts, dict) and parts.get(part) is not None
-        if op != "found" and (wagon not in fitted if has else isinstance(parts, dict) or wagon in fitted):
-            yield author, "fitted" if has else "removed", wagon, member, when
+        if op != "found" and (isinstance(parts, dict) or wagon in fitted):
+            yield author, "removed" if not has else "changed" if wagon in fitted else "fitted", wagon, member, when
         (fitted.add if has else fitted.discard)(wagon)
 
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 )
@@ -63,4 +64,13 @@ func TestAnIncrementOfADocumentThatIsReadInPartKeepsTheEarlierOnes(t *testing.T)
 	leeds.write(`{"photo":null,"n":{"$inc":1}}`, leeds.read())
 	leeds.write(`{"photo":null}`, leeds.read())
 	leeds.shows(`{"n":5101}`)
+}
+
+func TestADocumentThatOthersHaveOverfilledTakesAPatchOfTheSameSize(t *testing.T) {
+	bugtest.ExpectFailure(t, "Partial3", "too many patches", func(t *testing.T) {
+		d := newDepot(t, 1)
+		d.write(`{"status":"running","mass":1}`, nil)
+		d.overfill()
+		d.write(`{"status":"stopped"}`, d.read())
+	})
 }

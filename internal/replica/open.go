@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -241,6 +242,12 @@ func (rc *recovery) syncLogFirst() error {
 	}
 }
 
+// changesRoster reports whether an entry has a fact about the members. Peers are refused by those, so they must be able to leave.
+func changesRoster(e wal.Entry) bool {
+	b, err := causal.ParseBatch(e.Batch)
+	return err == nil && roster.Reserved(b.Edits[0].Key)
+}
+
 func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 	r := rc.r
 	if r.opts.Used && !wal.Exists(r.volume, r.path(LogDir)) {
@@ -256,6 +263,7 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 		VoidAt:    renamed,
 		ReadOnly:  r.opts.ReadOnly,
 		HoldFor:   idempotencyLife, // after which no retry is owed the record that a power cut could take
+		Binding:   changesRoster,
 		Unproven:  r.opts.ReadOnly && r.opts.InMemory,
 		Budget:    r.opts.Budget,
 		Stored:    rc.stored,

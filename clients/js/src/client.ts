@@ -3,7 +3,7 @@ import { parseSpellings } from "./numbers.js";
 import { diff, touches } from "./patch.js";
 import type { Changes, Document, Item, JsonObject, Op, WatchEvent, Written } from "./records.js";
 import { backoff, type ClientOptions, sleep, Transport, worthRetrying } from "./transport.js";
-import { encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
+import { bytesOf, encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
 
 export interface ReadOptions {
   signal?: AbortSignal;
@@ -77,7 +77,7 @@ export class Client {
 
   /**
    * Reads a document, lets `change` edit it in place, and sends only the fields that changed.
-   * It returns undefined if none did, unless a precondition or `copies` needs an empty patch to be sent.
+   * It returns undefined if none did, and then awaits no `copies`, but a precondition must still hold.
    * To add to a number, set the field to `inc(n)`.
    *
    * A field in conflict is missing from what `change` sees. Setting it throws "unseen_conflict", since
@@ -88,15 +88,18 @@ export class Client {
    * {@link OutcomeUnknown} whose cause is "idempotency_mismatch", which says that the first write with that key was made.
    */
   async update<T = JsonObject>(key: string, change: (doc: T) => unknown, options?: WriteOptions): Promise<Written | undefined> {
-    const { data, text } = await this.#transport.call({ method: "GET", path: keyPath("docs", key), signal: options?.signal });
+    const { data, text, headers } = await this.#transport.call({ method: "GET", path: keyPath("docs", key), signal: options?.signal });
     const read = parseDocument(data);
     if (read.partial) throw new DepotError("partial", `${key} is too large to read whole`);
     const after = structuredClone(read.doc ?? {});
     await change(after as T);
     const body = diff(read.doc ?? {}, parseSpellings(text).doc, after);
     const patch = JSON.parse(body);
-    const judged = options && ("ifMatch" in options || options.ifAbsent || options.copies);
-    if (Object.keys(patch).length === 0 && !judged) return undefined;
+    if (Object.keys(patch).length === 0) {
+      const matches = !options || !("ifMatch" in options) || (read.doc && ["*", headers.get("ETag")].includes(options.ifMatch!));
+      if (matches && !(read.doc && options?.ifAbsent)) return undefined;
+      options = { ...options, ifMatch: '""', ifAbsent: false }; // the replica refuses this, and knows whether an earlier attempt was made
+    }
     const hidden = read.conflicts.find(({ path }) => touches(patch, path));
     if (hidden) throw new DepotError("unseen_conflict", `${hidden.path} of ${key} has values that were not shown`);
     return this.#write("PATCH", keyPath("docs", key), body, read.context, options).catch((error) => {
@@ -126,7 +129,7 @@ export class Client {
 
   /** Stores a value in place of exactly those that the context had seen. */
   async put(key: string, value: string | Uint8Array, context?: string, options?: WriteOptions): Promise<Written> {
-    return this.#write("PUT", keyPath("kv", key), value, context, options);
+    return this.#write("PUT", keyPath("kv", key), typeof value === "string" ? value : bytesOf(value), context, options);
   }
 
   /** Removes exactly the values that the context had seen. */

@@ -24,12 +24,17 @@ export function encode(value: unknown): string {
   });
 }
 
+/** Refuses what would be stored as an empty value, as "[object Object]" or as the wrong bytes. */
+export function bytesOf(value: Uint8Array | ArrayBuffer): Uint8Array {
+  if (value instanceof ArrayBuffer) return new Uint8Array(value);
+  if (!ArrayBuffer.isView(value) || value.BYTES_PER_ELEMENT !== 1) throw new TypeError("a value must be a string or a Uint8Array");
+  return value;
+}
+
 export function encodeOp(op: Op): object {
   if (op.op !== "put" || typeof op.value === "string") return op;
   const { value, ...rest } = op;
-  // Anything else would be stored as an empty value, or as the wrong bytes.
-  if (!ArrayBuffer.isView(value) || value.BYTES_PER_ELEMENT !== 1) throw new TypeError("a value must be a string or a Uint8Array");
-  return { ...rest, value_base64: btoa(Array.from(value, (byte) => String.fromCharCode(byte)).join("")) };
+  return { ...rest, value_base64: btoa(Array.from(bytesOf(value), (byte) => String.fromCharCode(byte)).join("")) };
 }
 
 export function parseItem({ key, context, siblings, partial = false }: any): Item {

@@ -31,7 +31,7 @@ var ErrRival = errors.New("another member is accepting the same loss")
 
 // AcceptLoss ends the damage for which no member has a good copy. Those records become the join of what every
 // member has left of them, in its store and in its log. The others then repair their own holes from here.
-// It returns the keys of every loss so far, since an earlier call may have been cut short before it could.
+// It returns the keys of every loss so far, since an earlier call may have been cut short before it could. One that fails and has accepted nothing returns none.
 //
 // Every member must answer. One that was passed over might have a good copy, and would
 // then differ from the rest for good, with an equal clock.
@@ -47,7 +47,9 @@ func (r *Repairer) AcceptLoss(ctx context.Context) (lost []store.Range, err erro
 	for _, keys := range store.Union(a.ended) {
 		r.Logger.Warn("accepted that some records may have been lost", "from", keys.From, "to", keys.To)
 	}
-	if lost = r.damage.Losses().Ranges(); err != nil && len(a.ended) > 0 {
+	if err != nil && len(a.ended) == 0 {
+		return nil, err
+	} else if lost = r.damage.Losses().Ranges(); err != nil {
 		err = fmt.Errorf("%w. The loss has already been accepted in some of the keys from %q up to %q, so check those too", err, lost[0].From, lost[len(lost)-1].To)
 	}
 	return lost, err

@@ -65,6 +65,29 @@ func TestARetryIsMadeOnceThoughAPowerCutTookWhatAReadOnlyStartHadRead(t *testing
 	}
 }
 
+// Its roster has the removal, and it tells the member that was removed, for good.
+func TestARemovalThatAReadOnlyStartActsOnLeavesIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, removed, other := abc(c)
+		settle(c)
+		isolate(c, a)
+		release, first := a.Disk.HangSyncs(".log"), make(chan error, 1)
+		go func() {
+			_, err := a.Node().RemoveMember(c.T.Context(), removed.Name, true)
+			first <- err
+		}()
+		c.Rounds(2)
+		a.Disk.SetReadOnly(true)
+		release()
+		check(c, <-first != nil, "the removal was acknowledged")
+		_ = a.Stop()
+		a.Start()
+		c.Heal()
+		c.Await("the removal to leave", sim.ConvergeRounds, func() bool { return other.Clock().CoversAll(a.Clock()) && len(a.Clock()) > 0 })
+	})
+}
+
 // The holder has the second life, which is the branch that must be renamed.
 func TestARetryIsMadeOnceThoughAShadowSentWhatAPowerCutThenTook(t *testing.T) {
 	t.Parallel()

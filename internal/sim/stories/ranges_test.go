@@ -298,3 +298,23 @@ func TestTwoAcceptancesOfOneLossHaveOneResult(t *testing.T) {
 		})
 	}
 }
+
+// The audit log goes by that list.
+func TestAnAcceptanceThatIsRefusedListsNoEarlierLoss(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		stock(c)
+		loseEverywhere(c)
+		_, err := a.Node().AcceptLoss(c.T.Context())
+		c.Must(err)
+		c.Await("the other to copy the result", sim.ConvergeRounds, every(c.Members, sound))
+		fill(a, stocked, stocked)
+		forgetLogs(c, a, b)
+		c.Must(b.Stop())
+		flipText(c, a, a.Get(key(stocked + 100)).Siblings[0].Value[:32])
+		scrub(c, a)
+		lost, err := a.Node().AcceptLoss(c.T.Context())
+		check(c, err != nil && len(lost) == 0, "it listed %v, and returned %v", lost, err)
+	})
+}

@@ -78,6 +78,8 @@ type Options struct {
 	ReadOnly bool
 	// HoldFor is how long such a log counts as not synced the entries that were being written when it stopped.
 	HoldFor time.Duration
+	// Binding, unless it is nil, reports whether the owner acts on an entry of this member's though it is held. None is held then.
+	Binding func(Entry) bool
 	// Scratch says that the log will never be opened again, and so needs no witness.
 	Scratch bool
 	// Unproven says that no entry is known to be on a disk.

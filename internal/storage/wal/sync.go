@@ -179,6 +179,14 @@ func (l *Log) findUnproven(ctx context.Context, w witness) (err error) {
 	if p.first < l.opts.First || l.head < p.first || p.last < l.head { // a word that is out of date, or none
 		return nil
 	}
+	for c := l.From(p.first); l.opts.Binding != nil; {
+		entries, _ := c.Next() // they have just been read
+		if len(entries) == 0 {
+			break
+		} else if slices.ContainsFunc(entries, func(e Entry) bool { return l.isOwn(e) && l.opts.Binding(e) }) {
+			return nil
+		}
+	}
 	l.synced = p.first - 1
 	if l.firstUnsynced, err = l.firstFrom(p.first); err != nil {
 		return err

@@ -74,7 +74,7 @@ class Client:
     def update(self, key: str, change: Callable[[Json], object], **options: Any) -> Written | None:
         """Reads a document, lets ``change`` edit it in place, and sends only the fields that changed.
 
-        It returns None if none did, unless a precondition or ``copies`` needs an empty patch to be sent.
+        It returns None if none did, and then awaits no ``copies``, but a precondition must still hold.
         To add to a number, set the field to ``inc(n)``. A field in conflict
         is missing from what ``change`` sees. Setting it raises ``unseen_conflict``, since that would
         discard values that nobody was shown: resolve it with :meth:`get_doc` and :meth:`patch`.
@@ -88,9 +88,12 @@ class Client:
             raise DepotError("partial", f"{key} is too large to read whole")
         after = copy.deepcopy(read.doc or {})
         change(after)
-        judged = options.get("if_match") is not None or options.get("if_absent") or options.get("copies")
-        if not (patch := diff(read.doc or {}, after)) and not judged:
-            return None
+        if not (patch := diff(read.doc or {}, after)):
+            matches = (None,) if read.doc is None else (None, "*", read.etag)
+            if options.get("if_match") in matches and (read.doc is None or not options.get("if_absent")):
+                return None
+            # The replica refuses this, and knows whether an earlier attempt was made.
+            options = {**options, "if_match": '""', "if_absent": False}
         for conflict in read.conflicts:
             if touches(patch, conflict.path):
                 raise DepotError("unseen_conflict", f"{conflict.path} of {key} has values that were not shown")
