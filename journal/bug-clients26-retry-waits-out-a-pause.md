@@ -7,9 +7,8 @@
 **Cause.** An era's age was the time since it began, which includes a pause. Housekeeping ended the next era as the member resumed, before the retries were looked up.
 
 **Fix.** Each round of housekeeping adds its own length to the age, and at most a round and ten seconds.
+A pause cannot be told from a round's sleep, so no round counts as more than a quarter of an era, however long the `--gossip-interval`.
 
-**What it does not cover.** A pause cannot be told from a round's sleep, so a `--gossip-interval` of ten minutes or more leaves the hole open.
-
-**Test.** `TestAPauseCutsNoIdempotencyRecordsLifeShort`.
+**Test.** `TestAPauseCutsNoIdempotencyRecordsLifeShort`, `TestNoRoundIsSoLongThatAPauseInItEndsAnEra`.
 
 **Cost.** Records are kept, and `retries_in_doubt` lasts, longer by the time for which a member is paused or its housekeeping is held up.

@@ -15,6 +15,8 @@ const (
 	eraSaveGapMax = time.Minute
 	// eraLatenessMax is how much of a late round's delay counts as running time. The rest may have been a pause, with retries waiting in sockets.
 	eraLatenessMax = 10 * time.Second
+	// eraStepMax bounds that for a very long round, in whose sleep a pause could hide.
+	eraStepMax = idempotencyLife / 4
 )
 
 // An eraNote is the content of eraFile. Without one an era's age starts from nothing, which only keeps records for longer.
@@ -70,7 +72,7 @@ func (e *eras) resume() {
 // tend is part of housekeeping.
 func (e *eras) tend() {
 	now := time.Now()
-	e.age, e.counted = e.age+min(now.Sub(e.counted), e.r.opts.Round+eraLatenessMax), now
+	e.age, e.counted = e.age+min(now.Sub(e.counted), e.r.opts.Round+eraLatenessMax, eraStepMax), now
 	ended, owed := e.age >= idempotencyLife, e.owed()
 	if ended {
 		e.r.writer.beginEra()

@@ -125,6 +125,21 @@ func TestAPauseCutsNoIdempotencyRecordsLifeShort(t *testing.T) {
 	})
 }
 
+func TestNoRoundIsSoLongThatAPauseInItEndsAnEra(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, request := newDepot(t, 1, func(o *Options) { o.Round = 24 * time.Hour }), named("once", wagon)
+		synctest.Wait()
+		first := d.send(request)
+		for range 2 {
+			time.Sleep(time.Hour)
+			d.eras.tend()
+		}
+		if again := d.send(request); !reflect.DeepEqual(again, first) {
+			t.Fatalf("the retry got %v, and the first %v", again, first)
+		}
+	})
+}
+
 func TestDoubtEndsAndIdempotencyRecordsExpireThoughTheReplicaKeepsRestarting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, request := newDepot(t, 1), named("once", wagon)
