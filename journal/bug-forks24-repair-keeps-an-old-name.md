@@ -17,3 +17,5 @@ That leaves an old name that nothing lies over. A repair drops it if a copy that
 Past the trails, an accepted loss may still keep an old name that no copy contradicts. Its removal was in the damaged block, so that is [what accepting a loss means](../docs/promises.md#what-is-not-promised).
 
 **Cost.** A repair reads the trails once for each version in its range whose dot was used twice, under the write lock, unless the good copy has that dot. It was not measured. A cluster that has had no fork pays nothing, and no format changes.
+
+An accepted loss is tested only for a narrow record. A case of 40 KiB was dropped from that story after it had failed once, probably because a compaction merged the tables that its scene needs apart. That was not proved; it then passed 20 runs of 20.
