@@ -35,6 +35,17 @@ type Replaced struct {
 	Inherited bool
 }
 
+// nothing describes no part of any version, to release 1.0 too.
+var nothing = CutDescribed("")
+
+// Wait returns what makes an edit depend on a dot (R3), and neither takes anything from that nor puts it in the edit's line.
+func Wait(m Marked) Replaced {
+	return Replaced{Dot: m.Dot, Mark: m.Mark, Cut: nothing, Inherited: true}
+}
+
+// IsWait reports whether p came from [Wait].
+func (p Replaced) IsWait() bool { return p.Cut == nothing }
+
 // A Batch is consecutive edits of one origin that travel and apply as one.
 type Batch struct {
 	First Dot

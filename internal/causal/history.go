@@ -80,7 +80,9 @@ func (h *History) DeliverInto(effect *Effect, b *Batch, i int) {
 	effect.Retires = h.retires(e)
 	version := Version{Dot: dot, Time: b.Time, Hash: b.Hash, Author: b.Author, Tombstone: e.Tombstone, Value: e.Value}
 	for _, p := range e.Replaces {
-		if !h.Covers(p.Dot) {
+		if p.IsWait() {
+			continue
+		} else if !h.Covers(p.Dot) {
 			effect.Pends = append(effect.Pends, Pending{e.Key, Removal{p.Dot, p.Cut, p.Mark}})
 		} else if p.Cut == "" {
 			effect.Change.Removes = append(effect.Change.Removes, p.Dot)

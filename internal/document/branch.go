@@ -297,8 +297,7 @@ func (d *draft) carriers() (waits []causal.Replaced) {
 		}
 	}
 	for _, carrier := range copies.Entries() {
-		nothing, _ := causal.CutParts(1, func(int) bool { return false })
-		waits = append(waits, causal.Replaced{Dot: carrier, Cut: nothing, Inherited: true})
+		waits = append(waits, causal.Wait(causal.Marked{Dot: carrier}))
 	}
 	return waits
 }

@@ -610,9 +610,9 @@ func fieldsOf(fields int, value any) string {
 
 // draftBoth drafts a patch with the context of a read, as one of a batch, in format 1, where it repeats nothing, and in format 2.
 func (d *depot) draftBoth(patch string, others int) (plain, repeating document.Drafted) {
-	w := document.Write{Patch: []byte(patch), Context: d.read(), Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024, Others: others}
+	w := document.Write{Patch: []byte(patch), Context: d.read(), Dot: d.NextDot(), Cover: d.Cover, ValuesMax: 1024, Others: others, Stable: d.Watermark}
 	plain, err := d.merge().Prepare(w)
-	if w.Stable = d.Watermark; err == nil {
+	if w.Repeats = true; err == nil {
 		repeating, err = d.merge().Prepare(w)
 	}
 	if err != nil {
@@ -699,7 +699,7 @@ func patchJustBehind(t *testing.T, next func(d *depot, patch string, last causal
 	behind.take(a)
 	seen = next(a, fieldsOf(50, 0), seen)
 	drafted, err := behind.merge().Prepare(document.Write{
-		Patch: []byte(fieldsOf(50, 1)), Context: seen, Dot: behind.NextDot(), Cover: behind.Cover, ValuesMax: 1024, Stable: behind.Watermark,
+		Patch: []byte(fieldsOf(50, 1)), Context: seen, Dot: behind.NextDot(), Cover: behind.Cover, ValuesMax: 1024, Repeats: true, Stable: behind.Watermark,
 	})
 	if err != nil || drafted.Size() > 16<<20/1000 {
 		t.Fatalf("the patch counts as %d bytes: %v", drafted.Size(), err)

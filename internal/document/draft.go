@@ -22,8 +22,9 @@ type Write struct {
 	WriteOnly bool
 	// Wraps says that a running sum may pass 64 bits, which format 1 cannot store. There it ends, and another begins.
 	Wraps bool
-	// Stable is the watermark. It is nil in format 1, where a write repeats nothing of those before it.
-	Stable causal.Clock
+	// Repeats says that a write repeats some of those before it, which it does not in format 1.
+	Repeats bool
+	Stable  causal.Clock // the watermark
 	// Others is how many other writes are in its batch, which share the room for such repeats.
 	Others int
 
@@ -216,7 +217,9 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 		return causal.Edit{}, nil, err
 	}
 	replaces = slices.Concat(replaces, d.repeatCuts(kept), d.carriers())
-	slices.SortFunc(replaces, func(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) })
+	slices.SortFunc(replaces, byDot)
+	all := append(d.waits(replaces), replaces...)
+	slices.SortFunc(all, byDot)
 	d.doc.add(mine)
 	d.doc.nodes[""].settle()
 	switch after, length := d.doc.size(d.WriteOnly), len(mine.Value)+d.padding.value; {
@@ -229,7 +232,32 @@ func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
 	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
 		err = fmt.Errorf("%w: the document is kept as too many patches; %s", ErrTooLarge, d.doc.cure())
 	}
-	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: replaces, Sums: d.continued, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept, replaces), err
+	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: all, Sums: d.continued, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept, replaces), err
+}
+
+func byDot(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) }
+
+// waits makes an edit wait for the versions here that its context has seen, though it cuts nothing from them (R21). Any of them may have removed a
+// value at its paths. The last of each origin is enough, and takes less room than its name did in the request, so these count towards no limit.
+func (d *draft) waits(replaces []causal.Replaced) (waits []causal.Replaced) {
+	awaited := causal.Clock{}
+	for _, p := range replaces {
+		if !p.Unseen {
+			awaited.Raise(p.Dot)
+		}
+	}
+	for _, v := range slices.Backward(d.doc.versions) {
+		last := causal.Marked{Dot: v.Dot, Mark: v.Mark()}
+		if carrier, _ := d.Cover.Carrier(v.Dot); carrier != v.Dot { // the original may never come (R12)
+			last = causal.Marked{Dot: carrier}
+		}
+		if d.seen.dots[v.Dot] && last.Dot.Origin != d.Dot.Origin && d.unstable(v.Dot) && !awaited.Covers(last.Dot) {
+			awaited.Raise(last.Dot)
+			wait := causal.Wait(last)
+			waits, d.repeatedBytes = append(waits, wait), d.repeatedBytes+seenBytes+len(wait.Cut)
+		}
+	}
+	return waits
 }
 
 const moveIt = "write its fields to a new document, and delete this one"

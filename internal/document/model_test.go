@@ -59,9 +59,7 @@ func (d *depot) read() causal.Context {
 // try makes a patch, or a delete if that is empty.
 func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written causal.Context, err error) {
 	w := document.Write{Context: ctx, Blind: ctx == nil, Dot: d.NextDot(), Cover: d.Cover, Forks: d.forks, ValuesMax: 1024, Loss: d.loss, Wraps: d.wraps}
-	if d.hashes {
-		w.Stable = d.Watermark
-	}
+	w.Repeats, w.Stable = d.hashes, d.Watermark
 	if patch != "" {
 		if w.Patch, err = document.CheckPatch([]byte(patch)); err != nil {
 			return b, nil, err

@@ -31,10 +31,10 @@ func (d *Document) Outlived(value []byte, written causal.Context, cover causal.C
 	return cuts
 }
 
-// mayBeLost reports whether a version that is here is not yet known to be everywhere. A write could then be recovered without it (R12).
-func (d *draft) mayBeLost(dot causal.Dot) bool {
+// unstable reports whether a version that is here is not yet known to be everywhere. A write could then be recovered without it (R12).
+func (d *draft) unstable(dot causal.Dot) bool {
 	carrier, _ := d.Cover.Carrier(dot)
-	return d.Stable != nil && d.Cover.Clock.Covers(carrier) && !d.Stable.Covers(carrier)
+	return d.Cover.Clock.Covers(carrier) && !d.Stable.Covers(carrier)
 }
 
 // What a write repeats counts towards no limit, so it has bounds of its own. While any member is away nothing is stable, and every write may go up to them.
@@ -48,8 +48,8 @@ const (
 // repeatCuts cuts again from the nearest ancestors, if a current read has seen another origin's patch that may yet be lost (R21).
 // A recovery can make up only for those of the write's own origin.
 func (d *draft) repeatCuts(kept map[causal.Dot]bool) (repeats []causal.Replaced) {
-	doubted := func(s causal.Seen) bool { return s.Dot.Origin != d.Dot.Origin && d.mayBeLost(s.Dot) }
-	if !d.scope.replaces() || !slices.ContainsFunc(d.Context, doubted) || !d.current() {
+	doubted := func(s causal.Seen) bool { return s.Dot.Origin != d.Dot.Origin && d.unstable(s.Dot) }
+	if !d.Repeats || !d.scope.replaces() || !slices.ContainsFunc(d.Context, doubted) || !d.current() {
 		return nil
 	}
 	described, room := causal.CutDescribed(d.scope.descriptions()...), repeatedCutBytesMax
@@ -72,7 +72,7 @@ func (d *draft) repeatCuts(kept map[causal.Dot]bool) (repeats []causal.Replaced)
 // repeatOffsets returns the offsets that a write has seen in the counters which it replaces, and that may yet be lost (R23).
 // It is given what else is in the edit, and keeps to half of each limit, so that no write is refused for them.
 func (d *draft) repeatOffsets(textBytes int, offsets []part) (repeats []part) {
-	if d.Stable == nil || !d.scope.replaces() {
+	if !d.Repeats || !d.scope.replaces() {
 		return nil
 	}
 	room := min(BytesMax/2, ownMemoryMax/2-d.doc.memory) - textBytes
@@ -116,7 +116,7 @@ func (d *draft) repeatOffset(e entry, hasRoom bool) (_ part, wanted bool) {
 	if greatest == nil || d.seen.sums.covers(greatest.path, greatest.sum) { // it has an offset of its own
 		return part{}, false
 	}
-	wanted = hasRoom && d.mayBeLost(greatest.of.Dot)
+	wanted = hasRoom && d.unstable(greatest.of.Dot)
 	relies := wanted
 	for _, p := range e.parts {
 		if seen(p) && p.repeated && (p != greatest || wanted) {

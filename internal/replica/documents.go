@@ -197,13 +197,9 @@ type preparedPatch struct {
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
 func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover, foreign func(causal.Marked) bool) *preparedPatch {
 	p := &preparedPatch{origin: origin}
-	var stable causal.Clock
 	second := d.r.opts.Format == nil || d.r.opts.Format() >= format.Second
-	if second {
-		stable = d.r.Watermark()
-	}
 	p.Drafted, p.refusal = doc.Prepare(document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Wraps: second, Stable: stable, Others: op.others,
+		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Wraps: second, Repeats: second, Stable: d.r.Watermark(), Others: op.others,
 		Dot:   causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
 		Cover: cover, Forks: d.r.branches.Forks(), Foreign: foreign, ValuesMax: d.r.opts.MaxSiblings, Loss: d.r.damage.lossOver(op.Key),
 	})

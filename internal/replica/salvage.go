@@ -96,6 +96,8 @@ func (s *Salvage) NameAncestors(b causal.Batch, note []byte) {
 		for _, p := range more {
 			if at, named := findReplaced(e.Replaces, p.Dot); !named {
 				e.Replaces = slices.Insert(e.Replaces, at, p)
+			} else if e.Replaces[at].IsWait() {
+				e.Replaces[at].Cut = p.Cut
 			}
 		}
 	}

@@ -493,6 +493,35 @@ func TestARecoveredPatchHidesTheValueBeforeALostOneOfAnotherOrigin(t *testing.T)
 	}
 }
 
+// The first patch has so many fields that no cut of it is repeated, so the last only waits for it.
+func TestARecoveredPatchCutsAVersionThatItHadOnlyWaitedFor(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		isolate(c, c.Members[2])
+		var fields []string
+		for i := range 2400 {
+			fields = append(fields, fmt.Sprintf(`"f%d":0`, i))
+		}
+		b.Patch(wagon, `{"status":"pad worn",`+strings.Join(fields, ",")+"}", nil)
+		c.Await("it to arrive", 100, func() bool { return len(a.Doc(wagon).Context) > 0 })
+		isolate(c, a)
+		for _, status := range []string{"pad ordered", "fit"} {
+			a.Patch(wagon, fmt.Sprintf(`{"status":%q}`, status), a.Doc(wagon).Context)
+			fill(a, 0, 1)
+		}
+		a.PowerCut()
+		flipEntryWith(c, a, []byte("pad ordered"))
+		c.Heal()
+		a.Start()
+		c.Await("it to answer", 100, a.Node().Ready)
+		c.Converge()
+		shown := b.Doc(wagon)
+		check(c, !shown.Conflicted() && strings.Contains(string(shown.Document.JSON), `"fit"`), "the field has %v", shown.Document.Conflicts)
+	})
+}
+
 func TestARecoveredWriteHidesTheValueBeforeAWholeLineThatWasLost(t *testing.T) {
 	t.Parallel()
 	bugtest.ExpectFailure(t, "Ancestors4", `"pad worn"`, func(t *testing.T) {
