@@ -84,6 +84,19 @@ func (c Context) Lineage(room int) (line []Ancestor, truncated bool) {
 	return tidy(line, room)
 }
 
+// LineWith returns the line of a write's answer with the tombstones that its edit replaces unasked, and whether that is truncated. The store adds their lines.
+func (s Seen) LineWith(replaces []Replaced) (line []Ancestor, truncated bool) {
+	for _, p := range replaces {
+		if m := (Marked{p.Dot, p.Mark}); p.Tombstone && !slices.ContainsFunc(s.Ancestors, func(a Ancestor) bool { return a.Marked == m }) {
+			line = append(line, Ancestor{Marked: m, Back: 1, Reach: Untraced})
+		}
+	}
+	if line == nil || s.Truncated {
+		return s.Ancestors, s.Truncated
+	}
+	return tidy(append(line, s.Ancestors...), LineMax)
+}
+
 // Inherit gives each version that c adds the lines of those ancestors among held that c removes. An edit names only its parents,
 // so this is how a replica that did not accept it comes to know the whole line. One that stays keeps its own. It leaves held as it is.
 func (c Change) Inherit(held []Version) {

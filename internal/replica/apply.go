@@ -61,8 +61,7 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		g.r.history.DeliverInto(effect, &b, i)
 		if adds := effect.Change.Adds; len(adds) > 0 && idempotency != nil && !document.IsKey(b.Edits[i].Key) {
 			// The accepting replica knows more of the line than the edit carries. That of a patch's context may name what no reader here has seen.
-			written := idempotency.results[i].Context[0]
-			adds[0].Ancestors, adds[0].Truncated = written.Ancestors, written.Truncated
+			adds[0].Ancestors, adds[0].Truncated = idempotency.results[i].Context[0].LineWith(b.Edits[i].Replaces)
 		} else if len(adds) > 0 && len(elsewhere) > 0 { // its line has no name for those
 			adds[0].Truncated = true
 		}

@@ -362,6 +362,39 @@ func TestADepotThatLacksOnlyTheLastValuesOfALongLineTakesAWriteOverThem(t *testi
 	})
 }
 
+// makeAgain has a depot delete a key and make it again with no context. A tablet then takes a context from there to one that is cut off.
+func makeAgain(t *testing.T, carried func(a *sim.Member, answer causal.Context) causal.Context) {
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, pinned := c.Members[0], c.Members[1]
+		a.Put(wagon, "deleted", nil)
+		settle(c)
+		isolate(c, pinned)
+		a.Delete(wagon, a.Get(wagon).Context)
+		pinned.Put(wagon, "fit", carried(a, a.Put(wagon, "again", nil)))
+		pinned.Want(wagon, "fit")
+	})
+}
+
+func TestAReadRemembersADeleteThoughTheKeyWasMadeAgainWithNoContext(t *testing.T) {
+	t.Parallel()
+	makeAgain(t, func(a *sim.Member, _ causal.Context) causal.Context { return a.Get(wagon).Context })
+}
+
+func TestAnAnswerRemembersADeleteThoughTheKeyWasMadeAgainWithNoContext(t *testing.T) {
+	t.Parallel()
+	for name, carried := range map[string]func(a *sim.Member, answer causal.Context) causal.Context{
+		"itself": func(_ *sim.Member, answer causal.Context) causal.Context { return answer },
+		"a read of what was written with it": func(a *sim.Member, answer causal.Context) causal.Context {
+			a.Put(wagon, "next", answer)
+			return a.Get(wagon).Context
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bugtest.ExpectFailure(t, "Ancestors13", `"deleted"`, func(t *testing.T) { makeAgain(t, carried) })
+		})
+	}
+}
+
 // loseTheWriteBetween has a cut-off depot overwrite a value twice, and lose the first of those writes with a block of its log.
 func loseTheWriteBetween(t *testing.T, write func(m *sim.Member, value string), want func(m *sim.Member)) {
 	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
