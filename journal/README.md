@@ -575,3 +575,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Open |
 | [Ancestors12: A removed field showed in conflict with a patch that had seen it removed](bug-ancestors12-removal-not-awaited.md) | 2027-01-06 | Fixed |
 | [Ancestors13: A context forgot a delete once the key had been made again](bug-ancestors13-line-lacks-tombstones.md) | 2027-01-06 | Open |
+| [Ancestors13: A context forgot a delete once the key had been made again](bug-ancestors13-line-lacks-tombstones.md) | 2027-01-06 | Fixed |
+| [Markers1: An empty object was removed by writes that never saw it](bug-markers1-empty-object-removed-unseen.md) | 2027-01-06 | Fixed |

@@ -55,7 +55,7 @@ type draft struct {
 	repeatedBytes int
 	// continued is the edit's Sums: where each series that it goes on with had stood.
 	continued []byte
-	// inherited says of each counter that the edit adds to whether its sum includes increments that the context had not seen.
+	// inherited says of each counter that the edit adds to whether its sum includes increments that the context had not seen. It has each [standIn] too.
 	inherited map[string]bool
 	// padding is what the edit's running sums lack of their longest. It counts towards the limits of a writer who may not know how long they are.
 	padding struct{ value, sums int }
@@ -197,7 +197,7 @@ func splitOffsets(offsets []part) (first []part, sequels [][]byte) {
 }
 
 // thinMarkers spends all but a few of the markers at a path that the context has not seen.
-// They all say the same, and patches without a context would otherwise pile them up.
+// They all say the same, and patches without a context would otherwise pile them up. The write's own then stands for those.
 func (d *draft) thinMarkers(path string) {
 	const markersMax = 16
 	unseen := 0
@@ -206,6 +206,9 @@ func (d *draft) thinMarkers(path string) {
 			unseen++
 			d.spent[p] = unseen > markersMax
 		}
+	}
+	if unseen > markersMax {
+		d.inherited[path+standIn] = true
 	}
 }
 

@@ -2,7 +2,9 @@ package document
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -22,6 +24,10 @@ const (
 	// Its zero ends the note for release 1.0.
 	noteShort = "\x02\x00"
 )
+
+// standIn follows the path of an object whose marker stands for others that its writer has not seen. The writer's note has that as a sum
+// which was seen in part, so its context can replace the marker with an object, but cannot remove it. No field has this name.
+const standIn = "/$"
 
 // noteOf returns the spelled note of a version, with the sums and folds that were seen.
 func noteOf(parts []part, seen func(*part) bool) string {
@@ -46,6 +52,11 @@ func ownNote(parts []part, inherited map[string]bool) string {
 	for i := range parts {
 		if inherited[parts[i].path] {
 			parts[i].sum.amount = amount{}
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(inherited)) {
+		if strings.HasSuffix(path, standIn) {
+			parts = append(parts, part{field: field{path: path, kind: kindSum}})
 		}
 	}
 	note := noteOf(parts, func(p *part) bool { return !inherited[p.path] })
@@ -153,7 +164,9 @@ func (d *Document) spellOut(ctx causal.Context) causal.Context {
 // checkExact refuses a write that would replace something of which its context, though spelled out, cannot say how much was seen (R23).
 func (d *draft) checkExact(ctx causal.Context, fields []field) error {
 	for key, shared := range d.seen.shared {
-		if d.scope.covers(key.path) && !d.seen.sums.covers(key.path, shared) && !d.doc.counterAt(key.path).hasReplaced(shared) {
+		if object, marker := strings.CutSuffix(key.path, standIn); marker && d.scope.covers(key.path) {
+			return fmt.Errorf("the context's empty object at %q stands for others that it has not seen: %w", object, ErrReadAgain)
+		} else if d.scope.covers(key.path) && !d.seen.sums.covers(key.path, shared) && !d.doc.counterAt(key.path).hasReplaced(shared) {
 			return fmt.Errorf("the context's increment of %q went into one sum with others that it has not seen: %w", key.path, ErrReadAgain)
 		}
 	}

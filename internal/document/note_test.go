@@ -197,3 +197,32 @@ func TestAContextWithNoRoomForItsSumsIsRefusedWhereAReadHasLetThemGo(t *testing.
 	york.hearFrom(100, eachPart(1000, `{"$inc":1}`))
 	york.mustReadAgain("", ctx)
 }
+
+// A depot keeps 16 markers that a write has not seen, so Y's stands for X's.
+func TestAContextCannotRemoveAnEmptyObjectThatStandsForOneWhichItHasNotSeen(t *testing.T) {
+	long := strings.Repeat("p", document.PathBytesMax-1)
+	for _, form := range []struct {
+		empty, null string
+		between     []string
+	}{
+		{`{"faults":{}}`, `{"faults":null}`, nil},
+		{`{"faults":{}}`, `{"faults":null}`, []string{`{"faults":{"pad":1}}`, `{"faults":{"pad":null}}`, `{"n":{"$inc":1}}`, `{"n":null}`}},
+		{`{"` + long + `":{}}`, `{"` + long + `":null}`, nil},
+		{`{}`, "", nil},
+	} {
+		d := newDepot(t, 1)
+		for range 16 {
+			d.write(form.empty, nil)
+		}
+		old := d.read()
+		d.write(form.empty, nil)
+		y := d.write(form.empty, nil)
+		d.write(form.null, old)
+		for _, patch := range form.between {
+			y = d.write(patch, y)
+		}
+		d.mustReadAgain(form.null, y)
+		d.shows(form.empty)
+		d.write(form.null, d.read())
+	}
+}

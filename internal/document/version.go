@@ -200,7 +200,7 @@ func readPart(r *codec.Reader, dot causal.Dot) (p part) {
 }
 
 func validPath(path string) bool {
-	return strings.HasPrefix(path, "/") && len(path) <= PathBytesMax && strings.Count(path, "/") <= DepthMax
+	return strings.HasPrefix(path, "/") && len(strings.TrimSuffix(path, standIn)) <= PathBytesMax && strings.Count(path, "/") <= DepthMax
 }
 
 const (
