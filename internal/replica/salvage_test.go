@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 
@@ -9,6 +10,19 @@ import (
 
 // The fitter's patch is lost for good, so the peer never learns that it had replaced the brake. The copy must not say so either.
 func TestARecoveredPatchShowsAsItsOriginalThoughAnotherMembersPatchIsLost(t *testing.T) {
+	t.Run("it repeats the fitter's cut", func(t *testing.T) {
+		recoverWithoutTheFittersPatch(t, `{"brake":{"right":"new"},"status":"fit"}`)
+	})
+	t.Run("it has too many fields to repeat that", func(t *testing.T) {
+		text := `{"brake":{"right":"new"},"status":"fit"`
+		for i := range 100 {
+			text += fmt.Sprintf(`,"bolt %d":"tight"`, i)
+		}
+		recoverWithoutTheFittersPatch(t, text+"}")
+	})
+}
+
+func recoverWithoutTheFittersPatch(t *testing.T, recovered string) {
 	writer, recovering, peer, fitter := newDepot(t, 1), newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
 	patch := func(d *depot, text string) (causal.Context, []byte) {
 		return d.patch(text, d.get(worldDocument).Context), d.lastBatch()
@@ -20,7 +34,7 @@ func TestARecoveredPatchShowsAsItsOriginalThoughAnotherMembersPatchIsLost(t *tes
 	_, fitted := patch(fitter, `{"brake":{"left":"new"}}`)
 	writer.deliver(fitted)
 	_, parent := patch(writer, `{"status":"pad ordered"}`)
-	answer, original := patch(writer, `{"brake":{"right":"new"},"status":"fit"}`)
+	answer, original := patch(writer, recovered)
 	peer.deliver(parent)
 	peer.deliver(original)
 

@@ -68,6 +68,17 @@ func (d *depot) compact() {
 	must(d.t, d.store.Compact(d.ctx))
 }
 
+// removeAboveDamage spoils the table that has knowing's old value. No clock can vouch for that, so only the table above tells of its removal.
+func removeAboveDamage(writer, knowing, stale *depot) {
+	writer.overwrite("old")
+	writer.surround("spoilt")
+	knowing.transfer(writer)
+	stale.transfer(writer)
+	writer.overwrite("new")
+	knowing.transfer(writer)
+	knowing.rot("spoilt")
+}
+
 // removeUnderDamage gives knowing a removal that stale lacks, and later a table around it that can be spoilt.
 func removeUnderDamage(writer, knowing, stale *depot, between func()) {
 	writer.overwrite("old")
@@ -108,6 +119,13 @@ func TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf(t *testing.T) {
 			writer.overwrite("new")
 			knowing.transfer(writer)
 			knowing.rot("spoilt")
+		},
+		"the value lies in the damaged table": func(writer, knowing, stale *depot) {
+			removeAboveDamage(writer, knowing, stale)
+		},
+		"a compaction comes first to the damaged table that has the value": func(writer, knowing, stale *depot) {
+			removeAboveDamage(writer, knowing, stale)
+			knowing.compact()
 		},
 		"a wide record comes before it": func(writer, knowing, stale *depot) {
 			writer.overwrite("old")

@@ -149,6 +149,16 @@ func TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst(t *testing.T) {
 	})
 }
 
+// The peers have kept no end to compare, so only its length shows that it is another life.
+func TestRecoveryKeepsASecondLifeThatIsLongerThanARetiredFirstWhoseEndIsLost(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 3, TrailEra: 1, RetireAfter: 2}, func(c *sim.Cluster) {
+		retireTheFirstLife(c, 10)
+		rotAllTrails(c, c.Members[1:]...)
+		wantTheSecondLifeRecovered(c)
+	})
+}
+
 func wantTheSecondLifeRecovered(c *sim.Cluster) {
 	a, b, _ := abc(c)
 	damageStore(c, a)

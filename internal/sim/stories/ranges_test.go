@@ -299,6 +299,13 @@ func TestTwoAcceptancesOfOneLossHaveOneResult(t *testing.T) {
 	}
 }
 
+// No removals are kept in a hole there, so each member's join would be its own.
+func TestTwoAcceptancesOfOneLossHaveOneResultInFormat1(t *testing.T) {
+	t.Parallel()
+	sim.UseFormats(t, older)
+	t.Run("in format 1", TestTwoAcceptancesOfOneLossHaveOneResult)
+}
+
 // The audit log goes by that list.
 func TestAnAcceptanceThatIsRefusedListsNoEarlierLoss(t *testing.T) {
 	t.Parallel()

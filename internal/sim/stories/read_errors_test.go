@@ -625,7 +625,7 @@ func TestALostWriteIsNotTakenForATornOneWhenItsWitnessIsDamaged(t *testing.T) {
 // Only the witness says that the disk has lost the log's last write.
 func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) {
 	t.Parallel()
-	for _, failures := range []int64{1, 20} {
+	for _, failures := range []int64{1, 20, 30, 45, 60} { // some outlast the rereads of the witness, and end before the next file is read
 		sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
 			a := c.Members[0]
 			settle(c)

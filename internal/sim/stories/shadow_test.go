@@ -548,6 +548,13 @@ func TestAMendedDiskRecognisesTheCopiesThatItsShadowMadeUnderANewName(t *testing
 	sendFromAResumedMachine(t, resumedScene{spread: true, allLost: true, nextKept: true})
 }
 
+// Its batches have no hashes there, so it gathers no clues, and has only the copies themselves to go by.
+func TestAMendedDiskRecognisesItsShadowsRenamedCopiesInFormat1(t *testing.T) {
+	t.Parallel()
+	sim.UseFormats(t, older)
+	sendFromAResumedMachine(t, resumedScene{spread: true, allLost: true, nextKept: true})
+}
+
 func TestIncrementsOfBothLivesCountThoughTheLogHasLostAllThatOverlaps(t *testing.T) {
 	for name, scene := range map[string]resumedScene{"on the disk": {writable: true}, "in a shadow": {spread: true}} {
 		scene.allLost, scene.shorter = true, 5

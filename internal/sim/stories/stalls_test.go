@@ -109,6 +109,29 @@ func TestAStalledPeerIsAskedToCallBackOnceItHasALinkAgain(t *testing.T) {
 	})
 }
 
+// The asker's last dial had got through, so it dials first. Its one request for a call back finds no link, and is not made again by itself.
+func TestAStalledPeerThatWentBehindNATDuringACutIsAskedToCallBackOnItsNewLink(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, RepairRate: 256 << 10}, func(c *sim.Cluster) {
+		asker, sender := c.Members[0], c.Members[1]
+		stallTwice(c, sender, asker)
+		c.Partition(asker)
+		c.Net.Reset(asker, sender)
+		outrunLog(c, sender)
+		c.Net.SetUncallable(sender, false)
+		c.Net.SetUncallable(asker, true) // so that it is the asker who makes the link
+		c.Heal()
+		awaitHalfAStateDelta(c, asker)
+		c.Net.SetUncallable(sender, true)
+		c.Net.SetUncallable(asker, false)
+		c.Partition(asker)
+		c.Net.Reset(asker, sender)
+		c.Rounds(2 * silenceRounds)
+		c.Heal()
+		c.Converge()
+	})
+}
+
 // The asker has answered a call back, so it cannot knock.
 func TestAStateDeltaGoesOnThoughItsStalledSenderRestartsBehindNAT(t *testing.T) {
 	t.Parallel()
