@@ -15,6 +15,18 @@ func TestAWriteReplacesAVersionThatHasNotArrivedWhateverItsDotHashesTo(t *testin
 	}
 }
 
+// A later search of the neighbours' trails could fill the gap, but they may be out of reach by then.
+func TestAStateDeltaBringsTheTrailsOfItsEdits(t *testing.T) {
+	a, b := newDepot(t, 1), newDepot(t, 2)
+	removed := a.put(wagon, "old", nil)
+	a.put(wagon, "new", removed)
+	b.transfer(a)
+	want, _ := a.store.Trails.Reaching(removed[0].Dot)
+	if got, found := b.store.Trails.Reaching(removed[0].Dot); !found || got != want {
+		t.Errorf("the asker has the digest %v, and the sender %v", got.Digest, want.Digest)
+	}
+}
+
 // An origin that goes on after it was retired has no digest unless its end is known, so its trail says nothing of when its edits were made.
 func TestATrailWithNoDigestsKeepsNoRemovalPending(t *testing.T) {
 	t.Run("its end is known", func(t *testing.T) { removeAnEditOfARetiredOrigin(t, true) })
