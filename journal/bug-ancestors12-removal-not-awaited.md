@@ -10,10 +10,11 @@ Small patches were saved by chance, since they repeat their ancestors' cuts [as 
 
 **The fix.** A patch waits for the last version of each other origin that its context has seen, unless that is stable or the patch waits for it anyway. For a version that came as a copy it waits for the copy.
 A wait is a cut that describes nothing, so neither format changes, and release 1.0 obeys it. It is not stored, and takes no room in a line. A recovered patch that must cut such a version puts the cut in the wait's place.
+An independent tester of the fix found a delete that was not awaited, since a patch at a depot that lacked it had replaced its tombstone. So a patch also waits for its context's ancestors that have come and gone.
 
 Larger repeats were rejected: they cannot name an ancestor that the line has lost. So was waiting only where a repeat is left out, since lines have too many ways to be incomplete.
 
-**The tests.** `TestAPatchWaitsForOneThatItSawClearItsField`, `TestAPatchWaitsOnlyForTheLastThatItSawOfEachOriginAndIsNoLargerToItsBatch` and `TestARecoveredPatchCutsAVersionThatItHadOnlyWaitedFor`.
+**The tests.** `TestAPatchWaitsForADeleteWhoseTombstoneWasReplacedBeforeItCame`, `TestAPatchWaitsForOneThatItSawClearItsField`, `TestAPatchWaitsOnlyForTheLastThatItSawOfEachOriginAndIsNoLargerToItsBatch` and `TestARecoveredPatchCutsAVersionThatItHadOnlyWaitedFor`.
 
 **The cost.** A patch with a context now waits for recent patches of other fields too, as a put waits for the value that it replaces, and its origin's later edits wait behind it.
 It is about 25 bytes longer for each such origin: 15 kB if 600 depots have patched the document while a member is away. That is less than the context took in the request, so a batch still fits a frame, and it counts towards no limit.

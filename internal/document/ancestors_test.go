@@ -100,3 +100,25 @@ func TestAPatchWaitsOnlyForTheLastThatItSawOfEachOriginAndIsNoLargerToItsBatch(t
 		t.Errorf("once all is stable it waits for %d, and counts as %d bytes for %d", len(e.Replaces), stable.Size(), unstable.Size())
 	}
 }
+
+// A tablet takes the answer to York's delete to Crewe, which lacks that, and makes the document again.
+func TestAPatchWaitsForADeleteWhoseTombstoneWasReplacedBeforeItCame(t *testing.T) {
+	york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	york.hashes, leeds.hashes, crewe.hashes = true, true, true
+	york.write(`{"f0":"old"}`, nil)
+	crewe.take(york)
+	leeds.take(york)
+	deleted, answer, err := york.try("", york.read())
+	if err != nil {
+		t.Fatal(err)
+	}
+	leeds.Apply(deleted)
+	again, _, err := crewe.try(`{"km":0}`, answer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	leeds.Apply(again)
+	if b, _, err := leeds.try(fieldsOf(60, 1), leeds.read()); err != nil || crewe.Readiness(b) != causal.Dependent {
+		t.Errorf("it does not wait: %v", err)
+	}
+}

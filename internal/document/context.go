@@ -134,11 +134,15 @@ func (d *draft) written(mine *version, kept map[causal.Dot]bool, replaces []caus
 	passedOn := sightOf(ctx)
 	var parents causal.Context
 	room := causal.AncestorsMax
-	namedLast := lastPlaces(d.Context)
+	namedLast, marked := lastPlaces(d.Context), maps.Clone(d.inherited)
 	for i, s := range d.Context {
 		needed, ended := kept[s.Dot] || !spelled(s), false
 		for p, shared := range noted(s) {
 			if d.scope.covers(p.path) || p.kind == kindSum && (!d.seen.isLatest(p, shared) || passedOn.supersedes(p, shared)) {
+				continue
+			}
+			if strings.HasSuffix(p.path, standIn) { // which no room may drop, though once for each object is enough
+				needed, marked[p.path] = needed || !marked[p.path], true
 				continue
 			}
 			needed, ended = needed || d.doc.counterAt(p.path).counts(p), true

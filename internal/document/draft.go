@@ -249,18 +249,36 @@ func (d *draft) waits(replaces []causal.Replaced) (waits []causal.Replaced) {
 			awaited.Raise(p.Dot)
 		}
 	}
-	for _, v := range slices.Backward(d.doc.versions) {
-		last := causal.Marked{Dot: v.Dot, Mark: v.Mark()}
+	for _, v := range slices.Backward(d.seenHere()) {
+		last := v
 		if carrier, _ := d.Cover.Carrier(v.Dot); carrier != v.Dot { // the original may never come (R12)
 			last = causal.Marked{Dot: carrier}
 		}
-		if d.seen.dots[v.Dot] && last.Dot.Origin != d.Dot.Origin && d.unstable(v.Dot) && !awaited.Covers(last.Dot) {
+		_, named := slices.BinarySearchFunc(replaces, causal.Replaced{Dot: last.Dot}, byDot)
+		if !named && last.Dot.Origin != d.Dot.Origin && d.unstable(v.Dot) && !awaited.Covers(last.Dot) {
 			awaited.Raise(last.Dot)
 			wait := causal.Wait(last)
 			waits, d.repeatedBytes = append(waits, wait), d.repeatedBytes+seenBytes+len(wait.Cut)
 		}
 	}
 	return waits
+}
+
+// seenHere returns, in order, the versions that the context has seen and that have come here. An ancestor that has gone
+// is among them, since a write that was made before it came may have replaced it, and then does not wait for it.
+func (d *draft) seenHere() (seen []causal.Marked) {
+	for _, v := range d.doc.versions {
+		if d.seen.dots[v.Dot] {
+			seen = append(seen, causal.Marked{Dot: v.Dot, Mark: v.Mark()})
+		}
+	}
+	for _, a := range nearestFirst(d.Context) {
+		if !d.doc.record.Holds(a.Dot) && !d.Forks.Doubles(a.Dot) && !d.lacks(a.Marked) {
+			seen = append(seen, a.Marked)
+		}
+	}
+	slices.SortFunc(seen, func(a, b causal.Marked) int { return a.Dot.Compare(b.Dot) })
+	return seen
 }
 
 const moveIt = "write its fields to a new document, and delete this one"

@@ -166,6 +166,8 @@ func (d *draft) checkExact(ctx causal.Context, fields []field) error {
 	for key, shared := range d.seen.shared {
 		if object, marker := strings.CutSuffix(key.path, standIn); marker && d.scope.covers(key.path) {
 			return fmt.Errorf("the context's empty object at %q stands for others that it has not seen: %w", object, ErrReadAgain)
+		} else if marker && !d.Cover.Covers(shared.last) && slices.ContainsFunc(fields, func(f field) bool { return f.path == object }) {
+			return causal.ErrTooFarAhead // a read here would not have seen what the marker that it cuts stood for
 		} else if d.scope.covers(key.path) && !d.seen.sums.covers(key.path, shared) && !d.doc.counterAt(key.path).hasReplaced(shared) {
 			return fmt.Errorf("the context's increment of %q went into one sum with others that it has not seen: %w", key.path, ErrReadAgain)
 		}

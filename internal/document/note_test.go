@@ -226,3 +226,42 @@ func TestAContextCannotRemoveAnEmptyObjectThatStandsForOneWhichItHasNotSeen(t *t
 		d.write(form.null, d.read())
 	}
 }
+
+// standingIn returns the answer of a patch whose marker stands for one that it has not seen, and a depot that lacks both.
+func (d *depot) standingIn() (answer causal.Context, behind *depot) {
+	const empty = `{"faults":{}}`
+	for range 16 {
+		d.write(empty, nil)
+	}
+	behind = newDepot(d.t, 9)
+	behind.take(d)
+	d.write(empty, nil)
+	return d.write(empty, nil), behind
+}
+
+func TestNoRunOfPatchesDropsTheMarkOfAnEmptyObjectThatStandsForOthers(t *testing.T) {
+	d := newDepot(t, 1)
+	y, _ := d.standingIn()
+	y = d.write(`{"faults":{"pad":1}}`, y)
+	for i := range 40 {
+		y = d.write(fmt.Sprintf(`{"n%d":{"$inc":1}}`, i), y)
+		d.write(fmt.Sprintf(`{"n%d":null}`, i), d.read())
+	}
+	d.mustReadAgain(`{"faults":null}`, y)
+
+	for range 200 {
+		d.write(`{"faults":{}}`, nil)
+		y = d.write(`{"faults":{}}`, y)
+	}
+	if len(y) > 40 {
+		t.Errorf("its context has grown to %d versions", len(y))
+	}
+}
+
+func TestADepotThatLacksAnEmptyObjectWhichStandsForOthersDoesNotCutIt(t *testing.T) {
+	y, behind := newDepot(t, 1).standingIn()
+	if _, _, err := behind.try(`{"faults":{"pad":"worn"}}`, y); !errors.Is(err, causal.ErrTooFarAhead) {
+		t.Errorf("a patch inside it: %v", err)
+	}
+	behind.write(`{"km":1}`, y)
+}
