@@ -556,6 +556,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Partial2: An increment of a very large document lost the earlier ones](bug-partial2-increment-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Reads1: A hung sync held up a read of a key that was on the disk](bug-reads1-hung-sync-of-another-key.md) | 2027-01-06 | Fixed |
 | [Forks25: A recovered overwrite took the original at a member that lagged, and left the copy](bug-forks25-lagging-member-holds-the-original.md) | 2027-01-06 | Fixed |
+| [Forks28: Edit recovery judged a log again after its proof had gone](bug-forks28-log-judged-again.md) | 2027-01-06 | Fixed |
 | [Holes21: Damage in many places takes a call for each, so its repair misses the bound](bug-holes21-a-call-for-each-range.md) | 2027-01-06 | Open |
 | [Holes22: A table that is repaired in very many places is given up, though the disk can read it again](bug-holes22-too-many-parts.md) | 2027-01-06 | Open |
 | [Ancestors11: A batch is refused as too large at a depot that lacks what its reads saw](bug-ancestors11-long-line-from-a-read.md) | 2027-01-06 | Open |

@@ -301,9 +301,30 @@ func (f *folder) noteProvenance(r *replica.Replica) {
 			s.InCopy, s.DamagedCopy = s.Inherited.Clone(), false
 			s.InCopy.Join(s.LogsOwn)
 		}
+		if word := f.opts.ResumedFrom.String(); word != "" && word != s.CommonBy { // it may correct the last
+			s.Common, s.CommonBy = nil, word
+		}
 	})
+	f.spare(r)
+}
+
+// noteCommon keeps later passes from judging edits again, since their proof may be trimmed, or the operator's word taken out (R15).
+func (f *folder) noteCommon(r *replica.Replica, common causal.Clock) {
+	if len(common) == 0 {
+		return
+	}
+	f.nodeState.Change(func(s *nodestate.State) {
+		common.Join(s.Common)
+		s.Common = common
+	})
+	f.spare(r)
+}
+
+// spare tells the replica which own edits no edit recovery doubts.
+func (f *folder) spare(r *replica.Replica) {
 	state := f.nodeState.Get()
 	spared := state.Recovered.Clone()
+	spared.Join(state.Common)
 	spared.Join(state.Stored)
 	spared.Join(state.InCopy)
 	r.Branches().Doubts().Spare(spared)

@@ -103,6 +103,7 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	if remains != nil {
 		s.others.Store(new(pass.others))
 		s.undelivered.Store(pass.undelivered())
+		n.folder.noteCommon(current.replica, pass.salvage.Common())
 	}
 	s.inDoubt.Store(errors.Is(err, replica.ErrInDoubt))
 	if err = errors.Join(err, pass.refused); err != nil && !s.inDoubt.Load() { // which is a condition

@@ -29,6 +29,8 @@ type Salvage struct {
 	// last is the batch before, and held the last of each origin that the replica has as an original.
 	last causal.Marked
 	held map[causal.Origin]causal.Marked
+	// shared is how far each origin's batches have been here under their own names, and had is what the replica had as the pass began.
+	shared, had causal.Clock
 }
 
 // A doubt is about an origin's batches after the last that the replica is known to have.
@@ -58,7 +60,25 @@ type salvagedDocument struct {
 
 // NewSalvage begins a pass over some batches. If it is patient, it gives up no batch that the neighbours' trails may yet speak for.
 func (r *Replica) NewSalvage(batches func(visit func(causal.Batch) error) error, patient bool) *Salvage {
-	return &Salvage{r: r, batches: batches, patient: patient, renamed: map[causal.Origin]*salvagedBranch{}, held: map[causal.Origin]causal.Marked{}}
+	s := &Salvage{r: r, batches: batches, patient: patient, renamed: map[causal.Origin]*salvagedBranch{}, held: map[causal.Origin]causal.Marked{}}
+	s.shared, s.had = causal.Clock{}, causal.Clock{}
+	cover := r.origins.committed()
+	for o, last := range r.quarantined.Own {
+		s.shared[o], s.had[o] = last, cover.Last(o)
+	}
+	return s
+}
+
+// Common returns the edits that a whole pass has taken for the cluster's too. The replica must have gone on from them with
+// edits that are not the logs', or it may have them only from those. What was spared anyway has not been judged.
+func (s *Salvage) Common() causal.Clock {
+	common := causal.Clock{}
+	for o, n := range s.shared {
+		if last := (causal.Dot{Origin: o, Counter: n}); s.had[o] > n && !s.r.doubts.spares(last) {
+			common.Raise(last)
+		}
+	}
+	return common
 }
 
 // A Salvaged batch is one as it must be put back.
@@ -126,6 +146,11 @@ func (s *Salvage) Place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 		} else if errors.Is(err, errNoClues) {
 			err = s.gatherClues(ctx)
 		} else {
+			if made := b.Original(0); placed.Renamed {
+				s.shared[made.Origin] = min(s.shared[made.Origin], made.Counter-1)
+			} else if !placed.Had {
+				delete(s.shared, made.Origin)
+			}
 			s.addFloors(placed)
 			return placed, err
 		}
@@ -155,7 +180,8 @@ func (s *Salvage) survey(ctx context.Context) error {
 			delete(doubts, made.Origin)
 		case (finding == causal.Parted || s.outlives(b)) && doubted && !d.parted && !d.placed:
 			twin, recovered := s.twinFor(b)
-			placed := recovered && s.firstOfTwin(twin, made) > d.first && s.wentBack(made.Origin)
+			fork := causal.Dot{Origin: made.Origin, Counter: s.firstOfTwin(twin, made) - 1}
+			placed := recovered && fork.Counter >= d.first && (s.wentBack(made.Origin) || r.doubts.spares(fork))
 			doubts[made.Origin] = doubt{d.first, !placed, placed}
 		case finding == causal.Unknown && !doubted && r.history.Covers(made) && !r.opts.Provenance.Resume.Follows(b.Time):
 			doubts[made.Origin] = doubt{first: made.Counter}

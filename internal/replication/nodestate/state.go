@@ -48,6 +48,9 @@ type State struct {
 	LogsOwn causal.Clock `json:"logs_own,omitempty"`
 	// Recovered is what LogsOwn was when an edit recovery last finished.
 	Recovered causal.Clock `json:"recovered,omitempty"`
+	// Common is the edits of those logs that a pass has found, or been told, to be the cluster's too. CommonBy is the operator's last word by then.
+	Common   causal.Clock `json:"common,omitempty"`
+	CommonBy string       `json:"common_by,omitempty"`
 	// Stored is the own edits that the store had when a log was last set aside, for as long as that store is in use.
 	Stored causal.Clock `json:"stored,omitempty"`
 	// LogsPutBack are the dots by which the store has had edits of those logs.

@@ -338,6 +338,87 @@ func TestAnImageThatIsRecoveredAgainBringsNothingBackFromBeforeTheOperatorsTime(
 	})
 }
 
+// recoverWhileOneIsAway has only a value prove an increment common. That is deleted while the machine still waits for the third member.
+// The machine's last edit is one that the others have gone past, or else the first of a second life.
+func recoverWhileOneIsAway(c *sim.Cluster, resumed bool, meanwhile func(a *sim.Member, early time.Time)) {
+	a, b, away := abc(c)
+	a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+	settle(c)
+	early := time.Now()
+	c.Rounds(2)
+	isolate(c, away)
+	isolate(c, a)
+	a.Patch(wagon, `{"km":{"$inc":10}}`, nil)
+	proof := a.Put("proof", "x", nil)
+	snapshot := a.Snapshot()
+	seen := a.Put("replaced", "old", nil)
+	image := a.Disk.Image()
+	a.Put("replaced", "new", seen)
+	a.Put("first life", "x", nil)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	c.Net.Mend(a, b)
+	c.Converge(a, b)
+	c.Net.Cut(a, b)
+	fill(b, 0, 400)
+	rotAllTrails(c, b)
+	if resumed {
+		a.Revert(snapshot)
+		fill(a, 1000, 10)
+		image = a.Disk.Image()
+	}
+	c.Net.Mend(a, b)
+	putBackWithoutAStore(c, a, image)
+	meanwhile(a, early)
+	c.Rounds(3 * sim.ConvergeRounds)
+	check(c, !has(a, "edits_in_doubt") && !has(a, "salvage_waits") && !a.Node().Ready(), "it is not just waiting for the third member")
+	b.WantDoc(wagon, `{"km":111}`)
+	b.Delete("proof", proof)
+	c.Rounds(sim.ConvergeRounds)
+	c.Heal()
+	c.Rounds(3 * sim.ConvergeRounds)
+	check(c, !has(a, "edits_in_doubt"), "it asks the operator again")
+	mend(c)
+	b.WantDoc(wagon, `{"km":111}`)
+	b.Want("proof")
+}
+
+func TestRecoveryDoesNotJudgeAgainWhatItHasFoundCommon(t *testing.T) {
+	t.Parallel()
+	config := sim.Config{Members: 3, Memory: unflushed, TrailEra: 1, LogLimit: tinyLog}
+	for name, words := range map[string]func(early replica.Resume) []replica.Resume{
+		"the time is left in":   func(early replica.Resume) []replica.Resume { return []replica.Resume{early} },
+		"the time is taken out": func(early replica.Resume) []replica.Resume { return []replica.Resume{early, {}} },
+		"never is taken out":    func(replica.Resume) []replica.Resume { return []replica.Resume{{Never: true}, {}} },
+		"never is corrected":    func(early replica.Resume) []replica.Resume { return []replica.Resume{{Never: true}, early} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, config, func(c *sim.Cluster) {
+				recoverWhileOneIsAway(c, false, func(a *sim.Member, early time.Time) {
+					check(c, has(a, "edits_in_doubt"), "it does not ask the operator")
+					want := []string{"new"}
+					for _, word := range words(replica.Resume{From: early}) {
+						c.Must(a.Stop())
+						a.Options.ResumedFrom = word
+						a.Start()
+						if c.Rounds(2 * sim.ConvergeRounds); !word.From.IsZero() {
+							want = []string{"new", "old"}
+						}
+					}
+					c.Members[1].Want("replaced", want...)
+				})
+			})
+		})
+	}
+	t.Run("the fork is proven", func(t *testing.T) {
+		t.Parallel()
+		sim.Run(t, config, func(c *sim.Cluster) {
+			recoverWhileOneIsAway(c, true, func(*sim.Member, time.Time) {})
+			check(c, len(c.Members[1].Values(key(1000))) == 1, "the second life's first write is not shown once")
+		})
+	})
+}
+
 func TestRecoveryBringsBackNoWriteWhoseRemovalNoTrailCouldJudge(t *testing.T) {
 	t.Parallel()
 	removalPastTheTrails(t, 2, 2)
