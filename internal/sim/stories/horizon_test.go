@@ -378,7 +378,7 @@ func TestADamagedLogThatIsKeptBringsNothingBackPastTheTrails(t *testing.T) {
 		c.Must(a.Stop())
 		standing, err := nodestate.Load(a.Disk.FS(), sim.DataDir)
 		c.Must(err)
-		standing.Change(func(s *nodestate.State) { s.LogsOwn, s.Recovered, s.Stored = nil, nil, nil }) // as release 1.0 leaves it
+		standing.Change(func(s *nodestate.State) { s.LogsOwn, s.Recovered, s.Stored, s.Common = nil, nil, nil, nil }) // as release 1.0 leaves it
 		c.Must(standing.Save())
 		a.Start()
 		wantNothingBack(c, `{"km":20}`)
