@@ -12,7 +12,11 @@
 **Cost.** The other end's branch may be the one that nearly every depot holds, and each of those then stops for a pass over its records. If that end is the machine, and has restarted, it may wait for the operator to place the fork.
 A meeting's first message has one more field in format 2. During a search it waits for one lookup in the trails for each origin that is not stable. That was not measured at full size.
 
-**What is left.** The holder's neighbours have all been asked in vain, or both ends have lost their trails, or the gap begins later than the first unstable edit, or the trails have expired. `TestASumThatTwoLivesShareCountsOnceThoughEveryHolderOfOneHasLostItsTrails` is expected to fail.
+**Narrowed again.** A holder whose search had ended, or whose trails had expired, named nothing, and still gave way. It now looks in its trails when it is about to. If the origin's is lost it ends that meeting, and names what it has lost in each one from then on.
+`TestASumThatTwoLivesShareCountsOnceThoughEveryHolderOfOneHasLostItsTrails` shows it. That costs one more meeting at such a fork, and the lookups in every meeting until the replica is opened again.
 
-**What was weighed.** Looking in the trails at every meeting would cover the first of those. While any depot is away that is a seek in each era for each of 600 origins, before every link.
+**What is left.** Both ends have lost their trails, or the gap begins later than the first unstable edit. `TestASumThatTwoLivesShareCountsOnceThoughBothHaveLostTheirTrails` is expected to fail, with the same count as before that attempt.
+Nothing was tried for the later gap. It needs a walk through the origin's trail, where this is one lookup.
+
+**What was weighed.** Looking in the trails at every meeting is, while any depot is away, a seek in each era for each of 600 origins, before every link.
 An interim offset of the first sum that is known would lose the increments in the gap, where these count twice. If both lives have lost their first increment, no disk has the amount that they share.

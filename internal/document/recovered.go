@@ -143,6 +143,16 @@ func (d *Document) Overtaken(sums []byte, edit causal.Dot) bool {
 	return false
 }
 
+// Continues reports whether a series that an edit of some origin goes on with is here under another name too. sums are the edit's Sums.
+func (d *Document) Continues(sums []byte, origin, as causal.Origin) bool {
+	for path, from := range continued(sums, origin) {
+		if len(d.counterAt(path).entry(causal.Dot{Origin: as, Counter: from.first.Counter}).parts) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // GoesOnFrom returns the dots of the sums that an edit of some origin goes on from, given its Sums.
 func GoesOnFrom(sums []byte, origin causal.Origin) (dots []causal.Dot) {
 	for _, from := range continued(sums, origin) {

@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -17,6 +19,15 @@ type clues struct {
 	parted  bool        // they do not go on from what has the origin's name here
 	// twins has those that hold some of their dots: true if nothing there is known to be another life's.
 	twins map[causal.Origin]bool
+	// shared has those that are known to hold one of their batches.
+	shared map[causal.Origin]bool
+	// counted has, for each twin, their last increment of a running sum that it already goes on with.
+	counted map[causal.Origin]increment
+}
+
+type increment struct {
+	key     string
+	counter uint64
 }
 
 var errNoClues = errors.New("the clues have yet to be gathered")
@@ -30,8 +41,9 @@ func (s *Salvage) gatherClues(ctx context.Context) error {
 		}
 		c := s.clues[b.Original(0).Origin]
 		if c.twins == nil {
-			c.twins = map[causal.Origin]bool{}
+			c.twins, c.shared, c.counted = map[causal.Origin]bool{}, map[causal.Origin]bool{}, map[causal.Origin]increment{}
 		}
+		s.findCounted(c, b)
 		c.parted = c.parted || s.overtaken(b)
 		if err := s.r.lock.Lock(ctx); err != nil {
 			return err
@@ -78,7 +90,8 @@ func (s *Salvage) weigh(c *clues, m causal.Marked) {
 	for _, twin := range m.Origin.Twins() {
 		if d := (causal.Dot{Origin: twin, Counter: m.Counter}); s.r.history.Covers(d) {
 			own, known := c.twins[twin]
-			c.twins[twin] = (own || !known) && s.r.marks.judge(d, m.Mark) != causal.Parted
+			finding := s.r.marks.judge(d, m.Mark)
+			c.twins[twin], c.shared[twin] = (own || !known) && finding != causal.Parted, c.shared[twin] || finding == causal.Common
 		}
 	}
 	finding := s.r.marks.found(m.Dot, m.Mark)
@@ -98,6 +111,34 @@ func (s *Salvage) overtaken(b causal.Batch) (found bool) {
 		s.inspect(e.Key, func(doc *document.Document) { found = doc.Overtaken(e.Sums, made) })
 	}
 	return found
+}
+
+// findCounted notes the twins that already go on with a running sum of b's. That matters only once all are taken.
+func (s *Salvage) findCounted(c clues, b causal.Batch) {
+	origin := b.Original(0).Origin
+	twins, copies := origin.Twins(), s.r.store.Copies()
+	free := slices.ContainsFunc(twins[:], func(twin causal.Origin) bool { return !copies.Carry(twin) })
+	for i, e := range b.Edits {
+		if free || len(e.Sums) == 0 {
+			continue
+		}
+		s.inspect(e.Key, func(doc *document.Document) {
+			for _, twin := range twins {
+				if doc.Continues(e.Sums, origin, twin) {
+					c.counted[twin] = increment{e.Key, b.Original(i).Counter}
+				}
+			}
+		})
+	}
+}
+
+// crowded refuses a dot under a twin that is another life's, if the two go on to add to one counter. Their sums would be one series.
+func (c clues) crowded(d causal.Dot) error {
+	last := c.counted[d.Origin]
+	if c.twins[d.Origin] || c.shared[d.Origin] || last.counter < d.Counter {
+		return nil
+	}
+	return fmt.Errorf("too many lives of this machine have added to a counter in %q; start once with --accept-stale-data to put this one's edits back, and then correct it", strings.TrimPrefix(last.key, document.Prefix))
 }
 
 // followClues chooses a name for a batch that the replica lacks, and returns the finding that stands for it. If its origin has forked and

@@ -58,7 +58,8 @@ type salvagedDocument struct {
 	made [][]byte // its corrections so far
 }
 
-// NewSalvage begins a pass over some batches. If it is patient, it gives up no batch that the neighbours' trails may yet speak for.
+// NewSalvage begins a pass over some batches. If it is patient, it gives up no batch that the neighbours' trails may yet speak for,
+// and puts back none that is known to make a counter wrong.
 func (r *Replica) NewSalvage(batches func(visit func(causal.Batch) error) error, patient bool) *Salvage {
 	s := &Salvage{r: r, batches: batches, patient: patient, renamed: map[causal.Origin]*salvagedBranch{}, held: map[causal.Origin]causal.Marked{}}
 	s.shared, s.had = causal.Clock{}, causal.Clock{}
@@ -226,7 +227,10 @@ func (s *Salvage) place(ctx context.Context, b causal.Batch) (Salvaged, error) {
 	placed := Salvaged{Batch: b, Had: s.recognise(b, finding)}
 	placed.Nameless = !named && (s.renamed[made.Origin] == nil || s.renamed[made.Origin].fork.As.IsTwin(made.Origin))
 	if branch := s.renamed[made.Origin]; branch != nil {
-		if !s.rename(&placed, branch) {
+		as := branch.fork.Dot(made)
+		if err := s.clues[made.Origin].crowded(as); err != nil && s.patient && !r.history.Covers(as) {
+			return placed, err
+		} else if !s.rename(&placed, branch) {
 			return placed, fmt.Errorf("another life of this machine has used the dot %s, and shares a counter that it sets", made)
 		}
 		if !placed.Had && r.history.Covers(placed.Of) {

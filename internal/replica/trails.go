@@ -22,6 +22,7 @@ type Trails struct {
 	unsaved              atomic.Bool // some have been filled since the last Save
 	// provisional says that a search was owed in format 1. Not every neighbour can be asked there, so format 2 begins with another.
 	provisional atomic.Bool
+	missed      atomic.Bool // a meeting has found a fork in an origin that is Lost
 }
 
 // Trails returns the replica's part in repairing its trails.
@@ -216,6 +217,18 @@ func (t *Trails) Lost() causal.Clock {
 	}
 	for d := range r.store.Trails.ReachingEach(lost.Dots()) {
 		delete(lost, d.Origin)
+	}
+	return lost
+}
+
+// NamesLost reports whether a meeting should say what is Lost. That takes a lookup for each origin, so it needs a reason.
+func (t *Trails) NamesLost() bool { return t.missed.Load() || t.Unsettled() }
+
+// Miss gives it one, if an origin that has forked is Lost. It reports whether it is.
+func (t *Trails) Miss(o causal.Origin) bool {
+	lost := t.Lost()[o] > 0
+	if lost {
+		t.missed.Store(true)
 	}
 	return lost
 }

@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/wire"
 )
@@ -29,6 +30,8 @@ func (m *meeting) inquire() error {
 	}
 	if err := m.branches.Ask(m.judge); err != nil {
 		return err
+	} else if m.givesWayUntraced() {
+		return errUntraced
 	}
 	theirs, retired := m.theirs(), causal.Clock{}
 	for _, h := range m.retiredThere {
@@ -58,6 +61,17 @@ func (m *meeting) inquire() error {
 		return err
 	}
 	return m.inquireIntoCopies(theirs)
+}
+
+var errUntraced = errors.New("this member has no trail of a branch that it would rename, and will say so at the next meeting")
+
+// givesWayUntraced reports whether this end is to rename a branch whose trail it has lost, though its hello did not say what it has lost.
+func (m *meeting) givesWayUntraced() bool {
+	if m.conn.Format < format.Second || m.own.lost != nil || len(m.mine) == 0 {
+		return false
+	}
+	defer wire.KeepOpen(m.ctx, m.conn, pingEvery)()
+	return slices.ContainsFunc(m.mine, func(h causal.Head) bool { return m.replica.Trails().Miss(h.Origin) })
 }
 
 // inquireIntoCopies gives up a stretch of copies whose edits have a later name. It comes last, when the two agree on the branches.

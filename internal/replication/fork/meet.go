@@ -78,7 +78,7 @@ type meeting struct {
 func Meet(ctx context.Context, conn *transport.Conn, r *replica.Replica, caller bool, links int) (common causal.Clock, _ error) {
 	m := &meeting{ctx: ctx, conn: conn, replica: r, branches: r.Branches(), self: r.Origin().Member()}
 	m.own = hello{links, m.branches.Heads(r.Clock()), m.branches.Forks(), m.branches.Copied(), m.branches.Doubts().Waiting(), nil}
-	if conn.Format >= format.Second && r.Trails().Unsettled() {
+	if conn.Format >= format.Second && r.Trails().NamesLost() {
 		stop := wire.KeepOpen(ctx, conn, pingEvery)
 		m.own.lost = r.Trails().Lost()
 		stop()

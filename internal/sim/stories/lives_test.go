@@ -472,30 +472,86 @@ func TestRecoveredLivesThatDoNotOverlapKeepTheirIncrements(t *testing.T) {
 
 func TestMoreLivesThanAnOriginHasTwinsKeepTheirIncrementsThoughTheyDoNotOverlap(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks10", `want \{"km":5005\}`, func(t *testing.T) { livesThatDoNotOverlap(t, 0, 1, 2, 3, 4) })
+	bugtest.ExpectFailure(t, "Forks10", "too many lives of this machine", func(t *testing.T) { livesThatDoNotOverlap(t, 0, 1, 2, 3, 4) })
 }
 
-// livesThatDoNotOverlap resumes a from snapshots of its first life, in some order. They are so far apart that no two of the lives have a dot in common.
+// The fifth life waits for the operator if it adds to the counter too, and otherwise shares a twin.
+func TestALifeThatMustShareATwinMakesNoCounterWrongUnasked(t *testing.T) {
+	t.Parallel()
+	for name, adds := range map[string]bool{"it adds": true, "it does not": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				snapshots := distantSnapshots(c, 5)
+				for _, snapshot := range snapshots[:4] {
+					resumeAndAdd(c, snapshot)
+				}
+				settle(c)
+				isolate(c, a)
+				a.Revert(snapshots[4])
+				if a.Put("fifth life", "x", nil); !adds {
+					loseTheStoreAndMend(c, a)
+					b.WantDoc(wagon, `{"km":5004}`)
+					b.Want("fifth life", "x")
+					return
+				}
+				a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+				a.PowerCut()
+				damageStore(c, a)
+				a.Start()
+				c.Heal()
+				c.Rounds(3 * sim.ConvergeRounds)
+				b.WantDoc(wagon, `{"km":5004}`)
+				check(c, has(a, "salvage_waits") && !a.Node().Ready() && c.Said("too many lives"), "it does not wait and say why")
+				c.Must(a.Stop())
+				a.Options.AcceptStaleData = true
+				a.Start()
+				c.Rounds(sim.ConvergeRounds)
+				a.Options.AcceptStaleData = false
+				c.Must(a.Stop())
+				a.Start()
+				mend(c)
+				b.Want("fifth life", "x")
+				b.Patch(wagon, `{"km":5005}`, b.Doc(wagon).Context)
+				c.Converge()
+				a.WantDoc(wagon, `{"km":5005}`)
+			})
+		})
+	}
+}
+
+// livesThatDoNotOverlap resumes a from snapshots of its first life, in some order.
 func livesThatDoNotOverlap(t *testing.T, order ...int) {
 	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
-		a, b, _ := abc(c)
-		var snapshots []sim.Snapshot
-		for range order {
-			a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
-			settle(c)
-			snapshots = append(snapshots, a.Snapshot())
-			fill(a, 100, 10)
-			erase(a, 100, 10)
-		}
+		snapshots := distantSnapshots(c, len(order))
 		for _, i := range order {
-			settle(c)
-			isolate(c, a)
-			a.Revert(snapshots[i])
-			a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
-			loseTheStoreAndMend(c, a)
+			resumeAndAdd(c, snapshots[i])
 		}
-		b.WantDoc(wagon, fmt.Sprintf(`{"km":%d}`, 1001*len(order)))
+		c.Members[1].WantDoc(wagon, fmt.Sprintf(`{"km":%d}`, 1001*len(order)))
 	})
+}
+
+// distantSnapshots has a add to a counter before each. They are so far apart that no two lives that are resumed from them have a dot in common.
+func distantSnapshots(c *sim.Cluster, count int) (snapshots []sim.Snapshot) {
+	a := c.Members[0]
+	for range count {
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		settle(c)
+		snapshots = append(snapshots, a.Snapshot())
+		fill(a, 100, 10)
+		erase(a, 100, 10)
+	}
+	return snapshots
+}
+
+func resumeAndAdd(c *sim.Cluster, snapshot sim.Snapshot) {
+	a := c.Members[0]
+	settle(c)
+	isolate(c, a)
+	a.Revert(snapshot)
+	a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+	loseTheStoreAndMend(c, a)
 }
 
 func loseTheStoreAndMend(c *sim.Cluster, m *sim.Member) {

@@ -219,7 +219,13 @@ func outliveASharedSum(c *sim.Cluster, holders ...*sim.Member) {
 	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
 	fill(a, 1000, 500)
 	isolate(c, holders[0]) // or it would fetch its trails from one that has yet to lose them
-	for _, m := range holders {
+	loseTrails(c, holders...)
+	c.Repartition(holders...)
+	c.Rounds(sim.ConvergeRounds)
+}
+
+func loseTrails(c *sim.Cluster, members ...*sim.Member) {
+	for _, m := range members {
 		m.Backup() // which flushes
 		c.Must(m.Stop())
 		m.Start()
@@ -229,8 +235,6 @@ func outliveASharedSum(c *sim.Cluster, holders ...*sim.Member) {
 		c.Rounds(3)
 		check(c, sound(m) && m.Node().Replica().Trails().Unsettled(), "the damage at %s was not to the trails alone", m)
 	}
-	c.Repartition(holders...)
-	c.Rounds(sim.ConvergeRounds)
 }
 
 func TestASumThatTwoLivesShareCountsOnceThoughAHolderOfOneHasLostItsTrails(t *testing.T) {
@@ -245,14 +249,27 @@ func TestASumThatTwoLivesShareCountsOnceThoughAHolderOfOneHasLostItsTrails(t *te
 // They have asked each other, so neither hopes for more.
 func TestASumThatTwoLivesShareCountsOnceThoughEveryHolderOfOneHasLostItsTrails(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks26", `"km":2120`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 6, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			outliveASharedSum(c, c.Members[1:3]...)
-			c.Await("the search to end", 300, func() bool { return !c.Members[1].Node().Replica().Trails().Unsettled() })
-			c.Repartition(c.Members[2]) // so that only one of them names the branch
-			c.Rounds(sim.ConvergeRounds)
+	sim.Run(t, sim.Config{Members: 6, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		outliveASharedSum(c, c.Members[1:3]...)
+		c.Await("the search to end", 300, func() bool { return !c.Members[1].Node().Replica().Trails().Unsettled() })
+		c.Repartition(c.Members[2]) // so that only one of them names the branch
+		c.Rounds(sim.ConvergeRounds)
+		mend(c)
+		c.Members[0].WantDoc(wagon, `{"km":1120}`)
+	})
+}
+
+func TestASumThatTwoLivesShareCountsOnceThoughBothHaveLostTheirTrails(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks26", `want \{"km":1120\}`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			a, b, other := abc(c)
+			outliveASharedSum(c, b)
+			c.Converge(a, other)
+			isolate(c, a)
+			loseTrails(c, a, other)
 			mend(c)
-			c.Members[0].WantDoc(wagon, `{"km":1120}`)
+			a.WantDoc(wagon, `{"km":1120}`)
 		})
 	})
 }
