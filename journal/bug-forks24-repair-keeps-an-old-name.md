@@ -18,4 +18,6 @@ Past the trails, an accepted loss may still keep an old name that no copy contra
 
 **Cost.** A repair reads the trails once for each version in its range whose dot was used twice, under the write lock, unless the good copy has that dot. It was not measured. A cluster that has had no fork pays nothing, and no format changes.
 
-An accepted loss is tested only for a narrow record. A case of 40 KiB was dropped from that story after it had failed once, probably because a compaction merged the tables that its scene needs apart. That was not proved; it then passed 20 runs of 20.
+**A spoiled scene.** The case of 40 KiB in `TestAnAcceptedLossKeepsTheOtherLifesWriteAboveAnOldName` failed about once in 500 runs, and was dropped for a while. No sound write was lost. A compaction had put both values into one block before the story damaged it, so the loss that it accepted was of both.
+Of 440 runs that listed the tables, the only one that lacked the write was the only one in which they had been merged. With compactions forced, 10 runs of 10 had both values in one block, and lacked it.
+The narrow case passed when merged, but not in the scene that it is about, and the other two stories with that scene were as exposed. All three now hold that member's compactions until the damage is done. The case is back, and they pass with compactions forced too.

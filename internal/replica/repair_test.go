@@ -115,7 +115,7 @@ func TestARepairBringsBackNothingThatWasReplacedSinceItBegan(t *testing.T) {
 
 func TestASecondRepairKeepsWhatTheFirstPutBack(t *testing.T) {
 	held, resume := context.WithCancel(t.Context()) // a compaction follows the repair, and would replace the table that is to rot next
-	d, peer := newDepot(t, 1, restful, func(o *Options) { o.BeforeCompaction = func() { <-held.Done() } }), newDepot(t, 2)
+	d, peer := newDepot(t, 1, restful, func(o *Options) { o.BeforeCompaction = func(context.Context) { <-held.Done() } }), newDepot(t, 2)
 	d.crowd(1, 1, 40<<10) // which makes the record wide
 	must(t, d.store.Flush(d.ctx))
 	d.put(wagon, "a small sibling", nil)

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -66,9 +67,10 @@ func TestDamageToARenamesTableUncoversNoValueUnderItsOldName(t *testing.T) {
 }
 
 // renameBesideAnotherLife has a rename its second life's write of the wagon, and then take its first life's write of a key,
-// which has the same dot. Each of the three is in a table of its own, though large ones may then be compacted. It returns the values, which have so many bytes.
-func renameBesideAnotherLife(c *sim.Cluster, key string, bytes int) (first, second string) {
+// which has the same dot. Each of the three is in a table of its own, and a compacts nothing until resume. It returns the values, which have so many bytes.
+func renameBesideAnotherLife(c *sim.Cluster, key string, bytes int) (first, second string, resume func()) {
 	a := c.Members[0]
+	resume = holdCompactions(c, a)
 	for range 8 { // so that the later tables are not worth a compaction
 		a.Put("a/"+rand.Text(), noiseOf(bytes*4+16<<10), nil)
 	}
@@ -85,7 +87,19 @@ func renameBesideAnotherLife(c *sim.Cluster, key string, bytes int) (first, seco
 	a.Backup()
 	mend(c)
 	a.Backup()
-	return first, second
+	return first, second, resume
+}
+
+// holdCompactions puts off a member's compactions, from its next start until resume.
+func holdCompactions(c *sim.Cluster, m *sim.Member) (resume func()) {
+	held, resume := context.WithCancel(c.T.Context())
+	m.Options.BeforeCompaction = func(open context.Context) {
+		select {
+		case <-held.Done():
+		case <-open.Done():
+		}
+	}
+	return resume
 }
 
 // noiseOf returns a value that is stored as it is.
@@ -103,12 +117,13 @@ func TestARepairPrefersTheOtherLifesWriteToAnOldName(t *testing.T) {
 				t.Run(fmt.Sprintf("%d bytes, without %s, with eras of %d", bytes, lost, trailEra), func(t *testing.T) {
 					sim.Run(t, sim.Config{Members: 2, TrailEra: trailEra}, func(c *sim.Cluster) {
 						a := c.Members[0]
-						first, second := renameBesideAnotherLife(c, wagon, bytes)
+						first, second, resume := renameBesideAnotherLife(c, wagon, bytes)
 						forgetTrails(c, c.Members...)
 						c.Rounds(7) // for the compactions of the start
 						if flipInNewestTable(c, a, []byte(second[:32])); lost != "the rename" {
 							flipInNewestTable(c, a, []byte(first[:32]))
 						}
+						resume()
 						scrub(c, a)
 						c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) })
 						check(c, a.Status().Damage.RepairedParts > 0, "nothing was damaged")
@@ -121,12 +136,13 @@ func TestARepairPrefersTheOtherLifesWriteToAnOldName(t *testing.T) {
 }
 
 // acceptLossOfARename damages the table of a's rename, and all that b has of the wagon. One of them then accepts the loss.
-func acceptLossOfARename(c *sim.Cluster, second string, acceptor *sim.Member) {
+func acceptLossOfARename(c *sim.Cluster, second string, resume func(), acceptor *sim.Member) {
 	a, b := c.Members[0], c.Members[1]
 	forgetLogs(c, a, b)
 	isolate(c, a) // in which time the compactions of the start end
 	flipInNewestTable(c, a, []byte(second[:32]))
 	rotRecord(c, b, wagon)
+	resume()
 	scrub(c, a, b)
 	c.Heal()
 	c.Await("it to say that there is no good copy", 30, func() bool { return has(acceptor, "no_good_copy") })
@@ -137,16 +153,18 @@ func acceptLossOfARename(c *sim.Cluster, second string, acceptor *sim.Member) {
 
 func TestAnAcceptedLossKeepsTheOtherLifesWriteAboveAnOldName(t *testing.T) {
 	t.Parallel()
-	for acceptor := range 2 {
-		t.Run(fmt.Sprint("at member ", acceptor), func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-				first, second := renameBesideAnotherLife(c, wagon, 100)
-				acceptLossOfARename(c, second, c.Members[acceptor])
-				for _, m := range c.Members {
-					check(c, slices.Contains(m.Values(wagon), first), "%s lacks the first life's write, whose block was sound", m)
-				}
+	for _, bytes := range []int{100, 40 << 10} {
+		for acceptor := range 2 {
+			t.Run(fmt.Sprintf("%d bytes, at member %d", bytes, acceptor), func(t *testing.T) {
+				sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+					first, second, resume := renameBesideAnotherLife(c, wagon, bytes)
+					acceptLossOfARename(c, second, resume, c.Members[acceptor])
+					for _, m := range c.Members {
+						check(c, slices.Contains(m.Values(wagon), first), "%s lacks the first life's write, whose block was sound", m)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -157,9 +175,9 @@ func TestAnAcceptedLossBringsBackNoValueUnderItsOldName(t *testing.T) {
 		t.Run(fmt.Sprint("at member ", acceptor), func(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 				a := c.Members[0]
-				_, second := renameBesideAnotherLife(c, "another key", 100)
+				_, second, resume := renameBesideAnotherLife(c, "another key", 100)
 				a.Put(wagon, "later", a.Get(wagon).Context)
-				acceptLossOfARename(c, second, c.Members[acceptor])
+				acceptLossOfARename(c, second, resume, c.Members[acceptor])
 				for _, m := range c.Members {
 					m.Want(wagon, "later")
 				}

@@ -210,7 +210,7 @@ func (p *partition) newestTier() (first int) {
 // compactOnce does the one thing that is most due, if any is.
 func (c *compactor) compactOnce() (worked bool, err error) {
 	if hook := c.tree.opts.BeforeCompaction; hook != nil {
-		hook()
+		hook(c.tree.ctx)
 	}
 	c.compacting.Lock()
 	defer c.compacting.Unlock()

@@ -246,7 +246,7 @@ func TestAFlushFromBeforeAMendLeavesTheChangesToItsKeysAsChanges(t *testing.T) {
 	files, release := disktest.New(), make(chan struct{})
 	opts := options(files)
 	opts.SeqNum = func(metadata []byte) uint64 { return uint64(len(metadata)) }
-	opts.BeforeCompaction = func() { <-release }
+	opts.BeforeCompaction = func(context.Context) { <-release }
 	s := newSubject(t, opts, 1)
 	for n := range 900 {
 		s.Apply([]sstable.Entry{{Key: key(n), Value: []byte("the first value;")}})

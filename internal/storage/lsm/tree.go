@@ -74,8 +74,8 @@ type Options struct {
 	BeforeFlushed func() error
 	// BeforeIngested, if not nil, is called once an ingest is durable, and before readers see it.
 	BeforeIngested func()
-	// BeforeCompaction, if not nil, is called before each compaction that nobody has asked for. Only tests set it.
-	BeforeCompaction func()
+	// BeforeCompaction, if not nil, is called before each compaction that nobody has asked for, with a context that ends when the tree closes. Only tests set it.
+	BeforeCompaction func(context.Context)
 	// Budget, if not nil, gives compaction its time while it is not behind.
 	Budget *budget.Budget
 	// OnFailure is told of the error after which nothing more is flushed.

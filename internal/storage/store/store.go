@@ -51,7 +51,7 @@ type Options struct {
 	// NoCompaction is lsm.Options.NoCompaction.
 	NoCompaction bool
 	// BeforeCompaction is lsm.Options.BeforeCompaction.
-	BeforeCompaction func()
+	BeforeCompaction func(context.Context)
 	// Budget, if not nil, gives compaction its time while it is not behind.
 	Budget *budget.Budget
 	// OnFailure is told of the error after which nothing more is flushed.
