@@ -15,4 +15,4 @@ A block that the merge itself finds damaged does not drop it, or it might never 
 
 **Tests.** `TestAMendIsNotUndoneByACompactionThatReadABlockBeforeItWasLost`, for both faults at both moments, `TestAMendIsRefusedIfABlockThatItsWalkCouldNotReadHasComeBack` and `TestACompactionIsNotDroppedForABlockThatItFindsDamagedItself`.
 
-**Cost.** Such a compaction is done again. A read that finds new damage waits while a compaction writes the manifest, and so for room if the disk is full just then. No format changes.
+**Cost.** Such a compaction is done again. A read that finds new damage in its tables waits while it writes the manifest, and so for room if the disk is full just then ([Holes23](bug-holes23-damage-waits-for-a-compaction.md)). No format changes.

@@ -51,9 +51,10 @@ type compactor struct {
 	tree *Tree
 	// compacting is held to take virtual tables away or change partitions' bounds.
 	compacting signal.Mutex
-	// replacing is held to note damage, and to install a compaction's tables. So a block is lost either before
-	// that, which drops the compaction, or once its table is gone. It is taken after the tree's installing.
+	// replacing is held to install a compaction's tables, and to note new damage in those that they replace. So such a block
+	// is lost either before that, which drops the compaction, or once its table is gone. It is taken after the tree's installing.
 	replacing signal.Mutex
+	replaced  []virtualTable // by that install; it needs the tree's mu
 	intake    intake
 	queued    atomic.Int32 // calls to Compact
 	fellDue   atomic.Bool  // for its L0 bytes, since the tree was opened
@@ -308,6 +309,8 @@ func (c *compactor) replace(p *partition, first, end int, out *output, kept []vi
 	defer c.tree.installing.Unlock()
 	c.replacing.Lock()
 	defer c.replacing.Unlock()
+	c.setReplaced(p.tables[first:end])
+	defer c.setReplaced(nil)
 	if outdated() {
 		out.discard()
 		return nil
@@ -317,6 +320,17 @@ func (c *compactor) replace(p *partition, first, end int, out *output, kept []vi
 		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], out.tables, kept, now.tables[end:])...)
 		return current
 	}})
+}
+
+func (c *compactor) setReplaced(tables []virtualTable) {
+	c.tree.mu.Lock()
+	defer c.tree.mu.Unlock()
+	c.replaced = tables
+}
+
+// replaces reports whether a compaction is being installed in the place of some of a table. It needs mu.
+func (c *compactor) replaces(f *file) bool {
+	return slices.ContainsFunc(c.replaced, func(table virtualTable) bool { return table.file == f })
 }
 
 // overtaken reports whether a job must be dropped for the sake of a hole, which it may just have found. It began with some that were known.

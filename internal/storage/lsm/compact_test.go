@@ -151,3 +151,32 @@ func TestACompactionIsNotDroppedForABlockThatItFindsDamagedItself(t *testing.T) 
 		}
 	})
 }
+
+// A walk that was made before a block was lost still reads it.
+func TestKnownDamageDoesNotWaitForACompactionsInstall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		f, w := m.fill(), m.Walk()
+		faults["a byte changes"](m, f)
+		m.pause.Store(new(func(op errorfs.Op) {
+			if strings.Contains(op.Path, manifestNames[0]) {
+				m.pause.Store(nil)
+				time.Sleep(time.Hour)
+			}
+		}))
+		_, err := m.Scrub(&Scrub{LastTable: m.lastID.Load()}, 1<<30)
+		must(t, err)
+		compacted := make(chan error, 1)
+		go func() { compacted <- m.Compact(t.Context()) }()
+		if time.Sleep(time.Minute); m.pause.Load() != nil {
+			t.Fatal("no compaction has paused")
+		}
+		began := time.Now()
+		for w.Seek(key(0), nil); w.Valid(); w.Next() {
+		}
+		if err := w.Close(); !errors.As(err, new(*HoleError)) || time.Since(began) > 0 {
+			t.Errorf("the walk has ended with %v, after %v", err, time.Since(began))
+		}
+		must(t, <-compacted)
+	})
+}

@@ -173,9 +173,13 @@ func (t *Tree) lose(f *file, cause error) (hole Hole, noted bool) {
 	if disk.Unreadable(cause) {
 		awaits = &Place{f.id, offset}
 	}
-	t.compactor.replacing.Lock()
 	t.mu.Lock()
-	t.compactor.replacing.Unlock()
+	if t.compactor.replaces(f) && !slices.Contains(t.damage.lost[f.id], offset) { // nothing else waits, since the install may lack room
+		t.mu.Unlock()
+		t.compactor.replacing.Lock()
+		t.mu.Lock()
+		t.compactor.replacing.Unlock()
+	}
 	offsets := t.damage.lost[f.id]
 	if noted = slices.Contains(offsets, offset); noted || t.current.files[f.id] == nil {
 		t.mu.Unlock()
