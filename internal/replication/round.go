@@ -109,6 +109,9 @@ func (g *Gossip) round(spare float64) error {
 		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil || g.InMemory,
 		Damaged: g.Endpoint.Format.InUse() >= format.Second && g.Replica.Damage().Any(), // after the clock, which may have come with a hole
 	}
+	if g.Replica.Log().HoldsBack() {
+		round.Held = g.Replica.Clock()
+	}
 	g.change(func() {
 		g.setRoster(roster)
 		if g.Endpoint.Format.InUse() >= format.Second { // read under mu, so that no report has come by a later format

@@ -263,6 +263,8 @@ type Round struct {
 	TellsWithheld bool
 	// Unproven says that some of that rest may not be on the disk after all.
 	Unproven bool
+	// Held, unless it is nil, is Clock with the edits that a read-only start holds back. They are reported as unproven.
+	Held causal.Clock
 	// Undelivered was read before Clock, so that no edit is in neither. It too is reported only if TellsWithheld.
 	Undelivered Undelivered
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
@@ -334,6 +336,9 @@ func (t *Tracker) due(last *time.Time, now time.Time, interval time.Duration) bo
 }
 
 func (t *Tracker) report(r Round) {
+	if r.Held != nil { // a member that polls may once have had them
+		r.Clock, r.Unproven = r.Held, true
+	}
 	clock, c := t.unstable(r), summary{
 		delivered: r.Clock.Total() + r.RetiredEdits,
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),

@@ -202,6 +202,9 @@ func (l *Log) findUnproven(ctx context.Context, w witness) (err error) {
 	return nil
 }
 
+// HoldsBack reports whether the log was opened read-only, and still counts pending entries as not synced.
+func (l *Log) HoldsBack() bool { return l.opts.ReadOnly && l.Synced() < l.Head() }
+
 // firstFrom returns each origin's first counter from a position on.
 func (l *Log) firstFrom(position uint64) (map[causal.Origin]uint64, error) {
 	first := map[causal.Origin]uint64{}
