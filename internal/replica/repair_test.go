@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -200,6 +201,49 @@ func TestABackdatedRepairBringsBackNoValueOfARetiringOrigin(t *testing.T) {
 	d.rot("in the old table")
 	must(t, d.repairBackdated(peer))
 	d.want(wagon, "new")
+}
+
+// The copy has an edit that the clock here does not cover, which would show before its dependencies.
+func TestARepairWaitsForTheEditsThatItsCopyHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, peer := newDepot(t, 1, restful), newDepot(t, 2)
+		old := d.put(wagon, "in the old table", nil)
+		peer.replay(d)
+		peer.put(wagon, "newer", old)
+		d.rot("in the old table")
+		p, err := d.Damage().BeginRepair(d.ctx, d.Damage().Ranges()[0], false)
+		must(t, err)
+		defer p.End()
+		c, err := peer.Damage().Copy(d.ctx, p.Ask)
+		must(t, errors.Join(err, p.Add(c)))
+		ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+		defer cancel()
+		if p.Install(ctx) == nil {
+			t.Fatal("it was installed without the peer's edit")
+		}
+		d.replay(peer)
+		must(t, p.Install(d.ctx))
+		d.want(wagon, "newer")
+	})
+}
+
+func TestAnAcceptedLossWritesAFactOfTheRosterAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, fact := newDepot(t, 1, restful), roster.Fact{Revoked: "stolen"}
+		must(t, d.Membership().Declare(d.ctx, fact))
+		key, _ := fact.Record()
+		d.Roster() // which keeps the copy
+		d.put(wagon, "spoilt", nil)
+		d.rot("spoilt")
+		if !d.Damage().Ranges()[0].Holds(key) {
+			t.Fatalf("the damage is %q", d.Damage().Ranges())
+		}
+		d.acceptLoss()
+		record, err := d.store.Get(key)
+		if must(t, err); len(record.Siblings()) != 1 {
+			t.Errorf("its record has %d values", len(record.Siblings()))
+		}
+	})
 }
 
 // A depot that was away for several restarts returns while the peer's copy is on a slow link.

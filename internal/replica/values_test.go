@@ -7,10 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/dict"
 	"depotledger.example/depot/internal/storage/envelope"
 )
 
@@ -74,6 +77,28 @@ func TestAStoredScanFailsWithoutTheDictionaryThatAReadWouldNeed(t *testing.T) {
 	d.deliver(causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(2, 1), Counter: 1}, Edits: []causal.Edit{edit}}.Append(nil))
 	_, _, err := d.Scan(d.ctx, Query{Stored: true})
 	wantError(t, "the scan", err, envelope.ErrUndecodable)
+}
+
+// No loss is accepted here, which would declare it again by itself.
+func TestADictionaryGoesFromMemoryToAFileAndFromThereToTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sample := [][]byte{[]byte("the left brake pad is worn"), []byte("the right brake pad is worn")}
+		dictionary, err := envelope.ParseDictionary(append(codec.AppendFixed(nil, 1), dict.Train(sample, func() {})...))
+		must(t, err)
+		d := newDepot(t, 1)
+		d.dictionaries.parsed.Store(dictionary.ID, dictionary)
+		time.Sleep(recheckEvery + 2*d.opts.Round)
+		if synctest.Wait(); d.dictionaries.file(dictionary.ID) == nil {
+			t.Fatal("it has no file")
+		}
+
+		d = d.crash()
+		must(t, d.Dictionaries().Restore(d.ctx))
+		declared, err := d.dictionaries.declared(d.ctx)
+		if must(t, err); declared[dictionary.ID].Value == nil {
+			t.Error("it has not been declared again")
+		}
+	})
 }
 
 func TestAValueThatCannotBeDecodedCostsOnlyItsKeyUntilItIsDeleted(t *testing.T) {

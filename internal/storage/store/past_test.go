@@ -60,6 +60,19 @@ func TestThePastHoldsTrueClocksAndAtMostDoublesAGap(t *testing.T) {
 	}
 }
 
+// A repair can be backdated only to a flush that the past has (R13).
+func TestAShortPastHoldsEveryFlush(t *testing.T) {
+	const flushes = 50
+	d := newDiary()
+	for range flushes {
+		d.Clock[1] += 10
+		d.flush()
+	}
+	if clocks := d.recalled(); len(clocks) != 1+flushes {
+		t.Errorf("it recalls %d clocks", len(clocks))
+	}
+}
+
 func TestThePastStaysSmallAmongAThousandMembers(t *testing.T) {
 	const members, pastRuns = 1000, 5
 	d := newDiary()
