@@ -17,11 +17,17 @@ Some can never be put back, since they follow an edit that is lost for good. Onl
 So the report also names the edits that they *await*. A member that has none of those, and has none to come from its own disk, need not wait. It asks that afresh in each round.
 The holder makes another pass whenever one of them comes.
 
+**The first fix left a gap,** which an independent tester of the fixes found on real processes. It withdrew the names once the edits were delivered, but a report's clock has only what is synced.
+So a holder whose syncs took some rounds named the write nowhere, and York answered without it until the sync had ended. A drained spool had the same gap.
+Now what the passes and the last delta have delivered stays named until the synced clock has it.
+To name every unsynced edit would make a disk that hangs hold up each refill, for writes that it never acknowledged.
+
 **Not chosen.** A flag in place of the names would hold up every refill for the whole of another member's resync, though its log had nothing new.
 Giving the names up after some rounds, or once the holder is level with the rest, misses a write whose predecessor is in a second log that was set aside.
 
 **Tests.** `TestARefilledDiskWaitsForAWriteInALogThatWasSetAside`, and the stories after it in `polls_test.go`. `TestWritesThatCanNeverBePutBackKeepNobodyWaiting` and `TestARefilledDiskDoesNotWaitForALogThatHasNothingNew` show that the wait ends.
+`TestARefilledDiskWaitsForAWriteThatHasBeenPutBackAndNotSynced` and `TestARefilledDiskWaitsForASpooledWriteThatHasNotBeenSynced` have the gap.
 
 **Cost.** A report of format 2 has two more clocks, while its author has such edits. Format 1 cannot carry them, so there the bug stays ([Upgrade1](bug-upgrade1-before-the-finalization.md)).
-A member that lacks some waits for as long as the holder takes to put them back: for its resync, for its disk to be mended or replaced, or for the operator's word on `edits_in_doubt`.
+A member that lacks some waits for as long as the holder takes to put them back: for its resync, for its sync, for its disk to be mended or replaced, or for the operator's word on `edits_in_doubt`.
 It waits as long for edits that prove to be lost, if the holder cannot tell until then. Removing the holder ends the wait, as ever. The logs may be read more often, at most once in ten rounds.

@@ -30,6 +30,8 @@ type editRecovery struct {
 	others atomic.Pointer[causal.Clock]
 	// undelivered is what a later pass may yet put back, for the members that wait to answer (R16).
 	undelivered atomic.Pointer[stability.Undelivered]
+	// putBack is the last edits that the passes have delivered. It has each before undelivered ceases to.
+	putBack atomic.Pointer[causal.Clock]
 
 	// The rest belongs to the goroutine of Node.keep.
 	logs        []wal.Quarantined // until no pass is left to make
@@ -53,11 +55,13 @@ func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) {
 	}
 }
 
-func (s *editRecovery) setAside() stability.Undelivered { return *s.undelivered.Load() }
+func (s *editRecovery) setAside() (_ stability.Undelivered, putBack causal.Clock) {
+	return *s.undelivered.Load(), *cmp.Or(s.putBack.Load(), &causal.Clock{})
+}
 
 // unblocked reports whether an edit has come that the last pass lacked for another member's.
 func (s *editRecovery) unblocked(r *replica.Replica) bool {
-	awaits := s.setAside().Awaits
+	awaits := s.undelivered.Load().Awaits
 	return len(awaits) > 0 && len(delivered(r).Lacking(awaits)) < len(awaits)
 }
 
@@ -97,6 +101,10 @@ func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	}
 	pass.salvage = current.replica.NewSalvage(pass.eachOwn, !s.acceptStale && (len(current.replica.Roster().Members()) > 1 || n.RosterLost()))
 	remains, err := pass.run()
+	_, before := s.setAside()
+	pass.delivered.Join(before)
+	pass.delivered.Meet(current.replica.Clock())
+	s.putBack.Store(new(pass.delivered))
 	if s.doubts = errors.Is(err, replica.ErrAwaitsTrails); s.doubts || passing(err) || ctx.Err() != nil {
 		return // next round
 	}
@@ -198,6 +206,7 @@ type recoveryPass struct {
 	others  causal.Clock // the last edits of other members that it has read
 	// left is the last of those that it has left for a later pass, and awaits the first of each origin that they lack.
 	left, awaits causal.Clock
+	delivered    causal.Clock // the last edits of any member that it has handed to the replica
 
 	// The stretch of copies being made.
 	nextCopy, nextOriginal causal.Dot
@@ -206,7 +215,7 @@ type recoveryPass struct {
 
 // run returns what is left of the logs, unless it could not read them to their ends.
 func (s *recoveryPass) run() (all []*wal.Remains, _ error) {
-	s.others, s.left, s.awaits = causal.Clock{}, causal.Clock{}, causal.Clock{}
+	s.others, s.left, s.awaits, s.delivered = causal.Clock{}, causal.Clock{}, causal.Clock{}, causal.Clock{}
 	for _, log := range s.logs {
 		remains, err := log.Recover(s.putBack)
 		if err != nil {
@@ -324,6 +333,7 @@ func (s *recoveryPass) putBackOwn(placed replica.Salvaged) error {
 
 // deliver goes on past a batch that the replica refuses, so that it holds back no other.
 func (s *recoveryPass) deliver(b causal.Batch) error {
+	s.delivered.Raise(b.Last())
 	_, err := s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
 	if err == nil || passing(err) || s.ctx.Err() != nil || s.replica.Failure() != nil {
 		return err

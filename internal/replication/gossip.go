@@ -48,8 +48,8 @@ type Options struct {
 	Idle func() float64
 	// RecoveringEdits reports whether own edits are waiting in a log that was set aside.
 	RecoveringEdits func() bool
-	// SetAside describes the edits of any member that may yet be put back from such a log.
-	SetAside func() stability.Undelivered
+	// SetAside describes the edits of any member that may yet be put back from such a log, and gives the last that have been.
+	SetAside func() (_ stability.Undelivered, putBack causal.Clock)
 	// AcceptStale says that no sign of an old disk stops this incarnation from answering, until it finds that it was resumed.
 	AcceptStale bool
 	// InMemory says that the replica is not what the disk holds. The member then waits, and vouches for nobody, whatever comes (R16).

@@ -85,12 +85,14 @@ func (g *Gossip) round(spare float64) error {
 	g.mu.Lock()
 	echoes := g.tracker.Echoes() // first, since they say that the clock is later than those polls
 	g.mu.Unlock()
-	undelivered := g.SetAside()
-	if staged := g.receiver.Staged(); staged != nil {
-		staged.Join(undelivered.Edits)
-		undelivered = stability.Undelivered{Edits: staged}
-	}
+	undelivered, putBack := g.SetAside()
+	coming := g.receiver.Staged()
+	coming.Join(putBack)
 	clock := g.Replica.SyncedClock(g.ctx, true)
+	if coming = g.Replica.Origins().With(clock).Lacking(coming); len(coming) > 0 { // which a slow disk may have delivered, and not synced
+		coming.Join(undelivered.Edits)
+		undelivered = stability.Undelivered{Edits: coming}
+	}
 	lost := g.Replica.Membership().RosterLost() // before it is read, since only a start makes it so
 	roster, rostered := g.rosterAt(clock)
 	claim := rostered.Clone()

@@ -65,7 +65,7 @@ type Receiver struct {
 	shown  atomic.Pointer[Progress]
 	noRoom atomic.Pointer[error]
 	spool  atomic.Pointer[spool] // while it takes more
-	staged atomic.Pointer[spool] // until it has been drained
+	staged atomic.Pointer[spool] // and afterwards, as much of it as was delivered
 
 	mu       sync.Mutex
 	senders  *progress.Senders
@@ -83,12 +83,19 @@ func NewReceiver(opts Options, host Host) *Receiver {
 	return r
 }
 
-// Staged returns the clock that the incoming delta and its spool would bring, or nil if there is none.
+// Staged returns the clock that the incoming delta and its spool would bring, or that the last have brought, synced or not.
 func (r *Receiver) Staged() causal.Clock {
 	if s := r.staged.Load(); s != nil {
 		return s.clock()
 	}
-	return nil
+	return causal.Clock{}
+}
+
+// unstage withdraws the staged edits that were not delivered.
+func (r *Receiver) unstage() {
+	delivered := r.Staged()
+	delivered.Meet(r.Replica.Clock())
+	r.staged.Store(&spool{has: delivered})
 }
 
 // Progress returns nil if no state delta is on its way.
@@ -213,7 +220,7 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 	spool := r.startSpool(ctx, incoming.Sender, incoming.Offer.Clock)
 	defer r.closeSpool(spool)
 	r.staged.Store(spool)
-	defer r.staged.Store(nil)
+	defer r.unstage()
 
 	in, err := r.fillIncoming(ctx, incoming, in)
 	if in != nil {

@@ -3,6 +3,7 @@ package stories
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/sim"
 )
@@ -124,6 +125,20 @@ func TestARefilledDiskWaitsForAWriteInALogThatWasSetAside(t *testing.T) {
 		fill(whole, 0, 5000)
 		loseTheAuthorsCopy(c, a, holder, func() {})
 		loseTheStoreOnASlowLine(c, a, holder, whole)
+		neverHides(c, a, 6*sim.ConvergeRounds)
+	})
+}
+
+func TestARefilledDiskWaitsForAWriteThatHasBeenPutBackAndNotSynced(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, holder, _ := abc(c)
+		loseTheAuthorsCopy(c, a, holder, func() {})
+		damageStore(c, holder)
+		a.Start()
+		c.Await("its refill", sim.ConvergeRounds, func() bool { return a.Status().FullResyncs > 0 })
+		holder.Disk.Slow(8 * time.Second)
+		holder.Start()
 		neverHides(c, a, 6*sim.ConvergeRounds)
 	})
 }
@@ -263,6 +278,33 @@ func TestARefilledDiskWaitsForAWriteInAStateDeltaThatIsBeingInstalled(t *testing
 		staysSilent(c, sim.ConvergeRounds, a)
 		release()
 		neverHides(c, a, sim.ConvergeRounds)
+	})
+}
+
+func TestARefilledDiskWaitsForASpooledWriteThatHasNotBeenSynced(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, holder, whole := abc(c)
+		seen := a.Put(wagon, "fit", nil)
+		settle(c)
+		isolate(c, holder)
+		fill(a, 0, 3000)
+		c.Converge(a, whole)
+		isolate(c, whole)
+		release := holder.Disk.HangSyncs("MANIFEST")
+		defer release()
+		c.Net.Mend(a, holder)
+		c.Await("the transfer", sim.ConvergeRounds, func() bool { return holder.Status().CatchUp != nil })
+		c.Rounds(2)
+		a.Put(wagon, "cracked wheel", seen)
+		c.Rounds(3)
+		a.Wipe()
+		c.Heal()
+		a.Start()
+		staysSilent(c, sim.ConvergeRounds, a)
+		holder.Disk.Slow(8 * time.Second)
+		release()
+		neverHides(c, a, 4*sim.ConvergeRounds)
 	})
 }
 
