@@ -51,7 +51,7 @@ type Options struct {
 	// CA is the cluster authority's certificate in PEM, for an https URL.
 	// Without it the system's roots are used. It is ignored with HTTPClient.
 	CA []byte
-	// HTTPClient replaces the default. Its Timeout would cut watches short.
+	// HTTPClient replaces the default. Its Timeout would cut watches short. If it speaks HTTP/2 it must find dead connections itself, by pings.
 	HTTPClient *http.Client
 	// RetryFor is how long a failing call is tried again: 30 seconds if zero,
 	// five minutes at most.
@@ -105,13 +105,15 @@ func newHTTPClient(ca []byte) (*http.Client, error) {
 		MaxIdleConnsPerHost: idleConnections,
 		IdleConnTimeout:     time.Minute,
 		TLSHandshakeTimeout: 10 * time.Second,
+		// This turns HTTP/2 off, in which a call that is given up leaves its dead connection to the next.
+		TLSClientConfig: &tls.Config{},
 	}
 	if len(ca) > 0 {
 		roots := x509.NewCertPool()
 		if !roots.AppendCertsFromPEM(ca) {
 			return nil, errors.New("the authority's certificate is not in PEM form")
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+		transport.TLSClientConfig.RootCAs = roots
 	}
 	return &http.Client{
 		Transport: transport,

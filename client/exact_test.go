@@ -2,11 +2,14 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -111,5 +114,24 @@ func TestTextThatIsNotUTF8IsRefusedAndNotReplaced(t *testing.T) {
 				t.Errorf("%q: sent %s, and returned %v", text, got, err)
 			}
 		}
+	}
+}
+
+// A watch that reconnects would be given the same dead connection.
+func TestAGatewayIsNotOfferedHTTP2(t *testing.T) {
+	offered := make(chan []string, 1)
+	gateway := httptest.NewUnstartedServer(nil)
+	gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
+	gateway.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		offered <- hello.SupportedProtos
+		return nil, nil
+	}}
+	gateway.StartTLS()
+	defer gateway.Close()
+	depot, _ := client.New(gateway.URL, client.Options{NoRetry: true})
+	if _, err := depot.Get(context.Background(), "k"); len(offered) == 0 {
+		t.Fatalf("there was no handshake: %v", err)
+	} else if protocols := <-offered; slices.Contains(protocols, "h2") {
+		t.Errorf("it offered %q", protocols)
 	}
 }

@@ -576,7 +576,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Open |
 | [Ancestors12: A removed field showed in conflict with a patch that had seen it removed](bug-ancestors12-removal-not-awaited.md) | 2027-01-06 | Fixed |
 | [Ancestors13: A context forgot a delete once the key had been made again](bug-ancestors13-line-lacks-tombstones.md) | 2027-01-06 | Open |
-| [Ancestors13: A context forgot a delete once the key had been made again](bug-ancestors13-line-lacks-tombstones.md) | 2027-01-06 | Fixed |
 | [Markers1: An empty object was removed by writes that never saw it](bug-markers1-empty-object-removed-unseen.md) | 2027-01-06 | Fixed |
 | [Holes23: a read that met damage waited for a compaction that lacked room](bug-holes23-damage-waits-for-a-compaction.md) | 2027-01-06 | Fixed |
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |
+| [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Open |

@@ -7,7 +7,8 @@
 **Cause.** Neither the headers nor the stream had a deadline, as they have in Python and JavaScript.
 
 **Fix.** A watch reconnects after 45 seconds with no byte, which is three keep-alive comments. The time that its consumer takes is not counted.
+An independent tester of the fix found that over HTTP/2, which a gateway may offer, it reconnected on the same dead connection. The client now speaks only HTTP/1, as it did whenever it had a CA.
 
-**Test.** `TestAWatchLeavesASilentStreamAndNoOther`. It has no mutation, since those reach only `internal`.
+**Test.** `TestAWatchLeavesASilentStreamAndNoOther`, `TestAGatewayIsNotOfferedHTTP2`. They have no mutation, since those reach only `internal`.
 
 **Cost.** A watch with `NoRetry`, or `--retry-for 0`, now ends with an error if its member is paused for that long.

@@ -265,3 +265,28 @@ func TestADepotThatLacksAnEmptyObjectWhichStandsForOthersDoesNotCutIt(t *testing
 	}
 	behind.write(`{"km":1}`, y)
 }
+
+// Leeds has yet to hear that the count was removed, so the writer's context must still name its increment.
+func TestMarksOfEmptyObjectsCrowdNoSumOutOfAContext(t *testing.T) {
+	york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	york.standingIn()
+	y := york.write(`{"pads":{"$inc":5}}`, nil)
+	leeds.take(york)
+	crewe.take(york)
+	crewe.write(`{"pads":null}`, crewe.read())
+	york.take(crewe)
+	both := func(ctx causal.Context) causal.Context {
+		b, written, err := york.try(`{"faults":{}}`, ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		leeds.Apply(b)
+		return written
+	}
+	for range 17 {
+		both(nil)
+		y = both(y)
+	}
+	leeds.write(`{"pads":100}`, y)
+	leeds.shows(`{"faults":{},"pads":100}`)
+}

@@ -624,3 +624,28 @@ func TestARecoveredPatchOfLongPathsHidesTheValueBeforeALostOneOfAnotherOrigin(t 
 	t.Parallel()
 	bugtest.ExpectFailure(t, "Ancestors4", "is in conflict", func(t *testing.T) { loseAWholePatchOfAnotherOrigin(t, strings.Repeat("s", 300)) })
 }
+
+// The last increment is recovered, and its running sum has the lost one's amount.
+func TestABatchThatALogHasLostIsGoneAsAWhole(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Batches1", `half of the batch: {"pads":899}`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			a.Patch(padStock, `{"pads":1000}`, nil)
+			settle(c)
+			isolate(c, a)
+			a.Write(replica.Op{Key: wagon, Value: []byte("pads fitted")}, replica.Op{Key: document.Prefix + padStock, Value: []byte(`{"pads":{"$inc":-100}}`)})
+			fill(a, 0, 1)
+			a.Patch(padStock, `{"pads":{"$inc":-1}}`, nil)
+			fill(a, 0, 1)
+			a.PowerCut()
+			flipEntryWith(c, a, []byte("pads fitted"))
+			c.Heal()
+			a.Start()
+			c.Await("it to answer", 100, a.Node().Ready)
+			c.Converge()
+			stock := string(b.Doc(padStock).Document.JSON)
+			check(c, (len(b.Values(wagon)) > 0) == (stock == `{"pads":899}`), "it shows half of the batch: %s", stock)
+		})
+	})
+}
