@@ -14,7 +14,17 @@ Leeds then counted as covered, and on its word York dropped its floor, which nam
 So a watermark must reach whoever reads a report that leaves it out. A member that cannot take one up, as with a hole, now remembers it, and tells it to later links too.
 
 That alone was tried first, and failed the tester's script. Hull, which now heard a majority, expired Leeds, so its 300 edits became stable after all.
-So a member that has not been covered must report afresh when it expires, or ceases to be expired. And while the waiting member lacks part of its floor, an expired one is not covered until it has been resynced.
+So a member that has not been covered must report afresh when it expires, or ceases to be expired. And while the waiting member lacked part of its floor, an expired one was not covered until it had been resynced.
+
+**That failed too,** as an independent tester of the fixes showed on real processes. Leeds resynced from York, and so was no longer expired there. Hull had not heard of it, so its watermark went on past Leeds, and made up the count.
+Two expired holders that resynced from each other did the same. So no rule about expiry shows that a member has all of this one's watermark.
+
+Now each report is kept with what this member lacked of the watermark of the link that brought it, and is not covered without those edits, in either format. The rule about the floor and an expired member is gone.
+Nor is the report passed on until this member's own watermark has them, so the next link shows them too. If they are lost for good, a later report comes by a link that does not show them, and the wait ends.
+To keep who gave each floor would miss a report that another has relayed. To name the watermark in each report would cost a whole clock in each, and needs format 2.
+
+The count still guards one gap, known only by reading: a relay that already had the edits passes a report on up to a round before it tells of the watermark.
+To be misled, its neighbour must lack those edits, have covered the relay before they came, and hold as many stable ones that the author lacks, though the author has not expired since the report.
 
 A report of format 1 does not name what a lease withholds (Trust8), so there the exact test would hold up every refill under load until each lease had ended.
 It is used there only by a member that lacks part of its floor, or of a report that says that somebody has expired. What is left is in [Upgrade1](bug-upgrade1-before-the-finalization.md):
@@ -22,7 +32,8 @@ the surplus comes from an old disk, nobody has expired, and no link has shown th
 
 **Tests.** `TestARefilledDiskDoesNotCountAnExpiredMembersEditsForTheStableOnesThatItLacks` and `TestAnExpiredMemberThatResyncsFromAnotherKeepsItsFloor`, in both formats.
 `TestARefilledDiskWaitsThoughTheMemberThatItCopiedExpiresTheHolder` and `TestAWatermarkThatHasPassedAMemberDoesNotMakeUpItsCount` have the second part.
+`TestARefilledDiskWaitsThoughTheHolderThatItsWatermarkPassesHasBeenResynced` and `TestAReportIsNeitherCoveredNorPassedOnWithoutWhatItLeavesOut` have the third.
 `TestOtherEditsDoNotMakeUpForTheStableOnes` has each rule of the first, and `TestAWatermarkThatCannotBeTakenUpIsStillCountedAndToldToLaterLinks` shows that the wait ends.
 `TestOtherEditsDoNotMakeUpForTheStableOnesBeforeTheUpgradeIsFinalized` is expected to fail.
 
-**Cost.** A member whose every neighbour is refused now waits until one of them has been resynced, though it may lack nothing. One whose floor is lost for good waits for the resync of each expired member. No format changes.
+**Cost.** A member whose every neighbour is refused now waits until one of them has been resynced, though it may lack nothing. A member below a floor does not relay the reports that leave it out. No format changes.

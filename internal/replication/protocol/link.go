@@ -107,6 +107,7 @@ func (c *Core) receive(l *link, m *Message) {
 	l.woken = l.woken || l.status.Phase.Paused() != m.Phase.Paused()
 	l.status = m.Status
 	c.priceLink(l)
+	c.hearWatermark(l, m.Summary) // first, since the reports leave it out
 	c.hearReports(l, m.Reports)
 	if !c.hearRoutes(l, m) {
 		c.ready.Close = append(c.ready.Close, l.peer)

@@ -127,6 +127,21 @@ func joined(a, b []causal.Dot) []causal.Dot {
 	return c.Dots()
 }
 
+// hearWatermark notes what the last round's clock lacks of the peer's watermark, for the reports that the link brings (R16).
+func (c *Core) hearWatermark(l *link, s *Summary) {
+	if s == nil {
+		return
+	}
+	has := causal.Cover{Clock: c.round.clock, Retired: c.Retired}
+	leftOut := has.Lacking(l.reportsHeard.LeftOut)
+	for _, d := range s.Watermark {
+		if d.Counter > has.Last(d.Origin) {
+			leftOut.Raise(d)
+		}
+	}
+	l.reportsHeard.LeftOut = leftOut
+}
+
 // hearSummary compares the peer's clock and watermark with this member's clock. Entries for retired origins have been left out.
 func (c *Core) hearSummary(l *link, s *Summary) {
 	first, stable := l.ahead == nil, c.Replica.Watermark()

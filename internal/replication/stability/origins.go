@@ -103,6 +103,16 @@ func (o *origins) isStable(d causal.Dot) bool {
 	return o.watermark.Covers(d) || o.retired != nil && d.Counter <= o.retired.Last(d.Origin)
 }
 
+// stableOrIn reports whether each of some edits is stable, retired, or in a clock.
+func (o *origins) stableOrIn(clock, edits causal.Clock) bool {
+	for origin, counter := range edits {
+		if counter > clock[origin] && !o.isStable(causal.Dot{Origin: origin, Counter: counter}) {
+			return false
+		}
+	}
+	return true
+}
+
 // stablePart returns what is stable or retired of a clock, given some more edits that are stable.
 func (o *origins) stablePart(clock, more causal.Clock) causal.Clock {
 	stable := causal.Clock{}

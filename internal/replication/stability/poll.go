@@ -69,13 +69,17 @@ func (t *target) met(covers func(statement) bool) bool {
 
 // coverer returns the test of whether clock has all that a report claims.
 //
-// A report leaves out what is stable, so that part is tested by its author's count. Only edits that are known to be stable may make
-// that up, since a copy of an expired member has others in their place. In format 1 a report may leave out what a lease withholds too.
+// A report leaves out what is stable. The link that brought it has shown that, unless a relay has yet to take it up, so its author's
+// count is tested too. Only edits that are known to be stable may make that up, since a copy of an expired member has others
+// in their place. In format 1 a report may leave out what a lease withholds too.
 // So there any edit counts, unless this member is known to have been trimmed past, or the author has expired somebody.
 func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 	stable := t.origins.stablePart(clock, t.untaken)
 	total, stableTotal := clock.Total()+t.retiredEdits, stable.Total()+t.retiredEdits
 	return func(s statement) bool {
+		if !t.origins.stableOrIn(clock, s.leftOut) {
+			return false
+		}
 		known := stableTotal
 		for d := range t.origins.claimed(s.clock, s.claims.withheld) {
 			if !clock.Covers(d) {
@@ -131,11 +135,10 @@ func (t *Tracker) Poll(clock causal.Clock) Poll {
 	coversAllButStuck := func(s statement) bool { return noneToCome && s.claims.undelivered.stuck(has) && covers(s) }
 	for id, m := range t.members {
 		// The watermark passes an expired member, and may then make up the count of what only that one holds as stable.
-		// So its reports count only if they have come since, and no floor shows that it may be so. Its resync ends that.
+		// So its reports count only if they have come since.
 		if m.Expired != m.ballot.expired && !m.ballot.holds.covered {
 			m.ballot = ballot{expired: m.Expired}
 		}
-		doubted := m.Expired && t.belowFloor && !m.ballot.holds.covered
 		switch vouches := m.ballot.vouches.met(covers); {
 		case m.ballot.fresh && m.claims.waiting:
 			p.Waiting++
@@ -148,7 +151,7 @@ func (t *Tracker) Poll(clock causal.Clock) Poll {
 		switch {
 		case !m.ballot.fresh:
 			p.Unheard = append(p.Unheard, id)
-		case doubted, !m.ballot.holds.met(coversAll) && !m.ballot.holds.either(coversAllButStuck):
+		case !m.ballot.holds.met(coversAll) && !m.ballot.holds.either(coversAllButStuck):
 			p.Ahead = append(p.Ahead, id)
 		}
 	}

@@ -234,3 +234,27 @@ func TestAWatermarkThatHasPassedAMemberDoesNotMakeUpItsCount(t *testing.T) {
 		t.Errorf("%+v", a.Poll(a.clock))
 	}
 }
+
+func TestAReportIsNeitherCoveredNorPassedOnWithoutWhatItLeavesOut(t *testing.T) {
+	c := newCluster(3)
+	a, b, other := c.depots[0], c.depots[1], c.depots[2]
+	b.clock[b.origin()], b.watermark[b.origin()] = 1, 1
+	a.waits, a.clock[other.origin()], a.watermark[other.origin()] = true, 1, 1 // which makes up the count
+	want := func(when string, leftOut causal.Clock, read bool) {
+		t.Helper()
+		for range 4 {
+			c.now = c.now.Add(time.Second)
+			a.step(c.now)
+			b.hear(a, c.now)
+			b.step(c.now)
+			report, _ := b.Report(2, Stamp{}, &Series{})
+			a.Hear(report, &Series{LeftOut: leftOut}, c.now)
+		}
+		_, passed := a.Report(2, Stamp{}, &Series{})
+		if p := a.Poll(a.clock); passed != read || slices.Contains(p.Ahead, 2) == read || p.Covered > 0 != read {
+			t.Fatalf("%s: passed on: %v, %+v", when, passed, p)
+		}
+	}
+	want("below the link's watermark", b.watermark.Clone(), false)
+	want("when a later link shows that it is lost for good", nil, true)
+}

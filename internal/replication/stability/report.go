@@ -51,8 +51,10 @@ func (d Difference) entries() int { return len(d.Gone) + len(d.Changed) }
 // No difference at or below the sender's watermark is sent. So a clock may arrive with
 // more or less there than its author claimed, but the same link brings that watermark.
 type Series struct {
-	last   packed
-	echoes []Echo
+	// LeftOut, at the end that hears, is what it lacks of that watermark. It is replaced, and never changed.
+	LeftOut causal.Clock
+	last    packed
+	echoes  []Echo
 }
 
 // A summary is all that a report claims, apart from the clock.

@@ -66,6 +66,8 @@ type statement struct {
 	stamp  Stamp
 	claims summary
 	clock  packed
+	// leftOut is what this member lacked of the watermark of the link that brought the report, whose clock need not name that.
+	leftOut causal.Clock
 }
 
 // A member is what a Tracker knows of another: its latest report, and what has been made of that.
@@ -154,10 +156,11 @@ func (t *Tracker) latest(id causal.MemberID) statement {
 
 // Report returns what is news of a member's latest report to a peer that has the
 // one stamped has. If any is, it must be the next that is sent in the series.
+// A report is not passed on until this member's watermark has what it leaves out, or the peer could not read it.
 func (t *Tracker) Report(id causal.MemberID, has Stamp, sent *Series) (r Report, news bool) {
 	s := t.latest(id)
 	r = Report{Member: id, Stamp: s.stamp}
-	if news = r.Beat > has.Beat && r.Since > 0; news && r.Since != has.Since {
+	if news = r.Beat > has.Beat && r.Since > 0 && t.origins.stableOrIn(t.untaken, s.leftOut); news && r.Since != has.Since {
 		r.Claims, sent.last = &Claims{s.claims, t.origins.difference(sent.last, s.clock)}, s.clock
 		r.Claims.echoes, sent.echoes = toggle(sent.echoes, s.claims.echoes), s.claims.echoes
 	}
@@ -184,7 +187,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	} else if r.Since != m.stamp.Since {
 		return false
 	}
-	m.stamp, m.heardAt, m.behind, m.inTouch = r.Stamp, now, 0, true
+	m.stamp, m.leftOut, m.heardAt, m.behind, m.inTouch = r.Stamp, heard.LeftOut, now, 0, true
 	if t.origins.watermark != nil { // from the first round on, and of a stamp alone too, since the watermark may have risen
 		m.holds = t.holdingOf(m.statement)
 	}

@@ -77,6 +77,35 @@ func TestARefilledDiskWaitsThoughTheMemberThatItCopiedExpiresTheHolder(t *testin
 	})
 }
 
+// The member that it copied does not hear of that resync, so the watermark goes on past one that is no longer expired.
+func TestARefilledDiskWaitsThoughTheHolderThatItsWatermarkPassesHasBeenResynced(t *testing.T) {
+	t.Parallel()
+	inBothFormats(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, home, away := abc(c)
+		deleteBehindTheirBacks(c, away)
+		fill(home, 0, 5000)
+		settle(c, a, home)
+		a.Wipe()
+		c.Repartition(home)
+		a.Start()
+		c.Await("it to copy the expired member", sim.ConvergeRounds, func() bool { return a.Status().FullResyncs > 0 })
+		away.Put("note", "x", nil)
+		staysSilent(c, 100, a)
+		check(c, hasExpired(home, a), "the holder has not expired")
+		c.Net.Shape(a, home, 0, 40<<10)
+		c.Net.Mend(a, home)
+		c.Await("the holder's resync", sim.ConvergeRounds, func() bool { return !hasExpired(home, a) })
+		staysSilent(c, 4, a)
+		c.Partition(home)
+		fill(away, 5000, 6000)
+		staysSilent(c, 100, a)
+		c.Net.Shape(a, home, 0, 0)
+		c.Heal()
+		c.Await("it to be ready", 2*sim.ConvergeRounds, a.Node().Ready)
+		a.Want(wagon)
+	})
+}
+
 func TestAnExpiredMemberThatResyncsFromAnotherKeepsItsFloor(t *testing.T) {
 	t.Parallel()
 	inBothFormats(t, sim.Config{Members: 5, Retention: shortRetention}, func(c *sim.Cluster) {
