@@ -522,6 +522,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust28: A restored member with a slow disk ended its wait by its backup's member list](bug-trust28-wait-ends-by-an-old-roster.md) | 2027-01-06 | Fixed |
 | [Trust25: An expired member's edits stood in for the stable ones that a copy of it lacked](bug-trust25-covered-by-a-count.md) | 2027-01-06 | Fixed |
 | [Trust26: A refilled disk answered without a write that another member had only outside its replica](bug-trust26-edits-outside-the-replica.md) | 2027-01-06 | Fixed |
+| [Trust29: A refilled member whose wall clock was behind was not heard by a far one, and so kept waiting](bug-trust29-beats-used-again.md) | 2027-01-06 | Fixed |
 | [Removals3: The status let a disk go whose old log had the last copy of another member's writes](bug-removals3-last-copy-in-a-log-set-aside.md) | 2027-01-06 | Fixed |
 | [Trust17: Edits counted as unsent while their holder was sending a snapshot](bug-trust17-unsent-beside-a-lease.md) | 2027-01-06 | Fixed |
 | [Clients19: JavaScript's update gave a new number another field's digits](bug-clients19-borrowed-digits.md) | 2027-01-06 | Fixed |

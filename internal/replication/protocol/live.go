@@ -64,12 +64,12 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 	}
 }
 
-// stampToPass returns what a member's next report must follow: its latest, unless a subscriber holds one that is far ahead.
+// stampToPass returns what a member's next report must follow: its latest, unless a subscriber holds one that the author must overtake.
 // That was made on a lost disk by a wrong clock, and the subscriber hears nothing until word of it has reached the author.
 func (c *Core) stampToPass(member causal.MemberID) stability.Stamp {
 	stamp := c.Tracker.Stamp(member)
 	for _, l := range c.links {
-		if has := l.subscribers[member]; stamp.Beat > 0 && has.FarAhead(stamp) {
+		if has := l.subscribers[member]; has.Beat > stamp.Beat && c.Tracker.MustOvertake(member, has) {
 			stamp = stability.Stamp{Beat: has.Beat} // with no claims, which this member lacks
 		}
 	}

@@ -1,6 +1,10 @@
 package stability
 
-import "time"
+import (
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
 
 // beatsReserved is how many reports pass between two changes to Memory's limit.
 // It is small, so that quick restarts do not carry beats ahead of the wall clock.
@@ -23,5 +27,9 @@ func (b *beats) after(last uint64, wall time.Time) uint64 {
 	return beat
 }
 
-// FarAhead reports whether s is beyond other by more reports than could be on their way.
-func (s Stamp) FarAhead(other Stamp) bool { return s.Beat > other.Beat+beatsReserved }
+// MustOvertake reports whether a member must be told of a stamp that a peer holds for it. That is so if it is beyond
+// the latest by more reports than could be on their way, or by any while the member waits for its poll to be heard (R16).
+func (t *Tracker) MustOvertake(id causal.MemberID, held Stamp) bool {
+	s := t.latest(id)
+	return s.stamp.Beat > 0 && (held.Beat > s.stamp.Beat+beatsReserved || s.claims.waiting && held.Beat > s.stamp.Beat)
+}

@@ -258,3 +258,14 @@ func TestAReportIsNeitherCoveredNorPassedOnWithoutWhatItLeavesOut(t *testing.T) 
 	want("below the link's watermark", b.watermark.Clone(), false)
 	want("when a later link shows that it is lost for good", nil, true)
 }
+
+func TestAWaitingMembersClaimsAreSentThoughItsLostDiskUsedTheSameBeat(t *testing.T) {
+	c := newCluster(2)
+	a := c.depots[0]
+	a.waits = true
+	c.run(4*time.Second, c.depots[:1])
+	since := a.Stamp(1).Since
+	if report, news := a.Report(1, Stamp{Beat: since, Since: since}, &Series{}); !news || report.Claims == nil {
+		t.Errorf("it sends %+v", report)
+	}
+}

@@ -160,7 +160,8 @@ func (t *Tracker) latest(id causal.MemberID) statement {
 func (t *Tracker) Report(id causal.MemberID, has Stamp, sent *Series) (r Report, news bool) {
 	s := t.latest(id)
 	r = Report{Member: id, Stamp: s.stamp}
-	if news = r.Beat > has.Beat && r.Since > 0 && t.origins.stableOrIn(t.untaken, s.leftOut); news && r.Since != has.Since {
+	news = r.Beat > has.Beat && r.Since > 0 && t.origins.stableOrIn(t.untaken, s.leftOut)
+	if news && (r.Since != has.Since || s.claims.waiting) { // one that waits may be using the beats of a lost disk again
 		r.Claims, sent.last = &Claims{s.claims, t.origins.difference(sent.last, s.clock)}, s.clock
 		r.Claims.echoes, sent.echoes = toggle(sent.echoes, s.claims.echoes), s.claims.echoes
 	}
@@ -285,8 +286,8 @@ type Round struct {
 }
 
 // unstable returns what this member claims beyond the watermark.
-func (t *Tracker) unstable(r Round) packed {
-	return t.origins.apply(nil, Difference{Changed: r.Claim.Beyond(r.Watermark).Dots()})
+func (o *origins) unstable(r Round) packed {
+	return o.apply(nil, Difference{Changed: r.Claim.Beyond(r.Watermark).Dots()})
 }
 
 // Step ends a round. It returns the entries by which the watermark can rise,
@@ -342,7 +343,7 @@ func (t *Tracker) report(r Round) {
 	if r.Held != nil { // a member that polls may once have had them
 		r.Clock, r.Unproven = r.Held, true
 	}
-	clock, c := t.unstable(r), summary{
+	clock, c := t.origins.unstable(r), summary{
 		delivered: r.Clock.Total() + r.RetiredEdits,
 		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
 		resynced:  t.resynced,

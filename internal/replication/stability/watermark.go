@@ -19,7 +19,7 @@ func (t *Tracker) knowsTheMembers(r Round) bool {
 // minimum returns what every member that is not expired has, beyond the
 // watermark (R10).
 func (t *Tracker) minimum(r Round) causal.Clock {
-	lowest := slices.Collect(t.unstable(r).entries)
+	lowest := slices.Collect(t.origins.unstable(r).entries)
 	for id, m := range t.members {
 		t.count(id, m, r)
 		if !m.Expired && len(lowest) > 0 {

@@ -116,6 +116,25 @@ func TestAnExpiredMemberThatResyncsFromAnotherKeepsItsFloor(t *testing.T) {
 	})
 }
 
+// The far member holds a later report of the lost disk than the refilled one's beats, which go on from its neighbour's.
+func TestARefilledDiskWhoseWallClockIsBehindIsHeardByAFarMember(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, near, far := abc(c)
+		a.Put(wagon, "fit", nil)
+		settle(c)
+		isolate(c, near)
+		c.Rounds(100)
+		a.Wipe()
+		c.Heal()
+		c.Net.Cut(a, far)
+		c.Rounds(30)
+		a.SetWallClock(-time.Hour)
+		a.Start()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+	})
+}
+
 // loseTheAuthorsCopy leaves some writes of a on the disk of holder alone, which is down. The last is a cracked wheel.
 func loseTheAuthorsCopy(c *sim.Cluster, a, holder *sim.Member, earlier func()) {
 	seen := a.Put(wagon, "fit", nil)
