@@ -159,11 +159,18 @@ func (d *depot) borrow(incoming *IncomingDelta, sender *depot) (parts []Part) {
 	must(d.t, err)
 	offer := snapshot.Offer(incoming.Ask)
 	must(d.t, incoming.Accept(d.ctx, offer))
-	err = snapshot.Send(incoming.Ask, incoming.Offer.Full, "", func(p Part) error {
-		p.Deltas = causal.Columns{Shapes: slices.Clone(p.Deltas.Shapes), Numbers: slices.Clone(p.Deltas.Numbers), Values: slices.Clone(p.Deltas.Values)}
-		parts = append(parts, p)
-		return nil
-	})
+	send := func() error {
+		parts = nil
+		return snapshot.Send(incoming.Ask, incoming.Offer.Full, "", func(p Part) error {
+			p.Deltas = causal.Columns{Shapes: slices.Clone(p.Deltas.Shapes), Numbers: slices.Clone(p.Deltas.Numbers), Values: slices.Clone(p.Deltas.Values)}
+			parts = append(parts, p)
+			return nil
+		})
+	}
+	// A round of the sender's that had found no damage yet may have ended late, and so begun the wait again.
+	if err = send(); errors.Is(err, ErrDamaged) && incoming.Ask.TakesHoles && sender.endWithholding() {
+		err = send()
+	}
 	must(d.t, errors.Join(err, snapshot.Close(), sender.Transfers().DropSnapshot("lent")))
 	return parts
 }

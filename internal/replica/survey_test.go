@@ -19,11 +19,17 @@ func (d *depot) transferWithHoles(sender *depot) {
 	incoming, err := d.Transfers().BeginIncoming(d.ctx, sender.opts.Member, false)
 	must(d.t, err)
 	incoming.Ask.TakesHoles = true
-	withheld := &sender.damage.withheld
-	withheld.mu.Lock()
-	withheld.until = time.Now()
-	withheld.mu.Unlock()
+	sender.endWithholding()
 	d.finish(d.borrow(incoming, sender))
+}
+
+// endWithholding lets a depot's holes be sent, and reports whether they were being withheld.
+func (d *depot) endWithholding() (was bool) {
+	withheld := &d.damage.withheld
+	withheld.mu.Lock()
+	defer withheld.mu.Unlock()
+	was, withheld.until = time.Now().Before(withheld.until), time.Now()
+	return was
 }
 
 // acceptLossWith accepts the loss of the first damaged range, with the remnants of some depots that are level with this one.
