@@ -189,6 +189,9 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	for _, m := range r.Members() {
 		ids = append(ids, m.ID)
 	}
+	if g.roster != nil && r.RemovesStranger(g.roster) { // the tracker never knew of it, and it may have handed edits to any other
+		g.tracker.OpenPoll()
+	}
 	g.roster = r
 	g.core.Step(time.Now(), ids)
 	g.tracker.Copies().SetAdmissions(g.Replica.Membership().Admissions())

@@ -251,6 +251,16 @@ func (r *Roster) Drained(id causal.MemberID) (causal.Clock, bool) {
 // Removed reports whether the member is out of the cluster.
 func (r *Roster) Removed(id causal.MemberID) bool { return r.departures[id].removed }
 
+// RemovesStranger reports whether r has removed a member that an earlier roster neither listed nor had removed.
+func (r *Roster) RemovesStranger(earlier *Roster) bool {
+	for id, d := range r.departures {
+		if _, listed := earlier.all[id]; d.removed && !listed && !earlier.Removed(id) {
+			return true
+		}
+	}
+	return false
+}
+
 // Forced reports whether the member is out for good, whatever edits it may hold.
 func (r *Roster) Forced(id causal.MemberID) bool { return r.departures[id].forced }
 

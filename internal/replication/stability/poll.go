@@ -96,13 +96,23 @@ func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 func (t *Tracker) noteWaiting(r Round) {
 	if t.newNonce = r.NewNonce; r.Waiting != t.waiting || r.Waiting && t.newNonce != nil && t.nonce == 0 {
 		t.waiting, t.urgent = r.Waiting, true
-		t.openPoll()
+		t.OpenPoll()
 	}
 }
 
-func (t *Tracker) openPoll() {
-	if t.nonce = 0; t.waiting && t.newNonce != nil {
+// waitBits are those of a nonce that name the wait, and so last until it ends or its member is started again.
+// If all changed with each poll, two members that wait would take each other for new disks for ever.
+const waitBits = 0xffffffff << 32
+
+// OpenPoll makes all report afresh, if this member is waiting.
+func (t *Tracker) OpenPoll() {
+	switch {
+	case !t.waiting || t.newNonce == nil:
+		t.nonce = 0
+	case t.nonce == 0:
 		t.nonce = t.newNonce()
+	default:
+		t.nonce = t.nonce&waitBits | t.newNonce()&^waitBits
 	}
 	for _, m := range t.members {
 		m.ballot = ballot{}
@@ -111,17 +121,24 @@ func (t *Tracker) openPoll() {
 
 // pollReport counts a member's latest report, which followed the claims before.
 func (t *Tracker) pollReport(m *member, before summary) {
-	if m.claims.waiting && !before.waiting || m.claims.delivered < before.delivered {
+	if m.claims.beganToWait(before) || m.claims.delivered < before.delivered {
 		t.pollHeirs(m)
 	}
 	m.ballot.hear(m.statement, t.nonce)
+}
+
+// beganToWait reports whether the author waits, and did not before or has begun again, perhaps on another disk.
+// With no nonce, as in format 1, only the resync of an empty disk shows that.
+func (s summary) beganToWait(before summary) bool {
+	again := s.nonce&waitBits != before.nonce&waitBits || s.nonce == 0 && s.resynced != before.resynced
+	return s.waiting && (!before.waiting || again)
 }
 
 // pollHeirs is for a member that has been removed, or may have lost edits. Unless it had been covered, it may
 // have passed the last copy of some to any other since that one reported, so all must report again.
 func (t *Tracker) pollHeirs(of *member) {
 	if !of.ballot.holds.covered {
-		t.openPoll()
+		t.OpenPoll()
 	}
 }
 

@@ -269,3 +269,58 @@ func TestAWaitingMembersClaimsAreSentThoughItsLostDiskUsedTheSameBeat(t *testing
 		t.Errorf("it sends %+v", report)
 	}
 }
+
+// newClusterWithWholeNonces has nonces that differ in both halves, as random ones do.
+func newClusterWithWholeNonces(members causal.MemberID) *cluster {
+	c, last := newCluster(members), uint64(0)
+	for _, d := range c.depots {
+		d.newNonce = func() uint64 { last += 1<<32 + 1; return last }
+	}
+	return c
+}
+
+// wantTheHeirAskedAgain has a holder that waits already hand an edit on, and come back with more edits on another disk.
+func wantTheHeirAskedAgain(t *testing.T, c *cluster, disk Memory) {
+	a, heir, holder := c.depots[0], c.depots[1], c.depots[2]
+	a.waits, holder.waits, holder.clock[a.origin()] = true, true, 1
+	c.run(6*time.Second, c.depots)
+	if p := a.Poll(a.clock); len(p.Unheard) > 0 || !slices.Equal(p.Ahead, c.ids[2:]) {
+		t.Fatalf("before the handover: %+v", p)
+	}
+	heir.clock.Join(holder.clock)
+	holder.Tracker, holder.clock = c.tracker(3, disk), causal.Clock{heir.origin(): 5}
+	holder.HearOwn(a.Stamp(3))
+	a.clock.Join(holder.clock)
+	c.run(6*time.Second, []*depot{a, holder})
+	if p := a.Poll(a.clock); !slices.Equal(p.Unheard, c.ids[1:2]) || len(p.Ahead) > 0 {
+		t.Errorf("the heir is not asked again: %+v", p)
+	}
+}
+
+func TestAHolderThatWaitedAlreadyAndLosesItsDiskReopensAPoll(t *testing.T) {
+	t.Run("in format 2", func(t *testing.T) { wantTheHeirAskedAgain(t, newClusterWithWholeNonces(3), Memory{}) })
+	t.Run("refilled in format 1", func(t *testing.T) { wantTheHeirAskedAgain(t, newCluster(3), Memory{Resynced: 1}) })
+}
+
+func TestAHolderThatWaitedAlreadyAndIsRestoredReopensAPollBeforeTheUpgradeIsFinalized(t *testing.T) {
+	bugtest.ExpectFailure(t, "Upgrade1", "the heir is not asked again", func(t *testing.T) { wantTheHeirAskedAgain(t, newCluster(3), Memory{}) })
+}
+
+func TestMembersThatWaitForEachOthersEditsDoNotReopenEachOthersPollsForEver(t *testing.T) {
+	for _, members := range []causal.MemberID{2, 3, 5} {
+		c := newClusterWithWholeNonces(members)
+		for _, d := range c.depots {
+			d.waits, d.clock[d.origin()] = true, 1
+		}
+		c.run(4*time.Second, c.depots)
+		c.depots[0].Tracker = c.tracker(1, Memory{})
+		c.depots[0].HearOwn(c.depots[1].Stamp(1))
+		c.run(4*time.Second, c.depots)
+		for _, d := range c.depots {
+			nonce := d.nonce
+			if c.run(2*time.Second, c.depots); d.nonce != nonce || len(d.Poll(d.clock).Unheard) > 0 {
+				t.Errorf("member %d of %d still reopens its poll: %+v", d.self, members, d.Poll(d.clock))
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -523,6 +524,34 @@ func TestARefilledDiskWaitsForAWriteThatChangesHandsMeanwhile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARefilledDiskWaitsForTheHeirOfAMemberThatItNeverKnew(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, heir, other := abc(c)
+		holder := c.Join(heir)
+		for i := range 20 {
+			heir.Put(fmt.Sprint("photo/", i), incompressible(80_000), nil)
+		}
+		loseAllButOneCopy(c, a, holder)
+		c.Net.Cut(a, other)
+		c.Net.Shape(a, heir, time.Millisecond, 60_000) // so that the heir's report comes, and the roster does not
+		c.Await("the heir's report", sim.ConvergeRounds, func() bool { return saysOfItsWait(a, "catch up with b") })
+		check(c, a.Status().Members == 3, "it knows of the holder")
+		c.Heal()
+		c.Partition(heir, holder)
+		c.Partition(a)
+		c.Converge(heir, holder)
+		holder.Wipe()
+		remove(c, other, holder, true)()
+		c.Net.Mend(a, other)
+		staysSilent(c, 3*sim.ConvergeRounds, a)
+		check(c, saysOfItsWait(a, "yet to hear from b, and is level with all the rest"), "it says %v", a.Status().Conditions)
+		c.Heal()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		a.Want(wagon, "cracked wheel")
+	})
 }
 
 func TestASoleFounderThatIsRebuiltGivesSlowCallsTimeToBringAClock(t *testing.T) {
