@@ -583,4 +583,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes23: a read that met damage waited for a compaction that lacked room](bug-holes23-damage-waits-for-a-compaction.md) | 2027-01-06 | Fixed |
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Open |
-| [Transfers23: A resync never ends on a disk whose every sync takes over 300 rounds](bug-transfers23-syncs-of-five-minutes.md) | 2027-01-06 | Open |
+| [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Open |
