@@ -126,6 +126,7 @@ func TestARefilledDiskWhoseWallClockIsBehindIsHeardByAFarMember(t *testing.T) {
 		isolate(c, near)
 		c.Rounds(100)
 		a.Wipe()
+		c.Rounds(20) // or the far one would still relay that report
 		c.Heal()
 		c.Net.Cut(a, far)
 		c.Rounds(30)
