@@ -522,6 +522,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust28: A restored member with a slow disk ended its wait by its backup's member list](bug-trust28-wait-ends-by-an-old-roster.md) | 2027-01-06 | Fixed |
 | [Trust30: A refilled disk never asked the heirs of a member that it had not known of](bug-trust30-heirs-of-a-stranger.md) | 2027-01-06 | Fixed |
 | [Trust31: A poll went on though a holder that was waiting already had lost its disk](bug-trust31-holder-that-waited-already.md) | 2027-01-06 | Fixed |
+| [Trust32: A relay can pass a report on before the watermark that it leaves out](bug-trust32-relayed-before-its-watermark.md) | 2027-01-06 | Open |
 | [Trust25: An expired member's edits stood in for the stable ones that a copy of it lacked](bug-trust25-covered-by-a-count.md) | 2027-01-06 | Fixed |
 | [Trust26: A refilled disk answered without a write that another member had only outside its replica](bug-trust26-edits-outside-the-replica.md) | 2027-01-06 | Fixed |
 | [Trust29: A refilled member whose wall clock was behind was not heard by a far one, and so kept waiting](bug-trust29-beats-used-again.md) | 2027-01-06 | Fixed |

@@ -23,8 +23,7 @@ Now each report is kept with what this member lacked of the watermark of the lin
 Nor is the report passed on until this member's own watermark has them, so the next link shows them too. If they are lost for good, a later report comes by a link that does not show them, and the wait ends.
 To keep who gave each floor would miss a report that another has relayed. To name the watermark in each report would cost a whole clock in each, and needs format 2.
 
-The count still guards one gap, known only by reading: a relay that already had the edits passes a report on up to a round before it tells of the watermark.
-To be misled, its neighbour must lack those edits, have covered the relay before they came, and hold as many stable ones that the author lacks, though the author has not expired since the report.
+The count still guards one gap at a relay, which is [Trust32](bug-trust32-relayed-before-its-watermark.md).
 
 A report of format 1 does not name what a lease withholds (Trust8), so there the exact test would hold up every refill under load until each lease had ended.
 It is used there only by a member that lacks part of its floor, or of a report that says that somebody has expired. What is left is in [Upgrade1](bug-upgrade1-before-the-finalization.md):
