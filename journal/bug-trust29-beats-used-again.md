@@ -12,6 +12,9 @@ That did no harm until a poll needed its nonce to be heard. And if both disks' c
 
 **Fix.** While a member waits, any stamp that is ahead of its report is passed back, and each of its reports is sent with its claims.
 
-**Tests.** `TestARefilledDiskWhoseWallClockIsBehindIsHeardByAFarMember` and `TestAWaitingMembersClaimsAreSentThoughItsLostDiskUsedTheSameBeat`.
+**What failed.** At first a stamp stopped on its way back if the wait ended meanwhile, as one of format 1 does after two reports. The members that had passed it then heard nothing of the author either, for up to 256 reports.
+Found by a second developer who was fixing the same bug. So a stamp that has started back goes all the way.
+
+**Tests.** `TestARefilledDiskWhoseWallClockIsBehindIsHeardByAFarMember`, `TestAStampThatIsOnItsWayBackReachesAMemberWhoseWaitHasEnded` and `TestAWaitingMembersClaimsAreSentThoughItsLostDiskUsedTheSameBeat`.
 
 **Cost.** A few more bytes in a waiting member's reports, and a subscription that is made again when a route to it changes. No format changes.

@@ -29,7 +29,8 @@ func (b *beats) after(last uint64, wall time.Time) uint64 {
 
 // MustOvertake reports whether a member must be told of a stamp that a peer holds for it. That is so if it is beyond
 // the latest by more reports than could be on their way, or by any while the member waits for its poll to be heard (R16).
+// One with no claims is already on its way back. It goes on though the wait has ended, since those who passed it hear nothing below it.
 func (t *Tracker) MustOvertake(id causal.MemberID, held Stamp) bool {
 	s := t.latest(id)
-	return s.stamp.Beat > 0 && (held.Beat > s.stamp.Beat+beatsReserved || s.claims.waiting && held.Beat > s.stamp.Beat)
+	return s.stamp.Beat > 0 && (held.Beat > s.stamp.Beat+beatsReserved || (s.claims.waiting || held.Since == 0) && held.Beat > s.stamp.Beat)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -375,5 +376,34 @@ func TestARefilledDiskWaitsForTheCopyOfAWriteThatItHadShown(t *testing.T) {
 		holder.Start()
 		a.Start()
 		neverHides(c, a, 2*sim.ConvergeRounds)
+	})
+}
+
+// The last member's stamp of the lost disk is still on its way back along the line when the wait ends.
+func TestAStampThatIsOnItsWayBackReachesAMemberWhoseWaitHasEnded(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 8, Formats: older}, func(c *sim.Cluster) {
+		a, between, last := c.Members[0], c.Members[1:7], c.Members[7]
+		a.Put(wagon, "fit", nil)
+		settle(c)
+		c.Partition(a, last)
+		c.Rounds(150)
+		a.Wipe()
+		c.Rounds(60) // until no route is left to bring the others its last report
+		c.Heal()
+		for i, m := range c.Members {
+			for _, other := range c.Members[min(i+2, len(c.Members)):] {
+				c.Net.Cut(m, other)
+			}
+		}
+		c.Rounds(60)
+		a.SetWallClock(-time.Hour)
+		a.Start()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		for _, m := range between {
+			c.Await("its reports to be heard again", sim.ConvergeRounds, func() bool {
+				return slices.ContainsFunc(m.Node().Members(), func(s node.MemberStatus) bool { return s.ID == a.ID && s.State == "current" })
+			})
+		}
 	})
 }
