@@ -23,7 +23,7 @@ So nothing is held if a pending entry changes the roster: `TestARemovalThatARead
 - The mended disk looks just as it does after any power cut during a write. So to put retries in doubt there would refuse them after every power cut.
 
 **What is left.** A shadow opens the log as a writable one, and has put the pending entries into its store before it sends anything. To drop them there instead would lose an acknowledged write if the note were old.
-A write that shares its sync with a change of the roster leaves with that, as before.
+A write that shares its sync with a change of the roster leaves with that, as before. So does any in format 1 ([Disks53](bug-disks53-poll-misses-what-is-held-back.md)).
 
 **Tests.** `TestARetryIsMadeOnceThoughAPowerCutTookWhatAReadOnlyStartHadRead`, `TestAWriteLeavesADiskThatFailsDuringItIfAcknowledgedAndOnlyIfSynced`, `TestAnAcknowledgedWriteLeavesAReadOnlyDiskThatCallsItPending`.
 The seed passed 100 plays of 100, and failed 4 of 100 without the note. `TestARetryIsMadeOnceThoughAShadowSentWhatAPowerCutThenTook` is expected to fail.

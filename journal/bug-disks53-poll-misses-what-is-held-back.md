@@ -8,7 +8,8 @@ A power cut brought back the first one's note that the write was pending, and it
 **Cause.** What a read-only start holds back was left out of its reports altogether, so a poll (R16) did not know of it. That went for other members' edits in the same sync too.
 
 **Fix.** The report names them as unproven, as it did before they were held. So they count as no copy, and a poll waits for them.
+An independent tester showed that a report of format 1 cannot name them, so nothing is held back there. Disks52 is then as it was, which is [Upgrade1](bug-upgrade1-before-the-finalization.md).
 
-**Test.** `TestARefilledMemberWaitsForWhatAReadOnlyStartHoldsBack`.
+**Test.** `TestARefilledMemberWaitsForWhatAReadOnlyStartHoldsBack`, `TestARefilledMemberGetsWhatAReadOnlyStartCallsPendingBeforeTheUpgradeIsFinalized`.
 
 **Cost.** A member that polls may wait up to ten minutes from such a start. Each read-only restart begins the ten minutes again, since that disk can keep no note of them, so leave it running. No format changes.

@@ -253,6 +253,10 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 	if r.opts.Used && !wal.Exists(r.volume, r.path(LogDir)) {
 		return fmt.Errorf("the log is missing: %w", disk.ErrDamaged)
 	}
+	var holdFor time.Duration
+	if r.writer.hashes() { // a report of format 1 could not tell a poll of what is held (R16)
+		holdFor = idempotencyLife // after which no retry is owed the record that a power cut could take
+	}
 	r.log, err = wal.Open(wal.Options{
 		FS:        r.volume,
 		Dir:       r.path(LogDir),
@@ -262,7 +266,7 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 		First:     stored + 1,
 		VoidAt:    renamed,
 		ReadOnly:  r.opts.ReadOnly,
-		HoldFor:   idempotencyLife, // after which no retry is owed the record that a power cut could take
+		HoldFor:   holdFor,
 		Binding:   changesRoster,
 		Unproven:  r.opts.ReadOnly && r.opts.InMemory,
 		Budget:    r.opts.Budget,

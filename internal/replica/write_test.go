@@ -281,6 +281,13 @@ func TestAFailedSyncStopsWritesAndSparesReadsOfWhatIsDurable(t *testing.T) {
 	}
 }
 
+func TestAFailureIsTheCauseThoughTheReplicaIsClosedBeforeThatHasStoppedIt(t *testing.T) {
+	d := newDepot(t, 1)
+	d.failure.Store(new(ErrDiskFailed))
+	_ = d.Close()
+	wantError(t, "the call that failed", d.explain(syscall.EIO), ErrDiskFailed)
+}
+
 func TestAHungSyncHoldsUpNoReadOfAnotherKeyThatHashesAlike(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)

@@ -202,31 +202,54 @@ func TestAnAcknowledgedWriteLeavesAReadOnlyDiskThatCallsItPending(t *testing.T) 
 // The note that a's last sync had ended is lost, so its start holds back what b has had, and has shown.
 func TestARefilledMemberWaitsForWhatAReadOnlyStartHoldsBack(t *testing.T) {
 	t.Parallel()
-	const witness = sim.DataDir + "/" + replica.LogDir + "/synced"
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
 		a.Put("earlier", "x", nil)
 		settle(c)
-		release, answer := a.Disk.HangSyncs(".log"), make(chan error, 1)
-		go func() {
-			_, err := tryWrite(c, a, wagon)
-			answer <- err
-		}()
-		c.Sleep(c.Config.Round / 10)
-		pending, err := disk.ReadFile(a.Disk.FS(), witness)
-		c.Must(err)
-		release()
-		c.Must(<-answer)
-		c.Await("b to show the write", 1, func() bool { return len(b.Values(wagon)) > 0 })
-		b.Wipe()
-		a.PowerCut()
-		disktest.Rewrite(t, a.Disk.FS(), witness, func([]byte) []byte { return pending })
-		a.Disk.SetReadOnly(true)
-		a.Start()
+		startWithAnOldNote(c, a, b)
 		b.Start()
 		c.Rounds(sim.ConvergeRounds)
 		check(c, a.Node().Replica().Log().Synced() < a.Node().Replica().Log().Head(), "nothing is held back")
 		c.Await("b to answer", int(10*time.Minute/c.Config.Round)+sim.ConvergeRounds, b.Node().Ready)
+		check(c, len(b.Values(wagon)) > 0, "b answers without a write that it has shown")
+	})
+}
+
+// startWithAnOldNote starts a read-only, with a note that calls its last write pending. b has shown that write, and is left wiped.
+func startWithAnOldNote(c *sim.Cluster, a, b *sim.Member) {
+	const witness = sim.DataDir + "/" + replica.LogDir + "/synced"
+	release, answer := a.Disk.HangSyncs(".log"), make(chan error, 1)
+	go func() {
+		_, err := tryWrite(c, a, wagon)
+		answer <- err
+	}()
+	c.Sleep(c.Config.Round / 10)
+	pending, err := disk.ReadFile(a.Disk.FS(), witness)
+	c.Must(err)
+	release()
+	c.Must(<-answer)
+	c.Await("b to show the write", 1, func() bool { return len(b.Values(wagon)) > 0 })
+	b.Wipe()
+	a.PowerCut()
+	disktest.Rewrite(c.T, a.Disk.FS(), witness, func([]byte) []byte { return pending })
+	a.Disk.SetReadOnly(true)
+	a.Start()
+}
+
+// A report of format 1 has only a count of what is held back, which another member's edits would make up.
+func TestARefilledMemberGetsWhatAReadOnlyStartCallsPendingBeforeTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Formats: older}, func(c *sim.Cluster) {
+		a, b, busy := abc(c)
+		a.Put("earlier", "x", nil)
+		settle(c)
+		c.Must(busy.Stop())
+		startWithAnOldNote(c, a, b)
+		busy.Start()
+		c.Await("the third member to answer", sim.ConvergeRounds, busy.Node().Ready)
+		fill(busy, 0, 50)
+		b.Start()
+		c.Await("b to answer", 2*sim.ConvergeRounds, b.Node().Ready)
 		check(c, len(b.Values(wagon)) > 0, "b answers without a write that it has shown")
 	})
 }

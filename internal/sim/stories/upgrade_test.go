@@ -279,6 +279,7 @@ func TestTheFixesThatNeedFormat2HoldBeforeTheUpgradeIsFinalized(t *testing.T) {
 		"Trust17":    {TestEditsThatALeaseHolderHasAreNotUnsent, "beside a lease it counts 1 unsent"},
 		"Trust24":    {TestARefilledDiskTakesNoQueuedReportForAFreshOne, "it answered without its write"},
 		"Trust26":    {TestARefilledDiskWaitsForAWriteInALogThatWasSetAside, "it answered without the write"},
+		"Disks52":    {TestARetryIsMadeOnceThoughAPowerCutTookWhatAReadOnlyStartHadRead, "it counts 0 unsent|made 2 times"},
 		"K8":         {TestARevocationReachesAFullMemberAndThoseBehindIt, "for the revocation"},
 		"Tokens1":    {TestARestartForgetsNoRevocationThatCameWithoutItsRecord, "for the revocation"},
 		"M4":         {TestAMemberThatMissedADepotsReturnDoesNotCountFromTheOutageBefore, "cost it a resync"},

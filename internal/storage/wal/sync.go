@@ -172,7 +172,7 @@ func (l *Log) LeaveOutUnproven(c causal.Clock) {
 // findUnproven is for a log that is opened read-only. Entries that the witness calls pending count as not synced, so that the own ones do not leave (R5).
 // That ends after HoldFor, since the system may have written that word to the disk, and a power cut taken the next.
 func (l *Log) findUnproven(ctx context.Context, w witness) (err error) {
-	if l.firstUnproven, err = l.firstFrom(max(l.opts.First, w.next)); err != nil || l.opts.Unproven { // whose witness is of no disk
+	if l.firstUnproven, err = l.firstFrom(max(l.opts.First, w.next)); err != nil || l.opts.HoldFor == 0 || l.opts.Unproven { // whose witness is of no disk
 		return err
 	}
 	p := w.pending
