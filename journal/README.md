@@ -175,6 +175,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force |
 | [Check release 1.1 again, with cores to spare](second-check-of-release-1-1.md) | 2027-01-05 | In force |
 | [Have independent testers attack release 1.1, and each fix](third-check-of-release-1-1.md) | 2027-01-06 | In force |
+| [Have new testers attack release 1.1 again, and run every test hundreds of times](fourth-check-of-release-1-1.md) | 2027-01-06 | In force |
 | [`split` and `storm` with the default neighbours, on three cores](split-with-default-neighbours.md) | 2027-01-06 | In force |
 | [Run the outside check on 50 members with almost no log](fifty-members-with-no-log.md) | 2027-01-04 | In force |
 | [Run the outside check on real machines, with real power cuts](real-power-cuts.md) | 2027-01-04 | In force |
